@@ -1,0 +1,189 @@
+// Package store is the relay's durable key-value store, built on Pebble.
+//
+// Start at [Store.Update], the only write path, and [Store.View], which reads
+// durable state. Keys are built with [NewKey] and values with [NewEncoder].
+// Large immutable values are reference-counted blobs (see [Tx.PutBlob]).
+//
+// Table numbers and the key and row encodings are on-disk format; see
+// docs/storage.md.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// formatVersion is the version of the table layout that this package reads
+// and writes.
+const formatVersion = 1
+
+const (
+	defaultCacheBytes    = 64 << 20
+	defaultMemTableBytes = 32 << 20
+)
+
+// ErrClosed is returned by Update and View after Close.
+var ErrClosed = errors.New("store is closed")
+
+// Options configures a Store. The zero value is usable.
+type Options struct {
+	// FS is the file system. Nil means the operating system's.
+	FS vfs.FS
+	// Logger receives storage errors. Nil discards them.
+	Logger *slog.Logger
+	// CacheBytes bounds the block cache. Zero means 64 MiB.
+	CacheBytes int64
+	// MemTableBytes bounds one memtable. Zero means 32 MiB.
+	MemTableBytes uint64
+}
+
+// Store is an open database. Its methods are safe for concurrent use.
+type Store struct {
+	db     *pebble.DB
+	logger *slog.Logger
+
+	requests chan *request
+	stopped  chan struct{} // closed when the commit loop has returned
+	failure  error         // first storage error; owned by the commit loop
+
+	mutex      sync.Mutex
+	closed     bool
+	durable    *snapshot      // state as of the last completed fsync
+	operations sync.WaitGroup // calls in progress
+}
+
+// Open opens the store in directory, and creates it if it does not exist.
+func Open(directory string, options Options) (*Store, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	db, err := pebble.Open(directory, buildPebbleOptions(options))
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	if err := checkFormatVersion(db); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), db.Close())
+	}
+	s := &Store{
+		db:       db,
+		logger:   options.Logger,
+		requests: make(chan *request, maxGroupRequests),
+		stopped:  make(chan struct{}),
+		durable:  newSnapshot(db),
+	}
+	go s.runCommitLoop()
+	return s, nil
+}
+
+func buildPebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS:                          options.FS,
+		Logger:                      pebbleLogger{options.Logger},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   defaultCacheBytes,
+		MemTableSize:                defaultMemTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       24,
+		LBaseMaxBytes:               512 << 20,
+	}
+	if options.CacheBytes > 0 {
+		result.CacheSize = options.CacheBytes
+	}
+	if options.MemTableBytes > 0 {
+		result.MemTableSize = options.MemTableBytes
+	}
+	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Nearly all stored bytes are ciphertext, which does not compress.
+	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	return result
+}
+
+// checkFormatVersion stamps a new database and refuses one of another version.
+func checkFormatVersion(db *pebble.DB) error {
+	key := NewKey(tableFormat)
+	value, found, err := pebbleReader{db}.Get(key)
+	if err != nil {
+		return err
+	}
+	if !found {
+		return db.Set(key, []byte{formatVersion}, pebble.Sync)
+	}
+	if len(value) != 1 || value[0] != formatVersion {
+		return fmt.Errorf("format version is %v, and this program supports version %d", value, formatVersion)
+	}
+	return nil
+}
+
+// Close waits for the calls in progress and closes the database. A second call
+// does nothing.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.closed
+	s.closed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	s.operations.Wait()
+	close(s.requests)
+	<-s.stopped
+	return errors.Join(s.durable.release(), s.db.Close())
+}
+
+// beginOperation keeps the store open until the caller calls operations.Done.
+func (s *Store) beginOperation() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	s.operations.Add(1)
+	return nil
+}
+
+// Stats describes the disk usage and the background work of a Store.
+type Stats struct {
+	DiskBytes             uint64 `json:"disk_bytes"`
+	CompactionDebtBytes   uint64 `json:"compaction_debt_bytes"`
+	CompactionsInProgress int64  `json:"compactions_in_progress"`
+	FlushesInProgress     int64  `json:"flushes_in_progress"`
+}
+
+// Stats returns current figures, or the zero value after Close.
+func (s *Store) Stats() Stats {
+	if s.beginOperation() != nil {
+		return Stats{}
+	}
+	defer s.operations.Done()
+	metrics := s.db.Metrics()
+	return Stats{
+		DiskBytes:             metrics.DiskSpaceUsage(),
+		CompactionDebtBytes:   metrics.Compact.EstimatedDebt,
+		CompactionsInProgress: metrics.Compact.NumInProgress,
+		FlushesInProgress:     metrics.Flush.NumInProgress,
+	}
+}
+
+// pebbleLogger adapts slog to Pebble's logger interface.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	pebble.DefaultLogger.Fatalf(format, arguments...)
+}

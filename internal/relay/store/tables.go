@@ -1,0 +1,33 @@
+package store
+
+// Table is the first byte of every key.
+type Table byte
+
+// The store's own tables.
+const (
+	tableFormat Table = 0x01 + iota
+	tableCounters
+	tableBlobs
+	tableBlobReferences
+)
+
+// Each package owns the 16 table numbers that start at its constant, and names
+// them itself:
+//
+//	const (
+//		tableEntries = store.TableQueue + iota
+//		tableSchedule
+//	)
+//
+// The numbers are on-disk format and never change.
+const (
+	TableAccount      Table = 0x10
+	TableMailbox      Table = 0x20
+	TableQueue        Table = 0x30
+	TableFederation   Table = 0x40
+	TableAnnouncement Table = 0x50
+	TableDrain        Table = 0x60
+	TableRecord       Table = 0x70
+	TableRelay        Table = 0x80
+	TableReplica      Table = 0x90
+)

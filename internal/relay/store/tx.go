@@ -1,0 +1,82 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Tx is a transaction: a [Reader] that sees its own writes. It is valid only
+// inside the function passed to Update. The write methods copy their arguments
+// and return no error; a failed write makes Update fail.
+type Tx struct {
+	pebbleReader
+	batch     *pebble.Batch
+	callbacks []func()
+	err       error
+}
+
+// Set stores value under key.
+func (tx *Tx) Set(key, value []byte) {
+	tx.recordError(tx.batch.Set(key, value, nil))
+}
+
+// Delete removes key if it exists.
+func (tx *Tx) Delete(key []byte) {
+	tx.recordError(tx.batch.Delete(key, nil))
+}
+
+// DeleteRange removes the keys in [lower, upper). Each call slows all reads
+// until the next flush, so use Delete on frequent paths.
+func (tx *Tx) DeleteRange(lower, upper []byte) {
+	if bytes.Compare(lower, upper) < 0 {
+		tx.recordError(tx.batch.DeleteRange(lower, upper, nil))
+	}
+}
+
+// OnCommit registers callback to run once the transaction is durable, before
+// Update returns. Callbacks run in commit order on the store's goroutine, so
+// they must not block or call Update. Later transactions of the same group
+// have already run by then: a transaction must read what it depends on from
+// the store, not from memory that callbacks maintain.
+func (tx *Tx) OnCommit(callback func()) {
+	tx.callbacks = append(tx.callbacks, callback)
+}
+
+// NextID returns the next value of a durable counter, starting at 1. Each table
+// has its own counter.
+func (tx *Tx) NextID(table Table) (uint64, error) {
+	key := NewKey(tableCounters).AppendByte(byte(table))
+	id, err := GetUint(tx, key)
+	if err != nil {
+		return 0, err
+	}
+	tx.SetUint(key, id+1)
+	return id + 1, nil
+}
+
+// SetUint stores a row that holds one number, or deletes it for zero.
+func (tx *Tx) SetUint(key []byte, value uint64) {
+	if value == 0 {
+		tx.Delete(key)
+		return
+	}
+	tx.Set(key, NewEncoder(1).PutUint(value).Bytes())
+}
+
+// GetUint reads a row written by [Tx.SetUint]. A missing row is zero.
+func GetUint(reader Reader, key []byte) (uint64, error) {
+	value, found, err := reader.Get(key)
+	if err != nil || !found {
+		return 0, err
+	}
+	decoder := NewDecoder(value, 1)
+	number := decoder.ReadUint()
+	return number, decoder.Finish()
+}
+
+func (tx *Tx) recordError(err error) {
+	if tx.err == nil {
+		tx.err = err
+	}
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Reader reads one consistent state. It is valid only inside the function that
+// received it.
+type Reader interface {
+	// Get returns the value of key. The caller owns the value.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan calls visit for each key in [lower, upper), in ascending order,
+	// until visit returns false or an error. The key and the value are valid
+	// only during the call. In a transaction, visit may write; the scan does
+	// not see those writes.
+	Scan(lower, upper []byte, visit func(key, value []byte) (more bool, err error)) error
+	// GetBlob returns the contents of a blob. The caller must not modify them.
+	// A missing blob is an error.
+	GetBlob(id BlobID) ([]byte, error)
+}
+
+// View runs function on the state as of the last completed fsync. It sees every
+// Update that has returned or whose OnCommit callbacks have started, and never
+// a write that a power loss could undo. It does not block writers.
+func (s *Store) View(ctx context.Context, function func(Reader) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	s.mutex.Lock()
+	current := s.durable
+	current.references.Add(1)
+	s.mutex.Unlock()
+	defer func() {
+		if err := current.release(); err != nil {
+			s.logger.Error("cannot close snapshot", "error", err)
+		}
+	}()
+	return function(pebbleReader{current.state})
+}
+
+// snapshot is a reference-counted Pebble snapshot. Readers need one because
+// Pebble makes a batch visible before its fsync ends.
+type snapshot struct {
+	state      *pebble.Snapshot
+	references atomic.Int32
+}
+
+func newSnapshot(db *pebble.DB) *snapshot {
+	result := &snapshot{state: db.NewSnapshot()}
+	result.references.Store(1)
+	return result
+}
+
+func (s *snapshot) release() error {
+	if s.references.Add(-1) > 0 {
+		return nil
+	}
+	return s.state.Close()
+}
+
+// publishSnapshot makes the current state visible to View. No commit may be in
+// progress.
+func (s *Store) publishSnapshot() error {
+	next := newSnapshot(s.db)
+	s.mutex.Lock()
+	previous := s.durable
+	s.durable = next
+	s.mutex.Unlock()
+	return previous.release()
+}
+
+// pebbleReader implements Reader on a snapshot or an indexed batch.
+type pebbleReader struct{ source pebble.Reader }
+
+func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("read row: %w", err)
+	}
+	value = bytes.Clone(value)
+	return value, true, closer.Close()
+}
+
+func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) (err error) {
+	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return fmt.Errorf("scan rows: %w", err)
+	}
+	defer func() {
+		if closeErr := iterator.Close(); closeErr != nil && err == nil {
+			err = fmt.Errorf("scan rows: %w", closeErr)
+		}
+	}()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return fmt.Errorf("scan rows: %w", err)
+		}
+		if more, err := visit(iterator.Key(), value); err != nil || !more {
+			return err
+		}
+	}
+	return nil
+}
