@@ -1,0 +1,72 @@
+// Command vostok is the relay, the client and the simulator of the Vostok
+// chat-over-mail network.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process without waiting for a clean shutdown.
+	context.AfterFunc(ctx, stop)
+	app := &application{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	if err := newRootCommand(app).ExecuteContext(ctx); err != nil {
+		app.printError(err)
+		os.Exit(1)
+	}
+}
+
+// commandGroups lists every subcommand, in the order of the help text.
+var commandGroups = []struct {
+	title        string
+	constructors []func(*application) *cobra.Command
+}{
+	{"Chat:", []func(*application) *cobra.Command{
+		// Profile, contacts and messages.
+	}},
+	{"Changing relays:", []func(*application) *cobra.Command{
+		// Addresses and devices.
+	}},
+	{"Operating a relay:", []func(*application) *cobra.Command{
+		// The relay.
+	}},
+	{"Local networks:", []func(*application) *cobra.Command{
+		// The simulator.
+	}},
+}
+
+func newRootCommand(app *application) *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "vostok",
+		Short: "Encrypted chat over mail, with relay changes that lose nothing",
+		Example: `  vostok demo
+  vostok init relay.example.org
+  vostok move other.example.net --wait`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetIn(app.stdin)
+	root.SetOut(app.stdout)
+	root.SetErr(app.stderr)
+	root.SetFlagErrorFunc(addUsageHint)
+	flags := root.PersistentFlags()
+	flags.BoolVar(&app.jsonOutput, "json", false, "print the result as JSON")
+	flags.StringVar(&app.networkFile, "network", os.Getenv("VOSTOK_NETWORK"),
+		"`FILE` that replaces DNS and the trust roots, for a local network (or set VOSTOK_NETWORK)")
+	for _, group := range commandGroups {
+		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
+		for _, newCommand := range group.constructors {
+			command := newCommand(app)
+			command.GroupID = group.title
+			root.AddCommand(command)
+		}
+	}
+	return root
+}

@@ -1,0 +1,190 @@
+// Package address parses and normalizes mail addresses and relay domains.
+//
+// Both compare by value after parsing: letter case, surrounding white space
+// and the spelling of an internationalized domain make no difference.
+package address
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"golang.org/x/net/idna"
+)
+
+// Length limits in bytes (RFC 5321, section 4.5.3.1; RFC 1035, section 2.3.4).
+const (
+	MaxLength       = 254
+	maxLocalLength  = 64
+	maxDomainLength = 253
+	maxLabelLength  = 63
+)
+
+// UpdateLocalPart is the reserved local part that every relay sends relay
+// list updates from.
+const UpdateLocalPart = "keyupdate"
+
+// Address is a mail address in lower case, with an ASCII domain. The zero
+// value is the null sender.
+type Address string
+
+// Parse normalizes an address. The local part must be a dot-atom (RFC 5322,
+// section 3.2.3), so an Address is safe in a header, in an SMTP command and in
+// a comma-separated list.
+func Parse(text string) (Address, error) {
+	trimmed := strings.TrimSpace(text)
+	if len(trimmed) > MaxLength {
+		return "", fmt.Errorf("invalid address: %d bytes, the limit is %d", len(trimmed), MaxLength)
+	}
+	local, domain, found := strings.Cut(trimmed, "@")
+	if !found {
+		return "", fmt.Errorf("invalid address %q: no @", text)
+	}
+	if err := checkLocalPart(local); err != nil {
+		return "", fmt.Errorf("invalid address %q: %w", text, err)
+	}
+	normalizedDomain, err := normalizeDomain(domain)
+	if err != nil {
+		return "", fmt.Errorf("invalid address %q: %w", text, err)
+	}
+	if normalizedDomain != domain {
+		return Parse(local + "@" + normalizedDomain)
+	}
+	return Address(strings.ToLower(trimmed)), nil
+}
+
+// ParseDomain normalizes a domain name or an IPv4 address literal such as
+// "[192.0.2.1]".
+func ParseDomain(text string) (string, error) {
+	domain, err := normalizeDomain(strings.TrimSpace(text))
+	if err != nil {
+		return "", fmt.Errorf("invalid domain %q: %w", text, err)
+	}
+	return domain, nil
+}
+
+// ParseRelay returns the domain of a relay that a user typed as a domain, a
+// URL or a "dcaccount:" link.
+func ParseRelay(text string) (string, error) {
+	const linkScheme = "dcaccount:"
+	relay := strings.TrimSpace(text)
+	if len(relay) >= len(linkScheme) && strings.EqualFold(relay[:len(linkScheme)], linkScheme) {
+		relay = strings.TrimPrefix(relay[len(linkScheme):], "//")
+	}
+	if strings.Contains(relay, "://") {
+		parsed, err := url.Parse(relay)
+		if err != nil {
+			return "", fmt.Errorf("invalid relay: %w", err)
+		}
+		relay = strings.TrimSuffix(parsed.Host, ":443")
+	}
+	relay, _, _ = strings.Cut(relay, "/")
+	if _, domain, found := strings.Cut(relay, "@"); found {
+		return "", fmt.Errorf("invalid relay %q: this is an address; its relay is %q", text, domain)
+	}
+	domain, err := normalizeDomain(relay)
+	if err != nil {
+		return "", fmt.Errorf("invalid relay %q: %w", text, err)
+	}
+	return domain, nil
+}
+
+// UpdateSender returns the address that the relay at domain sends updates from.
+func UpdateSender(domain string) Address {
+	return Address(UpdateLocalPart + "@" + domain)
+}
+
+// Local returns the part before the @.
+func (a Address) Local() string {
+	local, _, _ := strings.Cut(string(a), "@")
+	return local
+}
+
+// Domain returns the part after the @.
+func (a Address) Domain() string {
+	_, domain, _ := strings.Cut(string(a), "@")
+	return domain
+}
+
+func (a Address) String() string { return string(a) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Address) MarshalText() ([]byte, error) { return []byte(a), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. It applies Parse, so
+// empty text is an error; give optional fields the omitempty option.
+func (a *Address) UnmarshalText(text []byte) (err error) {
+	*a, err = Parse(string(text))
+	return err
+}
+
+// Join returns the addresses separated by separator.
+func Join(addresses []Address, separator string) string {
+	var joined strings.Builder
+	for index, item := range addresses {
+		if index > 0 {
+			joined.WriteString(separator)
+		}
+		joined.WriteString(string(item))
+	}
+	return joined.String()
+}
+
+func checkLocalPart(local string) error {
+	switch {
+	case local == "":
+		return errors.New("the local part is empty")
+	case len(local) > maxLocalLength:
+		return fmt.Errorf("the local part is longer than %d bytes", maxLocalLength)
+	case local[0] == '.' || local[len(local)-1] == '.' || strings.Contains(local, ".."):
+		return errors.New("the local part has a leading, trailing or repeated dot")
+	}
+	for _, character := range local {
+		if !isAlphanumeric(character) && !strings.ContainsRune(".-_+!#$%&'*/=?^`{|}~", character) {
+			return fmt.Errorf("the local part contains %q", character)
+		}
+	}
+	return nil
+}
+
+func normalizeDomain(domain string) (string, error) {
+	if literal, found := strings.CutPrefix(domain, "["); found {
+		literal, closed := strings.CutSuffix(literal, "]")
+		if ip, err := netip.ParseAddr(literal); err != nil || !closed || !ip.Is4() {
+			return "", errors.New("the address literal is not an IPv4 address in brackets")
+		}
+		return domain, nil
+	}
+	if strings.ContainsFunc(domain, func(character rune) bool { return character > 0x7f }) {
+		ascii, err := idna.Lookup.ToASCII(domain)
+		if err != nil {
+			return "", fmt.Errorf("the domain is not a valid internationalized name: %w", err)
+		}
+		domain = ascii
+	}
+	domain = strings.ToLower(strings.TrimSuffix(domain, "."))
+	if domain == "" {
+		return "", errors.New("the domain is empty")
+	}
+	if len(domain) > maxDomainLength {
+		return "", fmt.Errorf("the domain is longer than %d bytes", maxDomainLength)
+	}
+	for label := range strings.SplitSeq(domain, ".") {
+		if label == "" || len(label) > maxLabelLength {
+			return "", fmt.Errorf("a domain label has %d bytes, expected 1 to %d", len(label), maxLabelLength)
+		}
+		for _, character := range label {
+			// Chatmail marks relays with self-signed certificates by an underscore.
+			if !isAlphanumeric(character) && character != '-' && character != '_' {
+				return "", fmt.Errorf("the domain contains %q", character)
+			}
+		}
+	}
+	return domain, nil
+}
+
+func isAlphanumeric(character rune) bool {
+	return 'a' <= character && character <= 'z' || '0' <= character && character <= '9' || 'A' <= character && character <= 'Z'
+}

@@ -1,0 +1,138 @@
+// Package clock provides the time that protocol timers run on.
+//
+// A Clock is the system clock unless a local network scales it or jumps the
+// calendar. Processes that build a Clock from equal Settings agree on the time
+// without communicating. Socket timeouts always use real time.
+package clock
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxTimerDuration bounds one real timer. Timers follow the monotonic clock,
+// which stops while a device is suspended, so long waits recheck the wall time.
+const maxTimerDuration = time.Minute
+
+// Jump is a scheduled step of the calendar.
+type Jump struct {
+	// At is the real time of the step.
+	At time.Time `json:"at"`
+	// By is the size of the step.
+	By time.Duration `json:"by_nanoseconds"`
+}
+
+// Settings define a Clock. The zero value is the system clock.
+type Settings struct {
+	// Scale is the number of clock seconds per real second; 0 means 1.
+	Scale float64
+	// Origin is the real time at which scaling starts; zero means now.
+	Origin time.Time
+	// Offset is added to every reading.
+	Offset time.Duration
+	// Jumps are applied as real time passes them.
+	Jumps []Jump
+}
+
+// Clock is safe for concurrent use.
+type Clock struct {
+	scale  float64
+	origin time.Time
+	offset atomic.Int64
+
+	mutex  sync.Mutex
+	jumped chan struct{} // closed and replaced by every Jump
+}
+
+// System returns a clock that starts equal to the system clock.
+func System() *Clock { return New(Settings{}) }
+
+// New returns the clock that settings define.
+func New(settings Settings) *Clock {
+	c := &Clock{scale: settings.Scale, origin: settings.Origin.Round(0), jumped: make(chan struct{})}
+	if c.scale <= 0 {
+		c.scale = 1
+	}
+	if c.origin.IsZero() {
+		c.origin = time.Now().Round(0)
+	}
+	c.offset.Store(int64(settings.Offset))
+	for _, jump := range settings.Jumps {
+		if delay := time.Until(jump.At); delay > 0 {
+			time.AfterFunc(delay, func() { c.Jump(jump.By) })
+		} else {
+			c.Jump(jump.By)
+		}
+	}
+	return c
+}
+
+// Now returns the current time, without a monotonic reading.
+func (c *Clock) Now() time.Time {
+	now := time.Now().Round(0)
+	if c.scale != 1 {
+		now = c.origin.Add(time.Duration(float64(now.Sub(c.origin)) * c.scale))
+	}
+	return now.Add(time.Duration(c.offset.Load()))
+}
+
+// Scale returns the number of clock seconds per real second.
+func (c *Clock) Scale() float64 { return c.scale }
+
+// ToRealDuration returns the real time in which the clock advances by duration.
+func (c *Clock) ToRealDuration(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) / c.scale)
+}
+
+// Jump steps the clock by duration, and ends the waits whose deadline it passes.
+func (c *Clock) Jump(duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.offset.Add(int64(duration))
+	close(c.jumped)
+	c.jumped = make(chan struct{})
+}
+
+// Sleep waits until the clock has advanced by duration. It returns an error
+// only if ctx ends first.
+func (c *Clock) Sleep(ctx context.Context, duration time.Duration) error {
+	return c.WaitUntil(ctx, c.Now().Add(duration), nil)
+}
+
+// WaitUntil waits until the clock reaches deadline or wake is ready. A zero
+// deadline and a nil wake never end the wait. It returns an error only if ctx
+// ends first.
+func (c *Clock) WaitUntil(ctx context.Context, deadline time.Time, wake <-chan struct{}) error {
+	for ctx.Err() == nil {
+		var jumped <-chan struct{}
+		var expired <-chan time.Time
+		if !deadline.IsZero() {
+			c.mutex.Lock()
+			jumped = c.jumped
+			c.mutex.Unlock()
+			remaining := deadline.Sub(c.Now())
+			if remaining <= 0 {
+				return nil
+			}
+			expired = time.After(min(max(c.ToRealDuration(remaining), time.Nanosecond), maxTimerDuration))
+		}
+		select {
+		case <-wake:
+			return nil
+		case <-ctx.Done():
+		case <-jumped:
+		case <-expired:
+		}
+	}
+	return ctx.Err()
+}
+
+// Earliest returns the earlier of two deadlines, where zero means none.
+func Earliest(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}

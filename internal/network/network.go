@@ -1,0 +1,221 @@
+// Package network connects to relays by domain.
+//
+// Public returns the internet: DNS, the standard ports and the system's trust
+// roots. Load returns a local network that a File lists, and never uses DNS
+// for a relay domain. All outbound connections of the client and of the relay
+// go through a Network.
+package network
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/clock"
+)
+
+const (
+	connectTimeout   = 10 * time.Second
+	handshakeTimeout = 30 * time.Second
+	// fallbackDelay is the wait for one endpoint before the next is tried in
+	// parallel (RFC 8305, section 5).
+	fallbackDelay = 250 * time.Millisecond
+)
+
+// ErrUnknownDomain means that a domain does not exist or accepts no mail.
+var ErrUnknownDomain = errors.New("unknown domain")
+
+// Service is one of the listeners of a relay.
+type Service int
+
+// The services of a relay. Submission, IMAP and HTTPS use implicit TLS.
+const (
+	SMTP Service = iota
+	Submission
+	IMAP
+	HTTPS
+)
+
+// Services returns every Service.
+func Services() []Service { return []Service{SMTP, Submission, IMAP, HTTPS} }
+
+func (s Service) String() string {
+	return [...]string{SMTP: "smtp", Submission: "submission", IMAP: "imap", HTTPS: "https"}[s]
+}
+
+// StandardPort returns the port of the service on the internet.
+func (s Service) StandardPort() int {
+	return [...]int{SMTP: 25, Submission: 465, IMAP: 993, HTTPS: 443}[s]
+}
+
+// DialFunc opens a connection, as net.Dialer.DialContext does.
+type DialFunc func(ctx context.Context, network, hostPort string) (net.Conn, error)
+
+// Endpoint is one address at which a relay offers a service.
+type Endpoint struct {
+	// HostPort is the address to connect to.
+	HostPort string
+	// ServerName is the name that the TLS certificate must have.
+	ServerName string
+}
+
+type resolver interface {
+	// resolve returns at least one endpoint, in order of preference.
+	resolve(ctx context.Context, domain string, service Service) ([]Endpoint, error)
+	lookupTXT(ctx context.Context, name string) ([]string, error)
+}
+
+// Network is safe for concurrent use.
+type Network struct {
+	resolver resolver
+	roots    *x509.CertPool // nil: the system's
+	clock    *clock.Clock
+	dial     DialFunc
+	domains  []string
+}
+
+// Clock returns the clock that the processes of this network share.
+func (n *Network) Clock() *clock.Clock { return n.clock }
+
+// Domains returns the relays of a local network, and nil for the internet.
+// The caller must not modify the result.
+func (n *Network) Domains() []string { return n.domains }
+
+// IsLocal reports whether a network file defines the network.
+func (n *Network) IsLocal() bool { return n.roots != nil }
+
+// WithDialer returns a copy of n that opens its TCP connections with dial.
+func (n *Network) WithDialer(dial DialFunc) *Network {
+	derived := *n
+	derived.dial = dial
+	return &derived
+}
+
+// WithClock returns a copy of n that uses c.
+func (n *Network) WithClock(c *clock.Clock) *Network {
+	derived := *n
+	derived.clock = c
+	return &derived
+}
+
+// LookupTXT returns the TXT records of name. Failures are *net.DNSError.
+func (n *Network) LookupTXT(ctx context.Context, name string) ([]string, error) {
+	return n.resolver.lookupTXT(ctx, name)
+}
+
+// TLSConfig returns a new client configuration that verifies serverName
+// against the network's trust roots.
+func (n *Network) TLSConfig(serverName string) *tls.Config {
+	return &tls.Config{ServerName: serverName, RootCAs: n.roots, MinVersion: tls.VersionTLS12}
+}
+
+// Dial opens a TCP connection to one of the endpoints of a relay's service.
+func (n *Network) Dial(ctx context.Context, domain string, service Service) (net.Conn, error) {
+	connection, _, err := n.DialEndpoint(ctx, domain, service)
+	return connection, err
+}
+
+// DialEndpoint is Dial, and also returns the endpoint that answered. STARTTLS
+// needs its ServerName, which for SMTP on the internet is the MX host.
+func (n *Network) DialEndpoint(ctx context.Context, domain string, service Service) (net.Conn, Endpoint, error) {
+	return n.connect(ctx, domain, service, n.dialTCP)
+}
+
+// DialTLS opens a verified TLS connection to a relay's service. A node that
+// accepts the connection but does not finish the handshake counts as down.
+func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (net.Conn, error) {
+	connection, _, err := n.connect(ctx, domain, service, n.dialTLS)
+	return connection, err
+}
+
+// NewHTTPTransport returns a transport with its own connection pool, for URLs
+// of the form https://DOMAIN/path.
+func (n *Network) NewHTTPTransport() *http.Transport {
+	return &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, hostPort string) (net.Conn, error) {
+			domain, _, err := net.SplitHostPort(hostPort)
+			if err != nil {
+				return nil, err
+			}
+			return n.DialTLS(ctx, domain, HTTPS)
+		},
+		DialContext: func(_ context.Context, _, hostPort string) (net.Conn, error) {
+			return nil, fmt.Errorf("connect to %s: HTTP without TLS is not allowed", hostPort)
+		},
+		IdleConnTimeout:    90 * time.Second,
+		DisableCompression: true,
+	}
+}
+
+func (n *Network) dialTCP(ctx context.Context, endpoint Endpoint) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return n.dial(ctx, "tcp", endpoint.HostPort)
+}
+
+func (n *Network) dialTLS(ctx context.Context, endpoint Endpoint) (net.Conn, error) {
+	connection, err := n.dialTCP(ctx, endpoint)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	secured := tls.Client(connection, n.TLSConfig(endpoint.ServerName))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		connection.Close()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return secured, nil
+}
+
+// connect returns the first connection that open establishes. It starts on the
+// next endpoint as soon as one fails, or after fallbackDelay.
+func (n *Network) connect(ctx context.Context, domain string, service Service, open func(context.Context, Endpoint) (net.Conn, error)) (net.Conn, Endpoint, error) {
+	endpoints, err := n.resolver.resolve(ctx, domain, service)
+	if err != nil {
+		return nil, Endpoint{}, fmt.Errorf("connect to %s (%s): %w", domain, service, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		attempts sync.WaitGroup
+		first    sync.Once
+		winner   net.Conn
+		answered Endpoint
+		failures = make([]error, len(endpoints))
+	)
+	for index, endpoint := range endpoints {
+		finished := make(chan struct{})
+		attempts.Go(func() {
+			defer close(finished)
+			connection, err := open(ctx, endpoint)
+			if failures[index] = err; err != nil {
+				return
+			}
+			first.Do(func() { winner, answered, connection = connection, endpoint, nil })
+			cancel()
+			if connection != nil {
+				connection.Close()
+			}
+		})
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		case <-time.After(fallbackDelay):
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	attempts.Wait()
+	if winner == nil {
+		return nil, Endpoint{}, fmt.Errorf("connect to %s (%s): %w", domain, service, errors.Join(failures...))
+	}
+	return winner, answered, nil
+}
