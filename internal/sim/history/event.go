@@ -1,0 +1,152 @@
+// Package history records what simulated clients saved, sent and fetched.
+//
+// Each client process appends events to its own file with a [Writer]. Package
+// check reads the files of one host with [ReadDirectory] and judges the
+// promises from them. Start with [Kind], which lists the fields of each event.
+//
+// The file format is versioned. Kind values and field positions are part of
+// it: add new ones at the end.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Kind says what an Event reports. Every event sets At, and every event except
+// the fault events sets User and Device. Each constant names its other fields.
+//
+// A process can be killed between a commit and the event that reports it. The
+// audit events, which are recorded after the run from the profiles, therefore
+// repeat the final state, and the checker accepts any event more than once
+// unless its comment says otherwise.
+type Kind uint8
+
+// The event kinds.
+const (
+	// DeviceOnline: the device started to run, or restarted after a crash.
+	DeviceOnline Kind = iota + 1
+	// DeviceOffline: the device stopped on schedule.
+	DeviceOffline
+	// DeviceLost: the device and its profile are gone permanently.
+	DeviceLost
+	// ChangeRequested: recorded before the call that changes the relay list.
+	ChangeRequested
+	// ChangeSaved: a change is in the durable outbox. Version, List.
+	ChangeSaved
+	// AnnouncementUploaded: an upload or amendment was sent to a relay.
+	// Message (digest of the announcement ID), Mailbox (digest of the relay's
+	// host), Version, Count (chunks, 0 if unchanged), Reference (when the
+	// release is due, 0 if unknown), Flags (Unacknowledged).
+	AnnouncementUploaded
+	// AnnouncementReleased: a relay reported the release. Message, Mailbox, Count.
+	AnnouncementReleased
+	// AnnouncementCancelled: a relay confirmed the cancellation. Message, Mailbox.
+	AnnouncementCancelled
+	// UpdateFetched: an update was read from a mailbox, by a device or by the
+	// audit. Peer (the user whose list it carries), Version, List, Message
+	// (digest of the encrypted payload), Mailbox (digest of the address), UID,
+	// Count (key packets), Size (bytes), Reference (arrival in the mailbox, 0
+	// if unknown), Flags, Text (the cause of a privacy or format flag).
+	UpdateFetched
+	// ContactUpdated: the device stored a list for a contact. Peer, Version, List.
+	// The events of one device must be recorded in commit order.
+	ContactUpdated
+	// ChatSent: a chat message is in the sender's durable outbox. Peer (the
+	// recipient), Message (an identifier that is unique in the run).
+	ChatSent
+	// ChatStored: the device stored a chat message. Peer (the sender), Message,
+	// Reference (when the send was scheduled), Flags (ViaOldAddress). A second
+	// event for the same message and device is a duplicate.
+	ChatStored
+	// AccountAudited: the device's own list after the run. Version, List. It
+	// also declares that the device's contacts and inbox were audited.
+	AccountAudited
+	// ContactAudited: a stored contact after the run. Peer, Version, List.
+	// Contacts that never changed their list may be omitted.
+	ContactAudited
+	// ChatAudited: one row of the device's inbox after the run. Peer, Message.
+	// A second event for the same message and device is a duplicate.
+	ChatAudited
+	// FaultStarted: a fault fired. Text (the kind of fault), Message (a number
+	// that is unique in the run and pairs it with FaultEnded).
+	FaultStarted
+	// FaultEnded: the fault was undone. Message.
+	FaultEnded
+
+	kindLimit
+)
+
+// Flags qualify an event.
+type Flags uint32
+
+// The event flags.
+const (
+	// Audited marks an update that the audit read, rather than a running device.
+	Audited Flags = 1 << iota
+	// Decrypted marks an update that was decrypted with the recipient's own key.
+	Decrypted
+	// Unreadable marks an update that the recipient cannot decrypt or verify.
+	Unreadable
+	// RevealsRecipient marks an update that identifies another recipient.
+	RevealsRecipient
+	// Injected marks an update that a fault replayed or forged.
+	Injected
+	// Unacknowledged marks an upload whose reply has not arrived.
+	Unacknowledged
+	// ViaOldAddress marks a chat message that was sent to a removed address.
+	ViaOldAddress
+)
+
+// Event is one observation. Fields that a Kind does not use stay zero and take
+// no space in the file.
+type Event struct {
+	Kind Kind
+	// At is the time since the start of the run on the scenario's clock: scaled
+	// and jumped, but without the offset of a device with a wrong clock.
+	At time.Duration
+	// User is the index in the population of the user who observed the event.
+	User uint32
+	// Device is the index of the device among the user's devices.
+	Device uint32
+	// Peer is the index of the other user.
+	Peer uint32
+	// Version is the version of a relay list.
+	Version uint32
+	// List is the DigestList of a relay list.
+	List uint64
+	// Message identifies a chat message, payload, announcement or fault.
+	Message uint64
+	// Mailbox is the Digest of an address or of a relay's host.
+	Mailbox uint64
+	// UID is the IMAP UID of a fetched message.
+	UID uint32
+	// Count is a number of chunks or key packets.
+	Count uint32
+	// Size is a length in bytes.
+	Size uint32
+	// Reference is a second time, on the same clock as At.
+	Reference time.Duration
+	Flags     Flags
+	// Text is at most MaxTextLength bytes; the writer truncates the rest.
+	Text string
+}
+
+// Digest returns a 64-bit digest that is the same in every process.
+func Digest[Data ~string | ~[]byte](data Data) uint64 {
+	sum := sha256.Sum256([]byte(data))
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// DigestList returns the digest of a set of addresses, in any order.
+func DigestList[Address ~string](addresses []Address) uint64 {
+	sorted := make([]string, len(addresses))
+	for index, address := range addresses {
+		sorted[index] = string(address)
+	}
+	slices.Sort(sorted)
+	return Digest(strings.Join(sorted, ","))
+}
