@@ -1,0 +1,206 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/vostok/internal/address"
+)
+
+// ConfigFileName is the name of the configuration file in a relay directory.
+const ConfigFileName = "relay.toml"
+
+// configVersion is the only format version of the configuration file.
+const configVersion = 1
+
+const day = 24 * time.Hour
+
+// Config is the whole configuration of a relay. Relative file names in it are
+// relative to Directory.
+type Config struct {
+	// Directory holds the configuration file, the keys and the store.
+	Directory string `toml:"-"`
+
+	Version int    `toml:"version" comment:"Format version of this file."`
+	Domain  string `toml:"domain" comment:"Mail domain of the relay. It cannot change after the first start."`
+
+	Listen    ListenConfig    `toml:"listen" comment:"Listen addresses, as host:port. An empty host means all interfaces."`
+	TLS       TLSConfig       `toml:"tls"`
+	DKIM      DKIMConfig      `toml:"dkim"`
+	Limits    LimitsConfig    `toml:"limits"`
+	Outbox    OutboxConfig    `toml:"outbox" comment:"Announcements of relay changes."`
+	Retention RetentionConfig `toml:"retention"`
+}
+
+// ListenConfig holds the listen address of each public service.
+type ListenConfig struct {
+	SMTP       string `toml:"smtp" comment:"Mail from other relays, with STARTTLS."`
+	Submission string `toml:"submission" comment:"Mail from users, with implicit TLS."`
+	IMAP       string `toml:"imap" comment:"IMAP, with implicit TLS."`
+	HTTPS      string `toml:"https" comment:"The HTTPS API."`
+}
+
+// TLSConfig names the server certificate of the relay's domain.
+type TLSConfig struct {
+	CertificateFile string `toml:"certificate_file" comment:"PEM certificate chain for the domain."`
+	KeyFile         string `toml:"key_file" comment:"PEM private key of the certificate."`
+}
+
+// DKIMConfig names the key that signs outgoing mail.
+type DKIMConfig struct {
+	Selector string `toml:"selector" comment:"The public key is published at <selector>._domainkey.<domain>."`
+	KeyFile  string `toml:"key_file" comment:"PEM private key that signs outgoing mail."`
+}
+
+// LimitsConfig holds the size limits.
+type LimitsConfig struct {
+	MessageBytes int64 `toml:"message_bytes" comment:"Larger messages are refused."`
+	MailboxBytes int64 `toml:"mailbox_bytes" comment:"A mailbox with this much chat defers new chat. Nothing is evicted."`
+}
+
+// OutboxConfig holds the timers of the announcement outbox. Clients choose the
+// hold time of each announcement.
+type OutboxConfig struct {
+	RestartGrace Duration `toml:"restart_grace" comment:"After an outage, how long an overdue announcement waits for its cancellation."`
+}
+
+// RetentionConfig says how long the relay keeps data.
+type RetentionConfig struct {
+	Drain Duration `toml:"drain" comment:"How long a removed address accepts and forwards mail."`
+}
+
+// Duration is a time.Duration that TOML holds as text, such as "90s" or "720h".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) {
+	return []byte(time.Duration(d).String()), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+// NewConfig returns the default configuration for a domain.
+func NewConfig(directory, domain string) Config {
+	return Config{
+		Directory: directory,
+		Version:   configVersion,
+		Domain:    domain,
+		Listen:    ListenConfig{SMTP: ":25", Submission: ":465", IMAP: ":993", HTTPS: ":443"},
+		TLS:       TLSConfig{CertificateFile: "tls.crt", KeyFile: "tls.key"},
+		DKIM:      DKIMConfig{Selector: "vostok", KeyFile: "dkim.key"},
+		Limits:    LimitsConfig{MessageBytes: 50 << 20, MailboxBytes: 500 << 20},
+		Outbox:    OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
+		Retention: RetentionConfig{Drain: Duration(30 * day)},
+	}
+}
+
+// LoadConfig reads and validates the configuration file in directory. Options
+// that the file omits have their defaults.
+func LoadConfig(directory string) (Config, error) {
+	path := filepath.Join(directory, ConfigFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return Config{}, fmt.Errorf("%s does not exist; create it with `vostok relay init`", path)
+	}
+	if err != nil {
+		return Config{}, err
+	}
+	config, err := parseConfig(directory, content)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+func parseConfig(directory string, content []byte) (Config, error) {
+	config := NewConfig(directory, "")
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&config); err != nil {
+		return Config{}, describeTOMLError(err)
+	}
+	return config, config.validate()
+}
+
+// describeTOMLError adds the line number, which go-toml's messages omit.
+func describeTOMLError(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(unknown.Errors) > 0 {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown option %q", line, unknown.Errors[0].Key())
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// validate checks every option and normalizes the domain.
+func (c *Config) validate() error {
+	if c.Version != configVersion {
+		return fmt.Errorf("version is %d, but this program reads version %d", c.Version, configVersion)
+	}
+	domain, err := address.ParseRelay(c.Domain)
+	if err != nil {
+		return fmt.Errorf("domain: %w", err)
+	}
+	c.Domain = domain
+	return errors.Join(
+		checkListenAddress("listen.smtp", c.Listen.SMTP),
+		checkListenAddress("listen.submission", c.Listen.Submission),
+		checkListenAddress("listen.imap", c.Listen.IMAP),
+		checkListenAddress("listen.https", c.Listen.HTTPS),
+		checkNotEmpty("tls.certificate_file", c.TLS.CertificateFile),
+		checkNotEmpty("tls.key_file", c.TLS.KeyFile),
+		checkNotEmpty("dkim.selector", c.DKIM.Selector),
+		checkNotEmpty("dkim.key_file", c.DKIM.KeyFile),
+		checkPositive("limits.message_bytes", c.Limits.MessageBytes),
+		checkPositive("limits.mailbox_bytes", c.Limits.MailboxBytes),
+		checkPositive("outbox.restart_grace", time.Duration(c.Outbox.RestartGrace)),
+		checkPositive("retention.drain", time.Duration(c.Retention.Drain)),
+	)
+}
+
+func checkListenAddress(option, value string) error {
+	_, port, err := net.SplitHostPort(value)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected host:port: %w", option, value, err)
+	}
+	return nil
+}
+
+func checkNotEmpty(option, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s is empty", option)
+	}
+	return nil
+}
+
+func checkPositive[Number ~int | ~int64](option string, value Number) error {
+	if value <= 0 {
+		return fmt.Errorf("%s is %v, expected a value greater than 0", option, value)
+	}
+	return nil
+}
+
+// resolvePath returns the path of a file that the configuration names.
+func (c *Config) resolvePath(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(c.Directory, name)
+}
