@@ -1,0 +1,107 @@
+// Package envelope defines the message in transit and the per-recipient result
+// that the relay's servers, queue and mailboxes exchange.
+package envelope
+
+import (
+	"fmt"
+
+	"example.org/vostok/internal/address"
+)
+
+// Class selects the queue priority and the quota of a message. Its values are
+// stored on disk.
+type Class byte
+
+// The classes of messages.
+const (
+	// Chat is all mail other than key updates.
+	Chat Class = iota
+	// Update is a key update.
+	Update
+)
+
+// String returns the name of the class.
+func (c Class) String() string {
+	if c == Update {
+		return "update"
+	}
+	return "chat"
+}
+
+// ClassifySender returns Update for a relay's reserved update address, and Chat
+// for any other sender.
+func ClassifySender(from address.Address) Class {
+	if from != "" && from == address.UpdateSender(from.Domain()) {
+		return Update
+	}
+	return Chat
+}
+
+// Envelope is one message with its recipients. Functions that take an Envelope
+// do not modify its slices.
+type Envelope struct {
+	// From is the SMTP reverse path. It is empty for a bounce.
+	From address.Address
+	// Recipients are the SMTP forward paths.
+	Recipients []address.Address
+	// Class is Chat or Update.
+	Class Class
+	// Data is the RFC 5322 message, with CRLF line ends.
+	Data []byte
+	// SourceDomain is the authenticated domain of the sending relay. It scopes
+	// DeduplicationKey and is charged for the update quota.
+	SourceDomain string
+	// DeduplicationKey, unless empty, is equal in every retry of this message.
+	// A recipient gets at most one message per SourceDomain and key.
+	DeduplicationKey []byte
+}
+
+// Status is the outcome of a delivery attempt. The zero value is Deferred, so
+// a result that was never set causes a retry and no loss.
+type Status byte
+
+// The outcomes of a delivery attempt. The values are stored on disk.
+const (
+	// Deferred means that the sender must retry.
+	Deferred Status = iota
+	// Delivered means that the receiver is responsible for the message.
+	Delivered
+	// Refused means that a retry cannot succeed.
+	Refused
+)
+
+// String returns the name of the status.
+func (s Status) String() string {
+	switch s {
+	case Delivered:
+		return "delivered"
+	case Refused:
+		return "refused"
+	default:
+		return "deferred"
+	}
+}
+
+// Result is the outcome for one recipient.
+type Result struct {
+	Status Status
+	// Code is the SMTP reply code (RFC 5321, section 4.2).
+	Code int
+	// Reason is text for the peer. It names no address.
+	Reason string
+}
+
+// NewResult returns the result that an SMTP reply code stands for.
+func NewResult(code int, reason string) Result {
+	status := Deferred
+	switch code / 100 {
+	case 2:
+		status = Delivered
+	case 5:
+		status = Refused
+	}
+	return Result{Status: status, Code: code, Reason: reason}
+}
+
+// String formats the result like an SMTP reply.
+func (r Result) String() string { return fmt.Sprintf("%d %s", r.Code, r.Reason) }
