@@ -1,0 +1,291 @@
+// Package account stores a relay's accounts and checks their passwords.
+//
+// An account is created at first login ([Service.Authenticate]), may be retired
+// at the end of a drain, and is finally deleted. Its row stays forever, so an
+// address is never given to anyone else.
+package account
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/store"
+)
+
+const tableAccounts = store.TableAccount // local part -> Account
+
+const (
+	// loginResolution bounds the writes caused by logins to one per account in
+	// this period.
+	loginResolution = 24 * time.Hour
+	// inactivityGap is the time without a login that restarts ActiveSince.
+	inactivityGap = 30 * 24 * time.Hour
+)
+
+// ErrDenied matches every error for which a retry with the same credentials
+// cannot succeed. The text of such an error is safe to show to the peer.
+var ErrDenied = errors.New("login denied")
+
+// Errors that callers distinguish. Each matches ErrDenied.
+var (
+	ErrWrongPassword = fmt.Errorf("%w: wrong password, or the address is taken", ErrDenied)
+	ErrRetired       = fmt.Errorf("%w: the address is retired", ErrDenied)
+	ErrExists        = fmt.Errorf("%w: the address is taken", ErrDenied)
+)
+
+// State is the stage of an account's life. Its values are stored on disk.
+type State byte
+
+// The states of an account, in the order in which it passes through them.
+const (
+	// Active accounts send and receive mail.
+	Active State = iota
+	// Retired accounts can only fetch the mail that they already hold.
+	Retired
+	// Deleted accounts hold nothing and cannot log in.
+	Deleted
+)
+
+// Account is the stored state of one address.
+type Account struct {
+	Address address.Address
+	State   State
+	// Nonce is random. It differs when the address is created again on a relay
+	// that lost its disk.
+	Nonce uint32
+	// LastLogin is accurate to one day.
+	LastLogin time.Time
+	// ActiveSince is the first login after the latest gap of 30 days.
+	ActiveSince time.Time
+	// RetiredAt is zero for an account that was never retired.
+	RetiredAt time.Time
+
+	verifier verifier
+}
+
+// Dependencies are the collaborators of a Service. All are required.
+type Dependencies struct {
+	Store  *store.Store
+	Clock  *clock.Clock
+	Domain string
+}
+
+// Service manages the accounts of one domain. It is safe for concurrent use.
+type Service struct {
+	store  *store.Store
+	clock  *clock.Clock
+	domain string
+	hasher *hasher
+}
+
+// New returns a Service.
+func New(dependencies Dependencies) *Service {
+	return &Service{store: dependencies.Store, clock: dependencies.Clock, domain: dependencies.Domain, hasher: newHasher()}
+}
+
+// Domain returns the domain of all accounts.
+func (s *Service) Domain() string { return s.domain }
+
+// Authenticate checks the password of an active account, and creates the
+// account durably if the address was never used. An error that does not match
+// ErrDenied is temporary.
+func (s *Service) Authenticate(ctx context.Context, owner address.Address, password string) error {
+	account, err := s.Login(ctx, owner, password)
+	if err == nil && account.State != Active {
+		return ErrRetired
+	}
+	return err
+}
+
+// Login is like Authenticate, but also accepts a retired account. Use it for
+// operations that fetch or acknowledge mail.
+func (s *Service) Login(ctx context.Context, owner address.Address, password string) (Account, error) {
+	var account Account
+	var found bool
+	err := s.store.View(ctx, func(reader store.Reader) (err error) {
+		account, found, err = s.Get(reader, owner)
+		return err
+	})
+	if err != nil {
+		return Account{}, err
+	}
+	if !found {
+		if err := s.signUp(ctx, owner, password); err != nil && !errors.Is(err, ErrExists) {
+			return Account{}, err
+		}
+		return s.Login(ctx, owner, password)
+	}
+	if account.State == Deleted {
+		return Account{}, ErrRetired
+	}
+	if err := s.hasher.checkPassword(ctx, account.verifier, password); err != nil {
+		return Account{}, err
+	}
+	if s.clock.Now().Sub(account.LastLogin) < loginResolution {
+		return account, nil
+	}
+	return account, s.store.Update(ctx, func(tx *store.Tx) error {
+		return s.modifyAccount(tx, owner, s.recordLogin)
+	})
+}
+
+func (s *Service) recordLogin(account *Account) {
+	now := s.clock.Now()
+	if now.Sub(account.LastLogin) > inactivityGap {
+		account.ActiveSince = now
+	}
+	account.LastLogin = now
+}
+
+// signUp hashes outside the transaction, because a slow hash would delay all
+// other writes.
+func (s *Service) signUp(ctx context.Context, owner address.Address, password string) error {
+	account, err := s.buildAccount(ctx, owner, password)
+	if err != nil {
+		return err
+	}
+	return s.store.Update(ctx, func(tx *store.Tx) error { return s.insertAccount(tx, account) })
+}
+
+// Create adds an account, or returns ErrExists. It hashes the password inside
+// the transaction, so it is meant for bulk loading with generated passwords.
+func (s *Service) Create(tx *store.Tx, owner address.Address, password string) error {
+	account, err := s.buildAccount(context.Background(), owner, password)
+	if err != nil {
+		return err
+	}
+	return s.insertAccount(tx, account)
+}
+
+func (s *Service) buildAccount(ctx context.Context, owner address.Address, password string) (Account, error) {
+	if err := s.checkNewAddress(owner); err != nil {
+		return Account{}, err
+	}
+	verifier, err := s.hasher.newVerifier(ctx, password)
+	if err != nil {
+		return Account{}, err
+	}
+	now := s.clock.Now()
+	return Account{Address: owner, Nonce: rand.Uint32(), LastLogin: now, ActiveSince: now, verifier: verifier}, nil
+}
+
+func (s *Service) insertAccount(tx *store.Tx, account Account) error {
+	_, found, err := s.Get(tx, account.Address)
+	if err != nil {
+		return err
+	}
+	if found {
+		return ErrExists
+	}
+	putAccount(tx, account)
+	return nil
+}
+
+func (s *Service) checkNewAddress(owner address.Address) error {
+	switch local := owner.Local(); {
+	case owner.Domain() != s.domain:
+		return fmt.Errorf("%w: this relay serves only addresses at %s", ErrDenied, s.domain)
+	case IsReserved(local):
+		return fmt.Errorf("%w: the address is reserved", ErrDenied)
+	case strings.Trim(local, "abcdefghijklmnopqrstuvwxyz0123456789._-") != "":
+		return fmt.Errorf("%w: the local part may contain only letters, digits, '.', '_' and '-'", ErrDenied)
+	}
+	return nil
+}
+
+// IsReserved reports whether nobody can sign up with the given local part. The
+// list has the relay's own senders, the role names of RFC 2142, and the names
+// that certificate authorities accept as proof of control of a domain.
+func IsReserved(local string) bool {
+	return slices.Contains([]string{
+		address.UpdateLocalPart, "mailer-daemon", "noreply", "no-reply", "root",
+		"postmaster", "abuse", "noc", "security", "hostmaster", "webmaster", "admin", "administrator",
+	}, local)
+}
+
+// Retire makes the address refuse mail forever. It does nothing to an account
+// that is missing, retired or deleted.
+func (s *Service) Retire(tx *store.Tx, owner address.Address) error {
+	return s.modifyAccount(tx, owner, func(account *Account) {
+		if account.State == Active {
+			account.State, account.RetiredAt = Retired, s.clock.Now()
+		}
+	})
+}
+
+// Delete erases everything about the account except that its address was used.
+// The caller deletes the mail.
+func (s *Service) Delete(tx *store.Tx, owner address.Address) error {
+	return s.modifyAccount(tx, owner, func(account *Account) {
+		*account = Account{Address: owner, State: Deleted}
+	})
+}
+
+func (s *Service) modifyAccount(tx *store.Tx, owner address.Address, modify func(*Account)) error {
+	account, found, err := s.Get(tx, owner)
+	if err != nil || !found || account.State == Deleted {
+		return err
+	}
+	modify(&account)
+	putAccount(tx, account)
+	return nil
+}
+
+// Get returns the account of owner, in any state.
+func (s *Service) Get(reader store.Reader, owner address.Address) (account Account, found bool, err error) {
+	if owner.Domain() != s.domain {
+		return Account{}, false, nil
+	}
+	value, found, err := reader.Get(buildKey(owner))
+	if err != nil || !found {
+		return Account{}, false, err
+	}
+	account, err = decodeAccount(owner, value)
+	return account, err == nil, err
+}
+
+// Scan visits the accounts that follow after, in a stable order and in any
+// state. An empty after starts at the first account.
+func (s *Service) Scan(reader store.Reader, after address.Address, visit func(Account) (more bool, err error)) error {
+	upper := store.NewKey(tableAccounts).End()
+	return reader.Scan(buildKey(after).End(), upper, func(key, value []byte) (bool, error) {
+		local := store.NewKeyDecoder(key).ReadString()
+		account, err := decodeAccount(address.Address(local+"@"+s.domain), value)
+		if err != nil {
+			return false, err
+		}
+		return visit(account)
+	})
+}
+
+func buildKey(owner address.Address) store.Key {
+	return store.NewKey(tableAccounts).AppendString(owner.Local())
+}
+
+func putAccount(tx *store.Tx, account Account) {
+	tx.Set(buildKey(account.Address), store.NewEncoder(1).
+		PutUint(uint64(account.State)).PutUint(uint64(account.Nonce)).
+		PutTime(account.LastLogin).PutTime(account.ActiveSince).PutTime(account.RetiredAt).
+		PutUint(uint64(account.verifier.scheme)).PutBytes(account.verifier.salt).PutBytes(account.verifier.digest).
+		Bytes())
+}
+
+func decodeAccount(owner address.Address, value []byte) (Account, error) {
+	row := store.NewDecoder(value, 1)
+	account := Account{
+		Address: owner, State: State(row.ReadUint()), Nonce: uint32(row.ReadUint()),
+		LastLogin: row.ReadTime(), ActiveSince: row.ReadTime(), RetiredAt: row.ReadTime(),
+		verifier: verifier{scheme: scheme(row.ReadUint()), salt: row.ReadBytes(), digest: row.ReadBytes()},
+	}
+	if err := row.Finish(); err != nil {
+		return Account{}, fmt.Errorf("read account: %w", err)
+	}
+	return account, nil
+}

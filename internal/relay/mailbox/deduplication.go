@@ -1,0 +1,56 @@
+package mailbox
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+// deliveryRecord lists the local parts that already got one message. It commits
+// with the delivery, so a retry after a lost reply or a crash finds it.
+type deliveryRecord struct {
+	key        store.Key // nil if the message has no deduplication key
+	updated    time.Time
+	recipients map[string]bool
+}
+
+func loadDeliveryRecord(reader store.Reader, message envelope.Envelope) (deliveryRecord, error) {
+	if len(message.DeduplicationKey) == 0 {
+		return deliveryRecord{recipients: map[string]bool{}}, nil
+	}
+	digest := sha256.Sum256(store.NewEncoder(1).PutString(message.SourceDomain).PutBytes(message.DeduplicationKey).Bytes())
+	key := store.NewKey(tableDeduplication).AppendBytes(digest[:16])
+	value, found, err := reader.Get(key)
+	if err != nil || !found {
+		return deliveryRecord{key: key, recipients: map[string]bool{}}, err
+	}
+	return decodeDeliveryRecord(key, value)
+}
+
+func decodeDeliveryRecord(key store.Key, value []byte) (deliveryRecord, error) {
+	row := store.NewDecoder(value, 1)
+	record := deliveryRecord{key: key, updated: row.ReadTime(), recipients: map[string]bool{}}
+	for range row.ReadCount() {
+		record.recipients[row.ReadString()] = true
+	}
+	if err := row.Finish(); err != nil {
+		return deliveryRecord{}, fmt.Errorf("read delivery record: %w", err)
+	}
+	return record, nil
+}
+
+func (r deliveryRecord) save(tx *store.Tx, now time.Time) {
+	if r.key == nil {
+		return
+	}
+	row := store.NewEncoder(1).PutTime(now).PutUint(uint64(len(r.recipients)))
+	for _, local := range slices.Sorted(maps.Keys(r.recipients)) {
+		row.PutString(local)
+	}
+	tx.Set(r.key, row.Bytes())
+}

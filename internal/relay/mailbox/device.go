@@ -1,0 +1,85 @@
+package mailbox
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/store"
+)
+
+// Limits on linked devices.
+const (
+	MaxDevices        = 32
+	MaxDeviceIDLength = 64
+)
+
+// ErrInvalidDevice matches the errors of SetDeviceCursor that the request
+// caused. Their text is safe to show to the peer.
+var ErrInvalidDevice = errors.New("invalid device")
+
+// SetDeviceCursor links the device if it is new, records that it has stored
+// every message up to and including uid, and deletes the mail that all linked
+// devices have. A cursor never moves backwards.
+//
+// If uidValidity is not the mailbox's (zero never is), or if uid was never
+// assigned, the device has seen a different history of the mailbox. The call
+// then links the device and acknowledges nothing.
+func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID string, uidValidity, uid uint32) error {
+	if deviceID == "" || len(deviceID) > MaxDeviceIDLength {
+		return fmt.Errorf("%w: the ID has %d bytes, expected 1 to %d", ErrInvalidDevice, len(deviceID), MaxDeviceIDLength)
+	}
+	status, err := s.GetStatus(tx, owner)
+	if err != nil {
+		return err
+	}
+	current, err := loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(current.devices, func(device Device) bool { return device.ID == deviceID })
+	if index < 0 {
+		if index = len(current.devices); index >= MaxDevices {
+			return fmt.Errorf("%w: the account already has %d devices, which is the limit", ErrInvalidDevice, MaxDevices)
+		}
+		current.devices = append(current.devices, Device{ID: deviceID})
+	}
+	device := &current.devices[index]
+	device.LastSeen = s.clock.Now()
+	if uidValidity == status.UIDValidity && uid < status.NextUID {
+		device.Cursor = max(device.Cursor, uid)
+	}
+	return s.saveDevices(tx, current)
+}
+
+// RemoveDevice unlinks a device, and deletes the mail that only it lacked.
+// Removing the last device deletes nothing. An unknown device is no error.
+func (s *Service) RemoveDevice(tx *store.Tx, owner address.Address, deviceID string) error {
+	current, err := loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	current.devices = slices.DeleteFunc(current.devices, func(device Device) bool { return device.ID == deviceID })
+	return s.saveDevices(tx, current)
+}
+
+// ListDevices returns the devices linked to owner's mailbox.
+func (s *Service) ListDevices(reader store.Reader, owner address.Address) ([]Device, error) {
+	current, err := loadState(reader, owner)
+	if err != nil {
+		return nil, err
+	}
+	return current.devices, nil
+}
+
+// saveDevices deletes the mail that every linked device has, and saves current.
+func (s *Service) saveDevices(tx *store.Tx, current *state) error {
+	if len(current.devices) > 0 {
+		if err := current.deleteMessagesThrough(tx, current.getLowestCursor()); err != nil {
+			return err
+		}
+	}
+	s.saveState(tx, current)
+	return nil
+}

@@ -1,0 +1,160 @@
+package mailbox
+
+import (
+	"fmt"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+// Flags is a set of IMAP system flags. Its bits are stored on disk.
+type Flags byte
+
+// The system flags (RFC 3501, section 2.3.2).
+const (
+	FlagSeen Flags = 1 << iota
+	FlagAnswered
+	FlagFlagged
+	FlagDeleted
+	FlagDraft
+)
+
+// Message describes a stored message. [Service.ReadMessage] returns its bytes.
+type Message struct {
+	UID uint32
+	// From is the envelope sender. It is empty for a bounce.
+	From     address.Address
+	Class    envelope.Class
+	Size     int64
+	Received time.Time
+	Flags    Flags
+
+	blob store.BlobID
+	// chargedSource is the sending relay whose share of the update quota holds
+	// the message, or empty for the unmetered part.
+	chargedSource string
+}
+
+func buildMessageKey(owner address.Address, uid uint32) store.Key {
+	return buildOwnerKey(tableMessages, owner).AppendUint32(uid)
+}
+
+func putMessage(tx *store.Tx, owner address.Address, message Message) {
+	tx.Set(buildMessageKey(owner, message.UID), store.NewEncoder(1).
+		PutString(string(message.From)).PutUint(uint64(message.Class)).PutInt(message.Size).PutTime(message.Received).
+		PutUint(uint64(message.Flags)).PutUint(uint64(message.blob)).PutString(message.chargedSource).Bytes())
+}
+
+func decodeMessage(key, value []byte) (Message, error) {
+	fields := store.NewKeyDecoder(key)
+	fields.ReadString()
+	row := store.NewDecoder(value, 1)
+	message := Message{
+		UID:  fields.ReadUint32(),
+		From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), Size: row.ReadInt(), Received: row.ReadTime(),
+		Flags: Flags(row.ReadUint()), blob: store.BlobID(row.ReadUint()), chargedSource: row.ReadString(),
+	}
+	if err := row.Finish(); err != nil {
+		return Message{}, fmt.Errorf("read message row: %w", err)
+	}
+	return message, fields.Err()
+}
+
+// Scan visits the messages of owner with a UID of at least firstUID, in
+// ascending order, until visit returns false or an error.
+func (s *Service) Scan(reader store.Reader, owner address.Address, firstUID uint32, visit func(Message) (more bool, err error)) error {
+	current, err := loadState(reader, owner)
+	if err != nil {
+		return err
+	}
+	return current.scanMessages(reader, firstUID, visit)
+}
+
+func (current *state) scanMessages(reader store.Reader, firstUID uint32, visit func(Message) (bool, error)) error {
+	lower := buildMessageKey(current.owner, max(firstUID, current.firstUID))
+	return reader.Scan(lower, buildMessageKey(current.owner, current.nextUID), func(key, value []byte) (bool, error) {
+		message, err := decodeMessage(key, value)
+		if err != nil {
+			return false, err
+		}
+		return visit(message)
+	})
+}
+
+// GetMessage returns the message of owner with the given UID.
+func (s *Service) GetMessage(reader store.Reader, owner address.Address, uid uint32) (message Message, found bool, err error) {
+	key := buildMessageKey(owner, uid)
+	value, found, err := reader.Get(key)
+	if err != nil || !found {
+		return Message{}, false, err
+	}
+	message, err = decodeMessage(key, value)
+	return message, err == nil, err
+}
+
+// ReadMessage returns the RFC 5322 bytes of a message that was read from the
+// same reader. The caller must not modify them.
+func (s *Service) ReadMessage(reader store.Reader, message Message) ([]byte, error) {
+	return reader.GetBlob(message.blob)
+}
+
+// UpdateFlags clears and then sets flags of one message, and returns the result.
+func (s *Service) UpdateFlags(tx *store.Tx, owner address.Address, uid uint32, cleared, set Flags) (result Flags, found bool, err error) {
+	message, found, err := s.GetMessage(tx, owner, uid)
+	if err != nil || !found {
+		return 0, false, err
+	}
+	if flags := message.Flags&^cleared | set; flags != message.Flags {
+		message.Flags = flags
+		putMessage(tx, owner, message)
+	}
+	return message.Flags, true, nil
+}
+
+// Expunge deletes those of the given messages that have FlagDeleted and that no
+// linked device lacks.
+func (s *Service) Expunge(tx *store.Tx, owner address.Address, uids []uint32) error {
+	current, err := loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	for _, uid := range uids {
+		message, found, err := s.GetMessage(tx, owner, uid)
+		if err == nil && found && message.Flags&FlagDeleted != 0 && uid <= current.getLowestCursor() {
+			err = current.deleteMessage(tx, message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.saveState(tx, current)
+	return nil
+}
+
+// deleteMessage removes message. The caller saves the state.
+func (current *state) deleteMessage(tx *store.Tx, message Message) error {
+	tx.Delete(buildMessageKey(current.owner, message.UID))
+	if err := current.addUsage(tx, message, -1); err != nil {
+		return err
+	}
+	return tx.ReleaseBlob(message.blob, 1)
+}
+
+// deleteMessagesThrough removes the messages up to and including lastUID. The
+// caller saves the state.
+func (current *state) deleteMessagesThrough(tx *store.Tx, lastUID uint32) error {
+	lastUID = min(lastUID, current.nextUID-1)
+	if lastUID < current.firstUID {
+		return nil
+	}
+	err := current.scanMessages(tx, 0, func(message Message) (bool, error) {
+		if message.UID > lastUID {
+			return false, nil
+		}
+		return true, current.deleteMessage(tx, message)
+	})
+	current.firstUID = lastUID + 1
+	return err
+}
