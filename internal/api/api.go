@@ -1,0 +1,165 @@
+// Package api defines the HTTPS interface between a device and its relays: the
+// JSON bodies, their validation, and a client.
+//
+// Start at [Client]. A relay decodes the same types and calls their Validate
+// methods. Everything below [PathPrefix] stays compatible: fields are only
+// added, and both sides ignore fields that they do not know. Requests carry
+// durations, never device timestamps. docs/protocol.md is the specification.
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"example.org/vostok/internal/address"
+)
+
+// Paths of the resources. PathAnnouncements and PathDevices are followed by an
+// [ID]. Every path except PathInfo requires HTTP Basic authentication.
+const (
+	PathPrefix        = "/vostok/v1"
+	PathInfo          = PathPrefix + "/info"
+	PathAccount       = PathPrefix + "/account"
+	PathAnnouncements = PathPrefix + "/announcements/"
+	PathDevices       = PathPrefix + "/devices/"
+	PathDrain         = PathPrefix + "/drain"
+)
+
+const (
+	// MaxBodySize limits a request or response body, in bytes.
+	MaxBodySize = 16 << 20
+	// MaxAddresses is the maximum length of a relay list.
+	MaxAddresses = 5
+
+	minIDLength = 8
+	maxIDLength = 64
+)
+
+// ID identifies an announcement or a device within one account. It has 8 to 64
+// characters from a-z, 0-9 and "-".
+type ID string
+
+// ParseID validates text as an ID.
+func ParseID(text string) (ID, error) {
+	if len(text) < minIDLength || len(text) > maxIDLength {
+		return "", fmt.Errorf("identifier has %d characters, expected %d to %d", len(text), minIDLength, maxIDLength)
+	}
+	for _, character := range text {
+		if (character < 'a' || character > 'z') && (character < '0' || character > '9') && character != '-' {
+			return "", fmt.Errorf("identifier contains %q, expected only a-z, 0-9 and \"-\"", character)
+		}
+	}
+	return ID(text), nil
+}
+
+// Duration is a non-negative time.Duration that is encoded as a JSON number of
+// milliseconds.
+type Duration time.Duration
+
+// MarshalJSON encodes whole milliseconds. A negative duration becomes 0.
+func (d Duration) MarshalJSON() ([]byte, error) {
+	return strconv.AppendInt(nil, max(time.Duration(d).Milliseconds(), 0), 10), nil
+}
+
+// UnmarshalJSON rejects negative values and values that overflow.
+func (d *Duration) UnmarshalJSON(data []byte) error {
+	var milliseconds int64
+	if err := json.Unmarshal(data, &milliseconds); err != nil {
+		return fmt.Errorf("duration is not a whole number of milliseconds: %w", err)
+	}
+	if milliseconds < 0 || milliseconds > math.MaxInt64/int64(time.Millisecond) {
+		return fmt.Errorf("duration of %d ms is out of range", milliseconds)
+	}
+	*d = Duration(time.Duration(milliseconds) * time.Millisecond)
+	return nil
+}
+
+// Info describes a relay. It answers GET PathInfo and PUT PathAccount.
+type Info struct {
+	Domain string `json:"domain"`
+	// Time is the relay's clock.
+	Time     time.Time       `json:"time"`
+	Limits   Limits          `json:"limits"`
+	Shutdown *ShutdownNotice `json:"shutdown,omitempty"`
+}
+
+// Limits are the relay's configured limits.
+type Limits struct {
+	// MessageSize is the size of the largest accepted message, in bytes.
+	MessageSize int64 `json:"message_size"`
+	// DrainDuration is how long a removed address keeps accepting mail.
+	DrainDuration Duration `json:"drain_duration"`
+}
+
+// ShutdownNotice states that the relay is going to close.
+type ShutdownNotice struct {
+	Date            time.Time `json:"date"`
+	SuggestedRelays []string  `json:"suggested_relays,omitempty"`
+}
+
+// AccountRequest is the body of PUT PathAccount, which creates the account of
+// the request's credentials if it does not exist.
+type AccountRequest struct {
+	// Devices are linked to the mailbox unless they are linked already.
+	Devices []ID `json:"devices,omitempty"`
+}
+
+// Validate checks the device identifiers.
+func (r AccountRequest) Validate() error {
+	for index, device := range r.Devices {
+		if _, err := ParseID(string(device)); err != nil {
+			return fmt.Errorf("devices[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// DeviceCursor is the body of PUT PathDevices. It states that the device has
+// stored every message up to UID. The zero value only links the device.
+type DeviceCursor struct {
+	UIDValidity uint32 `json:"uid_validity"`
+	UID         uint32 `json:"uid"`
+}
+
+// DrainRequest is the body of PUT PathDrain. The first request starts the
+// drain. A later one replaces ForwardTo and keeps the end of the drain.
+type DrainRequest struct {
+	// ForwardTo receives the backlog and all new mail. If it is empty, the
+	// relay only keeps accepting mail until the drain ends.
+	ForwardTo []address.Address `json:"forward_to"`
+	// Version is the version of the relay list that the request follows from.
+	// A relay ignores a PUT or DELETE whose version is lower than the greatest
+	// that it has seen for the account, so a stale device reverts nothing.
+	Version uint32 `json:"version"`
+}
+
+// Validate checks the forwarding addresses.
+func (r DrainRequest) Validate() error {
+	return validateAddresses("forward_to", r.ForwardTo)
+}
+
+// QueryVersion is the query parameter of DELETE PathDrain that corresponds to
+// DrainRequest.Version.
+const QueryVersion = "version"
+
+// DrainStatus answers PUT and GET PathDrain.
+type DrainStatus struct {
+	ForwardTo []address.Address `json:"forward_to"`
+	EndsIn    Duration          `json:"ends_in"`
+}
+
+func validateAddresses(field string, addresses []address.Address) error {
+	if len(addresses) > MaxAddresses {
+		return fmt.Errorf("%s has %d addresses, the limit is %d", field, len(addresses), MaxAddresses)
+	}
+	for _, entry := range addresses {
+		if entry == "" {
+			return errors.New(field + " contains an empty address")
+		}
+	}
+	return nil
+}

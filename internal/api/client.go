@@ -1,0 +1,194 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"example.org/vostok/internal/address"
+)
+
+// Credentials are the login of one account.
+type Credentials struct {
+	Address  address.Address `json:"address"`
+	Password string          `json:"password"`
+}
+
+// Client calls the API of any relay. It is safe for concurrent use, sets no
+// timeout of its own and follows no redirect. A refusal by the relay wraps an
+// [*Error]. After any other error the request may or may not have had its
+// effect; every request is safe to repeat.
+type Client struct {
+	transport http.RoundTripper
+}
+
+// NewClient returns a Client that sends its requests through transport.
+func NewClient(transport http.RoundTripper) *Client {
+	return &Client{transport: transport}
+}
+
+// GetInfo returns the description of the relay at domain, without a login.
+func (c *Client) GetInfo(ctx context.Context, domain string) (Info, error) {
+	var info Info
+	err := c.send(ctx, request{domain: domain, method: http.MethodGet, path: PathInfo}, &info)
+	return info, err
+}
+
+// CreateAccount creates the account if it does not exist and links devices to
+// its mailbox.
+func (c *Client) CreateAccount(ctx context.Context, login Credentials, devices ...ID) (Info, error) {
+	var info Info
+	err := c.send(ctx, newRequest(login, http.MethodPut, PathAccount, AccountRequest{Devices: devices}), &info)
+	return info, err
+}
+
+// PutDevice links a device to the mailbox and acknowledges mail up to cursor.
+func (c *Client) PutDevice(ctx context.Context, login Credentials, device ID, cursor DeviceCursor) error {
+	return c.send(ctx, newRequest(login, http.MethodPut, PathDevices+string(device), cursor), nil)
+}
+
+// DeleteDevice unlinks a device, so that the mailbox keeps no mail for it.
+func (c *Client) DeleteDevice(ctx context.Context, login Credentials, device ID) error {
+	return c.send(ctx, newRequest(login, http.MethodDelete, PathDevices+string(device), nil), nil)
+}
+
+// PutDrain starts the drain of the account, or changes where it forwards to.
+func (c *Client) PutDrain(ctx context.Context, login Credentials, drain DrainRequest) (DrainStatus, error) {
+	var status DrainStatus
+	err := c.send(ctx, newRequest(login, http.MethodPut, PathDrain, drain), &status)
+	return status, err
+}
+
+// GetDrain returns the drain of the account, or CodeNotFound if there is none.
+func (c *Client) GetDrain(ctx context.Context, login Credentials) (DrainStatus, error) {
+	var status DrainStatus
+	err := c.send(ctx, newRequest(login, http.MethodGet, PathDrain, nil), &status)
+	return status, err
+}
+
+// DeleteDrain stops the drain, if there is one, and keeps the account. version
+// is as in DrainRequest.
+func (c *Client) DeleteDrain(ctx context.Context, login Credentials, version uint32) error {
+	path := fmt.Sprintf("%s?%s=%d", PathDrain, QueryVersion, version)
+	return c.send(ctx, newRequest(login, http.MethodDelete, path, nil), nil)
+}
+
+// PutAnnouncement uploads an announcement. If id exists, it returns
+// CodeConflict together with the current status.
+func (c *Client) PutAnnouncement(ctx context.Context, login Credentials, id ID, announcement Announcement) (AnnouncementStatus, error) {
+	return c.sendForStatus(ctx, newRequest(login, http.MethodPut, PathAnnouncements+string(id), announcement))
+}
+
+// AmendAnnouncement changes a held announcement. If a precondition fails, it
+// returns CodeConflict together with the current status.
+func (c *Client) AmendAnnouncement(ctx context.Context, login Credentials, id ID, amendment Amendment) (AnnouncementStatus, error) {
+	return c.sendForStatus(ctx, newRequest(login, http.MethodPatch, PathAnnouncements+string(id), amendment))
+}
+
+// CancelAnnouncement cancels an announcement that is held with a version of at
+// most maxVersion. It leaves a tombstone even for an unknown id, so that a
+// delayed upload is refused. In any other case nothing changes and there is no
+// error: the returned status tells the outcome.
+func (c *Client) CancelAnnouncement(ctx context.Context, login Credentials, id ID, maxVersion uint32) (AnnouncementStatus, error) {
+	path := fmt.Sprintf("%s%s?%s=%d", PathAnnouncements, id, QueryMaxVersion, maxVersion)
+	return c.sendForStatus(ctx, newRequest(login, http.MethodDelete, path, nil))
+}
+
+// GetAnnouncement returns the status, or CodeNotFound for an unknown id.
+func (c *Client) GetAnnouncement(ctx context.Context, login Credentials, id ID, detail Detail) (AnnouncementStatus, error) {
+	path := PathAnnouncements + string(id)
+	if detail != DetailNone {
+		path += "?" + QueryDetail + "=" + string(detail)
+	}
+	return c.sendForStatus(ctx, newRequest(login, http.MethodGet, path, nil))
+}
+
+type request struct {
+	domain, method, path string
+	// login is the zero value for a request without authentication.
+	login Credentials
+	body  any
+}
+
+func newRequest(login Credentials, method, path string, body any) request {
+	return request{domain: login.Address.Domain(), method: method, path: path, login: login, body: body}
+}
+
+func (c *Client) sendForStatus(ctx context.Context, call request) (AnnouncementStatus, error) {
+	var status AnnouncementStatus
+	err := c.send(ctx, call, &status)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Announcement != nil {
+		return *refusal.Announcement, err
+	}
+	return status, err
+}
+
+// send decodes the response into result, unless result is nil.
+func (c *Client) send(ctx context.Context, call request, result any) error {
+	if err := c.roundTrip(ctx, call, result); err != nil {
+		return fmt.Errorf("relay %s: %w", call.domain, err)
+	}
+	return nil
+}
+
+func (c *Client) roundTrip(ctx context.Context, call request, result any) error {
+	var body io.Reader
+	if call.body != nil {
+		encoded, err := json.Marshal(call.body)
+		if err != nil {
+			return fmt.Errorf("encode request: %w", err)
+		}
+		body = bytes.NewReader(encoded)
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, call.method, "https://"+call.domain+call.path, body)
+	if err != nil {
+		return err
+	}
+	if body != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if call.login.Address != "" {
+		httpRequest.SetBasicAuth(call.login.Address.String(), call.login.Password)
+	}
+	// The key without a value is not sent. It lets net/http repeat the request
+	// when the relay has closed an idle connection.
+	httpRequest.Header["Idempotency-Key"] = nil
+
+	response, err := c.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, MaxBodySize+1))
+	if err != nil {
+		return fmt.Errorf("read response: %w", err)
+	}
+	return decodeResponse(response.StatusCode, data, result)
+}
+
+func decodeResponse(httpStatus int, data []byte, result any) error {
+	if len(data) > MaxBodySize {
+		return fmt.Errorf("response exceeds %d bytes", MaxBodySize)
+	}
+	if httpStatus >= http.StatusMultipleChoices {
+		var refusal Error
+		if json.Unmarshal(data, &refusal) == nil && refusal.Code != "" {
+			return &refusal
+		}
+		if httpStatus >= http.StatusInternalServerError {
+			return Errorf(CodeUnavailable, "HTTP status %d", httpStatus)
+		}
+		return fmt.Errorf("HTTP status %d: %w", httpStatus, ErrUnsupported)
+	}
+	if result == nil {
+		return nil
+	}
+	if err := json.Unmarshal(data, result); err != nil {
+		return fmt.Errorf("decode response: %w", err)
+	}
+	return nil
+}
