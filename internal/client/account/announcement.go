@@ -1,0 +1,98 @@
+package account
+
+import (
+	"cmp"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+// SecretSize is the size of Announcement.Secret in bytes.
+const SecretSize = 32
+
+// Announcement is what the devices know about one set of updates. The fields
+// from ID to Secret never change, and the others only grow.
+type Announcement struct {
+	ID api.ID `json:"id"`
+	// Generation is greater than that of every announcement that the opening
+	// device knew. Concurrent announcements can share a generation.
+	Generation int       `json:"generation"`
+	OpenedAt   Timestamp `json:"opened_at"`
+	// Outbox is the account that holds the announcement on its relay.
+	Outbox address.Address `json:"outbox"`
+	// Secret determines the session key, so that any device can amend.
+	Secret []byte `json:"secret"`
+
+	// OfferedVersion is the greatest version that may have reached the relay.
+	OfferedVersion uint32 `json:"offered_version,omitempty"`
+	// HeldVersion is the greatest version that the relay has confirmed.
+	HeldVersion uint32 `json:"held_version,omitempty"`
+	// ReleasedVersion is the version that the relay released, or 0.
+	ReleasedVersion uint32 `json:"released_version,omitempty"`
+	// Served means that the relay has served every reachable destination.
+	Served bool `json:"served,omitempty"`
+	// Closed means that it was cancelled, lost after its release, or given up.
+	Closed bool `json:"closed,omitempty"`
+}
+
+// IsOpen reports whether the announcement may still be uploaded or amended.
+func (a Announcement) IsOpen() bool { return !a.Closed && a.ReleasedVersion == 0 }
+
+// compareAnnouncements orders by rank. Within a generation the one opened first
+// ranks highest, because it is the most likely to be uploaded already.
+func compareAnnouncements(a, b Announcement) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(b.OpenedAt, a.OpenedAt), cmp.Compare(a.ID, b.ID))
+}
+
+func (a *Announcement) merge(other Announcement) bool {
+	changed := other.OfferedVersion > a.OfferedVersion || other.HeldVersion > a.HeldVersion ||
+		other.ReleasedVersion > a.ReleasedVersion || (other.Served && !a.Served) || (other.Closed && !a.Closed)
+	a.OfferedVersion = max(a.OfferedVersion, other.OfferedVersion)
+	a.HeldVersion = max(a.HeldVersion, other.HeldVersion)
+	a.ReleasedVersion = max(a.ReleasedVersion, other.ReleasedVersion)
+	a.Served = a.Served || other.Served
+	a.Closed = a.Closed || other.Closed
+	return changed
+}
+
+// PutAnnouncement merges announcement into the state.
+func (s *State) PutAnnouncement(announcement Announcement) {
+	s.Merge(&State{Announcements: []Announcement{announcement}})
+}
+
+// FindAnnouncement returns the announcement with the given ID.
+func (s *State) FindAnnouncement(id api.ID) (announcement Announcement, found bool) {
+	for _, candidate := range s.Announcements {
+		if candidate.ID == id {
+			return candidate, true
+		}
+	}
+	return Announcement{}, false
+}
+
+// FindWinner returns the announcement of the highest rank. It is the only one
+// that devices upload or amend.
+func (s *State) FindWinner() (announcement Announcement, found bool) {
+	if len(s.Announcements) == 0 {
+		return Announcement{}, false
+	}
+	return s.Announcements[len(s.Announcements)-1], true
+}
+
+// ApplyReceipt records the receipt with the given outer Message-ID, and reports
+// whether messageID is the receipt of one of the account's announcements.
+func (s *State) ApplyReceipt(messageID string) bool {
+	id, version, ok := api.ParseReceiptID(messageID)
+	if !ok {
+		return false
+	}
+	announcement, found := s.FindAnnouncement(id)
+	// A version from the future would suppress later announcements.
+	if !found || version == 0 || version > s.Version() {
+		return false
+	}
+	announcement.ReleasedVersion = version
+	announcement.Served = true
+	s.PutAnnouncement(announcement)
+	return true
+}

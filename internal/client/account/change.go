@@ -1,0 +1,193 @@
+package account
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+// MaxChanges limits the changes that one account can save, and with them the
+// size of its state.
+const MaxChanges = 1000
+
+// maxChangeTime leaves room in the 32-bit version for the number of changes,
+// including concurrent ones beyond MaxChanges.
+const maxChangeTime Timestamp = (math.MaxUint32 - 1<<20) * 1000
+
+// Change is one immutable edit of the relay list.
+type Change struct {
+	ID api.ID `json:"id,omitempty"`
+	// Sequence is the number of changes that the saving device knew. It orders
+	// a change after every change that it was based on, whatever the clocks say.
+	Sequence int       `json:"sequence"`
+	Time     Timestamp `json:"time"`
+	// Added is the new address with its password, or the zero value.
+	Added   api.Credentials   `json:"added,omitzero"`
+	Removed []address.Address `json:"removed,omitempty"`
+	// Immediate asks for a release without the hold.
+	Immediate bool `json:"immediate,omitempty"`
+}
+
+func compareChanges(a, b Change) int {
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Time, b.Time), cmp.Compare(a.ID, b.ID))
+}
+
+func validateChangeTime(changeTime Timestamp) error {
+	if changeTime.Time().Unix() <= 0 || changeTime > maxChangeTime {
+		return fmt.Errorf("change time %s does not fit a 32-bit version; check the clock", changeTime.Time().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// AddChange appends a change that was made on this device and sets its
+// Sequence. It refuses a change that does not fit the current list.
+func (s *State) AddChange(change Change) error {
+	if len(s.Changes) >= MaxChanges {
+		return fmt.Errorf("the account has reached the limit of %d changes", MaxChanges)
+	}
+	if err := validateChangeTime(change.Time); err != nil {
+		return err
+	}
+	addedCount := 0
+	if change.Added.Address != "" {
+		addedCount = 1
+	}
+	if err := s.CheckEdit(addedCount, change.Removed); err != nil {
+		return err
+	}
+	if _, used := s.FindCredentials(change.Added.Address); used {
+		return fmt.Errorf("address %s was added before", change.Added.Address)
+	}
+	change.Sequence = len(s.Changes)
+	s.Merge(&State{Changes: []Change{change}})
+	return nil
+}
+
+// CheckEdit returns an error unless adding addedCount new addresses and
+// removing the given ones leaves a valid list that differs from the current one.
+func (s *State) CheckEdit(addedCount int, removed []address.Address) error {
+	if addedCount == 0 && len(removed) == 0 {
+		return errors.New("the change neither adds nor removes an address")
+	}
+	remaining := s.ListAddresses()
+	for _, entry := range removed {
+		index := slices.Index(remaining, entry)
+		if index < 0 {
+			return fmt.Errorf("%s is not a current address of this profile", entry)
+		}
+		remaining = slices.Delete(remaining, index, index+1)
+	}
+	switch count := len(remaining) + addedCount; {
+	case count == 0:
+		return errors.New("cannot remove the last address; add another one first, or move")
+	case count > api.MaxAddresses:
+		return fmt.Errorf("a profile has at most %d addresses; remove one first", api.MaxAddresses)
+	}
+	return nil
+}
+
+// ListAddresses returns the relay list: one to five addresses, newest first.
+//
+// Concurrent changes can conflict. A removal that would empty the list is
+// skipped, and an addition beyond the limit removes the oldest address.
+func (s *State) ListAddresses() []address.Address {
+	var list []address.Address
+	for _, change := range s.Changes {
+		if added := change.Added.Address; added != "" && !slices.Contains(list, added) {
+			list = slices.Insert(list, 0, added)
+		}
+		for _, removed := range change.Removed {
+			if index := slices.Index(list, removed); index >= 0 && len(list) > 1 {
+				list = slices.Delete(list, index, index+1)
+			}
+		}
+		list = list[:min(len(list), api.MaxAddresses)]
+	}
+	return list
+}
+
+// ListRemovedAddresses returns the addresses that the account once had and that
+// are not in the relay list, newest first.
+func (s *State) ListRemovedAddresses() []address.Address {
+	current := s.ListAddresses()
+	var removed []address.Address
+	for _, change := range slices.Backward(s.Changes) {
+		if added := change.Added.Address; added != "" && !slices.Contains(current, added) {
+			removed = append(removed, added)
+		}
+	}
+	return removed
+}
+
+// FindCredentials returns the login of a current or removed address.
+func (s *State) FindCredentials(mailbox address.Address) (login api.Credentials, found bool) {
+	for _, change := range s.Changes {
+		if mailbox != "" && change.Added.Address == mailbox {
+			return change.Added, true
+		}
+	}
+	return api.Credentials{}, false
+}
+
+// Version returns the version of the relay list: the latest change time in Unix
+// seconds plus the number of changes after the first. A state that knows more
+// changes has a strictly greater version.
+func (s *State) Version() uint32 {
+	var latest Timestamp
+	for _, change := range s.Changes {
+		latest = max(latest, change.Time)
+	}
+	return computeVersion(latest, len(s.Changes))
+}
+
+func computeVersion(latest Timestamp, changeCount int) uint32 {
+	return uint32(latest.Time().Unix() + int64(changeCount) - 1)
+}
+
+// RequiredVersion returns the lowest version whose announcement tells the
+// contacts about every change, or 0 if the list never changed.
+func (s *State) RequiredVersion() uint32 {
+	if len(s.Changes) == 1 {
+		return 0
+	}
+	return s.Version()
+}
+
+// HasConcurrentChanges reports whether any change was saved without knowledge
+// of an earlier one. Only then can a removed address return to the list.
+func (s *State) HasConcurrentChanges() bool {
+	for index, change := range s.Changes {
+		if change.Sequence != index {
+			return true
+		}
+	}
+	return false
+}
+
+// ListChangesAfter returns the changes that raised the version above the given
+// one, assuming that they became known in the order of their times. The result
+// is sorted by time and never includes the creation of the account.
+func (s *State) ListChangesAfter(version uint32) []Change {
+	changes := slices.Clone(s.Changes[1:])
+	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.Time, b.Time) })
+	for index, change := range changes {
+		if computeVersion(max(s.Changes[0].Time, change.Time), index+2) > version {
+			return changes[index:]
+		}
+	}
+	return nil
+}
+
+// MedianTime returns the median of the device's and its relays' clocks, the
+// lower one for an even count. No single clock can move it ahead of all others.
+func MedianTime(device time.Time, relays []time.Time) time.Time {
+	times := append([]time.Time{device}, relays...)
+	slices.SortFunc(times, time.Time.Compare)
+	return times[(len(times)-1)/2]
+}

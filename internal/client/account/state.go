@@ -1,0 +1,188 @@
+// Package account holds the state that all devices of one user share: the
+// changes of the relay list, the linked devices and the announcements.
+//
+// Start at [State]. [State.Merge] is commutative, associative and idempotent,
+// and the relay list and its version are pure functions of the set of changes,
+// so devices converge in whatever order they exchange their states. The package
+// does no I/O. The output of [State.Marshal] stays readable by later releases.
+package account
+
+import (
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/api"
+)
+
+const formatVersion = 1
+
+// State is the mergeable state of one account. Callers read its fields and
+// change it only through its methods. It is not safe for concurrent use.
+type State struct {
+	// Changes is sorted in the order of application and is never empty.
+	Changes []Change `json:"changes"`
+	// Devices is sorted by ID.
+	Devices []Device `json:"devices,omitempty"`
+	// Announcements is sorted by rank, the highest last.
+	Announcements []Announcement `json:"announcements,omitempty"`
+}
+
+// New returns the state of an account with one address. Its version is created
+// in Unix seconds, and it needs no announcement.
+func New(login api.Credentials, created time.Time) *State {
+	return &State{Changes: []Change{{Time: NewTimestamp(created), Added: login}}}
+}
+
+// Timestamp is a time in Unix milliseconds.
+type Timestamp int64
+
+// NewTimestamp truncates instant to milliseconds.
+func NewTimestamp(instant time.Time) Timestamp { return Timestamp(instant.UnixMilli()) }
+
+// Time converts the timestamp to a time in UTC.
+func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)).UTC() }
+
+// NewID returns a random identifier of 96 bits.
+func NewID(random io.Reader) (api.ID, error) {
+	var value [12]byte
+	if _, err := io.ReadFull(random, value[:]); err != nil {
+		return "", fmt.Errorf("generate identifier: %w", err)
+	}
+	return api.ID(hex.EncodeToString(value[:])), nil
+}
+
+// Clone returns a copy that later method calls on s do not affect.
+func (s *State) Clone() *State {
+	return &State{
+		Changes:       slices.Clone(s.Changes),
+		Devices:       slices.Clone(s.Devices),
+		Announcements: slices.Clone(s.Announcements),
+	}
+}
+
+// Merge adds everything that other knows to s and reports whether s changed.
+func (s *State) Merge(other *State) bool {
+	changes := mergeSorted(&s.Changes, other.Changes, compareChanges, func(*Change, Change) bool { return false })
+	devices := mergeSorted(&s.Devices, other.Devices, compareDevices, (*Device).merge)
+	announcements := mergeSorted(&s.Announcements, other.Announcements, compareAnnouncements, (*Announcement).merge)
+	return changes || devices || announcements
+}
+
+// mergeSorted inserts incoming into the sorted slice, calling merge for the
+// elements that it already has. It reports whether the slice changed.
+func mergeSorted[T any](sorted *[]T, incoming []T, compare func(a, b T) int, merge func(*T, T) bool) bool {
+	changed := false
+	for _, element := range incoming {
+		index, found := slices.BinarySearchFunc(*sorted, element, compare)
+		if !found {
+			*sorted = slices.Insert(*sorted, index, element)
+			changed = true
+		} else if merge(&(*sorted)[index], element) {
+			changed = true
+		}
+	}
+	return changed
+}
+
+type encodedState struct {
+	Format int `json:"format"`
+	*State
+}
+
+// Marshal encodes the state. Equal states have equal encodings. The result
+// contains passwords and session keys.
+func (s *State) Marshal() ([]byte, error) {
+	return json.Marshal(encodedState{Format: formatVersion, State: s})
+}
+
+// Parse decodes and validates the output of [State.Marshal].
+func Parse(data []byte) (*State, error) {
+	encoded := encodedState{State: &State{}}
+	if err := json.Unmarshal(data, &encoded); err != nil {
+		return nil, fmt.Errorf("decode account state: %w", err)
+	}
+	if encoded.Format != formatVersion {
+		return nil, fmt.Errorf("account state has format %d, this release reads format %d", encoded.Format, formatVersion)
+	}
+	if err := encoded.validate(); err != nil {
+		return nil, fmt.Errorf("invalid account state: %w", err)
+	}
+	return encoded.State, nil
+}
+
+func (s *State) validate() error {
+	if len(s.Changes) == 0 || s.Changes[0].Added.Address == "" {
+		return errors.New("the first change adds no address")
+	}
+	if !isStrictlySorted(s.Changes, compareChanges) || !isStrictlySorted(s.Devices, compareDevices) ||
+		!isStrictlySorted(s.Announcements, compareAnnouncements) {
+		return errors.New("entries are repeated or out of order")
+	}
+	for _, change := range s.Changes {
+		if err := validateChangeTime(change.Time); err != nil {
+			return err
+		}
+	}
+	for _, device := range s.Devices {
+		if _, err := api.ParseID(string(device.ID)); err != nil {
+			return fmt.Errorf("device: %w", err)
+		}
+	}
+	for _, announcement := range s.Announcements {
+		if _, err := api.ParseID(string(announcement.ID)); err != nil {
+			return fmt.Errorf("announcement: %w", err)
+		}
+		if _, found := s.FindCredentials(announcement.Outbox); !found {
+			return fmt.Errorf("outbox %q of announcement %s is not an address of the account", announcement.Outbox, announcement.ID)
+		}
+	}
+	return nil
+}
+
+func isStrictlySorted[T any](elements []T, compare func(a, b T) int) bool {
+	for index := 1; index < len(elements); index++ {
+		if compare(elements[index-1], elements[index]) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Device is one installation that reads the account's mailboxes.
+type Device struct {
+	ID       api.ID    `json:"id"`
+	LinkedAt Timestamp `json:"linked_at"`
+	// Unlinked is final: a device that is linked again gets a new ID.
+	Unlinked bool `json:"unlinked,omitempty"`
+}
+
+func compareDevices(a, b Device) int { return cmp.Compare(a.ID, b.ID) }
+
+func (d *Device) merge(other Device) bool {
+	before := *d
+	d.LinkedAt = min(d.LinkedAt, other.LinkedAt)
+	d.Unlinked = d.Unlinked || other.Unlinked
+	return *d != before
+}
+
+// PutDevice merges device into the state.
+func (s *State) PutDevice(device Device) {
+	s.Merge(&State{Devices: []Device{device}})
+}
+
+// ListLinkedDevices returns the IDs of the devices that are not unlinked.
+func (s *State) ListLinkedDevices() []api.ID {
+	var linked []api.ID
+	for _, device := range s.Devices {
+		if !device.Unlinked {
+			linked = append(linked, device.ID)
+		}
+	}
+	return linked
+}
