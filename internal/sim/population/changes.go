@@ -1,0 +1,123 @@
+package population
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/scenario"
+)
+
+// destinationAttempts limits the random draws for a destination before the
+// relays are scanned in order.
+const destinationAttempts = 64
+
+// Change is one scheduled change of a user's relay list.
+type Change struct {
+	// At is the simulated time since the start of the run.
+	At     time.Duration
+	Action scenario.Action
+	// Relay is the relay of the added address, or of the removed one.
+	Relay int
+	// Now releases the announcement at once.
+	Now bool
+	// StayOnline is how long an offline user's device runs after the change.
+	StayOnline time.Duration
+	// Relays are the relays of the list after the change, oldest first.
+	Relays []int
+}
+
+// IsMover reports whether the user has at least one change.
+func (p *Population) IsMover(user int) bool { return len(p.ListChanges(user)) > 0 }
+
+// ListChanges returns the user's changes in order of time.
+func (p *Population) ListChanges(user int) []Change {
+	var changes []Change
+	var storage [scenario.MaxAddressCount]int
+	relays := p.appendInitialRelays(storage[:0], user)
+	for waveIndex := range p.scenario.Waves {
+		wave := &p.scenario.Waves[waveIndex]
+		if !slices.Contains(relays, wave.Relay) {
+			continue
+		}
+		random := p.source.newGenerator(purposeWave, user, waveIndex)
+		if random.Float64() >= wave.Share {
+			continue
+		}
+		arrival := wave.Start.Duration + time.Duration(getArrivalQuantile(wave.Curve, random.Float64())*float64(wave.Duration.Duration))
+		if len(changes) > 0 {
+			arrival = max(arrival, changes[len(changes)-1].At)
+		}
+		for _, step := range pickBurst(wave.Bursts, random).Steps {
+			change, possible := p.planChange(wave, step.Action, relays, random)
+			if !possible {
+				continue
+			}
+			change.At, change.Now, change.StayOnline = arrival+step.At.Duration, step.Now, wave.StayOnline.Duration
+			changes, relays = append(changes, change), change.Relays
+		}
+	}
+	return changes
+}
+
+// getArrivalQuantile maps a probability to a fraction of the wave's duration.
+func getArrivalQuantile(curve scenario.Curve, probability float64) float64 {
+	mode := 1.0
+	switch curve {
+	case scenario.CurveUniform:
+		return probability
+	case scenario.CurvePeak:
+		mode = 1.0 / 3
+	}
+	if probability < mode {
+		return math.Sqrt(probability * mode)
+	}
+	return 1 - math.Sqrt((1-probability)*(1-mode))
+}
+
+func pickBurst(bursts []scenario.Burst, random *rand.Rand) scenario.Burst {
+	weights := make([]float64, len(bursts))
+	for index, burst := range bursts {
+		weights[index] = burst.Weight
+	}
+	return bursts[pickWeighted(weights, random.Float64())]
+}
+
+// planChange applies action to relays. It reports false if the result would
+// be empty or too long, or if no other relay exists.
+func (p *Population) planChange(wave *scenario.Wave, action scenario.Action, relays []int, random *rand.Rand) (Change, bool) {
+	change := Change{Action: action}
+	if action == scenario.ActionRemove {
+		index := max(slices.Index(relays, wave.Relay), 0)
+		change.Relay, change.Relays = relays[index], slices.Concat(relays[:index], relays[index+1:])
+		return change, len(change.Relays) > 0
+	}
+	destination, found := p.pickDestination(wave, relays, random)
+	change.Relay, change.Relays = destination, []int{destination}
+	if action == scenario.ActionAdd {
+		change.Relays = slices.Concat(relays, change.Relays)
+	}
+	return change, found && len(change.Relays) <= scenario.MaxAddressCount
+}
+
+func (p *Population) pickDestination(wave *scenario.Wave, relays []int, random *rand.Rand) (relay int, found bool) {
+	isAllowed := func(relay int) bool { return relay != wave.Relay && !slices.Contains(relays, relay) }
+	prefersPopular := random.Float64() < wave.PopularShare
+	for range destinationAttempts {
+		if prefersPopular {
+			relay = wave.PopularRelays[random.IntN(len(wave.PopularRelays))]
+		} else {
+			relay = p.findRelay(random.IntN(p.GetUserCount()))
+		}
+		if isAllowed(relay) && slices.Contains(wave.PopularRelays, relay) == prefersPopular {
+			return relay, true
+		}
+	}
+	for relay := 1; relay <= p.scenario.Relays.Count; relay++ {
+		if isAllowed(relay) {
+			return relay, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,94 @@
+package population
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Message is one scheduled chat message. Sender, Recipient and Sequence
+// identify it within the run.
+type Message struct {
+	// At is the simulated time since the start of the run.
+	At                          time.Duration
+	Sender, Recipient, Sequence int
+}
+
+// ListSentMessages returns the messages that the user sends, in order of time.
+func (p *Population) ListSentMessages(user int) []Message {
+	if !p.IsOnline(user) {
+		return p.appendLateMessage(nil, user)
+	}
+	var messages []Message
+	for _, contact := range p.ListContacts(user) {
+		messages = p.appendBackgroundMessages(messages, user, contact)
+	}
+	slices.SortStableFunc(messages, func(a, b Message) int { return cmp.Compare(a.At, b.At) })
+	return messages
+}
+
+// ListReceivedMessages returns the messages that are sent to the user.
+func (p *Population) ListReceivedMessages(user int) []Message {
+	var messages []Message
+	isMover := p.IsMover(user)
+	for _, contact := range p.ListContacts(user) {
+		if p.IsOnline(contact) {
+			messages = p.appendBackgroundMessages(messages, contact, user)
+		} else if isMover {
+			if late := p.appendLateMessage(nil, contact); len(late) > 0 && late[0].Recipient == user {
+				messages = append(messages, late...)
+			}
+		}
+	}
+	return messages
+}
+
+// canChat restricts chat to pairs who are eligible for each other. A message
+// refreshes a last-seen time, and so would otherwise change who is eligible.
+func (p *Population) canChat(sender, recipient int) bool {
+	return p.IsEligible(sender, recipient) && p.IsEligible(recipient, sender)
+}
+
+// appendBackgroundMessages appends the messages from the online user sender to
+// recipient. Each ordered pair has its own Poisson process, so that the
+// recipient can derive it without the sender's other contacts.
+func (p *Population) appendBackgroundMessages(messages []Message, sender, recipient int) []Message {
+	chat, onlineShare := p.scenario.Chat, p.scenario.Accounts.OnlineShare
+	messageShare, recipientShare := 1-chat.OfflineShare, onlineShare
+	if !p.IsOnline(recipient) {
+		messageShare, recipientShare = chat.OfflineShare, 1-onlineShare
+	}
+	if chat.MessagesPerSecond*messageShare == 0 || !p.canChat(sender, recipient) {
+		return messages
+	}
+	pairCount := float64(p.GetUserCount()) * onlineShare * p.scenario.Contacts.Mean * recipientShare
+	senderWeight := getLogNormalQuantile(p.source.drawUniform(purposeChatRate, sender, 0), chat.Sigma)
+	rate := chat.MessagesPerSecond * messageShare / pairCount * senderWeight
+
+	random := p.source.newGenerator(purposeChatTimes, sender, recipient)
+	var seconds float64
+	for sequence := 0; ; sequence++ {
+		if seconds += random.ExpFloat64() / rate; seconds >= chat.Duration.Seconds() {
+			return messages
+		}
+		at := chat.Start.Duration + time.Duration(seconds*float64(time.Second))
+		messages = append(messages, Message{At: at, Sender: sender, Recipient: recipient, Sequence: sequence})
+	}
+}
+
+// appendLateMessage appends the message of the offline user sender, if that
+// user is a late writer and has a contact who moves.
+func (p *Population) appendLateMessage(messages []Message, sender int) []Message {
+	chat := p.scenario.Chat
+	if p.source.drawUniform(purposeLateWriter, sender, 0) >= chat.LateWriterShare || p.IsMover(sender) {
+		return messages
+	}
+	contacts := p.ListContacts(sender)
+	first := int(p.source.drawUniform(purposeLateRecipient, sender, 0) * float64(len(contacts)))
+	for offset := range contacts {
+		if contact := contacts[(first+offset)%len(contacts)]; p.IsMover(contact) && p.canChat(sender, contact) {
+			return append(messages, Message{At: chat.LateWriteAt.Duration, Sender: sender, Recipient: contact})
+		}
+	}
+	return messages
+}

@@ -1,0 +1,101 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const maxFileSize = 1 << 20
+
+// Load reads and validates the scenario file at path.
+func Load(path string) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	scenario, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+// Parse decodes a scenario, fills in the defaults and validates it. An
+// unknown key is an error.
+func Parse(data []byte) (*Scenario, error) {
+	if len(data) > maxFileSize {
+		return nil, fmt.Errorf("file is larger than %d bytes", maxFileSize)
+	}
+	scenario := &Scenario{
+		TimeScale:     1,
+		SettleTimeout: Duration{30 * time.Minute},
+		Relays:        Relays{ZipfExponent: 1},
+		Audit:         Audit{ApplyShare: 1},
+	}
+	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	if err := decoder.DisallowUnknownFields().Decode(scenario); err != nil {
+		return nil, describeDecodeError(err)
+	}
+	scenario.applyDefaults()
+	if err := scenario.validate(); err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+// Encode returns a document that Parse decodes to an equal scenario.
+func (s *Scenario) Encode() ([]byte, error) {
+	return toml.Marshal(s)
+}
+
+func (s *Scenario) applyDefaults() {
+	if len(s.Accounts.AddressWeights) == 0 {
+		s.Accounts.AddressWeights = []float64{1}
+	}
+	if s.Contacts.CommunitySize == 0 {
+		s.Contacts.CommunitySize = min(s.Accounts.Count, 1000)
+	}
+	for index := range s.Waves {
+		wave := &s.Waves[index]
+		if wave.Share == 0 {
+			wave.Share = 1
+		}
+		if wave.Curve == "" {
+			wave.Curve = CurveUniform
+		}
+		if len(wave.Bursts) == 0 {
+			wave.Bursts = []Burst{{Steps: []Step{{Action: ActionMove}}}}
+		}
+		for burstIndex := range wave.Bursts {
+			if burst := &wave.Bursts[burstIndex]; burst.Weight == 0 {
+				burst.Weight = 1
+			}
+		}
+	}
+}
+
+// describeDecodeError adds the line and the key, which the decoder's own
+// messages omit.
+func describeDecodeError(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := &unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := malformed.Position()
+		return fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return err
+}

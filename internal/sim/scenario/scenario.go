@@ -1,0 +1,201 @@
+// Package scenario reads and validates the simulator's scenario files.
+//
+// A scenario is a TOML document. Together with its seed it determines the
+// population and the schedule of a run. Start with [Load]. docs/simulator.md
+// describes every key.
+package scenario
+
+import "time"
+
+// FormatVersion is the value of the version key that this build reads.
+const FormatVersion = 1
+
+// Scenario is a validated scenario file. Every duration in it is simulated
+// time, and every relay is named by its number: 1 is relay1.test.
+type Scenario struct {
+	Version int    `toml:"version"`
+	Name    string `toml:"name"`
+	Seed    uint64 `toml:"seed"`
+	// TimeScale is the number of simulated seconds per real second.
+	TimeScale float64 `toml:"time_scale"`
+	// SettleTimeout limits the wait for empty queues after the last scheduled action.
+	SettleTimeout Duration `toml:"settle_timeout"`
+
+	Relays   Relays   `toml:"relays"`
+	Accounts Accounts `toml:"accounts"`
+	Contacts Contacts `toml:"contacts"`
+	Timers   Timers   `toml:"timers"`
+	Waves    []Wave   `toml:"waves"`
+	Chat     Chat     `toml:"chat"`
+	Audit    Audit    `toml:"audit"`
+}
+
+// Relays describes how the accounts are distributed over the relays.
+type Relays struct {
+	Count int `toml:"count"`
+	// ZipfExponent makes the size of the relay of rank k proportional to k^-ZipfExponent.
+	ZipfExponent float64 `toml:"zipf_exponent"`
+	// FirstShare, if positive, is the share of accounts on relay 1. The Zipf
+	// ranks then start at relay 2.
+	FirstShare float64 `toml:"first_share"`
+}
+
+// Accounts describes the users.
+type Accounts struct {
+	// Count is a multiple of Contacts.CommunitySize.
+	Count int `toml:"count"`
+	// OnlineShare is the share of users who are online for the whole run.
+	OnlineShare float64 `toml:"online_share"`
+	// AddressWeights[i] is the relative frequency of users with i+1 addresses.
+	AddressWeights []float64 `toml:"address_weights"`
+}
+
+// Contacts describes the contact graph. Contacts are mutual.
+type Contacts struct {
+	// Mean is the mean contact count, heavy users included.
+	Mean float64 `toml:"mean"`
+	// Sigma is the standard deviation of the logarithm of the contact count.
+	Sigma float64 `toml:"sigma"`
+	// HeavyShare is the share of users who have HeavyCount contacts.
+	HeavyShare float64 `toml:"heavy_share"`
+	HeavyCount int     `toml:"heavy_count"`
+	// CommunitySize is the number of users in one cluster of the graph.
+	CommunitySize int `toml:"community_size"`
+	// CommunityShare is the share of a user's contacts in the user's community.
+	CommunityShare float64 `toml:"community_share"`
+	// SameRelayShare is the share of a community's members who use one relay.
+	SameRelayShare float64 `toml:"same_relay_share"`
+	// StaleShare is the share of contacts last seen more than 3 years ago.
+	StaleShare float64 `toml:"stale_share"`
+	// BlockedShare is the share of contacts that a user has blocked.
+	BlockedShare float64 `toml:"blocked_share"`
+}
+
+// Timers overrides the client's announcement timers. Zero keeps the default.
+type Timers struct {
+	// Hold is the delay from the last change of a burst to the release.
+	Hold Duration `toml:"hold"`
+	// Deadline is the longest delay from the first change to the release.
+	Deadline Duration `toml:"deadline"`
+}
+
+// Curve is the distribution of arrival times within a wave.
+type Curve string
+
+// The arrival curves.
+const (
+	// CurveUniform has a constant rate.
+	CurveUniform Curve = "uniform"
+	// CurvePeak rises linearly to twice the mean rate at one third of the
+	// wave, then falls linearly.
+	CurvePeak Curve = "peak"
+	// CurveRising rises linearly to twice the mean rate at the end.
+	CurveRising Curve = "rising"
+)
+
+// Wave makes the users of one relay change their relay lists.
+type Wave struct {
+	// Relay selects the users who have an address there when the wave starts.
+	Relay int `toml:"relay"`
+	// Share is the share of those users who take part. The default is all.
+	Share    float64  `toml:"share"`
+	Start    Duration `toml:"start"`
+	Duration Duration `toml:"duration"`
+	Curve    Curve    `toml:"curve"`
+	// PopularShare of the new addresses are on PopularRelays. The others are
+	// on the remaining relays, in proportion to relay size.
+	PopularShare  float64 `toml:"popular_share"`
+	PopularRelays []int   `toml:"popular_relays"`
+	// StayOnline is how long an offline user's device runs after a change.
+	StayOnline Duration `toml:"stay_online"`
+	// Bursts are the sequences of changes that a user picks from. The default
+	// is a single move.
+	Bursts []Burst `toml:"bursts"`
+}
+
+// Burst is one user's sequence of changes within a wave.
+type Burst struct {
+	// Weight is the relative frequency of this burst. The default is 1.
+	Weight float64 `toml:"weight"`
+	Steps  []Step  `toml:"steps"`
+}
+
+// Action is a change to a relay list.
+type Action string
+
+// The actions of a step.
+const (
+	// ActionMove replaces all addresses with one on another relay.
+	ActionMove Action = "move"
+	// ActionAdd adds an address on another relay, unless the list is full.
+	ActionAdd Action = "add"
+	// ActionRemove removes the address on the wave's relay, or else the
+	// oldest one, unless it is the only address.
+	ActionRemove Action = "remove"
+)
+
+// Step is one change of a burst.
+type Step struct {
+	// At is the offset from the user's arrival.
+	At     Duration `toml:"at"`
+	Action Action   `toml:"action"`
+	// Now releases the announcement at once.
+	Now bool `toml:"now"`
+}
+
+// Chat describes the background chat. Its schedule is open loop: a send time
+// never depends on an earlier delivery.
+type Chat struct {
+	// MessagesPerSecond is the expected rate over the whole network.
+	MessagesPerSecond float64  `toml:"messages_per_second"`
+	Start             Duration `toml:"start"`
+	Duration          Duration `toml:"duration"`
+	// Sigma is the standard deviation of the logarithm of a sender's rate.
+	Sigma float64 `toml:"sigma"`
+	// OfflineShare is the share of messages that go to offline users.
+	OfflineShare float64 `toml:"offline_share"`
+	// LateWriterShare is the share of offline users who, at LateWriteAt, write
+	// to one contact who moved, without fetching that contact's update first.
+	LateWriterShare float64  `toml:"late_writer_share"`
+	LateWriteAt     Duration `toml:"late_write_at"`
+}
+
+// Audit describes the inspection of offline users' mailboxes after the run.
+type Audit struct {
+	// ApplyShare is the share of offline users who return with a real client,
+	// which decrypts and applies their updates. The mailboxes of the others
+	// are read directly.
+	ApplyShare float64 `toml:"apply_share"`
+}
+
+// Duration is a time.Duration that is written as a string such as "1m30s".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) {
+	return []byte(d.String()), nil
+}
+
+// GetEnd returns an upper bound on the time of the wave's last change.
+func (w Wave) GetEnd() time.Duration {
+	var longest time.Duration
+	for _, burst := range w.Bursts {
+		longest = max(longest, burst.Steps[len(burst.Steps)-1].At.Duration)
+	}
+	return w.Start.Duration + w.Duration.Duration + longest
+}
+
+// GetEnd returns an upper bound on the time of the last scheduled action.
+func (s *Scenario) GetEnd() time.Duration {
+	end := max(s.Chat.Start.Duration+s.Chat.Duration.Duration, s.Chat.LateWriteAt.Duration)
+	for _, wave := range s.Waves {
+		end = max(end, wave.GetEnd()+wave.StayOnline.Duration)
+	}
+	return end
+}
