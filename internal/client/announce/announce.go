@@ -1,0 +1,185 @@
+// Package announce decides what a device does next to tell the contacts about
+// its relay list and to drain its removed addresses.
+//
+// Start at [Pass]. The loop is level-triggered: it compares the account state
+// with what the relays report and returns one idempotent step at a time, so any
+// device can finish the work of another and no crash loses a step. The package
+// does no I/O; the caller supplies time, randomness and results.
+// docs/protocol.md states the rules.
+package announce
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+)
+
+// Default values of Timers.
+const (
+	DefaultHold          = 12 * time.Minute
+	DefaultMaxHold       = 20 * time.Minute
+	DefaultFailoverGrace = 4 * time.Minute
+)
+
+const (
+	// giveUpAfter is how long a relay can be unreachable before the device
+	// stops cancelling an announcement or draining an address there.
+	giveUpAfter = 30 * 24 * time.Hour
+
+	// During the first day of an outage, retries are at most maxRetryDelay
+	// apart, which is below the time that a returning relay waits for
+	// cancellations.
+	minRetryDelay   = 5 * time.Second
+	maxRetryDelay   = time.Minute
+	longOutage      = 24 * time.Hour
+	longOutageDelay = time.Hour
+)
+
+// Timers are the durations of the protocol. Zero fields take their defaults.
+type Timers struct {
+	// Hold is the time from the last change of a burst to the release.
+	Hold time.Duration
+	// MaxHold limits the time from the first change of a burst to the release.
+	// Its default keeps the ratio of DefaultMaxHold to DefaultHold.
+	MaxHold time.Duration
+	// FailoverGrace is how long after the release deadline an unreachable
+	// outbox relay is still trusted to have delivered.
+	FailoverGrace time.Duration
+}
+
+func (t Timers) withDefaults() Timers {
+	t.Hold = cmp.Or(t.Hold, DefaultHold)
+	t.MaxHold = cmp.Or(t.MaxHold, t.Hold*(DefaultMaxHold/time.Minute)/(DefaultHold/time.Minute))
+	t.FailoverGrace = cmp.Or(t.FailoverGrace, DefaultFailoverGrace)
+	return t
+}
+
+// Validate returns an error if a relay would refuse the timers.
+func (t Timers) Validate() error {
+	t = t.withDefaults()
+	if t.Hold < 0 || t.Hold > t.MaxHold || t.MaxHold > api.MaxHold || t.FailoverGrace < 0 {
+		return fmt.Errorf("invalid timers: expected 0 < hold (%v) <= maximum hold (%v) <= %v and a positive failover grace (%v)",
+			t.Hold, t.MaxHold, api.MaxHold, t.FailoverGrace)
+	}
+	return nil
+}
+
+// minHold is the hold of an overdue announcement. It lets devices that upload
+// concurrently cancel all but one.
+func (t Timers) minHold() time.Duration { return t.Hold / 12 }
+
+// Failure is an uninterrupted series of failed requests.
+type Failure struct {
+	Since  time.Time `json:"since"`
+	Reason string    `json:"reason"`
+}
+
+func (f Failure) extend(err error, now time.Time) Failure {
+	if f.Since.IsZero() || f.Since.After(now) {
+		f.Since = now
+	}
+	f.Reason = err.Error()
+	return f
+}
+
+// computeRetry backs off exponentially from the start of the failure. That
+// start differs between devices, which spreads their retries.
+func (f Failure) computeRetry(timers Timers, now time.Time) time.Time {
+	outage := now.Sub(f.Since)
+	if outage > longOutage {
+		return now.Add(longOutageDelay)
+	}
+	return now.Add(min(max(outage/2, min(minRetryDelay, timers.minHold())), maxRetryDelay))
+}
+
+// Progress is what one device remembers between passes. Losing it costs
+// requests and time, never an update.
+type Progress struct {
+	// Checked describes the last pass that ran to its end.
+	Checked Checkpoint `json:"checked,omitzero"`
+	// Recipients is this device's eligible set, as last merged into an announcement.
+	Recipients MergedRecipients `json:"recipients,omitzero"`
+	// Report is the last status of the announcement that carries the newest list.
+	Report Report `json:"report,omitzero"`
+	// Failures has an entry for each announcement whose outbox relay fails.
+	Failures map[api.ID]Failure `json:"failures,omitempty"`
+	// NoOutbox is set while no relay is reachable that could hold an announcement.
+	NoOutbox Failure `json:"no_outbox,omitzero"`
+	// Drains has an entry for each address whose drain this device has handled.
+	Drains map[address.Address]Drain `json:"drains,omitempty"`
+}
+
+// Checkpoint lets a pass end without a request when nothing is due.
+type Checkpoint struct {
+	At time.Time `json:"at"`
+	// Subject identifies the version and the announcements that were checked.
+	Subject string `json:"subject"`
+	// Next is the time of the next request, or zero.
+	Next time.Time `json:"next,omitzero"`
+	// NextRecipients is when to compare the eligible set again, or zero.
+	NextRecipients time.Time `json:"next_recipients,omitzero"`
+}
+
+// MergedRecipients is the digest of an eligible set that an announcement includes.
+type MergedRecipients struct {
+	ID     api.ID `json:"id"`
+	Digest []byte `json:"digest"`
+}
+
+// Report is a status that an outbox relay returned.
+type Report struct {
+	ID     api.ID                 `json:"id"`
+	At     time.Time              `json:"at"`
+	Status api.AnnouncementStatus `json:"status"`
+}
+
+// Account is the shared state together with one device's progress. The caller
+// stores both atomically.
+type Account struct {
+	State    *account.State
+	Progress Progress
+}
+
+// Stage says how far the newest change has come.
+type Stage string
+
+// The stages, in order.
+const (
+	// StageUnchanged means that the relay list never changed.
+	StageUnchanged Stage = "unchanged"
+	// StageSaved means that no relay is known to have the change.
+	StageSaved Stage = "saved"
+	// StageQueued means that a relay holds it and needs no device to release it.
+	StageQueued Stage = "queued"
+	// StageReleased means that a relay is delivering it.
+	StageReleased Stage = "released"
+	// StageServed means that every reachable contact has received it.
+	StageServed Stage = "served"
+)
+
+// FindCarrier returns the stage of the newest change and the announcement that
+// has brought it furthest. The announcement is the zero value if there is none.
+func FindCarrier(state *account.State) (Stage, account.Announcement) {
+	required := state.RequiredVersion()
+	if required == 0 {
+		return StageUnchanged, account.Announcement{}
+	}
+	stage, carrier := StageSaved, account.Announcement{}
+	for _, entry := range state.Announcements {
+		switch {
+		case entry.ReleasedVersion >= required && entry.Served:
+			return StageServed, entry
+		case entry.ReleasedVersion >= required && !entry.Closed:
+			stage, carrier = StageReleased, entry
+		case entry.IsOpen() && entry.HeldVersion >= required && stage != StageReleased:
+			stage, carrier = StageQueued, entry
+		case entry.IsOpen() && stage == StageSaved:
+			carrier = entry
+		}
+	}
+	return stage, carrier
+}

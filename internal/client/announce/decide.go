@@ -1,0 +1,238 @@
+package announce
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+)
+
+// decide returns the next step once every watched announcement is observed.
+func (p *Pass) decide(a *Account, now time.Time) (Step, error) {
+	if a.State.RequiredVersion() == 0 {
+		return p.finish(a, time.Time{}, now), nil
+	}
+	if released, found := p.findTrustedRelease(a.State); found {
+		a.Progress.NoOutbox = Failure{}
+		return p.cancelOthers(a, released, released.ReleasedVersion, now), nil
+	}
+
+	// active is the announcement that is expected to reach the contacts.
+	active, found := a.State.FindWinner()
+	if !found || !active.IsOpen() {
+		var stage Stage
+		if stage, active = FindCarrier(a.State); stage != StageReleased {
+			return p.open(a, now)
+		}
+	}
+	observed := p.observations[active.ID]
+	if observed.err != nil {
+		if failoverAt := p.computeFailoverTime(a, active); now.Before(failoverAt) {
+			return p.finish(a, failoverAt, now), nil
+		}
+		return p.open(a, now)
+	}
+	a.Progress.NoOutbox = Failure{}
+	if p.digest == nil {
+		return Step{Action: ActionReadRecipients}, nil
+	}
+	if observed.isAbsent() {
+		return p.upload(a, active, now), nil
+	}
+	if step, needed := p.amend(a, active, now); needed {
+		return step, nil
+	}
+	// The winner holds the newest list, so cancelling the others cannot lose it.
+	return p.cancelOthers(a, active, observed.status.Version, now), nil
+}
+
+// findTrustedRelease returns an announcement that was released with the newest
+// list, by a relay that has served it or is still reachable.
+func (p *Pass) findTrustedRelease(state *account.State) (account.Announcement, bool) {
+	required := state.RequiredVersion()
+	for _, entry := range state.Announcements {
+		observed, isObserved := p.observations[entry.ID]
+		isDelivering := !entry.Closed && isObserved && observed.err == nil
+		if entry.ReleasedVersion >= required && (entry.Served || isDelivering) {
+			return entry, true
+		}
+	}
+	return account.Announcement{}, false
+}
+
+// cancelOthers cancels the next open announcement that kept makes redundant, or
+// ends the pass. version is the version that kept carries.
+func (p *Pass) cancelOthers(a *Account, kept account.Announcement, version uint32, now time.Time) Step {
+	for _, entry := range a.State.Announcements {
+		observed := p.observations[entry.ID]
+		if entry.ID != kept.ID && entry.IsOpen() && observed.err == nil {
+			step := newStep(ActionCancel, a.State, entry)
+			step.Version = max(version, observed.status.Version)
+			return step
+		}
+	}
+	return p.finish(a, time.Time{}, now)
+}
+
+// computeFailoverTime returns when to stop waiting for the failing relay of
+// entry. The zero time means at once.
+func (p *Pass) computeFailoverTime(a *Account, entry account.Announcement) time.Time {
+	required := a.State.RequiredVersion()
+	if max(entry.OfferedVersion, entry.HeldVersion, entry.ReleasedVersion) < required {
+		// The relay lacks the newest list, so waiting cannot save a set.
+		return time.Time{}
+	}
+	start := a.Progress.Failures[entry.ID].Since
+	if deadline := p.timers.findBurst(a.State).deadline; deadline.After(start) {
+		start = deadline
+	}
+	// Relays that accept a probe and refuse each upload would otherwise make
+	// the account state grow at a constant rate.
+	const undelayedAttempts, maxDoublings = 3, 12
+	attemptCount := 0
+	for _, other := range a.State.Announcements {
+		if other.OfferedVersion >= required {
+			attemptCount++
+		}
+	}
+	return start.Add(p.timers.FailoverGrace << min(max(attemptCount-undelayedAttempts, 0), maxDoublings))
+}
+
+// open adds an announcement that outranks all known ones, on the first
+// reachable relay: current addresses first, each group newest first.
+func (p *Pass) open(a *Account, now time.Time) (Step, error) {
+	var cause error
+	for _, mailbox := range a.ListMailboxes() {
+		probeErr, probed := p.probes[mailbox.Address]
+		if !probed {
+			return Step{Action: ActionProbe, Login: mailbox.Credentials}, nil
+		}
+		if probeErr != nil {
+			cause = cmp.Or(cause, probeErr)
+			continue
+		}
+		entry, err := p.newAnnouncement(a.State, mailbox.Address, now)
+		if err != nil {
+			return Step{}, err
+		}
+		a.State.PutAnnouncement(entry)
+		p.observations[entry.ID] = observation{at: now}
+		return p.Next(a, now)
+	}
+	a.Progress.NoOutbox = a.Progress.NoOutbox.extend(cause, now)
+	return p.finish(a, time.Time{}, now), nil
+}
+
+func (p *Pass) newAnnouncement(state *account.State, outbox address.Address, now time.Time) (account.Announcement, error) {
+	id, err := account.NewID(p.random)
+	if err != nil {
+		return account.Announcement{}, err
+	}
+	secret := make([]byte, account.SecretSize)
+	if _, err := io.ReadFull(p.random, secret); err != nil {
+		return account.Announcement{}, fmt.Errorf("generate session key: %w", err)
+	}
+	winner, _ := state.FindWinner()
+	return account.Announcement{
+		ID:         id,
+		Generation: winner.Generation + 1,
+		OpenedAt:   account.NewTimestamp(now),
+		Outbox:     outbox,
+		Secret:     secret,
+	}, nil
+}
+
+func (p *Pass) upload(a *Account, entry account.Announcement, now time.Time) Step {
+	step := offerVersion(ActionUpload, a.State, entry)
+	current := p.timers.findBurst(a.State)
+	step.ReleaseAfter = p.computeReleaseAfter(a.State, entry, current, now)
+	step.ReleaseDeadline = max(api.Duration(min(current.deadline.Sub(now), p.timers.MaxHold)), *step.ReleaseAfter)
+	return step
+}
+
+// amend returns the amendment that brings the held entry up to date.
+func (p *Pass) amend(a *Account, entry account.Announcement, now time.Time) (step Step, needed bool) {
+	status := p.observations[entry.ID].status
+	releaseAfter := p.computeReleaseAfter(a.State, entry, p.timers.findBurst(a.State), now)
+
+	step = newStep(ActionAmend, a.State, entry)
+	if status.Version < a.State.RequiredVersion() {
+		step = offerVersion(ActionAmend, a.State, entry)
+		step.ReleaseAfter = releaseAfter
+	} else if *releaseAfter == 0 && status.ReleaseIn > 0 {
+		step.ReleaseAfter = releaseAfter
+	}
+	step.IfRevision = status.Revision
+
+	merged := a.Progress.Recipients
+	switch {
+	case bytes.Equal(status.RecipientsDigest, p.digest):
+		a.Progress.Recipients = MergedRecipients{ID: entry.ID, Digest: p.digest}
+	case merged.ID == entry.ID && bytes.Equal(merged.Digest, p.digest):
+		// The set has been edited by a sibling since this device merged its own.
+	case merged.ID == entry.ID && bytes.Equal(merged.Digest, status.RecipientsDigest):
+		step.Recipients = RecipientsReplace
+	default:
+		step.Recipients = RecipientsMerge
+	}
+	return step, step.ReleaseAfter != nil || step.Recipients != RecipientsKeep
+}
+
+// offerVersion returns a step that sends the current list, and records that the
+// relay may have it from now on.
+func offerVersion(action Action, state *account.State, entry account.Announcement) Step {
+	entry.OfferedVersion = state.Version()
+	state.PutAnnouncement(entry)
+	step := newStep(action, state, entry)
+	step.Version = entry.OfferedVersion
+	return step
+}
+
+// computeReleaseAfter returns 0 only for an immediate change, and only when no
+// other announcement has to be cancelled first.
+func (p *Pass) computeReleaseAfter(state *account.State, entry account.Announcement, current burst, now time.Time) *api.Duration {
+	hasRival := slices.ContainsFunc(state.Announcements, func(other account.Announcement) bool {
+		return other.ID != entry.ID && other.IsOpen() && p.observations[other.ID].err == nil
+	})
+	if current.immediate && !hasRival {
+		return new(api.Duration(0))
+	}
+	return new(api.Duration(min(max(current.release.Sub(now), p.timers.minHold()), p.timers.Hold)))
+}
+
+// burst is the schedule of the changes that no earlier announcement carried.
+type burst struct {
+	release, deadline time.Time
+	immediate         bool
+}
+
+// findBurst requires a state with at least one change after the first.
+func (t Timers) findBurst(state *account.State) burst {
+	required := state.RequiredVersion()
+	var announced uint32
+	for _, entry := range state.Announcements {
+		if entry.ReleasedVersion < required {
+			announced = max(announced, entry.ReleasedVersion)
+		}
+	}
+	changes := state.ListChangesAfter(announced)
+	last := changes[len(changes)-1].Time.Time()
+	// A much older change has missed its deadline while no device could act.
+	// It must not cut the hold of a new burst short.
+	changes = slices.DeleteFunc(changes, func(change account.Change) bool { return last.Sub(change.Time.Time()) > 2*t.MaxHold })
+
+	if slices.ContainsFunc(changes, func(change account.Change) bool { return change.Immediate }) {
+		return burst{release: last, deadline: last, immediate: true}
+	}
+	current := burst{release: last.Add(t.Hold), deadline: changes[0].Time.Time().Add(t.MaxHold)}
+	if current.release.After(current.deadline) {
+		current.release = current.deadline
+	}
+	return current
+}

@@ -1,0 +1,128 @@
+package announce
+
+import (
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+)
+
+// drainRenewal is how often a drain is requested again, which repairs it on a
+// relay that was restored from a backup.
+const drainRenewal = 7 * 24 * time.Hour
+
+// Drain is what one device knows about the drain of an address.
+type Drain struct {
+	// Version is the list version of the last request, and At is its time.
+	Version uint32    `json:"version"`
+	At      time.Time `json:"at"`
+	// EndsAt is zero until the relay has confirmed the drain.
+	EndsAt time.Time `json:"ends_at,omitzero"`
+	// Forwarding is true if the relay has confirmed that it forwards.
+	Forwarding bool `json:"forwarding,omitempty"`
+	// Ended means that the device no longer fetches the address.
+	Ended bool `json:"ended,omitempty"`
+	// Failure is set if the last request failed.
+	Failure Failure `json:"failure,omitzero"`
+}
+
+// Mailbox is an address that the device fetches.
+type Mailbox struct {
+	api.Credentials
+	Draining bool
+}
+
+// ListMailboxes returns the current addresses, then the draining ones, each
+// group newest first.
+func (a *Account) ListMailboxes() []Mailbox {
+	var mailboxes []Mailbox
+	for _, current := range a.State.ListAddresses() {
+		login, _ := a.State.FindCredentials(current)
+		mailboxes = append(mailboxes, Mailbox{Credentials: login})
+	}
+	for _, removed := range a.State.ListRemovedAddresses() {
+		if !a.Progress.Drains[removed].Ended {
+			login, _ := a.State.FindCredentials(removed)
+			mailboxes = append(mailboxes, Mailbox{Credentials: login, Draining: true})
+		}
+	}
+	return mailboxes
+}
+
+// DrainStep is one idempotent request about a drain.
+type DrainStep struct {
+	Login   api.Credentials
+	Request api.DrainRequest
+	// Stop asks for DELETE instead of PUT.
+	Stop bool
+}
+
+// PlanDrains returns the requests that are due, which may run concurrently, and
+// the time at which the next of the others is due, or zero. With force, failed
+// requests are due at once.
+//
+// Every draining address forwards straight to the current list, so that mail
+// does not depend on the relays in between.
+func PlanDrains(a *Account, timers Timers, force bool, now time.Time) (steps []DrainStep, next time.Time) {
+	version := a.State.RequiredVersion()
+	for _, mailbox := range a.ListMailboxes() {
+		// Merging concurrent changes can bring back an address that a device
+		// has started to drain.
+		if !mailbox.Draining && !a.State.HasConcurrentChanges() {
+			continue
+		}
+		drain := a.Progress.Drains[mailbox.Address]
+		var due time.Time
+		switch {
+		case drain.Version < version || now.Before(drain.At) || (force && !drain.Failure.Since.IsZero()):
+			due = now
+		case !drain.Failure.Since.IsZero():
+			due = drain.Failure.computeRetry(timers.withDefaults(), drain.At)
+		case mailbox.Draining:
+			due = clock.Earliest(drain.EndsAt, drain.At.Add(drainRenewal))
+		}
+		if !isDue(due, now) {
+			next = clock.Earliest(next, due)
+			continue
+		}
+		step := DrainStep{Login: mailbox.Credentials, Request: api.DrainRequest{Version: version}, Stop: !mailbox.Draining}
+		if mailbox.Draining {
+			step.Request.ForwardTo = a.State.ListAddresses()
+		}
+		steps = append(steps, step)
+	}
+	return steps, next
+}
+
+// ApplyDrain records the outcome of step. Only the relay's answer or a long
+// outage ends a drain, so a clock that is ahead cannot end it early.
+func ApplyDrain(a *Account, step DrainStep, status api.DrainStatus, err error, now time.Time) {
+	drain := a.Progress.Drains[step.Login.Address]
+	previous := drain.Failure
+	drain.Version, drain.At, drain.Failure = step.Request.Version, now, Failure{}
+	switch {
+	case step.Stop && (err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeRetired)):
+		drain = Drain{Version: drain.Version, At: now}
+	case err == nil:
+		drain.EndsAt = now.Add(time.Duration(status.EndsIn))
+		drain.Forwarding = len(status.ForwardTo) > 0
+		drain.Ended = status.EndsIn == 0
+	case api.HasCode(err, api.CodeRetired):
+		drain.Ended = true
+	case errors.Is(err, api.ErrUnsupported):
+		// The relay cannot forward, so the device only keeps fetching.
+		if drain.EndsAt.IsZero() {
+			drain.EndsAt = now.Add(giveUpAfter)
+		}
+		drain.Ended = !now.Before(drain.EndsAt)
+	default:
+		drain.Failure = previous.extend(err, now)
+		drain.Ended = !step.Stop && now.Sub(drain.Failure.Since) > giveUpAfter
+	}
+	if a.Progress.Drains == nil {
+		a.Progress.Drains = make(map[address.Address]Drain)
+	}
+	a.Progress.Drains[step.Login.Address] = drain
+}

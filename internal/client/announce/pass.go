@@ -1,0 +1,265 @@
+package announce
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/clock"
+)
+
+// maxRequestsPerAnnouncement ends a pass against a relay that answers every
+// request with a conflict.
+const maxRequestsPerAnnouncement = 32
+
+// Pass is one run of the announcement loop. The caller repeats, until it gets
+// ActionWait:
+//
+//  1. In one transaction: load the account, call Apply with the result of the
+//     previous step, call Next, and store the account.
+//  2. Perform the step.
+//
+// A Pass may be dropped at any point. The account may change between steps.
+type Pass struct {
+	timers Timers
+	random io.Reader
+	// started is false while the checkpoint may still make the pass unnecessary.
+	started bool
+
+	digest       []byte
+	observations map[api.ID]observation
+	// probes maps an address to the first error of its relay in this pass, or
+	// to nil if the relay has answered every request.
+	probes map[address.Address]error
+}
+
+// observation is the outcome of the last request about an announcement.
+type observation struct {
+	// err is set if the relay failed. Otherwise status.State is empty if the
+	// relay does not know the announcement.
+	err          error
+	status       api.AnnouncementStatus
+	at           time.Time
+	requestCount int
+}
+
+func (o observation) isAbsent() bool { return o.err == nil && o.status.State == "" }
+
+// NewPass returns a pass that takes identifiers and session keys from random.
+// With force it asks the relays even if no check is due.
+func NewPass(timers Timers, random io.Reader, force bool) *Pass {
+	return &Pass{
+		timers:       timers.withDefaults(),
+		random:       random,
+		started:      force,
+		observations: make(map[api.ID]observation),
+		probes:       make(map[address.Address]error),
+	}
+}
+
+// AssumeReachable saves the probe of a mailbox that the caller has just used.
+func (p *Pass) AssumeReachable(mailbox address.Address) { p.probes[mailbox] = nil }
+
+// Apply records the result of step in the pass and in a.
+func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
+	switch step.Action {
+	case ActionWait:
+	case ActionReadRecipients:
+		p.digest = result.Digest
+	case ActionProbe:
+		p.probes[step.Login.Address] = result.Err
+	default:
+		p.applyStatus(a, step, result, now)
+	}
+}
+
+func (p *Pass) applyStatus(a *Account, step Step, result Result, now time.Time) {
+	entry, _ := a.State.FindAnnouncement(step.Announcement.ID)
+	observed := observation{at: now, requestCount: p.observations[entry.ID].requestCount + 1}
+	switch {
+	case observed.requestCount > maxRequestsPerAnnouncement:
+		observed.err = fmt.Errorf("relay %s: the announcement did not settle within %d requests", entry.Outbox.Domain(), maxRequestsPerAnnouncement)
+	case result.Err == nil || api.HasCode(result.Err, api.CodeConflict):
+		observed.status = result.Status
+		observed.err = validateStatus(result.Status, a.State, entry)
+	case !api.HasCode(result.Err, api.CodeNotFound):
+		observed.err = result.Err
+	}
+	p.observations[entry.ID] = observed
+	p.probes[entry.Outbox] = cmp.Or(p.probes[entry.Outbox], observed.err)
+
+	if observed.err != nil {
+		if a.Progress.Failures == nil {
+			a.Progress.Failures = make(map[api.ID]Failure)
+		}
+		failure := a.Progress.Failures[entry.ID].extend(observed.err, now)
+		a.Progress.Failures[entry.ID] = failure
+		entry.Closed = now.Sub(failure.Since) > giveUpAfter
+		a.State.PutAnnouncement(entry)
+		return
+	}
+	a.State.PutAnnouncement(applyReport(entry, observed.status))
+	if _, carrier := FindCarrier(a.State); carrier.ID == entry.ID && !observed.isAbsent() {
+		a.Progress.Report = Report{ID: entry.ID, At: now, Status: observed.status}
+	}
+	sentRecipients := result.Err == nil && (step.Action == ActionUpload || step.Recipients != RecipientsKeep)
+	if sentRecipients {
+		a.Progress.Recipients = MergedRecipients{ID: entry.ID, Digest: p.digest}
+	}
+}
+
+// validateStatus keeps a faulty relay from suppressing later announcements.
+func validateStatus(status api.AnnouncementStatus, state *account.State, entry account.Announcement) error {
+	switch status.State {
+	case api.StateCancelled:
+		return nil
+	case api.StateHeld, api.StateReleased, api.StateDone:
+		if status.Version == 0 || status.Version > state.Version() {
+			return fmt.Errorf("relay %s reports version %d, but the newest known version is %d", entry.Outbox.Domain(), status.Version, state.Version())
+		}
+		return nil
+	default:
+		return fmt.Errorf("relay %s reports the unknown announcement state %q", entry.Outbox.Domain(), status.State)
+	}
+}
+
+// applyReport returns entry with the facts that follow from status.
+func applyReport(entry account.Announcement, status api.AnnouncementStatus) account.Announcement {
+	switch status.State {
+	case api.StateHeld:
+		entry.HeldVersion = status.Version
+	case api.StateReleased, api.StateDone:
+		entry.ReleasedVersion = status.Version
+		entry.Served = status.State == api.StateDone
+	case api.StateCancelled:
+		entry.Closed = true
+	default:
+		// A relay that lost an announcement after its release delivers no more of it.
+		entry.Closed = entry.ReleasedVersion != 0
+	}
+	return entry
+}
+
+// Next returns the next step. It may change a, which must be durable before
+// the step is performed. It fails only if the source of randomness does.
+func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
+	if !p.started {
+		if step, skip := p.consultCheckpoint(a, now); skip {
+			return step, nil
+		}
+		p.started = true
+	}
+	for _, entry := range slices.Backward(listWatched(a.State)) {
+		if _, observed := p.observations[entry.ID]; !observed {
+			return newStep(ActionObserve, a.State, entry), nil
+		}
+	}
+	return p.decide(a, now)
+}
+
+// consultCheckpoint returns skip = false if the pass has to ask the relays.
+func (p *Pass) consultCheckpoint(a *Account, now time.Time) (step Step, skip bool) {
+	checked := &a.Progress.Checked
+	if checked.Subject != describeSubject(a.State) || now.Before(checked.At) || isDue(checked.Next, now) {
+		return Step{}, false
+	}
+	if isDue(checked.NextRecipients, now) {
+		if p.digest == nil {
+			return Step{Action: ActionReadRecipients}, true
+		}
+		if !bytes.Equal(p.digest, a.Progress.Recipients.Digest) {
+			return Step{}, false
+		}
+		checked.NextRecipients = p.timers.computeRecipientsCheck(a.Progress.Report, now)
+	}
+	return Step{Action: ActionWait, Until: clock.Earliest(checked.Next, checked.NextRecipients)}, true
+}
+
+func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
+
+// computeRecipientsCheck returns a time shortly before the release. One late
+// comparison catches every contact that moved during the hold, for one upload.
+func (t Timers) computeRecipientsCheck(report Report, now time.Time) time.Time {
+	check := report.At.Add(time.Duration(report.Status.ReleaseIn) - t.minHold())
+	if report.Status.State != api.StateHeld || !check.After(now) {
+		return time.Time{}
+	}
+	return check
+}
+
+// listWatched returns the announcements whose status still matters, by rank.
+func listWatched(state *account.State) []account.Announcement {
+	var watched []account.Announcement
+	required := state.RequiredVersion()
+	stage, _ := FindCarrier(state)
+	for _, entry := range state.Announcements {
+		if entry.IsOpen() || (stage != StageServed && !entry.Closed && entry.ReleasedVersion >= required) {
+			watched = append(watched, entry)
+		}
+	}
+	return watched
+}
+
+func describeSubject(state *account.State) string {
+	var subject strings.Builder
+	stage, _ := FindCarrier(state)
+	fmt.Fprint(&subject, stage, " ", state.RequiredVersion())
+	for _, entry := range listWatched(state) {
+		fmt.Fprint(&subject, " ", entry.ID)
+	}
+	return subject.String()
+}
+
+// finish ends the pass. failoverAt is zero unless a failover is pending.
+func (p *Pass) finish(a *Account, failoverAt, now time.Time) Step {
+	checked := Checkpoint{At: now, Subject: describeSubject(a.State), Next: failoverAt}
+	watched := listWatched(a.State)
+	maps.DeleteFunc(a.Progress.Failures, func(id api.ID, _ Failure) bool {
+		return p.observations[id].err == nil ||
+			!slices.ContainsFunc(watched, func(entry account.Announcement) bool { return entry.ID == id })
+	})
+	for _, entry := range watched {
+		checked.Next = clock.Earliest(checked.Next, p.computeNextCheck(a, entry, now))
+	}
+	if !a.Progress.NoOutbox.Since.IsZero() {
+		checked.Next = clock.Earliest(checked.Next, a.Progress.NoOutbox.computeRetry(p.timers, now))
+	}
+	if stage, _ := FindCarrier(a.State); stage == StageQueued {
+		checked.NextRecipients = p.timers.computeRecipientsCheck(a.Progress.Report, now)
+	}
+	if checked.Next.IsZero() && a.Progress.Checked.Next.IsZero() && checked.Subject == a.Progress.Checked.Subject {
+		// An idle account is not written again.
+		return Step{Action: ActionWait}
+	}
+	a.Progress.Checked = checked
+	return Step{Action: ActionWait, Until: clock.Earliest(checked.Next, checked.NextRecipients)}
+}
+
+// computeNextCheck returns when to ask about entry again. The receipt normally
+// arrives earlier and makes that request unnecessary.
+func (p *Pass) computeNextCheck(a *Account, entry account.Announcement, now time.Time) time.Time {
+	observed := p.observations[entry.ID]
+	switch {
+	case observed.err != nil:
+		return a.Progress.Failures[entry.ID].computeRetry(p.timers, now)
+	case observed.status.State == api.StateHeld:
+		releaseIn := min(time.Duration(observed.status.ReleaseIn), p.timers.MaxHold)
+		return observed.at.Add(releaseIn + maxRetryDelay)
+	default:
+		age := now.Sub(entry.OpenedAt.Time())
+		return now.Add(min(max(age/8, maxRetryDelay), longOutageDelay))
+	}
+}
+
+func newStep(action Action, state *account.State, entry account.Announcement) Step {
+	login, _ := state.FindCredentials(entry.Outbox)
+	return Step{Action: action, Announcement: entry, Login: login}
+}

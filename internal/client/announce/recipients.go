@@ -1,0 +1,57 @@
+package announce
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+const contactsPerChunk = api.MaxChunkRecipients / api.MaxAddresses
+
+// MergeRecipients returns own together with the recipients in held that only a
+// sibling knows. contactIndexes maps each address of every contact of this
+// device, eligible or not, to a number that identifies the contact. A held
+// recipient that the device knows but has not selected is dropped.
+//
+// The digest of the result differs from that of any device's eligible set, so
+// that no device later mistakes the merged set for its own and replaces it.
+func MergeRecipients(own, held api.Recipients, contactIndexes map[address.Address]int) api.Recipients {
+	merged := api.Recipients{Digest: own.Digest}
+	var contactCounts []int
+	for _, chunk := range own.Chunks {
+		contacts := make(map[int]bool)
+		for _, recipient := range chunk.Recipients {
+			contacts[contactIndexes[recipient.Address]] = true
+		}
+		chunk.Recipients = slices.Clone(chunk.Recipients)
+		merged.Chunks = append(merged.Chunks, chunk)
+		contactCounts = append(contactCounts, len(contacts))
+	}
+
+	combinedDigest := sha256.Sum256(slices.Concat(own.Digest, held.Digest))
+	for _, chunk := range held.Chunks {
+		index := 0
+		for _, recipient := range chunk.Recipients {
+			if _, known := contactIndexes[recipient.Address]; known {
+				continue
+			}
+			for index < len(merged.Chunks) &&
+				(merged.Chunks[index].SEIPDVersion != chunk.SEIPDVersion || contactCounts[index] >= contactsPerChunk) {
+				index++
+			}
+			if index == api.MaxChunks {
+				break
+			}
+			if index == len(merged.Chunks) {
+				merged.Chunks = append(merged.Chunks, api.Chunk{SEIPDVersion: chunk.SEIPDVersion})
+				contactCounts = append(contactCounts, 0)
+			}
+			merged.Chunks[index].Recipients = append(merged.Chunks[index].Recipients, recipient)
+			contactCounts[index]++
+			merged.Digest = combinedDigest[:]
+		}
+	}
+	return merged
+}
