@@ -1,0 +1,238 @@
+package federation
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/textproto"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/envelope"
+)
+
+const (
+	handshakeTimeout = 30 * time.Second
+	// A transaction may take transactionTimeout, plus the time that its data
+	// needs at minBytesPerSecond.
+	transactionTimeout = 2 * time.Minute
+	minBytesPerSecond  = 32 << 10
+	// maxReplyBytes bounds the memory that a server's reply can take.
+	maxReplyBytes = 64 << 10
+	// pipelineWindow is the number of commands sent before their replies are
+	// read. Both fit in the socket buffers (RFC 2920 section 3.1).
+	pipelineWindow = 128
+)
+
+// smtpConnection is an SMTP client. The one in go-smtp cannot pipeline, so it
+// would spend one round trip on each recipient.
+type smtpConnection struct {
+	socket     net.Conn
+	limit      io.LimitedReader
+	reader     *textproto.Reader
+	writer     *bufio.Writer
+	extensions map[string]bool
+	idleTimer  *time.Timer
+}
+
+type smtpReply struct {
+	code int
+	text string
+}
+
+func (r smtpReply) isSuccess() bool { return r.code/100 == 2 }
+
+func (r smtpReply) toResult() envelope.Result {
+	if r.isSuccess() {
+		return envelope.NewResult(r.code, "")
+	}
+	return envelope.NewResult(r.code, dsn.SanitizeText(r.text))
+}
+
+// dialSMTP returns a connection to domain on which TLS is established and the
+// server's certificate is verified.
+func dialSMTP(ctx context.Context, relays *network.Network, localDomain, domain string) (*smtpConnection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, endpoint, err := relays.DialEndpoint(ctx, domain, network.SMTP)
+	if err != nil {
+		return nil, err
+	}
+	connection := &smtpConnection{socket: socket}
+	stop := context.AfterFunc(ctx, connection.close)
+	err = connection.startTLS(localDomain, relays.TLSConfig(endpoint.ServerName))
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		connection.close()
+		return nil, fmt.Errorf("SMTP handshake with %s: %w", domain, err)
+	}
+	return connection, nil
+}
+
+func (c *smtpConnection) startTLS(localDomain string, config *tls.Config) error {
+	c.setStream(c.socket)
+	if _, err := c.expectReply(220); err != nil {
+		return err
+	}
+	if err := c.sendHello(localDomain); err != nil {
+		return err
+	}
+	if !c.extensions["STARTTLS"] {
+		return errors.New("server does not offer STARTTLS")
+	}
+	if _, err := c.runCommand("STARTTLS", 220); err != nil {
+		return err
+	}
+	// New buffers discard any cleartext that followed the reply.
+	c.setStream(tls.Client(c.socket, config))
+	return c.sendHello(localDomain)
+}
+
+func (c *smtpConnection) setStream(stream io.ReadWriter) {
+	c.limit.R = stream
+	c.reader = textproto.NewReader(bufio.NewReader(&c.limit))
+	c.writer = bufio.NewWriterSize(stream, 16<<10)
+}
+
+func (c *smtpConnection) sendHello(localDomain string) error {
+	reply, err := c.runCommand("EHLO "+localDomain, 250)
+	c.extensions = map[string]bool{}
+	for line := range strings.SplitSeq(reply.text, "\n") {
+		keyword, _, _ := strings.Cut(line, " ")
+		c.extensions[strings.ToUpper(keyword)] = true
+	}
+	return err
+}
+
+// readReply flushes pending output and reads one reply.
+func (c *smtpConnection) readReply() (smtpReply, error) {
+	if err := c.writer.Flush(); err != nil {
+		return smtpReply{}, err
+	}
+	c.limit.N = maxReplyBytes
+	code, text, err := c.reader.ReadResponse(0)
+	if err != nil {
+		return smtpReply{}, fmt.Errorf("read SMTP reply: %w", err)
+	}
+	if code == 421 {
+		return smtpReply{}, fmt.Errorf("server closes the connection: 421 %s", text)
+	}
+	return smtpReply{code, text}, nil
+}
+
+func (c *smtpConnection) expectReply(expectedCode int) (smtpReply, error) {
+	reply, err := c.readReply()
+	if err == nil && reply.code != expectedCode {
+		err = fmt.Errorf("server replied %d %s, expected %d", reply.code, reply.text, expectedCode)
+	}
+	return reply, err
+}
+
+func (c *smtpConnection) runCommand(command string, expectedCode int) (smtpReply, error) {
+	c.writeText(command + "\r\n")
+	return c.expectReply(expectedCode)
+}
+
+// writeText buffers text. The next readReply reports a write error.
+func (c *smtpConnection) writeText(text string) {
+	_, _ = c.writer.WriteString(text)
+}
+
+// runCommands returns one reply per command, pipelining if the server can.
+func (c *smtpConnection) runCommands(commands []string) ([]smtpReply, error) {
+	window := 1
+	if c.extensions["PIPELINING"] {
+		window = pipelineWindow
+	}
+	replies := make([]smtpReply, 0, len(commands))
+	for len(replies) < len(commands) {
+		group := commands[len(replies):min(len(commands), len(replies)+window)]
+		c.writeText(strings.Join(group, "\r\n") + "\r\n")
+		for range group {
+			reply, err := c.readReply()
+			if err != nil {
+				return nil, err
+			}
+			replies = append(replies, reply)
+		}
+	}
+	return replies, nil
+}
+
+// sendMessage runs one mail transaction (RFC 5321 section 3.3) and returns one
+// result per recipient. After an error the connection is unusable, and the
+// server may or may not have accepted the message.
+func (c *smtpConnection) sendMessage(ctx context.Context, from address.Address, recipients []address.Address, signature string, data []byte) ([]envelope.Result, error) {
+	defer context.AfterFunc(ctx, c.close)()
+	timeout := transactionTimeout + time.Duration(len(data)/minBytesPerSecond)*time.Second
+	if err := c.socket.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, err
+	}
+	commands := append(make([]string, 0, len(recipients)+2), "MAIL FROM:<"+from.String()+">")
+	for _, recipient := range recipients {
+		commands = append(commands, "RCPT TO:<"+recipient.String()+">")
+	}
+	replies, err := c.runCommands(append(commands, "DATA"))
+	if err != nil {
+		return nil, err
+	}
+	mailReply, dataReply := replies[0], replies[len(replies)-1]
+	switch {
+	case dataReply.code == 354:
+		if err = c.writeData(signature, data); err == nil {
+			dataReply, err = c.readReply()
+		}
+	case dataReply.isSuccess():
+		err = fmt.Errorf("server replied %d to DATA, expected 354", dataReply.code)
+	default:
+		_, err = c.runCommand("RSET", 250)
+	}
+	if err != nil {
+		return nil, err
+	}
+	results := make([]envelope.Result, len(recipients))
+	for index := range results {
+		// The first command that failed for this recipient decides.
+		reply := mailReply
+		if reply.isSuccess() {
+			reply = replies[1+index]
+		}
+		if reply.isSuccess() {
+			reply = dataReply
+		}
+		results[index] = reply.toResult()
+	}
+	return results, nil
+}
+
+// writeData writes the message with dot-stuffing. It turns a bare LF into
+// CRLF, so that no server can find an early end of data in it.
+func (c *smtpConnection) writeData(signature string, data []byte) error {
+	c.writeText(signature)
+	writer := textproto.NewWriter(c.writer).DotWriter()
+	if _, err := writer.Write(data); err != nil {
+		return err
+	}
+	return writer.Close()
+}
+
+// quit ends the session with QUIT. A failure changes nothing for the caller.
+func (c *smtpConnection) quit() {
+	if c.socket.SetDeadline(time.Now().Add(handshakeTimeout)) == nil {
+		_, _ = c.runCommand("QUIT", 221)
+	}
+	c.close()
+}
+
+func (c *smtpConnection) close() {
+	c.socket.Close()
+}

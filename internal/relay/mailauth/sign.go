@@ -1,0 +1,105 @@
+// Package mailauth signs and verifies mail with DKIM (RFC 6376).
+//
+// The policy is that of chatmail relays: a message is authentic only if it has
+// exactly one From address and a valid signature whose domain equals the
+// domain of that address. Start with ParseHeader, then Signer.Sign or Verify.
+package mailauth
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"errors"
+	"fmt"
+
+	"github.com/emersion/go-msgauth/dkim"
+)
+
+// DefaultSelector is the DKIM selector of a new relay.
+const DefaultSelector = "vostok"
+
+// keyBits is the RSA modulus size. Ed25519 (RFC 8463) signs faster, but many
+// verifiers do not implement it.
+const keyBits = 2048
+
+// GenerateKey returns a new signing key as a PEM-encoded PKCS #8 block.
+func GenerateKey() ([]byte, error) {
+	key, err := rsa.GenerateKey(rand.Reader, keyBits)
+	if err != nil {
+		return nil, fmt.Errorf("generate DKIM key: %w", err)
+	}
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, fmt.Errorf("encode DKIM key: %w", err)
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), nil
+}
+
+// Signer signs mail for one domain. It is safe for concurrent use.
+type Signer struct {
+	options   dkim.SignOptions
+	publicKey []byte
+}
+
+// NewSigner returns a Signer for keyPEM, an RSA key as GenerateKey returns it.
+func NewSigner(domain, selector string, keyPEM []byte) (*Signer, error) {
+	block, _ := pem.Decode(keyPEM)
+	if block == nil {
+		return nil, errors.New("DKIM key contains no PEM block")
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("parse DKIM key as PKCS #8: %w", err)
+	}
+	key, isRSA := parsed.(*rsa.PrivateKey)
+	if !isRSA {
+		return nil, fmt.Errorf("DKIM key has type %T, expected an RSA key", parsed)
+	}
+	publicKey, err := x509.MarshalPKIXPublicKey(&key.PublicKey)
+	if err != nil {
+		return nil, fmt.Errorf("encode DKIM public key: %w", err)
+	}
+	return &Signer{publicKey: publicKey, options: dkim.SignOptions{
+		Domain:                 domain,
+		Selector:               selector,
+		Signer:                 key,
+		HeaderCanonicalization: dkim.CanonicalizationRelaxed,
+		BodyCanonicalization:   dkim.CanonicalizationSimple,
+		// From is listed twice, so that adding a second From field
+		// invalidates the signature (RFC 6376 section 5.4.2).
+		HeaderKeys: []string{
+			"From", "From", "To", "Subject", "Date", "Message-ID",
+			"MIME-Version", "Content-Type", "Autocrypt",
+		},
+	}}, nil
+}
+
+// GetRecord returns the DNS TXT record that publishes the key.
+func (s *Signer) GetRecord() (name, value string) {
+	return s.options.Selector + "._domainkey." + s.options.Domain,
+		"v=DKIM1; k=rsa; p=" + base64.StdEncoding.EncodeToString(s.publicKey)
+}
+
+// Sign returns the DKIM-Signature field to prepend to message, with its final
+// CRLF. It returns "" for a message whose From address is in another domain:
+// such a message is being forwarded, and only its author's signature counts.
+func (s *Signer) Sign(message []byte) (string, error) {
+	header, err := ParseHeader(message)
+	if err != nil {
+		return "", err
+	}
+	if header.From.Domain() != s.options.Domain {
+		return "", nil
+	}
+	signer, err := dkim.NewSigner(&s.options)
+	if err != nil {
+		return "", fmt.Errorf("sign message: %w", err)
+	}
+	_, writeErr := signer.Write(message)
+	if err := errors.Join(writeErr, signer.Close()); err != nil {
+		return "", fmt.Errorf("sign message: %w", err)
+	}
+	return signer.Signature(), nil
+}

@@ -1,0 +1,278 @@
+// Package queue delivers mail durably, with one queue per destination domain.
+//
+// Start at Queue.Enqueue, which stores a message in the caller's transaction,
+// and Queue.Run, which hands stored messages to a Transport. A recipient leaves
+// the queue only in the transaction that reports its final result to the
+// ResultHandler of the message's Origin. A crash between the receiver's reply
+// and that transaction causes a repeat, which the receiver drops.
+//
+// Memory grows with the number of destinations, not of messages. The row
+// format in entry.go is on-disk format; see docs/delivery.md.
+package queue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// DelayThreshold is the age at which a deferral is reported as Delayed.
+	DelayThreshold = 5 * time.Minute
+	// Lifetime is the age at which a deferral becomes a refusal.
+	Lifetime = 30 * 24 * time.Hour
+	// maxEntryRecipients is the recipient limit per transaction of stock relays.
+	maxEntryRecipients = 1000
+)
+
+// Kind selects the ResultHandler of a message. Its values are stored on disk.
+type Kind byte
+
+// The producers of mail.
+const (
+	// KindNone is for mail whose results nobody needs.
+	KindNone Kind = iota
+	KindSubmission
+	KindAnnouncement
+	KindDrain
+)
+
+// Origin names the producer of a message.
+type Origin struct {
+	Kind Kind
+	// Reference is passed to the handler unchanged. It is stored once per
+	// destination, so it should be short.
+	Reference []byte
+}
+
+// Outcome is the result of an attempt for one recipient.
+type Outcome struct {
+	Recipient address.Address
+	Result    envelope.Result
+	// Delayed marks the recipient's first deferral after DelayThreshold.
+	Delayed bool
+}
+
+// ResultHandler receives outcomes in the transaction that records them. Each
+// recipient gets exactly one Delivered or Refused outcome, after any number of
+// Deferred ones. A handler may call Enqueue. An error undoes the transaction.
+type ResultHandler func(tx *store.Tx, reference []byte, outcomes []Outcome) error
+
+// Message is a queued message with its pending recipients in one domain.
+type Message struct {
+	From       address.Address
+	Recipients []address.Address
+	Class      envelope.Class
+	// DataID is equal for all destinations and attempts of one Enqueue call.
+	DataID store.BlobID
+	// Size is the length of the data in bytes.
+	Size int
+	// LoadData reads the RFC 5322 message, which the caller must not modify.
+	LoadData func(context.Context) ([]byte, error)
+}
+
+// Transport carries messages to other relays.
+type Transport interface {
+	// Deliver returns, for a prefix of messages, one result per recipient. It
+	// returns an error if the prefix is not all of them, which means that the
+	// destination as a whole is failing. It must return soon after ctx ends.
+	Deliver(ctx context.Context, domain string, messages []Message) ([][]envelope.Result, error)
+}
+
+// Mailboxes stores mail for local recipients.
+type Mailboxes interface {
+	// Deliver returns one result per recipient.
+	Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error)
+}
+
+// Options are the dependencies of a Queue. All but Logger are required.
+type Options struct {
+	// Domain is the relay's own domain.
+	Domain    string
+	Store     *store.Store
+	Mailboxes Mailboxes
+	Transport Transport
+	Clock     *clock.Clock
+	Logger    *slog.Logger
+}
+
+// Queue is the relay's outgoing mail. Its methods are safe for concurrent use,
+// except HandleResults.
+type Queue struct {
+	options   Options
+	handlers  map[Kind]ResultHandler
+	wakeRetry chan struct{}
+
+	mutex        sync.Mutex
+	destinations map[string]*destination
+	// startDispatcher is set while Run is running.
+	startDispatcher func(*destination)
+}
+
+// New rebuilds the state of each destination from the store. No other Queue
+// may be using that store.
+func New(ctx context.Context, options Options) (*Queue, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	q := &Queue{
+		options:      options,
+		handlers:     map[Kind]ResultHandler{},
+		wakeRetry:    make(chan struct{}, 1),
+		destinations: map[string]*destination{},
+	}
+	err := options.Store.View(ctx, func(reader store.Reader) error {
+		return scanEntries(reader, store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(e *entry) bool {
+			q.addPending(e.domain, len(e.recipients))
+			if e.isReady() {
+				q.markReady(e)
+			}
+			return true
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load delivery queue: %w", err)
+	}
+	return q, nil
+}
+
+// HandleResults sets the handler for kind. Call it before Enqueue and Run.
+func (q *Queue) HandleResults(kind Kind, handler ResultHandler) {
+	q.handlers[kind] = handler
+}
+
+// Enqueue takes responsibility for message once tx commits. A repeated
+// recipient counts once. Local recipients are delivered in tx, so the handler
+// of origin may run before Enqueue returns.
+func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) error {
+	var dataID store.BlobID
+	var localOutcomes []Outcome
+	now := q.options.Clock.Now()
+	for _, recipients := range groupByDomain(message.Recipients) {
+		e := &entry{
+			domain: recipients[0].Domain(), class: message.Class, createdAt: now,
+			from: message.From, recipients: recipients, size: len(message.Data), origin: origin,
+			sourceDomain: message.SourceDomain, deduplicationKey: message.DeduplicationKey,
+		}
+		if e.domain == q.options.Domain {
+			results, err := q.options.Mailboxes.Deliver(tx, e.toEnvelope(message.Data))
+			if err != nil {
+				return err
+			}
+			localOutcomes = append(localOutcomes, e.applyResults(results, now)...)
+			if len(e.recipients) == 0 {
+				continue
+			}
+			e.scheduleRetry(now)
+		}
+		var err error
+		if dataID == 0 {
+			dataID, err = tx.PutBlob(message.Data, 1)
+		} else {
+			err = tx.RetainBlob(dataID, 1)
+		}
+		if err != nil {
+			return err
+		}
+		e.dataID = dataID
+		if err := q.insertEntry(tx, e); err != nil {
+			return err
+		}
+		pendingCount := len(e.recipients)
+		tx.OnCommit(func() { q.addPending(e.domain, pendingCount) })
+	}
+	return q.reportOutcomes(tx, origin, localOutcomes)
+}
+
+// groupByDomain returns the distinct recipients in groups that share a domain
+// and fit in one entry.
+func groupByDomain(recipients []address.Address) [][]address.Address {
+	sorted := slices.Clone(recipients)
+	slices.SortFunc(sorted, func(a, b address.Address) int {
+		return cmp.Or(cmp.Compare(a.Domain(), b.Domain()), cmp.Compare(a, b))
+	})
+	sorted = slices.Compact(sorted)
+	var groups [][]address.Address
+	for len(sorted) > 0 {
+		length := 1
+		for length < min(len(sorted), maxEntryRecipients) && sorted[length].Domain() == sorted[0].Domain() {
+			length++
+		}
+		groups, sorted = append(groups, sorted[:length:length]), sorted[length:]
+	}
+	return groups
+}
+
+// insertEntry stores e under a key that no row has had before, so that a
+// dispatcher never mistakes it for one that it has in flight. The caller must
+// not modify e afterwards.
+func (q *Queue) insertEntry(tx *store.Tx, e *entry) error {
+	id, err := tx.NextID(tableReady)
+	if err != nil {
+		return err
+	}
+	e.key = e.buildKey(id)
+	tx.Set(e.key, e.encode())
+	if e.isReady() {
+		tx.OnCommit(func() { q.markReady(e) })
+	} else {
+		tx.OnCommit(func() { signalWake(q.wakeRetry) })
+	}
+	return nil
+}
+
+func (q *Queue) reportOutcomes(tx *store.Tx, origin Origin, outcomes []Outcome) error {
+	if origin.Kind == KindNone || len(outcomes) == 0 {
+		return nil
+	}
+	handler := q.handlers[origin.Kind]
+	if handler == nil {
+		return fmt.Errorf("no result handler for origin kind %d", origin.Kind)
+	}
+	return handler(tx, origin.Reference, outcomes)
+}
+
+// Run delivers until ctx ends, and returns nil after all attempts have ended.
+// It may be called once.
+func (q *Queue) Run(ctx context.Context) error {
+	var dispatchers sync.WaitGroup
+	q.mutex.Lock()
+	q.startDispatcher = func(d *destination) {
+		d.hasDispatcher = true
+		dispatchers.Go(func() { q.runDispatcher(ctx, d) })
+	}
+	for _, d := range q.destinations {
+		q.startDispatcher(d)
+	}
+	q.mutex.Unlock()
+
+	q.runRetries(ctx)
+
+	q.mutex.Lock()
+	q.startDispatcher = nil
+	q.mutex.Unlock()
+	dispatchers.Wait()
+	return nil
+}
+
+// logStoreError logs a failure that the queue handles by retrying.
+func (q *Queue) logStoreError(ctx context.Context, err error) {
+	if ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
+		q.options.Logger.Error("delivery queue cannot use the store", "error", err)
+	}
+}
+
+func signalWake(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
