@@ -34,15 +34,16 @@ const (
 	// DeviceLost: the device and its profile are gone permanently.
 	DeviceLost
 	// ChangeRequested: recorded before the call that changes the relay list.
+	// Version and List, as they are before the change.
 	ChangeRequested
 	// ChangeSaved: a change is in the durable outbox. Version, List.
 	ChangeSaved
-	// AnnouncementUploaded: an upload or amendment was sent to a relay.
+	// AnnouncementUploaded: a relay confirmed that it holds an announcement.
 	// Message (digest of the announcement ID), Mailbox (digest of the relay's
-	// host), Version, Count (chunks, 0 if unchanged), Reference (when the
-	// release is due, 0 if unknown), Flags (Unacknowledged).
+	// domain), Version, Count (chunks), Reference (when the release is due).
 	AnnouncementUploaded
-	// AnnouncementReleased: a relay reported the release. Message, Mailbox, Count.
+	// AnnouncementReleased: a relay reported the release. Message, Mailbox,
+	// Version, Count.
 	AnnouncementReleased
 	// AnnouncementCancelled: a relay confirmed the cancellation. Message, Mailbox.
 	AnnouncementCancelled
@@ -95,8 +96,6 @@ const (
 	RevealsRecipient
 	// Injected marks an update that a fault replayed or forged.
 	Injected
-	// Unacknowledged marks an upload whose reply has not arrived.
-	Unacknowledged
 	// ViaOldAddress marks a chat message that was sent to a removed address.
 	ViaOldAddress
 )

@@ -1,0 +1,164 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+// mover is what a user's own devices recorded about their changes.
+type mover struct {
+	requests, saves []history.Event
+	announcements   map[announcementKey]*announcement
+
+	// Set by resolveChanges.
+	changes    []change
+	finalList  uint64
+	burstCount int
+}
+
+type announcementKey struct{ id, relay uint64 }
+
+type announcement struct {
+	version, chunkCount     uint32
+	releaseDue              time.Duration // 0 if unknown
+	isReleased, isCancelled bool
+}
+
+// change is an obligation: contacts must get a list of at least this version.
+type change struct {
+	saved, released time.Duration
+	version         uint32
+}
+
+func (u *user) getMover() *mover {
+	if u.mover == nil {
+		u.mover = &mover{announcements: map[announcementKey]*announcement{}}
+	}
+	return u.mover
+}
+
+func (m *mover) add(event history.Event) {
+	switch event.Kind {
+	case history.ChangeRequested:
+		m.requests = append(m.requests, event)
+	case history.ChangeSaved:
+		m.saves = append(m.saves, event)
+	default:
+		key := announcementKey{event.Message, event.Mailbox}
+		if m.announcements[key] == nil {
+			m.announcements[key] = &announcement{}
+		}
+		m.announcements[key].add(event)
+	}
+}
+
+func (a *announcement) add(event history.Event) {
+	switch event.Kind {
+	case history.AnnouncementCancelled:
+		a.isCancelled = true
+	case history.AnnouncementReleased:
+		a.isReleased = true
+		a.version, a.chunkCount = event.Version, cmp.Or(event.Count, a.chunkCount)
+		if a.releaseDue == 0 || event.At < a.releaseDue {
+			a.releaseDue = event.At
+		}
+	default:
+		if !a.isReleased && event.Version >= a.version {
+			a.version, a.chunkCount, a.releaseDue = event.Version, event.Count, event.Reference
+		}
+	}
+}
+
+// isSent reports whether the relay released the announcement or is going to.
+func (a *announcement) isSent() bool { return a.isReleased || !a.isCancelled }
+
+// resolveChanges derives the obligations of a local mover from their events.
+func (c *Checker) resolveChanges(owner *user) {
+	m := owner.mover
+	var times []time.Duration
+	var known signedList // the newest list that the events account for
+	for _, event := range slices.Concat(m.requests, m.saves) {
+		times = append(times, event.At)
+		if event.Kind == history.ChangeSaved {
+			if owner.isLostWithDevice(event) {
+				c.summary.Counters[CounterChangesLostWithDevice]++
+				continue
+			}
+			m.changes = append(m.changes, change{saved: event.At, version: event.Version})
+		}
+		if event.Version >= known.version {
+			known = makeSignedList(event)
+		}
+	}
+	slices.Sort(times)
+	m.burstCount = c.countBursts(times)
+	m.finalList = known.digest
+	if len(times) > 0 && owner.audited.version >= known.version && owner.audited.digest != known.digest && owner.audited.digest != 0 {
+		// A crash hid a ChangeSaved event, or devices merged concurrent changes.
+		m.finalList = owner.audited.digest
+		m.changes = append(m.changes, change{saved: times[len(times)-1], version: min(known.version+1, owner.audited.version)})
+	}
+	for index := range m.changes {
+		m.changes[index].released = m.findRelease(m.changes[index], c.options.Hold)
+	}
+	c.summary.Counters[CounterChangesSaved] += int64(len(m.changes))
+}
+
+// isLostWithDevice reports whether a saved change vanished with its device,
+// before a relay or a sibling had it.
+func (u *user) isLostWithDevice(save history.Event) bool {
+	if origin := u.findDevice(save.Device); origin == nil || !origin.isLost || u.audited.version >= save.Version {
+		return false
+	}
+	for _, uploaded := range u.mover.announcements {
+		if uploaded.version >= save.Version {
+			return false
+		}
+	}
+	return true
+}
+
+// findRelease returns when the first announcement that carries a change was due.
+func (m *mover) findRelease(carried change, hold time.Duration) time.Duration {
+	release := forever
+	for _, candidate := range m.announcements {
+		if candidate.isSent() && candidate.version >= carried.version && candidate.releaseDue != 0 {
+			release = min(release, candidate.releaseDue)
+		}
+	}
+	if release == forever {
+		return carried.saved + hold
+	}
+	return release
+}
+
+// countBursts groups ascending times into bursts.
+func (c *Checker) countBursts(times []time.Duration) int {
+	count, first := 0, time.Duration(0)
+	for _, at := range times {
+		if count == 0 || at-first > c.options.BurstWindow {
+			count, first = count+1, at
+		}
+	}
+	return count
+}
+
+// estimateMover stands in for the events of a mover on another host. It uses
+// the schedule, which never lags the real saves, so latencies are upper bounds.
+// The ledger verifies that the newest of updates is the mover's final list.
+func (c *Checker) estimateMover(updates []update) *mover {
+	times := c.plan.ListChangeTimes(updates[0].mover)
+	newest := updates[len(updates)-1]
+	estimate := &mover{finalList: newest.list, burstCount: c.countBursts(times)}
+	if len(times) > 1 {
+		estimate.changes = append(estimate.changes, change{times[0], times[0] + c.options.Hold, updates[0].version})
+	}
+	if len(times) > 0 {
+		last := times[len(times)-1]
+		estimate.changes = append(estimate.changes, change{last, last + c.options.Hold, newest.version})
+	}
+	return estimate
+}

@@ -1,0 +1,131 @@
+// Package report turns the results of the hosts of a simulated run into
+// report.json and report.html.
+//
+// Each host saves one small file with [WriteHost]. [Merge] reads any number of
+// them; a host whose file is absent makes the report fail. The host file and
+// report.json are versioned.
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/sim/check"
+)
+
+const (
+	formatVersion   = 1
+	hostFilePattern = "host-*.json"
+	maxHostCount    = 100_000
+)
+
+// Run identifies a run. It must be the same on every host.
+type Run struct {
+	Scenario  string  `json:"scenario"`
+	Seed      uint64  `json:"seed"`
+	HostCount int     `json:"host_count"`
+	TimeScale float64 `json:"time_scale"`
+	// Notes state everything that was shortened, sampled or skipped.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// Usage is what the relays of a host consumed in the measured window.
+type Usage struct {
+	// WindowSeconds is the real duration of the window.
+	WindowSeconds   float64 `json:"window_seconds"`
+	RelayCPUSeconds float64 `json:"relay_cpu_seconds"`
+	// RelayPeakMemoryBytes is the peak resident memory of the largest relay process.
+	RelayPeakMemoryBytes int64 `json:"relay_peak_memory_bytes"`
+	// FederationBytes is the TCP payload between relays, in both directions.
+	FederationBytes int64 `json:"federation_bytes"`
+	// RelayStoredBytes is the growth of the relays' directories.
+	RelayStoredBytes int64 `json:"relay_stored_bytes"`
+}
+
+func (u *Usage) merge(other Usage) {
+	u.WindowSeconds = max(u.WindowSeconds, other.WindowSeconds)
+	u.RelayCPUSeconds += other.RelayCPUSeconds
+	u.RelayPeakMemoryBytes = max(u.RelayPeakMemoryBytes, other.RelayPeakMemoryBytes)
+	u.FederationBytes += other.FederationBytes
+	u.RelayStoredBytes += other.RelayStoredBytes
+}
+
+// Host is the result of one host.
+type Host struct {
+	// Version is set by WriteHost.
+	Version int            `json:"version"`
+	Run     Run            `json:"run"`
+	Index   int            `json:"index"`
+	Check   *check.Summary `json:"check"`
+	Usage   Usage          `json:"usage"`
+	// Errors lists what kept the host from running the scenario as written.
+	// Any entry makes the report fail.
+	Errors []string `json:"errors,omitempty"`
+}
+
+// WriteHost saves the result of one host in directory.
+func WriteHost(directory string, host Host) error {
+	host.Version = formatVersion
+	if err := host.validate(); err != nil {
+		return fmt.Errorf("write host result: %w", err)
+	}
+	data, err := json.Marshal(host)
+	if err != nil {
+		return fmt.Errorf("encode host result: %w", err)
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return fmt.Errorf("create report directory: %w", err)
+	}
+	return atomicfile.Write(filepath.Join(directory, fmt.Sprintf("host-%d.json", host.Index)), append(data, '\n'), 0o644)
+}
+
+func (h *Host) validate() error {
+	switch {
+	case h.Version != formatVersion:
+		return fmt.Errorf("version is %d, expected %d", h.Version, formatVersion)
+	case h.Run.HostCount < 1 || h.Run.HostCount > maxHostCount:
+		return fmt.Errorf("host_count is %d, expected 1 to %d", h.Run.HostCount, maxHostCount)
+	case h.Index < 0 || h.Index >= h.Run.HostCount:
+		return fmt.Errorf("index is %d, expected 0 to %d", h.Index, h.Run.HostCount-1)
+	case h.Check == nil:
+		return errors.New("check is missing")
+	}
+	return nil
+}
+
+func parseHost(data []byte) (Host, error) {
+	var host Host
+	if err := json.Unmarshal(data, &host); err != nil {
+		return Host{}, err
+	}
+	return host, host.validate()
+}
+
+// visitHosts calls visit for each host file in directory or below it.
+func visitHosts(directory string, visit func(Host) error) error {
+	return filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if matches, _ := filepath.Match(hostFilePattern, entry.Name()); !matches || entry.IsDir() {
+			return nil
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		host, err := parseHost(data)
+		if err == nil {
+			err = visit(host)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	})
+}

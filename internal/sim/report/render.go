@@ -1,0 +1,120 @@
+package report
+
+import (
+	"bytes"
+	_ "embed" // for the page template
+	"fmt"
+	"html/template"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+//go:embed report.html.tmpl
+var pageTemplate string
+
+// table is one section of the text and of the HTML report.
+type table struct {
+	Header []string
+	Rows   [][]string
+}
+
+func (t *table) addRow(cells ...any) {
+	row := make([]string, len(cells))
+	for index, cell := range cells {
+		row[index] = fmt.Sprint(cell)
+	}
+	t.Rows = append(t.Rows, row)
+}
+
+func buildCountTable(subject, unit string, counts map[string]int64) table {
+	result := table{Header: []string{subject, unit}}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		result.addRow(name, counts[name])
+	}
+	return result
+}
+
+// buildMainTables returns the sections that both formats show.
+func (r *Report) buildMainTables() []table {
+	promises := table{Header: []string{"Promise", "Checked", "Violations"}}
+	for _, promise := range r.Promises.List() {
+		promises.addRow(promise.Name, promise.Checked, promise.Violations)
+	}
+	latencies := table{Header: []string{"Latency", "Samples", "p50", "p99", "Max"}}
+	addLatency := func(name string, latency Latency) {
+		latencies.addRow(name, latency.Count, latency.P50, latency.P99, latency.Max)
+	}
+	addLatency("save to applied", r.SaveToApplied)
+	addLatency("release to applied", r.ReleaseToApplied)
+	addLatency("chat", r.ChatLatency)
+	costs := table{Header: []string{"Measurement", "Value"}}
+	costs.addRow("contact deliveries", r.ContactDeliveries)
+	costs.addRow("measured window", fmt.Sprintf("%.1f s", r.WindowSeconds))
+	costs.addRow("relay CPU", fmt.Sprintf("%.1f s", r.RelayCPUSeconds))
+	costs.addRow("deliveries per relay CPU-second", r.DeliveriesPerRelayCPUSecond)
+	costs.addRow("federation bytes per delivery", r.FederationBytesPerDelivery)
+	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
+	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
+	tables := []table{promises, latencies, costs}
+	if len(r.FaultsFired) > 0 {
+		tables = append(tables, buildCountTable("Fault", "Fired", r.FaultsFired))
+	}
+	return tables
+}
+
+// listProblems returns the host errors and the examples of violations.
+func (r *Report) listProblems() []string {
+	problems := slices.Clone(r.Errors)
+	for _, promise := range r.Promises.List() {
+		for _, example := range promise.Examples {
+			problems = append(problems, promise.Name+": "+example)
+		}
+	}
+	return problems
+}
+
+func (r *Report) describeVerdict() string {
+	if err := r.Err(); err != nil {
+		return "Failed: " + err.Error() + "."
+	}
+	return "Passed: no violations."
+}
+
+// Print writes the report as text.
+func (r *Report) Print(w io.Writer) {
+	fmt.Fprintf(w, "Scenario %s\n\n", r.describe())
+	for _, section := range r.buildMainTables() {
+		columns := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+		for _, row := range slices.Insert(section.Rows, 0, section.Header) {
+			fmt.Fprintln(columns, strings.Join(row, "\t"))
+		}
+		_ = columns.Flush() // Like fmt.Fprint, Print leaves write errors to w.
+		fmt.Fprintln(w)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintln(w, "Note:", note)
+	}
+	for _, problem := range r.listProblems() {
+		fmt.Fprintln(w, problem)
+	}
+	fmt.Fprintln(w, r.describeVerdict())
+}
+
+func (r *Report) renderHTML() ([]byte, error) {
+	page, err := template.New("report").Parse(pageTemplate)
+	if err != nil {
+		return nil, err
+	}
+	var output bytes.Buffer
+	err = page.Execute(&output, map[string]any{
+		"Report":   r,
+		"Verdict":  r.describeVerdict(),
+		"Problems": r.listProblems(),
+		"Tables": append(r.buildMainTables(),
+			buildCountTable("Counter", "Value", r.Counters), buildCountTable("Maximum", "Value", r.Maxima)),
+	})
+	return output.Bytes(), err
+}

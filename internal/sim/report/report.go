@@ -1,0 +1,192 @@
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/sim/check"
+)
+
+// Report is the content of report.json.
+type Report struct {
+	Version int `json:"version"`
+	Run
+	// Passed is true if every host reported, with no error and no violation.
+	Passed       bool     `json:"passed"`
+	MissingHosts []int    `json:"missing_hosts"`
+	Errors       []string `json:"errors,omitempty"`
+
+	Promises          check.Promises   `json:"promises"`
+	FaultsFired       map[string]int64 `json:"faults_fired"`
+	ContactDeliveries int64            `json:"contact_deliveries"`
+	Usage
+
+	DeliveriesPerRelayCPUSecond float64 `json:"deliveries_per_relay_cpu_second"`
+	DeliveriesPerSecond         float64 `json:"deliveries_per_second"`
+	FederationBytesPerDelivery  float64 `json:"federation_bytes_per_delivery"`
+	StoredBytesPerDelivery      float64 `json:"stored_bytes_per_delivery"`
+
+	SaveToApplied    Latency `json:"save_to_applied_seconds"`
+	ReleaseToApplied Latency `json:"release_to_applied_seconds"`
+	ChatLatency      Latency `json:"chat_latency_seconds"`
+
+	Counters map[string]int64 `json:"counters"`
+	Maxima   map[string]int64 `json:"maxima"`
+}
+
+// Latency summarizes a distribution, on the scenario's clock.
+type Latency struct {
+	P50 Seconds `json:"p50"`
+	P99 Seconds `json:"p99"`
+	Max Seconds `json:"max"`
+	// Count includes the Unfinished samples, which rank as infinite.
+	Count      int64 `json:"count"`
+	Unfinished int64 `json:"unfinished"`
+}
+
+func summarizeLatency(histogram *check.Histogram) Latency {
+	return Latency{
+		P50:   Seconds(histogram.ComputeQuantile(0.50)),
+		P99:   Seconds(histogram.ComputeQuantile(0.99)),
+		Max:   Seconds(histogram.ComputeQuantile(1)),
+		Count: histogram.Count(), Unfinished: histogram.Unfinished,
+	}
+}
+
+// Seconds is a latency that may be infinite. JSON has no infinity, so that
+// value is encoded as null.
+type Seconds float64
+
+// MarshalJSON implements json.Marshaler.
+func (s Seconds) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(s), 1) {
+		return []byte("null"), nil
+	}
+	return fmt.Appendf(nil, "%.4f", float64(s)), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Seconds) UnmarshalJSON(data []byte) error {
+	*s = Seconds(math.Inf(1)) // Decoding null leaves it unchanged.
+	return json.Unmarshal(data, (*float64)(s))
+}
+
+func (s Seconds) String() string {
+	if math.IsInf(float64(s), 1) {
+		return "unfinished"
+	}
+	return fmt.Sprintf("%.3f s", float64(s))
+}
+
+// Merge combines the host files in the directories and below them. It returns
+// an error for unreadable or inconsistent files; see Report.Err for the verdict.
+func Merge(directories ...string) (*Report, error) {
+	report := &Report{Version: formatVersion, MissingHosts: []int{}}
+	total := check.NewSummary()
+	seen := map[int]bool{}
+	for _, directory := range directories {
+		err := visitHosts(directory, func(host Host) error {
+			if len(seen) == 0 {
+				report.Run = host.Run
+			}
+			if actual, expected := host.Run.describe(), report.describe(); actual != expected {
+				return fmt.Errorf("is from the run %s, but earlier files are from %s", actual, expected)
+			}
+			if seen[host.Index] {
+				return fmt.Errorf("host %d appears twice", host.Index)
+			}
+			seen[host.Index] = true
+			total.Merge(host.Check)
+			report.merge(host.Usage)
+			for _, message := range host.Errors {
+				report.Errors = append(report.Errors, fmt.Sprintf("host %d: %s", host.Index, message))
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read host results: %w", err)
+		}
+	}
+	if len(seen) == 0 {
+		return nil, fmt.Errorf("no file named %s is in %s", hostFilePattern, strings.Join(directories, ", "))
+	}
+	for index := range report.HostCount {
+		if !seen[index] {
+			report.MissingHosts = append(report.MissingHosts, index)
+		}
+	}
+	total.Settle()
+	report.setResults(total)
+	return report, nil
+}
+
+func (r Run) describe() string {
+	return fmt.Sprintf("%q (seed %d, host count %d, time scale %g)", r.Scenario, r.Seed, r.HostCount, r.TimeScale)
+}
+
+func (r *Report) setResults(total *check.Summary) {
+	r.Promises, r.FaultsFired, r.ContactDeliveries = total.Promises, total.FaultsFired, total.ContactDeliveries
+	r.Counters, r.Maxima = total.Counters, total.Maxima
+	r.SaveToApplied = summarizeLatency(&total.SaveToApplied)
+	r.ReleaseToApplied = summarizeLatency(&total.ReleaseToApplied)
+	r.ChatLatency = summarizeLatency(&total.ChatLatency)
+	deliveries := float64(r.ContactDeliveries)
+	r.DeliveriesPerRelayCPUSecond = computeRatio(deliveries, r.RelayCPUSeconds)
+	r.DeliveriesPerSecond = computeRatio(deliveries, r.WindowSeconds)
+	r.FederationBytesPerDelivery = computeRatio(float64(r.FederationBytes), deliveries)
+	r.StoredBytesPerDelivery = computeRatio(float64(r.RelayStoredBytes), deliveries)
+	r.Passed = r.Err() == nil
+}
+
+// computeRatio rounds to one decimal, and returns 0 for a divisor of 0.
+func computeRatio(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(10*dividend/divisor) / 10
+}
+
+// Err returns why the run failed, or nil if it passed.
+func (r *Report) Err() error {
+	var problems []string
+	if count := len(r.MissingHosts); count > 0 {
+		problems = append(problems, fmt.Sprintf("results are missing for %d of %d hosts, starting with host %d", count, r.HostCount, r.MissingHosts[0]))
+	}
+	if len(r.Errors) > 0 {
+		problems = append(problems, r.Errors[0])
+	}
+	for _, promise := range r.Promises.List() {
+		if promise.Violations > 0 {
+			problems = append(problems, fmt.Sprintf("violations of %s: %d", promise.Name, promise.Violations))
+		}
+	}
+	if problems == nil {
+		return nil
+	}
+	return errors.New(strings.Join(problems, "; "))
+}
+
+// Write saves report.json and report.html in directory.
+func (r *Report) Write(directory string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode report: %w", err)
+	}
+	page, err := r.renderHTML()
+	if err != nil {
+		return fmt.Errorf("render report: %w", err)
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return fmt.Errorf("create report directory: %w", err)
+	}
+	return errors.Join(
+		atomicfile.Write(filepath.Join(directory, "report.json"), append(data, '\n'), 0o644),
+		atomicfile.Write(filepath.Join(directory, "report.html"), page, 0o644),
+	)
+}
