@@ -1,0 +1,102 @@
+package smtpd
+
+import (
+	"errors"
+	"io"
+
+	"github.com/emersion/go-sasl"
+	"github.com/emersion/go-smtp"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// NewSubmission returns the server for the relay's users, with implicit TLS
+// (RFC 8314 section 3.3). It registers the handler for queue.KindSubmission, so
+// call it before the queue runs.
+func NewSubmission(options Options) *Server {
+	s := newServer(options, func(s *Server, _ *smtp.Conn) smtp.Session {
+		return &submissionSession{transaction: transaction{server: s}}
+	})
+	s.implicitTLS = true
+	options.Queue.HandleResults(queue.KindSubmission, s.notifySender)
+	return s
+}
+
+type submissionSession struct {
+	transaction
+	login address.Address
+}
+
+// AuthMechanisms implements smtp.AuthSession.
+func (s *submissionSession) AuthMechanisms() []string { return []string{sasl.Plain} }
+
+// Auth implements smtp.AuthSession. A first login creates the account.
+func (s *submissionSession) Auth(mechanism string) (sasl.Server, error) {
+	if mechanism != sasl.Plain {
+		return nil, smtp.ErrAuthUnknownMechanism
+	}
+	return sasl.NewPlainServer(func(identity, username, password string) error {
+		if identity != "" && identity != username {
+			return newReply(535, 7, 8, "authorization identity must be empty or equal the user name")
+		}
+		login, err := address.Parse(username)
+		if err != nil {
+			return newReply(535, 7, 8, "user name must be an address: "+err.Error())
+		}
+		err = s.server.options.Accounts.Authenticate(s.server.ctx, login, password)
+		if errors.Is(err, account.ErrDenied) {
+			return newReply(535, 7, 8, err.Error())
+		}
+		if err != nil {
+			return s.server.reportInternalError(err)
+		}
+		s.login = login
+		return nil
+	}), nil
+}
+
+// Mail implements smtp.Session.
+func (s *submissionSession) Mail(text string, _ *smtp.MailOptions) error {
+	if s.login == "" {
+		return newReply(530, 7, 0, "authentication required")
+	}
+	if from, err := address.Parse(text); err != nil || from != s.login {
+		return newReply(553, 7, 1, "MAIL FROM must be the login address")
+	}
+	s.from = s.login
+	return nil
+}
+
+// Rcpt implements smtp.Session. It accepts unknown recipients too, because
+// Delta Chat abandons the whole message at the first refusal.
+func (s *submissionSession) Rcpt(text string, _ *smtp.RcptOptions) error {
+	recipient, err := parseRecipient(text)
+	if err == nil {
+		s.recipients = append(s.recipients, recipient)
+	}
+	return err
+}
+
+// Data implements smtp.Session.
+func (s *submissionSession) Data(reader io.Reader) error {
+	message, header, err := s.readMessage(reader)
+	if err != nil {
+		return err
+	}
+	if header.From != s.login {
+		return newReply(554, 7, 1, "the From field must be the login address")
+	}
+	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}
+	err = s.server.options.Store.Update(s.server.ctx, func(tx *store.Tx) error {
+		return s.server.options.Queue.Enqueue(tx, message, origin)
+	})
+	if err != nil {
+		return s.server.reportInternalError(err)
+	}
+	crashpoint.Reach("relay.submission.after-commit")
+	return nil
+}
