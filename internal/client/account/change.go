@@ -27,8 +27,8 @@ type Change struct {
 	// a change after every change that it was based on, whatever the clocks say.
 	Sequence int       `json:"sequence"`
 	Time     Timestamp `json:"time"`
-	// Added is the new address with its password, or the zero value.
-	Added   api.Credentials   `json:"added,omitzero"`
+	// Added goes to the front of the list, in this order.
+	Added   []api.Credentials `json:"added,omitempty"`
 	Removed []address.Address `json:"removed,omitempty"`
 	// Immediate asks for a release without the hold.
 	Immediate bool `json:"immediate,omitempty"`
@@ -38,9 +38,15 @@ func compareChanges(a, b Change) int {
 	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Time, b.Time), cmp.Compare(a.ID, b.ID))
 }
 
-func validateChangeTime(changeTime Timestamp) error {
-	if changeTime.Time().Unix() <= 0 || changeTime > maxChangeTime {
-		return fmt.Errorf("change time %s does not fit a 32-bit version; check the clock", changeTime.Time().Format(time.RFC3339))
+func (c Change) validate() error {
+	if c.Time.Time().Unix() <= 0 || c.Time > maxChangeTime {
+		return fmt.Errorf("change time %s does not fit a 32-bit version; check the clock", c.Time.Time().Format(time.RFC3339))
+	}
+	if len(c.Added) > api.MaxAddresses {
+		return fmt.Errorf("a change adds %d addresses, the limit is %d", len(c.Added), api.MaxAddresses)
+	}
+	if slices.ContainsFunc(c.Added, func(login api.Credentials) bool { return login.Address == "" }) || slices.Contains(c.Removed, "") {
+		return errors.New("a change names an empty address")
 	}
 	return nil
 }
@@ -48,21 +54,11 @@ func validateChangeTime(changeTime Timestamp) error {
 // AddChange appends a change that was made on this device and sets its
 // Sequence. It refuses a change that does not fit the current list.
 func (s *State) AddChange(change Change) error {
-	if len(s.Changes) >= MaxChanges {
-		return fmt.Errorf("the account has reached the limit of %d changes", MaxChanges)
-	}
-	if err := validateChangeTime(change.Time); err != nil {
+	if err := change.validate(); err != nil {
 		return err
 	}
-	addedCount := 0
-	if change.Added.Address != "" {
-		addedCount = 1
-	}
-	if err := s.CheckEdit(addedCount, change.Removed); err != nil {
+	if err := s.CheckEdit(len(change.Added), change.Removed); err != nil {
 		return err
-	}
-	if _, used := s.FindCredentials(change.Added.Address); used {
-		return fmt.Errorf("address %s was added before", change.Added.Address)
 	}
 	change.Sequence = len(s.Changes)
 	s.Merge(&State{Changes: []Change{change}})
@@ -72,6 +68,9 @@ func (s *State) AddChange(change Change) error {
 // CheckEdit returns an error unless adding addedCount new addresses and
 // removing the given ones leaves a valid list that differs from the current one.
 func (s *State) CheckEdit(addedCount int, removed []address.Address) error {
+	if len(s.Changes) >= MaxChanges {
+		return fmt.Errorf("the account has reached the limit of %d changes", MaxChanges)
+	}
 	if addedCount == 0 && len(removed) == 0 {
 		return errors.New("the change neither adds nor removes an address")
 	}
@@ -99,8 +98,10 @@ func (s *State) CheckEdit(addedCount int, removed []address.Address) error {
 func (s *State) ListAddresses() []address.Address {
 	var list []address.Address
 	for _, change := range s.Changes {
-		if added := change.Added.Address; added != "" && !slices.Contains(list, added) {
-			list = slices.Insert(list, 0, added)
+		for _, added := range slices.Backward(change.Added) {
+			if !slices.Contains(list, added.Address) {
+				list = slices.Insert(list, 0, added.Address)
+			}
 		}
 		for _, removed := range change.Removed {
 			if index := slices.Index(list, removed); index >= 0 && len(list) > 1 {
@@ -118,8 +119,10 @@ func (s *State) ListRemovedAddresses() []address.Address {
 	current := s.ListAddresses()
 	var removed []address.Address
 	for _, change := range slices.Backward(s.Changes) {
-		if added := change.Added.Address; added != "" && !slices.Contains(current, added) {
-			removed = append(removed, added)
+		for _, added := range change.Added {
+			if !slices.Contains(current, added.Address) {
+				removed = append(removed, added.Address)
+			}
 		}
 	}
 	return removed
@@ -128,8 +131,10 @@ func (s *State) ListRemovedAddresses() []address.Address {
 // FindCredentials returns the login of a current or removed address.
 func (s *State) FindCredentials(mailbox address.Address) (login api.Credentials, found bool) {
 	for _, change := range s.Changes {
-		if mailbox != "" && change.Added.Address == mailbox {
-			return change.Added, true
+		for _, added := range change.Added {
+			if added.Address == mailbox {
+				return added, true
+			}
 		}
 	}
 	return api.Credentials{}, false
@@ -184,10 +189,11 @@ func (s *State) ListChangesAfter(version uint32) []Change {
 	return nil
 }
 
-// MedianTime returns the median of the device's and its relays' clocks, the
-// lower one for an even count. No single clock can move it ahead of all others.
-func MedianTime(device time.Time, relays []time.Time) time.Time {
-	times := append([]time.Time{device}, relays...)
-	slices.SortFunc(times, time.Time.Compare)
-	return times[(len(times)-1)/2]
+// SelectClockOffset returns the correction of the device's clock, given how far
+// the clocks of its relays are ahead of it. It is the median of all clocks, the
+// lower one for an even count, so no single clock can push a version ahead.
+func SelectClockOffset(relayOffsets []time.Duration) time.Duration {
+	offsets := append([]time.Duration{0}, relayOffsets...)
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2]
 }

@@ -33,10 +33,14 @@ type State struct {
 	Announcements []Announcement `json:"announcements,omitempty"`
 }
 
-// New returns the state of an account with one address. Its version is created
-// in Unix seconds, and it needs no announcement.
-func New(login api.Credentials, created time.Time) *State {
-	return &State{Changes: []Change{{Time: NewTimestamp(created), Added: login}}}
+// New returns the state of an account whose relay list is logins. Its version
+// is created in Unix seconds, and it needs no announcement.
+func New(logins []api.Credentials, created time.Time) (*State, error) {
+	state := &State{Changes: []Change{{Time: NewTimestamp(created), Added: logins}}}
+	if err := state.validate(); err != nil {
+		return nil, fmt.Errorf("create account state: %w", err)
+	}
+	return state, nil
 }
 
 // Timestamp is a time in Unix milliseconds.
@@ -117,7 +121,7 @@ func Parse(data []byte) (*State, error) {
 }
 
 func (s *State) validate() error {
-	if len(s.Changes) == 0 || s.Changes[0].Added.Address == "" {
+	if len(s.Changes) == 0 || len(s.Changes[0].Added) == 0 {
 		return errors.New("the first change adds no address")
 	}
 	if !isStrictlySorted(s.Changes, compareChanges) || !isStrictlySorted(s.Devices, compareDevices) ||
@@ -125,7 +129,7 @@ func (s *State) validate() error {
 		return errors.New("entries are repeated or out of order")
 	}
 	for _, change := range s.Changes {
-		if err := validateChangeTime(change.Time); err != nil {
+		if err := change.validate(); err != nil {
 			return err
 		}
 	}
@@ -137,6 +141,9 @@ func (s *State) validate() error {
 	for _, announcement := range s.Announcements {
 		if _, err := api.ParseID(string(announcement.ID)); err != nil {
 			return fmt.Errorf("announcement: %w", err)
+		}
+		if len(announcement.Secret) != SecretSize {
+			return fmt.Errorf("secret of announcement %s has %d bytes, expected %d", announcement.ID, len(announcement.Secret), SecretSize)
 		}
 		if _, found := s.FindCredentials(announcement.Outbox); !found {
 			return fmt.Errorf("outbox %q of announcement %s is not an address of the account", announcement.Outbox, announcement.ID)

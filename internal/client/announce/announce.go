@@ -99,6 +99,9 @@ func (f Failure) computeRetry(timers Timers, now time.Time) time.Time {
 // Progress is what one device remembers between passes. Losing it costs
 // requests and time, never an update.
 type Progress struct {
+	// ClockOffset corrects the device's clock to the median of all clocks. The
+	// caller adds it to every time that it passes to this package.
+	ClockOffset time.Duration `json:"clock_offset,omitempty"`
 	// Checked describes the last pass that ran to its end.
 	Checked Checkpoint `json:"checked,omitzero"`
 	// Recipients is this device's eligible set, as last merged into an announcement.

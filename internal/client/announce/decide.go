@@ -200,7 +200,7 @@ func (p *Pass) computeReleaseAfter(state *account.State, entry account.Announcem
 	hasRival := slices.ContainsFunc(state.Announcements, func(other account.Announcement) bool {
 		return other.ID != entry.ID && other.IsOpen() && p.observations[other.ID].err == nil
 	})
-	if current.immediate && !hasRival {
+	if (current.immediate || p.releaseNow) && !hasRival {
 		return new(api.Duration(0))
 	}
 	return new(api.Duration(min(max(current.release.Sub(now), p.timers.minHold()), p.timers.Hold)))

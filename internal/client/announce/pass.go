@@ -32,7 +32,8 @@ type Pass struct {
 	timers Timers
 	random io.Reader
 	// started is false while the checkpoint may still make the pass unnecessary.
-	started bool
+	started    bool
+	releaseNow bool
 
 	digest       []byte
 	observations map[api.ID]observation
@@ -67,6 +68,9 @@ func NewPass(timers Timers, random io.Reader, force bool) *Pass {
 
 // AssumeReachable saves the probe of a mailbox that the caller has just used.
 func (p *Pass) AssumeReachable(mailbox address.Address) { p.probes[mailbox] = nil }
+
+// ReleaseNow makes the pass treat the newest change as immediate.
+func (p *Pass) ReleaseNow() { p.releaseNow = true }
 
 // Apply records the result of step in the pass and in a.
 func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
@@ -106,7 +110,7 @@ func (p *Pass) applyStatus(a *Account, step Step, result Result, now time.Time) 
 		a.State.PutAnnouncement(entry)
 		return
 	}
-	a.State.PutAnnouncement(applyReport(entry, observed.status))
+	a.State.PutAnnouncement(deriveFacts(entry, observed.status))
 	if _, carrier := FindCarrier(a.State); carrier.ID == entry.ID && !observed.isAbsent() {
 		a.Progress.Report = Report{ID: entry.ID, At: now, Status: observed.status}
 	}
@@ -131,8 +135,16 @@ func validateStatus(status api.AnnouncementStatus, state *account.State, entry a
 	}
 }
 
-// applyReport returns entry with the facts that follow from status.
-func applyReport(entry account.Announcement, status api.AnnouncementStatus) account.Announcement {
+// ApplyReport records in state what a status that was requested outside a pass
+// says. It ignores a status that a pass would treat as a failure.
+func ApplyReport(state *account.State, report Report) {
+	if entry, found := state.FindAnnouncement(report.ID); found && validateStatus(report.Status, state, entry) == nil {
+		state.PutAnnouncement(deriveFacts(entry, report.Status))
+	}
+}
+
+// deriveFacts returns entry with the facts that follow from status.
+func deriveFacts(entry account.Announcement, status api.AnnouncementStatus) account.Announcement {
 	switch status.State {
 	case api.StateHeld:
 		entry.HeldVersion = status.Version
