@@ -1,0 +1,254 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+)
+
+const (
+	announcementLockName = "announcement"
+	drainLockName        = "drain"
+
+	// Both timeouts are in real time. Requests that carry chunks get the longer.
+	accountRequestTimeout = 15 * time.Second
+	chunksRequestTimeout  = 3 * time.Minute
+)
+
+// AnnouncementOptions are the timers of announcements. Zero fields take their
+// defaults. All devices of an account should use the same values.
+type AnnouncementOptions struct {
+	// Hold is the time from the last change of a burst until the relay releases
+	// the updates. The default is 12 minutes.
+	Hold time.Duration
+	// MaxHold limits the time from the first change of a burst to the release.
+	// The default is 5/3 of Hold.
+	MaxHold time.Duration
+	// FailoverGrace is how long after MaxHold an unreachable relay is still
+	// trusted to have delivered. The default is 4 minutes.
+	FailoverGrace time.Duration
+}
+
+// AnnouncementChanged is the event for the newest change of the relay list
+// reaching another state.
+type AnnouncementChanged struct {
+	Version uint32
+	State   ChangeState
+}
+
+func (AnnouncementChanged) isEvent() {}
+
+func (c *Client) getTimers() announce.Timers { return announce.Timers(c.options.Announcement) }
+
+func (c *Client) newPass(force bool) *announce.Pass {
+	return announce.NewPass(c.getTimers(), rand.Reader, force)
+}
+
+// reconcileAccount takes every step that is due for announcements and drains,
+// and returns when the next is due, or zero. With force it does not wait for
+// timers. A relay that fails is no error here: the failure is recorded for
+// GetStatus and retried.
+func (c *Client) reconcileAccount(ctx context.Context, force bool) (next time.Time, err error) {
+	return c.reconcileWithDrains(ctx, force, func() (time.Time, error) { return c.reconcileAnnouncements(ctx, force) })
+}
+
+// reconcileWithDrains runs reconcileDrains beside announcements, so that an old
+// relay that no longer answers delays no update.
+func (c *Client) reconcileWithDrains(ctx context.Context, force bool, announcements func() (time.Time, error)) (next time.Time, err error) {
+	var drains sync.WaitGroup
+	var nextDrain time.Time
+	var drainErr error
+	drains.Go(func() { nextDrain, drainErr = c.reconcileDrains(ctx, force) })
+	next, err = announcements()
+	drains.Wait()
+	return clock.Earliest(next, nextDrain), errors.Join(err, drainErr)
+}
+
+func (c *Client) reconcileAnnouncements(ctx context.Context, force bool) (next time.Time, err error) {
+	unlock, err := c.store.Lock(ctx, announcementLockName)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
+	return c.runPass(ctx, c.newPass(force))
+}
+
+// passExecutor performs the steps of one announce.Pass.
+type passExecutor struct {
+	client *Client
+	// account is a copy from the transaction that chose the current step.
+	account    announce.Account
+	recipients recipientSet
+}
+
+// runPass runs pass to its end. The caller holds announcementLockName, which
+// only saves duplicate work: concurrent passes are as safe as sibling devices.
+func (c *Client) runPass(ctx context.Context, pass *announce.Pass) (next time.Time, err error) {
+	executor := passExecutor{client: c}
+	var step announce.Step
+	var result announce.Result
+	for {
+		err := c.updateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) (err error) {
+			pass.Apply(a, step, result, now)
+			step, err = pass.Next(a, now)
+			executor.account = *a
+			return err
+		})
+		if err != nil {
+			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
+		}
+		if step.Action == announce.ActionWait {
+			return convertToDeviceTime(&executor.account, step.Until), nil
+		}
+		if result, err = executor.performStep(ctx, step); err != nil {
+			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
+		}
+	}
+}
+
+// performStep returns a relay's failure in the result, and a local one as err.
+func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (result announce.Result, err error) {
+	timeout := accountRequestTimeout
+	if step.Action == announce.ActionUpload || step.Recipients != announce.RecipientsKeep {
+		timeout = chunksRequestTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+
+	relays, id := e.client.api, step.Announcement.ID
+	switch step.Action {
+	case announce.ActionReadRecipients:
+		e.recipients, err = e.client.readRecipients(ctx, &e.account)
+		result.Digest = e.recipients.digest
+	case announce.ActionProbe:
+		_, result.Err = relays.CreateAccount(ctx, step.Login)
+	case announce.ActionObserve:
+		result.Status, result.Err = relays.GetAnnouncement(ctx, step.Login, id, api.DetailNone)
+	case announce.ActionUpload:
+		return e.upload(ctx, step)
+	case announce.ActionAmend:
+		return e.amend(ctx, step)
+	case announce.ActionCancel:
+		crashpoint.Reach("client.announce.before-cancel")
+		result.Status, result.Err = relays.CancelAnnouncement(ctx, step.Login, id, step.Version)
+		crashpoint.Reach("client.announce.after-cancel")
+	}
+	return result, err
+}
+
+func (e *passExecutor) upload(ctx context.Context, step announce.Step) (result announce.Result, err error) {
+	upload := api.Announcement{ReleaseAfter: *step.ReleaseAfter, ReleaseDeadline: step.ReleaseDeadline}
+	if upload.Content, err = e.buildContent(step); err != nil {
+		return result, err
+	}
+	if upload.Recipients, err = e.client.buildRecipients(step.Announcement, e.recipients); err != nil {
+		return result, err
+	}
+	crashpoint.Reach("client.announce.before-upload")
+	result.Status, result.Err = e.client.api.PutAnnouncement(ctx, step.Login, step.Announcement.ID, upload)
+	crashpoint.Reach("client.announce.after-upload")
+	return result, nil
+}
+
+func (e *passExecutor) amend(ctx context.Context, step announce.Step) (result announce.Result, err error) {
+	relays, id := e.client.api, step.Announcement.ID
+	amendment := api.Amendment{IfRevision: step.IfRevision, ReleaseAfter: step.ReleaseAfter}
+	if step.Version != 0 {
+		content, err := e.buildContent(step)
+		if err != nil {
+			return result, err
+		}
+		amendment.Content = &content
+	}
+	if step.Recipients != announce.RecipientsKeep {
+		own, err := e.client.buildRecipients(step.Announcement, e.recipients)
+		if err != nil {
+			return result, err
+		}
+		amendment.Recipients = &own
+	}
+	if step.Recipients == announce.RecipientsMerge {
+		// If the chunks change after this request, IfRevision refuses the amendment.
+		held, err := relays.GetAnnouncement(ctx, step.Login, id, api.DetailChunks)
+		if err != nil {
+			return announce.Result{Err: err}, nil
+		}
+		heldRecipients := api.Recipients{Chunks: held.Chunks, Digest: held.RecipientsDigest}
+		*amendment.Recipients = announce.MergeRecipients(*amendment.Recipients, heldRecipients, e.recipients.indexContacts())
+	}
+	crashpoint.Reach("client.announce.before-amend")
+	result.Status, result.Err = relays.AmendAnnouncement(ctx, step.Login, id, amendment)
+	crashpoint.Reach("client.announce.after-amend")
+	return result, nil
+}
+
+func (e *passExecutor) buildContent(step announce.Step) (api.Content, error) {
+	certificate, err := e.client.certify(e.account.State)
+	if err != nil {
+		return api.Content{}, err
+	}
+	return buildContent(step.Announcement, certificate)
+}
+
+// reconcileDrains sends the drain requests that are due, and returns when the
+// next is due, or zero.
+func (c *Client) reconcileDrains(ctx context.Context, force bool) (next time.Time, err error) {
+	unlock, err := c.store.Lock(ctx, drainLockName)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
+	a, err := c.readAccount()
+	if err != nil {
+		return time.Time{}, err
+	}
+	steps, next := announce.PlanDrains(a, c.getTimers(), force, c.getCorrectedTime(a))
+	if len(steps) == 0 {
+		return convertToDeviceTime(a, next), nil
+	}
+
+	stepErrors := make([]error, len(steps))
+	var requests sync.WaitGroup
+	for index, step := range steps {
+		requests.Go(func() { stepErrors[index] = c.performDrainStep(ctx, step) })
+	}
+	requests.Wait()
+	if err := errors.Join(stepErrors...); err != nil {
+		return time.Time{}, fmt.Errorf("record drain: %w", err)
+	}
+
+	if a, err = c.readAccount(); err != nil {
+		return time.Time{}, err
+	}
+	if steps, next = announce.PlanDrains(a, c.getTimers(), false, c.getCorrectedTime(a)); len(steps) > 0 {
+		return c.clock.Now(), nil
+	}
+	return convertToDeviceTime(a, next), nil
+}
+
+func (c *Client) performDrainStep(ctx context.Context, step announce.DrainStep) error {
+	requestCtx, cancel := context.WithTimeout(ctx, accountRequestTimeout)
+	defer cancel()
+	var status api.DrainStatus
+	var requestErr error
+	crashpoint.Reach("client.drain.before-request")
+	if step.Stop {
+		requestErr = c.api.DeleteDrain(requestCtx, step.Login, step.Request.Version)
+	} else {
+		status, requestErr = c.api.PutDrain(requestCtx, step.Login, step.Request)
+	}
+	crashpoint.Reach("client.drain.after-request")
+	return c.updateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) error {
+		announce.ApplyDrain(a, step, status, requestErr, now)
+		return nil
+	})
+}

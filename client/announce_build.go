@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/keyupdate"
+)
+
+// recipientSet is a snapshot of the address book.
+type recipientSet struct {
+	all, eligible []keyupdate.Contact
+	// digest is equal on devices whose eligible contacts and addresses are.
+	digest []byte
+}
+
+func (c *Client) readRecipients(ctx context.Context, a *announce.Account) (recipientSet, error) {
+	var set recipientSet
+	err := c.store.View(ctx, func(tx *store.Tx) error {
+		return tx.ScanContacts(func(contact store.Contact) error {
+			set.all = append(set.all, keyupdate.Contact{
+				Fingerprint: contact.Fingerprint,
+				Certificate: contact.Certificate,
+				Addresses:   contact.Addresses,
+				LastSeen:    contact.LastSeen,
+				Blocked:     contact.Blocked,
+			})
+			return nil
+		})
+	})
+	if err != nil {
+		return recipientSet{}, err
+	}
+	// The earlier of both clocks, so that a wrong one leaves nobody out.
+	set.eligible = keyupdate.SelectEligible(set.all, c.clock.Now().Add(min(a.Progress.ClockOffset, 0)))
+	hash := sha256.New()
+	for _, contact := range set.eligible {
+		fmt.Fprintln(hash, contact.Fingerprint, address.Join(contact.Addresses, " "))
+	}
+	set.digest = hash.Sum(nil)
+	return set, nil
+}
+
+// indexContacts returns the contactIndexes of announce.MergeRecipients.
+func (s recipientSet) indexContacts() map[address.Address]int {
+	indexes := make(map[address.Address]int, len(s.all))
+	for index, contact := range s.all {
+		for _, mailbox := range contact.Addresses {
+			indexes[mailbox] = index
+		}
+	}
+	return indexes
+}
+
+func deriveSessionKey(entry account.Announcement) (key keyupdate.SessionKey) {
+	copy(key[:], entry.Secret)
+	return key
+}
+
+func (c *Client) buildRecipients(entry account.Announcement, set recipientSet) (api.Recipients, error) {
+	chunks, skipped, err := keyupdate.BuildChunks(deriveSessionKey(entry), set.eligible, rand.Reader)
+	if err != nil {
+		return api.Recipients{}, err
+	}
+	if len(skipped) > 0 {
+		c.logger.Warn("contacts without a usable key get no update", "count", len(skipped), "first_cause", skipped[0].Reason)
+	}
+	recipients := api.Recipients{Digest: set.digest}
+	for _, chunk := range chunks {
+		converted := api.Chunk{SEIPDVersion: chunk.SEIPDVersion, Recipients: make([]api.Recipient, len(chunk.Recipients))}
+		for index, recipient := range chunk.Recipients {
+			converted.Recipients[index] = api.Recipient(recipient)
+		}
+		recipients.Chunks = append(recipients.Chunks, converted)
+	}
+	return recipients, nil
+}
+
+// buildContent encrypts the user's certificate, and asks for a receipt at the
+// addresses in it.
+func buildContent(entry account.Announcement, certificate *cert.Certificate) (api.Content, error) {
+	sessionKey, list := deriveSessionKey(entry), certificate.RelayList()
+	payloads, err := keyupdate.BuildPayloads(sessionKey, certificate, address.UpdateSender(entry.Outbox.Domain()), rand.Reader)
+	if err != nil {
+		return api.Content{}, err
+	}
+	self := keyupdate.Contact{Certificate: certificate.Bytes(), Addresses: list.Addresses[:1]}
+	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{self}, rand.Reader)
+	if err != nil {
+		return api.Content{}, err
+	}
+	if len(skipped) > 0 {
+		return api.Content{}, fmt.Errorf("encrypt receipt: %w", skipped[0].Reason)
+	}
+	return api.Content{
+		Version:  list.Version,
+		Payloads: api.Payloads(payloads),
+		Receipt:  &api.Receipt{To: list.Addresses, KeyPacket: chunks[0].Recipients[0].KeyPacket},
+	}, nil
+}

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+)
+
+// An acknowledgement lets the relay delete mail. It costs the relay a request
+// and usually a TLS handshake, far more than a delivery, so Run sends few.
+const (
+	// acknowledgementInterval is the least time between two acknowledgements,
+	// unless acknowledgementSize bytes were fetched since the first.
+	acknowledgementInterval = 10 * time.Minute
+	acknowledgementSize     = 4 << 20
+	// presenceInterval is the longest time between two. It tells the relay that
+	// the device is still in use.
+	presenceInterval = 24 * time.Hour
+)
+
+// drainingBackoff replaces retryBackoff for a draining mailbox, whose relay may
+// be gone for good.
+var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
+
+// syncMailbox stores the new mail of mailbox and acknowledges it.
+func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox) error {
+	session, err := fetch.Dial(ctx, c.network, mailbox.Address, mailbox.Password)
+	if err == nil {
+		_, err = c.fetchNewMail(ctx, session, mailbox)
+		session.Close()
+	}
+	if err != nil {
+		return fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err)
+	}
+	_, err = c.acknowledgeMail(ctx, mailbox, 0)
+	return err
+}
+
+// followMailbox stores the mail of mailbox as it arrives, until ctx ends.
+func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
+	backoff := retryBackoff
+	if mailbox.Draining {
+		backoff = drainingBackoff
+	}
+
+	var unacknowledgedSize atomic.Int64
+	acknowledger := c.newTask("acknowledge mail", func(ctx context.Context) (time.Time, error) {
+		if unacknowledgedSize.Load() < acknowledgementSize {
+			return c.acknowledgeMail(ctx, mailbox, acknowledgementInterval)
+		}
+		unacknowledgedSize.Store(0)
+		return c.acknowledgeMail(ctx, mailbox, 0)
+	})
+	acknowledger.backoff = backoff
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { acknowledger.run(ctx) })
+
+	for failureCount := 0; ; failureCount++ {
+		fetchCount := 0
+		err := c.followSession(ctx, mailbox, func(size int64) {
+			if fetchCount++; fetchCount == 1 {
+				c.emit(MailboxOnline{Mailbox: mailbox.Address})
+			}
+			unacknowledgedSize.Add(size)
+			acknowledger.wake()
+		})
+		if fetchCount > 0 {
+			failureCount = 0
+		}
+		c.logFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", mailbox.Address.Domain(), err))
+		if c.clock.Sleep(ctx, backoff.Delay(failureCount)) != nil {
+			return
+		}
+	}
+}
+
+// followSession follows mailbox on one connection until that fails. It calls
+// onFetched with the number of bytes of each completed fetch.
+func (c *Client) followSession(ctx context.Context, mailbox store.Mailbox, onFetched func(size int64)) error {
+	session, err := fetch.Dial(ctx, c.network, mailbox.Address, mailbox.Password)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	for {
+		size, err := c.fetchNewMail(ctx, session, mailbox)
+		if err != nil {
+			return err
+		}
+		onFetched(size)
+		if err := session.WaitForMail(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// fetchNewMail stores the mail behind the cursor of mailbox, and returns its
+// size in bytes.
+func (c *Client) fetchNewMail(ctx context.Context, session *fetch.Session, mailbox store.Mailbox) (size int64, err error) {
+	lastUID, err := readProfile(c, func(tx *store.Tx) (uint32, error) {
+		return getLastStoredUID(tx, mailbox.Address, session.UIDValidity())
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = session.Fetch(ctx, lastUID, func(batch []fetch.Message) error {
+		for _, message := range batch {
+			size += int64(len(message.Raw))
+		}
+		return c.receiveBatch(ctx, mailbox.Address, session.UIDValidity(), batch)
+	})
+	return size, err
+}
+
+// getLastStoredUID returns the cursor of a mailbox. After a change of
+// UIDVALIDITY the mailbox is read again from the start, and the deduplication
+// keys drop what is stored already.
+func getLastStoredUID(tx *store.Tx, owner Address, uidValidity uint32) (uint32, error) {
+	progress, _, err := tx.GetMailboxProgress(owner)
+	if err != nil || progress.Stored.UIDValidity != uidValidity {
+		return 0, err
+	}
+	return progress.Stored.UID, nil
+}
+
+// acknowledgeMail reports the cursor of mailbox to its relay, if the cursor has
+// moved and the last report is at least interval old, or if that report is
+// presenceInterval old. It returns when the next report is due.
+func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, interval time.Duration) (time.Time, error) {
+	var progress store.MailboxProgress
+	var found bool
+	err := c.store.View(ctx, func(tx *store.Tx) (err error) {
+		progress, found, err = tx.GetMailboxProgress(mailbox.Address)
+		return err
+	})
+	if err != nil || !found {
+		return time.Time{}, err
+	}
+	if progress.Stored == progress.Acknowledged {
+		interval = presenceInterval
+	}
+	now := c.clock.Now()
+	// The age is negative if the clock was set back.
+	if age := now.Sub(progress.AcknowledgedAt); age >= 0 && age < interval {
+		return progress.AcknowledgedAt.Add(interval), nil
+	}
+
+	requestContext, cancel := context.WithTimeout(ctx, apiTimeout)
+	defer cancel()
+	err = c.api.PutDevice(requestContext, getCredentials(mailbox), c.deviceID, api.DeviceCursor(progress.Stored))
+	// A stock relay has no API, and expires mail by age.
+	if err != nil && !errors.Is(err, api.ErrUnsupported) {
+		return time.Time{}, fmt.Errorf("acknowledge mail on %s: %w", mailbox.Address.Domain(), err)
+	}
+	crashpoint.Reach("client.fetch.after-acknowledge")
+	return now.Add(presenceInterval), c.store.Update(ctx, func(tx *store.Tx) error {
+		return tx.SetAcknowledgedCursor(mailbox.Address, progress.Stored, now)
+	})
+}

@@ -1,0 +1,274 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/crashpoint"
+)
+
+const (
+	// clockTolerance is the difference up to which two clocks count as equal.
+	clockTolerance = time.Minute
+	// clockRequestTimeout is in real time. A change waits no longer for the
+	// clock of a relay that may be gone.
+	clockRequestTimeout = 2 * time.Second
+)
+
+// ChangeState says how far the newest change of the relay list has come.
+type ChangeState string
+
+// The states of a change, in order.
+const (
+	// ChangeStateUnchanged means that the relay list never changed.
+	ChangeStateUnchanged = ChangeState(announce.StageUnchanged)
+	// ChangeStateSaved means that the change is durable on this device. Sync
+	// or Run hands it to a relay.
+	ChangeStateSaved = ChangeState(announce.StageSaved)
+	// ChangeStateQueued means that a relay has the updates and will deliver
+	// them. The device may go offline.
+	ChangeStateQueued = ChangeState(announce.StageQueued)
+	// ChangeStateReleased means that the relay is delivering the updates.
+	ChangeStateReleased = ChangeState(announce.StageReleased)
+	// ChangeStateServed means that every contact whose relay is reachable has
+	// its update. The relay keeps trying the others.
+	ChangeStateServed = ChangeState(announce.StageServed)
+)
+
+// MoveOptions modify Move.
+type MoveOptions struct {
+	// Now releases the updates at once instead of after the hold. A further
+	// change then costs another set of updates.
+	Now bool
+}
+
+// ChangeResult describes a saved change of the relay list.
+type ChangeResult struct {
+	// Address is the address that was added, or else the one that was removed.
+	Address address.Address `json:"address"`
+	// Addresses and Version are the relay list after the change.
+	Addresses []address.Address `json:"addresses"`
+	Version   uint32            `json:"version"`
+	// State is ChangeStateQueued once a relay has the updates, even if it has
+	// released them already, and otherwise ChangeStateSaved. It is
+	// ChangeStateUnchanged after a Move to the relay of a profile's first address.
+	State ChangeState `json:"state"`
+	// Problem says why the state is ChangeStateSaved.
+	Problem string `json:"problem,omitempty"`
+}
+
+// ChangeSaved is the event for a change of the relay list made on this device.
+type ChangeSaved struct {
+	// Addresses and Version are the relay list after the change.
+	Addresses []address.Address
+	Version   uint32
+}
+
+func (ChangeSaved) isEvent() {}
+
+// Move replaces the current addresses with one on relay, which is a domain, a
+// URL or a dcaccount: link. The old addresses drain, and every eligible contact
+// gets an update. If a current address is on relay already, Move keeps it, so
+// it is safe to repeat.
+//
+// An error means that nothing changed. Once the change is saved, a failure to
+// queue it is reported in the result, and Sync or Run finishes the work.
+func (c *Client) Move(ctx context.Context, relay string, options MoveOptions) (ChangeResult, error) {
+	domain, err := address.ParseRelay(relay)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	return c.changeList(ctx, options.Now, func(current []address.Address) listEdit {
+		index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain })
+		if index < 0 {
+			return listEdit{addedDomain: domain, removed: current}
+		}
+		return listEdit{subject: current[index], removed: slices.Delete(slices.Clone(current), index, index+1)}
+	})
+}
+
+// AddAddress adds a new address on relay to the relay list. Errors and the
+// result are as for Move.
+func (c *Client) AddAddress(ctx context.Context, relay string) (ChangeResult, error) {
+	domain, err := address.ParseRelay(relay)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	return c.changeList(ctx, false, func([]address.Address) listEdit { return listEdit{addedDomain: domain} })
+}
+
+// RemoveAddress removes one of at least two current addresses and starts its
+// drain. Errors and the result are as for Move.
+func (c *Client) RemoveAddress(ctx context.Context, text string) (ChangeResult, error) {
+	removed, err := address.Parse(text)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	return c.changeList(ctx, false, func([]address.Address) listEdit {
+		return listEdit{subject: removed, removed: []address.Address{removed}}
+	})
+}
+
+// listEdit is a change before its address exists.
+type listEdit struct {
+	// addedDomain is the relay of the address to create, or empty.
+	addedDomain string
+	removed     []address.Address
+	// subject becomes ChangeResult.Address if no address is created.
+	subject address.Address
+}
+
+// changeList saves the edit that plan returns for the current list, then queues it.
+func (c *Client) changeList(ctx context.Context, immediate bool, plan func(current []address.Address) listEdit) (ChangeResult, error) {
+	if err := c.getTimers().Validate(); err != nil {
+		return ChangeResult{}, err
+	}
+	unlock, err := c.store.Lock(ctx, announcementLockName)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	unlock = sync.OnceFunc(unlock)
+	defer unlock()
+
+	pass := c.newPass(true)
+	if immediate {
+		pass.ReleaseNow()
+	}
+	result, err := c.saveChange(ctx, pass, immediate, plan)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	_, reconcileErr := c.reconcileWithDrains(ctx, false, func() (time.Time, error) {
+		defer unlock()
+		return c.runPass(ctx, pass)
+	})
+
+	result.State = ChangeStateSaved
+	a, err := c.readAccount()
+	if err != nil {
+		result.Problem = err.Error()
+		return result, nil
+	}
+	switch stage, _ := announce.FindCarrier(a.State); {
+	case stage == announce.StageUnchanged:
+		result.State = ChangeStateUnchanged
+	case stage != announce.StageSaved:
+		result.State = ChangeStateQueued
+	case reconcileErr != nil:
+		result.Problem = reconcileErr.Error()
+	default:
+		result.Problem = describeProblem(a)
+	}
+	return result, nil
+}
+
+// saveChange creates the new address, if any, and commits the change.
+func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, immediate bool, plan func([]address.Address) listEdit) (ChangeResult, error) {
+	a, err := c.readAccount()
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	current := a.State.ListAddresses()
+	edit := plan(current)
+	if edit.addedDomain == "" && len(edit.removed) == 0 {
+		return ChangeResult{Address: edit.subject, Addresses: current, Version: a.State.Version()}, nil
+	}
+	addedCount := 0
+	if edit.addedDomain != "" {
+		addedCount = 1
+	}
+	if err := a.State.CheckEdit(addedCount, edit.removed); err != nil {
+		return ChangeResult{}, err
+	}
+
+	change := account.Change{Removed: edit.removed, Immediate: immediate}
+	if change.ID, err = account.NewID(rand.Reader); err != nil {
+		return ChangeResult{}, err
+	}
+	result := ChangeResult{Address: edit.subject}
+	var offsets []time.Duration
+	if edit.addedDomain != "" {
+		// The address must exist before any contact can learn it.
+		login := generateCredentials(edit.addedDomain)
+		offset, err := c.measureClockOffset(ctx, accountRequestTimeout, func(ctx context.Context) (api.Info, error) {
+			return c.api.CreateAccount(ctx, login, a.State.ListLinkedDevices()...)
+		})
+		if err != nil {
+			return ChangeResult{}, fmt.Errorf("create an address on %s: %w", edit.addedDomain, err)
+		}
+		crashpoint.Reach("client.move.after-sign-up")
+		pass.AssumeReachable(login.Address)
+		change.Added, result.Address, offsets = []api.Credentials{login}, login.Address, append(offsets, offset)
+	}
+	// If the new relay agrees with the device, the old ones need not be asked.
+	if !slices.Contains(offsets, 0) {
+		offsets = append(offsets, c.measureClockOffsets(ctx, current)...)
+	}
+
+	err = c.updateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+		if len(offsets) > 0 {
+			a.Progress.ClockOffset = account.SelectClockOffset(offsets)
+		}
+		change.Time = account.NewTimestamp(c.getCorrectedTime(a))
+		if err := a.State.AddChange(change); err != nil {
+			return err
+		}
+		result.Addresses, result.Version = a.State.ListAddresses(), a.State.Version()
+		c.emitOnCommit(tx, ChangeSaved{Addresses: a.State.ListAddresses(), Version: result.Version})
+		return nil
+	})
+	if err != nil {
+		return ChangeResult{}, fmt.Errorf("save change: %w", err)
+	}
+	crashpoint.Reach("client.move.after-save")
+	return result, nil
+}
+
+// measureClockOffset returns how far the clock in the answer to request is
+// ahead of the device's, or 0 if the difference is within clockTolerance.
+func (c *Client) measureClockOffset(ctx context.Context, timeout time.Duration, request func(context.Context) (api.Info, error)) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := c.clock.Now()
+	info, err := request(ctx)
+	end := c.clock.Now()
+	if err != nil || (info.Time.After(start.Add(-clockTolerance)) && info.Time.Before(end.Add(clockTolerance))) {
+		return 0, err
+	}
+	return info.Time.Sub(end), nil
+}
+
+// measureClockOffsets returns the offsets of those relays of mailboxes that answer.
+func (c *Client) measureClockOffsets(ctx context.Context, mailboxes []address.Address) []time.Duration {
+	var offsets []time.Duration
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	asked := make(map[string]bool)
+	for _, mailbox := range mailboxes {
+		if asked[mailbox.Domain()] {
+			continue
+		}
+		asked[mailbox.Domain()] = true
+		requests.Go(func() {
+			offset, err := c.measureClockOffset(ctx, clockRequestTimeout, func(ctx context.Context) (api.Info, error) {
+				return c.api.GetInfo(ctx, mailbox.Domain())
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				offsets = append(offsets, offset)
+			}
+		})
+	}
+	requests.Wait()
+	return offsets
+}

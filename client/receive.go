@@ -1,0 +1,184 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/mail"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/parallel"
+	"example.org/vostok/internal/pgpmime"
+)
+
+var (
+	errUnverified = errors.New("message has no valid signature by a known key")
+	errTooLarge   = fmt.Errorf("message is larger than %d bytes", fetch.MaxMessageSize)
+)
+
+// incomingMail is a fetched mail after the work that needs no transaction.
+type incomingMail struct {
+	fetch.Message
+	// outerID is the cleartext Message-ID.
+	outerID string
+	// received is nil if err is set, and for the receipt of an announcement.
+	received *pgpmime.Received
+	// err says why the mail is unusable. It never depends on the network or the
+	// disk, so reading the mail again would not help.
+	err error
+}
+
+// receiveBatch decrypts batch in parallel, and then stores its effects and the
+// new cursor in one transaction.
+func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity uint32, batch []fetch.Message) error {
+	mails := make([]incomingMail, len(batch))
+	parallel.ForEach(len(batch), func(index int) { mails[index] = c.decodeMail(batch[index]) })
+
+	crashpoint.Reach("client.fetch.before-store")
+	err := c.store.Update(ctx, func(tx *store.Tx) error {
+		// Another process may have stored some of the batch meanwhile.
+		lastUID, err := getLastStoredUID(tx, mailbox, uidValidity)
+		if err != nil {
+			return err
+		}
+		for index := range mails {
+			incoming := &mails[index]
+			if incoming.UID <= lastUID {
+				continue
+			}
+			lastUID = incoming.UID
+			tx.OnCommit(func() {
+				c.emit(MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.err})
+			})
+			if err := c.applyMail(tx, mailbox, incoming); err != nil {
+				return err
+			}
+			if incoming.err != nil {
+				c.logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.err)
+			}
+		}
+		return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: lastUID})
+	})
+	if err != nil {
+		return err
+	}
+	crashpoint.Reach("client.fetch.after-store")
+	return nil
+}
+
+func (c *Client) decodeMail(message fetch.Message) incomingMail {
+	incoming := incomingMail{Message: message}
+	if message.Raw == nil {
+		incoming.err = errTooLarge
+		return incoming
+	}
+	if outer, err := mail.ReadMessage(bytes.NewReader(message.Raw)); err == nil {
+		incoming.outerID = outer.Header.Get("Message-Id")
+	}
+	if _, _, isReceipt := api.ParseReceiptID(incoming.outerID); !isReceipt {
+		incoming.received, incoming.err = pgpmime.Decrypt(c.identity, message.Raw, nil)
+	}
+	return incoming
+}
+
+// applyMail stores the effects of one mail. It returns an error only if the
+// profile fails; what is wrong with the mail goes into incoming.err.
+func (c *Client) applyMail(tx *store.Tx, mailbox Address, incoming *incomingMail) error {
+	if incoming.err != nil {
+		return nil
+	}
+	if incoming.received == nil {
+		_, err := c.applyReceipt(tx, incoming.outerID)
+		return err
+	}
+	if incoming.received.Kind == pgpmime.KindUnverified {
+		if err := c.verifyWithStoredKeys(tx, incoming); err != nil {
+			return err
+		}
+	}
+	received := incoming.received
+	if received.Certificate != nil && (received.Sender == nil || received.Sender.Fingerprint() != received.Certificate.Fingerprint()) {
+		if _, err := c.mergeCertificate(tx, received.Certificate, SourceUpdate, nil); err != nil {
+			return err
+		}
+	}
+	switch received.Kind {
+	case pgpmime.KindChat:
+		return c.applyChat(tx, mailbox, incoming)
+	case pgpmime.KindUnverified:
+		incoming.err = errUnverified
+	}
+	return nil
+}
+
+// verifyWithStoredKeys decrypts a mail again whose own headers did not hold the
+// signing key. It runs in the transaction, because an earlier mail of the same
+// batch may have brought that key.
+func (c *Client) verifyWithStoredKeys(tx *store.Tx, incoming *incomingMail) (err error) {
+	received, decryptErr := pgpmime.Decrypt(c.identity, incoming.Raw, func(fingerprint cert.Fingerprint) (certificate *cert.Certificate) {
+		contact, found, lookupErr := tx.GetContact(fingerprint)
+		if found {
+			certificate, lookupErr = cert.ParseTrusted(contact.Certificate)
+		}
+		err = errors.Join(err, lookupErr)
+		return certificate
+	})
+	if decryptErr == nil {
+		incoming.received = received
+	}
+	return err
+}
+
+func (c *Client) applyChat(tx *store.Tx, mailbox Address, incoming *incomingMail) error {
+	received := incoming.received
+	sender := received.Sender.Fingerprint()
+	if sender == c.Fingerprint() {
+		return nil
+	}
+	contact, _, err := tx.GetContact(sender)
+	if err != nil {
+		return err
+	}
+
+	// Only a message that is new and not blocked shows that its sender is active.
+	var introduced *introduction
+	row := store.Message{
+		Contact:   sender,
+		MessageID: received.MessageID,
+		State:     store.MessageReceived,
+		From:      received.From,
+		SentAt:    received.Date,
+		StoredAt:  c.clock.Now(),
+		Text:      received.Text,
+	}
+	if row.MessageID == "" {
+		row.MessageID = fmt.Sprintf("%x@content", sha256.Sum256(fmt.Appendf(nil, "%d %s", row.SentAt.Unix(), row.Text)))
+	}
+	if !contact.Blocked {
+		var inserted bool
+		if row.ID, inserted, err = tx.InsertMessage(row); err != nil {
+			return err
+		}
+		if inserted {
+			introduced = &introduction{name: received.FromName, address: received.From, seenAt: row.StoredAt}
+		}
+	}
+	if _, err := c.mergeCertificate(tx, received.Sender, SourceChat, introduced); err != nil {
+		return err
+	}
+	for _, gossip := range received.Gossip {
+		if _, err := c.mergeCertificate(tx, gossip.Certificate, SourceGossip, nil); err != nil {
+			return err
+		}
+	}
+	if introduced != nil {
+		c.emitOnCommit(tx, MessageStored{Message: newMessage(row), Mailbox: mailbox})
+	}
+	return nil
+}

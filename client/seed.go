@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/client/store"
+)
+
+// SeedProfile is the content of a profile that Seed creates.
+type SeedProfile struct {
+	Identity *cert.Identity
+	// Credentials are the user's existing accounts, newest first.
+	Credentials []api.Credentials
+	// Version is the version of the relay list that Credentials form.
+	Version uint32
+	// DeviceID is random if empty.
+	DeviceID api.ID
+	Contacts []SeedContact
+}
+
+// SeedContact is a contact of a SeedProfile.
+type SeedContact struct {
+	// Certificate must have a relay list. Seed does not verify it.
+	Certificate *cert.Certificate
+	Name        string
+	LastSeen    time.Time
+	Blocked     bool
+}
+
+// Seed creates a profile for accounts that exist already, in one transaction
+// and without using the network. The simulator builds its starting population
+// with it; other programs use Create. The device links itself to its mailboxes
+// at the first Sync or Run.
+func Seed(directory string, profile SeedProfile, options Options) (*Client, error) {
+	if profile.Identity == nil || len(profile.Credentials) == 0 {
+		return nil, errors.New("seed profile: Identity and Credentials are required")
+	}
+	c := newClient(options)
+	c.identity, c.deviceID = profile.Identity, profile.DeviceID
+	if c.deviceID == "" {
+		c.deviceID = generateDeviceID()
+	}
+	mailboxes := make([]store.Mailbox, len(profile.Credentials))
+	for index, login := range profile.Credentials {
+		mailboxes[index] = store.Mailbox{Address: login.Address, Password: login.Password}
+	}
+	err := c.createProfile(context.Background(), directory, func(tx *store.Tx) error {
+		for _, seed := range profile.Contacts {
+			contact := store.Contact{Name: seed.Name, LastSeen: seed.LastSeen, Blocked: seed.Blocked}
+			setCertificate(&contact, seed.Certificate)
+			if err := tx.PutContact(contact); err != nil {
+				return err
+			}
+		}
+		return c.initializeAccount(tx, mailboxes, profile.Version)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/cert"
+)
+
+// MaxCachedCertificates bounds the certificate cache. Anyone who holds the
+// user's certificate can add to it.
+const MaxCachedCertificates = 20_000
+
+const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate"
+
+// Contact is a row of the address book.
+type Contact struct {
+	Fingerprint cert.Fingerprint
+	Name        string
+	// Addresses is the relay list of Certificate. For a certificate without
+	// one, it is the address that the contact was imported with or wrote from.
+	Addresses []address.Address
+	// FormerAddresses were in Addresses before, most recent first.
+	FormerAddresses []address.Address
+	// Version is the version of the relay list of Certificate.
+	Version  uint32
+	LastSeen time.Time
+	Blocked  bool
+	// Certificate was verified before it was stored.
+	Certificate []byte
+}
+
+func decodeContact(row rowScanner) (contact Contact, err error) {
+	var addresses, formerAddresses string
+	var lastSeen int64
+	err = row.Scan(&contact.Fingerprint, &contact.Name, &addresses, &formerAddresses,
+		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate)
+	contact.Addresses, contact.FormerAddresses = decodeAddresses(addresses), decodeAddresses(formerAddresses)
+	contact.LastSeen = decodeTime(lastSeen)
+	return contact, err
+}
+
+// GetContact returns the contact with the given fingerprint.
+func (tx *Tx) GetContact(fingerprint cert.Fingerprint) (contact Contact, found bool, err error) {
+	return getRow(tx, decodeContact, "SELECT "+contactColumns+" FROM contacts WHERE fingerprint = ?", fingerprint.String())
+}
+
+// PutContact inserts or replaces a contact.
+func (tx *Tx) PutContact(contact Contact) error {
+	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
+		ON CONFLICT (fingerprint) DO UPDATE
+		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8`,
+		contact.Fingerprint.String(), contact.Name, encodeAddresses(contact.Addresses), encodeAddresses(contact.FormerAddresses),
+		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate)
+	return err
+}
+
+// ScanContacts calls visit for every contact, in order of insertion, and stops
+// at the first error. visit may keep its argument.
+func (tx *Tx) ScanContacts(visit func(Contact) error) error {
+	return scanRows(tx, decodeContact, visit, "SELECT "+contactColumns+" FROM contacts ORDER BY rowid")
+}
+
+// GetCachedCertificate returns what PutCachedCertificate stored for fingerprint.
+func (tx *Tx) GetCachedCertificate(fingerprint cert.Fingerprint) (certificate []byte, found bool, err error) {
+	return getRow(tx, decodeColumn[[]byte], "SELECT certificate FROM cached_certificates WHERE fingerprint = ?", fingerprint.String())
+}
+
+// PutCachedCertificate keeps the certificate of someone who is not a contact,
+// in case they become one. Beyond MaxCachedCertificates, the entries that were
+// written least recently are evicted.
+func (tx *Tx) PutCachedCertificate(fingerprint cert.Fingerprint, certificate []byte) error {
+	result, err := tx.execute("INSERT OR REPLACE INTO cached_certificates (fingerprint, certificate) VALUES (?, ?)",
+		fingerprint.String(), certificate)
+	if err != nil {
+		return err
+	}
+	id, err := result.LastInsertId()
+	if err != nil {
+		return wrapDatabaseError(err)
+	}
+	_, err = tx.execute("DELETE FROM cached_certificates WHERE id <= ?", id-MaxCachedCertificates)
+	return err
+}
+
+// DeleteCachedCertificate removes the entry for fingerprint, if there is one.
+func (tx *Tx) DeleteCachedCertificate(fingerprint cert.Fingerprint) error {
+	_, err := tx.execute("DELETE FROM cached_certificates WHERE fingerprint = ?", fingerprint.String())
+	return err
+}

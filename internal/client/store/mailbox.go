@@ -1,0 +1,110 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+)
+
+const (
+	certificateStateName   = "certificate"
+	certificateStateFormat = 1
+)
+
+// Mailbox is one of the user's addresses that the device fetches.
+type Mailbox struct {
+	Address  address.Address
+	Password string
+	// Draining is true once the address has left the relay list.
+	Draining bool
+}
+
+// Cursor is a position in a mailbox: every message up to and including UID is
+// behind it. The zero value is the start of any mailbox.
+type Cursor struct {
+	UIDValidity uint32
+	UID         uint32
+}
+
+// MailboxProgress says how far a mailbox has been read.
+type MailboxProgress struct {
+	// Stored is the position up to which messages are durable on this device.
+	Stored Cursor
+	// Acknowledged is the last position that the relay confirmed, at
+	// AcknowledgedAt. That time is zero before the first confirmation.
+	Acknowledged   Cursor
+	AcknowledgedAt time.Time
+}
+
+// PublishAccount sets the user's own certificate and the mailboxes to fetch,
+// in order of preference for sending, and notifies the watcher. A mailbox that
+// stays keeps its progress; one that is omitted is forgotten.
+func (tx *Tx) PublishAccount(certificate []byte, mailboxes []Mailbox) error {
+	if err := tx.PutState(certificateStateName, State{Format: certificateStateFormat, Value: certificate}); err != nil {
+		return err
+	}
+	previous, err := tx.ListMailboxes()
+	if err != nil {
+		return err
+	}
+	for _, stored := range previous {
+		if slices.ContainsFunc(mailboxes, func(mailbox Mailbox) bool { return mailbox.Address == stored.Address }) {
+			continue
+		}
+		if _, err := tx.execute("DELETE FROM mailboxes WHERE address = ?", stored.Address.String()); err != nil {
+			return err
+		}
+	}
+	for index, mailbox := range mailboxes {
+		_, err := tx.execute(`INSERT INTO mailboxes (address, password, draining, list_index) VALUES (?1, ?2, ?3, ?4)
+			ON CONFLICT (address) DO UPDATE SET password = ?2, draining = ?3, list_index = ?4`,
+			mailbox.Address.String(), mailbox.Password, mailbox.Draining, index)
+		if err != nil {
+			return err
+		}
+	}
+	if !slices.Equal(previous, mailboxes) {
+		tx.NotifyWatcher()
+	}
+	return nil
+}
+
+// GetOwnCertificate returns the certificate of the last PublishAccount.
+func (tx *Tx) GetOwnCertificate() ([]byte, error) {
+	return tx.RequireState(certificateStateName, certificateStateFormat)
+}
+
+// ListMailboxes returns the mailboxes of the last PublishAccount, in its order.
+func (tx *Tx) ListMailboxes() ([]Mailbox, error) {
+	return listRows(tx, func(row rowScanner) (mailbox Mailbox, err error) {
+		err = row.Scan(&mailbox.Address, &mailbox.Password, &mailbox.Draining)
+		return mailbox, err
+	}, "SELECT address, password, draining FROM mailboxes ORDER BY list_index")
+}
+
+// GetMailboxProgress returns the progress of the mailbox of owner.
+func (tx *Tx) GetMailboxProgress(owner address.Address) (progress MailboxProgress, found bool, err error) {
+	return getRow(tx, func(row rowScanner) (progress MailboxProgress, err error) {
+		var acknowledgedAt int64
+		err = row.Scan(&progress.Stored.UIDValidity, &progress.Stored.UID,
+			&progress.Acknowledged.UIDValidity, &progress.Acknowledged.UID, &acknowledgedAt)
+		progress.AcknowledgedAt = decodeTime(acknowledgedAt)
+		return progress, err
+	}, `SELECT uid_validity, uid, acknowledged_uid_validity, acknowledged_uid, acknowledged_at
+		FROM mailboxes WHERE address = ?`, owner.String())
+}
+
+// SetStoredCursor records that the mailbox of owner is stored up to cursor.
+func (tx *Tx) SetStoredCursor(owner address.Address, cursor Cursor) error {
+	_, err := tx.execute("UPDATE mailboxes SET uid_validity = ?, uid = ? WHERE address = ?",
+		cursor.UIDValidity, cursor.UID, owner.String())
+	return err
+}
+
+// SetAcknowledgedCursor records that the relay of owner confirmed cursor at now.
+func (tx *Tx) SetAcknowledgedCursor(owner address.Address, cursor Cursor, now time.Time) error {
+	_, err := tx.execute(`UPDATE mailboxes SET acknowledged_uid_validity = ?, acknowledged_uid = ?, acknowledged_at = ?
+		WHERE address = ?`, cursor.UIDValidity, cursor.UID, encodeTime(now), owner.String())
+	return err
+}

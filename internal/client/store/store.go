@@ -1,0 +1,249 @@
+// Package store keeps a device's profile in one SQLite database.
+//
+// Start at Open, View and Update. Any number of processes may open the same
+// profile: SQLite orders their transactions, Lock keeps them from doing the
+// same network step twice, and Watch tells a long-running process that another
+// one left work for it. Every file of a profile is private to the user.
+//
+// The schema is versioned: Open upgrades an older profile and refuses a newer
+// one.
+package store
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+
+	_ "modernc.org/sqlite" // Registers the driver "sqlite".
+)
+
+const (
+	databaseFileName = "profile.db"
+
+	privateFileMode      = 0o600
+	privateDirectoryMode = 0o700
+)
+
+// connectionPragmas keep an open profile small, because one process may host
+// thousands: 512 KiB of page cache and about 2 MiB of write-ahead log.
+// synchronous(FULL) makes every commit durable.
+var connectionPragmas = []string{
+	"busy_timeout(60000)",
+	"journal_mode(WAL)",
+	"synchronous(FULL)",
+	"cache_size(-512)",
+	"wal_autocheckpoint(512)",
+	"journal_size_limit(4194304)",
+}
+
+var (
+	// ErrNoProfile means that a directory holds no profile.
+	ErrNoProfile = errors.New("no profile")
+	// ErrProfileExists means that a directory already holds a profile.
+	ErrProfileExists = errors.New("a profile already exists")
+
+	errClosed = errors.New("profile is closed")
+)
+
+// Store is an open profile. It is safe for concurrent use; its transactions
+// run one at a time.
+type Store struct {
+	directory string
+	database  *sql.DB
+
+	// commitMutex is held from the start of an Update to the end of its
+	// OnCommit callbacks, so that callbacks run in commit order.
+	commitMutex sync.Mutex
+
+	// connectionMutex guards the fields below for a whole transaction.
+	connectionMutex sync.Mutex
+	connection      *sql.Conn
+	statements      map[string]*sql.Stmt
+}
+
+// Create creates a profile in directory and fills it by calling initialize,
+// all in one transaction: after a crash the directory holds the whole profile
+// or none. It returns ErrProfileExists if there is one already.
+func Create(ctx context.Context, directory string, initialize func(*Tx) error) (*Store, error) {
+	if err := createPrivateFiles(directory); err != nil {
+		return nil, fmt.Errorf("create profile: %w", err)
+	}
+	s, err := connect(directory)
+	if err != nil {
+		return nil, err
+	}
+	err = s.Update(ctx, func(tx *Tx) error {
+		version, err := tx.getSchemaVersion()
+		if err != nil {
+			return err
+		}
+		if version != 0 {
+			return fmt.Errorf("%w in %s", ErrProfileExists, directory)
+		}
+		if err := tx.upgradeSchema(); err != nil {
+			return err
+		}
+		return initialize(tx)
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// createPrivateFiles creates directory and an empty database file. SQLite gives
+// its other files the mode of the database file. A directory that holds other
+// files keeps its mode.
+func createPrivateFiles(directory string) error {
+	if err := os.MkdirAll(directory, privateDirectoryMode); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	if len(entries) == 0 {
+		if err := os.Chmod(directory, privateDirectoryMode); err != nil {
+			return err
+		}
+	}
+	// O_EXCL, because closing any descriptor of an existing database would
+	// drop the POSIX locks that SQLite holds on it in this process.
+	file, err := os.OpenFile(filepath.Join(directory, databaseFileName), os.O_CREATE|os.O_EXCL|os.O_WRONLY, privateFileMode)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// Open opens the profile in directory. It returns ErrNoProfile if there is
+// none.
+func Open(directory string) (*Store, error) {
+	if _, err := os.Stat(filepath.Join(directory, databaseFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s", ErrNoProfile, directory)
+	} else if err != nil {
+		return nil, fmt.Errorf("open profile: %w", err)
+	}
+	s, err := connect(directory)
+	if err != nil {
+		return nil, err
+	}
+	var version int
+	err = s.View(context.Background(), func(tx *Tx) (err error) {
+		version, err = tx.getSchemaVersion()
+		return err
+	})
+	switch {
+	case err != nil:
+	case version == 0:
+		err = fmt.Errorf("%w in %s", ErrNoProfile, directory)
+	case version != len(migrations):
+		err = s.Update(context.Background(), (*Tx).upgradeSchema)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func connect(directory string) (*Store, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, fmt.Errorf("open profile: %w", err)
+	}
+	source := url.URL{
+		Scheme:   "file",
+		Path:     filepath.Join(directory, databaseFileName),
+		RawQuery: url.Values{"_pragma": connectionPragmas}.Encode(),
+	}
+	database, err := sql.Open("sqlite", source.String())
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", source.Path, err)
+	}
+	connection, err := database.Conn(context.Background())
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", source.Path, err), database.Close())
+	}
+	return &Store{
+		directory:  directory,
+		database:   database,
+		connection: connection,
+		statements: make(map[string]*sql.Stmt),
+	}, nil
+}
+
+// Close waits for the running transaction and closes the database. Later
+// transactions fail.
+func (s *Store) Close() error {
+	s.connectionMutex.Lock()
+	defer s.connectionMutex.Unlock()
+	if s.connection == nil {
+		return nil
+	}
+	var closeErrors []error
+	for _, statement := range s.statements {
+		closeErrors = append(closeErrors, statement.Close())
+	}
+	closeErrors = append(closeErrors, s.connection.Close(), s.database.Close())
+	s.connection, s.statements = nil, nil
+	return errors.Join(closeErrors...)
+}
+
+// View calls read with a consistent snapshot. read must not write, and must not
+// start another transaction.
+func (s *Store) View(ctx context.Context, read func(*Tx) error) error {
+	return s.runTransaction(ctx, &Tx{store: s}, "BEGIN", read)
+}
+
+// Update calls write in a transaction that excludes all other writers of the
+// profile. If write returns nil, its changes are durable when Update returns;
+// otherwise it has no effect. write must not start another transaction.
+func (s *Store) Update(ctx context.Context, write func(*Tx) error) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	tx := &Tx{store: s}
+	if err := s.runTransaction(ctx, tx, "BEGIN IMMEDIATE", write); err != nil {
+		return err
+	}
+	for _, callback := range tx.commitCallbacks {
+		callback()
+	}
+	return nil
+}
+
+func (s *Store) runTransaction(ctx context.Context, tx *Tx, begin string, body func(*Tx) error) (err error) {
+	s.connectionMutex.Lock()
+	defer s.connectionMutex.Unlock()
+	if s.connection == nil {
+		return errClosed
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if _, err := tx.execute(begin); err != nil {
+		return err
+	}
+	committed := false
+	defer func() {
+		if !committed {
+			// After a full disk or an I/O error SQLite has rolled back by
+			// itself, and ROLLBACK fails.
+			_, _ = tx.execute("ROLLBACK")
+		}
+	}()
+	if err := body(tx); err != nil {
+		return err
+	}
+	_, err = tx.execute("COMMIT")
+	committed = err == nil
+	return err
+}

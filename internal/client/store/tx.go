@@ -1,0 +1,141 @@
+package store
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+)
+
+// Tx is a transaction. It is valid only during the call that received it, and
+// on that goroutine.
+type Tx struct {
+	store           *Store
+	commitCallbacks []func()
+	notified        bool
+}
+
+// OnCommit registers a callback that Update calls once the transaction is
+// durable. The callbacks of one Store run one at a time, in commit order. They
+// may call View, but not Update.
+func (tx *Tx) OnCommit(callback func()) {
+	tx.commitCallbacks = append(tx.commitCallbacks, callback)
+}
+
+// rowScanner is the part of sql.Row and sql.Rows that decodes a row.
+type rowScanner interface {
+	Scan(destinations ...any) error
+}
+
+func wrapDatabaseError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("profile database: %w", err)
+}
+
+// prepare returns the cached statement for query, which must hold no data.
+// Statements run without a context: they are short, and the driver starts a
+// goroutine for each one that can be cancelled.
+func (tx *Tx) prepare(query string) (*sql.Stmt, error) {
+	if statement, found := tx.store.statements[query]; found {
+		return statement, nil
+	}
+	statement, err := tx.store.connection.PrepareContext(context.Background(), query)
+	if err != nil {
+		return nil, wrapDatabaseError(err)
+	}
+	tx.store.statements[query] = statement
+	return statement, nil
+}
+
+func (tx *Tx) execute(query string, arguments ...any) (sql.Result, error) {
+	statement, err := tx.prepare(query)
+	if err != nil {
+		return nil, err
+	}
+	result, err := statement.Exec(arguments...)
+	return result, wrapDatabaseError(err)
+}
+
+// scanRows calls visit for each row of query. visit must not run query again.
+func scanRows[Row any](tx *Tx, decode func(rowScanner) (Row, error), visit func(Row) error, query string, arguments ...any) error {
+	statement, err := tx.prepare(query)
+	if err != nil {
+		return err
+	}
+	rows, err := statement.Query(arguments...)
+	if err != nil {
+		return wrapDatabaseError(err)
+	}
+	defer rows.Close()
+	for rows.Next() {
+		row, err := decode(rows)
+		if err != nil {
+			return wrapDatabaseError(err)
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	return wrapDatabaseError(rows.Err())
+}
+
+func listRows[Row any](tx *Tx, decode func(rowScanner) (Row, error), query string, arguments ...any) ([]Row, error) {
+	var list []Row
+	err := scanRows(tx, decode, func(row Row) error {
+		list = append(list, row)
+		return nil
+	}, query, arguments...)
+	return list, err
+}
+
+func getRow[Row any](tx *Tx, decode func(rowScanner) (Row, error), query string, arguments ...any) (row Row, found bool, err error) {
+	statement, err := tx.prepare(query)
+	if err != nil {
+		return row, false, err
+	}
+	row, err = decode(statement.QueryRow(arguments...))
+	if errors.Is(err, sql.ErrNoRows) {
+		return row, false, nil
+	}
+	return row, err == nil, wrapDatabaseError(err)
+}
+
+// decodeColumn decodes a row of one column.
+func decodeColumn[Value any](row rowScanner) (value Value, err error) {
+	err = row.Scan(&value)
+	return value, err
+}
+
+// encodeTime returns Unix milliseconds, and 0 for the zero time.
+func encodeTime(value time.Time) int64 {
+	if value.IsZero() {
+		return 0
+	}
+	return value.UnixMilli()
+}
+
+func decodeTime(milliseconds int64) time.Time {
+	if milliseconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(milliseconds).UTC()
+}
+
+// encodeAddresses joins addresses with spaces, which no address contains.
+func encodeAddresses(addresses []address.Address) string {
+	return address.Join(addresses, " ")
+}
+
+func decodeAddresses(text string) []address.Address {
+	var addresses []address.Address
+	for field := range strings.FieldsSeq(text) {
+		addresses = append(addresses, address.Address(field))
+	}
+	return addresses
+}

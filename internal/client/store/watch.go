@@ -1,0 +1,125 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	notificationFileName = "notify.fifo"
+	watcherLockName      = "watcher"
+
+	// lockRetryInterval is in real time. flock cannot be cancelled, so Lock
+	// polls while another holder has the lock.
+	lockRetryInterval = 10 * time.Millisecond
+)
+
+// ErrLocked means that TryLock or Watch found the lock held.
+var ErrLocked = errors.New("lock is held")
+
+// TryLock takes the named lock of the profile, or returns ErrLocked. A lock
+// excludes other goroutines and other processes, and ends when unlock is called
+// or the process dies.
+func (s *Store) TryLock(name string) (unlock func(), err error) {
+	file, err := os.OpenFile(filepath.Join(s.directory, name+".lock"), os.O_CREATE|os.O_RDWR, privateFileMode)
+	if err != nil {
+		return nil, fmt.Errorf("take %s lock: %w", name, err)
+	}
+	// The file has no content, so Close has nothing to report.
+	unlock = func() { _ = file.Close() }
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		unlock()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, fmt.Errorf("take %s lock: %w", name, err)
+	}
+	return unlock, nil
+}
+
+// Lock is like TryLock, but waits for the lock until ctx ends.
+func (s *Store) Lock(ctx context.Context, name string) (unlock func(), err error) {
+	for {
+		unlock, err := s.TryLock(name)
+		if !errors.Is(err, ErrLocked) {
+			return unlock, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for %s lock: %w", name, ctx.Err())
+		case <-time.After(lockRetryInterval):
+		}
+	}
+}
+
+// NotifyWatcher makes Watch, in whichever process it runs, call its callback
+// after this transaction has ended.
+//
+// The notification is sent now, while the transaction holds the write lock,
+// and the watcher waits for that lock. A process that is killed right after its
+// commit has therefore notified already.
+func (tx *Tx) NotifyWatcher() {
+	if tx.notified {
+		return
+	}
+	tx.notified = true
+	// Without a watcher the open fails, and with a full pipe the write does.
+	// In both cases no notification is needed.
+	path := filepath.Join(tx.store.directory, notificationFileName)
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	_, _ = unix.Write(descriptor, []byte{0})
+	_ = unix.Close(descriptor)
+}
+
+// Watch calls onChange once at the start and then after every transaction that
+// called NotifyWatcher, until ctx ends or onChange fails. Notifications may be
+// coalesced. It does not poll. A profile has at most one watcher: a second call
+// returns ErrLocked.
+func (s *Store) Watch(ctx context.Context, onChange func() error) error {
+	unlock, err := s.TryLock(watcherLockName)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+
+	path := filepath.Join(s.directory, notificationFileName)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := unix.Mkfifo(path, privateFileMode); err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	// A leftover FIFO would block a program that copies the profile.
+	defer func() { _ = os.Remove(path) }()
+	// Open for writing too, so that reads block instead of returning EOF.
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pipe.Close() }()
+	stop := context.AfterFunc(ctx, func() { _, _ = pipe.Write([]byte{0}) })
+	defer stop()
+
+	for buffer := make([]byte, 256); ; {
+		// An empty Update waits for the notifying transaction and writes nothing.
+		if err := s.Update(ctx, func(*Tx) error { return nil }); err != nil {
+			return err
+		}
+		if err := onChange(); err != nil {
+			return err
+		}
+		if _, err := pipe.Read(buffer); err != nil {
+			return err
+		}
+	}
+}
