@@ -7,11 +7,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/mailbox"
 )
 
 // ConfigFileName is the name of the configuration file in a relay directory.
@@ -47,6 +52,10 @@ type ListenConfig struct {
 	HTTPS      string `toml:"https" comment:"The HTTPS API."`
 }
 
+func (l ListenConfig) getAddress(service network.Service) string {
+	return [...]string{network.SMTP: l.SMTP, network.Submission: l.Submission, network.IMAP: l.IMAP, network.HTTPS: l.HTTPS}[service]
+}
+
 // TLSConfig names the server certificate of the relay's domain.
 type TLSConfig struct {
 	CertificateFile string `toml:"certificate_file" comment:"PEM certificate chain for the domain."`
@@ -61,8 +70,9 @@ type DKIMConfig struct {
 
 // LimitsConfig holds the size limits.
 type LimitsConfig struct {
-	MessageBytes int64 `toml:"message_bytes" comment:"Larger messages are refused."`
-	MailboxBytes int64 `toml:"mailbox_bytes" comment:"A mailbox with this much chat defers new chat. Nothing is evicted."`
+	MessageBytes     int64 `toml:"message_bytes" comment:"Larger messages are refused."`
+	ChatQuotaBytes   int64 `toml:"chat_quota_bytes" comment:"A mailbox with this much chat defers new chat. Nothing is evicted."`
+	UpdateQuotaBytes int64 `toml:"update_quota_bytes" comment:"The same for relay list updates, shared fairly among sending relays."`
 }
 
 // OutboxConfig holds the timers of the announcement outbox. Clients choose the
@@ -73,36 +83,61 @@ type OutboxConfig struct {
 
 // RetentionConfig says how long the relay keeps data.
 type RetentionConfig struct {
-	Drain Duration `toml:"drain" comment:"How long a removed address accepts and forwards mail."`
+	Drain       Duration `toml:"drain" comment:"How long a removed address accepts and forwards mail."`
+	Chat        Duration `toml:"chat" comment:"How long chat is kept for an account that logs in regularly and has no linked device."`
+	Max         Duration `toml:"max" comment:"How long any message is kept for an account that has no linked device."`
+	IdleDevice  Duration `toml:"idle_device" comment:"How long a silent linked device keeps mail from being deleted."`
+	IdleAccount Duration `toml:"idle_account" comment:"The time without a login after which an account is deleted."`
 }
 
-// Duration is a time.Duration that TOML holds as text, such as "90s" or "720h".
+// Duration is a time.Duration that TOML holds as text: a whole number of days
+// such as "30d", or anything that time.ParseDuration accepts.
 type Duration time.Duration
 
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) {
-	return []byte(time.Duration(d).String()), nil
+func (d Duration) String() string {
+	if duration := time.Duration(d); duration <= 0 || duration%day != 0 {
+		return duration.String()
+	}
+	return fmt.Sprintf("%dd", time.Duration(d)/day)
 }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(string(text))
+	if dayText, hasDays := strings.CutSuffix(string(text), "d"); hasDays {
+		var dayCount uint64
+		dayCount, err = strconv.ParseUint(dayText, 10, 16)
+		parsed = time.Duration(dayCount) * day
+	}
+	if err != nil {
+		return fmt.Errorf(`%q is not a duration such as "90s", "12h" or "30d"`, text)
+	}
 	*d = Duration(parsed)
-	return err
+	return nil
 }
 
 // NewConfig returns the default configuration for a domain.
 func NewConfig(directory, domain string) Config {
+	defaults := mailbox.DefaultLimits()
 	return Config{
 		Directory: directory,
 		Version:   configVersion,
 		Domain:    domain,
 		Listen:    ListenConfig{SMTP: ":25", Submission: ":465", IMAP: ":993", HTTPS: ":443"},
 		TLS:       TLSConfig{CertificateFile: "tls.crt", KeyFile: "tls.key"},
-		DKIM:      DKIMConfig{Selector: "vostok", KeyFile: "dkim.key"},
-		Limits:    LimitsConfig{MessageBytes: 50 << 20, MailboxBytes: 500 << 20},
+		DKIM:      DKIMConfig{Selector: mailauth.DefaultSelector, KeyFile: "dkim.key"},
+		Limits:    LimitsConfig{MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes},
 		Outbox:    OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
-		Retention: RetentionConfig{Drain: Duration(30 * day)},
+		Retention: RetentionConfig{
+			Drain:       Duration(30 * day),
+			Chat:        Duration(defaults.ChatRetention),
+			Max:         Duration(defaults.MaxRetention),
+			IdleDevice:  Duration(defaults.DeviceIdleLimit),
+			IdleAccount: Duration(defaults.AccountIdleLimit),
+		},
 	}
 }
 
@@ -166,9 +201,14 @@ func (c *Config) validate() error {
 		checkNotEmpty("dkim.selector", c.DKIM.Selector),
 		checkNotEmpty("dkim.key_file", c.DKIM.KeyFile),
 		checkPositive("limits.message_bytes", c.Limits.MessageBytes),
-		checkPositive("limits.mailbox_bytes", c.Limits.MailboxBytes),
-		checkPositive("outbox.restart_grace", time.Duration(c.Outbox.RestartGrace)),
-		checkPositive("retention.drain", time.Duration(c.Retention.Drain)),
+		checkPositive("limits.chat_quota_bytes", c.Limits.ChatQuotaBytes),
+		checkPositive("limits.update_quota_bytes", c.Limits.UpdateQuotaBytes),
+		checkPositive("outbox.restart_grace", c.Outbox.RestartGrace),
+		checkPositive("retention.drain", c.Retention.Drain),
+		checkPositive("retention.chat", c.Retention.Chat),
+		checkPositive("retention.max", c.Retention.Max),
+		checkPositive("retention.idle_device", c.Retention.IdleDevice),
+		checkPositive("retention.idle_account", c.Retention.IdleAccount),
 	)
 }
 
@@ -203,4 +243,15 @@ func (c *Config) resolvePath(name string) string {
 		return name
 	}
 	return filepath.Join(c.Directory, name)
+}
+
+func (c *Config) getMailboxLimits() mailbox.Limits {
+	return mailbox.Limits{
+		ChatQuotaBytes:   c.Limits.ChatQuotaBytes,
+		UpdateQuotaBytes: c.Limits.UpdateQuotaBytes,
+		ChatRetention:    time.Duration(c.Retention.Chat),
+		MaxRetention:     time.Duration(c.Retention.Max),
+		DeviceIdleLimit:  time.Duration(c.Retention.IdleDevice),
+		AccountIdleLimit: time.Duration(c.Retention.IdleAccount),
+	}
 }

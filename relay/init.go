@@ -1,17 +1,14 @@
 package relay
 
 import (
-	"crypto/rand"
-	"crypto/rsa"
-	"crypto/x509"
-	"encoding/base64"
-	"encoding/pem"
-	"errors"
+	"crypto/tls"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/relay/mailauth"
 )
 
 // InitOptions are the inputs of Init. Only Domain is required.
@@ -51,7 +48,7 @@ func Init(directory string, options InitOptions) (Config, error) {
 	}
 	if len(options.DKIMKeyPEM) == 0 {
 		if options.DKIMKeyPEM, err = GenerateDKIMKey(); err != nil {
-			return Config{}, fmt.Errorf("generate DKIM key: %w", err)
+			return Config{}, err
 		}
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -70,58 +67,42 @@ func Init(directory string, options InitOptions) (Config, error) {
 		if len(file.content) == 0 {
 			continue
 		}
-		if err := writePrivateFile(config.resolvePath(file.name), file.content); err != nil {
+		if err := atomicfile.Write(config.resolvePath(file.name), file.content, 0o600); err != nil {
 			return Config{}, err
 		}
 	}
 	return config, nil
 }
 
-// writePrivateFile durably writes a file that only its owner can read.
-func writePrivateFile(path string, content []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // GenerateDKIMKey returns a new private key for InitOptions.DKIMKeyPEM.
-func GenerateDKIMKey() ([]byte, error) {
-	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := x509.MarshalPKCS8PrivateKey(key)
-	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), err
-}
+func GenerateDKIMKey() ([]byte, error) { return mailauth.GenerateKey() }
 
 // ReadDKIMRecord returns the DNS TXT record that publishes the DKIM key.
 func (c *Config) ReadDKIMRecord() (name, value string, err error) {
-	content, err := os.ReadFile(c.resolvePath(c.DKIM.KeyFile))
+	signer, err := c.loadSigner()
 	if err != nil {
 		return "", "", err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil {
-		return "", "", errors.New("dkim.key_file holds no PEM block")
-	}
-	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	name, value = signer.GetRecord()
+	return name, value, nil
+}
+
+func (c *Config) loadSigner() (*mailauth.Signer, error) {
+	keyPEM, err := os.ReadFile(c.resolvePath(c.DKIM.KeyFile))
 	if err != nil {
-		return "", "", err
+		return nil, fmt.Errorf("dkim.key_file: %w", err)
 	}
-	rsaKey, ok := key.(*rsa.PrivateKey)
-	if !ok {
-		return "", "", errors.New("dkim.key_file holds no RSA key")
+	signer, err := mailauth.NewSigner(c.Domain, c.DKIM.Selector, keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("dkim.key_file: %w", err)
 	}
-	public, err := x509.MarshalPKIXPublicKey(rsaKey.Public())
-	return c.DKIM.Selector + "._domainkey." + c.Domain, "v=DKIM1; k=rsa; p=" + base64.StdEncoding.EncodeToString(public), err
+	return signer, nil
+}
+
+func (c *Config) loadTLSConfig() (*tls.Config, error) {
+	certificate, err := tls.LoadX509KeyPair(c.resolvePath(c.TLS.CertificateFile), c.resolvePath(c.TLS.KeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
 }

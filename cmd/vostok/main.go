@@ -34,7 +34,7 @@ var commandGroups = []struct {
 		// Addresses and devices.
 	}},
 	{"Operating a relay:", []func(*application) *cobra.Command{
-		// The relay.
+		newRelayCommand,
 	}},
 	{"Local networks:", []func(*application) *cobra.Command{
 		// The simulator.

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/relay"
+)
+
+// relayCommands holds the flags that all relay subcommands share.
+type relayCommands struct {
+	app       *application
+	directory string
+}
+
+func newRelayCommand(app *application) *cobra.Command {
+	commands := &relayCommands{app: app}
+	parent := newParentCommand("relay", "Set up, run and inspect a relay",
+		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand())
+	parent.PersistentFlags().StringVar(&commands.directory, "dir", "vostok-relay", "`DIR` with the relay's configuration, keys and store")
+	return parent
+}
+
+func (c *relayCommands) newInitCommand() *cobra.Command {
+	var options relay.InitOptions
+	command := &cobra.Command{
+		Use:     "init --domain DOMAIN",
+		Short:   "Write the configuration and the keys, and print the DNS records",
+		Example: "  vostok relay init --dir /var/lib/vostok --domain chat.example.org",
+		Args:    requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.Domain == "" {
+				return addUsageHint(command, errors.New("missing flag --domain"))
+			}
+			config, err := relay.Init(c.directory, options)
+			if err != nil {
+				return err
+			}
+			return c.printSetup(config)
+		},
+	}
+	command.Flags().StringVar(&options.Domain, "domain", "", "mail `DOMAIN` of the relay")
+	return command
+}
+
+func (c *relayCommands) printSetup(config relay.Config) error {
+	records, err := config.ListDNSRecords()
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Domain     string            `json:"domain"`
+		Directory  string            `json:"directory"`
+		DNSRecords []relay.DNSRecord `json:"dns_records"`
+	}{config.Domain, config.Directory, records}
+	return c.app.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Created the relay %s in %s. Its configuration is %s there.\n\n", config.Domain, config.Directory, relay.ConfigFileName)
+		fmt.Fprintf(w, "1. Point the A and AAAA records of %s at this machine, and add:\n\n", config.Domain)
+		for _, record := range records {
+			fmt.Fprintln(w, record)
+		}
+		fmt.Fprintf(w, "\n2. Put the TLS certificate and its key into that directory, as %s and %s.\n", config.TLS.CertificateFile, config.TLS.KeyFile)
+		fmt.Fprintf(w, "3. Run: vostok relay run --dir %s\n", config.Directory)
+	})
+}
+
+func (c *relayCommands) newRunCommand() *cobra.Command {
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Serve until SIGINT or SIGTERM",
+		Args:  requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := relay.LoadConfig(c.directory)
+			if err != nil {
+				return err
+			}
+			options := relay.Options{Logger: slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))}
+			if options.Network, err = c.app.loadNetwork(); err != nil {
+				return err
+			}
+			server, err := relay.Start(command.Context(), config, options)
+			if err != nil {
+				return err
+			}
+			if err := c.printListeners(config.Domain, server); err != nil {
+				return errors.Join(err, server.Close())
+			}
+			<-command.Context().Done()
+			return server.Close()
+		},
+	}
+	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` that is logged: debug, info, warn or error")
+	return command
+}
+
+func (c *relayCommands) printListeners(domain string, server *relay.Server) error {
+	result := map[string]string{"domain": domain}
+	for _, service := range network.Services() {
+		result[service.String()] = server.Addr(service).String()
+	}
+	return c.app.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Serving %s:", domain)
+		for _, service := range network.Services() {
+			fmt.Fprintf(w, " %s=%s", service, server.Addr(service))
+		}
+		fmt.Fprintln(w)
+	})
+}
+
+func (c *relayCommands) newStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the work that the running relay has in progress",
+		Args:  requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			status, err := relay.GetStatus(command.Context(), c.directory)
+			if errors.Is(err, relay.ErrNotRunning) {
+				return addHint(err, "start it with 'vostok relay run --dir %s'", c.directory)
+			}
+			if err != nil {
+				return err
+			}
+			return c.app.printResult(status, func(w io.Writer) { printRelayStatus(w, status) })
+		},
+	}
+}
+
+func printRelayStatus(w io.Writer, status relay.Status) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Domain\t%s\n", status.Domain)
+	fmt.Fprintf(table, "Queued deliveries\t%d\n", status.QueuedDeliveries)
+	fmt.Fprintf(table, "Announcements\t%d held, %d being delivered\n", status.HeldAnnouncements, status.ReleasedAnnouncements)
+	fmt.Fprintf(table, "Draining addresses\t%d, %d with a backlog\n", status.Drains, status.DrainBacklogs)
+	fmt.Fprintf(table, "Store\t%.1f MiB\n", float64(status.DiskBytes)/(1<<20))
+	_ = table.Flush() // w is a buffer in memory.
+}

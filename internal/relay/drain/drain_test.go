@@ -1,0 +1,182 @@
+package drain_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/relay/relaytest"
+)
+
+const day = 24 * time.Hour
+
+// fixture is one user with an address on each of three relays, and a sender.
+type fixture struct {
+	*relaytest.Network
+	t                    *testing.T
+	first, second, third api.Credentials
+	sender               api.Credentials
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	relays := relaytest.Start(t, 3, relaytest.Options{})
+	return &fixture{relays, t, relays.CreateAccount(0), relays.CreateAccount(1), relays.CreateAccount(2), relays.CreateAccount(1)}
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// sendMail returns the messages once they are in the mailbox of recipient.
+func (f *fixture) sendMail(recipient api.Credentials, messageCount int) (messages [][]byte) {
+	f.t.Helper()
+	expectedCount := len(f.FetchMail(recipient)) + messageCount
+	for range messageCount {
+		message := relaytest.NewMail(f.t, f.sender.Address)
+		f.requireNoError(f.SubmitMail(f.sender, message, recipient.Address))
+		messages = append(messages, message)
+	}
+	f.WaitUntil("the mail is delivered", func() bool { return len(f.FetchMail(recipient)) >= expectedCount })
+	return messages
+}
+
+func (f *fixture) startDrain(owner api.Credentials, version uint32, forwardTo ...address.Address) api.DrainStatus {
+	f.t.Helper()
+	status, err := f.API().PutDrain(f.t.Context(), owner, api.DrainRequest{ForwardTo: forwardTo, Version: version})
+	f.requireNoError(err)
+	return status
+}
+
+// requireMail checks that each mailbox has exactly the expected messages.
+func (f *fixture) requireMail(expected [][]byte, owners ...api.Credentials) {
+	f.t.Helper()
+	f.WaitUntilSettled()
+	for _, owner := range owners {
+		stored := f.FetchMail(owner)
+		if len(stored) != len(expected) {
+			f.t.Fatalf("%s has %d messages, expected %d", owner.Address, len(stored), len(expected))
+		}
+		for index, message := range expected {
+			if !slices.ContainsFunc(stored, func(candidate []byte) bool { return bytes.HasSuffix(candidate, message) }) {
+				f.t.Fatalf("%s lacks message %d", owner.Address, index)
+			}
+		}
+	}
+}
+
+func TestBacklogAndNewMailAreForwardedOnceAcrossRestarts(t *testing.T) {
+	f := newFixture(t)
+	messages := f.sendMail(f.first, 150)
+	f.startDrain(f.first, 1, f.third.Address)
+	f.Restart(0)
+	f.startDrain(f.first, 1, f.third.Address)
+	f.Restart(0)
+	messages = append(messages, f.sendMail(f.first, 3)...)
+	f.requireMail(messages, f.first, f.third)
+}
+
+func TestChainReachesLastAddressOnceOverBothPaths(t *testing.T) {
+	f := newFixture(t)
+	messages := f.sendMail(f.first, 2)
+	f.startDrain(f.first, 1, f.second.Address)
+	f.startDrain(f.second, 2, f.third.Address)
+	messages = append(messages, f.sendMail(f.first, 2)...)
+	f.requireMail(messages, f.third)
+	f.startDrain(f.first, 2, f.third.Address)
+	f.requireMail(messages, f.first, f.second, f.third)
+}
+
+func TestLoopsEnd(t *testing.T) {
+	f := newFixture(t)
+	local := f.CreateAccount(0)
+	messages := f.sendMail(f.first, 2)
+	f.startDrain(f.first, 1, f.second.Address, local.Address, f.first.Address)
+	f.startDrain(f.second, 1, f.first.Address)
+	f.startDrain(local, 1, f.first.Address)
+	messages = slices.Concat(messages, f.sendMail(f.first, 2))
+	f.WaitUntilSettled()
+	messages = slices.Concat(messages, f.sendMail(f.second, 2))
+	f.requireMail(messages, f.first, f.second, local)
+}
+
+func TestUpdatesAreForwarded(t *testing.T) {
+	f := newFixture(t)
+	f.startDrain(f.first, 1, f.third.Address)
+	for _, mover := range []api.Credentials{f.sender, f.CreateAccount(0), f.CreateAccount(2)} {
+		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
+		_, err := f.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+		f.requireNoError(err)
+	}
+	f.WaitUntilSettled()
+	if updateCount := len(f.FetchMail(f.third)); updateCount != 3 {
+		t.Fatalf("new mailbox has %d updates, expected 3", updateCount)
+	}
+}
+
+func TestOwnCopySurvivesAcknowledgementAndReachesReplacementTarget(t *testing.T) {
+	f := newFixture(t)
+	f.startDrain(f.first, 1, f.second.Address)
+	messages := f.sendMail(f.first, 2)
+	f.requireNoError(f.API().PutDevice(t.Context(), f.first, "device-1", f.GetLastCursor(f.first)))
+	f.startDrain(f.first, 2, f.third.Address)
+	f.requireMail(messages, f.first, f.third)
+
+	f.requireNoError(f.API().DeleteDrain(t.Context(), f.first, 3))
+	f.requireMail(nil, f.first)
+}
+
+func TestOutdatedRequestsChangeNothing(t *testing.T) {
+	f := newFixture(t)
+	f.startDrain(f.first, 5, f.third.Address)
+	f.requireNoError(f.API().DeleteDrain(t.Context(), f.first, 4))
+	if status := f.startDrain(f.first, 4, f.second.Address); !slices.Equal(status.ForwardTo, []address.Address{f.third.Address}) {
+		t.Fatalf("forward_to is %v, expected %s", status.ForwardTo, f.third.Address)
+	}
+	f.requireNoError(f.API().DeleteDrain(t.Context(), f.first, 6))
+	f.startDrain(f.first, 5, f.third.Address)
+	if _, err := f.API().GetDrain(t.Context(), f.first); !api.HasCode(err, api.CodeNotFound) {
+		t.Fatalf("stopped drain returned %v, expected not_found", err)
+	}
+	f.Clock().Jump(31 * day)
+	f.requireMail(f.sendMail(f.first, 1), f.first)
+	f.requireMail(nil, f.third)
+}
+
+func TestAddressRetiresAfterThirtyDaysAndKeepsUnfetchedMail(t *testing.T) {
+	f := newFixture(t)
+	f.requireNoError(f.API().PutDevice(t.Context(), f.first, "device-1", api.DeviceCursor{}))
+	f.startDrain(f.first, 1)
+	f.Clock().Jump(29 * day)
+	if status := f.startDrain(f.first, 2, f.third.Address); time.Duration(status.EndsIn) > day {
+		t.Fatalf("ends_in is %v after 29 days, expected at most a day", time.Duration(status.EndsIn))
+	}
+	messages := f.sendMail(f.first, 1)
+	f.Stop(0)
+	f.Clock().Jump(2 * day)
+	f.Restart(0)
+	f.WaitUntil("the address is retired", func() bool {
+		_, err := f.API().GetDrain(t.Context(), f.first)
+		return api.HasCode(err, api.CodeRetired)
+	})
+
+	f.requireNoError(f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), f.first.Address))
+	f.requireMail(messages, f.first, f.third)
+	notifications := f.FetchMail(f.sender)
+	if len(notifications) != 1 || bytes.Contains(notifications[0], []byte(f.third.Address)) {
+		t.Fatalf("sender got %q, expected one notification without the new address", notifications)
+	}
+	if err := f.API().DeleteDrain(t.Context(), f.first, 3); !api.HasCode(err, api.CodeRetired) {
+		t.Fatalf("stopping the drain returned %v, expected retired", err)
+	}
+	if status := f.GetStatus(0); status.Drains != 0 {
+		t.Fatalf("relay has %d drains, expected 0", status.Drains)
+	}
+}

@@ -1,0 +1,111 @@
+package drain
+
+import (
+	"math"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// A backlog transaction ends at either limit, which bounds its delay to others.
+const (
+	maxBatchMessages = 64
+	maxBatchBytes    = 1 << 20
+)
+
+// forwardNewMail is the mailbox's append hook.
+func (s *Service) forwardNewMail(tx *store.Tx, owner address.Address, uid uint32, message envelope.Envelope) error {
+	current, err := loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	var recipients []address.Address
+	for _, entry := range current.targets {
+		if !entry.isInBacklog(uid) {
+			recipients = append(recipients, entry.address)
+		}
+	}
+	if len(recipients) < len(current.targets) && !current.hasBacklog {
+		if err := modifyState(tx, owner, func(stored *state) error { s.scheduleBacklog(tx, stored); return nil }); err != nil {
+			return err
+		}
+	}
+	return s.enqueueForward(tx, owner, recipients, message)
+}
+
+func (s *Service) scheduleBacklog(tx *store.Tx, current *state) {
+	current.hasBacklog = true
+	s.timers.Add(tx, s.options.Clock.Now(), []byte(current.owner))
+}
+
+// forwardBacklog enqueues one batch of the backlog and advances the cursors. It
+// schedules the next batch if there is one.
+func (s *Service) forwardBacklog(tx *store.Tx, current *state) error {
+	var firstUID, endUID uint32 = math.MaxUint32, 0
+	for _, entry := range current.targets {
+		if entry.backlogNext < entry.backlogEnd {
+			firstUID, endUID = min(firstUID, entry.backlogNext), max(endUID, entry.backlogEnd)
+		}
+	}
+	current.hasBacklog = false
+	if endUID == 0 {
+		return nil
+	}
+	var messageCount, byteCount int64
+	return s.options.Mailboxes.Scan(tx, current.owner, firstUID, func(message mailbox.Message) (bool, error) {
+		if message.UID >= endUID {
+			return false, nil
+		}
+		if messageCount >= maxBatchMessages || byteCount >= maxBatchBytes {
+			s.scheduleBacklog(tx, current)
+			tx.OnCommit(func() { crashpoint.Reach("relay.drain.between-backlog-batches") })
+			return false, nil
+		}
+		messageCount, byteCount = messageCount+1, byteCount+message.Size
+		return true, s.forwardStored(tx, current, message)
+	})
+}
+
+func (s *Service) forwardStored(tx *store.Tx, current *state, message mailbox.Message) error {
+	var recipients []address.Address
+	for index, entry := range current.targets {
+		if entry.isInBacklog(message.UID) {
+			recipients = append(recipients, entry.address)
+		}
+		current.targets[index].backlogNext = max(entry.backlogNext, message.UID+1)
+	}
+	if len(recipients) == 0 {
+		return nil
+	}
+	data, err := s.options.Mailboxes.ReadMessage(tx, message)
+	if err != nil {
+		return err
+	}
+	return s.enqueueForward(tx, current.owner, recipients, envelope.Envelope{From: message.From, Class: message.Class, Data: data})
+}
+
+// enqueueForward sends message on to recipients. A failure is not reported to
+// the author: the message is delivered, and a report would name the new address.
+func (s *Service) enqueueForward(tx *store.Tx, owner address.Address, recipients []address.Address, message envelope.Envelope) error {
+	// A delivery status notification is not encrypted, so the next relay would
+	// refuse it. Devices fetch it from this mailbox.
+	if len(recipients) == 0 || message.From == "" {
+		return nil
+	}
+	if len(message.DeduplicationKey) == 0 {
+		header, err := mailauth.ParseHeader(message.Data)
+		if err != nil {
+			// Every relay refuses such a message, so it must not block the drain.
+			s.options.Logger.Warn("drain skips a message with an invalid header")
+			return nil
+		}
+		message.SourceDomain, message.DeduplicationKey = header.From.Domain(), header.ComputeDeduplicationKey()
+	}
+	message.From, message.Recipients = owner, recipients
+	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
+}

@@ -1,0 +1,123 @@
+package drain
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	tableStates = store.TableDrain + iota // local part -> state
+	tableTimers
+	tableActiveCount
+	tableBacklogCount
+)
+
+const rowVersion = 1
+
+// state is the drain of one address. After the drain only version remains.
+type state struct {
+	owner address.Address
+	// version is the greatest relay list version that a request has carried.
+	version uint32
+	// endsAt is zero if the address is not draining.
+	endsAt  time.Time
+	targets []target
+	// hasBacklog is true while a timer is due to continue the backlog.
+	hasBacklog bool
+}
+
+// target is one forwarding address. The messages with a UID in
+// [backlogNext, backlogEnd) are its backlog. Earlier ones are in the queue, and
+// later ones are enqueued on arrival.
+type target struct {
+	address                 address.Address
+	backlogNext, backlogEnd uint32
+}
+
+func (t target) isInBacklog(uid uint32) bool { return t.backlogNext <= uid && uid < t.backlogEnd }
+
+func (s *state) isActive() bool { return !s.endsAt.IsZero() }
+
+// setTargets replaces the targets. One that stays keeps its cursor.
+func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) {
+	previous := s.targets
+	s.targets = nil
+	for _, recipient := range forwardTo {
+		hasAddress := func(candidate target) bool { return candidate.address == recipient }
+		if recipient == s.owner || slices.ContainsFunc(s.targets, hasAddress) {
+			continue
+		}
+		added := target{address: recipient, backlogEnd: nextUID}
+		if index := slices.IndexFunc(previous, hasAddress); index >= 0 {
+			added = previous[index]
+		} else if recipient.Domain() == s.owner.Domain() {
+			// All mail for a local target goes through the backlog. Otherwise a
+			// long chain of local drains would run inside one transaction.
+			added.backlogEnd = math.MaxUint32
+		}
+		s.targets = append(s.targets, added)
+	}
+}
+
+func (s *state) getStatus(now time.Time) api.DrainStatus {
+	status := api.DrainStatus{ForwardTo: []address.Address{}, EndsIn: api.Duration(max(s.endsAt.Sub(now), 0))}
+	for _, entry := range s.targets {
+		status.ForwardTo = append(status.ForwardTo, entry.address)
+	}
+	return status
+}
+
+func buildKey(owner address.Address) store.Key {
+	return store.NewKey(tableStates).AppendString(owner.Local())
+}
+
+func loadState(reader store.Reader, owner address.Address) (state, error) {
+	value, found, err := reader.Get(buildKey(owner))
+	if err != nil || !found {
+		return state{owner: owner}, err
+	}
+	row := store.NewDecoder(value, rowVersion)
+	result := state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), hasBacklog: row.ReadBool()}
+	for range row.ReadCount() {
+		result.targets = append(result.targets, target{address.Address(row.ReadString()), uint32(row.ReadUint()), uint32(row.ReadUint())})
+	}
+	return result, row.Finish()
+}
+
+// modifyState saves what modify does to the state of owner, with the counters.
+// modify must not cause another modifyState for the same owner.
+func modifyState(tx *store.Tx, owner address.Address, modify func(*state) error) error {
+	current, err := loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	wasActive, hadBacklog := current.isActive(), current.hasBacklog
+	if err := modify(&current); err != nil {
+		return err
+	}
+	row := store.NewEncoder(rowVersion).PutUint(uint64(current.version)).PutTime(current.endsAt).
+		PutBool(current.hasBacklog).PutUint(uint64(len(current.targets)))
+	for _, entry := range current.targets {
+		row.PutString(entry.address.String()).PutUint(uint64(entry.backlogNext)).PutUint(uint64(entry.backlogEnd))
+	}
+	tx.Set(buildKey(owner), row.Bytes())
+	return errors.Join(
+		updateCount(tx, tableActiveCount, wasActive, current.isActive()),
+		updateCount(tx, tableBacklogCount, hadBacklog, current.hasBacklog))
+}
+
+func updateCount(tx *store.Tx, table store.Table, wasCounted, isCounted bool) error {
+	switch {
+	case isCounted && !wasCounted:
+		return tx.AddUint(store.NewKey(table), 1)
+	case wasCounted && !isCounted:
+		return tx.AddUint(store.NewKey(table), -1)
+	}
+	return nil
+}

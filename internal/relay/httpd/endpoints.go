@@ -1,0 +1,139 @@
+package httpd
+
+import (
+	"net/http"
+	"strconv"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
+)
+
+func (h *Handler) getInfo(*http.Request, address.Address) (any, error) {
+	return api.Info{Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits}, nil
+}
+
+func (h *Handler) putAccount(request *http.Request, owner address.Address) (any, error) {
+	body, err := decodeBody[api.AccountRequest](request, maxSmallBodySize)
+	if err != nil {
+		return nil, err
+	}
+	if err := body.Validate(); err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	err = h.options.Store.Update(request.Context(), func(tx *store.Tx) error {
+		for _, device := range body.Devices {
+			if err := h.options.Mailboxes.SetDeviceCursor(tx, owner, string(device), 0, 0); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h.getInfo(request, owner)
+}
+
+func (h *Handler) putDevice(request *http.Request, owner address.Address) (any, error) {
+	id, cursor, err := decodeIDAndBody[api.DeviceCursor](request, maxSmallBodySize)
+	if err != nil {
+		return nil, err
+	}
+	return nil, h.options.Store.Update(request.Context(), func(tx *store.Tx) error {
+		return h.options.Mailboxes.SetDeviceCursor(tx, owner, string(id), cursor.UIDValidity, cursor.UID)
+	})
+}
+
+func (h *Handler) deleteDevice(request *http.Request, owner address.Address) (any, error) {
+	id, err := parseID(request)
+	if err != nil {
+		return nil, err
+	}
+	return nil, h.options.Store.Update(request.Context(), func(tx *store.Tx) error {
+		return h.options.Mailboxes.RemoveDevice(tx, owner, string(id))
+	})
+}
+
+func (h *Handler) putDrain(request *http.Request, owner address.Address) (any, error) {
+	body, err := decodeBody[*api.DrainRequest](request, maxSmallBodySize)
+	if err != nil {
+		return nil, err
+	}
+	if body == nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "request body is missing")
+	}
+	return h.options.Drains.Start(request.Context(), owner, *body)
+}
+
+func (h *Handler) getDrain(request *http.Request, owner address.Address) (any, error) {
+	return h.options.Drains.GetStatus(request.Context(), owner)
+}
+
+func (h *Handler) deleteDrain(request *http.Request, owner address.Address) (any, error) {
+	version, err := parseVersion(request, api.QueryVersion)
+	if err != nil {
+		return nil, err
+	}
+	return nil, h.options.Drains.Stop(request.Context(), owner, version)
+}
+
+func (h *Handler) putAnnouncement(request *http.Request, owner address.Address) (any, error) {
+	id, upload, err := decodeIDAndBody[api.Announcement](request, api.MaxBodySize)
+	if err != nil {
+		return nil, err
+	}
+	return h.options.Outbox.Upload(request.Context(), owner, id, upload)
+}
+
+func (h *Handler) patchAnnouncement(request *http.Request, owner address.Address) (any, error) {
+	id, amendment, err := decodeIDAndBody[api.Amendment](request, api.MaxBodySize)
+	if err != nil {
+		return nil, err
+	}
+	return h.options.Outbox.Amend(request.Context(), owner, id, amendment)
+}
+
+func (h *Handler) deleteAnnouncement(request *http.Request, owner address.Address) (any, error) {
+	id, err := parseID(request)
+	if err != nil {
+		return nil, err
+	}
+	maxVersion, err := parseVersion(request, api.QueryMaxVersion)
+	if err != nil {
+		return nil, err
+	}
+	return h.options.Outbox.Cancel(request.Context(), owner, id, maxVersion)
+}
+
+func (h *Handler) getAnnouncement(request *http.Request, owner address.Address) (any, error) {
+	id, err := parseID(request)
+	if err != nil {
+		return nil, err
+	}
+	return h.options.Outbox.GetStatus(request.Context(), owner, id, api.Detail(request.URL.Query().Get(api.QueryDetail)))
+}
+
+func parseID(request *http.Request) (api.ID, error) {
+	id, err := api.ParseID(request.PathValue("id"))
+	if err != nil {
+		return "", api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	return id, nil
+}
+
+func decodeIDAndBody[Body any](request *http.Request, limit int64) (id api.ID, body Body, err error) {
+	if id, err = parseID(request); err == nil {
+		body, err = decodeBody[Body](request, limit)
+	}
+	return id, body, err
+}
+
+func parseVersion(request *http.Request, parameter string) (uint32, error) {
+	text := request.URL.Query().Get(parameter)
+	version, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, api.Errorf(api.CodeInvalidRequest, "query parameter %s is %.40q, expected a 32-bit number", parameter, text)
+	}
+	return uint32(version), nil
+}

@@ -1,0 +1,110 @@
+// Package listener keeps a port bound while the server behind it is replaced.
+package listener
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+// acceptRetryDelay is the pause after a failed Accept, which usually means that
+// the process has no free file descriptor.
+const acceptRetryDelay = 50 * time.Millisecond
+
+// Switch owns a listening socket and passes its connections to the listener
+// that was attached last. While none is open, it closes them. A Switch is safe
+// for concurrent use.
+type Switch struct {
+	socket  net.Listener
+	stopped chan struct{}
+
+	mutex    sync.Mutex
+	attached *attachment
+}
+
+// NewSwitch takes ownership of socket. Connections wait in the socket's backlog
+// until the first Attach.
+func NewSwitch(socket net.Listener) *Switch {
+	return &Switch{socket: socket, stopped: make(chan struct{})}
+}
+
+// Addr returns the address of the socket.
+func (s *Switch) Addr() net.Addr { return s.socket.Addr() }
+
+// Attach returns a listener for all further connections, and closes the
+// previous one. Closing the result leaves the socket bound.
+func (s *Switch) Attach() net.Listener {
+	next := &attachment{address: s.Addr(), connections: make(chan net.Conn), closed: make(chan struct{})}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.attached != nil {
+		s.attached.close()
+	} else {
+		go s.acceptConnections()
+	}
+	s.attached = next
+	return next
+}
+
+// Close closes the socket and the attached listener.
+func (s *Switch) Close() error {
+	err := s.socket.Close()
+	if current := s.getAttached(); current != nil {
+		current.close()
+		<-s.stopped
+	}
+	return err
+}
+
+func (s *Switch) getAttached() *attachment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.attached
+}
+
+func (s *Switch) acceptConnections() {
+	defer close(s.stopped)
+	for {
+		connection, err := s.socket.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		current := s.getAttached()
+		select {
+		case current.connections <- connection:
+		case <-current.closed:
+			connection.Close()
+		}
+	}
+}
+
+// attachment implements net.Listener.
+type attachment struct {
+	address     net.Addr
+	connections chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func (a *attachment) Accept() (net.Conn, error) {
+	select {
+	case connection := <-a.connections:
+		return connection, nil
+	case <-a.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (a *attachment) Addr() net.Addr { return a.address }
+
+func (a *attachment) Close() error {
+	a.close()
+	return nil
+}
+
+func (a *attachment) close() { a.closeOnce.Do(func() { close(a.closed) }) }

@@ -1,0 +1,174 @@
+package outbox
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// refusalRetention is how long a finished announcement keeps its refused
+// addresses, so that the owner's devices can look those contacts up.
+const refusalRetention = 30 * 24 * time.Hour
+
+// applyTransition stores the new state and carries out what follows from it.
+func (s *Service) applyTransition(tx *store.Tx, announcement identifier, before, after State) error {
+	if after == before {
+		return nil
+	}
+	tx.Set(announcement.buildKey(tableStates), encodeState(after))
+	if after.Stage != before.Stage {
+		if err := errors.Join(addStageCount(tx, before.Stage, -1), addStageCount(tx, after.Stage, 1)); err != nil {
+			return err
+		}
+	}
+	switch {
+	case after.Stage == api.StateHeld:
+		s.timers.Add(tx, after.ReleaseAt, announcement.encodeReference(0))
+	case after.Stage == api.StateCancelled:
+		tx.Delete(announcement.buildKey(tableContents))
+		deleteChunkRows(tx, tableChunks, announcement, 0, before.ChunkCount)
+	case after.Stage == api.StateDone && after.Progress.Refused > 0:
+		s.timers.Add(tx, after.UpdatedAt.Add(refusalRetention), announcement.encodeReference(0))
+	}
+	if after.IsReleased() && !before.IsReleased() {
+		// The queue can call RecordOutcomes from here, which makes after stale.
+		if err := s.enqueueChunks(tx, announcement, after.ChunkCount); err != nil {
+			return err
+		}
+		tx.OnCommit(func() { crashpoint.Reach("relay.outbox.after-release") })
+	}
+	if after.IsServed() && !before.IsServed() {
+		return s.sendReceipt(tx, announcement)
+	}
+	return nil
+}
+
+// handleTimer does whatever is due for an announcement.
+func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
+	announcement, _, err := decodeReference(reference)
+	if err != nil {
+		return err
+	}
+	state, err := loadState(tx, announcement)
+	if err != nil {
+		return err
+	}
+	now := s.options.Clock.Now()
+	switch state.Stage {
+	case api.StateHeld:
+		crashpoint.Reach("relay.outbox.before-release")
+		// The timer is renewed even if nothing changes: the clock may have
+		// stepped back since it fired.
+		if now.Before(state.ReleaseAt) {
+			s.timers.Add(tx, state.ReleaseAt, reference)
+		}
+		return s.applyTransition(tx, announcement, state, state.Advance(now, s.restart))
+	case api.StateDone:
+		if eraseAt := state.UpdatedAt.Add(refusalRetention); state.Progress.Refused > 0 && now.Before(eraseAt) {
+			s.timers.Add(tx, eraseAt, reference)
+		} else {
+			eraseTrackers(tx, announcement, state.ChunkCount)
+		}
+	}
+	return nil
+}
+
+func eraseTrackers(tx *store.Tx, announcement identifier, chunkCount int) {
+	deleteChunkRows(tx, tableAddresses, announcement, 0, chunkCount)
+	deleteChunkRows(tx, tableOutcomes, announcement, 0, chunkCount)
+}
+
+// enqueueChunks replaces the held chunks with trackers and queue entries.
+func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCount int) error {
+	content, err := loadContent(tx, announcement)
+	if err != nil {
+		return err
+	}
+	chunks, err := loadChunks(tx, announcement, chunkCount)
+	if err != nil {
+		return err
+	}
+	deleteChunkRows(tx, tableChunks, announcement, 0, chunkCount)
+	for chunkIndex, chunk := range chunks {
+		progress := newTracker(chunk)
+		progress.save(tx, announcement, chunkIndex)
+		payload := keyupdate.Payloads(content.Payloads).Select(chunk.SEIPDVersion)
+		message := s.buildEnvelope(progress.addresses, pgpmime.NewMessageID(), listKeyPackets(chunk), payload)
+		origin := queue.Origin{Kind: queue.KindAnnouncement, Reference: announcement.encodeReference(chunkIndex)}
+		if err := s.options.Queue.Enqueue(tx, message, origin); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listKeyPackets returns the distinct key packets of a chunk. Sorting them by
+// their ciphertext makes their order independent of the addresses.
+func listKeyPackets(chunk api.Chunk) [][]byte {
+	keyPackets := make([][]byte, len(chunk.Recipients))
+	for index, recipient := range chunk.Recipients {
+		keyPackets[index] = recipient.KeyPacket
+	}
+	slices.SortFunc(keyPackets, bytes.Compare)
+	return slices.CompactFunc(keyPackets, bytes.Equal)
+}
+
+func (s *Service) buildEnvelope(recipients []address.Address, messageID string, keyPackets [][]byte, payload []byte) envelope.Envelope {
+	from := address.UpdateSender(s.options.Domain)
+	return envelope.Envelope{
+		From:         from,
+		Recipients:   recipients,
+		Class:        envelope.Update,
+		Data:         keyupdate.Assemble(from, messageID, s.options.Clock.Now(), keyPackets, payload),
+		SourceDomain: s.options.Domain,
+	}
+}
+
+// sendReceipt enqueues the receipt, if one was requested, and deletes the
+// payloads, which nothing needs afterwards.
+func (s *Service) sendReceipt(tx *store.Tx, announcement identifier) error {
+	content, err := loadContent(tx, announcement)
+	if err != nil {
+		return err
+	}
+	tx.Delete(announcement.buildKey(tableContents))
+	if content.Receipt == nil || len(content.Receipt.To) == 0 {
+		return nil
+	}
+	messageID := api.FormatReceiptID(announcement.id, content.Version, s.options.Domain)
+	message := s.buildEnvelope(content.Receipt.To, messageID, [][]byte{content.Receipt.KeyPacket}, content.Payloads.V2)
+	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
+}
+
+// RecordOutcomes is the queue's result handler for queue.KindAnnouncement.
+func (s *Service) RecordOutcomes(tx *store.Tx, reference []byte, outcomes []queue.Outcome) error {
+	announcement, chunkIndex, err := decodeReference(reference)
+	if err != nil {
+		return err
+	}
+	state, err := loadState(tx, announcement)
+	if err != nil {
+		return err
+	}
+	chunk, err := loadTracker(tx, announcement, chunkIndex)
+	if err != nil {
+		return err
+	}
+	var delta Progress
+	for _, reported := range outcomes {
+		chunk.recordResult(reported.Recipient, reported.Result, &delta)
+	}
+	chunk.eraseDelivered()
+	chunk.save(tx, announcement, chunkIndex)
+	return s.applyTransition(tx, announcement, state, state.AddProgress(delta, s.options.Clock.Now()))
+}

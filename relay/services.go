@@ -1,0 +1,158 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/httpd"
+	"example.org/vostok/internal/relay/imapd"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/outbox"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/smtpd"
+)
+
+// services is everything that acts on the store. It is built from the store
+// alone, so stopping one set and starting another loses nothing.
+type services struct {
+	accounts  *account.Service
+	mailboxes *mailbox.Service
+	transport *federation.SMTP
+	queue     *queue.Queue
+	outbox    *outbox.Service
+	drains    *drain.Service
+
+	cancel     context.CancelFunc
+	closers    []io.Closer
+	goroutines sync.WaitGroup
+}
+
+// protocolServer serves the connections of one socket until it is closed.
+type protocolServer interface {
+	Serve(net.Listener) error
+	io.Closer
+}
+
+// startServices builds the services and attaches them to the sockets.
+func (s *Server) startServices(ctx context.Context) (*services, error) {
+	set, err := s.buildServices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Every result handler is registered by the time that the servers exist.
+	servers := s.buildProtocolServers(set)
+	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	for name, run := range map[string]func(context.Context) error{
+		"retention": set.mailboxes.Run,
+		"queue":     set.queue.Run,
+		"outbox":    set.outbox.Run,
+		"drain":     set.drains.Run,
+	} {
+		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
+	}
+	for service, server := range servers {
+		socket := s.sockets[service].Attach()
+		// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
+		if service == network.IMAP || service == network.HTTPS {
+			socket = tls.NewListener(socket, s.tlsConfig)
+		}
+		set.closers = append(set.closers, server, socket)
+		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })
+	}
+	return set, nil
+}
+
+func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
+	domain, timeSource, logger := s.config.Domain, s.options.Clock, s.options.Logger
+	set = &services{accounts: account.New(account.Dependencies{Store: s.store, Clock: timeSource, Domain: domain})}
+	set.mailboxes = mailbox.New(mailbox.Dependencies{
+		Store: s.store, Accounts: set.accounts, Clock: timeSource, Logger: logger, Limits: s.config.getMailboxLimits(),
+	})
+	set.transport = federation.NewSMTP(federation.SMTPOptions{Domain: domain, Network: s.options.Network, Signer: s.signer})
+	set.queue, err = queue.New(ctx, queue.Options{
+		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	set.outbox = outbox.New(outbox.Options{
+		Domain: domain, Store: s.store, Queue: set.queue, Clock: timeSource, Logger: logger,
+		RestartGrace: time.Duration(s.config.Outbox.RestartGrace),
+	})
+	set.queue.HandleResults(queue.KindAnnouncement, set.outbox.RecordOutcomes)
+	set.drains = drain.New(drain.Options{
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: timeSource, Logger: logger,
+		Duration: time.Duration(s.config.Retention.Drain),
+	})
+	return set, nil
+}
+
+func (s *Server) buildProtocolServers(set *services) map[network.Service]protocolServer {
+	timeSource, logger, maxMessageBytes := s.options.Clock, s.options.Logger, s.config.Limits.MessageBytes
+	smtpOptions := smtpd.Options{
+		Domain: s.config.Domain, Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue,
+		Clock: timeSource, Logger: logger, TLSConfig: s.tlsConfig, LookupTXT: s.options.Network.LookupTXT,
+		MaxMessageBytes: maxMessageBytes,
+	}
+	return map[network.Service]protocolServer{
+		network.SMTP:       smtpd.NewInbound(smtpOptions),
+		network.Submission: smtpd.NewSubmission(smtpOptions),
+		network.IMAP: imapd.New(imapd.Dependencies{
+			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Logger: logger,
+			MaxMessageBytes: maxMessageBytes, CheckMessage: pgpmime.CheckEncrypted,
+		}),
+		network.HTTPS: newHTTPServer(logger, httpd.New(httpd.Options{
+			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Outbox: set.outbox, Drains: set.drains,
+			Clock: timeSource, Logger: logger,
+			Limits: api.Limits{MessageSize: maxMessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
+		})),
+	}
+}
+
+// startGoroutine runs a function that must not return before ctx is done.
+func (set *services) startGoroutine(ctx context.Context, logger *slog.Logger, name string, run func() error) {
+	set.goroutines.Go(func() {
+		if err := run(); ctx.Err() == nil {
+			logger.Error("service stopped unexpectedly", "service", name, "error", err)
+		}
+	})
+}
+
+// stop drops all connections and waits for the background work to end.
+func (set *services) stop() error {
+	set.cancel()
+	var errs []error
+	for _, closer := range set.closers {
+		errs = append(errs, closer.Close())
+	}
+	set.goroutines.Wait()
+	set.transport.Close()
+	return errors.Join(errs...)
+}
+
+// newHTTPServer returns a server that a slow or idle peer cannot tie up.
+func newHTTPServer(logger *slog.Logger, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 30 * time.Second,
+		ReadTimeout:       5 * time.Minute,
+		WriteTimeout:      10 * time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    256 << 10,
+		// These messages are failed handshakes, with the peer's IP address.
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
