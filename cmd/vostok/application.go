@@ -18,8 +18,9 @@ type application struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 
-	jsonOutput  bool
-	networkFile string
+	jsonOutput       bool
+	networkFile      string
+	profileDirectory string
 }
 
 // loadNetwork returns the network of --network, or else the internet.

@@ -28,17 +28,22 @@ var commandGroups = []struct {
 	constructors []func(*application) *cobra.Command
 }{
 	{"Chat:", []func(*application) *cobra.Command{
-		// Profile, contacts and messages.
+		newInitCommand,
+		newContactCommand,
+		newSendCommand,
+		newInboxCommand,
+		newSyncCommand,
+		newRunCommand,
 	}},
 	{"Changing relays:", []func(*application) *cobra.Command{
-		// Addresses and devices.
+		newMoveCommand,
+		newAddressCommand,
+		newStatusCommand,
 	}},
 	{"Operating a relay:", []func(*application) *cobra.Command{
 		newRelayCommand,
 	}},
-	{"Local networks:", []func(*application) *cobra.Command{
-		// The simulator.
-	}},
+	{"Local networks:", []func(*application) *cobra.Command{}},
 }
 
 func newRootCommand(app *application) *cobra.Command {
@@ -60,6 +65,8 @@ func newRootCommand(app *application) *cobra.Command {
 	flags.BoolVar(&app.jsonOutput, "json", false, "print the result as JSON")
 	flags.StringVar(&app.networkFile, "network", os.Getenv("VOSTOK_NETWORK"),
 		"`FILE` that replaces DNS and the trust roots, for a local network (or set VOSTOK_NETWORK)")
+	flags.StringVar(&app.profileDirectory, "profile", os.Getenv("VOSTOK_PROFILE"),
+		"`DIR` of the client's profile (or set VOSTOK_PROFILE; default: vostok in the user's configuration directory)")
 	for _, group := range commandGroups {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, newCommand := range group.constructors {

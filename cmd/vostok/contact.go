@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/terminal"
+)
+
+func newContactCommand(app *application) *cobra.Command {
+	return newParentCommand("contact", "Export your vCard; import, list and block contacts",
+		newContactExportCommand(app),
+		newContactImportCommand(app),
+		newContactListCommand(app),
+		newContactEditCommand(app, "block", "Discard a contact's messages and send them no updates", (*client.Client).Block),
+		newContactEditCommand(app, "unblock", "Reverse block", (*client.Client).Unblock),
+	)
+}
+
+func newContactExportCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:     "export",
+		Short:   "Print your own vCard",
+		Example: "  vostok contact export > alice.vcf",
+		Args:    requireArguments(),
+		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, _ []string) error {
+			card, err := device.ExportContact()
+			if err != nil {
+				return err
+			}
+			if app.jsonOutput {
+				return app.printResult(map[string]string{"vcard": string(card)}, nil)
+			}
+			_, err = app.stdout.Write(card) // printResult would escape the CR of each line end.
+			return err
+		}),
+	}
+}
+
+func newContactImportCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:     "import FILE",
+		Short:   "Import the vCards of a file, or of standard input for -",
+		Example: "  vostok contact import bob.vcf",
+		Args:    requireArguments("FILE"),
+		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+			input := io.NopCloser(app.stdin)
+			if path := arguments[0]; path != "-" {
+				var err error
+				if input, err = os.Open(path); err != nil {
+					return err
+				}
+			}
+			defer input.Close()
+			imported, err := device.ImportContacts(input)
+			if err != nil {
+				return fmt.Errorf("import %s: %w", arguments[0], err)
+			}
+			if len(imported.Contacts) == 0 {
+				return errors.Join(append(imported.Rejected, fmt.Errorf("%s holds no usable vCard", arguments[0]))...)
+			}
+			result := struct {
+				Imported int      `json:"imported"`
+				Rejected []string `json:"rejected"`
+			}{len(imported.Contacts), []string{}}
+			for _, cause := range imported.Rejected {
+				result.Rejected = append(result.Rejected, cause.Error())
+				app.printError(cause)
+			}
+			return app.printResult(result, func(w io.Writer) {
+				fmt.Fprintf(w, "Imported %d of %d vCards.\n", result.Imported, result.Imported+len(result.Rejected))
+			})
+		}),
+	}
+}
+
+func newContactListCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List contacts with their current addresses",
+		Args:  requireArguments(),
+		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, _ []string) error {
+			contacts, err := device.ListContacts()
+			if err != nil {
+				return err
+			}
+			return app.printResult(append([]client.Contact{}, contacts...), func(w io.Writer) { printContacts(w, contacts...) })
+		}),
+	}
+}
+
+func newContactEditCommand(app *application, verb, summary string, edit func(*client.Client, client.Fingerprint) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   verb + " CONTACT",
+		Short: summary,
+		Args:  requireArguments("CONTACT"),
+		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+			contact, err := findContact(device, arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := edit(device, contact.Fingerprint); err != nil {
+				return err
+			}
+			if contact, err = device.GetContact(contact.Fingerprint); err != nil {
+				return err
+			}
+			return app.printResult(contact, func(w io.Writer) { printContacts(w, contact) })
+		}),
+	}
+}
+
+// findContact is Client.FindContact, with a hint in each error.
+func findContact(device *client.Client, query string) (client.Contact, error) {
+	contact, err := device.FindContact(query)
+	switch {
+	case errors.Is(err, client.ErrContactNotFound):
+		err = addHint(err, "see 'vostok contact list', or add the contact with 'vostok contact import FILE'")
+	case errors.Is(err, client.ErrAmbiguousContact):
+		err = addHint(err, "name the contact by fingerprint; see 'vostok contact list'")
+	}
+	return contact, err
+}
+
+// formatContactName returns the contact's name, or else an address, on one line.
+func formatContactName(contact client.Contact) string {
+	return terminal.EscapeLine(cmp.Or(contact.Name, address.Join(contact.Addresses, ", "), string(contact.Fingerprint)))
+}
+
+func printContacts(w io.Writer, contacts ...client.Contact) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tFINGERPRINT\tADDRESSES")
+	for _, contact := range contacts {
+		addresses := address.Join(contact.Addresses, ", ")
+		if contact.Blocked {
+			addresses += " (blocked)"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", terminal.EscapeLine(contact.Name), contact.Fingerprint, addresses)
+	}
+	_ = table.Flush() // w is the in-memory buffer of printResult.
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
+)
+
+func newMoveCommand(app *application) *cobra.Command {
+	var options client.MoveOptions
+	command := &cobra.Command{
+		Use:   "move RELAY",
+		Short: "Replace your addresses with one on another relay, and tell your contacts",
+		Long: `Replace your addresses with one on RELAY. Mail to the old addresses keeps
+arriving for 30 days. The new relay holds the updates for your contacts for 12
+minutes, in case you change your mind, and then delivers them whether or not
+this device is online.`,
+		Example: "  vostok move other.example.net\n  vostok move other.example.net --now",
+		Args:    requireArguments("RELAY"),
+		RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
+			return device.Move(ctx, relay, options)
+		}),
+	}
+	command.Flags().BoolVar(&options.Now, "now", false, "release the updates without the hold")
+	return command
+}
+
+func newAddressCommand(app *application) *cobra.Command {
+	return newParentCommand("address", "Add or remove one of your up to five addresses",
+		&cobra.Command{
+			Use:     "add RELAY",
+			Short:   "Add an address on a relay",
+			Example: "  vostok address add other.example.net",
+			Args:    requireArguments("RELAY"),
+			RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
+				return device.AddAddress(ctx, relay)
+			}),
+		},
+		&cobra.Command{
+			Use:     "remove ADDRESS",
+			Short:   "Remove an address and start its 30-day drain",
+			Example: "  vostok address remove k3v9x2m1q@relay.example.org",
+			Args:    requireArguments("ADDRESS"),
+			RunE: app.runChange(func(ctx context.Context, device *client.Client, removed string) (client.ChangeResult, error) {
+				return device.RemoveAddress(ctx, removed)
+			}),
+		},
+	)
+}
+
+// runChange returns the body of a command that changes the relay list.
+func (app *application) runChange(change func(context.Context, *client.Client, string) (client.ChangeResult, error)) func(*cobra.Command, []string) error {
+	return app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
+		result, err := change(command.Context(), device, arguments[0])
+		if err != nil {
+			return err
+		}
+		return app.printResult(result, func(w io.Writer) {
+			fmt.Fprintln(w, "Your addresses:", address.Join(result.Addresses, ", "))
+			switch result.State {
+			case client.ChangeStateSaved:
+				fmt.Fprintf(w, "Saved, but no relay has the updates yet: %s\n'vostok sync' or 'vostok run' will finish the change.\n", result.Problem)
+			case client.ChangeStateUnchanged:
+				fmt.Fprintln(w, "Nothing changed.")
+			default:
+				fmt.Fprintln(w, "The updates for your contacts are queued, and this device may go offline. See 'vostok status'.")
+			}
+		})
+	})
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/client"
+)
+
+// getProfileDirectory returns the directory of --profile, or else the default.
+func (app *application) getProfileDirectory() (string, error) {
+	if app.profileDirectory != "" {
+		return app.profileDirectory, nil
+	}
+	configDirectory, err := os.UserConfigDir()
+	if err != nil {
+		return "", addHint(err, "name the profile with --profile DIR")
+	}
+	return filepath.Join(configDirectory, "vostok"), nil
+}
+
+// buildClientOptions returns the options that the global flags select.
+func (app *application) buildClientOptions() (client.Options, error) {
+	network, err := app.loadNetwork()
+	logger := slog.New(slog.NewTextHandler(app.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	return client.Options{Network: network, Logger: logger}, err
+}
+
+// useProfile opens the profile, calls use and closes the profile. onEvent may
+// be nil.
+func (app *application) useProfile(onEvent func(client.Event), use func(*client.Client) error) error {
+	directory, err := app.getProfileDirectory()
+	if err != nil {
+		return err
+	}
+	options, err := app.buildClientOptions()
+	if err != nil {
+		return err
+	}
+	options.OnEvent = onEvent
+	device, err := client.Open(directory, options)
+	if errors.Is(err, client.ErrNoProfile) {
+		return addHint(err, "create one with 'vostok init RELAY', or name another with --profile DIR")
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(use(device), device.Close())
+}
+
+// runWithProfile adapts the body of a client command to cobra.Command.RunE.
+func (app *application) runWithProfile(body func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		return app.useProfile(nil, func(device *client.Client) error { return body(command, device, arguments) })
+	}
+}
+
+func newInitCommand(app *application) *cobra.Command {
+	var name string
+	command := &cobra.Command{
+		Use:     "init RELAY",
+		Short:   "Create a profile and an address on a relay",
+		Example: "  vostok init relay.example.org --name Alice",
+		Args:    requireArguments("RELAY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, err := app.getProfileDirectory()
+			if err != nil {
+				return err
+			}
+			options, err := app.buildClientOptions()
+			if err != nil {
+				return err
+			}
+			options.Name = name
+			device, err := client.Create(command.Context(), directory, arguments[0], options)
+			if errors.Is(err, client.ErrProfileExists) {
+				return addHint(err, "change relays with 'vostok move RELAY', or create another profile with --profile DIR")
+			} else if err != nil {
+				return err
+			}
+			return errors.Join(app.printIdentity(device), device.Close())
+		},
+	}
+	command.Flags().StringVar(&name, "name", "", "the `NAME` that your contacts see")
+	return command
+}
+
+// printIdentity prints the newest address and the fingerprint of a profile.
+func (app *application) printIdentity(device *client.Client) error {
+	addresses, err := device.ListAddresses()
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Address     client.Address     `json:"address"`
+		Fingerprint client.Fingerprint `json:"fingerprint"`
+	}{addresses[0], device.Fingerprint()}
+	return app.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Address:     %s\nFingerprint: %s\n", result.Address, result.Fingerprint)
+	})
+}

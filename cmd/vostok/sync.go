@@ -1,0 +1,92 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
+)
+
+func newSyncCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "sync",
+		Short: "Fetch mail and do all other pending work once",
+		Args:  requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			var result struct {
+				NewMessages     int `json:"new_messages"`
+				UpdatedContacts int `json:"updated_contacts"`
+			}
+			countEvent := func(event client.Event) {
+				switch event.(type) {
+				case client.MessageStored:
+					result.NewMessages++
+				case client.ContactUpdated:
+					result.UpdatedContacts++
+				}
+			}
+			if err := app.useProfile(countEvent, func(device *client.Client) error { return device.Sync(command.Context()) }); err != nil {
+				return err
+			}
+			return app.printResult(result, func(w io.Writer) {
+				fmt.Fprintf(w, "New messages: %d. Updated contacts: %d.\n", result.NewMessages, result.UpdatedContacts)
+			})
+		},
+	}
+}
+
+func newRunCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "run",
+		Short: "Stay online and print messages and relay changes as they arrive",
+		Long:  "Stay online until interrupted. With --json, print one object per line and event.\nOther commands work on the profile meanwhile.",
+		Args:  requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			var running *client.Client
+			onEvent := func(event client.Event) {
+				if err := app.printEvent(running, event); err != nil {
+					app.printError(err)
+				}
+			}
+			return app.useProfile(onEvent, func(device *client.Client) error {
+				running = device
+				return device.Run(command.Context())
+			})
+		},
+	}
+}
+
+// printEvent prints the events that concern a user, and skips the others.
+func (app *application) printEvent(device *client.Client, event client.Event) error {
+	switch event := event.(type) {
+	case client.MailboxOnline:
+		return app.printResult(map[string]any{"event": "online", "address": event.Mailbox}, func(w io.Writer) {
+			fmt.Fprintln(w, "Online at", event.Mailbox)
+		})
+	case client.MessageStored:
+		sender, err := device.GetContact(event.Message.Contact)
+		if err != nil {
+			return err
+		}
+		return app.printResult(map[string]any{"event": "message", "message": event.Message}, func(w io.Writer) {
+			printMessage(w, formatContactName(sender), event.Message)
+		})
+	case client.MessageFailed:
+		return app.printResult(map[string]any{"event": "failure", "message": event.Message}, func(w io.Writer) {
+			fmt.Fprintf(w, "Message %d was not delivered: %q\n", event.Message.ID, event.Message.Failure)
+		})
+	case client.ContactUpdated:
+		return app.printResult(map[string]any{"event": "contact", "contact": event.Contact}, func(w io.Writer) {
+			fmt.Fprintln(w, formatContactName(event.Contact), "is at", address.Join(event.Contact.Addresses, ", "))
+		})
+	}
+	return nil
+}
+
+func formatTime(moment time.Time) string {
+	return moment.Local().Format("2006-01-02 15:04")
+}
