@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// MaxPayloadSize and MaxKeyPacketSize bound what a relay accepts, in bytes.
-	MaxPayloadSize   = 8 << 10
+	// MaxPayloadSize is the greatest size of a payload, in bytes.
+	MaxPayloadSize = 8 << 10
+	// MaxKeyPacketSize is the greatest size of a key packet, in bytes. It admits
+	// RSA-16384.
 	MaxKeyPacketSize = 2200
 
 	// The plaintext is padded to minPlaintextSize plus a multiple of

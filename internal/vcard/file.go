@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -106,11 +107,22 @@ func splitCards(text []byte) ([]fileEntry, error) {
 		case line[0] == ' ' || line[0] == '\t':
 			current.text = append(current.text, line[1:]...)
 		default:
-			current.text = append(append(current.text, '\n'), line...)
+			current.text = append(append(current.text, '\n'), nameBareParameter(line)...)
 		}
 	}
 	if len(entries) == 0 {
 		return nil, errors.New("file is not a vCard: it has no BEGIN:VCARD line")
 	}
 	return entries, nil
+}
+
+// nameBareParameter rewrites "EMAIL;HOME:", which older address books write, to
+// "EMAIL;TYPE=HOME:". The decoder would read the value as the parameter's.
+func nameBareParameter(line []byte) []byte {
+	head, _, hasValue := bytes.Cut(line, []byte(":"))
+	start := bytes.LastIndexByte(head, ';') + 1
+	if !hasValue || start == 0 || bytes.Contains(head[start:], []byte("=")) {
+		return line
+	}
+	return slices.Concat(line[:start], []byte("TYPE="), line[start:])
 }
