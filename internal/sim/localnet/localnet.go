@@ -1,0 +1,317 @@
+// Package localnet runs a network of real `vostok relay run` processes on the
+// loopback interface.
+//
+// [Create] writes the configuration and [Network.Start] starts the processes,
+// which end with the calling process. [Up] and [Down] manage a network that
+// outlives it. CPU time and memory come from the operating system, and
+// federation bytes from TCP proxies between the relays; measuring needs Linux.
+//
+// A network directory holds network.json for clients, ca.pem, and one directory
+// for each relay, named after its domain, with the log of the process.
+package localnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
+)
+
+const (
+	// MaxRelayCount bounds the relays on one machine.
+	MaxRelayCount = 1000
+
+	// NetworkFileName is the network file for clients, in the network directory.
+	NetworkFileName = "network.json"
+	// federationFileName is the network file of the relays. It routes their
+	// connections to each other through the proxies.
+	federationFileName = "federation.json"
+	caFileName         = "ca.pem"
+	loopbackHost       = "127.0.0.1"
+)
+
+// Options define a network.
+type Options struct {
+	// Directory is created if necessary, and must not hold a network.
+	Directory string
+	// Executable is the vostok binary; the default is the running one.
+	Executable string
+	// Domains has one entry for each relay; see ListDomains.
+	Domains []string
+	// TimeScale is the number of protocol seconds per real second; 0 means 1.
+	TimeScale float64
+	// Environment holds NAME=value entries for every relay process.
+	Environment []string
+	// Configure, if set, edits the configuration of each relay.
+	Configure func(*relay.Config)
+	// Seed, if set, prepares the store of each relay. Calls are concurrent.
+	Seed func(context.Context, relay.Config) error
+}
+
+// ListDomains returns relay1.test to relay<count>.test.
+func ListDomains(count int) []string {
+	domains := make([]string, max(count, 0))
+	for index := range domains {
+		domains[index] = fmt.Sprintf("relay%d.test", index+1)
+	}
+	return domains
+}
+
+// Network is a set of relay processes. After Start, its methods are safe for
+// concurrent use.
+type Network struct {
+	options Options
+	nodes   []*node
+	proxies []*proxyProcess
+
+	fileMutex sync.Mutex
+	file      network.File // Relays is filled from nodes on each write
+}
+
+// Create reserves ports and writes the keys and the configuration of each
+// relay. It starts nothing. The caller must call Stop.
+func Create(ctx context.Context, options Options) (*Network, error) {
+	n, err := newNetwork(options)
+	if err != nil {
+		return nil, err
+	}
+	switch _, err := os.Stat(n.NetworkFile()); {
+	case err == nil:
+		return nil, fmt.Errorf("%s already holds a network", options.Directory)
+	case len(options.Domains) < 1 || len(options.Domains) > MaxRelayCount:
+		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", len(options.Domains), MaxRelayCount)
+	}
+	blocks, err := reservePorts(len(options.Domains))
+	if err != nil {
+		return nil, err
+	}
+	for index, domain := range options.Domains {
+		n.addNode(blocks[index].describeNode(domain)).ports = blocks[index]
+	}
+	if err := n.initializeRelays(ctx); err != nil {
+		return nil, errors.Join(err, n.Stop(ctx))
+	}
+	return n, nil
+}
+
+func newNetwork(options Options) (n *Network, err error) {
+	if !(options.TimeScale >= 0 && options.TimeScale <= 1e6) {
+		return nil, fmt.Errorf("time scale is %g, expected a positive number up to 1,000,000", options.TimeScale)
+	}
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	if options.Executable == "" {
+		if options.Executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	return &Network{options: options}, nil
+}
+
+func (n *Network) addNode(entry network.Node) *node {
+	added := &node{entry: entry, directory: filepath.Join(n.options.Directory, entry.Domain)}
+	n.nodes = append(n.nodes, added)
+	return added
+}
+
+func (n *Network) initializeRelays(ctx context.Context) error {
+	authority, err := testnet.NewAuthority()
+	if err != nil {
+		return err
+	}
+	// The relays share one DKIM key, because generating one takes 0.1 s.
+	dkimKey, err := relay.GenerateDKIMKey()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(n.options.Directory, 0o755); err != nil {
+		return err
+	}
+	n.file = network.File{CAFile: filepath.Join(n.options.Directory, caFileName), TXTRecords: map[string]string{}}
+	if err := os.WriteFile(n.file.CAFile, authority.CertificatePEM(), 0o644); err != nil {
+		return err
+	}
+	err = n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+		options := relay.InitOptions{
+			Domain: current.entry.Domain, DKIMKeyPEM: dkimKey, Configure: n.options.Configure,
+			Listen: relay.ListenConfig{
+				SMTP: formatLoopback(current.entry.SMTPPort), Submission: formatLoopback(current.entry.SubmissionPort),
+				IMAP: formatLoopback(current.entry.IMAPPort), HTTPS: formatLoopback(current.entry.HTTPSPort),
+			},
+		}
+		var err error
+		if options.CertificatePEM, options.KeyPEM, err = authority.Issue(options.Domain); err != nil {
+			return err
+		}
+		return n.initializeRelay(ctx, current.directory, options)
+	})
+	if err != nil {
+		return err
+	}
+	return n.SetClock(clock.Settings{Scale: n.options.TimeScale})
+}
+
+func (n *Network) initializeRelay(ctx context.Context, directory string, options relay.InitOptions) error {
+	config, err := relay.Init(directory, options)
+	if err != nil {
+		return err
+	}
+	name, value, err := config.ReadDKIMRecord()
+	if err != nil {
+		return err
+	}
+	n.fileMutex.Lock()
+	n.file.TXTRecords[name] = value
+	n.fileMutex.Unlock()
+	if n.options.Seed == nil {
+		return nil
+	}
+	return n.options.Seed(ctx, config)
+}
+
+func formatLoopback(port int) string { return net.JoinHostPort(loopbackHost, strconv.Itoa(port)) }
+
+// forEachNode runs action in parallel, and returns the first error.
+func (n *Network) forEachNode(ctx context.Context, action func(context.Context, *node) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for _, current := range n.nodes {
+		group.Go(func() error {
+			if err := action(ctx, current); err != nil {
+				return fmt.Errorf("relay %s: %w", current.entry.Domain, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (n *Network) findNode(domain string) (*node, error) {
+	index := slices.IndexFunc(n.nodes, func(candidate *node) bool { return candidate.entry.Domain == domain })
+	if index < 0 {
+		return nil, fmt.Errorf("the network has no relay %q", domain)
+	}
+	return n.nodes[index], nil
+}
+
+// NetworkFile returns the path of the network file for clients.
+func (n *Network) NetworkFile() string { return filepath.Join(n.options.Directory, NetworkFileName) }
+
+// GetRelayDirectory returns the directory of a relay, for `vostok relay --dir`.
+func (n *Network) GetRelayDirectory(domain string) string {
+	return filepath.Join(n.options.Directory, domain)
+}
+
+// SetClock sets the clock of the processes that start afterwards.
+func (n *Network) SetClock(settings clock.Settings) error {
+	if settings.Origin.IsZero() {
+		settings.Origin = clock.System().Now()
+	}
+	n.fileMutex.Lock()
+	n.file.TimeScale, n.file.TimeOrigin = clock.New(clock.Settings{Scale: settings.Scale}).Scale(), settings.Origin
+	n.file.ClockOffset, n.file.ClockJumps = settings.Offset, settings.Jumps
+	n.fileMutex.Unlock()
+	return n.writeNetworkFiles()
+}
+
+// writeNetworkFiles saves the clock, the ports and the process IDs.
+func (n *Network) writeNetworkFiles() error {
+	n.fileMutex.Lock()
+	defer n.fileMutex.Unlock()
+	n.file.Relays = make([]network.Node, len(n.nodes))
+	for index, current := range n.nodes {
+		n.file.Relays[index] = current.entry
+		n.file.Relays[index].PID = int(current.pid.Load())
+	}
+	if n.proxies != nil {
+		proxied := n.file
+		proxied.Relays = nil
+		for _, current := range n.nodes {
+			proxied.Relays = append(proxied.Relays, current.ports.describeProxiedNode(current.entry.Domain))
+		}
+		if err := proxied.Write(filepath.Join(n.options.Directory, federationFileName)); err != nil {
+			return err
+		}
+	}
+	return n.file.Write(n.NetworkFile())
+}
+
+// Start starts the proxies and the relays, and returns once every relay serves.
+func (n *Network) Start(ctx context.Context) error {
+	if err := n.startProxies(); err != nil {
+		return err
+	}
+	if err := n.writeNetworkFiles(); err != nil {
+		return err
+	}
+	err := n.forEachNode(ctx, func(ctx context.Context, current *node) error { return n.startNode(ctx, current, nil) })
+	return errors.Join(err, n.writeNetworkFiles())
+}
+
+// Kill ends a relay with SIGKILL, if it runs, and waits until it has exited.
+func (n *Network) Kill(domain string) error {
+	current, err := n.findNode(domain)
+	if err != nil {
+		return err
+	}
+	current.kill()
+	return nil
+}
+
+// Restart kills a relay if it runs, starts it with additional NAME=value
+// environment entries, and returns once it serves.
+func (n *Network) Restart(ctx context.Context, domain string, environment ...string) error {
+	current, err := n.findNode(domain)
+	if err != nil {
+		return err
+	}
+	current.kill()
+	if err := n.startNode(ctx, current, environment); err != nil {
+		return fmt.Errorf("relay %s: %w", domain, err)
+	}
+	return n.writeNetworkFiles()
+}
+
+// WatchExit returns a channel that closes when the current process of a relay
+// has exited. It is nil for an unknown relay and before Start.
+func (n *Network) WatchExit(domain string) <-chan struct{} {
+	if current, err := n.findNode(domain); err == nil {
+		if running := current.process.Load(); running != nil {
+			return running.exited
+		}
+	}
+	return nil
+}
+
+// Stop ends all processes and releases the ports; the directory stays. Relays
+// get SIGTERM, and SIGKILL when ctx ends or after a timeout. It returns an
+// error if a relay exited by itself and was not restarted.
+func (n *Network) Stop(ctx context.Context) error {
+	problems := make([]error, len(n.nodes))
+	var group sync.WaitGroup
+	for index, current := range n.nodes {
+		group.Go(func() { problems[index] = current.stop(ctx) })
+	}
+	group.Wait()
+	for _, proxy := range n.proxies {
+		problems = append(problems, proxy.stop())
+	}
+	for _, current := range n.nodes {
+		current.ports.release()
+	}
+	return errors.Join(problems...)
+}

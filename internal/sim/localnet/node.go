@@ -1,0 +1,154 @@
+package localnet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/relay"
+)
+
+const (
+	// LogFileName is the file in a relay's directory that gets its output.
+	LogFileName = "relay.log"
+
+	startTimeout      = 2 * time.Minute
+	stopTimeout       = 10 * time.Second
+	startPollInterval = 10 * time.Millisecond
+	logExcerptLength  = 2000
+)
+
+// node is one relay, across its restarts.
+type node struct {
+	entry     network.Node
+	directory string
+	ports     portBlock
+	pid       atomic.Int64
+	process   atomic.Pointer[process] // the latest one; nil before the first start
+}
+
+// process is one run of a relay.
+type process struct {
+	command  *exec.Cmd
+	previous *process
+	// exited closes once command.ProcessState is set.
+	exited chan struct{}
+	// isStopping is true if this package ends the process.
+	isStopping      atomic.Bool
+	peakMemoryBytes atomic.Int64
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// startNode returns once the relay answers on its admin socket. A network
+// without proxies is detached: its processes outlive this one.
+func (n *Network) startNode(ctx context.Context, current *node, environment []string) error {
+	isDetached := n.proxies == nil
+	networkFile := filepath.Join(n.options.Directory, federationFileName)
+	if isDetached {
+		networkFile = n.NetworkFile()
+	}
+	log, err := os.OpenFile(filepath.Join(current.directory, LogFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close() //nolint:errcheck // Only the child writes to it.
+	command := exec.Command(n.options.Executable, "relay", "run", "--dir", current.directory, "--network", networkFile)
+	command.Env = slices.Concat(os.Environ(), n.options.Environment, environment)
+	command.Stdout, command.Stderr = log, log
+	command.SysProcAttr = makeProcessAttributes(isDetached)
+	if err := command.Start(); err != nil {
+		return err
+	}
+	started := &process{command: command, previous: current.process.Load(), exited: make(chan struct{})}
+	current.process.Store(started)
+	current.pid.Store(int64(command.Process.Pid))
+	go func() {
+		_ = command.Wait() // ProcessState holds the result.
+		close(started.exited)
+	}()
+	return current.waitUntilServing(ctx, started)
+}
+
+func (n *node) waitUntilServing(ctx context.Context, started *process) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		_, err := relay.GetStatus(ctx, n.directory)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-started.exited:
+			started.isStopping.Store(true) // The failure is reported here, not again by Stop.
+			return n.describeExit(started)
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the start: %w (last attempt: %w)", ctx.Err(), err)
+		case <-time.After(startPollInterval):
+		}
+	}
+}
+
+func (n *node) describeExit(exited *process) error {
+	log, _ := os.ReadFile(filepath.Join(n.directory, LogFileName)) // The exit is the error to report.
+	if index := max(bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))); index >= 0 {
+		log = log[index:min(len(log), index+logExcerptLength)]
+	}
+	return fmt.Errorf("process ended with %v; from its log:\n%s", exited.command.ProcessState, bytes.TrimSpace(log[max(0, len(log)-logExcerptLength):]))
+}
+
+// findFailure returns an error if the latest process exited by itself.
+func (n *node) findFailure() error {
+	if latest := n.process.Load(); latest != nil && latest.hasExited() && !latest.isStopping.Load() {
+		return n.describeExit(latest)
+	}
+	return nil
+}
+
+// signal marks the process as stopping and sends it a signal.
+func (p *process) signal(signal os.Signal) {
+	p.isStopping.Store(true)
+	p.samplePeakMemory()
+	_ = p.command.Process.Signal(signal) // It fails only if the process has exited.
+}
+
+func (n *node) kill() {
+	if latest := n.process.Load(); latest != nil {
+		latest.signal(os.Kill)
+		<-latest.exited
+	}
+}
+
+func (n *node) stop(ctx context.Context) error {
+	latest := n.process.Load()
+	if latest == nil {
+		return nil
+	}
+	if err := n.findFailure(); err != nil {
+		latest.isStopping.Store(true)
+		return fmt.Errorf("relay %s: %w", n.entry.Domain, err)
+	}
+	latest.signal(syscall.SIGTERM)
+	select {
+	case <-latest.exited:
+	case <-ctx.Done():
+	case <-time.After(stopTimeout):
+	}
+	n.kill()
+	return nil
+}

@@ -1,0 +1,86 @@
+package localnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"example.org/vostok/internal/network"
+)
+
+// Ports stay below Linux's ephemeral range. Otherwise an outgoing connection
+// could take the port of a killed relay before its restart.
+const (
+	firstPort = 10240
+	portLimit = 32768
+)
+
+// The offsets within a block of ports.
+const (
+	lockOffset = iota
+	smtpOffset
+	submissionOffset
+	imapOffset
+	httpsOffset
+	proxySMTPOffset
+	proxyHTTPSOffset
+	blockSize
+)
+
+// portBlock holds the consecutive ports of one node. While lock listens, other
+// networks on the machine skip the block, even if its relay is down.
+type portBlock struct {
+	base int
+	lock net.Listener
+}
+
+func reservePorts(count int) ([]portBlock, error) {
+	var blocks []portBlock
+	for _, index := range rand.Perm((portLimit - firstPort) / blockSize) {
+		if block, isFree := reserveBlock(firstPort + index*blockSize); isFree {
+			if blocks = append(blocks, block); len(blocks) == count {
+				return blocks, nil
+			}
+		}
+	}
+	for _, block := range blocks {
+		block.release()
+	}
+	return nil, fmt.Errorf("the free ports from %d to %d suffice for %d relays, not %d", firstPort, portLimit-1, len(blocks), count)
+}
+
+func reserveBlock(base int) (block portBlock, isFree bool) {
+	block.base = base
+	for offset := range blockSize {
+		listener, err := net.Listen("tcp", formatLoopback(base+offset))
+		switch {
+		case err != nil:
+			block.release()
+			return portBlock{}, false
+		case offset == lockOffset:
+			block.lock = listener
+		default:
+			listener.Close()
+		}
+	}
+	return block, true
+}
+
+func (b portBlock) release() {
+	if b.lock != nil {
+		b.lock.Close()
+	}
+}
+
+func (b portBlock) describeNode(domain string) network.Node {
+	return network.Node{
+		Domain: domain, Host: loopbackHost,
+		SMTPPort: b.base + smtpOffset, SubmissionPort: b.base + submissionOffset,
+		IMAPPort: b.base + imapOffset, HTTPSPort: b.base + httpsOffset,
+	}
+}
+
+// describeProxiedNode returns the node as other relays see it.
+func (b portBlock) describeProxiedNode(domain string) network.Node {
+	return network.Node{Domain: domain, Host: loopbackHost, SMTPPort: b.base + proxySMTPOffset, HTTPSPort: b.base + proxyHTTPSOffset}
+}

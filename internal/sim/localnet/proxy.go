@@ -1,0 +1,131 @@
+package localnet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const proxyBufferSize = 64 << 10
+
+// route forwards the connections to one address to another.
+type route struct {
+	Listen, Target string
+}
+
+type proxyRequest struct {
+	// Routes are added to the existing ones.
+	Routes []route
+}
+
+type proxyResponse struct {
+	// ForwardedBytes is the total of all routes, in both directions.
+	ForwardedBytes int64
+}
+
+type proxy struct {
+	forwardedBytes atomic.Int64
+	acceptErr      atomic.Pointer[error]
+	buffers        sync.Pool
+}
+
+// ServeProxy is the body of `vostok sim proxy`, the child process that carries
+// and counts the traffic between relays. It answers each JSON request from
+// input on output, and returns at the end of input. Parent and child are the
+// same binary, so the requests have no version.
+func ServeProxy(input io.Reader, output io.Writer) error {
+	p := &proxy{buffers: sync.Pool{New: func() any { return new([proxyBufferSize]byte) }}}
+	for requests := json.NewDecoder(input); ; {
+		var request proxyRequest
+		if err := requests.Decode(&request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read proxy request: %w", err)
+		}
+		if err := p.acceptErr.Load(); err != nil {
+			return *err
+		}
+		for _, added := range request.Routes {
+			listener, err := net.Listen("tcp", added.Listen)
+			if err != nil {
+				return err
+			}
+			defer listener.Close()
+			go p.serveRoute(listener, added)
+		}
+		if err := json.NewEncoder(output).Encode(proxyResponse{ForwardedBytes: p.forwardedBytes.Load()}); err != nil {
+			return fmt.Errorf("write proxy response: %w", err)
+		}
+	}
+}
+
+func (p *proxy) serveRoute(listener net.Listener, served route) {
+	for {
+		source, err := listener.Accept()
+		if err != nil {
+			p.acceptErr.Store(&err)
+			return
+		}
+		go p.forward(source.(*net.TCPConn), served)
+	}
+}
+
+func (p *proxy) forward(source *net.TCPConn, served route) {
+	defer net.Conn(source).Close()
+	connection, err := net.Dial("tcp", served.Target)
+	if err != nil {
+		_ = source.SetLinger(0) // A reset is the closest match to a refused connection.
+		return
+	}
+	defer connection.Close()
+	target := connection.(*net.TCPConn)
+	var group sync.WaitGroup
+	group.Go(func() { p.copyStream(source, target) })
+	p.copyStream(target, source)
+	group.Wait()
+}
+
+// copyStream passes on the end of the stream as a half close, and any failure
+// by closing both connections.
+func (p *proxy) copyStream(destination, source *net.TCPConn) {
+	raw, err := source.SyscallConn()
+	for err == nil {
+		var buffer *[proxyBufferSize]byte
+		var length int
+		if buffer, length, err = p.readBuffer(raw); err == nil {
+			p.forwardedBytes.Add(int64(length))
+			_, err = destination.Write(buffer[:length])
+			p.buffers.Put(buffer)
+		}
+	}
+	if !errors.Is(err, io.EOF) || destination.CloseWrite() != nil {
+		_, _ = source.Close(), destination.Close()
+	}
+}
+
+// readBuffer takes a buffer only when data is ready, so that tens of thousands
+// of idle connections hold none.
+func (p *proxy) readBuffer(source syscall.RawConn) (buffer *[proxyBufferSize]byte, length int, err error) {
+	waitErr := source.Read(func(descriptor uintptr) (isDone bool) {
+		buffer = p.buffers.Get().(*[proxyBufferSize]byte)
+		for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
+			length, err = syscall.Read(int(descriptor), buffer[:])
+		}
+		if length <= 0 {
+			p.buffers.Put(buffer)
+		}
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	switch {
+	case waitErr != nil:
+		return nil, 0, waitErr
+	case err == nil && length == 0:
+		return nil, 0, io.EOF
+	}
+	return buffer, length, err
+}
