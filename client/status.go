@@ -25,6 +25,8 @@ type Status struct {
 	State     ChangeState       `json:"state"`
 	// OutboxRelay is the domain of the relay that is to deliver the updates.
 	OutboxRelay string `json:"outbox_relay,omitempty"`
+	// ChunkCount is the number of update messages that the change costs.
+	ChunkCount int `json:"chunk_count"`
 	// ReleaseAt is when a queued change is released, on the device's clock.
 	ReleaseAt time.Time `json:"release_at,omitzero"`
 	// Problem is the failure that holds up the change or hides its progress.
@@ -109,6 +111,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if stage == announce.StageSaved {
 		report = announce.Report{} // It is about an older list.
 	}
+	status.ChunkCount = report.Status.ChunkCount
 	status.Contacts = countContacts(recipients.eligible, report.Status)
 	status.Contacts.LeftOut = len(recipients.all) - len(recipients.eligible)
 	return status, nil

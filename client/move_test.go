@@ -1,0 +1,218 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/parallel"
+)
+
+func TestBudgetThreeChangesFor5200ContactsMakeOneSet(t *testing.T) {
+	const contactCount, eligibleCount = 5200, 5000
+	f := startMoveFixture(t, 4)
+	contacts := f.seedContacts(contactCount, 2)
+	login := f.CreateAccount(0)
+	profile := client.SeedProfile{
+		Identity:    certtest.NewUser(t, login.Address).Identity,
+		Credentials: []api.Credentials{login},
+		Version:     uint32(f.Clock().Now().Unix()),
+	}
+	for index, contact := range contacts {
+		lastSeen := f.Clock().Now().Add(-time.Duration(index) * time.Hour)
+		profile.Contacts = append(profile.Contacts, client.SeedContact{Certificate: contact.Certificate, LastSeen: lastSeen})
+	}
+	mover := f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
+		return client.Seed(directory, profile, options)
+	})
+
+	f.requireQueued(mover.AddAddress(t.Context(), f.Domain(2)))
+	f.Clock().Jump(5 * time.Minute)
+	f.requireQueued(mover.RemoveAddress(t.Context(), login.Address.String()))
+	f.Clock().Jump(5 * time.Minute)
+	last := f.requireQueued(mover.Move(t.Context(), f.Domain(3), client.MoveOptions{}))
+	uploads := slices.DeleteFunc(mover.takeRequests(), func(request string) bool { return !strings.HasSuffix(request, "PUT announcements") })
+	if len(uploads) != 1 {
+		t.Errorf("uploads are %q, expected one", uploads)
+	}
+	f.releaseAll() // The mover is offline.
+
+	parallel.ForEach(contactCount, func(index int) {
+		var expected []cert.RelayList
+		if index < eligibleCount {
+			expected = append(expected, cert.RelayList{Addresses: last.Addresses, Version: last.Version})
+		}
+		if actual := f.fetchLists(contacts[index]); !slices.EqualFunc(actual, expected, cert.RelayList.Equal) {
+			t.Errorf("contact %d got the lists %v, expected %v", index, actual, expected)
+		}
+	})
+	status := mover.requireStatus()
+	expected := client.ContactProgress{Reached: eligibleCount, LeftOut: contactCount - eligibleCount}
+	if status.State != client.ChangeStateServed || status.ChunkCount != 25 || status.Contacts != expected {
+		t.Errorf("status is %+v, expected 25 chunks and %+v", status, expected)
+	}
+}
+
+func TestMoveHoldsTheUpdateAndDrainsTheOldAddress(t *testing.T) {
+	f := startMoveFixture(t, 3)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 2)
+	mover.takeRequests()
+
+	moved := f.requireQueued(mover.Move(t.Context(), "https://"+strings.ToUpper(f.Domain(1))+"/", client.MoveOptions{}))
+	expectedRequests := []string{"relay1.test PUT drain", "relay2.test PUT account", "relay2.test PUT announcements"}
+	if requests := mover.takeRequests(); !slices.Equal(requests, expectedRequests) {
+		t.Errorf("requests are %q, expected %q", requests, expectedRequests)
+	}
+	status := mover.requireStatus()
+	if status.State != client.ChangeStateQueued || status.Contacts.Pending != 1 || status.ReleaseAt.IsZero() ||
+		len(status.Drains) != 1 || !status.Drains[0].Forwarding {
+		t.Errorf("status is %+v, expected a queued change and one forwarding drain", status)
+	}
+
+	_, err := contact.Send(t.Context(), mover.Fingerprint(), "to the old address")
+	f.requireSuccess(err)
+	f.releaseAll()
+	contact.requireList(mover, moved, 1)
+	mover.requireSync()
+	if messages, err := mover.ListMessages(client.MessageQuery{}); err != nil || len(messages) != 1 {
+		t.Errorf("mover has %d messages (error %v), expected 1", len(messages), err)
+	}
+
+	f.Clock().Jump(31 * 24 * time.Hour)
+	mover.requireSync()
+	if status := mover.requireStatus(); status.State != client.ChangeStateServed || len(status.Drains) != 0 {
+		t.Errorf("status is %+v, expected a served change and no drain", status)
+	}
+}
+
+func TestRepeatedMoveKeepsTheAddressAndCanReleaseNow(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 0)
+	first := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	second := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
+	if second.Address != first.Address || second.Version != first.Version {
+		t.Errorf("repeated move returned %+v, expected %+v", second, first)
+	}
+	f.WaitUntilSettled()
+	contact.requireList(mover, first, 1)
+}
+
+func TestBurstThatEndsOnItsStartingListIsAnnounced(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 0)
+	added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(1)))
+	removed := f.requireQueued(mover.RemoveAddress(t.Context(), strings.ToUpper(added.Address.String())))
+	f.releaseAll()
+	contact.requireList(mover, removed, 1)
+}
+
+func TestRefusedChangeSavesNothing(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	before := mover.requireStatus()
+	f.Stop(1)
+	_, moveErr := mover.Move(t.Context(), f.Domain(1), client.MoveOptions{})
+	_, lastErr := mover.RemoveAddress(t.Context(), before.Addresses[0].String())
+	_, foreignErr := mover.RemoveAddress(t.Context(), "other@relay1.test")
+	for expected, err := range map[string]error{"create an address on relay2.test": moveErr, "last address": lastErr, "not a current address": foreignErr} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+	if after := mover.requireStatus(); after.Version != before.Version || after.State != client.ChangeStateUnchanged {
+		t.Errorf("status changed from %+v to %+v", before, after)
+	}
+}
+
+func TestReachSurvivesALostUploadOrReply(t *testing.T) {
+	for name, isDelivered := range map[string]bool{"request lost": false, "reply lost": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startMoveFixture(t, 2)
+			mover := f.createUser(0)
+			contact := f.createContactOf(mover, 0)
+			mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+				if !strings.HasPrefix(request.URL.Path, api.PathAnnouncements) {
+					return next.RoundTrip(request)
+				}
+				if isDelivered {
+					response, err := next.RoundTrip(request)
+					if err != nil {
+						return nil, err
+					}
+					response.Body.Close()
+				}
+				return nil, errInjected
+			})
+			moved, err := mover.Move(t.Context(), f.Domain(1), client.MoveOptions{})
+			if err != nil || moved.State != client.ChangeStateSaved || !strings.Contains(moved.Problem, errInjected.Error()) {
+				t.Fatalf("move returned %+v and error %v, expected the state saved with its cause", moved, err)
+			}
+			mover.setIntercept(nil)
+			mover.requireSync()
+			f.releaseAll()
+			mover.requireSync()
+			f.releaseAll()
+			contact.requireList(mover, moved, 1)
+		})
+	}
+}
+
+func TestAmendmentFailsOverAndCancelsTheFirstAnnouncement(t *testing.T) {
+	f := startMoveFixture(t, 3)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 0)
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	f.Stop(1)
+	moved := f.requireQueued(mover.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
+	f.Clock().Jump(15 * time.Minute)
+	f.Restart(1)
+	mover.requireSync()
+	f.releaseAll()
+	contact.requireList(mover, moved, 1)
+}
+
+func TestRunningDeviceFailsOverWhenTheOutboxRelayDies(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 0)
+	added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(1)))
+	f.Stop(1)
+
+	ctx, stop := context.WithCancel(t.Context())
+	finished := make(chan error)
+	go func() { finished <- mover.Run(ctx) }()
+	f.WaitUntil("the update is served from the other relay", func() bool {
+		f.Clock().Jump(time.Minute)
+		return mover.requireStatus().State == client.ChangeStateServed
+	})
+	stop()
+	f.requireSuccess(<-finished)
+	contact.requireList(mover, added, 1)
+}
+
+func TestHeldAnnouncementFollowsTheAddressBook(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	blocked := f.createContactOf(mover, 0)
+	late := f.createUser(0)
+	late.importContact(mover)
+	before := mover.requireStatus()
+
+	moved := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	f.requireSuccess(mover.Block(blocked.Fingerprint()))
+	mover.importContact(late)
+	mover.requireSync()
+	f.releaseAll()
+	late.requireList(mover, moved, 1)
+	blocked.requireList(mover, client.ChangeResult{Addresses: before.Addresses, Version: before.Version}, 0)
+}
