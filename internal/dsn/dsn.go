@@ -118,7 +118,7 @@ func Parse(raw []byte) (Report, error) {
 	parts := multipart.NewReader(message.Body, parameters["boundary"])
 	for {
 		part, err := parts.NextPart()
-		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF means a truncated message.
+		if err == io.EOF { // A wrapped io.EOF means a truncated message.
 			return report, nil
 		}
 		if err != nil {

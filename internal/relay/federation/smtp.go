@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.org/vostok/internal/dsn"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
@@ -65,15 +66,15 @@ func NewSMTP(options SMTPOptions) *SMTP {
 // Deliver implements queue.Transport with one SMTP transaction per message.
 func (s *SMTP) Deliver(ctx context.Context, domain string, messages []queue.Message) ([][]envelope.Result, error) {
 	connection := s.takeIdleConnection(domain)
-	mayBeStale := connection != nil
 	var results [][]envelope.Result
 	for len(results) < len(messages) {
-		if connection == nil {
+		isNew := connection == nil
+		if isNew {
 			var err error
 			connection, err = dialSMTP(ctx, s.options.Network, s.options.Domain, domain)
 			if errors.Is(err, network.ErrUnknownDomain) {
 				for _, message := range messages[len(results):] {
-					results = append(results, refuseMessage(message, "5.1.2 domain does not exist or accepts no mail"))
+					results = append(results, repeatResult(message, 550, "5.1.2 domain does not exist or accepts no mail"))
 				}
 				return results, nil
 			}
@@ -81,19 +82,23 @@ func (s *SMTP) Deliver(ctx context.Context, domain string, messages []queue.Mess
 				return results, err
 			}
 		}
-		messageResults, err := s.deliverMessage(ctx, connection, messages[len(results)])
-		if err != nil {
-			connection.close()
-			if !mayBeStale || ctx.Err() != nil {
-				return results, err
-			}
-			// The server may have closed the connection while it was idle,
-			// which says nothing about the destination's health.
-			connection, mayBeStale = nil, false
+		message := messages[len(results)]
+		messageResults, err := s.deliverMessage(ctx, connection, message)
+		if err == nil {
+			results = append(results, messageResults)
 			continue
 		}
-		mayBeStale = false
-		results = append(results, messageResults)
+		connection.close()
+		connection = nil
+		if ctx.Err() != nil {
+			return results, ctx.Err()
+		}
+		// A used connection may have timed out, so the message gets a new one.
+		// If that fails too, the message may be the cause. It is deferred, so
+		// that it does not stay first in the queue.
+		if isNew {
+			return append(results, repeatResult(message, 451, "4.4.2 "+dsn.SanitizeText(err.Error()))), err
+		}
 	}
 	if connection != nil {
 		s.putIdleConnection(domain, connection)
@@ -116,7 +121,7 @@ func (s *SMTP) deliverMessage(ctx context.Context, connection *smtpConnection, m
 	signature, err := s.signatures.getSignature(message.DataID, data)
 	if err != nil {
 		// Signing fails only for a malformed message, which no retry repairs.
-		return refuseMessage(message, "5.6.0 "+err.Error()), nil
+		return repeatResult(message, 554, "5.6.0 "+err.Error()), nil
 	}
 	results, err := connection.sendMessage(ctx, message.From, message.Recipients, signature, data)
 	if err != nil || len(results) == 1 {
@@ -137,8 +142,9 @@ func (s *SMTP) deliverMessage(ctx context.Context, connection *smtpConnection, m
 	return results, nil
 }
 
-func refuseMessage(message queue.Message, reason string) []envelope.Result {
-	return slices.Repeat([]envelope.Result{envelope.NewResult(550, reason)}, len(message.Recipients))
+// repeatResult returns one result for all recipients of message.
+func repeatResult(message queue.Message, code int, reason string) []envelope.Result {
+	return slices.Repeat([]envelope.Result{envelope.NewResult(code, reason)}, len(message.Recipients))
 }
 
 func (s *SMTP) takeIdleConnection(domain string) *smtpConnection {

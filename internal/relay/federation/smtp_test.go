@@ -1,0 +1,275 @@
+package federation
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/textproto"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testnet"
+)
+
+const (
+	remoteDomain = "remote.test"
+	sampleData   = "From: alice@local.test\r\n\r\n.leading dot\r\n.\r\nend\r\n"
+)
+
+// scriptedServer is an SMTP server whose replies depend on the local parts of
+// the recipients: "unknown" and "busy" fail at RCPT, "full" fails after the
+// data, and "drop" closes the connection after the data.
+type scriptedServer struct {
+	extensions        []string
+	certificateDomain string
+	// closesAfterMessage imitates a server that times out idle connections.
+	closesAfterMessage bool
+
+	connectionCount atomic.Int64
+	mutex           sync.Mutex
+	received        []string
+}
+
+func (s *scriptedServer) serveConnection(socket net.Conn, config *tls.Config) {
+	defer socket.Close()
+	s.connectionCount.Add(1)
+	stream := textproto.NewConn(socket)
+	var recipients []string
+	for reply := "220 ready"; stream.PrintfLine("%s", reply) == nil; {
+		if reply == "220 start TLS" {
+			stream = textproto.NewConn(tls.Server(socket, config))
+		}
+		line, err := stream.ReadLine()
+		if err != nil || s.closesAfterMessage && reply == "250 stored" {
+			return
+		}
+		verb, argument, _ := strings.Cut(line, " ")
+		local, _, _ := strings.Cut(strings.TrimPrefix(argument, "TO:<"), "@")
+		switch reply = "250 ok"; {
+		case verb == "EHLO":
+			reply = strings.Join(append([]string{"250-hello"}, s.extensions...), "\r\n250-") + "\r\n250 HELP"
+		case verb == "STARTTLS":
+			reply = "220 start TLS"
+		case verb == "MAIL":
+			recipients = nil
+		case verb == "RCPT" && local == "unknown":
+			reply = "550 5.1.1 no such\x1b mailbox"
+		case verb == "RCPT" && local == "busy":
+			reply = "450 4.2.1 busy"
+		case verb == "RCPT":
+			recipients = append(recipients, local)
+		case verb == "DATA" && len(recipients) == 0:
+			reply = "554 no valid recipients"
+		case verb == "DATA":
+			_ = stream.PrintfLine("354 continue")
+			data, err := stream.ReadDotBytes()
+			if err != nil || slices.Contains(recipients, "drop") {
+				return
+			}
+			if reply = "452 4.2.2 mailbox is full"; !slices.Contains(recipients, "full") {
+				reply = "250 stored"
+				s.mutex.Lock()
+				s.received = append(s.received, strings.ReplaceAll(string(data), "\n", "\r\n"))
+				s.mutex.Unlock()
+			}
+		}
+	}
+}
+
+func (s *scriptedServer) getReceived() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.received)
+}
+
+func newScriptedServer() *scriptedServer {
+	return &scriptedServer{extensions: []string{"STARTTLS", "PIPELINING"}, certificateDomain: remoteDomain}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startTransport returns a transport whose only peer is server.
+func startTransport(t *testing.T, server *scriptedServer) *SMTP {
+	t.Helper()
+	authority, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	certificatePEM, keyPEM, err := authority.Issue(server.certificateDomain)
+	requireNoError(t, err)
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	requireNoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			socket, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go server.serveConnection(socket, &tls.Config{Certificates: []tls.Certificate{certificate}})
+		}
+	}()
+	file := network.File{
+		CAFile: filepath.Join(t.TempDir(), "ca.pem"),
+		Relays: []network.Node{{Domain: remoteDomain, Host: "127.0.0.1", SMTPPort: listener.Addr().(*net.TCPAddr).Port}},
+	}
+	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	relays, err := network.FromFile(file)
+	requireNoError(t, err)
+	signingKey, err := mailauth.GenerateKey()
+	requireNoError(t, err)
+	signer, err := mailauth.NewSigner("local.test", mailauth.DefaultSelector, signingKey)
+	requireNoError(t, err)
+	transport := NewSMTP(SMTPOptions{Domain: "local.test", Network: relays, Signer: signer})
+	t.Cleanup(transport.Close)
+	return transport
+}
+
+func buildMessage(localParts ...string) queue.Message {
+	message := queue.Message{
+		From: "alice@local.test", DataID: 1, Size: len(sampleData),
+		LoadData: func(context.Context) ([]byte, error) { return []byte(sampleData), nil },
+	}
+	for _, local := range localParts {
+		message.Recipients = append(message.Recipients, address.Address(local+"@"+remoteDomain))
+	}
+	return message
+}
+
+func formatCodes(results [][]envelope.Result) string {
+	codes := make([][]int, len(results))
+	for index, messageResults := range results {
+		for _, result := range messageResults {
+			codes[index] = append(codes[index], result.Code)
+		}
+	}
+	return fmt.Sprint(codes)
+}
+
+func TestEachRecipientGetsTheReplyThatConcernsIt(t *testing.T) {
+	for _, extensions := range [][]string{{"STARTTLS", "PIPELINING"}, {"STARTTLS"}} {
+		server := newScriptedServer()
+		server.extensions = extensions
+		results, err := startTransport(t, server).Deliver(t.Context(), remoteDomain, []queue.Message{
+			buildMessage("a", "unknown", "busy"), buildMessage("unknown", "busy"), buildMessage("a", "full"),
+		})
+		requireNoError(t, err)
+		if codes, expected := formatCodes(results), "[[250 550 450] [550 450] [250 452]]"; codes != expected {
+			t.Errorf("with %q the codes are %s, expected %s", extensions, codes, expected)
+		}
+		if reason := results[0][1].Reason; reason != "5.1.1 no such  mailbox" {
+			t.Errorf("reason is %q, expected the reply without control characters", reason)
+		}
+	}
+}
+
+func TestConnectionAndSignatureAreReused(t *testing.T) {
+	server := newScriptedServer()
+	transport := startTransport(t, server)
+	sign, signatureCount := transport.signatures.sign, 0
+	transport.signatures.sign = func(message []byte) (string, error) {
+		signatureCount++
+		return sign(message)
+	}
+	for range 3 {
+		_, err := transport.Deliver(t.Context(), remoteDomain, []queue.Message{buildMessage(slices.Repeat([]string{"a"}, 1000)...)})
+		requireNoError(t, err)
+	}
+	received := server.getReceived()
+	if connectionCount := server.connectionCount.Load(); connectionCount != 1 || signatureCount != 1 || len(received) != 3 {
+		t.Fatalf("%d messages took %d connections and %d signatures, expected 3, 1 and 1", len(received), connectionCount, signatureCount)
+	}
+	if !strings.HasPrefix(received[0], "DKIM-Signature:") || !strings.HasSuffix(received[0], "\r\n"+sampleData) {
+		t.Errorf("server received %q, expected a signature and the unchanged data", received[0])
+	}
+}
+
+func TestStaleConnectionIsReplacedWithoutAnError(t *testing.T) {
+	server := newScriptedServer()
+	server.closesAfterMessage = true
+	transport := startTransport(t, server)
+	for range 3 {
+		_, err := transport.Deliver(t.Context(), remoteDomain, []queue.Message{buildMessage("a")})
+		requireNoError(t, err)
+	}
+	if received := server.getReceived(); len(received) != 3 {
+		t.Errorf("server received %d messages, expected 3", len(received))
+	}
+}
+
+func TestMessageThatBreaksConnectionsIsDeferred(t *testing.T) {
+	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), remoteDomain, []queue.Message{
+		buildMessage("a"), buildMessage("drop"), buildMessage("b"),
+	})
+	if codes := formatCodes(results); err == nil || codes != "[[250] [451]]" {
+		t.Errorf("Deliver returned %s, %v, expected a delivery, a deferral and an error", codes, err)
+	}
+}
+
+func TestNothingIsSentWithoutVerifiedTLS(t *testing.T) {
+	withoutTLS, wrongName := newScriptedServer(), newScriptedServer()
+	withoutTLS.extensions, wrongName.certificateDomain = nil, "other.test"
+	for expected, server := range map[string]*scriptedServer{"STARTTLS": withoutTLS, "certificate": wrongName} {
+		results, err := startTransport(t, server).Deliver(t.Context(), remoteDomain, []queue.Message{buildMessage("a")})
+		if err == nil || !strings.Contains(err.Error(), expected) || len(results) > 0 {
+			t.Errorf("Deliver returned %v, %v, expected an error about %s", results, err, expected)
+		}
+	}
+}
+
+func TestUnknownDomainIsRefused(t *testing.T) {
+	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), "missing.test", []queue.Message{buildMessage("a", "b")})
+	if codes := formatCodes(results); err != nil || codes != "[[550 550]]" {
+		t.Errorf("Deliver returned %s, %v, expected two refusals", codes, err)
+	}
+}
+
+func TestSignatureCacheIsBounded(t *testing.T) {
+	cache := &signatureCache{}
+	first := cache.getEntry(0)
+	for id := range 5 * signatureGenerationSize {
+		cache.getEntry(store.BlobID(id))
+		if cache.getEntry(0) != first {
+			t.Fatalf("an entry in use was evicted after %d others", id)
+		}
+	}
+	if size := len(cache.current) + len(cache.previous); size > 2*signatureGenerationSize {
+		t.Errorf("cache has %d entries, expected at most %d", size, 2*signatureGenerationSize)
+	}
+}
+
+func FuzzServerReplies(f *testing.F) {
+	f.Add("250 ok\r\n250 ok\r\n550-no\r\n550 no\r\n354 continue\r\n250 stored\r\n")
+	f.Add("250 ok\r\n250 ok\r\n250 ok\r\n250 skipped the data\r\n")
+	f.Fuzz(func(t *testing.T, replies string) {
+		socket, peer := net.Pipe()
+		defer peer.Close()
+		connection := &smtpConnection{socket: socket}
+		connection.setStream(bufio.NewReadWriter(bufio.NewReader(strings.NewReader(replies)), bufio.NewWriter(io.Discard)))
+		results, _ := connection.sendMessage(t.Context(), "", buildMessage("a", "b").Recipients, "", []byte(sampleData))
+		for _, result := range results {
+			if result.Status == envelope.Delivered && !strings.Contains(replies, "354") {
+				t.Fatalf("result is %v although the server took no data", result)
+			}
+		}
+	})
+}

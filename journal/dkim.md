@@ -1,0 +1,37 @@
+# DKIM: when to sign, and what to accept
+
+## Problem
+
+Stock relays need an RSA signature by the domain of `From`. A chunk goes to
+dozens of destinations, and a drain forwards mail that others wrote.
+
+`go test -bench DKIM -cpu 1 ./internal/relay/mailauth`, three runs on a shared
+AMD EPYC machine:
+
+| Message | Sign | Verify |
+|---|---|---|
+| 2.6 kB | 1.59 to 1.68 ms | 0.10 to 0.11 ms |
+| 27 kB | 1.60 to 1.66 ms | 0.21 to 0.22 ms |
+
+## When to sign
+
+| Option | Consequence of the figures above |
+|---|---|
+| For each destination | 1.6 ms per SMTP transaction, seven times the receiver's verification |
+| In the transaction that queues the message | Transactions run one at a time, so releasing 25 chunks stops all writes for 40 ms |
+| At the first attempt, cached by message (chosen) | One signature per message; none for local mail |
+
+The cache holds at most 32,768 signatures. After an eviction or a restart a
+message is signed again with a new timestamp, so the deduplication key cannot be
+a hash of the whole message. It covers `From`, `Message-ID` and the body.
+
+## Forwarded mail
+
+Accepting the forwarder's signature in place of the author's would let any domain
+send mail with any `From`, including another relay's `keyupdate@`, and charge that
+relay's quota. Stock relays would refuse such mail anyway. So mailboxes keep the
+author's signature and a drain forwards the bytes unchanged. Mail between two
+local users has no signature yet, and gets the right one when it first leaves.
+
+The cost: a forward fails if the author's relay has removed its key from DNS. The
+old relay keeps its copy for the whole drain and devices still fetch it there.
