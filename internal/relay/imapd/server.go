@@ -8,10 +8,12 @@ package imapd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
@@ -41,7 +43,9 @@ type Dependencies struct {
 type Server struct {
 	dependencies Dependencies
 	protocol     *imapserver.Server
+	ctx          context.Context
 	cancel       context.CancelFunc
+	closed       atomic.Bool
 }
 
 // New returns a Server.
@@ -49,15 +53,17 @@ func New(dependencies Dependencies) *Server {
 	dependencies.Logger = cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler))
 	dependencies.MaxMessageBytes = cmp.Or(dependencies.MaxMessageBytes, defaultMaxMessageBytes)
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{dependencies: dependencies, cancel: cancel}
+	server := &Server{dependencies: dependencies, ctx: ctx, cancel: cancel}
 	server.protocol = imapserver.New(&imapserver.Options{
 		Caps:   imap.CapSet{imap.CapIMAP4rev1: {}, imap.CapUIDPlus: {}},
 		Logger: protocolLogger{dependencies.Logger},
 		// Serve requires TLS. The library cannot see it through a wrapped
 		// connection.
 		InsecureAuth: true,
-		NewSession: func(*imapserver.Conn) (imapserver.Session, *imapserver.GreetingData, error) {
-			return &session{Dependencies: &server.dependencies, ctx: ctx}, nil, nil
+		NewSession: func(conn *imapserver.Conn) (imapserver.Session, *imapserver.GreetingData, error) {
+			// The library's Close misses a connection that it has just accepted.
+			stopCloser := context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+			return &session{Dependencies: &server.dependencies, ctx: ctx, stopCloser: stopCloser}, nil, nil
 		},
 	})
 	return server
@@ -67,13 +73,24 @@ func New(dependencies Dependencies) *Server {
 // then returns nil. The listener must provide TLS: passwords are accepted on
 // every connection.
 func (s *Server) Serve(listener net.Listener) error {
-	return s.protocol.Serve(listener)
+	stopCloser := context.AfterFunc(s.ctx, func() { listener.Close() })
+	defer stopCloser()
+	if err := s.protocol.Serve(listener); s.ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
-// Close closes all listeners and connections.
+// Close closes all listeners and connections. A second call does nothing.
 func (s *Server) Close() error {
+	if s.closed.Swap(true) {
+		return nil
+	}
 	s.cancel()
-	return s.protocol.Close()
+	if err := s.protocol.Close(); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
 }
 
 // protocolLogger adapts slog to the library's logger. Apart from panics, the

@@ -29,8 +29,9 @@ const (
 // except that Idle can outlive its command.
 type session struct {
 	*Dependencies
-	ctx   context.Context
-	owner address.Address
+	ctx        context.Context
+	stopCloser func() bool
+	owner      address.Address
 
 	mutex    sync.Mutex // guards selected and its fields
 	selected *selection
@@ -75,7 +76,10 @@ func (s *session) update(function func(*store.Tx) error) error {
 	return s.translateError(s.Dependencies.Store.Update(s.ctx, function))
 }
 
-func (s *session) Close() error { return s.Unselect() }
+func (s *session) Close() error {
+	s.stopCloser()
+	return s.Unselect()
+}
 
 func (s *session) Login(username, password string) error {
 	owner, err := address.Parse(username)

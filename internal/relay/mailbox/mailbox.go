@@ -27,7 +27,7 @@ const (
 	tableSourceUsage                               // local part, sending relay -> bytes
 	tableDeduplication                             // digest -> deliveryRecord
 	tableValidity                                  // -> offset of every UIDVALIDITY
-	tableSweep                                     // -> Unix time of the last retention sweep
+	tableSweep                                     // -> time and horizon of the last retention sweep
 )
 
 const day = 24 * time.Hour

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
@@ -15,6 +16,10 @@ import (
 const (
 	sweepInterval      = day
 	sweepRetryInterval = time.Minute
+	// maxHorizonStep bounds how far the time that sweeps go by advances from
+	// one sweep to the next. A clock that is wrong by years would otherwise
+	// delete every account at once.
+	maxHorizonStep = 3 * day
 	// sweepPageSize bounds the rows that one transaction of a sweep examines,
 	// and so its delay to other writes.
 	sweepPageSize = 256
@@ -39,36 +44,45 @@ func (s *Service) Run(ctx context.Context) error {
 // restarts neither repeat nor postpone sweeps.
 func (s *Service) sweepIfDue(ctx context.Context) (time.Time, error) {
 	key := store.NewKey(tableSweep)
-	var lastSweep uint64
-	err := s.store.View(ctx, func(reader store.Reader) (err error) {
-		lastSweep, err = store.GetUint(reader, key)
-		return err
+	var lastSweep, horizon time.Time
+	err := s.store.View(ctx, func(reader store.Reader) error {
+		value, found, err := reader.Get(key)
+		if err != nil || !found {
+			return err
+		}
+		row := store.NewDecoder(value, 1)
+		lastSweep, horizon = row.ReadTime(), row.ReadTime()
+		return row.Finish()
 	})
 	if err != nil {
 		return time.Time{}, err
 	}
-	now, last := s.clock.Now(), time.Unix(int64(lastSweep), 0)
-	if now.Sub(last).Abs() < sweepInterval {
-		return last.Add(sweepInterval), nil
+	now := s.clock.Now()
+	if now.Sub(lastSweep).Abs() < sweepInterval {
+		return lastSweep.Add(sweepInterval), nil
 	}
-	if lastSweep != 0 { // a new relay has nothing to expire
-		if err := s.Sweep(ctx); err != nil {
+	if lastSweep.IsZero() { // a new relay has nothing to expire
+		horizon = now
+	} else {
+		horizon = clock.Earliest(now, horizon.Add(maxHorizonStep))
+		if err := s.Sweep(ctx, horizon); err != nil {
 			return time.Time{}, err
 		}
 	}
 	return now.Add(sweepInterval), s.store.Update(ctx, func(tx *store.Tx) error {
-		tx.SetUint(key, uint64(now.Unix()))
+		tx.Set(key, store.NewEncoder(1).PutTime(now).PutTime(horizon).Bytes())
 		return nil
 	})
 }
 
-// Sweep applies the retention rules to every account and delivery record now.
-func (s *Service) Sweep(ctx context.Context) error {
+// Sweep applies the retention rules to every account and delivery record, as of
+// the time now.
+func (s *Service) Sweep(ctx context.Context, now time.Time) error {
 	var after address.Address
 	err := s.updateInPages(ctx, func(tx *store.Tx, isPageOpen func() bool) error {
 		return s.accounts.Scan(tx, after, func(holder account.Account) (bool, error) {
 			after = holder.Address
-			return isPageOpen(), s.sweepAccount(tx, holder)
+			return isPageOpen(), s.sweepAccount(tx, holder, now)
 		})
 	})
 	if err != nil {
@@ -80,7 +94,7 @@ func (s *Service) Sweep(ctx context.Context) error {
 		return tx.Scan(lower, upper, func(key, value []byte) (bool, error) {
 			lower = store.Key(key).End()
 			record, err := decodeDeliveryRecord(key, value)
-			if err == nil && s.clock.Now().Sub(record.updated) > s.limits.DeduplicationWindow {
+			if err == nil && now.Sub(record.updated) > s.limits.DeduplicationWindow {
 				tx.Delete(key)
 			}
 			return isPageOpen(), err
@@ -105,7 +119,7 @@ func (s *Service) updateInPages(ctx context.Context, sweepPage func(tx *store.Tx
 	}
 }
 
-func (s *Service) sweepAccount(tx *store.Tx, holder account.Account) error {
+func (s *Service) sweepAccount(tx *store.Tx, holder account.Account, now time.Time) error {
 	if holder.State == account.Deleted {
 		return nil
 	}
@@ -113,7 +127,6 @@ func (s *Service) sweepAccount(tx *store.Tx, holder account.Account) error {
 	if err != nil {
 		return err
 	}
-	now := s.clock.Now()
 	deviceCount, messageCount := len(current.devices), current.messageCount
 	if err := s.unlinkIdleDevices(tx, current, now); err != nil {
 		return err

@@ -1,0 +1,321 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"pgregory.net/rapid"
+)
+
+const tableTest Table = 0xf0
+
+var errAborted = errors.New("aborted by the test")
+
+type testingT interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+	Cleanup(func())
+}
+
+func requireNoError(t testingT, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+func openTestStore(t testingT, fileSystem vfs.FS) *Store {
+	t.Helper()
+	s, err := Open("store", Options{FS: fileSystem, CacheBytes: 1 << 20, MemTableBytes: 256 << 10})
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = s.Close() }) // fails after an injected error
+	return s
+}
+
+func buildTestKey(index int) Key { return NewKey(tableTest).AppendUint32(uint32(index)) }
+
+func readRows(t testingT, s *Store) map[int]uint64 {
+	t.Helper()
+	rows := map[int]uint64{}
+	requireNoError(t, s.View(context.Background(), func(reader Reader) error {
+		return reader.Scan(NewKey(tableTest), NewKey(tableTest).End(), func(key, value []byte) (bool, error) {
+			rows[int(NewKeyDecoder(key).ReadUint32())] = NewDecoder(value, 1).ReadUint()
+			return true, nil
+		})
+	}))
+	return rows
+}
+
+func incrementRow(tx *Tx, index int) error {
+	value, err := GetUint(tx, buildTestKey(index))
+	tx.SetUint(buildTestKey(index), value+1)
+	return err
+}
+
+// interceptLogSyncs returns a file system that calls hook before each fsync of
+// the write-ahead log.
+func interceptLogSyncs(hook func() error) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+		if isSync && strings.HasSuffix(operation.Path, ".log") {
+			return hook()
+		}
+		return nil
+	}))
+}
+
+// updateAsOneGroup queues all functions while the commit loop is busy.
+func updateAsOneGroup(t testingT, s *Store, functions []func(*Tx) error) (results []error) {
+	var requests []*request
+	requireNoError(t, s.Update(context.Background(), func(*Tx) error {
+		for _, function := range functions {
+			pending := &request{ctx: context.Background(), function: function, done: make(chan struct{})}
+			requests = append(requests, pending)
+			s.requests <- pending
+		}
+		return nil
+	}))
+	for _, pending := range requests {
+		<-pending.done
+		results = append(results, pending.err)
+	}
+	return results
+}
+
+func TestGroupMatchesSerialModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := openTestStore(t, vfs.NewMem())
+		expected := map[int]uint64{}
+		var functions []func(*Tx) error
+		var expectedOutcomes []string
+		for range rapid.IntRange(1, 12).Draw(t, "transactionCount") {
+			operations := rapid.SliceOfN(rapid.IntRange(0, 23), 0, 5).Draw(t, "operations")
+			outcome := rapid.SampledFrom([]string{"commit", "commit", "error", "panic"}).Draw(t, "outcome")
+			next := maps.Clone(expected)
+			for _, operation := range operations {
+				switch index := operation / 4; operation % 4 {
+				case 0:
+					delete(next, index)
+				case 1:
+					delete(next, index)
+					delete(next, index+1)
+				default:
+					next[index]++
+				}
+			}
+			if outcome == "commit" {
+				expected = next
+			}
+			expectedOutcomes = append(expectedOutcomes, outcome)
+			functions = append(functions, func(tx *Tx) error { return applyOperations(tx, operations, outcome) })
+		}
+		for index, err := range updateAsOneGroup(t, s, functions) {
+			if (err == nil) != (expectedOutcomes[index] == "commit") {
+				t.Fatalf("transaction %d: error %v, expected outcome %s", index, err, expectedOutcomes[index])
+			}
+		}
+		if actual := readRows(t, s); !maps.Equal(actual, expected) {
+			t.Fatalf("rows are %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func applyOperations(tx *Tx, operations []int, outcome string) (err error) {
+	for _, operation := range operations {
+		switch index := operation / 4; operation % 4 {
+		case 0:
+			tx.Delete(buildTestKey(index))
+		case 1:
+			tx.DeleteRange(buildTestKey(index), buildTestKey(index+2))
+		default:
+			err = errors.Join(err, incrementRow(tx, index))
+		}
+	}
+	switch outcome {
+	case "error":
+		return errAborted
+	case "panic":
+		panic(errAborted)
+	}
+	return err
+}
+
+func TestGroupSharesOneSyncAndRunsCallbacksInOrder(t *testing.T) {
+	var syncCount atomic.Int32
+	s := openTestStore(t, interceptLogSyncs(func() error { syncCount.Add(1); return nil }))
+	var order string
+	var functions []func(*Tx) error
+	for _, name := range []string{"a", "b", "fail", "c"} {
+		functions = append(functions, func(tx *Tx) error {
+			tx.OnCommit(func() { order += name })
+			if name == "fail" {
+				return errAborted
+			}
+			return incrementRow(tx, 0)
+		})
+	}
+	syncCount.Store(0)
+	updateAsOneGroup(t, s, functions)
+	if order != "abc" || syncCount.Load() != 1 {
+		t.Fatalf("callback order %q with %d syncs, expected abc with 1", order, syncCount.Load())
+	}
+}
+
+func TestWriteIsInvisibleAndUnconfirmedBeforeSync(t *testing.T) {
+	var isArmed, isConfirmed atomic.Bool
+	syncStarted, resumeSync := make(chan struct{}), make(chan struct{})
+	s := openTestStore(t, interceptLogSyncs(func() error {
+		if isArmed.Swap(false) {
+			close(syncStarted)
+			<-resumeSync
+		}
+		return nil
+	}))
+	isArmed.Store(true)
+	result := make(chan error, 1)
+	go func() {
+		result <- s.Update(t.Context(), func(tx *Tx) error {
+			tx.OnCommit(func() { isConfirmed.Store(true) })
+			return incrementRow(tx, 0)
+		})
+	}()
+	<-syncStarted
+	for isVisibleInPebble := false; !isVisibleInPebble; {
+		_, isVisibleInPebble, _ = pebbleReader{s.db}.Get(buildTestKey(0))
+	}
+	if rows := readRows(t, s); len(rows) != 0 || isConfirmed.Load() || len(result) != 0 {
+		t.Errorf("during the fsync: rows %v, callback ran %v, Update returned %v", rows, isConfirmed.Load(), len(result) != 0)
+	}
+	close(resumeSync)
+	requireNoError(t, <-result)
+	if rows := readRows(t, s); rows[0] != 1 {
+		t.Fatalf("rows after the fsync are %v, expected row 0", rows)
+	}
+}
+
+func TestSyncErrorFailsThisAndLaterUpdates(t *testing.T) {
+	var isFailing atomic.Bool
+	s := openTestStore(t, interceptLogSyncs(func() error {
+		if isFailing.Swap(false) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	isFailing.Store(true)
+	for attempt := range 2 {
+		if err := s.Update(t.Context(), func(tx *Tx) error { return incrementRow(tx, 0) }); !errors.Is(err, errorfs.ErrInjected) {
+			t.Fatalf("attempt %d returned %v, expected the injected error", attempt, err)
+		}
+	}
+	if rows := readRows(t, s); len(rows) != 0 {
+		t.Fatalf("rows are %v, expected none", rows)
+	}
+}
+
+func TestPowerLossKeepsConfirmedAndObservedWrites(t *testing.T) {
+	const writerCount = 8
+	random := rand.New(rand.NewPCG(1, 2))
+	fileSystem := vfs.NewCrashableMem()
+	s := openTestStore(t, fileSystem)
+	var confirmed [writerCount]atomic.Uint64
+	progress := make(chan struct{})
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	for writer := range writerCount {
+		writers.Go(func() {
+			// Each transaction changes two rows, and fills the memtable with a third.
+			for s.Update(ctx, func(tx *Tx) error {
+				tx.Set(NewKey(tableTest+1), make([]byte, 2048))
+				return errors.Join(incrementRow(tx, writer), incrementRow(tx, writer+writerCount))
+			}) == nil {
+				confirmed[writer].Add(1)
+				select {
+				case progress <- struct{}{}:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	for round := range 40 {
+		for range 1 + random.IntN(100) {
+			<-progress
+		}
+		expected := readRows(t, s)
+		for writer := range writerCount {
+			expected[writer] = max(expected[writer], confirmed[writer].Load())
+		}
+		recovered := openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random}))
+		rows := readRows(t, recovered)
+		for writer := range writerCount {
+			if rows[writer] < expected[writer] || rows[writer] != rows[writer+writerCount] {
+				t.Fatalf("round %d: writer %d has rows %d and %d, expected equal values of at least %d",
+					round, writer, rows[writer], rows[writer+writerCount], expected[writer])
+			}
+		}
+		requireNoError(t, recovered.Close())
+	}
+}
+
+func TestCancelledAndClosedCallsHaveNoEffect(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 20 {
+		if err := s.Update(ctx, func(tx *Tx) error { return incrementRow(tx, 0) }); !errors.Is(err, context.Canceled) {
+			t.Fatalf("Update returned %v, expected context.Canceled", err)
+		}
+	}
+	if rows := readRows(t, s); len(rows) != 0 {
+		t.Fatalf("rows are %v, expected none", rows)
+	}
+	requireNoError(t, s.Close())
+	updateErr := s.Update(t.Context(), func(*Tx) error { return nil })
+	viewErr := s.View(t.Context(), func(Reader) error { return nil })
+	if !errors.Is(updateErr, ErrClosed) || !errors.Is(viewErr, ErrClosed) {
+		t.Fatalf("after Close: Update returned %v and View %v, expected ErrClosed", updateErr, viewErr)
+	}
+}
+
+func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openTestStore(t, fileSystem)
+	requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+		tx.Set(NewKey(tableFormat), []byte{formatVersion + 1})
+		return nil
+	}))
+	requireNoError(t, s.Close())
+	if _, err := Open("store", Options{FS: fileSystem}); err == nil || !strings.Contains(err.Error(), "format version") {
+		t.Fatalf("Open returned %v, expected a format version error", err)
+	}
+}
+
+func TestBlobIsDeletedWithItsLastReference(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	var id BlobID
+	requireNoError(t, s.Update(t.Context(), func(tx *Tx) (err error) {
+		id, err = tx.PutBlob([]byte("body"), 2)
+		return errors.Join(err, tx.RetainBlob(id, 1))
+	}))
+	for remaining := 2; remaining >= 0; remaining-- {
+		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
+		requireNoError(t, s.View(t.Context(), func(reader Reader) error {
+			if data, err := reader.GetBlob(id); (err == nil && string(data) == "body") != (remaining > 0) {
+				t.Errorf("with %d references GetBlob returned %q, %v", remaining, data, err)
+			}
+			return nil
+		}))
+	}
+	if s.Update(t.Context(), func(tx *Tx) error { return tx.RetainBlob(id, 1) }) == nil {
+		t.Fatal("RetainBlob accepted a deleted blob")
+	}
+}
