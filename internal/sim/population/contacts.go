@@ -24,6 +24,9 @@ const (
 // is symmetric.
 func (p *Population) ListContacts(user int) []int { return p.graph.listNeighbors(user) }
 
+// AreContacts reports whether second is one of ListContacts(first).
+func (p *Population) AreContacts(first, second int) bool { return p.graph.hasEdge(first, second) }
+
 // GetContactAge returns how long before the start of the run the user last saw
 // the contact, in whole seconds.
 func (p *Population) GetContactAge(user, contact int) time.Duration {

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -22,11 +23,15 @@ const maxRejections = 200
 // construction, and listing them costs one addition each.
 type graph struct {
 	rowCount int
-	// edges holds the adjacency list of each slot.
+	// edges holds the sorted adjacency list of each slot.
 	edges [][]edge
 }
 
 type edge struct{ slot, rowOffset int32 }
+
+func compareEdges(a, b edge) int {
+	return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.rowOffset, b.rowOffset))
+}
 
 type graphBuilder struct {
 	graph
@@ -59,6 +64,9 @@ func newGraph(settings scenario.Contacts, accountCount int, random *rand.Rand) g
 		return (builder.rotations[b] - builder.rotations[a] + builder.rowCount) % builder.rowCount
 	})
 	builder.addEdges(degrees, func(_, _ int) int { return random.IntN(builder.rowCount) })
+	for _, edges := range builder.edges {
+		slices.SortFunc(edges, compareEdges)
+	}
 	return builder.graph
 }
 
@@ -145,4 +153,11 @@ func (g graph) listNeighbors(user int) []int {
 		neighbors[index] = (row+int(edge.rowOffset))%g.rowCount*slotCount + int(edge.slot)
 	}
 	return neighbors
+}
+
+func (g graph) hasEdge(from, to int) bool {
+	slotCount := len(g.edges)
+	rowOffset := (to/slotCount - from/slotCount + g.rowCount) % g.rowCount
+	_, found := slices.BinarySearchFunc(g.edges[from%slotCount], edge{int32(to % slotCount), int32(rowOffset)}, compareEdges)
+	return found
 }

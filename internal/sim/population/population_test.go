@@ -65,6 +65,11 @@ func TestContactsAreMutualAndDistinct(t *testing.T) {
 				}
 				seen[contact] = true
 			}
+			for other := range p.GetUserCount() {
+				if expected := seen[other] && other != user; p.AreContacts(user, other) != expected {
+					t.Fatalf("AreContacts(%d, %d) is not %v", user, other, expected)
+				}
+			}
 		}
 	})
 }

@@ -1,0 +1,193 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/emersion/go-imap/v2"
+	"github.com/emersion/go-imap/v2/imapclient"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/population"
+)
+
+// userAuditTimeout is the real time in which one user's audit must finish.
+const userAuditTimeout = 10 * time.Minute
+
+// Audit records the final state of every user of the partition. No client
+// process may have a profile open. start is the origin of the schedule.
+//
+// It reads every mailbox of every offline user over IMAP. Online users,
+// recipients of chat and the share that the scenario names then run a real
+// client, whose contacts and inbox are recorded.
+func (h *Host) Audit(ctx context.Context, start time.Time) error {
+	h.start = start
+	return processConcurrently(ctx, h.settings.Partition.ScanUsers(h.users), 2*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
+		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
+		defer cancel()
+		defer h.addCounts(Counts{AuditedUsers: 1})
+		return describeUserError(user, h.auditUser(ctx, user))
+	})
+}
+
+func (h *Host) auditUser(ctx context.Context, user int) error {
+	if h.users.IsOnline(user) {
+		return h.auditDevice(ctx, user)
+	}
+	// This comes first, because relays delete what a client has acknowledged.
+	if err := h.auditMailboxes(ctx, user); err != nil {
+		return err
+	}
+	messages := h.users.ListReceivedMessages(user)
+	if len(messages) == 0 && !h.users.IsAuditedByClient(user) {
+		return nil
+	}
+	if isActive(h.users, user) {
+		return h.auditDevice(ctx, user)
+	}
+	// Contacts who send this user nothing cannot affect the result, and deriving
+	// their keys would take most of the time.
+	contacts := slices.DeleteFunc(h.users.ListContacts(user), func(contact int) bool {
+		return !h.users.IsMover(contact) &&
+			!slices.ContainsFunc(messages, func(message population.Message) bool { return message.Sender == contact })
+	})
+	if err := h.seedProfile(user, contacts); err != nil {
+		return err
+	}
+	if err := h.auditDevice(ctx, user); err != nil {
+		return err
+	}
+	return os.RemoveAll(h.getProfileDirectory(user))
+}
+
+// auditDevice lets the user's client catch up, and records what it has stored.
+func (h *Host) auditDevice(ctx context.Context, user int) (err error) {
+	d, err := h.openDevice(user, h.users.IsOnline(user))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.close()) }()
+	if err := d.syncUntilComplete(ctx); err != nil {
+		return err
+	}
+	contacts, err := d.client.ListContacts()
+	if err != nil {
+		return err
+	}
+	messages, err := d.client.ListMessages(client.MessageQuery{IncomingOnly: true})
+	if err != nil {
+		return err
+	}
+	d.record(newListEvent(history.AccountAudited, 0, d.getOwnList()))
+	for _, contact := range contacts {
+		if contact.Version == population.InitialVersion {
+			continue
+		}
+		peer, found := h.keyring.findPeer(user, contact.Fingerprint)
+		if !found {
+			return fmt.Errorf("the profile has the unknown contact %s", contact.Fingerprint)
+		}
+		d.record(newListEvent(history.ContactAudited, peer, cert.RelayList{Addresses: contact.Addresses, Version: contact.Version}))
+	}
+	for _, message := range messages {
+		if event, found := d.newChatEvent(history.ChatAudited, message); found {
+			d.record(event)
+		}
+	}
+	return nil
+}
+
+// listAccounts returns the user's current and draining accounts.
+func (h *Host) listAccounts(ctx context.Context, user int) (accounts []population.Account, err error) {
+	if !h.users.IsMover(user) {
+		return h.users.ListAccounts(user), nil
+	}
+	// Only the profile has the credentials that the client generated.
+	profile, err := store.Open(h.getProfileDirectory(user))
+	if err != nil {
+		return nil, err
+	}
+	err = profile.View(ctx, func(tx *store.Tx) error {
+		mailboxes, err := tx.ListMailboxes()
+		for _, mailbox := range mailboxes {
+			accounts = append(accounts, population.Account{Address: mailbox.Address, Password: mailbox.Password})
+		}
+		return err
+	})
+	return accounts, errors.Join(err, profile.Close())
+}
+
+// auditMailboxes records every update in the user's mailboxes.
+func (h *Host) auditMailboxes(ctx context.Context, user int) error {
+	identity, err := h.keyring.deriveIdentity(user)
+	if err != nil {
+		return err
+	}
+	accounts, err := h.listAccounts(ctx, user)
+	if err != nil {
+		return err
+	}
+	var addresses []address.Address
+	for _, account := range accounts {
+		addresses = append(addresses, account.Address)
+	}
+	recipient := h.newRecipient(user, identity, addresses)
+	var events []history.Event
+	for _, account := range accounts {
+		err := h.scanMailbox(ctx, account, func(mail fetchedMail) {
+			if event, isUpdate := h.inspectMail(user, recipient, mail); isUpdate {
+				event.Flags |= history.Audited
+				events = append(events, event)
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("read the mailbox %s: %w", account.Address, err)
+		}
+	}
+	h.history.Append(events...)
+	return nil
+}
+
+// scanMailbox calls visit for each mail of account, and changes nothing. It
+// shares no code with the client's fetcher, which the audit is a check of.
+func (h *Host) scanMailbox(ctx context.Context, account population.Account, visit func(fetchedMail)) error {
+	connection, err := h.network.DialTLS(ctx, account.Address.Domain(), network.IMAP)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	session := imapclient.New(connection, nil)
+	if err := session.Login(account.Address.String(), account.Password).Wait(); err != nil {
+		return err
+	}
+	selected, err := session.Select("INBOX", &imap.SelectOptions{ReadOnly: true}).Wait()
+	if err != nil || selected.NumMessages == 0 {
+		return err
+	}
+	section := &imap.FetchItemBodySection{Peek: true}
+	command := session.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{
+		UID: true, InternalDate: true, BodySection: []*imap.FetchItemBodySection{section},
+	})
+	for next := command.Next(); next != nil; next = command.Next() {
+		message, err := next.Collect()
+		if err != nil {
+			return err
+		}
+		visit(fetchedMail{
+			mailbox: account.Address, uid: uint32(message.UID), raw: message.FindBodySection(section),
+			fetchedAt: h.getElapsed(), arrivedAt: message.InternalDate.Sub(h.start),
+		})
+	}
+	return command.Close()
+}

@@ -1,0 +1,111 @@
+// Package host runs simulated users on the real client library, and records
+// what they observe in a history.
+//
+// The users of one machine are split over client processes. The simulator
+// controls each through a [Process]; the process itself runs [Serve]. After
+// the run, [Host.Audit] records the final state of every profile and mailbox.
+package host
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/observe"
+	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/scenario"
+)
+
+// Settings say which users a Host runs, and where their state is.
+type Settings struct {
+	Scenario  *scenario.Scenario
+	Partition Partition
+	// Directory holds the profiles, the history and the logs of one machine.
+	Directory   string
+	NetworkFile string
+}
+
+// GetHistoryDirectory returns the directory of the history files.
+func (s Settings) GetHistoryDirectory() string { return filepath.Join(s.Directory, "history") }
+
+// Host runs the users of one partition in this process.
+type Host struct {
+	settings  Settings
+	users     *population.Population
+	keyring   *keyring
+	network   *network.Network
+	logger    *slog.Logger
+	history   *history.Writer
+	inspector *observe.Inspector
+	// inspections keeps the checks of fetched mail off the devices' goroutines,
+	// where they would add to the measured latencies.
+	inspections errgroup.Group
+
+	// start is the origin of the schedule and of the history's times.
+	start time.Time
+	// onlineDevices stay open from runSchedule to finishDevices.
+	onlineDevices []*device
+
+	countsMutex sync.Mutex
+	counts      Counts
+}
+
+// maxPendingInspections bounds the memory of fetched mail that awaits its check.
+const maxPendingInspections = 1024
+
+// Open returns a Host that appends to a new history file.
+func Open(settings Settings, logger *slog.Logger) (*Host, error) {
+	localNetwork, err := network.Load(settings.NetworkFile)
+	if err != nil {
+		return nil, err
+	}
+	writer, err := history.Create(settings.GetHistoryDirectory())
+	if err != nil {
+		return nil, err
+	}
+	users := population.New(settings.Scenario)
+	h := &Host{
+		settings: settings, users: users, keyring: newKeyring(users), network: localNetwork,
+		logger: logger, history: writer, inspector: observe.NewInspector(),
+	}
+	h.inspections.SetLimit(maxPendingInspections)
+	return h, nil
+}
+
+// Close completes the history file.
+func (h *Host) Close() error {
+	_ = h.inspections.Wait() // Inspections record their failures as events.
+	return h.history.Close()
+}
+
+// getElapsed returns the simulated time since the start of the run.
+func (h *Host) getElapsed() time.Duration { return h.network.Clock().Now().Sub(h.start) }
+
+// waitUntil waits for a time of the schedule.
+func (h *Host) waitUntil(ctx context.Context, at time.Duration) error {
+	return h.network.Clock().WaitUntil(ctx, h.start.Add(at), nil)
+}
+
+// processConcurrently calls process for each item, on at most limit goroutines,
+// and stops at the first error.
+func processConcurrently[Item any](ctx context.Context, items iter.Seq[Item], limit int, process func(context.Context, Item) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for item := range items {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error { return process(groupContext, item) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,99 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+)
+
+const reportInterval = 200 * time.Millisecond
+
+type operation string
+
+const (
+	operationSeed   operation = "seed"
+	operationRun    operation = "run"
+	operationFinish operation = "finish"
+)
+
+// request and reply are JSON lines between two processes of one executable.
+// The first line to the client process is its Settings.
+type request struct {
+	Operation operation
+	Start     time.Time
+}
+
+type reply struct {
+	Counts Counts
+	// Finished marks the last reply to a request.
+	Finished bool
+	Error    string
+}
+
+// Serve is the main function of a client process. It executes the requests of
+// a [Process] until input ends.
+func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Logger) error {
+	decoder := json.NewDecoder(input)
+	var settings Settings
+	if err := decoder.Decode(&settings); err != nil {
+		return fmt.Errorf("read client process settings: %w", err)
+	}
+	host, err := Open(settings, logger)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	requests := make(chan request)
+	go func() {
+		defer cancel()
+		for {
+			var received request
+			if decoder.Decode(&received) != nil {
+				return
+			}
+			requests <- received
+		}
+	}()
+
+	encoder := json.NewEncoder(output)
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	results := make(chan error, 1)
+	for {
+		var next reply
+		select {
+		case <-ctx.Done():
+			return errors.New("the simulator that started this client process has stopped")
+		case received := <-requests:
+			go func() { results <- host.execute(ctx, received) }()
+			continue
+		case err := <-results:
+			next.Finished = true
+			if err != nil {
+				next.Error = err.Error()
+			}
+		case <-ticker.C:
+		}
+		next.Counts = host.GetCounts()
+		if err := encoder.Encode(next); err != nil {
+			return fmt.Errorf("reply to the simulator: %w", err)
+		}
+	}
+}
+
+func (h *Host) execute(ctx context.Context, received request) error {
+	switch received.Operation {
+	case operationSeed:
+		return h.seedProfiles(ctx)
+	case operationRun:
+		return h.runSchedule(ctx, received.Start)
+	case operationFinish:
+		return errors.Join(h.finishDevices(ctx), h.Close())
+	}
+	return fmt.Errorf("unknown operation %q", received.Operation)
+}

@@ -1,0 +1,33 @@
+package population
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/cert"
+)
+
+// InitialVersion is the version of every initial relay list, and the time at
+// which every key was made: 2020-01-01, in Unix seconds.
+const InitialVersion = 1_577_836_800
+
+// DeriveIdentity returns the user's secret key.
+func (p *Population) DeriveIdentity(user int) (*cert.Identity, error) {
+	seed := p.source.deriveKey(purposeIdentity, user, 0)
+	identity, err := cert.Generate(bytes.NewReader(seed[:]), time.Unix(InitialVersion, 0))
+	if err != nil {
+		return nil, fmt.Errorf("derive the key of user %d: %w", user, err)
+	}
+	return identity, nil
+}
+
+// GetInitialList returns the user's relay list at the start of the run.
+func (p *Population) GetInitialList(user int) cert.RelayList {
+	list := cert.RelayList{Version: InitialVersion}
+	for _, account := range slices.Backward(p.ListAccounts(user)) {
+		list.Addresses = append(list.Addresses, account.Address)
+	}
+	return list
+}

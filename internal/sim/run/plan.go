@@ -1,0 +1,40 @@
+package run
+
+import (
+	"time"
+
+	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/internal/sim/population"
+)
+
+// plan tells the checker what the scenario expects of one host's users.
+type plan struct {
+	users     *population.Population
+	partition host.Partition
+}
+
+func (p plan) IsLocal(user uint32) bool { return p.partition.Contains(int(user)) }
+
+func (p plan) IsReachable(uint32) bool { return true }
+
+func (p plan) HasContact(user, peer uint32) bool { return p.users.AreContacts(int(user), int(peer)) }
+
+func (p plan) IsEligible(mover, contact uint32) bool {
+	return p.users.AreContacts(int(mover), int(contact)) && p.users.IsEligible(int(mover), int(contact))
+}
+
+func (p plan) ListEligible(mover uint32) []uint32 {
+	var contacts []uint32
+	for _, contact := range p.users.ListEligibleContacts(int(mover)) {
+		contacts = append(contacts, uint32(contact))
+	}
+	return contacts
+}
+
+func (p plan) ListChangeTimes(mover uint32) []time.Duration {
+	var times []time.Duration
+	for _, change := range p.users.ListChanges(int(mover)) {
+		times = append(times, change.At)
+	}
+	return times
+}
