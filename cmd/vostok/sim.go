@@ -20,7 +20,9 @@ func newSimCommand(app *application) *cobra.Command {
 	return newParentCommand("sim", "Start local networks and run scenarios",
 		newSimUpCommand(app),
 		newSimDownCommand(app),
+		newSimRunCommand(app),
 		newSimCheckCommand(app),
+		newSimClientsCommand(app),
 		newSimProxyCommand(app),
 	)
 }

@@ -97,7 +97,7 @@ func (h *Host) openDevice(user int, inspectsMail bool) (*device, error) {
 		Network:      h.network,
 		Logger:       h.logger.With("user", user),
 		OnEvent:      d.handleEvent,
-		Announcement: client.AnnouncementOptions{Hold: timers.Hold.Duration, Deadline: timers.Deadline.Duration},
+		Announcement: client.AnnouncementOptions{Hold: timers.Hold.Duration, MaxHold: timers.MaxHold.Duration},
 		WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
 			return observe.WrapTransport(next, h.getElapsed, d.record)
 		},

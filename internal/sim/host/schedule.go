@@ -151,7 +151,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 		result, err = d.client.AddAddress(ctx, domain)
 	case scenario.ActionRemove:
 		removed, _ := findAddress(previous.Addresses, change.Relay)
-		result, err = d.client.RemoveAddress(ctx, removed)
+		result, err = d.client.RemoveAddress(ctx, removed.String())
 	}
 	if err == nil && result.State == client.ChangeStateSaved {
 		err = d.syncUntilComplete(ctx)

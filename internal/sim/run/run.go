@@ -133,9 +133,11 @@ func (r *runner) execute(ctx context.Context, reportDirectory string) (*report.R
 		return nil, err
 	}
 	r.progress.enterPhase(PhaseCheck)
+	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
+	hold := r.settings.Scenario.Timers.Hold.Duration
 	var err error
 	r.result.Check, err = check.CheckHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings.Partition},
-		check.Options{Hold: r.settings.Scenario.Timers.Hold.Duration})
+		check.Options{Hold: hold, BurstWindow: hold * 10 / 12})
 	if err != nil {
 		return nil, err
 	}
@@ -267,8 +269,8 @@ func listNotes(settings *scenario.Scenario) []string {
 	if hold := settings.Timers.Hold; hold.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("The hold of announcements was set to %v.", hold))
 	}
-	if deadline := settings.Timers.Deadline; deadline.Duration > 0 {
-		notes = append(notes, fmt.Sprintf("The release deadline of announcements was set to %v.", deadline))
+	if maxHold := settings.Timers.MaxHold; maxHold.Duration > 0 {
+		notes = append(notes, fmt.Sprintf("The maximum hold of announcements was set to %v.", maxHold))
 	}
 	if settings.TimeScale != 1 {
 		notes = append(notes, "Time was scaled, so the latencies and rates are not performance figures.")

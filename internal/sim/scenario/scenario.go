@@ -75,8 +75,8 @@ type Contacts struct {
 type Timers struct {
 	// Hold is the delay from the last change of a burst to the release.
 	Hold Duration `toml:"hold"`
-	// Deadline is the longest delay from the first change to the release.
-	Deadline Duration `toml:"deadline"`
+	// MaxHold is the longest delay from the first change to the release.
+	MaxHold Duration `toml:"max_hold"`
 }
 
 // Curve is the distribution of arrival times within a wave.

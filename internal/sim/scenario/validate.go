@@ -71,7 +71,7 @@ func (s *Scenario) validate() error {
 	v.requireWeights("accounts.address_weights", s.Accounts.AddressWeights, MaxAddressCount)
 
 	v.requireDuration("timers.hold", s.Timers.Hold)
-	v.requireDuration("timers.deadline", s.Timers.Deadline)
+	v.requireDuration("timers.max_hold", s.Timers.MaxHold)
 	v.requireShare("audit.apply_share", s.Audit.ApplyShare)
 
 	s.validateContacts(v)
