@@ -43,7 +43,9 @@ var commandGroups = []struct {
 	{"Operating a relay:", []func(*application) *cobra.Command{
 		newRelayCommand,
 	}},
-	{"Local networks:", []func(*application) *cobra.Command{}},
+	{"Local networks:", []func(*application) *cobra.Command{
+		newSimCommand,
+	}},
 }
 
 func newRootCommand(app *application) *cobra.Command {
