@@ -9,6 +9,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -84,7 +85,7 @@ func Open(directory string, options Options) (*Store, error) {
 
 func buildPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
-		FS:                          options.FS,
+		FS:                          unreservedFS{cmp.Or(options.FS, vfs.Default)},
 		Logger:                      pebbleLogger{options.Logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   defaultCacheBytes,
