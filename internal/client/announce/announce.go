@@ -21,7 +21,6 @@ import (
 // Default values of Timers.
 const (
 	DefaultHold          = 12 * time.Minute
-	DefaultMaxHold       = 20 * time.Minute
 	DefaultFailoverGrace = 4 * time.Minute
 )
 
@@ -44,7 +43,7 @@ type Timers struct {
 	// Hold is the time from the last change of a burst to the release.
 	Hold time.Duration
 	// MaxHold limits the time from the first change of a burst to the release.
-	// Its default keeps the ratio of DefaultMaxHold to DefaultHold.
+	// Its default is 5/3 of Hold.
 	MaxHold time.Duration
 	// FailoverGrace is how long after the release deadline an unreachable
 	// outbox relay is still trusted to have delivered.
@@ -53,7 +52,7 @@ type Timers struct {
 
 func (t Timers) withDefaults() Timers {
 	t.Hold = cmp.Or(t.Hold, DefaultHold)
-	t.MaxHold = cmp.Or(t.MaxHold, t.Hold*(DefaultMaxHold/time.Minute)/(DefaultHold/time.Minute))
+	t.MaxHold = cmp.Or(t.MaxHold, t.Hold*5/3)
 	t.FailoverGrace = cmp.Or(t.FailoverGrace, DefaultFailoverGrace)
 	return t
 }
