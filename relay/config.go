@@ -172,7 +172,7 @@ func parseConfig(directory string, content []byte) (Config, error) {
 func describeTOMLError(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(unknown.Errors) > 0 {
 		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown option %q", line, unknown.Errors[0].Key())
+		return fmt.Errorf("line %d: unknown option %s", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
