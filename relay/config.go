@@ -203,12 +203,12 @@ func (c *Config) validate() error {
 		checkPositive("limits.message_bytes", c.Limits.MessageBytes),
 		checkPositive("limits.chat_quota_bytes", c.Limits.ChatQuotaBytes),
 		checkPositive("limits.update_quota_bytes", c.Limits.UpdateQuotaBytes),
-		checkPositive("outbox.restart_grace", c.Outbox.RestartGrace),
-		checkPositive("retention.drain", c.Retention.Drain),
-		checkPositive("retention.chat", c.Retention.Chat),
-		checkPositive("retention.max", c.Retention.Max),
-		checkPositive("retention.idle_device", c.Retention.IdleDevice),
-		checkPositive("retention.idle_account", c.Retention.IdleAccount),
+		checkDuration("outbox.restart_grace", c.Outbox.RestartGrace),
+		checkDuration("retention.drain", c.Retention.Drain),
+		checkDuration("retention.chat", c.Retention.Chat),
+		checkDuration("retention.max", c.Retention.Max),
+		checkDuration("retention.idle_device", c.Retention.IdleDevice),
+		checkDuration("retention.idle_account", c.Retention.IdleAccount),
 	)
 }
 
@@ -219,6 +219,16 @@ func checkListenAddress(option, value string) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%s is %q, expected host:port: %w", option, value, err)
+	}
+	return nil
+}
+
+// checkDuration also catches a number without a unit, which go-toml reads as
+// nanoseconds.
+func checkDuration(option string, value Duration) error {
+	const minDuration = Duration(100 * time.Millisecond)
+	if value < minDuration {
+		return fmt.Errorf(`%s is %v, expected at least %v, written as text such as "90s" or "30d"`, option, value, minDuration)
 	}
 	return nil
 }

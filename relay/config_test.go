@@ -50,7 +50,7 @@ func TestInvalidConfigNamesTheCause(t *testing.T) {
 		"[listen]\nimap = ':99999'":   "listen.imap",
 		"[limits]\nmessage_bytes = 0": "limits.message_bytes is 0",
 		"[retention]\ndrain = '1w'":   `"1w" is not a duration`,
-		"[retention]\ndrain = 30":     `"30" is not a duration`,
+		"[retention]\ndrain = 30":     "retention.drain is 30ns",
 		"[retention]\ndrain = '-1h'":  "retention.drain is -1h",
 		"[tls":                        "line 2",
 	} {

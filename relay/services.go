@@ -36,7 +36,8 @@ type services struct {
 	drains    *drain.Service
 
 	cancel     context.CancelFunc
-	closers    []io.Closer
+	sockets    []net.Listener
+	servers    map[network.Service]protocolServer
 	goroutines sync.WaitGroup
 }
 
@@ -53,7 +54,7 @@ func (s *Server) startServices(ctx context.Context) (*services, error) {
 		return nil, err
 	}
 	// Every result handler is registered by the time that the servers exist.
-	servers := s.buildProtocolServers(set)
+	set.servers = s.buildProtocolServers(set)
 	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for name, run := range map[string]func(context.Context) error{
 		"retention": set.mailboxes.Run,
@@ -63,13 +64,13 @@ func (s *Server) startServices(ctx context.Context) (*services, error) {
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
-	for service, server := range servers {
+	for service, server := range set.servers {
 		socket := s.sockets[service].Attach()
 		// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
 		if service == network.IMAP || service == network.HTTPS {
 			socket = tls.NewListener(socket, s.tlsConfig)
 		}
-		set.closers = append(set.closers, server, socket)
+		set.sockets = append(set.sockets, socket)
 		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })
 	}
 	return set, nil
@@ -134,11 +135,14 @@ func (set *services) startGoroutine(ctx context.Context, logger *slog.Logger, na
 // stop drops all connections and waits for the background work to end.
 func (set *services) stop() error {
 	set.cancel()
-	var errs []error
-	for _, closer := range set.closers {
-		errs = append(errs, closer.Close())
+	for _, socket := range set.sockets {
+		socket.Close()
 	}
 	set.goroutines.Wait()
+	var errs []error
+	for _, server := range set.servers {
+		errs = append(errs, server.Close())
+	}
 	set.transport.Close()
 	return errors.Join(errs...)
 }

@@ -103,7 +103,7 @@ func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCoun
 		progress := newTracker(chunk)
 		progress.save(tx, announcement, chunkIndex)
 		payload := keyupdate.Payloads(content.Payloads).Select(chunk.SEIPDVersion)
-		message := s.buildEnvelope(progress.addresses, pgpmime.NewMessageID(), listKeyPackets(chunk), payload)
+		message := s.buildEnvelope(progress.listAddresses(), pgpmime.NewMessageID(), listKeyPackets(chunk), payload)
 		origin := queue.Origin{Kind: queue.KindAnnouncement, Reference: announcement.encodeReference(chunkIndex)}
 		if err := s.options.Queue.Enqueue(tx, message, origin); err != nil {
 			return err
