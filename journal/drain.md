@@ -1,0 +1,43 @@
+# The drain
+
+## Problem
+
+An old relay has to forward each message once, whether it was already in the
+mailbox or arrives later, across crashes, chains and loops. The choices below
+follow from counterexamples; none was decided by a measurement.
+
+## Backlog and new mail
+
+Each forwarding address has a UID range, fixed when the address is added. Mail in
+the range is the backlog: a timer enqueues 64 messages or 1 MiB per transaction
+and advances the cursor in the same transaction. Mail after the range is enqueued
+by the transaction that stores it. No message is in both sets.
+
+One cursor for everything would be simpler, and would keep the order. It costs a
+timer row, a cursor write and a second transaction per forwarded message, and in
+a mass move at least a sixth of all updates go to draining addresses. It is used
+only for a target on the same relay: there, forwarding inside the delivering
+transaction is recursive, and a chain of local accounts would copy a message once
+per account in a single transaction.
+
+The range is per address because of A to B to C with a dead B: C must get what B
+already got.
+
+## Loops
+
+| Option | Outcome |
+|---|---|
+| Hop count | Ends a loop, but five targets per hop multiply a message by 5 to the power of the limit |
+| `Delivered-To` fields | Ends a loop on each path, but the number of paths is still exponential, and each hop changes the message |
+| The mailbox's deduplication (chosen) | A mailbox that knows the message does not append it, so it does not forward it: at most one copy per edge |
+
+Deduplication also merges the two paths of A to B to C after A is pointed at C.
+
+## The relay's own copy
+
+The drain links a device that never acknowledges. The mailbox's one retention
+rule, that nothing is deleted while a linked device lacks it, then covers
+acknowledgements, IMAP expunges and expiry without a second mechanism.
+
+The address is retired only after its backlog is in the queue. Otherwise a relay
+that was down for the whole 30 days could retire first and forward nothing.
