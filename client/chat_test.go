@@ -1,0 +1,267 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/relay/relaytest"
+)
+
+// testDevice is a Client on a relaytest network that records its events.
+type testDevice struct {
+	*Client
+	t         *testing.T
+	relays    *relaytest.Network
+	directory string
+
+	mutex  sync.Mutex
+	events []Event
+}
+
+func (d *testDevice) buildOptions() Options {
+	return Options{Network: d.relays.Network(), OnEvent: func(event Event) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.events = append(d.events, event)
+	}}
+}
+
+func (d *testDevice) adoptClient(c *Client, err error) *testDevice {
+	d.t.Helper()
+	requireNoError(d.t, err)
+	d.Client = c
+	d.t.Cleanup(func() { requireNoError(d.t, c.Close()) })
+	return d
+}
+
+func createTestDevice(t *testing.T, relays *relaytest.Network, relayIndex int) *testDevice {
+	t.Helper()
+	d := &testDevice{t: t, relays: relays, directory: t.TempDir()}
+	return d.adoptClient(Create(t.Context(), d.directory, relays.Domain(relayIndex), d.buildOptions()))
+}
+
+// openSameProfile returns another handle on the profile, as a second process has.
+func (d *testDevice) openSameProfile() *testDevice {
+	d.t.Helper()
+	other := &testDevice{t: d.t, relays: d.relays, directory: d.directory}
+	return other.adoptClient(Open(d.directory, other.buildOptions()))
+}
+
+func (d *testDevice) importDevice(other *testDevice) {
+	d.t.Helper()
+	card, err := other.ExportContact()
+	requireNoError(d.t, err)
+	_, err = d.ImportContacts(bytes.NewReader(card))
+	requireNoError(d.t, err)
+}
+
+// startRun calls Run until the test ends, and returns once it is online.
+func (d *testDevice) startRun() {
+	d.t.Helper()
+	onlineCount := len(listEvents[MailboxOnline](d))
+	done := make(chan error)
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { done <- d.Run(ctx) }()
+	d.t.Cleanup(func() {
+		cancel()
+		requireNoError(d.t, <-done)
+	})
+	d.relays.WaitUntil("Run is online", func() bool { return len(listEvents[MailboxOnline](d)) > onlineCount })
+}
+
+func (d *testDevice) sendText(to *testDevice, text string, expected MessageState) {
+	d.t.Helper()
+	if message, err := d.Send(d.t.Context(), to.Fingerprint(), text); err != nil || message.State != expected {
+		d.t.Fatalf("Send = %+v, %v; expected state %s", message, err, expected)
+	}
+}
+
+// listInbox returns the sorted texts of the incoming messages.
+func (d *testDevice) listInbox() []string {
+	d.t.Helper()
+	messages, err := d.ListMessages(MessageQuery{IncomingOnly: true})
+	requireNoError(d.t, err)
+	var texts []string
+	for _, message := range messages {
+		texts = append(texts, message.Text)
+	}
+	slices.Sort(texts)
+	return texts
+}
+
+func (d *testDevice) syncAndExpectInbox(expected ...string) {
+	d.t.Helper()
+	d.relays.WaitUntilSettled()
+	requireNoError(d.t, d.Sync(d.t.Context()))
+	if actual := d.listInbox(); !slices.Equal(actual, expected) {
+		d.t.Fatalf("inbox = %q, expected %q", actual, expected)
+	}
+}
+
+func (d *testDevice) waitForInbox(expected ...string) {
+	d.t.Helper()
+	d.relays.WaitUntil(fmt.Sprintf("the inbox is %q", expected), func() bool { return slices.Equal(d.listInbox(), expected) })
+}
+
+func (d *testDevice) getFirstLogin() api.Credentials {
+	d.t.Helper()
+	mailboxes, err := readProfile(d.Client, (*store.Tx).ListMailboxes)
+	requireNoError(d.t, err)
+	return getCredentials(mailboxes[0])
+}
+
+func listEvents[Kind Event](d *testDevice) []Kind {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var matches []Kind
+	for _, event := range d.events {
+		if match, ok := event.(Kind); ok {
+			matches = append(matches, match)
+		}
+	}
+	return matches
+}
+
+// startChat returns users on the first two relays; the first knows the second.
+func startChat(t *testing.T, relayCount int) (relays *relaytest.Network, alice, bob *testDevice) {
+	t.Helper()
+	t.Parallel()
+	relays = relaytest.Start(t, relayCount, relaytest.Options{})
+	alice, bob = createTestDevice(t, relays, 0), createTestDevice(t, relays, 1)
+	alice.importDevice(bob)
+	return relays, alice, bob
+}
+
+func TestChatAcrossRelays(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	const text = "Grüße\n.\n\n-- \n  trailing space \n"
+	alice.sendText(bob, text, MessageStateSubmitted)
+	bob.syncAndExpectInbox(text)
+	bob.sendText(alice, "reply", MessageStateSubmitted)
+	alice.syncAndExpectInbox("reply")
+	if mails := relays.FetchMail(bob.getFirstLogin()); len(mails) != 0 {
+		t.Errorf("the relay keeps %d acknowledged mails", len(mails))
+	}
+}
+
+func TestCreateAndOpenReportTheirCause(t *testing.T) {
+	relays, alice, _ := startChat(t, 2)
+	if _, err := Create(t.Context(), alice.directory, relays.Domain(0), alice.buildOptions()); !errors.Is(err, ErrProfileExists) {
+		t.Errorf("Create on a profile returned %v", err)
+	}
+	relays.Stop(0)
+	directory := t.TempDir()
+	if _, err := Create(t.Context(), directory, relays.Domain(0), alice.buildOptions()); err == nil {
+		t.Error("Create on a stopped relay succeeded")
+	}
+	if _, err := Open(directory, Options{}); !errors.Is(err, ErrNoProfile) {
+		t.Errorf("Open returned %v", err)
+	}
+}
+
+func TestQueuedMessageSurvivesRelayOutage(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "1", MessageStateSubmitted)
+	relays.Restart(0)
+	alice.sendText(bob, "2", MessageStateSubmitted)
+	relays.Stop(0)
+	alice.sendText(bob, "3", MessageStateQueued)
+	if err := alice.Sync(t.Context()); err == nil {
+		t.Error("Sync succeeded without a relay")
+	}
+	relays.Restart(0)
+	requireNoError(t, alice.openSameProfile().Sync(t.Context()))
+	bob.syncAndExpectInbox("1", "2", "3")
+}
+
+func TestRunTakesUpWorkOfAnotherProcess(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	alice.startRun()
+	bob.startRun()
+	if err := alice.openSameProfile().Run(t.Context()); !errors.Is(err, ErrAlreadyRunning) {
+		t.Errorf("second Run returned %v", err)
+	}
+	_, err := alice.openSameProfile().QueueMessage(t.Context(), bob.Fingerprint(), "1")
+	requireNoError(t, err)
+	bob.waitForInbox("1")
+
+	moved, err := bob.openSameProfile().Move(t.Context(), relays.Domain(2), MoveOptions{Now: true})
+	requireNoError(t, err)
+	relays.WaitUntil("alice has the new address", func() bool {
+		contact, err := alice.GetContact(bob.Fingerprint())
+		return err == nil && contact.Version == moved.Version
+	})
+	relays.Stop(1)
+	alice.sendText(bob, "2", MessageStateSubmitted)
+	bob.waitForInbox("1", "2")
+}
+
+func TestRunReconnectsAndCoalescesAcknowledgements(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	bob.startRun()
+	relays.Restart(1)
+	alice.sendText(bob, "1", MessageStateSubmitted)
+	alice.sendText(bob, "2", MessageStateSubmitted)
+	bob.waitForInbox("1", "2")
+	if mails := relays.FetchMail(bob.getFirstLogin()); len(mails) != 2 {
+		t.Errorf("the relay has %d mails before the acknowledgement interval has passed", len(mails))
+	}
+	relays.Clock().Jump(acknowledgementInterval + time.Second)
+	relays.WaitUntil("the mail is acknowledged", func() bool { return len(relays.FetchMail(bob.getFirstLogin())) == 0 })
+}
+
+func TestConcurrentProcessesSubmitAndStoreEachMessageOnce(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	alice.startRun()
+	bob.startRun()
+	var expected []string
+	var commands sync.WaitGroup
+	for index := range 8 {
+		text := fmt.Sprint(index)
+		expected = append(expected, text)
+		sender, receiver := alice.openSameProfile(), bob.openSameProfile()
+		commands.Go(func() {
+			_, err := sender.Send(t.Context(), bob.Fingerprint(), text)
+			if err := errors.Join(err, receiver.Sync(t.Context())); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	commands.Wait()
+	bob.waitForInbox(expected...)
+	bob.syncAndExpectInbox(expected...)
+	progress, err := readProfile(bob.Client, func(tx *store.Tx) (store.MailboxProgress, error) {
+		mailboxes, listErr := tx.ListMailboxes()
+		if listErr != nil {
+			return store.MailboxProgress{}, listErr
+		}
+		progress, _, err := tx.GetMailboxProgress(mailboxes[0].Address)
+		return progress, err
+	})
+	if err != nil || int(progress.Stored.UID) != len(expected) {
+		t.Errorf("the mailbox received %d mails, expected %d (error: %v)", progress.Stored.UID, len(expected), err)
+	}
+}
+
+func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	alice.sendText(bob, "backlog", MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	_, err := bob.Move(t.Context(), relays.Domain(2), MoveOptions{Now: true})
+	requireNoError(t, err)
+	alice.sendText(bob, "late", MessageStateSubmitted)
+	bob.syncAndExpectInbox("backlog", "late")
+	if fetchedCount, storedCount := len(listEvents[MessageFetched](bob)), len(listEvents[MessageStored](bob)); fetchedCount < 4 || storedCount != 2 {
+		t.Errorf("fetched %d mails and stored %d messages, expected both copies of each and 2", fetchedCount, storedCount)
+	}
+	relays.Stop(1)
+	requireNoError(t, bob.Sync(t.Context()))
+}
