@@ -68,7 +68,7 @@ func TestIdentityAndCertificateMatchVectors(t *testing.T) {
 	user := certtest.NewUser(t, "alice@relay1.test")
 	actual := fmt.Sprintf("%s %x %x", user.Identity.Fingerprint(), sha256.Sum256(user.Certificate.Bytes()), user.Identity.DeriveSecret("label"))
 	const expected = "192703AF2605A62C38B2170C4D2F9EE14A645ED6 " +
-		"409fd632c549777689a77b689a2827a8ca6108eb16ff476a354b09bd65985931 " +
+		"d71bf7c8829cacc9a61794fabdc57e0dfa0f74dcc82f62fa0bdbe82cbad7b3ac " +
 		"5cbb97c816161c8f87859fa7834385403227208a56aa1df515a19e271686d4cd"
 	if actual != expected {
 		t.Errorf("fingerprint, certificate digest and secret are %s", actual)

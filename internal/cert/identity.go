@@ -232,7 +232,10 @@ func (i *Identity) newSelfSignature(kind packet.SignatureType, creationTime uint
 	result.FlagsValid, result.FlagCertify, result.FlagSign = true, true, true
 	result.SEIPDv1, result.SEIPDv2 = true, true
 	if kind != packet.SigTypeDirectSignature {
-		// Only GnuPG needs the preference, and it reads the User ID's signature.
+		// Only GnuPG needs preferences, and it reads the User ID's signature.
+		// Without them it falls back to Triple-DES and SHA-1.
+		const hashSHA256 = 8
+		result.PreferredHash = []uint8{hashSHA256}
 		result.PreferredSymmetric = []uint8{uint8(packet.CipherAES128), uint8(packet.CipherAES256)}
 	}
 	return result

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"mime"
 	"net/mail"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,24 @@ const (
 	maxPartCount       = 200
 	maxPartDepth       = 10
 )
+
+// Delta Chat hides everything after a line that starts with "--", as a mail
+// footer, unless a zero-width space separates the hyphens. Adding and removing
+// exactly one such space keeps every text intact.
+var (
+	footerMark        = regexp.MustCompile("(?m)^-(\u200B*-)")
+	escapedFooterMark = regexp.MustCompile("(?m)^-\u200B(\u200B*-)")
+)
+
+func encodeText(text string) []byte {
+	text = footerMark.ReplaceAllString(strings.ReplaceAll(text, "\r\n", "\n"), "-\u200B${1}")
+	return []byte(strings.ReplaceAll(text, "\n", "\r\n"))
+}
+
+func decodeText(data []byte) string {
+	text := strings.ToValidUTF8(strings.ReplaceAll(string(data), "\r\n", "\n"), "\uFFFD")
+	return escapedFooterMark.ReplaceAllString(text, "-${1}")
+}
 
 // Message is the content of a chat message. All of it is encrypted and signed;
 // From, MessageID and Date are repeated in cleartext.
@@ -111,7 +130,7 @@ func (m Message) buildHeader() (gomessage.Header, error) {
 func (m Message) writeEntity(output io.Writer, header gomessage.Header) error {
 	// These parameters declare that the inner header replaces the outer one (RFC 9788).
 	parameters := map[string]string{"hp": "cipher", "protected-headers": "v1"}
-	text := []byte(strings.ReplaceAll(strings.ReplaceAll(m.Text, "\r\n", "\n"), "\n", "\r\n"))
+	text := encodeText(m.Text)
 	createRoot := func(root gomessage.Header) (*gomessage.Writer, error) { return gomessage.CreateWriter(output, root) }
 	if len(m.Attachments) == 0 {
 		parameters["charset"] = "utf-8"
@@ -220,7 +239,7 @@ func (r *bodyReader) readLeaf(entity *gomessage.Entity) error {
 		r.message.Attachments = append(r.message.Attachments, Attachment{FileName: fileName, MediaType: mediaType, Data: data})
 	case mediaType == "text/plain" && !r.hasText:
 		r.hasText = true
-		r.message.Text = strings.ToValidUTF8(strings.ReplaceAll(string(data), "\r\n", "\n"), "\uFFFD")
+		r.message.Text = decodeText(data)
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func TestMessageRoundTrip(t *testing.T) {
 	_, version1Only := certtest.NewPlainKey(t, "dave@mail.test")
 	rapid.Check(t, func(t *rapid.T) {
 		message := f.message
-		message.Text = strings.ReplaceAll(rapid.String().Draw(t, "text"), "\r", "")
+		message.Text = strings.ReplaceAll(rapid.OneOf(rapid.String(), rapid.StringOf(rapid.RuneFrom([]rune("-\n\u200B ")))).Draw(t, "text"), "\r", "")
 		message.FromName = rapid.SampledFrom([]string{"", "Alice", `Älice, "A." <a@b>`}).Draw(t, "name")
 		message.Headers = map[string]string{"chat-group-name": rapid.SampledFrom([]string{"Team", "Grüße", "a\r\nAutocrypt: b"}).Draw(t, "group_name")}
 		if rapid.Bool().Draw(t, "has_attachment") {

@@ -1,0 +1,154 @@
+package interop
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/vcard"
+	"example.org/vostok/relay/relaytest"
+)
+
+// findProgram returns the absolute path of an external program.
+func findProgram(t *testing.T, name, variable string) string {
+	t.Helper()
+	if configured := os.Getenv(variable); configured != "" {
+		path, err := exec.LookPath(configured)
+		if err != nil {
+			t.Fatalf("%s: %v", variable, err)
+		}
+		return path
+	}
+	installed, err := filepath.Abs(filepath.Join("..", "..", ".cache", "bin", name))
+	requireNoError(t, err)
+	for _, candidate := range []string{installed, name} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return path
+		}
+	}
+	stopTest := t.Skipf
+	if os.Getenv("CI") == "true" {
+		stopTest = t.Fatalf
+	}
+	stopTest("%s is not installed: run .ci/install-interop, or set %s to its path", name, variable)
+	return ""
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func parseCard(t *testing.T, text []byte) vcard.Card {
+	t.Helper()
+	cards, cardErrors, err := vcard.Parse(bytes.NewReader(text))
+	if len(cards) != 1 {
+		t.Fatalf("parse %s: %v, %v", text, cardErrors, err)
+	}
+	return cards[0]
+}
+
+// vostokUser is a Vostok client whose methods fail the test on error.
+type vostokUser struct {
+	*client.Client
+	t      *testing.T
+	relays *relaytest.Network
+}
+
+func newVostokUser(t *testing.T, relays *relaytest.Network, relayIndex int, name string) vostokUser {
+	t.Helper()
+	device, err := client.Create(t.Context(), filepath.Join(t.TempDir(), "profile"), relays.Domain(relayIndex), client.Options{
+		Name: name, Network: relays.Network(),
+		OnEvent: func(event client.Event) {
+			if fetched, isFetched := event.(client.MessageFetched); isFetched && fetched.Err != nil {
+				t.Logf("%s could not use a mail: %v", name, fetched.Err)
+			}
+		},
+	})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, device.Close()) })
+	return vostokUser{Client: device, t: t, relays: relays}
+}
+
+func (u vostokUser) exportCard() []byte {
+	u.t.Helper()
+	card, err := u.ExportContact()
+	requireNoError(u.t, err)
+	return card
+}
+
+func (u vostokUser) importCard(card []byte) client.Fingerprint {
+	u.t.Helper()
+	result, err := u.ImportContacts(bytes.NewReader(card))
+	if err != nil || len(result.Contacts) != 1 {
+		u.t.Fatalf("import %s: %v, %v", card, result.Rejected, err)
+	}
+	return result.Contacts[0].Fingerprint
+}
+
+func (u vostokUser) sendText(contact client.Fingerprint, text string) {
+	u.t.Helper()
+	message, err := u.Send(u.t.Context(), contact, text)
+	if err != nil || message.State != client.MessageStateSubmitted {
+		u.t.Fatalf("send %q: state %v, error %v", text, message.State, err)
+	}
+}
+
+// moveNow moves to a relay, and returns when the updates are in the mailboxes.
+func (u vostokUser) moveNow(relayIndex int) client.ChangeResult {
+	u.t.Helper()
+	result, err := u.Move(u.t.Context(), u.relays.Domain(relayIndex), client.MoveOptions{Now: true})
+	if err != nil || result.State != client.ChangeStateQueued {
+		u.t.Fatalf("move: result %+v, error %v", result, err)
+	}
+	u.relays.WaitUntilSettled()
+	return result
+}
+
+// listTexts syncs, and returns the texts of the incoming messages.
+func (u vostokUser) listTexts() []string {
+	u.t.Helper()
+	requireNoError(u.t, u.Sync(u.t.Context()))
+	messages, err := u.ListMessages(client.MessageQuery{IncomingOnly: true})
+	requireNoError(u.t, err)
+	var texts []string
+	for _, message := range messages {
+		texts = append(texts, message.Text)
+	}
+	return texts
+}
+
+// waitForTexts waits until the incoming messages are exactly expected.
+func (u vostokUser) waitForTexts(expected ...string) {
+	u.t.Helper()
+	waitForTexts(u.t, u.relays, "Vostok", u.listTexts, expected)
+}
+
+func waitForTexts(t *testing.T, relays *relaytest.Network, receiver string, listTexts func() []string, expected []string) {
+	t.Helper()
+	var actual []string
+	relays.WaitUntil(receiver+" has received "+expected[len(expected)-1], func() bool {
+		actual = listTexts()
+		return len(actual) >= len(expected)
+	})
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("%s received %q, expected %q", receiver, actual, expected)
+	}
+}
+
+func (u vostokUser) waitForAddresses(contact client.Fingerprint, expected ...address.Address) {
+	u.t.Helper()
+	u.relays.WaitUntil("Vostok has stored the new relay list", func() bool {
+		requireNoError(u.t, u.Sync(u.t.Context()))
+		stored, err := u.GetContact(contact)
+		requireNoError(u.t, err)
+		return slices.Equal(stored.Addresses, expected)
+	})
+}
