@@ -8,12 +8,11 @@ package imapd
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
@@ -45,7 +44,7 @@ type Server struct {
 	protocol     *imapserver.Server
 	ctx          context.Context
 	cancel       context.CancelFunc
-	closed       atomic.Bool
+	serving      sync.RWMutex // read-locked by each Serve
 }
 
 // New returns a Server.
@@ -61,7 +60,6 @@ func New(dependencies Dependencies) *Server {
 		// connection.
 		InsecureAuth: true,
 		NewSession: func(conn *imapserver.Conn) (imapserver.Session, *imapserver.GreetingData, error) {
-			// The library's Close misses a connection that it has just accepted.
 			stopCloser := context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 			return &session{Dependencies: &server.dependencies, ctx: ctx, stopCloser: stopCloser}, nil, nil
 		},
@@ -73,23 +71,20 @@ func New(dependencies Dependencies) *Server {
 // then returns nil. The listener must provide TLS: passwords are accepted on
 // every connection.
 func (s *Server) Serve(listener net.Listener) error {
+	s.serving.RLock()
+	defer s.serving.RUnlock()
 	stopCloser := context.AfterFunc(s.ctx, func() { listener.Close() })
 	defer stopCloser()
-	if err := s.protocol.Serve(listener); s.ctx.Err() == nil {
-		return err
-	}
-	return nil
+	return s.protocol.Serve(listener)
 }
 
-// Close closes all listeners and connections. A second call does nothing.
+// Close closes all listeners and connections, and waits for Serve to return. It
+// does not use the library's Close, which races with a Serve or a connection
+// that has just started.
 func (s *Server) Close() error {
-	if s.closed.Swap(true) {
-		return nil
-	}
 	s.cancel()
-	if err := s.protocol.Close(); !errors.Is(err, net.ErrClosed) {
-		return err
-	}
+	s.serving.Lock()
+	defer s.serving.Unlock()
 	return nil
 }
 
