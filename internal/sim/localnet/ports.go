@@ -12,7 +12,7 @@ import (
 // could take the port of a killed relay before its restart.
 const (
 	firstPort = 10240
-	portLimit = 32768
+	portLimit = 28000
 )
 
 // The offsets within a block of ports.

@@ -1,0 +1,134 @@
+package localnet
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/relay"
+)
+
+var executable string
+
+func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func createNetwork(t *testing.T) *Network {
+	t.Helper()
+	n, err := Create(t.Context(), Options{Directory: t.TempDir(), Executable: executable, Domains: ListDomains(2)})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, n.Stop(t.Context())) })
+	return n
+}
+
+// runSMTPSession returns the number of bytes in a short session.
+func runSMTPSession(t *testing.T, networkFile, domain string) int64 {
+	t.Helper()
+	local, err := network.Load(networkFile)
+	requireNoError(t, err)
+	connection, err := local.Dial(t.Context(), domain, network.SMTP)
+	requireNoError(t, err)
+	defer connection.Close()
+	sent, err := io.WriteString(connection, "QUIT\r\n")
+	requireNoError(t, err)
+	received, err := io.ReadAll(connection)
+	requireNoError(t, err)
+	return int64(sent + len(received))
+}
+
+func TestUsageCountsFederationAndSurvivesRestart(t *testing.T) {
+	n := createNetwork(t)
+	requireNoError(t, n.Start(t.Context()))
+	runSMTPSession(t, n.NetworkFile(), "relay1.test") // Clients bypass the proxies.
+	expectedBytes := runSMTPSession(t, filepath.Join(n.options.Directory, federationFileName), "relay2.test")
+	before, err := n.MeasureUsage()
+	requireNoError(t, err)
+	if before.FederationBytes != expectedBytes || before.CPUSeconds <= 0 || before.PeakMemoryBytes < 1<<20 {
+		t.Errorf("usage is %+v, expected %d federation bytes, CPU time and memory", before, expectedBytes)
+	}
+
+	requireNoError(t, n.Kill("relay1.test"))
+	requireNoError(t, n.WaitUntilSettled(t.Context()))
+	requireNoError(t, n.Restart(t.Context(), "relay1.test"))
+	runSMTPSession(t, n.NetworkFile(), "relay1.test")
+	after, err := n.MeasureUsage()
+	if err != nil || after.CPUSeconds <= before.CPUSeconds {
+		t.Errorf("CPU time went from %g s to %g s across a restart; error %v", before.CPUSeconds, after.CPUSeconds, err)
+	}
+}
+
+func TestFailedStartQuotesTheLog(t *testing.T) {
+	n := createNetwork(t)
+	n.nodes[1].directory = t.TempDir()
+	if err := n.Start(t.Context()); err == nil || !strings.Contains(err.Error(), relay.ConfigFileName) {
+		t.Errorf("error is %v, expected it to name %s", err, relay.ConfigFileName)
+	}
+}
+
+func TestUnexpectedExitIsAnError(t *testing.T) {
+	n := createNetwork(t)
+	requireNoError(t, n.Start(t.Context()))
+	requireNoError(t, n.nodes[0].process.Load().command.Process.Kill())
+	<-n.WatchExit("relay1.test")
+	for _, err := range []error{n.WaitUntilSettled(t.Context()), n.Stop(t.Context())} {
+		if err == nil || !strings.Contains(err.Error(), "relay1.test") {
+			t.Errorf("error is %v, expected it to name relay1.test", err)
+		}
+	}
+}
+
+func TestReservedPortsAreSkipped(t *testing.T) {
+	blocks, err := reservePorts(1)
+	requireNoError(t, err)
+	defer blocks[0].release()
+	if _, isFree := reserveBlock(blocks[0].base); isFree {
+		t.Errorf("block %d was reserved twice", blocks[0].base)
+	}
+}
+
+func TestProxyForwardsLargeStreamAndHalfClose(t *testing.T) {
+	target, err := net.Listen("tcp", formatLoopback(0))
+	requireNoError(t, err)
+	defer target.Close()
+	go func() {
+		if connection, err := target.Accept(); err == nil {
+			received, _ := io.ReadAll(connection) // The comparison below reports any failure.
+			_, _ = connection.Write(received)
+			connection.Close()
+		}
+	}()
+	blocks, err := reservePorts(1)
+	requireNoError(t, err)
+	defer blocks[0].release()
+	proxy, err := startProxy(executable)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, proxy.stop()) }()
+	listen := formatLoopback(blocks[0].base + proxySMTPOffset)
+	_, err = proxy.call(proxyRequest{Routes: []route{{Listen: listen, Target: target.Addr().String()}}})
+	requireNoError(t, err)
+
+	connection, err := net.Dial("tcp", listen)
+	requireNoError(t, err)
+	defer connection.Close()
+	expected := bytes.Repeat([]byte("0123456789"), 300_000)
+	_, err = connection.Write(expected)
+	requireNoError(t, err)
+	requireNoError(t, connection.(*net.TCPConn).CloseWrite())
+	actual, err := io.ReadAll(connection)
+	requireNoError(t, err)
+	response, err := proxy.call(proxyRequest{})
+	if err != nil || !bytes.Equal(actual, expected) || response.ForwardedBytes != int64(2*len(expected)) {
+		t.Errorf("received %d of %d bytes, counted %d; error %v", len(actual), len(expected), response.ForwardedBytes, err)
+	}
+}

@@ -1,0 +1,147 @@
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/vostok/internal/sim/check"
+)
+
+func makeHost(index, hostCount int) Host {
+	summary := check.NewSummary()
+	summary.ContactDeliveries = 1000
+	summary.Promises.Reach.Checked = 1000
+	summary.FaultsFired["kill"] = 1
+	return Host{
+		Run: Run{Scenario: "<flood>", Seed: 1, HostCount: hostCount, TimeScale: 1}, Index: index, Check: summary,
+		Usage: Usage{WindowSeconds: 10, RelayCPUSeconds: 2, FederationBytes: 5000},
+	}
+}
+
+// mergeHosts saves each host in a subdirectory of its own.
+func mergeHosts(t *testing.T, hosts ...Host) (*Report, error) {
+	t.Helper()
+	directory := t.TempDir()
+	for index, host := range hosts {
+		if err := WriteHost(filepath.Join(directory, fmt.Sprint(index)), host); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return Merge(directory)
+}
+
+func writeReport(t *testing.T, hosts ...Host) (encoded []byte, page string) {
+	t.Helper()
+	report, err := mergeHosts(t, hosts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory := t.TempDir()
+	if err := report.Write(directory); err != nil {
+		t.Fatal(err)
+	}
+	encoded, jsonErr := os.ReadFile(filepath.Join(directory, "report.json"))
+	html, htmlErr := os.ReadFile(filepath.Join(directory, "report.html"))
+	if jsonErr != nil || htmlErr != nil {
+		t.Fatal(jsonErr, htmlErr)
+	}
+	return encoded, string(html)
+}
+
+func TestReportHasTheDocumentedFields(t *testing.T) {
+	encoded, page := writeReport(t, makeHost(0, 2), makeHost(1, 2))
+	var document any
+	if err := json.Unmarshal(encoded, &document); err != nil {
+		t.Fatal(err)
+	}
+	for path, expected := range map[string]any{
+		"passed": true, "contact_deliveries": 2000.0, "relay_cpu_seconds": 4.0, "federation_bytes": 10000.0,
+		"deliveries_per_relay_cpu_second": 500.0, "deliveries_per_second": 200.0, "faults_fired.kill": 2.0,
+		"promises.reach.checked": 2000.0, "promises.no_regression.violations": 0.0, "promises.drain.violations": 0.0,
+		"promises.budget.violations": 0.0, "promises.privacy.checked": 0.0,
+		"save_to_applied_seconds.p50": 0.0, "release_to_applied_seconds.p99": 0.0, "chat_latency_seconds.max": 0.0,
+	} {
+		actual := document
+		for name := range strings.SplitSeq(path, ".") {
+			object, _ := actual.(map[string]any)
+			actual = object[name]
+		}
+		if actual != expected {
+			t.Errorf("%s is %v, expected %v", path, actual, expected)
+		}
+	}
+	if strings.Contains(page, "<flood>") || !strings.Contains(page, "&lt;flood&gt;") {
+		t.Error("report.html does not escape the scenario name")
+	}
+}
+
+func TestUnfinishedLatencySurvivesJSON(t *testing.T) {
+	host := makeHost(0, 1)
+	host.Check.ChatLatency.Unfinished = 1
+	encoded, _ := writeReport(t, host)
+	var report Report
+	if err := json.Unmarshal(encoded, &report); err != nil || !math.IsInf(float64(report.ChatLatency.Max), 1) {
+		t.Errorf("maximum is %v, expected infinity; error %v", report.ChatLatency.Max, err)
+	}
+}
+
+func TestMissingHostFailsTheReport(t *testing.T) {
+	report, err := mergeHosts(t, makeHost(0, 3), makeHost(2, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Passed || report.Err() == nil || !slices.Equal(report.MissingHosts, []int{1}) {
+		t.Errorf("passed is %t with missing hosts %v, expected a failure for host 1", report.Passed, report.MissingHosts)
+	}
+}
+
+func TestViolationOrHostErrorFailsTheReport(t *testing.T) {
+	violated, failed := makeHost(0, 1), makeHost(0, 1)
+	violated.Check.Promises.Drain.Violations = 1
+	failed.Errors = []string{"a client process exited"}
+	for expected, host := range map[string]Host{"violations of drain: 1": violated, "host 0: a client process exited": failed} {
+		report, err := mergeHosts(t, host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var text strings.Builder
+		report.Print(&text)
+		if report.Passed || !strings.Contains(text.String(), "Failed: "+expected) {
+			t.Errorf("passed is %t, expected the failure %q in:\n%s", report.Passed, expected, &text)
+		}
+	}
+}
+
+func TestInconsistentHostsAreRefused(t *testing.T) {
+	otherSeed := makeHost(1, 2)
+	otherSeed.Run.Seed++
+	for expected, second := range map[string]Host{"appears twice": makeHost(0, 2), "seed 2": otherSeed} {
+		if _, err := mergeHosts(t, makeHost(0, 2), second); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func FuzzParseHost(f *testing.F) {
+	f.Add([]byte(`{"version":1,"run":{"host_count":1},"check":{"chat_latency":{"buckets":{"3":1}},"counters":{"chunks":2}}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		host, err := parseHost(data)
+		if err != nil {
+			return
+		}
+		total := check.NewSummary()
+		total.Merge(host.Check)
+		total.Settle()
+		var report Report
+		report.setResults(total)
+		if _, err := report.renderHTML(); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

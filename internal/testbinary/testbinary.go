@@ -1,0 +1,29 @@
+// Package testbinary builds the vostok command for tests that start real processes.
+package testbinary
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// Run builds the command, stores its path in executable, and runs the tests.
+// Call it from TestMain.
+func Run(m *testing.M, executable *string) {
+	directory, err := os.MkdirTemp("", "vostok-binary-")
+	if err == nil {
+		*executable = filepath.Join(directory, "vostok")
+		build := exec.Command("go", "build", "-buildvcs=false", "-o", *executable, "example.org/vostok/cmd/vostok")
+		build.Stderr = os.Stderr
+		if err = build.Run(); err == nil {
+			m.Run()
+		}
+		_ = os.RemoveAll(directory) // A leftover temporary directory fails no test.
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "build vostok:", err)
+		os.Exit(1)
+	}
+}
