@@ -1,6 +1,6 @@
 // Package check judges the five promises from the history of a simulated run.
 //
-// Each host calls [CheckHost] on the history of its own users and gets a
+// Each host calls [SummarizeHost] on the history of its own users and gets a
 // [Summary] whose size does not depend on the size of the run. [Summary.Merge]
 // adds the summaries of all hosts in any order, and [Summary.Settle] then
 // judges the deliveries that crossed hosts. No host needs another's history.
@@ -78,8 +78,8 @@ func New(plan Plan, options Options) *Checker {
 	}
 }
 
-// CheckHost checks the history files in directory.
-func CheckHost(directory string, plan Plan, options Options) (*Summary, error) {
+// SummarizeHost checks the history files in directory.
+func SummarizeHost(directory string, plan Plan, options Options) (*Summary, error) {
 	checker := New(plan, options)
 	if err := history.ReadDirectory(directory, checker.Add); err != nil {
 		return nil, err

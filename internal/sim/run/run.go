@@ -136,7 +136,7 @@ func (r *runner) execute(ctx context.Context, reportDirectory string) (*report.R
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
 	hold := r.settings.Scenario.Timers.Hold.Duration
 	var err error
-	r.result.Check, err = check.CheckHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings.Partition},
+	r.result.Check, err = check.SummarizeHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings.Partition},
 		check.Options{Hold: hold, BurstWindow: hold * 10 / 12})
 	if err != nil {
 		return nil, err
