@@ -144,6 +144,9 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 	recipient := h.newRecipient(user, identity, addresses)
 	var events []history.Event
 	for _, account := range accounts {
+		if h.users.IsStopped(account.Address.Domain()) {
+			continue
+		}
 		err := h.scanMailbox(ctx, account, func(mail fetchedMail) {
 			if event, isUpdate := h.inspectMail(user, recipient, mail); isUpdate {
 				event.Flags |= history.Audited

@@ -188,11 +188,13 @@ func (d *device) sendMessage(ctx context.Context, message population.Message) er
 	return nil
 }
 
-// syncUntilComplete repeats Sync until it succeeds or ctx ends.
+// syncUntilComplete repeats Sync until it succeeds or ctx ends. A user who keeps
+// an address on a stopped relay cannot succeed, and gets one attempt.
 func (d *device) syncUntilComplete(ctx context.Context) error {
+	isStopped := func(own client.Address) bool { return d.host.users.IsStopped(own.Domain()) }
 	for attempt := 0; ; attempt++ {
 		err := d.client.Sync(ctx)
-		if err == nil {
+		if err == nil || slices.ContainsFunc(d.getOwnList().Addresses, isStopped) {
 			return nil
 		}
 		d.host.logger.Warn("sync failed and will be retried", "user", d.user, "error", err)

@@ -31,6 +31,19 @@ type Change struct {
 // IsMover reports whether the user has at least one change.
 func (p *Population) IsMover(user int) bool { return len(p.ListChanges(user)) > 0 }
 
+// IsReachable reports whether the user ends the run with an address on a
+// running relay.
+func (p *Population) IsReachable(user int) bool {
+	if len(p.stopTimes) == 0 {
+		return true
+	}
+	relays := p.appendInitialRelays(nil, user)
+	if changes := p.ListChanges(user); len(changes) > 0 {
+		relays = changes[len(changes)-1].Relays
+	}
+	return slices.ContainsFunc(relays, func(relay int) bool { return !p.IsStopped(FormatRelayDomain(relay)) })
+}
+
 // ListChanges returns the user's changes in order of time.
 func (p *Population) ListChanges(user int) []Change {
 	var changes []Change
@@ -102,7 +115,10 @@ func (p *Population) planChange(wave *scenario.Wave, action scenario.Action, rel
 }
 
 func (p *Population) pickDestination(wave *scenario.Wave, relays []int, random *rand.Rand) (relay int, found bool) {
-	isAllowed := func(relay int) bool { return relay != wave.Relay && !slices.Contains(relays, relay) }
+	isAllowed := func(relay int) bool {
+		stopTime, stops := p.stopTimes[FormatRelayDomain(relay)]
+		return relay != wave.Relay && !slices.Contains(relays, relay) && (!stops || stopTime > wave.GetEnd())
+	}
 	prefersPopular := random.Float64() < wave.PopularShare
 	for range destinationAttempts {
 		if prefersPopular {

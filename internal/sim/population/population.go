@@ -12,6 +12,7 @@ import (
 	"math"
 	"sort"
 	"sync"
+	"time"
 
 	"example.org/vostok/internal/sim/scenario"
 )
@@ -26,6 +27,8 @@ type Population struct {
 	// addressShifts[i] is added to a user's index to get the position of the
 	// user's address i.
 	addressShifts [scenario.MaxAddressCount]int
+	// stopTimes maps the domain of each relay that stops permanently to the time.
+	stopTimes map[string]time.Duration
 	// ageLimits caches getAgeLimit for users with more contacts than fit into
 	// an announcement.
 	ageLimits sync.Map
@@ -34,7 +37,12 @@ type Population struct {
 // New returns the population of a validated scenario. Its time and memory do
 // not depend on the number of accounts.
 func New(settings *scenario.Scenario) *Population {
-	p := &Population{scenario: settings, source: source{settings.Seed}}
+	p := &Population{scenario: settings, source: source{settings.Seed}, stopTimes: map[string]time.Duration{}}
+	for _, wave := range settings.Waves {
+		if wave.StopAt.Duration > 0 {
+			p.stopTimes[FormatRelayDomain(wave.Relay)] = wave.StopAt.Duration
+		}
+	}
 	p.graph = newGraph(settings.Contacts, settings.Accounts.Count, p.source.newGenerator(purposeGraph, 0, 0))
 	p.relayBounds = computeRelayBounds(settings.Relays, settings.Accounts.Count)
 	for index := 1; index < len(p.addressShifts); index++ {
@@ -82,6 +90,16 @@ func (p *Population) IsOnline(user int) bool {
 // IsAuditedByClient reports whether the user returns with a real client after the run.
 func (p *Population) IsAuditedByClient(user int) bool {
 	return p.source.drawUniform(purposeAudit, user, 0) < p.scenario.Audit.ApplyShare
+}
+
+// GetStopTimes maps the domain of each relay that stops permanently to the time
+// at which it does. The caller must not modify the result.
+func (p *Population) GetStopTimes() map[string]time.Duration { return p.stopTimes }
+
+// IsStopped reports whether the relay at domain is gone at the end of the run.
+func (p *Population) IsStopped(domain string) bool {
+	_, stops := p.stopTimes[domain]
+	return stops
 }
 
 // findRelay returns the relay that holds a position.

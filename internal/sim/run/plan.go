@@ -15,7 +15,7 @@ type plan struct {
 
 func (p plan) IsLocal(user uint32) bool { return p.partition.Contains(int(user)) }
 
-func (p plan) IsReachable(uint32) bool { return true }
+func (p plan) IsReachable(user uint32) bool { return p.users.IsReachable(int(user)) }
 
 func (p plan) HasContact(user, peer uint32) bool { return p.users.AreContacts(int(user), int(peer)) }
 

@@ -30,6 +30,8 @@ type Progress struct {
 	Elapsed time.Duration
 	// Expected holds the counts of a complete run, and Actual those so far.
 	Expected, Actual host.Counts
+	// StoppedRelays are the domains of the relays that have shut down.
+	StoppedRelays []string
 }
 
 // String describes the phase and the counts that it advances.
@@ -55,15 +57,22 @@ type progressTracker struct {
 	started    time.Time
 	expected   host.Counts
 
-	mutex   sync.Mutex
-	phase   Phase
-	sources []func() host.Counts
+	mutex         sync.Mutex
+	phase         Phase
+	sources       []func() host.Counts
+	stoppedRelays []string
 }
 
 func (t *progressTracker) addSource(getCounts func() host.Counts) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sources = append(t.sources, getCounts)
+}
+
+func (t *progressTracker) addStoppedRelay(domain string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.stoppedRelays = append(t.stoppedRelays, domain)
 }
 
 // enterPhase reports the final counts of the last phase, and then the new one.
@@ -81,7 +90,7 @@ func (t *progressTracker) report() {
 	if t.onProgress == nil || t.phase == "" {
 		return
 	}
-	progress := Progress{Phase: t.phase, Elapsed: time.Since(t.started), Expected: t.expected}
+	progress := Progress{Phase: t.phase, Elapsed: time.Since(t.started), Expected: t.expected, StoppedRelays: t.stoppedRelays}
 	for _, getCounts := range t.sources {
 		progress.Actual.Add(getCounts())
 	}

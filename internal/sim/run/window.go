@@ -45,6 +45,15 @@ func (r *runner) runWindow(ctx context.Context) error {
 		before, err = r.relays.MeasureUsage()
 		return err
 	})
+	for domain, stopTime := range r.users.GetStopTimes() {
+		group.Go(func() error {
+			if err := r.clock.WaitUntil(groupContext, r.start.Add(stopTime), nil); err != nil {
+				return err
+			}
+			r.progress.addStoppedRelay(domain)
+			return r.relays.Kill(domain)
+		})
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}

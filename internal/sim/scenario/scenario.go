@@ -108,6 +108,8 @@ type Wave struct {
 	PopularRelays []int   `toml:"popular_relays"`
 	// StayOnline is how long an offline user's device runs after a change.
 	StayOnline Duration `toml:"stay_online"`
+	// StopAt, if positive, is when the relay's process ends permanently.
+	StopAt Duration `toml:"stop_at"`
 	// Bursts are the sequences of changes that a user picks from. The default
 	// is a single move.
 	Bursts []Burst `toml:"bursts"`
@@ -195,7 +197,7 @@ func (w Wave) GetEnd() time.Duration {
 func (s *Scenario) GetEnd() time.Duration {
 	end := max(s.Chat.Start.Duration+s.Chat.Duration.Duration, s.Chat.LateWriteAt.Duration)
 	for _, wave := range s.Waves {
-		end = max(end, wave.GetEnd()+wave.StayOnline.Duration)
+		end = max(end, wave.GetEnd()+wave.StayOnline.Duration, wave.StopAt.Duration)
 	}
 	return end
 }

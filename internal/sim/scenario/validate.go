@@ -132,6 +132,7 @@ func (s *Scenario) validateWave(v *validator, index int) {
 	v.requireShare(key+".share", wave.Share)
 	v.requireDuration(key+".start", wave.Start)
 	v.requireDuration(key+".duration", wave.Duration)
+	v.requireDuration(key+".stop_at", wave.StopAt)
 	v.requireDuration(key+".stay_online", wave.StayOnline)
 	v.require(index == 0 || wave.Start.Duration >= s.Waves[index-1].Start.Duration,
 		"%s.start is %v, which is before the start of the previous wave", key, wave.Start)
