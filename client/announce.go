@@ -129,6 +129,10 @@ func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (res
 	case announce.ActionReadRecipients:
 		e.recipients, err = e.client.readRecipients(ctx, &e.account)
 		result.Digest = e.recipients.digest
+	case announce.ActionSyncRecord:
+		for _, host := range step.Hosts {
+			result.Copies = append(result.Copies, announce.CopyResult{Host: host, Err: api.ErrUnsupported})
+		}
 	case announce.ActionProbe:
 		_, result.Err = relays.CreateAccount(ctx, step.Login)
 	case announce.ActionObserve:

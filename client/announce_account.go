@@ -112,7 +112,7 @@ func (c *Client) initializeAccount(tx *store.Tx, mailboxes []store.Mailbox, vers
 		logins = append(logins, getCredentials(mailbox))
 	}
 	created := time.Unix(int64(version), 0)
-	state, err := account.New(logins, created)
+	state, err := account.New(logins, nil, created)
 	if err != nil {
 		return err
 	}

@@ -146,6 +146,8 @@ type AnnouncementStatus struct {
 	Delivered int `json:"delivered"`
 	Pending   int `json:"pending"`
 	Refused   int `json:"refused"`
+	// Served means what the receipt means: every address has had an attempt.
+	Served bool `json:"served,omitempty"`
 
 	// Chunks is set for DetailChunks, while held.
 	Chunks []Chunk `json:"chunks,omitempty"`

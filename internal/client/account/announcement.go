@@ -2,13 +2,18 @@ package account
 
 import (
 	"cmp"
+	"slices"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
 
-// SecretSize is the size of Announcement.Secret in bytes.
-const SecretSize = 32
+const (
+	// SecretSize is the size of Announcement.Secret in bytes.
+	SecretSize = 32
+	// maxAnnouncements is the number of announcements that a state keeps.
+	maxAnnouncements = 32
+)
 
 // Announcement is what the devices know about one set of updates. The fields
 // from ID to Secret never change, and the others only grow.
@@ -55,6 +60,18 @@ func (a *Announcement) merge(other Announcement) bool {
 	return changed
 }
 
+// mergeAnnouncements keeps those of the highest rank. A rank never changes, so
+// all devices drop the same ones.
+func (s *State) mergeAnnouncements(incoming []Announcement) bool {
+	if len(s.Announcements) >= maxAnnouncements {
+		start, _ := slices.BinarySearchFunc(incoming, s.Announcements[0], compareAnnouncements)
+		incoming = incoming[start:]
+	}
+	changed := mergeSorted(&s.Announcements, incoming, compareAnnouncements, (*Announcement).merge)
+	s.Announcements = s.Announcements[max(len(s.Announcements)-maxAnnouncements, 0):]
+	return changed
+}
+
 // PutAnnouncement merges announcement into the state.
 func (s *State) PutAnnouncement(announcement Announcement) {
 	s.Merge(&State{Announcements: []Announcement{announcement}})
@@ -70,13 +87,23 @@ func (s *State) FindAnnouncement(id api.ID) (announcement Announcement, found bo
 	return Announcement{}, false
 }
 
-// FindWinner returns the announcement of the highest rank. It is the only one
-// that devices upload or amend.
+// FindWinner returns the announcement of the highest rank that is not closed. It
+// is the only one that devices upload or amend.
 func (s *State) FindWinner() (announcement Announcement, found bool) {
-	if len(s.Announcements) == 0 {
-		return Announcement{}, false
+	for _, candidate := range slices.Backward(s.Announcements) {
+		if !candidate.Closed {
+			return candidate, true
+		}
 	}
-	return s.Announcements[len(s.Announcements)-1], true
+	return Announcement{}, false
+}
+
+// NextGeneration returns the generation that outranks every known announcement.
+func (s *State) NextGeneration() int {
+	if len(s.Announcements) == 0 {
+		return 1
+	}
+	return s.Announcements[len(s.Announcements)-1].Generation + 1
 }
 
 // ApplyReceipt records the receipt with the given outer Message-ID, and reports

@@ -16,11 +16,13 @@ import (
 // size of its state.
 const MaxChanges = 1000
 
+var errTooManyChanges = fmt.Errorf("the account has reached the limit of %d changes", MaxChanges)
+
 // maxChangeTime leaves room in the 32-bit version for the number of changes,
 // including concurrent ones beyond MaxChanges.
 const maxChangeTime Timestamp = (math.MaxUint32 - 1<<20) * 1000
 
-// Change is one immutable edit of the relay list.
+// Change is one immutable edit of the relay list or of the record relays.
 type Change struct {
 	ID api.ID `json:"id,omitempty"`
 	// Sequence is the number of changes that the saving device knew. It orders
@@ -32,7 +34,18 @@ type Change struct {
 	Removed []address.Address `json:"removed,omitempty"`
 	// Immediate asks for a release without the hold.
 	Immediate bool `json:"immediate,omitempty"`
+
+	// RecordRelays, unless empty, replaces the domains of the record relays.
+	RecordRelays []string `json:"record_relays,omitempty"`
+	// RetiresLocator gives the account a new locator record, which no earlier
+	// certificate names.
+	RetiresLocator bool `json:"retires_locator,omitempty"`
+	// KnownListChanges is the number of changes of the list that the saving
+	// device knew. It is set in a change that only replaces record relays.
+	KnownListChanges int `json:"known_list_changes,omitempty"`
 }
+
+func (c Change) editsList() bool { return len(c.Added) > 0 || len(c.Removed) > 0 }
 
 func compareChanges(a, b Change) int {
 	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Time, b.Time), cmp.Compare(a.ID, b.ID))
@@ -48,7 +61,7 @@ func (c Change) validate() error {
 	if slices.ContainsFunc(c.Added, func(login api.Credentials) bool { return login.Address == "" }) || slices.Contains(c.Removed, "") {
 		return errors.New("a change names an empty address")
 	}
-	return nil
+	return validateRecordRelays(c.RecordRelays)
 }
 
 // AddChange appends a change that was made on this device and sets its
@@ -69,7 +82,7 @@ func (s *State) AddChange(change Change) error {
 // removing the given ones leaves a valid list that differs from the current one.
 func (s *State) CheckEdit(addedCount int, removed []address.Address) error {
 	if len(s.Changes) >= MaxChanges {
-		return fmt.Errorf("the account has reached the limit of %d changes", MaxChanges)
+		return errTooManyChanges
 	}
 	if addedCount == 0 && len(removed) == 0 {
 		return errors.New("the change neither adds nor removes an address")
@@ -156,12 +169,35 @@ func computeVersion(latest Timestamp, changeCount int) uint32 {
 }
 
 // RequiredVersion returns the lowest version whose announcement tells the
-// contacts about every change, or 0 if the list never changed.
+// contacts about every change of the list, or 0 if the list never changed.
+//
+// It leaves out the replacements of record relays that were saved with
+// knowledge of every change of the list. Any state that includes one of them
+// includes those changes too, so no state reaches this version without them.
 func (s *State) RequiredVersion() uint32 {
-	if len(s.Changes) == 1 {
+	listChangeCount := s.countListChanges()
+	if listChangeCount == 1 {
 		return 0
 	}
-	return s.Version()
+	var latest Timestamp
+	changeCount := 0
+	for _, change := range s.Changes {
+		if change.editsList() || change.KnownListChanges != listChangeCount {
+			latest = max(latest, change.Time)
+			changeCount++
+		}
+	}
+	return computeVersion(latest, changeCount)
+}
+
+func (s *State) countListChanges() int {
+	count := 0
+	for _, change := range s.Changes {
+		if change.editsList() {
+			count++
+		}
+	}
+	return count
 }
 
 // HasConcurrentChanges reports whether any change was saved without knowledge
@@ -175,18 +211,30 @@ func (s *State) HasConcurrentChanges() bool {
 	return false
 }
 
-// ListChangesAfter returns the changes that raised the version above the given
-// one, assuming that they became known in the order of their times. The result
-// is sorted by time and never includes the creation of the account.
+// ListChangesAfter returns the changes of the list that raised the version
+// above the given one, assuming that they became known in the order of their
+// times. The result is sorted by time, never includes the creation of the
+// account, and is empty only if version is at least RequiredVersion.
 func (s *State) ListChangesAfter(version uint32) []Change {
+	if version >= s.RequiredVersion() {
+		return nil
+	}
 	changes := slices.Clone(s.Changes[1:])
 	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.Time, b.Time) })
+	var before, after []Change
 	for index, change := range changes {
-		if computeVersion(max(s.Changes[0].Time, change.Time), index+2) > version {
-			return changes[index:]
+		switch {
+		case !change.editsList():
+		case computeVersion(max(s.Changes[0].Time, change.Time), index+2) > version:
+			after = append(after, change)
+		default:
+			before = append(before, change)
 		}
 	}
-	return nil
+	if len(after) == 0 {
+		return before[len(before)-1:]
+	}
+	return after
 }
 
 // SelectClockOffset returns the correction of the device's clock, given how far

@@ -9,12 +9,15 @@ package account
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -35,8 +38,8 @@ type State struct {
 
 // New returns the state of an account whose relay list is logins. Its version
 // is created in Unix seconds, and it needs no announcement.
-func New(logins []api.Credentials, created time.Time) (*State, error) {
-	state := &State{Changes: []Change{{Time: NewTimestamp(created), Added: logins}}}
+func New(logins []api.Credentials, recordRelays []string, created time.Time) (*State, error) {
+	state := &State{Changes: []Change{{Time: NewTimestamp(created), Added: logins, RecordRelays: recordRelays}}}
 	if err := state.validate(); err != nil {
 		return nil, fmt.Errorf("create account state: %w", err)
 	}
@@ -74,8 +77,33 @@ func (s *State) Clone() *State {
 func (s *State) Merge(other *State) bool {
 	changes := mergeSorted(&s.Changes, other.Changes, compareChanges, func(*Change, Change) bool { return false })
 	devices := mergeSorted(&s.Devices, other.Devices, compareDevices, (*Device).merge)
-	announcements := mergeSorted(&s.Announcements, other.Announcements, compareAnnouncements, (*Announcement).merge)
-	return changes || devices || announcements
+	return s.mergeAnnouncements(other.Announcements) || changes || devices
+}
+
+// Includes reports whether merging other would leave the Digest of s as it is.
+func (s *State) Includes(other *State) bool {
+	merged := s.Clone()
+	merged.Merge(other)
+	return merged.Digest() == s.Digest()
+}
+
+// Digest identifies what the devices have to tell each other. It leaves out
+// Announcement.HeldVersion, which each of them can ask the relay for.
+func (s *State) Digest() string {
+	data := make([]byte, 0, 512)
+	for _, change := range s.Changes {
+		data = append(append(data, change.ID...), 0)
+	}
+	for _, device := range s.Devices {
+		data = strconv.AppendBool(append(append(data, device.ID...), 1), device.Unlinked)
+	}
+	for _, entry := range s.Announcements {
+		data = append(append(data, entry.ID...), 2)
+		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, entry.OfferedVersion), entry.ReleasedVersion)
+		data = strconv.AppendBool(strconv.AppendBool(data, entry.Served), entry.Closed)
+	}
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:12])
 }
 
 // mergeSorted inserts incoming into the sorted slice, calling merge for the

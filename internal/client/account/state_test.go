@@ -22,7 +22,7 @@ func newState(t rapid.TB, mailboxes ...address.Address) *State {
 	for _, mailbox := range mailboxes {
 		logins = append(logins, api.Credentials{Address: mailbox, Password: "secret"})
 	}
-	state, err := New(logins, time.Unix(creationSeconds, 0))
+	state, err := New(logins, nil, time.Unix(creationSeconds, 0))
 	if err != nil {
 		t.Fatal(err)
 	}

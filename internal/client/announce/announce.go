@@ -71,6 +71,10 @@ func (t Timers) Validate() error {
 // concurrently cancel all but one.
 func (t Timers) minHold() time.Duration { return t.Hold / 12 }
 
+// takeoverDelay is how long a device leaves the work to a sibling that has just
+// written the account record. Otherwise all would build and upload the chunks.
+func (t Timers) takeoverDelay() time.Duration { return t.Hold / 24 }
+
 // Failure is an uninterrupted series of failed requests.
 type Failure struct {
 	Since  time.Time `json:"since"`
@@ -111,6 +115,10 @@ type Progress struct {
 	Failures map[api.ID]Failure `json:"failures,omitempty"`
 	// NoOutbox is set while no relay is reachable that could hold an announcement.
 	NoOutbox Failure `json:"no_outbox,omitzero"`
+	// Copies has an entry for each relay that keeps the account record.
+	Copies map[string]Copy `json:"copies,omitempty"`
+	// SiblingActiveAt is when a sibling's write to the account record arrived.
+	SiblingActiveAt time.Time `json:"sibling_active_at,omitzero"`
 	// Drains has an entry for each address whose drain this device has handled.
 	Drains map[address.Address]Drain `json:"drains,omitempty"`
 }

@@ -43,6 +43,9 @@ func (p *Pass) decide(a *Account, now time.Time) (Step, error) {
 		return Step{Action: ActionReadRecipients}, nil
 	}
 	if observed.isAbsent() {
+		if step, found := p.resolveRivals(a.State, active); found {
+			return step, nil
+		}
 		return p.upload(a, active, now), nil
 	}
 	if step, needed := p.amend(a, active, now); needed {
@@ -64,6 +67,24 @@ func (p *Pass) findTrustedRelease(state *account.State) (account.Announcement, b
 		}
 	}
 	return account.Announcement{}, false
+}
+
+// resolveRivals returns a step to take before the upload of winner, so that at
+// no moment two reachable relays hold an announcement. If a rival is held, the
+// winner yields to it; otherwise the rivals get tombstones. Both steps cancel
+// only what was never uploaded, so neither can lose an update.
+func (p *Pass) resolveRivals(state *account.State, winner account.Announcement) (step Step, found bool) {
+	for _, rival := range state.Announcements {
+		observed := p.observations[rival.ID]
+		if rival.ID == winner.ID || !rival.IsOpen() || observed.err != nil {
+			continue
+		}
+		if !observed.isAbsent() {
+			return newStep(ActionCancel, state, winner), true
+		}
+		step, found = newStep(ActionCancel, state, rival), true
+	}
+	return step, found
 }
 
 // cancelOthers cancels the next open announcement that kept makes redundant, or
@@ -92,16 +113,7 @@ func (p *Pass) computeFailoverTime(a *Account, entry account.Announcement) time.
 	if deadline := p.timers.findBurst(a.State).deadline; deadline.After(start) {
 		start = deadline
 	}
-	// Relays that accept a probe and refuse each upload would otherwise make
-	// the account state grow at a constant rate.
-	const undelayedAttempts, maxDoublings = 3, 12
-	attemptCount := 0
-	for _, other := range a.State.Announcements {
-		if other.OfferedVersion >= required {
-			attemptCount++
-		}
-	}
-	return start.Add(p.timers.FailoverGrace << min(max(attemptCount-undelayedAttempts, 0), maxDoublings))
+	return start.Add(p.timers.FailoverGrace)
 }
 
 // open adds an announcement that outranks all known ones, on the first
@@ -117,13 +129,22 @@ func (p *Pass) open(a *Account, now time.Time) (Step, error) {
 			cause = cmp.Or(cause, probeErr)
 			continue
 		}
+		if p.digest == nil {
+			// Before the opening, so that one write to the account record
+			// covers it together with the offer.
+			return Step{Action: ActionReadRecipients}, nil
+		}
+		if p.openingCount++; p.openingCount > maxOpenings {
+			cause = fmt.Errorf("relay %s: %d announcements in a row were cancelled", mailbox.Address.Domain(), maxOpenings)
+			break
+		}
 		entry, err := p.newAnnouncement(a.State, mailbox.Address, now)
 		if err != nil {
 			return Step{}, err
 		}
 		a.State.PutAnnouncement(entry)
 		p.observations[entry.ID] = observation{at: now}
-		return p.Next(a, now)
+		return p.decide(a, now)
 	}
 	a.Progress.NoOutbox = a.Progress.NoOutbox.extend(cause, now)
 	return p.finish(a, time.Time{}, now), nil
@@ -138,10 +159,9 @@ func (p *Pass) newAnnouncement(state *account.State, outbox address.Address, now
 	if _, err := io.ReadFull(p.random, secret); err != nil {
 		return account.Announcement{}, fmt.Errorf("generate session key: %w", err)
 	}
-	winner, _ := state.FindWinner()
 	return account.Announcement{
 		ID:         id,
-		Generation: winner.Generation + 1,
+		Generation: state.NextGeneration(),
 		OpenedAt:   account.NewTimestamp(now),
 		Outbox:     outbox,
 		Secret:     secret,

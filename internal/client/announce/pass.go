@@ -3,9 +3,11 @@ package announce
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -16,9 +18,15 @@ import (
 	"example.org/vostok/internal/clock"
 )
 
-// maxRequestsPerAnnouncement ends a pass against a relay that answers every
-// request with a conflict.
-const maxRequestsPerAnnouncement = 32
+const (
+	// maxAttempts is the number of consecutive failures after which a pass
+	// treats a relay as unreachable. One lost packet causes no failover.
+	maxAttempts = 2
+	// maxRequestsPerAnnouncement and maxOpenings end a pass against a relay
+	// that answers every request with a conflict or a tombstone.
+	maxRequestsPerAnnouncement = 32
+	maxOpenings                = 8
+)
 
 // Pass is one run of the announcement loop. The caller repeats, until it gets
 // ActionWait:
@@ -33,13 +41,16 @@ type Pass struct {
 	random io.Reader
 	// started is false while the checkpoint may still make the pass unnecessary.
 	started    bool
+	force      bool
 	releaseNow bool
 
 	digest       []byte
 	observations map[api.ID]observation
 	// probes maps an address to the first error of its relay in this pass, or
 	// to nil if the relay has answered every request.
-	probes map[address.Address]error
+	probes       map[address.Address]error
+	copies       map[string]copyVisit
+	openingCount int
 }
 
 // observation is the outcome of the last request about an announcement.
@@ -50,6 +61,9 @@ type observation struct {
 	status       api.AnnouncementStatus
 	at           time.Time
 	requestCount int
+	failureCount int
+	// isInconclusive asks for another request.
+	isInconclusive bool
 }
 
 func (o observation) isAbsent() bool { return o.err == nil && o.status.State == "" }
@@ -61,8 +75,10 @@ func NewPass(timers Timers, random io.Reader, force bool) *Pass {
 		timers:       timers.withDefaults(),
 		random:       random,
 		started:      force,
+		force:        force,
 		observations: make(map[api.ID]observation),
 		probes:       make(map[address.Address]error),
+		copies:       make(map[string]copyVisit),
 	}
 }
 
@@ -78,6 +94,8 @@ func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
 	case ActionWait:
 	case ActionReadRecipients:
 		p.digest = result.Digest
+	case ActionSyncRecord:
+		p.applyRecordSync(a, result.Copies, now)
 	case ActionProbe:
 		p.probes[step.Login.Address] = result.Err
 	default:
@@ -86,8 +104,12 @@ func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
 }
 
 func (p *Pass) applyStatus(a *Account, step Step, result Result, now time.Time) {
-	entry, _ := a.State.FindAnnouncement(step.Announcement.ID)
-	observed := observation{at: now, requestCount: p.observations[entry.ID].requestCount + 1}
+	entry, found := a.State.FindAnnouncement(step.Announcement.ID)
+	if !found {
+		return
+	}
+	previous := p.observations[entry.ID]
+	observed := observation{at: now, requestCount: previous.requestCount + 1}
 	switch {
 	case observed.requestCount > maxRequestsPerAnnouncement:
 		observed.err = fmt.Errorf("relay %s: the announcement did not settle within %d requests", entry.Outbox.Domain(), maxRequestsPerAnnouncement)
@@ -97,7 +119,19 @@ func (p *Pass) applyStatus(a *Account, step Step, result Result, now time.Time) 
 	case !api.HasCode(result.Err, api.CodeNotFound):
 		observed.err = result.Err
 	}
+	if observed.err != nil {
+		observed.failureCount = previous.failureCount + 1
+		_, wasFailing := a.Progress.Failures[entry.ID]
+		observed.isInconclusive = observed.failureCount < maxAttempts && !wasFailing
+	}
+	if observed.status.Version > a.State.Version() {
+		// A sibling has amended it. The account record has its change.
+		clear(p.copies)
+	}
 	p.observations[entry.ID] = observed
+	if observed.isInconclusive {
+		return
+	}
 	p.probes[entry.Outbox] = cmp.Or(p.probes[entry.Outbox], observed.err)
 
 	if observed.err != nil {
@@ -150,7 +184,7 @@ func deriveFacts(entry account.Announcement, status api.AnnouncementStatus) acco
 		entry.HeldVersion = status.Version
 	case api.StateReleased, api.StateDone:
 		entry.ReleasedVersion = status.Version
-		entry.Served = status.State == api.StateDone
+		entry.Served = status.Served || status.State == api.StateDone
 	case api.StateCancelled:
 		entry.Closed = true
 	default:
@@ -163,23 +197,55 @@ func deriveFacts(entry account.Announcement, status api.AnnouncementStatus) acco
 // Next returns the next step. It may change a, which must be durable before
 // the step is performed. It fails only if the source of randomness does.
 func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
-	if !p.started {
-		if step, skip := p.consultCheckpoint(a, now); skip {
-			return step, nil
+	if activeAt := a.Progress.SiblingActiveAt; !p.started && !now.Before(activeAt) {
+		if takeoverAt := activeAt.Add(p.timers.takeoverDelay()); now.Before(takeoverAt) {
+			return Step{Action: ActionWait, Until: takeoverAt}, nil
 		}
-		p.started = true
 	}
+	var step Step
+	if !p.started {
+		var skip bool
+		step, skip = p.consultCheckpoint(a, now)
+		p.started = !skip
+	}
+	hosts, nextSync := p.planRecordSync(a, now)
+	if p.started && len(hosts) == 0 {
+		var err error
+		if step, err = p.observeOrDecide(a, now); err != nil {
+			return Step{}, err
+		}
+		// No request is sent before the siblings can know that it may be.
+		hosts, nextSync = p.planRecordSync(a, now)
+	}
+	if len(hosts) > 0 {
+		return Step{Action: ActionSyncRecord, Hosts: hosts}, nil
+	}
+	if step.Action == ActionWait {
+		step.Until = clock.Earliest(step.Until, nextSync)
+	}
+	return step, nil
+}
+
+func (p *Pass) observeOrDecide(a *Account, now time.Time) (Step, error) {
 	for _, entry := range slices.Backward(listWatched(a.State)) {
-		if _, observed := p.observations[entry.ID]; !observed {
+		if observed, found := p.observations[entry.ID]; !found || observed.isInconclusive {
 			return newStep(ActionObserve, a.State, entry), nil
 		}
 	}
 	return p.decide(a, now)
 }
 
+func isTimeout(err error) bool {
+	timeout, ok := errors.AsType[net.Error](err)
+	return ok && timeout.Timeout()
+}
+
 // consultCheckpoint returns skip = false if the pass has to ask the relays.
 func (p *Pass) consultCheckpoint(a *Account, now time.Time) (step Step, skip bool) {
 	checked := &a.Progress.Checked
+	if len(listWatched(a.State)) == 0 && !needsAnnouncement(a.State) {
+		return Step{Action: ActionWait}, true
+	}
 	if checked.Subject != describeSubject(a.State) || now.Before(checked.At) || isDue(checked.Next, now) {
 		return Step{}, false
 	}
@@ -193,6 +259,11 @@ func (p *Pass) consultCheckpoint(a *Account, now time.Time) (step Step, skip boo
 		checked.NextRecipients = p.timers.computeRecipientsCheck(a.Progress.Report, now)
 	}
 	return Step{Action: ActionWait, Until: clock.Earliest(checked.Next, checked.NextRecipients)}, true
+}
+
+func needsAnnouncement(state *account.State) bool {
+	stage, _ := FindCarrier(state)
+	return stage == StageSaved
 }
 
 func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
@@ -247,9 +318,8 @@ func (p *Pass) finish(a *Account, failoverAt, now time.Time) Step {
 	if stage, _ := FindCarrier(a.State); stage == StageQueued {
 		checked.NextRecipients = p.timers.computeRecipientsCheck(a.Progress.Report, now)
 	}
-	if checked.Next.IsZero() && a.Progress.Checked.Next.IsZero() && checked.Subject == a.Progress.Checked.Subject {
-		// An idle account is not written again.
-		return Step{Action: ActionWait}
+	if checked.Next.IsZero() {
+		checked = Checkpoint{} // An idle account is not written again.
 	}
 	a.Progress.Checked = checked
 	return Step{Action: ActionWait, Until: clock.Earliest(checked.Next, checked.NextRecipients)}

@@ -17,6 +17,9 @@ const (
 	ActionWait Action = iota
 	// ActionReadRecipients selects the eligible contacts: Result.Digest.
 	ActionReadRecipients
+	// ActionSyncRecord merges the account state with the copy of the account
+	// record on each of Step.Hosts, atomically per copy: Result.Copies.
+	ActionSyncRecord
 	// ActionProbe checks that the relay accepts Step.Login: Result.Err.
 	ActionProbe
 	// ActionObserve gets the status: Result.Status and Result.Err, as for all
@@ -59,6 +62,7 @@ type Step struct {
 	// ReleaseAfter is nil in an amendment that keeps the release time.
 	ReleaseAfter    *api.Duration
 	ReleaseDeadline api.Duration
+	Hosts           []string
 	// Until is zero if nothing is left to do.
 	Until time.Time
 }
@@ -66,6 +70,8 @@ type Step struct {
 // Result is the outcome of a [Step].
 type Result struct {
 	Digest []byte
+	// Copies has one entry for each of Step.Hosts.
+	Copies []CopyResult
 	// Status and Err are the return values of the [api.Client] method.
 	Status api.AnnouncementStatus
 	Err    error

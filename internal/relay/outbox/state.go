@@ -154,6 +154,7 @@ func (s State) GetStatus(now time.Time) api.AnnouncementStatus {
 		Delivered:  s.Progress.Delivered,
 		Pending:    s.countPending(),
 		Refused:    s.Progress.Refused,
+		Served:     s.IsServed(),
 	}
 	if s.Digest != "" {
 		status.RecipientsDigest = []byte(s.Digest)

@@ -1,0 +1,154 @@
+package announce
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/clock"
+)
+
+// Copy is what a device knows about one copy of a record.
+type Copy struct {
+	// Sequence and Digest describe the content that the device last saw there.
+	Sequence uint64 `json:"sequence,omitempty"`
+	Digest   string `json:"digest,omitempty"`
+	// At is the time of the last request, and Failure is set if it failed.
+	At      time.Time `json:"at"`
+	Failure Failure   `json:"failure,omitzero"`
+}
+
+// computeWriteTime returns when to write the content with the given digest to
+// the copy, or zero if it is there.
+func (c Copy) computeWriteTime(digest string, timers Timers, now time.Time) time.Time {
+	switch {
+	case c.Digest == digest:
+		return time.Time{}
+	case c.Failure.Since.IsZero() || now.Before(c.At):
+		return now
+	}
+	// Other copies serve in the meantime, so this backoff is slower than that
+	// of an announcement.
+	return c.At.Add(min(max(c.At.Sub(c.Failure.Since), min(minRetryDelay, timers.minHold())), longOutage))
+}
+
+// CopyResult is the outcome of a request about one copy of the account record.
+type CopyResult struct {
+	Host string
+	// State and Sequence are the content of the copy afterwards, unless Err is set.
+	State    *account.State
+	Sequence uint64
+	Err      error
+}
+
+// ListRecordHosts returns the domains that keep the account record: the user's
+// own relays, the draining ones included, and then the record relays.
+func (a *Account) ListRecordHosts() []string {
+	if !a.State.HasSiblings() {
+		return nil
+	}
+	var hosts []string
+	addHost := func(host string) {
+		if !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	for _, mailbox := range a.ListMailboxes() {
+		addHost(mailbox.Address.Domain())
+	}
+	for _, host := range a.State.ListRecordRelays() {
+		addHost(host)
+	}
+	return hosts
+}
+
+// ListWatchedHosts returns the copies on which a running device waits for its
+// siblings' writes: the user's newest relay and one record relay, or the next
+// in line for one that fails.
+func (a *Account) ListWatchedHosts() []string {
+	hosts := a.ListRecordHosts()
+	working := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !a.Progress.Copies[host].Failure.Since.IsZero() })
+	switch len(working) {
+	case 0:
+		return hosts
+	case 1:
+		return working
+	}
+	return []string{working[0], working[len(working)-1]}
+}
+
+// ApplySiblingWrite merges a copy that the device has watched outside a pass.
+func ApplySiblingWrite(a *Account, result CopyResult, now time.Time) {
+	before := a.State.Digest()
+	applyCopies(a, []CopyResult{result}, now)
+	if a.State.Digest() != before {
+		a.Progress.SiblingActiveAt = now
+	}
+}
+
+func applyCopies(a *Account, results []CopyResult, now time.Time) {
+	if a.Progress.Copies == nil {
+		a.Progress.Copies = make(map[string]Copy)
+	}
+	for _, result := range results {
+		known := a.Progress.Copies[result.Host]
+		if result.Err != nil {
+			known.At, known.Failure = now, known.Failure.extend(result.Err, now)
+		} else {
+			a.State.Merge(result.State)
+			known = Copy{Sequence: result.Sequence, Digest: result.State.Digest(), At: now}
+		}
+		a.Progress.Copies[result.Host] = known
+	}
+	hosts := a.ListRecordHosts()
+	maps.DeleteFunc(a.Progress.Copies, func(host string, _ Copy) bool { return !slices.Contains(hosts, host) })
+}
+
+// planRecordSync returns the copies to merge with before any other step, and
+// when the next of the remaining ones is due, or zero.
+//
+// A started pass tries every copy, whatever its backoff. A merge is atomic per
+// copy, so of two devices that share one copy, the later sees the announcement
+// of the earlier before it uploads its own.
+func (p *Pass) planRecordSync(a *Account, now time.Time) (hosts []string, next time.Time) {
+	if !a.State.HasSiblings() {
+		return nil, time.Time{}
+	}
+	// Once the list is served, the only steps left are conditional cancellations.
+	stage, _ := FindCarrier(a.State)
+	triesAll := p.force || (p.started && stage != StageServed)
+	digest := a.State.Digest()
+	for _, host := range a.ListRecordHosts() {
+		writeAt := a.Progress.Copies[host].computeWriteTime(digest, p.timers, now)
+		visit := p.copies[host]
+		switch {
+		case visit.failureCount >= maxAttempts:
+			next = clock.Earliest(next, writeAt)
+		case triesAll && (!visit.isRead || !writeAt.IsZero()), isDue(writeAt, now):
+			hosts = append(hosts, host)
+		default:
+			next = clock.Earliest(next, writeAt)
+		}
+	}
+	return hosts, next
+}
+
+// copyVisit is the history of one copy within a pass.
+type copyVisit struct {
+	isRead       bool
+	failureCount int
+}
+
+func (p *Pass) applyRecordSync(a *Account, results []CopyResult, now time.Time) {
+	for _, result := range results {
+		visit := p.copies[result.Host]
+		if result.Err == nil {
+			visit.isRead = true
+		} else if visit.failureCount++; isTimeout(result.Err) || !a.Progress.Copies[result.Host].Failure.Since.IsZero() {
+			visit.failureCount = maxAttempts
+		}
+		p.copies[result.Host] = visit
+	}
+	applyCopies(a, results, now)
+}
