@@ -64,7 +64,9 @@ func newCertificate(parts components) *Certificate {
 func (c *Certificate) Bytes() []byte { return c.encoded }
 
 // CompactBytes returns the encoding without the User ID, which chatmail
-// clients do not use. Updates carry this form.
+// clients do not use. Updates carry this form. The subkey must stay: after an
+// update without it, Delta Chat sends mail that the holder cannot decrypt
+// (journal/update-format.md).
 func (c *Certificate) CompactBytes() []byte { return c.encode(false) }
 
 // Fingerprint returns the primary key's fingerprint.

@@ -106,7 +106,7 @@ func TestVostokFollowsAMoveOfDeltaChat(t *testing.T) {
 	p.bob.waitForTexts(p.chatID, "after the move")
 }
 
-func TestDeltaChatLearnsAKeyFromOurUpdate(t *testing.T) {
+func TestOldCardDoesNotUndoOurMoveInDeltaChat(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 3, relaytest.Options{})
 	bob, alice := newDeltaChatUser(t, relays, 1, "Bob"), newVostokUser(t, relays, 0, "Alice")
@@ -119,8 +119,6 @@ func TestDeltaChatLearnsAKeyFromOurUpdate(t *testing.T) {
 		return len(relays.FetchMail(bob.login)) == 0
 	})
 
-	// The core keeps the subkeys of the first certificate that it sees, so Bob
-	// can answer only if the update carried the encryption subkey.
 	contactID, chatID := bob.importCard(oldCard)
 	bob.waitForTexts(chatID, "first message")
 	bob.waitForAddresses(contactID, moved.Address)
