@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/internal/sim/run"
+	"example.org/vostok/internal/sim/scenario"
+	"example.org/vostok/scenarios"
+)
+
+func newDemoCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "Start a local network and show a relay shutdown from start to finish",
+		Args:  requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := scenario.Parse(scenarios.Demo)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(app.stderr, `%d users chat on %d relays, which run as processes on this machine.
+relay1.test is shutting down, so its users move. Some contacts are offline, miss
+the move and still write to the old addresses. Updates are held for %v here,
+instead of 12 minutes.
+
+`, settings.Accounts.Count, settings.Relays.Count, settings.Timers.Hold)
+			display := newProgressDisplay(app.stderr)
+			result, err := run.Run(command.Context(), settings, run.Options{
+				OnProgress: func(progress run.Progress) { showDemoProgress(display, progress) },
+			})
+			if err != nil {
+				return err
+			}
+			printText := result.Print
+			if result.Passed {
+				printText = func(w io.Writer) { printDemoResult(w, result) }
+			}
+			return errors.Join(app.printResult(result, printText), result.Err())
+		},
+	}
+}
+
+func showDemoProgress(display *progressDisplay, progress run.Progress) {
+	actual, expected := progress.Actual, progress.Expected
+	title := map[run.Phase]string{
+		run.PhaseRelays:   "Starting the relays",
+		run.PhaseProfiles: "Creating the users",
+		run.PhaseSchedule: "Users leave relay1.test",
+		run.PhaseSettle:   "The drain ends and relay1.test stops",
+		run.PhaseAudit:    "Offline contacts return",
+		run.PhaseCheck:    "Checking the five promises",
+	}[progress.Phase]
+	display.show(title,
+		progressBar{"users moved", actual.Changes, expected.Changes},
+		progressBar{"online contacts updated", actual.AppliedUpdates, expected.AppliedUpdates},
+		progressBar{"messages received", actual.StoredMessages, expected.StoredMessages},
+		progressBar{"profiles checked", actual.AuditedUsers, expected.AuditedUsers})
+}
+
+func printDemoResult(w io.Writer, result *report.Report) {
+	fmt.Fprintf(w, "\n%d users moved, and each of their %d contacts has the new address.\n",
+		result.Counters[check.CounterMovers], result.Promises.Reach.Checked)
+	fmt.Fprintf(w, "%d messages went to old addresses, and each arrived exactly once.\n\n", result.Counters[check.CounterChatViaOldAddress])
+	for _, promise := range result.Promises.List() {
+		fmt.Fprintf(w, "  %-14s %5d checked, %d violations\n", promise.Name, promise.Checked, promise.Violations)
+	}
+}
