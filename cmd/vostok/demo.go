@@ -51,11 +51,14 @@ func showDemoProgress(display *progressDisplay, progress run.Progress) {
 	title := map[run.Phase]string{
 		run.PhaseRelays:   "Starting the relays",
 		run.PhaseProfiles: "Creating the users",
-		run.PhaseSchedule: "Users leave relay1.test",
-		run.PhaseSettle:   "The drain ends and relay1.test stops",
+		run.PhaseSchedule: "Users move and chat",
+		run.PhaseSettle:   "Waiting for empty queues",
 		run.PhaseAudit:    "Offline contacts return",
 		run.PhaseCheck:    "Checking the five promises",
 	}[progress.Phase]
+	if len(progress.StoppedRelays) > 0 {
+		title = "relay1.test has stopped. " + title
+	}
 	display.show(title,
 		progressBar{"users moved", actual.Changes, expected.Changes},
 		progressBar{"online contacts updated", actual.AppliedUpdates, expected.AppliedUpdates},

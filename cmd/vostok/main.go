@@ -44,6 +44,7 @@ var commandGroups = []struct {
 		newRelayCommand,
 	}},
 	{"Local networks:", []func(*application) *cobra.Command{
+		newDemoCommand,
 		newSimCommand,
 	}},
 }
