@@ -1,6 +1,7 @@
 package main
 
 import (
+	_ "embed" // for demoScenario
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +12,10 @@ import (
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/run"
 	"example.org/vostok/internal/sim/scenario"
-	"example.org/vostok/scenarios"
 )
+
+//go:embed demo.toml
+var demoScenario []byte
 
 func newDemoCommand(app *application) *cobra.Command {
 	return &cobra.Command{
@@ -20,7 +23,7 @@ func newDemoCommand(app *application) *cobra.Command {
 		Short: "Start a local network and show a relay shutdown from start to finish",
 		Args:  requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := scenario.Parse(scenarios.Demo)
+			settings, err := scenario.Parse(demoScenario)
 			if err != nil {
 				return err
 			}
