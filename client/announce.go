@@ -22,6 +22,9 @@ const (
 	// Both timeouts are in real time. Requests that carry chunks get the longer.
 	accountRequestTimeout = 15 * time.Second
 	chunksRequestTimeout  = 3 * time.Minute
+	// retryPause is in protocol time, and maxRetryPause in real time.
+	retryPause    = 30 * time.Second
+	maxRetryPause = 2 * time.Second
 )
 
 // AnnouncementOptions are the timers of announcements. Zero fields take their
@@ -36,6 +39,9 @@ type AnnouncementOptions struct {
 	// FailoverGrace is how long after MaxHold an unreachable relay is still
 	// trusted to have delivered. The default is 4 minutes.
 	FailoverGrace time.Duration
+	// LookupDelay is how long delivery to a contact has to fail before the
+	// device looks for a newer relay list. The default is 5 minutes.
+	LookupDelay time.Duration
 }
 
 // AnnouncementChanged is the event for the newest change of the relay list
@@ -47,7 +53,10 @@ type AnnouncementChanged struct {
 
 func (AnnouncementChanged) isEvent() {}
 
-func (c *Client) getTimers() announce.Timers { return announce.Timers(c.options.Announcement) }
+func (c *Client) getTimers() announce.Timers {
+	options := c.options.Announcement
+	return announce.Timers{Hold: options.Hold, MaxHold: options.MaxHold, FailoverGrace: options.FailoverGrace}
+}
 
 func (c *Client) newPass(force bool) *announce.Pass {
 	return announce.NewPass(c.getTimers(), rand.Reader, force)
@@ -117,6 +126,11 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass) (next time.Ti
 
 // performStep returns a relay's failure in the result, and a local one as err.
 func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (result announce.Result, err error) {
+	if step.IsRetry {
+		if err := sleepRealTime(ctx, min(e.client.clock.ToRealDuration(retryPause), maxRetryPause)); err != nil {
+			return result, err
+		}
+	}
 	timeout := accountRequestTimeout
 	if step.Action == announce.ActionUpload || step.Recipients != announce.RecipientsKeep {
 		timeout = chunksRequestTimeout
@@ -255,4 +269,8 @@ func (c *Client) performDrainStep(ctx context.Context, step announce.DrainStep) 
 		announce.ApplyDrain(a, step, status, requestErr, now)
 		return nil
 	})
+}
+
+func sleepRealTime(ctx context.Context, duration time.Duration) error {
+	return clock.System().Sleep(ctx, duration)
 }

@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/lookup"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/keyupdate"
 )
@@ -18,21 +20,18 @@ import (
 // recipientSet is a snapshot of the address book.
 type recipientSet struct {
 	all, eligible []keyupdate.Contact
+	// rows has every contact.
+	rows map[Fingerprint]store.Contact
 	// digest is equal on devices whose eligible contacts and addresses are.
 	digest []byte
 }
 
 func (c *Client) readRecipients(ctx context.Context, a *announce.Account) (recipientSet, error) {
-	var set recipientSet
+	set := recipientSet{rows: make(map[Fingerprint]store.Contact)}
 	err := c.store.View(ctx, func(tx *store.Tx) error {
 		return tx.ScanContacts(func(contact store.Contact) error {
-			set.all = append(set.all, keyupdate.Contact{
-				Fingerprint: contact.Fingerprint,
-				Certificate: contact.Certificate,
-				Addresses:   contact.Addresses,
-				LastSeen:    contact.LastSeen,
-				Blocked:     contact.Blocked,
-			})
+			set.all = append(set.all, newCandidate(contact))
+			set.rows[contact.Fingerprint] = contact
 			return nil
 		})
 	})
@@ -49,11 +48,38 @@ func (c *Client) readRecipients(ctx context.Context, a *announce.Account) (recip
 	return set, nil
 }
 
+func newCandidate(contact store.Contact) keyupdate.Contact {
+	return keyupdate.Contact{
+		Fingerprint: contact.Fingerprint,
+		Certificate: contact.Certificate,
+		Addresses:   contact.Addresses,
+		LastSeen:    contact.LastSeen,
+		Blocked:     contact.Blocked,
+	}
+}
+
+func newLookupContact(contact store.Contact) lookup.Contact {
+	return lookup.Contact{
+		Fingerprint:     contact.Fingerprint,
+		Version:         contact.Version,
+		Addresses:       contact.Addresses,
+		FormerAddresses: contact.FormerAddresses,
+	}
+}
+
+func (s recipientSet) listEligibleForLookup() []lookup.Contact {
+	contacts := make([]lookup.Contact, len(s.eligible))
+	for index, contact := range s.eligible {
+		contacts[index] = newLookupContact(s.rows[contact.Fingerprint])
+	}
+	return contacts
+}
+
 // indexContacts returns the contactIndexes of announce.MergeRecipients.
 func (s recipientSet) indexContacts() map[address.Address]int {
 	indexes := make(map[address.Address]int, len(s.all))
 	for index, contact := range s.all {
-		for _, mailbox := range contact.Addresses {
+		for _, mailbox := range slices.Concat(contact.Addresses, s.rows[contact.Fingerprint].FormerAddresses) {
 			indexes[mailbox] = index
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -10,11 +11,15 @@ import (
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/client/lookup"
 )
 
-// statusRequestTimeout is in real time.
-const statusRequestTimeout = 5 * time.Second
+const (
+	// statusRequestTimeout and minStatusInterval are in real time.
+	statusRequestTimeout = 5 * time.Second
+	minStatusInterval    = 250 * time.Millisecond
+	maxStatusInterval    = 10 * time.Second
+)
 
 // Status describes the profile's addresses and its newest change.
 type Status struct {
@@ -29,23 +34,52 @@ type Status struct {
 	ChunkCount int `json:"chunk_count"`
 	// ReleaseAt is when a queued change is released, on the device's clock.
 	ReleaseAt time.Time `json:"release_at,omitzero"`
+	// FailoverAt is when this device, if it is online, gives the updates to
+	// another relay because OutboxRelay is unreachable.
+	FailoverAt time.Time `json:"failover_at,omitzero"`
+	// WaitingFor is what has to happen next, and empty if nothing has to.
+	WaitingFor WaitReason `json:"waiting_for,omitempty"`
 	// Problem is the failure that holds up the change or hides its progress.
 	Problem  string          `json:"problem,omitempty"`
 	Contacts ContactProgress `json:"contacts"`
 	Drains   []DrainStatus   `json:"drains"`
+	// RecordRelays are where contacts look the user up if all addresses fail.
+	RecordRelays []string `json:"record_relays"`
 }
+
+// WaitReason says what a change of the relay list is waiting for.
+type WaitReason string
+
+// The values of WaitReason.
+const (
+	// WaitSync means that Sync or Run has to hand the updates to a relay.
+	WaitSync WaitReason = "sync"
+	// WaitOutboxRelay means that the relay that is to deliver the updates does
+	// not answer.
+	WaitOutboxRelay WaitReason = "outbox_relay"
+	// WaitRelease means that the relay is holding the updates until ReleaseAt.
+	WaitRelease WaitReason = "release"
+	// WaitDelivery means that the relay is delivering them.
+	WaitDelivery WaitReason = "delivery"
+	// WaitContactRelays means that the relays of the pending contacts have
+	// deferred the update or do not answer.
+	WaitContactRelays WaitReason = "contact_relays"
+)
 
 // ContactProgress counts the contacts by what they know of the newest change.
 // All counts are 0 in ChangeStateUnchanged.
 type ContactProgress struct {
 	// Reached contacts have the update in at least one mailbox.
 	Reached int `json:"reached"`
+	// Redirected contacts had moved. A relay has accepted the update for their
+	// new addresses.
+	Redirected int `json:"redirected"`
 	// Pending contacts are not known to have it yet.
 	Pending int `json:"pending"`
 	// Refused contacts have no address left that accepts it.
 	Refused int `json:"refused"`
-	// LeftOut contacts are blocked, were last seen over three years ago, or are
-	// not among the 5,000 most recently seen.
+	// LeftOut contacts are blocked, were last seen over three years ago, are not
+	// among the 5,000 most recently seen, or were added after the release.
 	LeftOut int `json:"left_out"`
 }
 
@@ -69,52 +103,86 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	stage, carrier := announce.FindCarrier(a.State)
 	status := Status{
-		Fingerprint: c.identity.Fingerprint(),
-		Addresses:   a.State.ListAddresses(),
-		Version:     a.State.Version(),
-		State:       ChangeState(stage),
-		OutboxRelay: carrier.Outbox.Domain(),
-		Drains:      listDrains(a),
+		Fingerprint:  c.identity.Fingerprint(),
+		Addresses:    a.State.ListAddresses(),
+		Version:      a.State.Version(),
+		State:        ChangeStateUnchanged,
+		Drains:       listDrains(a),
+		RecordRelays: append([]string{}, a.State.ListRecordRelays()...),
 	}
-	if stage == announce.StageUnchanged {
+	if a.State.RequiredVersion() == 0 {
 		return status, nil
 	}
 
-	report := a.Progress.Report
-	if report.ID != carrier.ID {
-		report = announce.Report{}
+	report, problem := c.refreshReport(ctx, a)
+	stage, carrier := announce.FindCarrier(a.State)
+	if stage == announce.StageQueued && problem == "" && report.Status.State == "" {
+		stage = announce.StageSaved // The relay has lost the announcement.
 	}
-	status.Problem = describeProblem(a)
-	if carrier.ID != "" && (report.Status.State != api.StateDone || report.Status.Refused > 0) {
-		if fresh, err := c.requestReport(ctx, a, carrier); err != nil {
-			status.Problem = cmp.Or(status.Problem, err.Error())
-		} else {
-			report = fresh
-			announce.ApplyReport(a.State, report)
-			stage, _ = announce.FindCarrier(a.State)
-			status.State = ChangeState(stage)
-			if stage != announce.StageSaved {
-				status.Problem = ""
-			}
-		}
+	if stage == announce.StageSaved || report.ID != carrier.ID {
+		report = announce.Report{} // It is about another list.
 	}
-	if stage == announce.StageQueued && report.Status.State == api.StateHeld {
+	status.State, status.Problem = ChangeState(stage), problem
+	status.OutboxRelay, status.ChunkCount = carrier.Outbox.Domain(), report.Status.ChunkCount
+	if report.Status.State == api.StateHeld {
 		status.ReleaseAt = convertToDeviceTime(a, report.At.Add(time.Duration(report.Status.ReleaseIn)))
+	}
+	if problem != "" && stage != announce.StageServed {
+		status.FailoverAt = convertToDeviceTime(a, a.Progress.Checked.FailoverAt)
 	}
 
 	recipients, err := c.readRecipients(ctx, a)
 	if err != nil {
 		return Status{}, err
 	}
-	if stage == announce.StageSaved {
-		report = announce.Report{} // It is about an older list.
+	tracker, err := readProfile(c, loadTracker)
+	if err != nil {
+		return Status{}, err
 	}
-	status.ChunkCount = report.Status.ChunkCount
-	status.Contacts = countContacts(recipients.eligible, report.Status)
-	status.Contacts.LeftOut = len(recipients.all) - len(recipients.eligible)
+	tracker.Follow(carrier.ID, time.Time{})
+	status.Contacts = countContacts(recipients, report.Status, tracker)
+	status.WaitingFor = status.selectWaitReason()
 	return status, nil
+}
+
+func (s Status) selectWaitReason() WaitReason {
+	switch {
+	case s.State == ChangeStateServed && s.Contacts.Pending == 0:
+		return ""
+	case s.Problem != "":
+		return WaitOutboxRelay
+	case s.State == ChangeStateSaved:
+		return WaitSync
+	case s.State == ChangeStateQueued:
+		return WaitRelease
+	case s.State == ChangeStateReleased:
+		return WaitDelivery
+	}
+	return WaitContactRelays
+}
+
+// refreshReport asks the outbox relay about the newest change and applies the
+// answer to a, without storing it. If the relay fails, it returns the last
+// stored report with the failure.
+func (c *Client) refreshReport(ctx context.Context, a *announce.Account) (report announce.Report, problem string) {
+	_, carrier := announce.FindCarrier(a.State)
+	stored := a.Progress.Report
+	switch {
+	case carrier.ID == "":
+		return stored, describeProblem(a)
+	case stored.ID == carrier.ID && stored.Status.State == api.StateDone && stored.Status.Refused == 0:
+		return stored, ""
+	}
+	report, err := c.requestReport(ctx, a, carrier)
+	if err != nil && (carrier.Served || !api.HasCode(err, api.CodeNotFound)) {
+		return stored, err.Error()
+	}
+	announce.ApplyReport(a.State, report)
+	if stage, _ := announce.FindCarrier(a.State); stage == announce.StageSaved {
+		return report, describeProblem(a)
+	}
+	return report, ""
 }
 
 func (c *Client) requestReport(ctx context.Context, a *announce.Account, entry account.Announcement) (announce.Report, error) {
@@ -126,42 +194,67 @@ func (c *Client) requestReport(ctx context.Context, a *announce.Account, entry a
 }
 
 // countContacts translates the relay's outcomes per address into contacts.
-func countContacts(eligible []keyupdate.Contact, status api.AnnouncementStatus) ContactProgress {
+// tracker belongs to the same announcement as status, and is changed.
+func countContacts(recipients recipientSet, status api.AnnouncementStatus, tracker *lookup.Tracker) ContactProgress {
+	progress := ContactProgress{LeftOut: len(recipients.all) - len(recipients.eligible)}
 	isReleased := status.State == api.StateReleased || status.State == api.StateDone
-	if !isReleased || (status.Pending > 0 && len(status.Undelivered) == 0) {
-		return ContactProgress{Pending: len(eligible)}
+	switch {
+	case isReleased && len(status.Undelivered) >= status.Pending+status.Refused:
+		tracker.ApplyUndelivered(status.Undelivered, recipients.listEligibleForLookup())
+	case !tracker.IsChecked:
+		progress.Pending = len(recipients.eligible)
+		return progress
 	}
-	refused := make(map[address.Address]bool, len(status.Undelivered))
+	isRefused := make(map[address.Address]bool)
 	for _, recipient := range status.Undelivered {
-		refused[recipient.Address] = recipient.Refused
+		isRefused[recipient.Address] = recipient.Refused
 	}
-	var progress ContactProgress
-	for _, contact := range eligible {
-		undeliveredCount, refusedCount := 0, 0
-		for _, mailbox := range contact.Addresses {
-			if isRefused, isUndelivered := refused[mailbox]; isUndelivered {
-				undeliveredCount++
-				if isRefused {
-					refusedCount++
-				}
-			}
-		}
-		switch len(contact.Addresses) {
-		case refusedCount:
-			progress.Refused++
-		case undeliveredCount:
+	for _, contact := range recipients.eligible {
+		switch target, isTarget := tracker.Targets[contact.Fingerprint]; {
+		case !isTarget:
+			progress.Reached++
+		case target.IsRedirected:
+			progress.Redirected++
+		case slices.ContainsFunc(contact.Addresses, func(mailbox address.Address) bool { return !isRefused[mailbox] }):
 			progress.Pending++
 		default:
-			progress.Reached++
+			progress.Refused++
 		}
 	}
-	// A contact that was added or has moved since the upload is in no list of
-	// the relay, and must not count as reached beyond what was delivered.
-	if excess := progress.Reached - status.Delivered; excess > 0 {
+	// The relay has no record of a contact that was added after the release.
+	if excess := progress.Reached - status.Delivered; isReleased && excess > 0 {
 		progress.Reached -= excess
-		progress.Refused += min(excess, max(status.Refused-progress.Refused, 0))
+		progress.LeftOut += excess
 	}
 	return progress
+}
+
+// WaitUntilServed advances the newest change until it is in ChangeStateServed
+// or ctx ends, and passes each status that it reads to onStatus. The last one is
+// also returned.
+func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (Status, error) {
+	for force := false; ; {
+		if _, err := c.reconcileAnnouncements(ctx, force); err != nil {
+			return Status{}, err
+		}
+		status, err := c.GetStatus(ctx)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return Status{}, err
+		}
+		onStatus(status)
+		if status.State == ChangeStateServed || status.State == ChangeStateUnchanged {
+			return status, nil
+		}
+		force = status.WaitingFor == WaitSync
+		pause := minStatusInterval
+		if status.WaitingFor == WaitRelease || status.WaitingFor == WaitOutboxRelay {
+			untilChange := min(max(status.ReleaseAt.Sub(c.clock.Now()), time.Second), maxStatusInterval)
+			pause = max(pause, c.clock.ToRealDuration(untilChange))
+		}
+		if err := sleepRealTime(ctx, pause); err != nil {
+			return Status{}, err
+		}
+	}
 }
 
 func listDrains(a *announce.Account) []DrainStatus {

@@ -13,6 +13,7 @@ import (
 
 func newMoveCommand(app *application) *cobra.Command {
 	var options client.MoveOptions
+	var wait bool
 	command := &cobra.Command{
 		Use:   "move RELAY",
 		Short: "Replace your addresses with one on another relay, and tell your contacts",
@@ -20,14 +21,34 @@ func newMoveCommand(app *application) *cobra.Command {
 arriving for 30 days. The new relay holds the updates for your contacts for 12
 minutes, in case you change your mind, and then delivers them whether or not
 this device is online.`,
-		Example: "  vostok move other.example.net\n  vostok move other.example.net --now",
+		Example: "  vostok move other.example.net\n  vostok move other.example.net --now --wait",
 		Args:    requireArguments("RELAY"),
 		RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
-			return device.Move(ctx, relay, options)
+			result, err := device.Move(ctx, relay, options)
+			if err != nil || !wait {
+				return result, err
+			}
+			return app.waitForMove(ctx, device, result)
 		}),
 	}
 	command.Flags().BoolVar(&options.Now, "now", false, "release the updates without the hold")
+	command.Flags().BoolVar(&wait, "wait", false, "stay online and show the progress until every reachable contact has the update")
 	return command
+}
+
+// waitForMove shows the progress on stderr, and returns result with its final state.
+func (app *application) waitForMove(ctx context.Context, device *client.Client, result client.ChangeResult) (client.ChangeResult, error) {
+	display := newProgressDisplay(app.stderr)
+	status, err := device.WaitUntilServed(ctx, func(status client.Status) {
+		contacts := status.Contacts
+		total := contacts.Reached + contacts.Redirected + contacts.Pending + contacts.Refused
+		display.show(describeProgress(status), progressBar{label: "contacts reached", count: contacts.Reached, total: total})
+	})
+	if err != nil {
+		return result, addHint(fmt.Errorf("stopped waiting: %w", err), "the move to %s is saved; follow it with 'vostok status'", result.Address)
+	}
+	result.State, result.Problem = status.State, status.Problem
+	return result, nil
 }
 
 func newAddressCommand(app *application) *cobra.Command {
@@ -65,6 +86,8 @@ func (app *application) runChange(change func(context.Context, *client.Client, s
 			switch result.State {
 			case client.ChangeStateSaved:
 				fmt.Fprintf(w, "Saved, but no relay has the updates yet: %s\n'vostok sync' or 'vostok run' will finish the change.\n", result.Problem)
+			case client.ChangeStateServed:
+				fmt.Fprintln(w, "Every contact whose relay is reachable has the update.")
 			case client.ChangeStateUnchanged:
 				fmt.Fprintln(w, "Nothing changed.")
 			default:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -33,11 +34,13 @@ func printStatus(w io.Writer, status client.Status) {
 	printField("Fingerprint", "%s", status.Fingerprint)
 	if status.State != client.ChangeStateUnchanged {
 		printField("Last change", "%s", status.State)
-		if !status.ReleaseAt.IsZero() {
-			printField("Release", "%s, by %s", formatTime(status.ReleaseAt), status.OutboxRelay)
-		}
+		printField("Progress", "%s", describeProgress(status))
 		contacts := status.Contacts
-		printField("Contacts", "%d reached, %d pending, %d refused, %d left out", contacts.Reached, contacts.Pending, contacts.Refused, contacts.LeftOut)
+		counts := fmt.Sprintf("%d reached, %d pending, %d refused, %d left out", contacts.Reached, contacts.Pending, contacts.Refused, contacts.LeftOut)
+		if contacts.Redirected > 0 {
+			counts += fmt.Sprintf(", %d redirected to a new address", contacts.Redirected)
+		}
+		printField("Contacts", "%s", counts)
 	}
 	if status.Problem != "" {
 		printField("Problem", "%s", status.Problem)
@@ -55,4 +58,25 @@ func printStatus(w io.Writer, status client.Status) {
 		}
 		printField("Draining", "%s", description)
 	}
+}
+
+// describeProgress returns one line about the last change, without remote text.
+func describeProgress(status client.Status) string {
+	switch status.WaitingFor {
+	case client.WaitSync:
+		return "Waiting for 'vostok sync' or 'vostok run' to upload the updates"
+	case client.WaitOutboxRelay:
+		waiting := "Waiting for an answer from " + cmp.Or(status.OutboxRelay, "one of your relays")
+		if !status.FailoverAt.IsZero() {
+			waiting += "; if this device is online at " + formatTime(status.FailoverAt) + ", it uses another relay"
+		}
+		return waiting
+	case client.WaitRelease:
+		return status.OutboxRelay + " releases the updates at " + formatTime(status.ReleaseAt)
+	case client.WaitDelivery:
+		return status.OutboxRelay + " is delivering the updates"
+	case client.WaitContactRelays:
+		return status.OutboxRelay + " keeps trying the relays of the pending contacts"
+	}
+	return "Finished"
 }

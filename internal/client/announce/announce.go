@@ -130,6 +130,8 @@ type Checkpoint struct {
 	Subject string `json:"subject"`
 	// Next is the time of the next request, or zero.
 	Next time.Time `json:"next,omitzero"`
+	// FailoverAt is when the device turns to another relay, or zero.
+	FailoverAt time.Time `json:"failover_at,omitzero"`
 	// NextRecipients is when to compare the eligible set again, or zero.
 	NextRecipients time.Time `json:"next_recipients,omitzero"`
 }

@@ -256,3 +256,13 @@ func (t Timers) findBurst(state *account.State) burst {
 	}
 	return current
 }
+
+// EstimateRelease returns about when entry was released, for a device that may
+// not have seen it happen. The state must have a change after the first.
+func EstimateRelease(state *account.State, entry account.Announcement, timers Timers) time.Time {
+	release := timers.withDefaults().findBurst(state).release
+	if opened := entry.OpenedAt.Time(); opened.After(release) {
+		return opened
+	}
+	return release
+}

@@ -229,7 +229,9 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 func (p *Pass) observeOrDecide(a *Account, now time.Time) (Step, error) {
 	for _, entry := range slices.Backward(listWatched(a.State)) {
 		if observed, found := p.observations[entry.ID]; !found || observed.isInconclusive {
-			return newStep(ActionObserve, a.State, entry), nil
+			step := newStep(ActionObserve, a.State, entry)
+			step.IsRetry = observed.isInconclusive && observed.status.State == ""
+			return step, nil
 		}
 	}
 	return p.decide(a, now)
@@ -303,7 +305,7 @@ func describeSubject(state *account.State) string {
 
 // finish ends the pass. failoverAt is zero unless a failover is pending.
 func (p *Pass) finish(a *Account, failoverAt, now time.Time) Step {
-	checked := Checkpoint{At: now, Subject: describeSubject(a.State), Next: failoverAt}
+	checked := Checkpoint{At: now, Subject: describeSubject(a.State), Next: failoverAt, FailoverAt: failoverAt}
 	watched := listWatched(a.State)
 	maps.DeleteFunc(a.Progress.Failures, func(id api.ID, _ Failure) bool {
 		return p.observations[id].err == nil ||

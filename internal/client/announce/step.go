@@ -62,7 +62,9 @@ type Step struct {
 	// ReleaseAfter is nil in an amendment that keeps the release time.
 	ReleaseAfter    *api.Duration
 	ReleaseDeadline api.Duration
-	Hosts           []string
+	// IsRetry asks for a short pause first, in which a relay can restart.
+	IsRetry bool
+	Hosts   []string
 	// Until is zero if nothing is left to do.
 	Until time.Time
 }
