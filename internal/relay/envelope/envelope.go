@@ -46,14 +46,30 @@ type Envelope struct {
 	Recipients []address.Address
 	// Class is Chat or Update.
 	Class Class
-	// Data is the RFC 5322 message, with CRLF line ends.
+	// Data is the RFC 5322 message, with CRLF line ends. For a sliced update it
+	// is the encrypted payload alone.
 	Data []byte
+	// KeyPackets is nil, except in a sliced update. There it has the key packet
+	// of each element of Recipients, and an address may occur with several.
+	KeyPackets [][]byte
 	// SourceDomain is the authenticated domain of the sending relay. It scopes
 	// DeduplicationKey and is charged for the update quota.
 	SourceDomain string
 	// DeduplicationKey, unless empty, is equal in every retry of this message.
 	// A recipient gets at most one message per SourceDomain and key.
 	DeduplicationKey []byte
+}
+
+// IsSliced reports whether each recipient gets Data with their own key packet.
+func (e Envelope) IsSliced() bool { return e.KeyPackets != nil }
+
+// SelectRecipient returns the envelope for the recipient at index alone.
+func (e Envelope) SelectRecipient(index int) Envelope {
+	e.Recipients = e.Recipients[index : index+1 : index+1]
+	if e.IsSliced() {
+		e.KeyPackets = e.KeyPackets[index : index+1 : index+1]
+	}
+	return e
 }
 
 // Status is the outcome of a delivery attempt. The zero value is Deferred, so

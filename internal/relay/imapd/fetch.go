@@ -28,9 +28,10 @@ type entry struct {
 	raw            []byte // nil unless requested
 }
 
-// visitPages calls visit with consecutive pages of the messages in spans. The
-// caller holds the mutex.
-func (s *session) visitPages(spans []span, needsContents bool, visit func(page []entry) error) error {
+// visitPages calls visit with consecutive pages of the messages in spans. It
+// reads the contents of those that needsContents selects, unless that is nil.
+// The caller holds the mutex.
+func (s *session) visitPages(spans []span, needsContents func(mailbox.Message) bool, visit func(page []entry) error) error {
 	for len(spans) > 0 {
 		var page []entry
 		byteCount := 0
@@ -39,8 +40,9 @@ func (s *session) visitPages(spans []span, needsContents bool, visit func(page [
 			for ; len(spans) > 0; spans = spans[1:] {
 				err := s.scanSpan(reader, spans[0], func(index int, message mailbox.Message) (more bool, err error) {
 					next := entry{Message: message, sequenceNumber: uint32(index + 1)}
-					if needsContents {
+					if needsContents != nil && needsContents(message) {
 						next.raw, err = s.Mailboxes.ReadMessage(reader, message)
+						next.Size = int64(len(next.raw))
 					}
 					page, byteCount, spans[0].start = append(page, next), byteCount+len(next.raw), index+1
 					return isPageOpen(), err
@@ -68,11 +70,12 @@ func (s *session) Fetch(writer *imapserver.FetchWriter, set imap.NumSet, options
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	needsContents := options.Envelope || options.BodyStructure != nil || len(options.BodySection) > 0
+	contentFilter := func(message mailbox.Message) bool { return needsContents || options.RFC822Size && message.IsSlice() }
 	setsSeen := !s.selected.readOnly && slices.ContainsFunc(options.BodySection, func(section *imap.FetchItemBodySection) bool {
 		return !section.Peek
 	})
 	options.Flags = options.Flags || setsSeen
-	return s.visitPages(s.selected.resolveSet(set), needsContents, func(page []entry) error {
+	return s.visitPages(s.selected.resolveSet(set), contentFilter, func(page []entry) error {
 		if setsSeen {
 			if err := s.updateFlags(page, 0, mailbox.FlagSeen); err != nil {
 				return err

@@ -65,7 +65,7 @@ func (s *session) Store(writer *imapserver.FetchWriter, set imap.NumSet, change 
 	case imap.StoreFlagsDel:
 		cleared, added = added, 0
 	}
-	return s.visitPages(s.selected.resolveSet(set), false, func(page []entry) error {
+	return s.visitPages(s.selected.resolveSet(set), nil, func(page []entry) error {
 		if err := s.updateFlags(page, cleared, added); err != nil || change.Silent {
 			return err
 		}
@@ -97,7 +97,7 @@ func (s *session) Expunge(_ *imapserver.ExpungeWriter, set *imap.UIDSet) error {
 	if set != nil {
 		spans = s.selected.resolveSet(*set)
 	}
-	return s.visitPages(spans, false, func(page []entry) error {
+	return s.visitPages(spans, nil, func(page []entry) error {
 		var uids []uint32
 		for _, message := range page {
 			if message.Flags&mailbox.FlagDeleted != 0 {

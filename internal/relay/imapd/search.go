@@ -7,6 +7,8 @@ import (
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
+
+	"example.org/vostok/internal/relay/mailbox"
 )
 
 // predicate reports whether a message matches search criteria.
@@ -19,10 +21,14 @@ func (s *session) Search(kind imapserver.NumKind, criteria *imap.SearchCriteria,
 	if err != nil {
 		return nil, err
 	}
+	var needsContents func(mailbox.Message) bool
+	if comparesSize(criteria) {
+		needsContents = mailbox.Message.IsSlice
+	}
 	var result imap.SearchData
 	var sequenceNumbers imap.SeqSet
 	var uids imap.UIDSet
-	err = s.visitPages([]span{{0, len(s.selected.uids)}}, false, func(page []entry) error {
+	err = s.visitPages([]span{{0, len(s.selected.uids)}}, needsContents, func(page []entry) error {
 		for _, message := range page {
 			if !matches(message) {
 				continue
@@ -44,6 +50,15 @@ func (s *session) Search(kind imapserver.NumKind, criteria *imap.SearchCriteria,
 		result.All = uids
 	}
 	return &result, err
+}
+
+func comparesSize(criteria *imap.SearchCriteria) bool {
+	nested := slices.Clone(criteria.Not)
+	for _, alternatives := range criteria.Or {
+		nested = append(nested, alternatives[:]...)
+	}
+	return criteria.Larger != 0 || criteria.Smaller != 0 ||
+		slices.ContainsFunc(nested, func(inner imap.SearchCriteria) bool { return comparesSize(&inner) })
 }
 
 func (selected *selection) compileCriteria(criteria *imap.SearchCriteria) (predicate, error) {

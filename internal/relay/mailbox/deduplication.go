@@ -11,7 +11,7 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// deliveryRecord lists the local parts that already got one message. It commits
+// deliveryRecord lists the recipients that already got one message. It commits
 // with the delivery, so a retry after a lost reply or a crash finds it.
 type deliveryRecord struct {
 	key        store.Key // nil if the message has no deduplication key
@@ -21,6 +21,9 @@ type deliveryRecord struct {
 
 func loadDeliveryRecord(reader store.Reader, message envelope.Envelope) (deliveryRecord, error) {
 	if len(message.DeduplicationKey) == 0 {
+		if message.IsSliced() {
+			return deliveryRecord{}, nil // A repeated slice is harmless: merging is idempotent.
+		}
 		return deliveryRecord{recipients: map[string]bool{}}, nil
 	}
 	digest := sha256.Sum256(store.NewEncoder(1).PutString(message.SourceDomain).PutBytes(message.DeduplicationKey).Bytes())
@@ -44,13 +47,31 @@ func decodeDeliveryRecord(key store.Key, value []byte) (deliveryRecord, error) {
 	return record, nil
 }
 
+// formatRecipient identifies the only recipient of single within its message.
+func formatRecipient(single envelope.Envelope) string {
+	if single.IsSliced() {
+		return string(single.Recipients[0]) + " " + string(single.KeyPackets[0])
+	}
+	return string(single.Recipients[0])
+}
+
+func (r deliveryRecord) contains(single envelope.Envelope) bool {
+	return r.recipients != nil && r.recipients[formatRecipient(single)]
+}
+
+func (r deliveryRecord) add(single envelope.Envelope) {
+	if r.recipients != nil {
+		r.recipients[formatRecipient(single)] = true
+	}
+}
+
 func (r deliveryRecord) save(tx *store.Tx, now time.Time) {
 	if r.key == nil {
 		return
 	}
 	row := store.NewEncoder(1).PutTime(now).PutUint(uint64(len(r.recipients)))
-	for _, local := range slices.Sorted(maps.Keys(r.recipients)) {
-		row.PutString(local)
+	for _, recipient := range slices.Sorted(maps.Keys(r.recipients)) {
+		row.PutString(recipient)
 	}
 	tx.Set(r.key, row.Bytes())
 }

@@ -1,7 +1,10 @@
 package mailbox
 
 import (
+	"errors"
 	"math"
+	"slices"
+	"time"
 
 	"golang.org/x/net/publicsuffix"
 
@@ -35,52 +38,100 @@ func (s *Service) CheckRecipient(reader store.Reader, recipient address.Address)
 // result per recipient, in order. The body is stored once. A full mailbox
 // defers. A recipient who is listed twice, or who already got a message with
 // the same deduplication key, is reported as Delivered and gets no second copy.
+// In a sliced update, that applies to each pair of recipient and key packet.
 func (s *Service) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
+	if message.IsSliced() && (len(message.KeyPackets) != len(message.Recipients) || slices.ContainsFunc(message.KeyPackets, isEmpty)) {
+		return nil, errors.New("sliced envelope lacks a key packet for some recipient")
+	}
 	record, err := loadDeliveryRecord(tx, message)
 	if err != nil {
 		return nil, err
 	}
+	current := delivery{service: s, tx: tx, now: s.clock.Now()}
 	results := make([]envelope.Result, len(message.Recipients))
-	var appended []pendingAppend
-	for index, recipient := range message.Recipients {
-		if recipient.Domain() == s.accounts.Domain() && record.recipients[recipient.Local()] {
+	for index := range message.Recipients {
+		single := message.SelectRecipient(index)
+		if record.contains(single) {
 			results[index] = newDeliveredResult()
 			continue
 		}
-		var pending pendingAppend
-		if pending, results[index], err = s.prepareAppend(tx, recipient, message); err != nil {
+		if results[index], err = current.appendMessage(single, index); err != nil {
 			return nil, err
 		}
 		if results[index].Status == envelope.Delivered {
-			record.recipients[recipient.Local()] = true
-			appended = append(appended, pending)
+			record.add(single)
 		}
 	}
-	if len(appended) == 0 {
+	if len(current.appended) == 0 {
 		return results, nil
 	}
-	record.save(tx, s.clock.Now())
-	return results, s.appendMessages(tx, message, appended)
+	record.save(tx, current.now)
+	return results, current.finish(message)
 }
 
-// pendingAppend is an admitted message that has not been written yet.
-type pendingAppend struct {
-	mailbox *state
-	message Message
+func isEmpty(data []byte) bool { return len(data) == 0 }
+
+// delivery is one call of Deliver.
+type delivery struct {
+	service  *Service
+	tx       *store.Tx
+	now      time.Time
+	blob     store.BlobID // zero until the first recipient is admitted
+	appended []appendedMessage
 }
 
-func (s *Service) prepareAppend(tx *store.Tx, recipient address.Address, message envelope.Envelope) (pendingAppend, envelope.Result, error) {
-	result, err := s.CheckRecipient(tx, recipient)
+type appendedMessage struct {
+	recipientIndex int
+	uid            uint32
+}
+
+// appendMessage delivers an envelope that has one recipient.
+func (d *delivery) appendMessage(single envelope.Envelope, recipientIndex int) (envelope.Result, error) {
+	owner := single.Recipients[0]
+	result, err := d.service.CheckRecipient(d.tx, owner)
 	if err != nil || result.Status != envelope.Delivered {
-		return pendingAppend{}, result, err
+		return result, err
 	}
-	current, err := loadState(tx, recipient)
+	current, err := loadState(d.tx, owner)
 	if err != nil {
-		return pendingAppend{}, envelope.Result{}, err
+		return envelope.Result{}, err
 	}
-	row := Message{UID: current.nextUID, From: message.From, Class: message.Class, Size: int64(len(message.Data)), Received: s.clock.Now()}
-	result, err = s.checkQuota(tx, current, &row, message.SourceDomain)
-	return pendingAppend{current, row}, result, err
+	row := Message{UID: current.nextUID, From: single.From, Class: single.Class, Received: d.now}
+	if single.IsSliced() {
+		row.keyPacket = single.KeyPackets[0]
+	}
+	row.Size = int64(len(single.Data) + len(row.keyPacket))
+	if result, err = d.service.checkQuota(d.tx, current, &row, single.SourceDomain); err != nil || result.Status != envelope.Delivered {
+		return result, err
+	}
+	if d.blob == 0 {
+		if d.blob, err = d.tx.PutBlob(single.Data, 1); err != nil {
+			return envelope.Result{}, err
+		}
+	}
+	row.blob = d.blob
+	putMessage(d.tx, owner, row)
+	current.nextUID++
+	err = current.addUsage(d.tx, row, 1)
+	d.service.saveState(d.tx, current)
+	d.appended = append(d.appended, appendedMessage{recipientIndex, row.UID})
+	return result, err
+}
+
+// finish runs the hooks last, because they may deliver to the same mailboxes.
+func (d *delivery) finish(message envelope.Envelope) error {
+	if err := d.tx.RetainBlob(d.blob, len(d.appended)-1); err != nil {
+		return err
+	}
+	for _, appended := range d.appended {
+		single := message.SelectRecipient(appended.recipientIndex)
+		for _, hook := range d.service.hooks {
+			if err := hook(d.tx, single.Recipients[0], appended.uid, single); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // checkQuota decides whether row fits in the mailbox, and sets its charged
@@ -120,30 +171,4 @@ func getRegisteredDomain(domain string) string {
 		return registered
 	}
 	return domain + "."
-}
-
-func (s *Service) appendMessages(tx *store.Tx, message envelope.Envelope, appended []pendingAppend) error {
-	blob, err := tx.PutBlob(message.Data, len(appended))
-	if err != nil {
-		return err
-	}
-	for _, pending := range appended {
-		pending.message.blob = blob
-		putMessage(tx, pending.mailbox.owner, pending.message)
-		pending.mailbox.nextUID++
-		if err := pending.mailbox.addUsage(tx, pending.message, 1); err != nil {
-			return err
-		}
-		s.saveState(tx, pending.mailbox)
-	}
-	// Hooks run after all states are saved, because they may deliver to the
-	// same mailboxes.
-	for _, pending := range appended {
-		for _, hook := range s.hooks {
-			if err := hook(tx, pending.mailbox.owner, pending.message.UID, message); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

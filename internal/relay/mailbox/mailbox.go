@@ -83,7 +83,7 @@ type Dependencies struct {
 }
 
 // AppendHook runs in the transaction that added message to the mailbox of
-// owner. It may call Deliver. An error aborts the transaction.
+// owner. The envelope has no other recipient. The hook may call Deliver. An error aborts the transaction.
 type AppendHook func(tx *store.Tx, owner address.Address, uid uint32, message envelope.Envelope) error
 
 // Service manages all mailboxes of a relay. It is safe for concurrent use.

@@ -1,10 +1,14 @@
 package mailbox
 
 import (
+	"crypto/sha256"
+	"encoding/base32"
 	"fmt"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -25,17 +29,25 @@ const (
 type Message struct {
 	UID uint32
 	// From is the envelope sender. It is empty for a bounce.
-	From     address.Address
-	Class    envelope.Class
+	From  address.Address
+	Class envelope.Class
+	// Size is what the quota counts: the length of the message or, for a
+	// slice, that of its payload and key packet.
 	Size     int64
 	Received time.Time
 	Flags    Flags
 
-	blob store.BlobID
+	owner     address.Address
+	blob      store.BlobID
+	keyPacket []byte // nil unless the message is a slice
 	// chargedSource is the sending relay whose share of the update quota holds
 	// the message, or empty for the unmetered part.
 	chargedSource string
 }
+
+// IsSlice reports whether ReadMessage assembles the message from a shared
+// payload.
+func (m Message) IsSlice() bool { return m.keyPacket != nil }
 
 func buildMessageKey(owner address.Address, uid uint32) store.Key {
 	return buildOwnerKey(tableMessages, owner).AppendUint32(uid)
@@ -44,10 +56,10 @@ func buildMessageKey(owner address.Address, uid uint32) store.Key {
 func putMessage(tx *store.Tx, owner address.Address, message Message) {
 	tx.Set(buildMessageKey(owner, message.UID), store.NewEncoder(1).
 		PutString(string(message.From)).PutUint(uint64(message.Class)).PutInt(message.Size).PutTime(message.Received).
-		PutUint(uint64(message.Flags)).PutUint(uint64(message.blob)).PutString(message.chargedSource).Bytes())
+		PutUint(uint64(message.Flags)).PutUint(uint64(message.blob)).PutString(message.chargedSource).PutBytes(message.keyPacket).Bytes())
 }
 
-func decodeMessage(key, value []byte) (Message, error) {
+func decodeMessage(owner address.Address, key, value []byte) (Message, error) {
 	fields := store.NewKeyDecoder(key)
 	fields.ReadString()
 	row := store.NewDecoder(value, 1)
@@ -55,6 +67,7 @@ func decodeMessage(key, value []byte) (Message, error) {
 		UID:  fields.ReadUint32(),
 		From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), Size: row.ReadInt(), Received: row.ReadTime(),
 		Flags: Flags(row.ReadUint()), blob: store.BlobID(row.ReadUint()), chargedSource: row.ReadString(),
+		keyPacket: row.ReadBytes(), owner: owner,
 	}
 	if err := row.Finish(); err != nil {
 		return Message{}, fmt.Errorf("read message row: %w", err)
@@ -75,7 +88,7 @@ func (s *Service) Scan(reader store.Reader, owner address.Address, firstUID uint
 func (current *state) scanMessages(reader store.Reader, firstUID uint32, visit func(Message) (bool, error)) error {
 	lower := buildMessageKey(current.owner, max(firstUID, current.firstUID))
 	return reader.Scan(lower, buildMessageKey(current.owner, current.nextUID), func(key, value []byte) (bool, error) {
-		message, err := decodeMessage(key, value)
+		message, err := decodeMessage(current.owner, key, value)
 		if err != nil {
 			return false, err
 		}
@@ -90,14 +103,38 @@ func (s *Service) GetMessage(reader store.Reader, owner address.Address, uid uin
 	if err != nil || !found {
 		return Message{}, false, err
 	}
-	message, err = decodeMessage(key, value)
+	message, err = decodeMessage(owner, key, value)
 	return message, err == nil, err
 }
 
 // ReadMessage returns the RFC 5322 bytes of a message that was read from the
 // same reader. The caller must not modify them.
 func (s *Service) ReadMessage(reader store.Reader, message Message) ([]byte, error) {
-	return reader.GetBlob(message.blob)
+	data, err := reader.GetBlob(message.blob)
+	if err != nil || !message.IsSlice() {
+		return data, err
+	}
+	return keyupdate.Assemble(message.From, message.deriveMessageID(), message.Received, [][]byte{message.keyPacket}, data), nil
+}
+
+// deriveMessageID returns a slice's Message-ID, in the form of a random one.
+// Other recipients cannot predict it, because they never see the key packet.
+func (m Message) deriveMessageID() string {
+	seed := sha256.Sum256(store.NewEncoder(1).PutBytes(m.keyPacket).PutString(string(m.owner)).
+		PutUint(uint64(m.UID)).PutTime(m.Received).Bytes())
+	return strings.ToLower(base32.StdEncoding.EncodeToString(seed[:])[:26]) + "@localhost"
+}
+
+// ReadEnvelope returns a message that was read from the same reader in the form
+// in which it was delivered, so a slice stays sliced. The result has no
+// deduplication key, and only that of a slice has a source domain.
+func (s *Service) ReadEnvelope(reader store.Reader, message Message) (envelope.Envelope, error) {
+	data, err := reader.GetBlob(message.blob)
+	result := envelope.Envelope{From: message.From, Recipients: []address.Address{message.owner}, Class: message.Class, Data: data}
+	if message.IsSlice() {
+		result.KeyPackets, result.SourceDomain = [][]byte{message.keyPacket}, message.From.Domain()
+	}
+	return result, err
 }
 
 // UpdateFlags clears and then sets flags of one message, and returns the result.

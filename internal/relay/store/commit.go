@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,6 +22,7 @@ const (
 // request is one call of Update.
 type request struct {
 	ctx       context.Context
+	maxDelay  time.Duration
 	function  func(*Tx) error
 	callbacks []func()
 	err       error
@@ -36,11 +40,17 @@ type request struct {
 // After a storage error the outcome of the transactions in progress is
 // unknown, and every later Update fails until the store is reopened.
 func (s *Store) Update(ctx context.Context, function func(*Tx) error) error {
+	return s.UpdateWithin(ctx, 0, function)
+}
+
+// UpdateWithin is like Update, but waits up to maxDelay of real time for another
+// transaction to share an fsync with. It is for writes that no peer waits for.
+func (s *Store) UpdateWithin(ctx context.Context, maxDelay time.Duration, function func(*Tx) error) error {
 	if err := s.beginOperation(); err != nil {
 		return err
 	}
 	defer s.operations.Done()
-	pending := &request{ctx: ctx, function: function, done: make(chan struct{})}
+	pending := &request{ctx: ctx, maxDelay: maxDelay, function: function, done: make(chan struct{})}
 	select {
 	case s.requests <- pending:
 	case <-ctx.Done():
@@ -50,48 +60,67 @@ func (s *Store) Update(ctx context.Context, function func(*Tx) error) error {
 	return pending.err
 }
 
-// runCommitLoop commits, under one fsync, all requests that arrived during the
-// previous one.
 func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
-	var group []*request
 	for first := range s.requests {
-		batch := s.db.NewIndexedBatch()
-		for next := first; next != nil; next = s.pollRequest(len(group), batch.Len()) {
-			batch = s.executeRequest(next, batch)
-			group = append(group, next)
+		for waiting := s.collectRequests(first); len(waiting) > 0; {
+			waiting = s.commitGroup(waiting)
 		}
-		if s.failure == nil {
-			s.failure = s.commitBatch(batch)
-		}
-		// Failed and read-only transactions also wait for the fsync: their
-		// result may depend on an earlier write of the same group.
-		for _, member := range group {
-			s.finishRequest(member)
-		}
-		clear(group)
-		group = group[:0]
 	}
 }
 
-// pollRequest returns a waiting request, or nil if there is none or the group
-// is full.
-func (s *Store) pollRequest(requestCount, byteCount int) *request {
-	if requestCount >= maxGroupRequests || byteCount >= maxGroupBytes {
-		return nil
+// collectRequests returns first and the requests that arrive before one of them
+// is due.
+func (s *Store) collectRequests(first *request) []*request {
+	waiting := []*request{first}
+	if first.maxDelay <= 0 {
+		return waiting
 	}
-	select {
-	case next := <-s.requests:
-		return next
-	default:
-		return nil
+	deadline, timer := time.Now().Add(first.maxDelay), time.NewTimer(first.maxDelay)
+	defer timer.Stop()
+	for len(waiting) < maxGroupRequests {
+		select {
+		case <-timer.C:
+			return waiting
+		case next := <-s.requests: // Close waits for first, so the channel is open.
+			if waiting = append(waiting, next); next.maxDelay <= 0 {
+				return waiting
+			}
+			if next.maxDelay < time.Until(deadline) {
+				deadline = time.Now().Add(next.maxDelay)
+				timer.Reset(next.maxDelay)
+			}
+		}
 	}
+	return waiting
+}
+
+// commitGroup commits waiting, and requests that have arrived since, under one
+// fsync. It returns those that did not fit.
+func (s *Store) commitGroup(waiting []*request) (remaining []*request) {
+	s.groupMutex.Lock()
+	defer s.groupMutex.Unlock()
+	batch := s.db.NewIndexedBatch()
+	memberCount := 0
+	for memberCount < len(waiting) && batch.Len() < maxGroupBytes {
+		batch = s.executeRequest(waiting[memberCount], batch)
+		if memberCount++; len(waiting) < maxGroupRequests && len(s.requests) > 0 {
+			waiting = append(waiting, <-s.requests)
+		}
+	}
+	err := s.commitBatch(batch)
+	// Failed and read-only transactions also wait for the fsync: their result
+	// may depend on an earlier write of the same group.
+	for _, member := range waiting[:memberCount] {
+		member.finish(err)
+	}
+	return waiting[memberCount:]
 }
 
 // executeRequest adds the writes of pending to batch, and returns the batch
 // that the group continues with.
 func (s *Store) executeRequest(pending *request, batch *pebble.Batch) *pebble.Batch {
-	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil {
+	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil || s.logFailure != nil {
 		return batch
 	}
 	recordCount := batch.Count()
@@ -147,34 +176,45 @@ func copyRecords(destination, source *pebble.Batch, recordCount uint32) error {
 	return nil
 }
 
-// commitBatch makes batch durable and only then visible to View.
 func (s *Store) commitBatch(batch *pebble.Batch) error {
-	if batch.Empty() {
+	switch {
+	case s.failure != nil || s.logFailure != nil:
+		return cmp.Or(s.failure, s.logFailure)
+	case s.log != nil:
+		return errors.Join(s.commitToLog(batch), batch.Close())
+	case batch.Empty():
 		return batch.Close()
 	}
-	// Unlike Apply, this pair returns an fsync error instead of exiting.
-	err := s.db.ApplyNoSyncWait(batch, pebble.Sync)
-	if err == nil {
-		err = batch.SyncWait()
+	if s.failure = s.commitLocally(batch); s.failure != nil {
+		s.logger.Error("commit failed; the store refuses further writes", "error", s.failure)
 	}
-	if err != nil {
-		s.logger.Error("commit failed; the store refuses further writes", "error", err)
+	return s.failure
+}
+
+// commitLocally makes batch durable and only then visible to View.
+func (s *Store) commitLocally(batch *pebble.Batch) error {
+	if err := s.writeDurably(batch); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
 	crashpoint.Reach("relay.store.after-sync")
-	if err := s.publishSnapshot(); err != nil {
-		return err
-	}
-	return batch.Close()
+	return errors.Join(s.publishSnapshot(), batch.Close())
 }
 
-func (s *Store) finishRequest(member *request) {
-	defer close(member.done)
-	if s.failure != nil {
-		member.err = s.failure
+// writeDurably returns an fsync error, for which Pebble's Apply would exit.
+func (s *Store) writeDurably(batch *pebble.Batch) error {
+	if err := s.db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
+		return err
+	}
+	return batch.SyncWait()
+}
+
+func (r *request) finish(commitErr error) {
+	defer close(r.done)
+	if commitErr != nil {
+		r.err = commitErr
 		return
 	}
-	for _, callback := range member.callbacks {
+	for _, callback := range r.callbacks {
 		callback()
 	}
 }

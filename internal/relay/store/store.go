@@ -52,20 +52,24 @@ type Store struct {
 
 	requests chan *request
 	stopped  chan struct{} // closed when the commit loop has returned
-	failure  error         // first storage error; owned by the commit loop
+
+	groupMutex sync.Mutex // held while a group executes and commits
+	failure    error      // first storage error
+	logFailure error      // first error of log.Commit
+
+	applyMutex sync.Mutex // orders the snapshots of concurrent calls of Apply
 
 	mutex      sync.Mutex
 	closed     bool
+	log        Log            // written under groupMutex and mutex
 	durable    *snapshot      // state as of the last completed fsync
 	operations sync.WaitGroup // calls in progress
 }
 
 // Open opens the store in directory, and creates it if it does not exist.
 func Open(directory string, options Options) (*Store, error) {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
-	db, err := pebble.Open(directory, buildPebbleOptions(options))
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	db, err := pebble.Open(directory, BuildPebbleOptions(options))
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
@@ -83,10 +87,11 @@ func Open(directory string, options Options) (*Store, error) {
 	return s, nil
 }
 
-func buildPebbleOptions(options Options) *pebble.Options {
+// BuildPebbleOptions returns the options with which Open opens Pebble.
+func BuildPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
 		FS:                          unreservedFS{cmp.Or(options.FS, vfs.Default)},
-		Logger:                      pebbleLogger{options.Logger},
+		Logger:                      pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   defaultCacheBytes,
 		MemTableSize:                defaultMemTableBytes,

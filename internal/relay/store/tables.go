@@ -9,6 +9,7 @@ const (
 	tableCounters
 	tableBlobs
 	tableBlobReferences
+	tablePosition
 )
 
 // Each package owns the 16 table numbers that start at its constant, and names

@@ -37,6 +37,13 @@ func (s *Store) View(ctx context.Context, function func(Reader) error) error {
 	}
 	defer s.operations.Done()
 	s.mutex.Lock()
+	if log := s.log; log != nil {
+		s.mutex.Unlock()
+		if err := log.Confirm(ctx); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+	}
 	current := s.durable
 	current.references.Add(1)
 	s.mutex.Unlock()

@@ -1,0 +1,168 @@
+package mailbox_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/mailbox/mailboxtest"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	payloadBytes         = 1100
+	keyPacketBytes       = 89
+	recipientsPerPayload = 4
+	senderCount          = 4
+)
+
+// BenchmarkDeliverSlices measures the receiving side of a flood on the real
+// disk, until compactions have settled. One iteration is one delivery; run it
+// with -benchtime 2000000x.
+func BenchmarkDeliverSlices(b *testing.B) {
+	for _, test := range []struct{ accountCount, batchSize int }{{5000, 4}, {5000, 256}, {200_000, 256}} {
+		b.Run(fmt.Sprintf("accounts=%d/batch=%d", test.accountCount, test.batchSize), func(b *testing.B) {
+			if b.N == 1 {
+				return // the harness's trial run
+			}
+			relay := openBenchmarkRelay(b, test.accountCount)
+			before, storedBefore := readUsage(b), relay.store.Stats().DiskBytes
+			b.ResetTimer()
+			deliveredCount := relay.deliverSlices(b, b.N, test.batchSize)
+			relay.waitUntilSettled()
+			b.StopTimer()
+			after := readUsage(b)
+			cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
+			b.ReportMetric(float64(cpuNanoseconds)/1000/float64(deliveredCount), "cpu-µs/op")
+			b.ReportMetric(float64(after.Oublock-before.Oublock)*512/float64(deliveredCount), "written-B/op")
+			b.ReportMetric(float64(relay.store.Stats().DiskBytes-storedBefore)/float64(deliveredCount), "stored-B/op")
+			b.ReportMetric(float64(after.Maxrss)/1024, "peak-MiB")
+			if storedCount := relay.countMessages(b); storedCount != deliveredCount {
+				b.Fatalf("mailboxes hold %d messages, expected %d", storedCount, deliveredCount)
+			}
+		})
+	}
+}
+
+func readUsage(b *testing.B) (usage syscall.Rusage) {
+	requireElements(b, []error{syscall.Getrusage(syscall.RUSAGE_SELF, &usage)}, nil)
+	return usage
+}
+
+type benchmarkRelay struct {
+	store     *store.Store
+	mailboxes *mailbox.Service
+	owners    []address.Address
+}
+
+func openBenchmarkRelay(b *testing.B, accountCount int) *benchmarkRelay {
+	database, err := store.Open(b.TempDir(), store.Options{})
+	requireElements(b, []error{err}, nil)
+	b.Cleanup(func() { requireElements(b, []error{database.Close()}, nil) })
+	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: mailboxtest.Domain})
+	relay := &benchmarkRelay{store: database, mailboxes: mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})}
+	// Like the drain, the hook looks up one row per delivery.
+	relay.mailboxes.OnAppend(func(tx *store.Tx, owner address.Address, _ uint32, _ envelope.Envelope) error {
+		_, _, err := tx.Get(store.NewKey(store.TableDrain).AppendString(owner.Local()))
+		return err
+	})
+	for len(relay.owners) < accountCount && err == nil {
+		err = database.Update(b.Context(), func(tx *store.Tx) error {
+			for range 1000 {
+				owner := address.Address(fmt.Sprintf("%09x@%s", uint32(len(relay.owners))*2654435761, mailboxtest.Domain))
+				if err := accounts.Create(tx, owner, mailboxtest.Password); err != nil {
+					return err
+				}
+				relay.owners = append(relay.owners, owner)
+			}
+			return nil
+		})
+	}
+	requireElements(b, []error{err}, nil)
+	return relay
+}
+
+// deliverSlices returns the number of deliveries, which is deliveryCount rounded
+// up to whole batches.
+func (r *benchmarkRelay) deliverSlices(b *testing.B, deliveryCount, batchSize int) int {
+	batchCount := (deliveryCount + batchSize - 1) / batchSize
+	var startedCount atomic.Int64
+	var senders errgroup.Group
+	for sender := range senderCount {
+		source := rand.NewChaCha8([32]byte{byte(sender)})
+		senders.Go(func() error {
+			for startedCount.Add(1) <= int64(batchCount) {
+				if err := r.deliverBatch(b.Context(), source, batchSize); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	requireElements(b, []error{senders.Wait()}, nil)
+	return batchCount * batchSize
+}
+
+func (r *benchmarkRelay) deliverBatch(ctx context.Context, source *rand.ChaCha8, batchSize int) error {
+	random := rand.New(source)
+	generateBytes := func(length int) []byte {
+		data := make([]byte, length)
+		_, _ = source.Read(data) // never fails
+		return data
+	}
+	messages := make([]envelope.Envelope, batchSize/recipientsPerPayload)
+	for index := range messages {
+		message := envelope.Envelope{From: "keyupdate@other.test", SourceDomain: "other.test", Class: envelope.Update, Data: generateBytes(payloadBytes)}
+		for range recipientsPerPayload {
+			// Squaring gives 1% of the accounts 10% of the mail.
+			position := random.Float64()
+			message.Recipients = append(message.Recipients, r.owners[int(position*position*float64(len(r.owners)))])
+			message.KeyPackets = append(message.KeyPackets, generateBytes(keyPacketBytes))
+		}
+		messages[index] = message
+	}
+	return r.store.Update(ctx, func(tx *store.Tx) error {
+		for _, message := range messages {
+			if _, err := r.mailboxes.Deliver(tx, message); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r *benchmarkRelay) waitUntilSettled() {
+	for isSettled := false; !isSettled; {
+		time.Sleep(50 * time.Millisecond)
+		stats := r.store.Stats()
+		isSettled = stats.CompactionsInProgress+stats.FlushesInProgress == 0
+	}
+}
+
+func (r *benchmarkRelay) countMessages(b *testing.B) (messageCount int) {
+	err := r.store.View(b.Context(), func(reader store.Reader) error {
+		for _, owner := range r.owners {
+			err := r.mailboxes.Scan(reader, owner, 0, func(mailbox.Message) (bool, error) {
+				messageCount++
+				return true, nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	requireElements(b, []error{err}, nil)
+	return messageCount
+}
