@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,6 +43,7 @@ type Config struct {
 	Limits    LimitsConfig    `toml:"limits"`
 	Outbox    OutboxConfig    `toml:"outbox" comment:"Announcements of relay changes."`
 	Retention RetentionConfig `toml:"retention"`
+	Records   RecordsConfig   `toml:"records" comment:"Signed records, by which devices and contacts find a user whose relay has died."`
 }
 
 // ListenConfig holds the listen address of each public service.
@@ -90,6 +92,12 @@ type RetentionConfig struct {
 	IdleAccount Duration `toml:"idle_account" comment:"The time without a login after which an account is deleted."`
 }
 
+// RecordsConfig configures the store of signed records.
+type RecordsConfig struct {
+	SuggestedRelays []string `toml:"suggested_relays" comment:"Three or more Vostok relays of other operators, on which your users keep their records."`
+	QuotaBytes      int64    `toml:"quota_bytes" comment:"How much the users of one other operator can store here."`
+}
+
 // Duration is a time.Duration that TOML holds as text: a whole number of days
 // such as "30d", or anything that time.ParseDuration accepts.
 type Duration time.Duration
@@ -130,6 +138,7 @@ func NewConfig(directory, domain string) Config {
 		TLS:       TLSConfig{CertificateFile: "tls.crt", KeyFile: "tls.key"},
 		DKIM:      DKIMConfig{Selector: mailauth.DefaultSelector, KeyFile: "dkim.key"},
 		Limits:    LimitsConfig{MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes},
+		Records:   RecordsConfig{QuotaBytes: 2 << 30},
 		Outbox:    OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
 		Retention: RetentionConfig{
 			Drain:       Duration(30 * day),
@@ -191,7 +200,11 @@ func (c *Config) validate() error {
 		return fmt.Errorf("domain: %w", err)
 	}
 	c.Domain = domain
+	if c.Records.SuggestedRelays, err = parseRelays(c.Records.SuggestedRelays); err != nil {
+		return fmt.Errorf("records.suggested_relays: %w", err)
+	}
 	return errors.Join(
+		checkPositive("records.quota_bytes", c.Records.QuotaBytes),
 		checkListenAddress("listen.smtp", c.Listen.SMTP),
 		checkListenAddress("listen.submission", c.Listen.Submission),
 		checkListenAddress("listen.imap", c.Listen.IMAP),
@@ -210,6 +223,20 @@ func (c *Config) validate() error {
 		checkDuration("retention.idle_device", c.Retention.IdleDevice),
 		checkDuration("retention.idle_account", c.Retention.IdleAccount),
 	)
+}
+
+// parseRelays returns the distinct domains of relays as a user typed them.
+func parseRelays(relays []string) (domains []string, err error) {
+	for _, text := range relays {
+		domain, err := address.ParseRelay(text)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(domains, domain) {
+			domains = append(domains, domain)
+		}
+	}
+	return domains, nil
 }
 
 func checkListenAddress(option, value string) error {

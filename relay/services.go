@@ -21,7 +21,9 @@ import (
 	"example.org/vostok/internal/relay/imapd"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/outbox"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/smtpd"
 )
 
@@ -34,6 +36,8 @@ type services struct {
 	queue     *queue.Queue
 	outbox    *outbox.Service
 	drains    *drain.Service
+	peers     *peer.Peers
+	records   *records.Service
 
 	cancel     context.CancelFunc
 	sockets    []net.Listener
@@ -60,6 +64,7 @@ func (s *Server) startServices(ctx context.Context) (*services, error) {
 		"retention": set.mailboxes.Run,
 		"queue":     set.queue.Run,
 		"outbox":    set.outbox.Run,
+		"records":   set.records.Run,
 		"drain":     set.drains.Run,
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
@@ -98,6 +103,11 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: timeSource, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain),
 	})
+	set.peers = peer.New(domain, s.options.Network)
+	set.records = records.New(records.Options{
+		Domain: domain, Store: s.store, Peers: api.NewClient(set.peers), Clock: timeSource, Logger: logger,
+		VoucherQuotaBytes: s.config.Records.QuotaBytes,
+	})
 	return set, nil
 }
 
@@ -115,12 +125,20 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Logger: logger,
 			MaxMessageBytes: maxMessageBytes, CheckMessage: pgpmime.CheckEncrypted,
 		}),
-		network.HTTPS: newHTTPServer(logger, httpd.New(httpd.Options{
-			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Outbox: set.outbox, Drains: set.drains,
-			Clock: timeSource, Logger: logger,
-			Limits: api.Limits{MessageSize: maxMessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
-		})),
+		network.HTTPS: newHTTPServer(logger, s.buildHTTPHandler(set)),
 	}
+}
+
+func (s *Server) buildHTTPHandler(set *services) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(api.PathPrefix+"/", httpd.New(httpd.Options{
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Outbox: set.outbox, Drains: set.drains,
+		Records: set.records, AuthenticatePeer: set.peers.Authenticate, Clock: s.options.Clock, Logger: s.options.Logger,
+		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
+		RecordRelays: s.listRecordRelays(),
+	}))
+	mux.HandleFunc("GET "+peer.PathTokenDigest, set.peers.ServeTokenDigest)
+	return mux
 }
 
 // startGoroutine runs a function that must not return before ctx is done.
@@ -144,6 +162,7 @@ func (set *services) stop() error {
 		errs = append(errs, server.Close())
 	}
 	set.transport.Close()
+	set.peers.Close()
 	return errors.Join(errs...)
 }
 

@@ -85,6 +85,8 @@ type Info struct {
 	Time     time.Time       `json:"time"`
 	Limits   Limits          `json:"limits"`
 	Shutdown *ShutdownNotice `json:"shutdown,omitempty"`
+	// RecordRelays are relays of other operators that keep records, best first.
+	RecordRelays []string `json:"record_relays,omitempty"`
 }
 
 // Limits are the relay's configured limits.

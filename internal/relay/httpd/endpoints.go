@@ -10,7 +10,9 @@ import (
 )
 
 func (h *Handler) getInfo(*http.Request, address.Address) (any, error) {
-	return api.Info{Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits}, nil
+	return api.Info{
+		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits, RecordRelays: h.options.RecordRelays,
+	}, nil
 }
 
 func (h *Handler) putAccount(request *http.Request, owner address.Address) (any, error) {

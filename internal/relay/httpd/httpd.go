@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/outbox"
+	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -31,10 +32,14 @@ type Options struct {
 	Mailboxes *mailbox.Service
 	Outbox    *outbox.Service
 	Drains    *drain.Service
-	Clock     *clock.Clock
-	Logger    *slog.Logger
-	// Limits are reported to clients.
-	Limits api.Limits
+	Records   *records.Service
+	// AuthenticatePeer returns the domain of the relay that sent a request.
+	AuthenticatePeer func(*http.Request) (string, error)
+	Clock            *clock.Clock
+	Logger           *slog.Logger
+	// Limits and RecordRelays are reported to clients.
+	Limits       api.Limits
+	RecordRelays []string
 }
 
 // Handler is the http.Handler of every path below api.PathPrefix.
@@ -77,6 +82,9 @@ func New(options Options) *Handler {
 		{"PATCH " + api.PathAnnouncements + "{id}", accessActive, h.patchAnnouncement},
 		{"DELETE " + api.PathAnnouncements + "{id}", accessAny, h.deleteAnnouncement},
 		{"GET " + api.PathAnnouncements + "{id}", accessAny, h.getAnnouncement},
+		{"GET " + api.PathRecords + "{key}", accessPublic, h.getRecord},
+		{"POST " + api.PathRecordExchange, accessAny, h.postRecordExchange},
+		{"POST " + api.PathPeerRecords, accessPublic, h.postPeerRecords},
 		{"/", accessPublic, rejectUnknownPath},
 	} {
 		h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {

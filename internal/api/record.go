@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/record"
+)
+
+// Paths of the record store.
+const (
+	// PathRecordExchange takes a POST with a [RecordExchange] from an account.
+	PathRecordExchange = PathPrefix + "/record-exchange"
+	// PathRecords is followed by a record key. GET needs no login, and returns
+	// a [RecordResult].
+	PathRecords = PathPrefix + "/records/"
+	// PathPeerRecords takes a POST with a [RecordExchange] from another relay.
+	PathPeerRecords = PathPrefix + "/peer/records"
+)
+
+// QueryAfter is the query parameter of GET PathRecords that delays the response
+// while the stored sequence number (0 for no record) equals its value, for at
+// most MaxRecordWait.
+const QueryAfter = "after"
+
+const (
+	// MaxRecordOperations limits the operations of one exchange.
+	MaxRecordOperations = 64
+	// MaxRecordWait is the longest delay that QueryAfter causes, in real time.
+	MaxRecordWait = 4 * time.Minute
+)
+
+// RecordOperation reads or writes the copy of a record on one relay.
+type RecordOperation struct {
+	// Relay is the domain that has the copy.
+	Relay string     `json:"relay"`
+	Key   record.Key `json:"key"`
+	// Write is nil for a read. It replaces the stored record if its sequence
+	// number is greater and IfSequence holds. Writing the stored record again
+	// succeeds, and renews its lifetime.
+	Write *record.Record `json:"write,omitempty"`
+	// IfSequence makes Write a compare-and-swap: it must be the stored sequence
+	// number, or 0 if the relay has no record.
+	IfSequence *uint64 `json:"if_sequence,omitempty"`
+}
+
+// RecordExchange is a list of independent operations. Those for one relay run
+// in order, and different relays are asked in parallel.
+type RecordExchange struct {
+	Operations []RecordOperation `json:"operations"`
+}
+
+// RecordResult is the outcome of one operation.
+type RecordResult struct {
+	// Record is the stored record after a read or a CodeConflict, and nil if the
+	// relay has none. It is nil after a successful write. It is not verified.
+	Record *record.Record `json:"record,omitempty"`
+	// Error is nil for a success. CodeConflict means that a write changed
+	// nothing. After CodeUnavailable, a write may or may not have had its effect.
+	Error *Error `json:"error,omitempty"`
+	// Unchanged is true, and Record is omitted, if a wait ended without a change.
+	Unchanged bool `json:"unchanged,omitempty"`
+}
+
+// RecordResults answers a RecordExchange, with one result per operation.
+type RecordResults struct {
+	Results []RecordResult `json:"results"`
+}
+
+// Validate checks the limits. It does not verify signatures.
+func (e RecordExchange) Validate() error {
+	if len(e.Operations) > MaxRecordOperations {
+		return fmt.Errorf("operations has %d entries, the limit is %d", len(e.Operations), MaxRecordOperations)
+	}
+	for index, operation := range e.Operations {
+		if err := operation.validate(); err != nil {
+			return fmt.Errorf("operations[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (o RecordOperation) validate() error {
+	if domain, err := address.ParseDomain(o.Relay); err != nil || domain != o.Relay {
+		return fmt.Errorf("relay %.80q is not a normalized domain", o.Relay)
+	}
+	if o.Write != nil {
+		return o.Write.Validate()
+	}
+	if o.IfSequence != nil {
+		return errors.New("if_sequence needs write")
+	}
+	return nil
+}
+
+// ExchangeRecords has the relay of login carry out the operations, on itself or
+// on other relays, which do not learn who asks. It returns one result for each.
+// A relay that does not answer delays the response by at most a few seconds.
+func (c *Client) ExchangeRecords(ctx context.Context, login Credentials, operations []RecordOperation) ([]RecordResult, error) {
+	return c.sendExchange(ctx, newRequest(login, http.MethodPost, PathRecordExchange, nil), operations)
+}
+
+// ForwardRecords is the request that a relay sends to the relay at domain for
+// its part of an exchange. For writes, the transport must authenticate the relay.
+func (c *Client) ForwardRecords(ctx context.Context, domain string, operations []RecordOperation) ([]RecordResult, error) {
+	return c.sendExchange(ctx, request{domain: domain, method: http.MethodPost, path: PathPeerRecords}, operations)
+}
+
+func (c *Client) sendExchange(ctx context.Context, call request, operations []RecordOperation) ([]RecordResult, error) {
+	var response RecordResults
+	call.body = RecordExchange{operations}
+	if err := c.send(ctx, call, &response); err != nil {
+		return nil, err
+	}
+	if len(response.Results) != len(operations) {
+		return nil, fmt.Errorf("relay %s: response has %d results, expected %d", call.domain, len(response.Results), len(operations))
+	}
+	return response.Results, nil
+}
+
+// GetRecord reads a record directly from the relay at domain, which therefore
+// sees the caller's IP address. It returns nil if that relay has none.
+func (c *Client) GetRecord(ctx context.Context, domain string, key record.Key) (*record.Record, error) {
+	var result RecordResult
+	err := c.send(ctx, request{domain: domain, method: http.MethodGet, path: PathRecords + key.String()}, &result)
+	return result.Record, err
+}
+
+// WaitForRecord is like GetRecord, but waits while the stored sequence number
+// (0 for no record) is knownSequence. After MaxRecordWait the result is Unchanged.
+func (c *Client) WaitForRecord(ctx context.Context, domain string, key record.Key, knownSequence uint64) (RecordResult, error) {
+	var result RecordResult
+	path := fmt.Sprintf("%s%s?%s=%d", PathRecords, key, QueryAfter, knownSequence)
+	err := c.send(ctx, request{domain: domain, method: http.MethodGet, path: path}, &result)
+	return result, err
+}

@@ -1,0 +1,63 @@
+package httpd
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/record"
+)
+
+func (h *Handler) getRecord(request *http.Request, _ address.Address) (any, error) {
+	key, err := record.ParseKey(request.PathValue("key"))
+	if err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	query := request.URL.Query()
+	if !query.Has(api.QueryAfter) {
+		stored, err := h.options.Records.Get(request.Context(), key)
+		return api.RecordResult{Record: stored}, err
+	}
+	knownSequence, err := strconv.ParseUint(query.Get(api.QueryAfter), 10, 64)
+	if err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "query parameter %s is not a sequence number", api.QueryAfter)
+	}
+	return h.options.Records.Wait(request.Context(), key, knownSequence)
+}
+
+func (h *Handler) postRecordExchange(request *http.Request, owner address.Address) (any, error) {
+	operations, err := decodeOperations(request)
+	if err != nil {
+		return nil, err
+	}
+	results, err := h.options.Records.Exchange(request.Context(), owner, operations)
+	return api.RecordResults{Results: results}, err
+}
+
+func (h *Handler) postPeerRecords(request *http.Request, _ address.Address) (any, error) {
+	operations, err := decodeOperations(request)
+	if err != nil {
+		return nil, err
+	}
+	var voucher string
+	if slices.ContainsFunc(operations, func(operation api.RecordOperation) bool { return operation.Write != nil }) {
+		if voucher, err = h.options.AuthenticatePeer(request); err != nil {
+			return nil, api.Errorf(api.CodeUnauthorized, "%v", err)
+		}
+	}
+	results, err := h.options.Records.Apply(request.Context(), voucher, operations)
+	return api.RecordResults{Results: results}, err
+}
+
+func decodeOperations(request *http.Request) ([]api.RecordOperation, error) {
+	exchange, err := decodeBody[api.RecordExchange](request, api.MaxBodySize)
+	if err != nil {
+		return nil, err
+	}
+	if err := exchange.Validate(); err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	return exchange.Operations, nil
+}

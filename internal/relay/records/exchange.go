@@ -1,0 +1,111 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+const (
+	// forwardTimeout bounds what a silent relay adds to an exchange, in real time.
+	forwardTimeout = 5 * time.Second
+	// probeInterval is how often an exchange waits for a silent relay again.
+	probeInterval = 15 * time.Second
+	// maxSilentRelays bounds the memory of relays that timed out.
+	maxSilentRelays = 4096
+)
+
+// Exchange runs the validated operations of an account, each on the relay that
+// it names, and vouches for the writes. Other relays do not learn the account.
+func (s *Service) Exchange(ctx context.Context, owner address.Address, operations []api.RecordOperation) ([]api.RecordResult, error) {
+	writtenBytes, indexesByRelay := 0, map[string][]int{}
+	for index, operation := range operations {
+		indexesByRelay[operation.Relay] = append(indexesByRelay[operation.Relay], index)
+		if operation.Write != nil {
+			writtenBytes += countChargedBytes(*operation.Write)
+		}
+	}
+	if !s.accountOperations.Allow(owner, len(operations)) {
+		return nil, api.Errorf(api.CodeRateLimited, "account has exceeded %d record operations per hour", accountOperationsPerHour)
+	}
+	if !s.accountBytes.Allow(owner, writtenBytes) {
+		return nil, api.Errorf(api.CodeRateLimited, "account has exceeded %d bytes of record writes per day", accountBytesPerDay)
+	}
+	results := make([]api.RecordResult, len(operations))
+	var group sync.WaitGroup
+	for domain, indexes := range indexesByRelay {
+		group.Go(func() {
+			part := make([]api.RecordOperation, len(indexes))
+			for partIndex, index := range indexes {
+				part[partIndex] = operations[index]
+			}
+			partResults, err := s.applyOnRelay(ctx, domain, part)
+			for partIndex, index := range indexes {
+				if err != nil {
+					results[index].Error = describeFailure(domain, err)
+				} else {
+					results[index] = partResults[partIndex]
+				}
+			}
+		})
+	}
+	group.Wait()
+	return results, nil
+}
+
+// describeFailure tells nothing about the connection, so that an account cannot
+// use the relay to probe other hosts.
+func describeFailure(domain string, err error) *api.Error {
+	if errors.Is(err, api.ErrUnsupported) {
+		return api.Errorf(api.CodeForbidden, "%s has no record store", domain)
+	}
+	return api.Errorf(api.CodeUnavailable, "the record store of %s is unavailable", domain)
+}
+
+func (s *Service) applyOnRelay(ctx context.Context, domain string, operations []api.RecordOperation) ([]api.RecordResult, error) {
+	if domain == s.options.Domain {
+		return s.Apply(ctx, domain, operations)
+	}
+	if !s.shouldAttempt(domain) {
+		return nil, context.DeadlineExceeded
+	}
+	forwardCtx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	results, err := s.options.Peers.ForwardRecords(forwardCtx, domain, operations)
+	if ctx.Err() == nil {
+		s.setSilent(domain, err != nil && forwardCtx.Err() != nil)
+	}
+	return results, err
+}
+
+// shouldAttempt lets one exchange per probeInterval wait for a silent relay.
+func (s *Service) shouldAttempt(domain string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	until, isSilent := s.silentUntil[domain]
+	now := s.options.Clock.Now()
+	if isSilent && now.Before(until) {
+		return false
+	}
+	if isSilent {
+		s.silentUntil[domain] = now.Add(probeInterval)
+	}
+	return true
+}
+
+func (s *Service) setSilent(domain string, isSilent bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isSilent {
+		delete(s.silentUntil, domain)
+		return
+	}
+	if len(s.silentUntil) >= maxSilentRelays {
+		clear(s.silentUntil)
+	}
+	s.silentUntil[domain] = s.options.Clock.Now().Add(probeInterval)
+}

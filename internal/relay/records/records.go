@@ -1,0 +1,229 @@
+// Package records stores signed records, and carries its accounts' operations
+// to the record stores of other relays.
+//
+// Keys cost nothing to make, so every write is charged to a voucher: the relay
+// that authenticated the writer. [Service.Exchange] is the voucher's side and
+// [Service.Apply] the store's. Operations on one key are linearizable.
+package records
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/relay/ratelimit"
+	"example.org/vostok/internal/relay/schedule"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	tableRecords = store.TableRecord + iota // key -> row
+	tableUsage                              // voucher -> bytes
+	tableTimers
+)
+
+const (
+	// Lifetime is how long a record is kept after its last write.
+	Lifetime = 1096 * 24 * time.Hour
+
+	// overheadBytes is charged for each record on top of its ciphertext.
+	overheadBytes = 256
+	// An account can look up 5,000 contacts on four relays three times an hour,
+	// and write the largest record to eight relays 64 times a day.
+	accountOperationsPerHour = 60000
+	accountBytesPerDay       = 64 << 20
+)
+
+// Options are the dependencies and settings of a Service. All are required.
+type Options struct {
+	Domain string
+	Store  *store.Store
+	// Peers sends requests that other relays can attribute to Domain.
+	Peers  *api.Client
+	Clock  *clock.Clock
+	Logger *slog.Logger
+	// VoucherQuotaBytes bounds what one other operator's relays can store here.
+	// They can write that much per hour.
+	VoucherQuotaBytes int64
+}
+
+// Service is the record store of one relay. It is safe for concurrent use.
+type Service struct {
+	options           Options
+	timers            *schedule.Schedule
+	accountOperations *ratelimit.Limiter[address.Address]
+	accountBytes      *ratelimit.Limiter[address.Address]
+	voucherBytes      *ratelimit.Limiter[string]
+
+	mutex    sync.Mutex
+	watchers map[record.Key]*watcher
+	// silentUntil has the relays whose last exchange timed out.
+	silentUntil map[string]time.Time
+}
+
+// New returns the record store in options.Store.
+func New(options Options) *Service {
+	s := &Service{
+		options:           options,
+		accountOperations: ratelimit.New[address.Address](options.Clock, accountOperationsPerHour, time.Hour),
+		accountBytes:      ratelimit.New[address.Address](options.Clock, accountBytesPerDay, 24*time.Hour),
+		voucherBytes:      ratelimit.New[string](options.Clock, int(options.VoucherQuotaBytes), time.Hour),
+		watchers:          map[record.Key]*watcher{},
+		silentUntil:       map[string]time.Time{},
+	}
+	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.expireRecord)
+	return s
+}
+
+// Run deletes expired records until ctx is done.
+func (s *Service) Run(ctx context.Context) error { return s.timers.Run(ctx) }
+
+// row is a stored record. The zero value stands for none.
+type row struct {
+	record.Record
+	// voucher is charged for the record. It is the one of the last write.
+	voucher   string
+	writtenAt time.Time
+}
+
+func (r row) getRecord() *record.Record {
+	if r.Sequence == 0 {
+		return nil
+	}
+	return &r.Record
+}
+
+func countChargedBytes(stored record.Record) int { return len(stored.Ciphertext) + overheadBytes }
+
+func buildKey(key record.Key) store.Key { return store.NewKey(tableRecords).AppendBytes(key[:]) }
+
+func buildUsageKey(voucher string) store.Key { return store.NewKey(tableUsage).AppendString(voucher) }
+
+func loadRow(reader store.Reader, key record.Key) (row, error) {
+	value, found, err := reader.Get(buildKey(key))
+	if err != nil || !found {
+		return row{}, err
+	}
+	decoder := store.NewDecoder(value, 1)
+	stored := row{
+		Record:  record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadBytes(), Signature: decoder.ReadBytes()},
+		voucher: decoder.ReadString(), writtenAt: decoder.ReadTime(),
+	}
+	return stored, decoder.Finish()
+}
+
+// Get returns the record under key, or nil.
+func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, error) {
+	var stored row
+	err := s.options.Store.View(ctx, func(reader store.Reader) (err error) {
+		stored, err = loadRow(reader, key)
+		return err
+	})
+	return stored.getRecord(), err
+}
+
+// Apply runs validated operations on this relay's store, in order and in one
+// transaction. voucher is the authenticated domain that writes are charged to.
+func (s *Service) Apply(ctx context.Context, voucher string, operations []api.RecordOperation) ([]api.RecordResult, error) {
+	results := make([]api.RecordResult, len(operations))
+	hasWrites := false
+	for index, operation := range operations {
+		results[index].Error = s.checkOperation(voucher, operation)
+		hasWrites = hasWrites || operation.Write != nil && results[index].Error == nil
+	}
+	// tx is nil if no operation writes.
+	applyOperations := func(reader store.Reader, tx *store.Tx) error {
+		for index, operation := range operations {
+			if results[index].Error != nil {
+				continue
+			}
+			stored, err := loadRow(reader, operation.Key)
+			if err == nil && operation.Write != nil {
+				results[index], err = s.writeRecord(tx, voucher, operation, stored)
+			} else {
+				results[index].Record = stored.getRecord()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if !hasWrites {
+		return results, s.options.Store.View(ctx, func(reader store.Reader) error { return applyOperations(reader, nil) })
+	}
+	err := s.options.Store.Update(ctx, func(tx *store.Tx) error { return applyOperations(tx, tx) })
+	crashpoint.Reach("relay.records.after-write")
+	return results, err
+}
+
+// checkOperation does the checks that need no transaction.
+func (s *Service) checkOperation(voucher string, operation api.RecordOperation) *api.Error {
+	switch {
+	case operation.Relay != s.options.Domain:
+		return api.Errorf(api.CodeInvalidRequest, "relay is %s, expected %s", operation.Relay, s.options.Domain)
+	case operation.Write == nil:
+		return nil
+	case voucher != s.options.Domain && !s.voucherBytes.Allow(address.GetRegisteredDomain(voucher), countChargedBytes(*operation.Write)):
+		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", voucher, s.options.VoucherQuotaBytes)
+	}
+	if err := operation.Write.Verify(operation.Key); err != nil {
+		return api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	return nil
+}
+
+func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row) (api.RecordResult, error) {
+	written, now := *operation.Write, s.options.Clock.Now()
+	isExpected := operation.IfSequence == nil || *operation.IfSequence == stored.Sequence
+	if !written.Equal(stored.Record) && (!isExpected || written.Sequence <= stored.Sequence) {
+		return api.RecordResult{Record: stored.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", stored.Sequence)}, nil
+	}
+	isExempt := voucher == s.options.Domain
+	voucher = address.GetRegisteredDomain(voucher)
+	usage, err := store.GetUint(tx, buildUsageKey(voucher))
+	if err != nil {
+		return api.RecordResult{}, err
+	}
+	// A full quota still admits a change that does not make a record larger.
+	isLarger := stored.Sequence == 0 || len(written.Ciphertext) > len(stored.Ciphertext)
+	if isLarger && !isExempt && int64(usage)+int64(countChargedBytes(written)) > s.options.VoucherQuotaBytes {
+		return api.RecordResult{Error: api.Errorf(api.CodeForbidden, "%s has used its record quota of %d bytes", voucher, s.options.VoucherQuotaBytes)}, nil
+	}
+	if stored.Sequence == 0 {
+		s.timers.Add(tx, now.Add(Lifetime), operation.Key[:])
+	}
+	tx.Set(buildKey(operation.Key), store.NewEncoder(1).
+		PutUint(written.Sequence).PutBytes(written.Ciphertext).PutBytes(written.Signature).PutString(voucher).PutTime(now).Bytes())
+	tx.OnCommit(func() { s.notifyWatchers(operation.Key) })
+	return api.RecordResult{}, errors.Join(refundRecord(tx, stored), tx.AddUint(buildUsageKey(voucher), int64(countChargedBytes(written))))
+}
+
+func refundRecord(tx *store.Tx, stored row) error {
+	if stored.Sequence == 0 {
+		return nil
+	}
+	return tx.AddUint(buildUsageKey(stored.voucher), -int64(countChargedBytes(stored.Record)))
+}
+
+// expireRecord handles the one timer of a record.
+func (s *Service) expireRecord(tx *store.Tx, reference []byte) error {
+	key := record.Key(reference)
+	stored, err := loadRow(tx, key)
+	if err != nil {
+		return err
+	}
+	if expiresAt := stored.writtenAt.Add(Lifetime); s.options.Clock.Now().Before(expiresAt) {
+		s.timers.Add(tx, expiresAt, reference)
+		return nil
+	}
+	tx.Delete(buildKey(key))
+	return refundRecord(tx, stored)
+}

@@ -1,0 +1,176 @@
+package records_test
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/records"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+const (
+	ownRelay    = "relay1.test"
+	recordRelay = "relay2.test"
+)
+
+type fixture struct {
+	*relaytest.Network
+	t      *testing.T
+	login  api.Credentials
+	signer record.Signer
+}
+
+func newFixture(t *testing.T, options relaytest.Options) *fixture {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, options)
+	return &fixture{relays, t, relays.CreateAccount(0), record.NewSigner([32]byte{1})}
+}
+
+func (f *fixture) buildWrite(domain string, sequence uint64, ifSequence *uint64) api.RecordOperation {
+	sealed, err := f.signer.Seal([32]byte{}, sequence, []byte("content"))
+	if err != nil {
+		f.t.Error(err)
+	}
+	return api.RecordOperation{Relay: domain, Key: f.signer.Key(), Write: &sealed, IfSequence: ifSequence}
+}
+
+// requireResult runs one operation and checks its error code and the sequence
+// number of the returned record, where 0 means none.
+func (f *fixture) requireResult(operation api.RecordOperation, code api.ErrorCode, sequence uint64) {
+	f.t.Helper()
+	results, err := f.API().ExchangeRecords(f.t.Context(), f.login, []api.RecordOperation{operation})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	actual := api.RecordResult{Record: cmp.Or(results[0].Record, &record.Record{}), Error: cmp.Or(results[0].Error, &api.Error{})}
+	if actual.Error.Code != code || actual.Record.Sequence != sequence {
+		f.t.Fatalf("result has error %v and sequence %d, expected code %q and sequence %d", actual.Error, actual.Record.Sequence, code, sequence)
+	}
+}
+
+func TestCompareAndSwapOnOwnAndOtherRelay(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	for index, domain := range []string{ownRelay, recordRelay} {
+		read := api.RecordOperation{Relay: domain, Key: f.signer.Key()}
+		f.requireResult(read, "", 0)
+		f.requireResult(f.buildWrite(domain, 5, new(uint64(1))), api.CodeConflict, 0)
+		first := f.buildWrite(domain, 5, new(uint64(0)))
+		f.requireResult(first, "", 0)
+		f.requireResult(first, "", 0)
+		f.requireResult(f.buildWrite(domain, 6, new(uint64(0))), api.CodeConflict, 5)
+		f.requireResult(f.buildWrite(domain, 5, nil), api.CodeConflict, 5)
+		f.requireResult(f.buildWrite(domain, 6, new(uint64(5))), "", 0)
+		f.Restart(0) // The relay gets a new secret, which its peer has to fetch.
+		f.requireResult(f.buildWrite(domain, 9, nil), "", 0)
+		f.Restart(index)
+		f.requireResult(first, api.CodeConflict, 9)
+		forged := f.buildWrite(domain, 10, nil)
+		forged.Write.Sequence++
+		f.requireResult(forged, api.CodeInvalidRequest, 0)
+		f.requireResult(read, "", 9)
+	}
+}
+
+func TestExactlyOneConcurrentSwapSucceeds(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	var successCount atomic.Int32
+	var writers sync.WaitGroup
+	for index := range uint64(8) {
+		writers.Go(func() {
+			results, err := f.API().ExchangeRecords(t.Context(), f.login, []api.RecordOperation{f.buildWrite(recordRelay, index+1, new(uint64(0)))})
+			if err == nil && results[0].Error == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	writers.Wait()
+	if successCount.Load() != 1 {
+		t.Fatalf("%d swaps succeeded, expected 1", successCount.Load())
+	}
+}
+
+func TestWaitEndsAtNextWrite(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	for knownSequence := range uint64(2) {
+		sequences := make(chan uint64)
+		go func() {
+			result, err := f.API().WaitForRecord(t.Context(), recordRelay, f.signer.Key(), knownSequence)
+			if err != nil {
+				t.Error(err)
+			}
+			sequences <- cmp.Or(result.Record, &record.Record{}).Sequence
+		}()
+		f.requireResult(f.buildWrite(recordRelay, knownSequence+1, nil), "", 0)
+		if sequence := <-sequences; sequence != knownSequence+1 {
+			t.Fatalf("wait returned sequence %d, expected %d", sequence, knownSequence+1)
+		}
+	}
+}
+
+func TestWriteNeedsConfirmedVoucher(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	impostor := api.NewClient(peer.New(ownRelay, f.Network.Network()))
+	for name, client := range map[string]*api.Client{"no token": f.API(), "unconfirmed token": impostor} {
+		_, err := client.ForwardRecords(t.Context(), recordRelay, []api.RecordOperation{f.buildWrite(recordRelay, 1, nil)})
+		if !api.HasCode(err, api.CodeUnauthorized) {
+			t.Errorf("write with %s returned %v, expected unauthorized", name, err)
+		}
+	}
+}
+
+func TestQuotaRefusesNewRecordsUntilOldOnesExpire(t *testing.T) {
+	f := newFixture(t, relaytest.Options{Configure: func(config *relay.Config) { config.Records.QuotaBytes = 1000 }})
+	f.requireResult(f.buildWrite(recordRelay, 1, nil), "", 0)
+	f.requireResult(f.buildWrite(recordRelay, 2, nil), api.CodeRateLimited, 0)
+	f.Clock().Jump(records.Lifetime / 2)
+	f.requireResult(f.buildWrite(recordRelay, 2, nil), "", 0)
+	f.Clock().Jump(records.Lifetime/2 + time.Hour)
+
+	firstKey := f.signer.Key()
+	f.signer = record.NewSigner([32]byte{2})
+	f.requireResult(f.buildWrite(recordRelay, 1, nil), api.CodeForbidden, 0)
+	f.requireResult(api.RecordOperation{Relay: recordRelay, Key: firstKey}, "", 2)
+	f.Clock().Jump(records.Lifetime / 2)
+	f.WaitUntil("the first record expires", func() bool {
+		stored, err := f.API().GetRecord(t.Context(), recordRelay, firstKey)
+		return err == nil && stored == nil
+	})
+	f.requireResult(f.buildWrite(recordRelay, 1, nil), "", 0)
+}
+
+func TestSilentRelayFailsOnlyItsOwnOperations(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { silent.Close() })
+	f := newFixture(t, relaytest.Options{EditNetworkFile: func(file *network.File, _ *testnet.Authority) {
+		file.Relays = append(file.Relays, network.Node{Domain: "silent.test", Host: "127.0.0.1", HTTPSPort: silent.Addr().(*net.TCPAddr).Port})
+	}})
+	for sequence := range uint64(3) {
+		results, err := f.API().ExchangeRecords(t.Context(), f.login, []api.RecordOperation{
+			f.buildWrite("silent.test", sequence+1, nil), f.buildWrite(recordRelay, sequence+1, nil), f.buildWrite("unknown.test", sequence+1, nil),
+		})
+		if err != nil || results[1].Error != nil || !api.HasCode(results[0].Error, api.CodeUnavailable) || !api.HasCode(results[2].Error, api.CodeUnavailable) {
+			t.Fatalf("exchange returned %+v, %v; expected only the second write to succeed", results, err)
+		}
+	}
+}
+
+func TestInfoSuggestsOtherRelays(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	if info, err := f.API().GetInfo(t.Context(), ownRelay); err != nil || !slices.Equal(info.RecordRelays, []string{recordRelay}) {
+		t.Fatalf("record relays are %v, %v; expected %s", info.RecordRelays, err, recordRelay)
+	}
+}

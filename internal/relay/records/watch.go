@@ -1,0 +1,73 @@
+package records
+
+import (
+	"context"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/record"
+)
+
+// watcher is shared by the requests that wait for the next write to one key.
+type watcher struct {
+	written     chan struct{}
+	waiterCount int
+}
+
+// Wait returns the record under key once its sequence number (0 for no record)
+// is not knownSequence, or an Unchanged result after api.MaxRecordWait.
+func (s *Service) Wait(ctx context.Context, key record.Key, knownSequence uint64) (api.RecordResult, error) {
+	timeout := time.After(api.MaxRecordWait)
+	for {
+		if result, isFinal, err := s.waitForWrite(ctx, key, knownSequence, timeout); isFinal {
+			return result, err
+		}
+	}
+}
+
+func (s *Service) waitForWrite(ctx context.Context, key record.Key, knownSequence uint64, timeout <-chan time.Time) (result api.RecordResult, isFinal bool, err error) {
+	// Watching starts before the read, so that no write falls between them.
+	current := s.addWaiter(key)
+	defer s.removeWaiter(key, current)
+	stored, err := s.Get(ctx, key)
+	if err != nil || stored == nil && knownSequence != 0 || stored != nil && stored.Sequence != knownSequence {
+		return api.RecordResult{Record: stored}, true, err
+	}
+	select {
+	case <-current.written:
+		return api.RecordResult{}, false, nil
+	case <-timeout:
+		return api.RecordResult{Unchanged: true}, true, nil
+	case <-ctx.Done():
+		return api.RecordResult{}, true, ctx.Err()
+	}
+}
+
+func (s *Service) addWaiter(key record.Key) *watcher {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.watchers[key]
+	if current == nil {
+		current = &watcher{written: make(chan struct{})}
+		s.watchers[key] = current
+	}
+	current.waiterCount++
+	return current
+}
+
+func (s *Service) removeWaiter(key record.Key, current *watcher) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current.waiterCount--; current.waiterCount == 0 && s.watchers[key] == current {
+		delete(s.watchers, key)
+	}
+}
+
+func (s *Service) notifyWatchers(key record.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.watchers[key]; current != nil {
+		close(current.written)
+		delete(s.watchers, key)
+	}
+}
