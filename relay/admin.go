@@ -92,6 +92,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 		status, err := s.GetStatus(request.Context())
 		writeAdminResponse(writer, status, err)
 	})
+	handleCPUProfile(mux)
 	server := newHTTPServer(s.options.Logger, mux)
 	go server.Serve(socket) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return server, nil

@@ -1,15 +1,21 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
+	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/internal/sim/peer"
 	"example.org/vostok/internal/sim/run"
 	"example.org/vostok/internal/sim/scenario"
 )
@@ -17,27 +23,38 @@ import (
 // progressLineInterval is the time between two progress lines of one phase.
 const progressLineInterval = 5 * time.Second
 
+// simRunFlags are the flags of `sim run` that are no field of run.Options.
+type simRunFlags struct {
+	seed               string
+	overrides          []string
+	hostsFile, startAt string
+}
+
 func newSimRunCommand(app *application) *cobra.Command {
 	var options run.Options
-	var seed uint64
+	var parsed simRunFlags
 	command := &cobra.Command{
 		Use:   "run SCENARIO --report DIR",
 		Short: "Run a scenario file on real relays and clients, and check the promises",
 		Example: `  vostok sim run scenarios/smoke --report out
-  vostok sim run scenarios/flood --report out --seed 7`,
+  vostok sim run scenarios/flood --report out --seed 7 --set accounts.count=8000
+  vostok sim run scenarios/vostok --report out --hosts hosts.txt --host-index 12`,
 		Args: requireArguments("SCENARIO"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.ReportDirectory == "" {
 				return addUsageHint(command, errors.New("missing flag --report"))
 			}
-			settings, err := scenario.Load(arguments[0])
-			if err != nil {
+			if (parsed.hostsFile != "") != command.Flags().Changed("host-index") {
+				return addUsageHint(command, errors.New("--hosts and --host-index must be given together"))
+			}
+			settings, err := parsed.loadScenario(arguments[0])
+			if err := errors.Join(err, parsed.fillOptions(&options)); err != nil {
 				return err
 			}
-			if command.Flags().Changed("seed") {
-				settings.Seed = seed
-			}
 			options.OnProgress = newProgressPrinter(app.stderr)
+			if len(options.Hosts) > 1 {
+				return runSimHost(command.Context(), app, settings, options)
+			}
 			result, err := run.Run(command.Context(), settings, options)
 			if err != nil {
 				return err
@@ -48,8 +65,61 @@ func newSimRunCommand(app *application) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.ReportDirectory, "report", "", "`DIR` that receives report.json and report.html")
 	flags.StringVar(&options.WorkDirectory, "dir", "", "empty `DIR` that keeps the stores, profiles, history and logs (default: temporary)")
-	flags.Uint64Var(&seed, "seed", 0, "replace the scenario's seed with `N`")
+	flags.StringVar(&parsed.seed, "seed", "", "replace the scenario's seed with `N`")
+	flags.StringArrayVar(&parsed.overrides, "set", nil, "replace a value of the scenario, as `KEY=VALUE` (repeatable)")
+	flags.StringVar(&options.CPUProfileDirectory, "cpu-profiles", "", "write each relay's CPU profile of the measured window to `DIR`")
+	flags.StringVar(&parsed.hostsFile, "hosts", "", "`FILE` that lists the hosts of the run, one HOST or HOST:PORT per line")
+	flags.IntVar(&options.HostIndex, "host-index", 0, "position `N` of this host in --hosts, from 0")
+	flags.StringVar(&parsed.startAt, "start-at", "", "start the schedule no earlier than `TIME`, such as 2030-01-31T12:00:00Z")
 	return command
+}
+
+func (f simRunFlags) loadScenario(path string) (*scenario.Scenario, error) {
+	settings, err := scenario.Load(path)
+	if err == nil && len(f.overrides) > 0 {
+		settings, err = settings.ApplyOverrides(f.overrides)
+	}
+	if err != nil || f.seed == "" {
+		return settings, err
+	}
+	if settings.Seed, err = strconv.ParseUint(f.seed, 10, 63); err != nil {
+		return nil, fmt.Errorf("--seed is %q, expected 0 to %d", f.seed, math.MaxInt64)
+	}
+	return settings, nil
+}
+
+func (f simRunFlags) fillOptions(options *run.Options) (err error) {
+	if f.startAt != "" {
+		if options.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil {
+			return fmt.Errorf("--start-at is %q, expected a time such as 2030-01-31T12:00:00Z", f.startAt)
+		}
+	}
+	if f.hostsFile == "" {
+		return nil
+	}
+	content, err := os.ReadFile(f.hostsFile)
+	if err != nil {
+		return fmt.Errorf("read host list: %w", err)
+	}
+	if options.Hosts, err = peer.ParseHosts(string(content)); err != nil {
+		return fmt.Errorf("host list %s: %w", f.hostsFile, err)
+	}
+	return nil
+}
+
+// runSimHost runs one host's share. Only `sim check` can give the verdict.
+func runSimHost(ctx context.Context, app *application, settings *scenario.Scenario, options run.Options) error {
+	result, err := run.RunHost(ctx, settings, options)
+	if err != nil {
+		return err
+	}
+	if len(result.Errors) > 0 {
+		return addHint(fmt.Errorf("host %d failed: %s", result.Index, strings.Join(result.Errors, "; ")), "run 'vostok sim check' for the violations")
+	}
+	return app.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Host %d has finished. Collect the --report directories of all %d hosts and run 'vostok sim check'.\n",
+			result.Index, result.Run.HostCount)
+	})
 }
 
 // newProgressPrinter returns a function that prints a line for each new phase,

@@ -26,6 +26,7 @@ import (
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
 )
@@ -59,6 +60,11 @@ type Options struct {
 	Configure func(*relay.Config)
 	// Seed, if set, prepares the store of each relay. Calls are concurrent.
 	Seed func(context.Context, relay.Config) error
+	// Cluster, if it has hosts, makes this network one host's part of a larger one.
+	Cluster Cluster
+	// Authority and DKIMKeyPEM default to new ones. A cluster must share them.
+	Authority  *testnet.Authority
+	DKIMKeyPEM []byte
 }
 
 // ListDomains returns relay1.test to relay<count>.test.
@@ -76,6 +82,8 @@ type Network struct {
 	options Options
 	nodes   []*node
 	proxies []*proxyProcess
+	// remoteNodes run on other hosts. They appear only in the network files.
+	remoteNodes []*node
 
 	fileMutex sync.Mutex
 	file      network.File // Relays is filled from nodes on each write
@@ -94,12 +102,16 @@ func Create(ctx context.Context, options Options) (*Network, error) {
 	case len(options.Domains) < 1 || len(options.Domains) > MaxRelayCount:
 		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", len(options.Domains), MaxRelayCount)
 	}
-	blocks, err := reservePorts(len(options.Domains))
+	blocks, err := n.allocatePorts(len(options.Domains))
 	if err != nil {
 		return nil, err
 	}
 	for index, domain := range options.Domains {
-		n.addNode(blocks[index].describeNode(domain)).ports = blocks[index]
+		if block := blocks[index]; block.isRemote {
+			n.remoteNodes = append(n.remoteNodes, &node{entry: block.describeNode(domain), ports: block})
+		} else {
+			n.addNode(block.describeNode(domain)).ports = block
+		}
 	}
 	if err := n.initializeRelays(ctx); err != nil {
 		return nil, errors.Join(err, n.Stop(ctx))
@@ -128,15 +140,18 @@ func (n *Network) addNode(entry network.Node) *node {
 	return added
 }
 
-func (n *Network) initializeRelays(ctx context.Context) error {
-	authority, err := testnet.NewAuthority()
-	if err != nil {
-		return err
+func (n *Network) initializeRelays(ctx context.Context) (err error) {
+	authority, dkimKey := n.options.Authority, n.options.DKIMKeyPEM
+	if authority == nil {
+		if authority, err = testnet.NewAuthority(); err != nil {
+			return err
+		}
 	}
 	// The relays share one DKIM key, because generating one takes 0.1 s.
-	dkimKey, err := relay.GenerateDKIMKey()
-	if err != nil {
-		return err
+	if dkimKey == nil {
+		if dkimKey, err = relay.GenerateDKIMKey(); err != nil {
+			return err
+		}
 	}
 	if err := os.MkdirAll(n.options.Directory, 0o755); err != nil {
 		return err
@@ -145,12 +160,21 @@ func (n *Network) initializeRelays(ctx context.Context) error {
 	if err := os.WriteFile(n.file.CAFile, authority.CertificatePEM(), 0o644); err != nil {
 		return err
 	}
+	for _, current := range slices.Concat(n.nodes, n.remoteNodes) {
+		signer, err := mailauth.NewSigner(current.entry.Domain, mailauth.DefaultSelector, dkimKey)
+		if err != nil {
+			return err
+		}
+		name, value := signer.GetRecord()
+		n.file.TXTRecords[name] = value
+	}
 	err = n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+		format := current.ports.formatListenAddress
 		options := relay.InitOptions{
 			Domain: current.entry.Domain, DKIMKeyPEM: dkimKey, Configure: n.options.Configure,
 			Listen: relay.ListenConfig{
-				SMTP: formatLoopback(current.entry.SMTPPort), Submission: formatLoopback(current.entry.SubmissionPort),
-				IMAP: formatLoopback(current.entry.IMAPPort), HTTPS: formatLoopback(current.entry.HTTPSPort),
+				SMTP: format(current.entry.SMTPPort), Submission: format(current.entry.SubmissionPort),
+				IMAP: format(current.entry.IMAPPort), HTTPS: format(current.entry.HTTPSPort),
 			},
 		}
 		var err error
@@ -167,18 +191,8 @@ func (n *Network) initializeRelays(ctx context.Context) error {
 
 func (n *Network) initializeRelay(ctx context.Context, directory string, options relay.InitOptions) error {
 	config, err := relay.Init(directory, options)
-	if err != nil {
+	if err != nil || n.options.Seed == nil {
 		return err
-	}
-	name, value, err := config.ReadDKIMRecord()
-	if err != nil {
-		return err
-	}
-	n.fileMutex.Lock()
-	n.file.TXTRecords[name] = value
-	n.fileMutex.Unlock()
-	if n.options.Seed == nil {
-		return nil
 	}
 	return n.options.Seed(ctx, config)
 }
@@ -232,15 +246,16 @@ func (n *Network) SetClock(settings clock.Settings) error {
 func (n *Network) writeNetworkFiles() error {
 	n.fileMutex.Lock()
 	defer n.fileMutex.Unlock()
-	n.file.Relays = make([]network.Node, len(n.nodes))
-	for index, current := range n.nodes {
+	nodes := slices.Concat(n.nodes, n.remoteNodes)
+	n.file.Relays = make([]network.Node, len(nodes))
+	for index, current := range nodes {
 		n.file.Relays[index] = current.entry
 		n.file.Relays[index].PID = int(current.pid.Load())
 	}
 	if n.proxies != nil {
 		proxied := n.file
 		proxied.Relays = nil
-		for _, current := range n.nodes {
+		for _, current := range nodes {
 			proxied.Relays = append(proxied.Relays, current.ports.describeProxiedNode(current.entry.Domain))
 		}
 		if err := proxied.Write(filepath.Join(n.options.Directory, federationFileName)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strconv"
 
 	"example.org/vostok/internal/network"
 )
@@ -32,6 +33,11 @@ const (
 type portBlock struct {
 	base int
 	lock net.Listener
+	// host is the name by which others reach the node, and listenHost the host
+	// part of its listen addresses.
+	host, listenHost string
+	// isRemote is true if another host of the cluster runs the node.
+	isRemote bool
 }
 
 func reservePorts(count int) ([]portBlock, error) {
@@ -50,7 +56,7 @@ func reservePorts(count int) ([]portBlock, error) {
 }
 
 func reserveBlock(base int) (block portBlock, isFree bool) {
-	block.base = base
+	block = portBlock{base: base, host: loopbackHost, listenHost: loopbackHost}
 	for offset := range blockSize {
 		listener, err := net.Listen("tcp", formatLoopback(base+offset))
 		switch {
@@ -72,9 +78,13 @@ func (b portBlock) release() {
 	}
 }
 
+func (b portBlock) formatListenAddress(port int) string {
+	return net.JoinHostPort(b.listenHost, strconv.Itoa(port))
+}
+
 func (b portBlock) describeNode(domain string) network.Node {
 	return network.Node{
-		Domain: domain, Host: loopbackHost,
+		Domain: domain, Host: b.host,
 		SMTPPort: b.base + smtpOffset, SubmissionPort: b.base + submissionOffset,
 		IMAPPort: b.base + imapOffset, HTTPSPort: b.base + httpsOffset,
 	}
@@ -82,5 +92,5 @@ func (b portBlock) describeNode(domain string) network.Node {
 
 // describeProxiedNode returns the node as other relays see it.
 func (b portBlock) describeProxiedNode(domain string) network.Node {
-	return network.Node{Domain: domain, Host: loopbackHost, SMTPPort: b.base + proxySMTPOffset, HTTPSPort: b.base + proxyHTTPSOffset}
+	return network.Node{Domain: domain, Host: b.host, SMTPPort: b.base + proxySMTPOffset, HTTPSPort: b.base + proxyHTTPSOffset}
 }

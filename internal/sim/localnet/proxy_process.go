@@ -24,14 +24,15 @@ type proxyProcess struct {
 }
 
 func (n *Network) startProxies() error {
+	n.proxies = []*proxyProcess{} // A host without relays is not detached either.
 	requests := make([]proxyRequest, (len(n.nodes)+relaysPerProxy-1)/relaysPerProxy)
 	for index, current := range n.nodes {
 		proxied := current.ports.describeProxiedNode(current.entry.Domain)
 		// Neighbours go to different proxies, because the first relays are the largest.
 		request := &requests[index%len(requests)]
 		request.Routes = append(request.Routes,
-			route{Listen: formatLoopback(proxied.SMTPPort), Target: formatLoopback(current.entry.SMTPPort)},
-			route{Listen: formatLoopback(proxied.HTTPSPort), Target: formatLoopback(current.entry.HTTPSPort)})
+			route{Listen: current.ports.formatListenAddress(proxied.SMTPPort), Target: formatLoopback(current.entry.SMTPPort)},
+			route{Listen: current.ports.formatListenAddress(proxied.HTTPSPort), Target: formatLoopback(current.entry.HTTPSPort)})
 	}
 	for range requests {
 		proxy, err := startProxy(n.options.Executable)

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +21,11 @@ import (
 	"example.org/vostok/internal/sim/check"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/sim/peer"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/scenario"
+	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
 )
 
@@ -34,8 +38,6 @@ const (
 	coresPerProcess = 4
 	// profilesPerProcess is the least number of profiles that justifies a further process.
 	profilesPerProcess = 100
-	// The schedule starts after the online devices have had this long to connect.
-	baseConnectTime, connectTimePerDevice = 300 * time.Millisecond, 5 * time.Millisecond
 )
 
 // Options configure a run.
@@ -47,8 +49,18 @@ type Options struct {
 	// directory, which is removed unless the run fails.
 	WorkDirectory string
 	// ReportDirectory receives the host's result, report.json and report.html.
-	// The default is WorkDirectory.
+	// By default they are not kept.
 	ReportDirectory string
+	// CPUProfileDirectory, if set, receives a CPU profile of each relay, taken
+	// over the measured window.
+	CPUProfileDirectory string
+	// Hosts lists the hosts that share the run, and HostIndex is this one. They
+	// are for RunHost; by default this is the only host.
+	Hosts     []peer.Address
+	HostIndex int
+	// StartAt, if set, is the earliest real time at which the schedule starts.
+	// It never starts before every host is ready.
+	StartAt time.Time
 	// OnProgress, if set, is called at each new phase and several times a
 	// second, one call at a time.
 	OnProgress func(Progress)
@@ -56,11 +68,12 @@ type Options struct {
 
 // runner holds the state of one run.
 type runner struct {
-	settings   host.Settings
-	executable string
-	users      *population.Population
-	progress   *progressTracker
+	settings host.Settings
+	options  Options
+	users    *population.Population
+	progress *progressTracker
 
+	peers     *peer.Group
 	relays    *localnet.Network
 	clock     *clock.Clock
 	processes []*host.Process
@@ -70,34 +83,63 @@ type runner struct {
 	result report.Host
 }
 
-// Run executes the scenario and writes the report. It returns an error if there
-// is no report; the verdict on a completed run is Report.Err. No process that it
-// started outlives it.
+// Run executes the scenario on this machine alone and writes the report. It
+// returns an error if there is no report; the verdict on a completed run is
+// Report.Err. No process that it started outlives it.
 func Run(ctx context.Context, settings *scenario.Scenario, options Options) (result *report.Report, err error) {
-	if options.Executable == "" {
-		if options.Executable, err = os.Executable(); err != nil {
+	if options.ReportDirectory == "" {
+		if options.ReportDirectory, err = os.MkdirTemp("", "vostok-report-"); err != nil {
 			return nil, err
 		}
+		defer func() { err = errors.Join(err, os.RemoveAll(options.ReportDirectory)) }()
+	}
+	if _, err := RunHost(ctx, settings, options); err != nil {
+		return nil, err
+	}
+	if result, err = report.Merge(options.ReportDirectory); err != nil {
+		return nil, err
+	}
+	return result, result.Write(options.ReportDirectory)
+}
+
+// RunHost executes this host's share of the scenario, and writes its result to
+// Options.ReportDirectory for report.Merge. If the host saw a violation, the
+// result's Errors say where the logs are.
+func RunHost(ctx context.Context, settings *scenario.Scenario, options Options) (result report.Host, err error) {
+	if hostCount := max(len(options.Hosts), 1); options.HostIndex < 0 || options.HostIndex >= hostCount {
+		return result, fmt.Errorf("host index is %d, expected 0 to %d", options.HostIndex, hostCount-1)
+	}
+	if options.Executable == "" {
+		if options.Executable, err = os.Executable(); err != nil {
+			return result, err
+		}
+	}
+	if err := os.MkdirAll(options.ReportDirectory, 0o755); err != nil {
+		return result, err
 	}
 	directory, err := createWorkDirectory(options.WorkDirectory)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	if options.ReportDirectory == "" {
-		options.ReportDirectory = directory
-	}
-	if err = os.MkdirAll(options.ReportDirectory, 0o755); err == nil {
-		result, err = newRunner(settings, directory, options).execute(ctx, options.ReportDirectory)
-	}
-	switch {
-	case options.WorkDirectory == "" && (ctx.Err() != nil || err == nil && result.Passed):
-		return result, errors.Join(err, os.RemoveAll(directory))
+	r := newRunner(settings, directory, options)
+	err = r.execute(ctx)
+	switch hasFailed := err != nil || r.hasFailed(); {
+	case options.WorkDirectory == "" && (ctx.Err() != nil || !hasFailed):
+		err = errors.Join(err, os.RemoveAll(directory))
 	case err != nil:
-		return nil, fmt.Errorf("%w (logs are in %s)", err, directory)
-	case !result.Passed:
-		result.Errors = append(result.Errors, "logs and history are in "+directory)
+		err = fmt.Errorf("%w (logs are in %s)", err, directory)
+	case hasFailed:
+		r.result.Errors = append(r.result.Errors, "logs and history are in "+directory)
 	}
-	return result, nil
+	if err != nil {
+		return result, err
+	}
+	return r.result, report.WriteHost(options.ReportDirectory, r.result)
+}
+
+func (r *runner) hasFailed() bool {
+	return len(r.result.Errors) > 0 ||
+		slices.ContainsFunc(r.result.Check.Promises.List(), func(result check.NamedResult) bool { return result.Violations > 0 })
 }
 
 func createWorkDirectory(path string) (string, error) {
@@ -114,53 +156,58 @@ func createWorkDirectory(path string) (string, error) {
 }
 
 func newRunner(settings *scenario.Scenario, directory string, options Options) *runner {
+	partition := host.Partition{Index: options.HostIndex, Count: max(len(options.Hosts), 1)}
 	r := &runner{
-		settings:   host.Settings{Scenario: settings, Partition: host.Partition{Count: 1}, Directory: directory},
-		executable: options.Executable,
-		users:      population.New(settings),
-		progress:   &progressTracker{onProgress: options.OnProgress, started: time.Now()},
+		settings: host.Settings{Scenario: settings, Partition: partition, Directory: directory},
+		options:  options,
+		users:    population.New(settings),
+		progress: &progressTracker{onProgress: options.OnProgress, started: time.Now()},
 	}
-	r.progress.expected = host.ComputeExpectedCounts(r.users, r.settings.Partition)
+	r.result.Index = partition.Index
 	r.result.Run = report.Run{
-		Scenario: settings.Name, Seed: settings.Seed, HostCount: 1, TimeScale: settings.TimeScale, Notes: listNotes(settings),
+		Scenario: settings.Name, Seed: settings.Seed, HostCount: partition.Count, TimeScale: settings.TimeScale, Notes: listNotes(settings),
 	}
 	return r
 }
 
-func (r *runner) execute(ctx context.Context, reportDirectory string) (*report.Report, error) {
+// execute fills in r.result.
+func (r *runner) execute(ctx context.Context) (err error) {
+	r.progress.expected = host.ComputeExpectedCounts(r.users, r.settings.Partition)
 	defer r.progress.startReporting()()
-	if err := r.simulate(ctx); err != nil {
-		return nil, err
+	r.progress.enterPhase(PhaseRelays)
+	if r.peers, err = r.joinPeers(); err != nil {
+		return err
+	}
+	if err := errors.Join(r.simulate(ctx), r.peers.Close(ctx)); err != nil {
+		return err
+	}
+	for _, failure := range r.peers.ListMissing() {
+		r.result.Errors = append(r.result.Errors, failure.Error())
 	}
 	r.progress.enterPhase(PhaseCheck)
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
 	hold := r.settings.Scenario.Timers.Hold.Duration
-	var err error
 	r.result.Check, err = check.SummarizeHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings.Partition},
 		check.Options{Hold: hold, BurstWindow: hold * 10 / 12})
-	if err != nil {
-		return nil, err
-	}
-	if err := report.WriteHost(reportDirectory, r.result); err != nil {
-		return nil, err
-	}
-	merged, err := report.Merge(reportDirectory)
-	if err != nil {
-		return nil, err
-	}
-	return merged, merged.Write(reportDirectory)
+	return err
 }
 
 // simulate runs the phases that need the relays.
 func (r *runner) simulate(ctx context.Context) (err error) {
-	r.progress.enterPhase(PhaseRelays)
-	if err := r.createRelays(ctx); err != nil {
+	seed, err := r.agreeOnNetworkSeed(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.createRelays(ctx, seed); err != nil {
 		return err
 	}
 	defer func() {
 		r.stopProcesses()
 		err = errors.Join(err, r.relays.Stop(context.WithoutCancel(ctx)))
 	}()
+	if err := r.relays.SetClock(clock.Settings{Scale: r.settings.Scenario.TimeScale, Origin: seed.ClockOrigin}); err != nil {
+		return err
+	}
 	if err := r.relays.Start(ctx); err != nil {
 		return err
 	}
@@ -171,19 +218,33 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	if err := r.callProcesses(ctx, (*host.Process).Seed); err != nil {
 		return err
 	}
+	if err := r.chooseStart(ctx); err != nil {
+		return err
+	}
 	if err := r.runWindow(ctx); err != nil {
 		return err
 	}
 	r.stopProcesses()
+	// No host's audit may load a relay that another host still measures.
+	if err := r.waitForPeers(ctx); err != nil {
+		return err
+	}
 	r.progress.enterPhase(PhaseAudit)
-	return r.audit(ctx)
+	// The relays run until the other hosts have audited their mailboxes here.
+	return errors.Join(r.audit(ctx), r.waitForPeers(ctx))
 }
 
-func (r *runner) createRelays(ctx context.Context) (err error) {
+func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
+	authority, err := testnet.DeriveAuthority(seed.AuthoritySeed)
+	if err != nil {
+		return err
+	}
 	options := localnet.Options{
 		Directory:  filepath.Join(r.settings.Directory, "network"),
-		Executable: r.executable,
-		TimeScale:  r.settings.Scenario.TimeScale,
+		Executable: r.options.Executable,
+		Cluster:    localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex},
+		Authority:  authority,
+		DKIMKeyPEM: seed.DKIMKeyPEM,
 	}
 	numbers := map[string]int{}
 	for number := 1; number <= r.settings.Scenario.Relays.Count; number++ {
@@ -224,7 +285,7 @@ func (r *runner) startProcesses() error {
 	for _, partition := range r.settings.Partition.Split(processCount) {
 		settings := r.settings
 		settings.Partition = partition
-		process, err := host.StartProcess(r.executable, settings)
+		process, err := host.StartProcess(r.options.Executable, settings)
 		if err != nil {
 			return err
 		}
@@ -266,6 +327,9 @@ func (r *runner) audit(ctx context.Context) error {
 // complete check.
 func listNotes(settings *scenario.Scenario) []string {
 	notes := []string{"Accounts, keys and contacts were seeded before the run."}
+	if len(settings.Overrides) > 0 {
+		notes = append(notes, "The scenario file was overridden with "+strings.Join(settings.Overrides, ", ")+".")
+	}
 	if hold := settings.Timers.Hold; hold.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("The hold of announcements was set to %v.", hold))
 	}

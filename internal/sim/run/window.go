@@ -2,7 +2,6 @@ package run
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -13,73 +12,124 @@ import (
 	"example.org/vostok/internal/sim/report"
 )
 
-// finishTimeout is the real time in which the online devices must catch up
-// once the relays have settled.
-const finishTimeout = 10 * time.Minute
+const (
+	// The schedule starts after the online devices have had this long to connect.
+	baseConnectTime, connectTimePerDevice = 300 * time.Millisecond, 5 * time.Millisecond
+	// finishTimeout is the real time in which the online devices must catch up
+	// once the relays have settled.
+	finishTimeout = 10 * time.Minute
+)
+
+// window is the start of the measured window.
+type window struct {
+	start time.Time
+	usage localnet.Usage
+}
+
+// chooseStart sets the origin of the schedule, once every host is ready.
+func (r *runner) chooseStart(ctx context.Context) (err error) {
+	if err := r.waitForPeers(ctx); err != nil {
+		return err
+	}
+	delay := baseConnectTime + time.Duration(r.countOnlineUsers())*connectTimePerDevice
+	if !r.options.StartAt.IsZero() {
+		delay = max(delay, time.Until(r.options.StartAt))
+	}
+	r.start, err = r.agreeOnTime(ctx, r.clock.Now().Add(time.Duration(float64(delay)*r.clock.Scale())))
+	return err
+}
 
 // runWindow runs the schedule, and measures the relays from the start of the
 // first wave until the online devices have caught up and the relays are idle.
 func (r *runner) runWindow(ctx context.Context) error {
 	settings := r.settings.Scenario
-	connectTime := baseConnectTime + time.Duration(r.countOnlineUsers())*connectTimePerDevice
-	r.start = r.clock.Now().Add(time.Duration(float64(connectTime) * r.clock.Scale()))
-	limit := settings.GetEnd() + settings.SettleTimeout.Duration
-	settleContext, cancel := context.WithTimeoutCause(ctx, connectTime+r.clock.ToRealDuration(limit),
-		fmt.Errorf("the run had not settled %v after its last scheduled action (settle_timeout)", settings.SettleTimeout))
-	defer cancel()
+	limit := r.start.Add(settings.GetEnd() + settings.SettleTimeout.Duration)
+	deadline := time.Now().Add(r.clock.ToRealDuration(limit.Sub(r.clock.Now())))
 
 	r.progress.enterPhase(PhaseSchedule)
-	var before localnet.Usage
-	var windowStart time.Time
-	group, groupContext := errgroup.WithContext(settleContext)
-	group.Go(func() error {
-		return r.callProcesses(groupContext, func(process *host.Process, ctx context.Context) error {
-			return process.RunSchedule(ctx, r.start)
-		})
-	})
-	group.Go(func() (err error) {
-		if err := r.clock.WaitUntil(groupContext, r.start.Add(settings.Waves[0].Start.Duration), nil); err != nil {
-			return err
-		}
-		windowStart = time.Now()
-		before, err = r.relays.MeasureUsage()
-		return err
-	})
-	for domain, stopTime := range r.users.GetStopTimes() {
-		group.Go(func() error {
-			if err := r.clock.WaitUntil(groupContext, r.start.Add(stopTime), nil); err != nil {
-				return err
-			}
-			r.progress.addStoppedRelay(domain)
-			return r.relays.Kill(domain)
-		})
-	}
-	if err := group.Wait(); err != nil {
+	measured, err := r.runSchedule(ctx, deadline)
+	if err != nil {
 		return err
 	}
-
 	r.progress.enterPhase(PhaseSettle)
-	settleErr := r.relays.WaitUntilSettled(settleContext)
+	if err := r.waitForPeers(ctx); err != nil {
+		return err
+	}
+	// After a timeout the run continues, and the audit shows what is missing.
+	isSettled, err := r.waitUntilSettled(ctx, deadline)
+	if err != nil {
+		return err
+	}
 	finishContext, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
 	if err := r.callProcesses(finishContext, (*host.Process).Finish); err != nil {
-		return errors.Join(settleErr, fmt.Errorf("finish the online devices: %w", err))
+		return fmt.Errorf("finish the online devices: %w", err)
 	}
-	if settleErr == nil {
+	if isSettled {
 		// The devices' acknowledgements start deletions and compactions.
-		settleErr = r.relays.WaitUntilSettled(finishContext)
+		if _, err := r.waitUntilSettled(ctx, time.Now().Add(finishTimeout)); err != nil {
+			return err
+		}
 	}
-	if settleErr != nil {
-		// The audit still runs, and shows what is missing.
-		r.result.Errors = append(r.result.Errors, errors.Join(context.Cause(settleContext), settleErr).Error())
+	return r.closeWindow(ctx, measured)
+}
+
+// runSchedule returns when this host's part of the schedule is complete.
+func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured window, err error) {
+	settings := r.settings.Scenario
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline,
+		fmt.Errorf("scheduled actions were unfinished %v after the last was due (settle_timeout)", settings.SettleTimeout))
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	scheduleStep := func(at time.Duration, step func() error) {
+		group.Go(func() error {
+			if err := r.clock.WaitUntil(ctx, r.start.Add(at), nil); err != nil {
+				return err
+			}
+			return step()
+		})
 	}
+	group.Go(func() error {
+		return r.callProcesses(ctx, func(process *host.Process, ctx context.Context) error {
+			return process.RunSchedule(ctx, r.start)
+		})
+	})
+	scheduleStep(settings.Waves[0].Start.Duration, func() (err error) {
+		measured, err = r.openWindow(ctx)
+		return err
+	})
+	for domain, stopTime := range r.users.GetStopTimes() {
+		if r.relays.HasRelay(domain) {
+			scheduleStep(stopTime, func() error {
+				r.progress.addStoppedRelay(domain)
+				return r.relays.Kill(domain)
+			})
+		}
+	}
+	err = group.Wait()
+	return measured, err
+}
+
+func (r *runner) openWindow(ctx context.Context) (measured window, err error) {
+	measured.start = time.Now()
+	if measured.usage, err = r.relays.MeasureUsage(); err != nil || r.options.CPUProfileDirectory == "" {
+		return measured, err
+	}
+	return measured, r.relays.StartCPUProfiles(ctx)
+}
+
+func (r *runner) closeWindow(ctx context.Context, measured window) error {
+	before := measured.usage
 	after, err := r.relays.MeasureUsage()
 	r.result.Usage = report.Usage{
-		WindowSeconds:        time.Since(windowStart).Seconds(),
+		WindowSeconds:        time.Since(measured.start).Seconds(),
 		RelayCPUSeconds:      after.CPUSeconds - before.CPUSeconds,
 		RelayPeakMemoryBytes: after.PeakMemoryBytes,
 		FederationBytes:      after.FederationBytes - before.FederationBytes,
 		RelayStoredBytes:     after.StoredBytes - before.StoredBytes,
 	}
-	return err
+	if err != nil || r.options.CPUProfileDirectory == "" {
+		return err
+	}
+	return r.relays.SaveCPUProfiles(ctx, r.options.CPUProfileDirectory)
 }

@@ -28,6 +28,9 @@ type Scenario struct {
 	Waves    []Wave   `toml:"waves"`
 	Chat     Chat     `toml:"chat"`
 	Audit    Audit    `toml:"audit"`
+
+	// Overrides are those that ApplyOverrides applied.
+	Overrides []string `toml:"-"`
 }
 
 // Relays describes how the accounts are distributed over the relays.

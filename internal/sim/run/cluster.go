@@ -1,0 +1,119 @@
+package run
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.org/vostok/internal/sim/peer"
+	"example.org/vostok/relay"
+)
+
+const (
+	// hostSilenceTimeout is how long a host may start late, or be cut off,
+	// before the others continue without it.
+	hostSilenceTimeout = 3 * time.Minute
+	settlePollInterval = 250 * time.Millisecond
+	// sortableTimeLayout makes the order of strings the order of times.
+	sortableTimeLayout = "2006-01-02T15:04:05.000000000Z"
+)
+
+// The states of a host's relays. The greatest is the state of the network.
+const (
+	stateSettled  = "1 settled"
+	stateBusy     = "2 busy"
+	stateTimedOut = "3 timed out"
+)
+
+// networkSeed is what the relays of all hosts must have in common.
+type networkSeed struct {
+	ClockOrigin   time.Time
+	AuthoritySeed [32]byte
+	DKIMKeyPEM    []byte
+}
+
+func (r *runner) joinPeers() (*peer.Group, error) {
+	encoded, err := r.settings.Scenario.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return peer.Join(peer.Options{
+		Hosts: r.options.Hosts, Index: r.options.HostIndex, SilenceTimeout: hostSilenceTimeout,
+		RunID: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(encoded, r.options.Hosts))),
+	})
+}
+
+// agreeOnNetworkSeed returns the same one of the hosts' proposals on every host.
+func (r *runner) agreeOnNetworkSeed(ctx context.Context) (seed networkSeed, err error) {
+	seed.ClockOrigin = time.Now().UTC()
+	rand.Read(seed.AuthoritySeed[:])
+	if seed.DKIMKeyPEM, err = relay.GenerateDKIMKey(); err != nil {
+		return seed, err
+	}
+	proposal, err := json.Marshal(seed)
+	if err != nil {
+		return seed, err
+	}
+	chosen, err := r.peers.ComputeMaximum(ctx, string(proposal))
+	if err := errors.Join(append(r.peers.ListMissing(), err)...); err != nil {
+		return seed, err
+	}
+	err = json.Unmarshal([]byte(chosen), &seed)
+	return seed, err
+}
+
+// agreeOnTime returns the latest of the times that the hosts propose.
+func (r *runner) agreeOnTime(ctx context.Context, proposal time.Time) (time.Time, error) {
+	latest, err := r.peers.ComputeMaximum(ctx, proposal.UTC().Format(sortableTimeLayout))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Parse(sortableTimeLayout, latest)
+}
+
+// waitForPeers returns once every host has called it.
+func (r *runner) waitForPeers(ctx context.Context) error {
+	_, err := r.peers.ComputeMaximum(ctx, "")
+	return err
+}
+
+// waitUntilSettled reports whether the relays of all hosts became idle before
+// deadline. Two successive rounds must agree, because mail can pass to a relay
+// that a round has already asked.
+func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool, error) {
+	for settledRounds := 0; settledRounds < 2; {
+		var busy atomic.Pointer[relay.Status]
+		err := r.relays.VisitStatus(ctx, func(status relay.Status) {
+			if !status.IsSettled() {
+				busy.Store(&status)
+			}
+		})
+		if err != nil {
+			return false, err
+		}
+		state := stateSettled
+		if status := busy.Load(); status != nil && time.Now().After(deadline) {
+			state = stateTimedOut
+			r.result.Errors = append(r.result.Errors, fmt.Sprintf("settle_timeout has passed, and a relay still reports %+v", *status))
+		} else if status != nil {
+			state = stateBusy
+		}
+		if state, err = r.peers.ComputeMaximum(ctx, state); err != nil || state == stateTimedOut {
+			return false, err
+		}
+		if settledRounds++; state == stateBusy {
+			settledRounds = 0
+			select {
+			case <-ctx.Done():
+				return false, ctx.Err()
+			case <-time.After(settlePollInterval):
+			}
+		}
+	}
+	return true, nil
+}
