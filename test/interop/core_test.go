@@ -2,7 +2,6 @@ package interop
 
 import (
 	"bufio"
-	"crypto/rand"
 	"encoding/json"
 	"io"
 	"os"
@@ -138,6 +137,18 @@ type deltaChatUser struct {
 
 func newDeltaChatUser(t *testing.T, relays *relaytest.Network, relayIndex int, name string) *deltaChatUser {
 	t.Helper()
+	return newDeltaChatUserOn(t, relays, findNode(t, relays, relays.Domain(relayIndex)), name)
+}
+
+func findNode(t *testing.T, relays *relaytest.Network, domain string) network.Node {
+	t.Helper()
+	file, err := network.ReadFile(relays.NetworkFile())
+	requireNoError(t, err)
+	return file.Relays[slices.IndexFunc(file.Relays, func(node network.Node) bool { return node.Domain == domain })]
+}
+
+func newDeltaChatUserOn(t *testing.T, relays *relaytest.Network, node network.Node, name string) *deltaChatUser {
+	t.Helper()
 	user := &deltaChatUser{t: t, relays: relays, process: startCore(t)}
 	user.process.callMethod(t, &user.accountID, "add_account")
 	// The first three settings, with explicit servers, keep the core on loopback.
@@ -147,7 +158,7 @@ func newDeltaChatUser(t *testing.T, relays *relaytest.Network, relayIndex int, n
 	} {
 		user.callMethod(nil, "set_config", key, value)
 	}
-	user.login = user.addTransport(relayIndex)
+	user.login = user.addTransport(node)
 	return user
 }
 
@@ -158,13 +169,13 @@ func (u *deltaChatUser) callMethod(result any, method string, parameters ...any)
 
 // addTransport creates an account by logging in, as on any chatmail relay. The
 // core cannot be given the test's certificate authority.
-func (u *deltaChatUser) addTransport(relayIndex int) api.Credentials {
+func (u *deltaChatUser) addTransport(node network.Node) api.Credentials {
 	u.t.Helper()
-	login := api.Credentials{Address: address.Address(strings.ToLower(rand.Text()[:9]) + "@" + u.relays.Domain(relayIndex)), Password: rand.Text()}
+	login := generateLogin(node.Domain)
 	u.callMethod(nil, "add_or_update_transport", map[string]any{
 		"addr": login.Address, "password": login.Password, "certificateChecks": "acceptInvalidCertificates",
-		"imapServer": "127.0.0.1", "imapPort": u.relays.Addr(relayIndex, network.IMAP).Port, "imapSecurity": "ssl",
-		"smtpServer": "127.0.0.1", "smtpPort": u.relays.Addr(relayIndex, network.Submission).Port, "smtpSecurity": "ssl",
+		"imapServer": "127.0.0.1", "imapPort": node.IMAPPort, "imapSecurity": "ssl",
+		"smtpServer": "127.0.0.1", "smtpPort": node.SubmissionPort, "smtpSecurity": "ssl",
 	})
 	// The core skips the mail that precedes its first SELECT.
 	u.relays.WaitUntil("Delta Chat is connected", func() bool {

@@ -95,7 +95,7 @@ func TestVostokFollowsAMoveOfDeltaChat(t *testing.T) {
 	p.alice.waitForTexts("before the move")
 
 	p.waitForNextVersion()
-	added := p.bob.addTransport(2)
+	added := p.bob.addTransport(findNode(t, p.relays, p.relays.Domain(2)))
 	p.alice.waitForAddresses(p.bobFingerprint, added.Address, p.bob.login.Address)
 	p.waitForNextVersion()
 	p.bob.callMethod(nil, "delete_transport", p.bob.login.Address)

@@ -2,14 +2,17 @@ package interop
 
 import (
 	"bytes"
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/vcard"
 	"example.org/vostok/relay/relaytest"
 )
@@ -31,12 +34,17 @@ func findProgram(t *testing.T, name, variable string) string {
 			return path
 		}
 	}
-	stopTest := t.Skipf
-	if os.Getenv("CI") == "true" {
-		stopTest = t.Fatalf
-	}
-	stopTest("%s is not installed: run .ci/install-interop, or set %s to its path", name, variable)
+	skipOutsideCI(t, name+" is not installed: run .ci/install-interop, or set "+variable+" to its path")
 	return ""
+}
+
+// skipOutsideCI ends a test that cannot run here. In CI that is a failure.
+func skipOutsideCI(t *testing.T, reason string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatal(reason)
+	}
+	t.Skip(reason)
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -44,6 +52,10 @@ func requireNoError(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func generateLogin(domain string) api.Credentials {
+	return api.Credentials{Address: address.Address(strings.ToLower(rand.Text()[:9]) + "@" + domain), Password: rand.Text()}
 }
 
 func parseCard(t *testing.T, text []byte) vcard.Card {

@@ -1,0 +1,219 @@
+package interop
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/mail"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/emersion/go-smtp"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testnet/stock"
+	"example.org/vostok/internal/vcard"
+	"example.org/vostok/relay/relaytest"
+)
+
+const stockDomain = "stock.test"
+
+// mixedNetwork is two Vostok relays and one stock relay.
+type mixedNetwork struct {
+	*relaytest.Network
+	t     *testing.T
+	stock *stock.Relay
+}
+
+func startMixedNetwork(t *testing.T) mixedNetwork {
+	t.Helper()
+	if err := stock.CheckRequirements(); err != nil {
+		skipOutsideCI(t, err.Error())
+	}
+	n := mixedNetwork{t: t}
+	n.Network = relaytest.Start(t, 2, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
+		var err error
+		n.stock, err = stock.Start(t.Context(), stock.Options{Domain: stockDomain, Authority: authority, Peers: file.Relays, TXTRecords: file.TXTRecords})
+		requireNoError(t, err)
+		t.Cleanup(func() {
+			if t.Failed() {
+				t.Logf("log of the stock relay:\n%s", n.stock.ReadLogs())
+			}
+			requireNoError(t, n.stock.Close())
+		})
+		file.Relays = append(file.Relays, n.stock.Node)
+		file.TXTRecords[n.stock.DKIMName] = n.stock.DKIMRecord
+	}})
+	return n
+}
+
+// offlineContact is a key whose mail the test reads itself.
+type offlineContact struct {
+	certtest.User
+	t    *testing.T
+	card []byte
+}
+
+func newOfflineContact(t *testing.T, owner address.Address) offlineContact {
+	user := certtest.NewUser(t, owner)
+	return offlineContact{User: user, t: t, card: vcard.Format(vcard.Card{Certificate: user.Certificate})}
+}
+
+// requireOneUpdate fails unless messages has exactly one update, with the expected list.
+func (c offlineContact) requireOneUpdate(messages [][]byte, expected []address.Address) {
+	c.t.Helper()
+	var lists [][]address.Address
+	for _, raw := range messages {
+		received, err := pgpmime.Decrypt(c.Identity, raw, nil)
+		if requireNoError(c.t, err); received.Kind == pgpmime.KindUpdate {
+			lists = append(lists, received.Certificate.RelayList().Addresses)
+		}
+	}
+	if len(lists) != 1 || !slices.Equal(lists[0], expected) {
+		c.t.Fatalf("%s has updates with the lists %v, expected one with %v", c.Address, lists, expected)
+	}
+}
+
+// waitForStockMail returns the messages of a mailbox on the stock relay, with
+// CRLF line ends, once there are at least count.
+func (n mixedNetwork) waitForStockMail(mailbox address.Address, count int) (messages [][]byte) {
+	n.t.Helper()
+	var paths []string
+	n.WaitUntil(fmt.Sprintf("%s has %d messages", mailbox, count), func() bool {
+		var err error
+		paths, err = n.stock.ListMailFiles(mailbox)
+		requireNoError(n.t, err)
+		return len(paths) >= count
+	})
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireNoError(n.t, err)
+		messages = append(messages, bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n")))
+	}
+	return messages
+}
+
+// waitUntilAllSettled waits until no relay of either kind has mail to deliver.
+func (n mixedNetwork) waitUntilAllSettled() {
+	n.t.Helper()
+	n.WaitUntilSettled()
+	n.WaitUntil("the queue of Postfix is empty", func() bool {
+		isEmpty, err := n.stock.IsQueueEmpty()
+		requireNoError(n.t, err)
+		return isEmpty
+	})
+	n.WaitUntilSettled()
+}
+
+// strictBody is the body that the encryption filter of stock relays requires:
+// two parts, and armor from the part's first byte, with CRLF and no headers.
+var strictBody = regexp.MustCompile(`\A--\S+\r\nContent-Type: application/pgp-encrypted\r\n\r\nVersion: 1\r\n\r\n` +
+	`--\S+\r\nContent-Type: application/octet-stream\r\n\r\n` +
+	`-----BEGIN PGP MESSAGE-----\r\n\r\n((?:[A-Za-z0-9+/]+=*\r\n)+)=\S{4}\r\n-----END PGP MESSAGE-----\r\n\r\n--\S+--\r\n\z`)
+
+// checkStockRules returns an error if a stock relay would refuse a message that
+// OpenDKIM has accepted.
+func checkStockRules(raw []byte) error {
+	message, err := mail.ReadMessage(bytes.NewReader(raw))
+	if err != nil {
+		return err
+	}
+	senders, err := message.Header.AddressList("From")
+	if err != nil || len(senders) != 1 || len(message.Header["From"]) != 1 {
+		return fmt.Errorf("the From fields are %q, expected one address", message.Header["From"])
+	}
+	verdict := "dkim=pass (2048-bit key) header.d=" + address.Address(senders[0].Address).Domain() + " "
+	if results := message.Header.Get("Authentication-Results"); !strings.Contains(regexp.MustCompile(`; \w+\)`).ReplaceAllString(results, ")"), verdict) {
+		return fmt.Errorf("the verdict of OpenDKIM is %q, expected %q", results, verdict)
+	}
+	_, body, _ := bytes.Cut(raw, []byte("\r\n\r\n"))
+	match := strictBody.FindSubmatch(body)
+	if match == nil {
+		return errors.New("the body is not strict PGP/MIME")
+	}
+	for line := range strings.FieldsSeq(string(match[1])) {
+		if _, err := base64.StdEncoding.DecodeString(line); err != nil {
+			return fmt.Errorf("armor line %q does not decode alone", line)
+		}
+	}
+	return pgpmime.CheckEncrypted(raw)
+}
+
+func TestChatCrossesPostfixInBothDirections(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice, bob := newVostokUser(t, n.Network, 0, "Alice"), newDeltaChatUserOn(t, n.Network, n.stock.Node, "Bob")
+	bobFingerprint := alice.importCard(bob.exportCard())
+	contactID, chatID := bob.importCard(alice.exportCard())
+	alice.sendText(bobFingerprint, "to Postfix")
+	bob.waitForTexts(chatID, "to Postfix")
+	bob.sendText(chatID, "from Postfix")
+	alice.waitForTexts("from Postfix")
+
+	moved := alice.moveNow(1)
+	bob.waitForAddresses(contactID, moved.Address)
+	n.Stop(0)
+	bob.sendText(chatID, "to the new address")
+	alice.waitForTexts("from Postfix", "to the new address")
+}
+
+func TestOurMailPassesTheStockRules(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice := newVostokUser(t, n.Network, 0, "Alice")
+	contacts := []offlineContact{newOfflineContact(t, generateLogin(stockDomain).Address), newOfflineContact(t, generateLogin(stockDomain).Address)}
+	for _, contact := range contacts {
+		alice.sendText(alice.importCard(contact.card), "hello")
+	}
+	moved := alice.moveNow(1)
+	n.waitUntilAllSettled()
+	for _, contact := range contacts {
+		messages := n.waitForStockMail(contact.Address, 2)
+		for _, raw := range messages {
+			if err := checkStockRules(raw); err != nil {
+				t.Errorf("%v:\n%s", err, raw)
+			}
+		}
+		contact.requireOneUpdate(messages, moved.Addresses)
+	}
+}
+
+// This test shows that the DKIM check of the other tests can fail.
+func TestStockRelayRefusesAnInvalidSignature(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	sender, recipient := n.CreateAccount(0), generateLogin(stockDomain).Address
+	requireNoError(t, n.SubmitMail(sender, relaytest.NewMail(t, sender.Address), recipient))
+	signed := n.waitForStockMail(recipient, 1)[0]
+	signed = signed[bytes.Index(signed, []byte("DKIM-Signature:")):]
+	for subject, isValid := range map[string]bool{"Subject: [...]": true, "Subject: altered": false} {
+		connection, err := n.Network.Network().Dial(t.Context(), stockDomain, network.SMTP)
+		requireNoError(t, err)
+		defer connection.Close()
+		client, err := smtp.NewClientStartTLS(connection, n.Network.Network().TLSConfig(stockDomain))
+		requireNoError(t, err)
+		err = client.SendMail(sender.Address.String(), []string{recipient.String()}, bytes.NewReader(bytes.Replace(signed, []byte("Subject: [...]"), []byte(subject), 1)))
+		if (err == nil) != isValid {
+			t.Errorf("%s: the error is %v", subject, err)
+		}
+	}
+}
+
+func TestVostokRefusesCleartextFromPostfix(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	sender, recipient := generateLogin(stockDomain), n.CreateAccount(0)
+	requireNoError(t, n.SubmitMail(sender, fmt.Appendf(nil, "From: <%s>\r\nMessage-ID: <a@b>\r\n\r\nhello\r\n", sender.Address), recipient.Address))
+	bounces := n.waitForStockMail(sender.Address, 1)
+	if !slices.ContainsFunc(bounces, func(raw []byte) bool { return bytes.Contains(raw, []byte("523")) }) || len(n.FetchMail(recipient)) > 0 {
+		t.Errorf("expected a bounce with code 523 and no delivery:\n%s", bounces[0])
+	}
+}
