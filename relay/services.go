@@ -32,11 +32,11 @@ import (
 type services struct {
 	accounts  *account.Service
 	mailboxes *mailbox.Service
+	peers     *peer.Service
 	transport *federation.SMTP
 	queue     *queue.Queue
 	outbox    *outbox.Service
 	drains    *drain.Service
-	peers     *peer.Peers
 	records   *records.Service
 
 	cancel     context.CancelFunc
@@ -72,8 +72,11 @@ func (s *Server) startServices(ctx context.Context) (*services, error) {
 	for service, server := range set.servers {
 		socket := s.sockets[service].Attach()
 		// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
-		if service == network.IMAP || service == network.HTTPS {
+		switch service {
+		case network.IMAP:
 			socket = tls.NewListener(socket, s.tlsConfig)
+		case network.HTTPS:
+			socket = tls.NewListener(socket, set.peers.BuildServerConfig())
 		}
 		set.sockets = append(set.sockets, socket)
 		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })
@@ -87,6 +90,7 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 	set.mailboxes = mailbox.New(mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: timeSource, Logger: logger, Limits: s.config.getMailboxLimits(),
 	})
+	set.peers = peer.New(peer.Options{Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig})
 	set.transport = federation.NewSMTP(federation.SMTPOptions{Domain: domain, Network: s.options.Network, Signer: s.signer})
 	set.queue, err = queue.New(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
@@ -103,7 +107,6 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: timeSource, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain),
 	})
-	set.peers = peer.New(domain, s.options.Network)
 	set.records = records.New(records.Options{
 		Domain: domain, Store: s.store, Peers: api.NewClient(set.peers), Clock: timeSource, Logger: logger,
 		VoucherQuotaBytes: s.config.Records.QuotaBytes,
@@ -137,7 +140,6 @@ func (s *Server) buildHTTPHandler(set *services) http.Handler {
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
 		RecordRelays: s.listRecordRelays(),
 	}))
-	mux.HandleFunc("GET "+peer.PathTokenDigest, set.peers.ServeTokenDigest)
 	return mux
 }
 
@@ -173,7 +175,7 @@ func newHTTPServer(logger *slog.Logger, handler http.Handler) *http.Server {
 		ReadHeaderTimeout: 30 * time.Second,
 		ReadTimeout:       5 * time.Minute,
 		WriteTimeout:      10 * time.Minute,
-		IdleTimeout:       2 * time.Minute,
+		IdleTimeout:       peer.IdleTimeout + time.Minute,
 		MaxHeaderBytes:    256 << 10,
 		// These messages are failed handshakes, with the peer's IP address.
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

@@ -78,6 +78,8 @@ type Network struct {
 	clock    *clock.Clock
 	dial     DialFunc
 	domains  []string
+
+	configureTLS func(*tls.Config)
 }
 
 // Clock returns the clock that the processes of this network share.
@@ -104,6 +106,14 @@ func (n *Network) WithClock(c *clock.Clock) *Network {
 	return &derived
 }
 
+// WithTLSOptions returns a copy of n that applies configure to each result of
+// TLSConfig.
+func (n *Network) WithTLSOptions(configure func(*tls.Config)) *Network {
+	derived := *n
+	derived.configureTLS = configure
+	return &derived
+}
+
 // LookupTXT returns the TXT records of name. Failures are *net.DNSError.
 func (n *Network) LookupTXT(ctx context.Context, name string) ([]string, error) {
 	return n.resolver.lookupTXT(ctx, name)
@@ -112,7 +122,11 @@ func (n *Network) LookupTXT(ctx context.Context, name string) ([]string, error) 
 // TLSConfig returns a new client configuration that verifies serverName
 // against the network's trust roots.
 func (n *Network) TLSConfig(serverName string) *tls.Config {
-	return &tls.Config{ServerName: serverName, RootCAs: n.roots, MinVersion: tls.VersionTLS12}
+	config := &tls.Config{ServerName: serverName, RootCAs: n.roots, MinVersion: tls.VersionTLS12}
+	if n.configureTLS != nil {
+		n.configureTLS(config)
+	}
+	return config
 }
 
 // Dial opens a TCP connection to one of the endpoints of a relay's service.

@@ -1,143 +1,136 @@
-// Package peer authenticates HTTPS requests between relays by domain.
+// Package peer carries HTTP requests between relays, authenticated by domain.
 //
-// The sender attaches a token that is specific to the destination. The receiver
-// fetches the token's digest from the sender's domain, once, over verified TLS.
-// So a relay needs no client certificate, and a request costs one hash.
+// Both ends present the TLS certificate of their domain. A relay asks for a
+// client certificate only if the client offers the ALPN identifier "vostok-peer",
+// so browsers and chat clients on the same port are never asked. Start at New.
 package peer
 
 import (
-	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/ratelimit"
+	"example.org/vostok/internal/relay/pool"
 )
-
-// PathTokenDigest is followed by the domain of the relay that asks. GET returns
-// the SHA-256 digest of the token that this relay sends to that one.
-const PathTokenDigest = api.PathPrefix + "/peer/token-digest/"
 
 const (
-	scheme             = "Vostok-Relay"
-	fetchTimeout       = 5 * time.Second
-	maxCachedDigests   = 1 << 16
-	maxFetchesPerHour  = 600 // for one domain
-	maxIdleConnections = 16  // to one domain
+	// IdleTimeout is how long a client keeps an unused connection. A server
+	// should keep it longer.
+	IdleTimeout = 10 * time.Minute
+
+	protocolMarker = "vostok-peer"
+	// domainField names the domain that the client certificate must prove.
+	domainField = "Vostok-Relay"
+
+	verificationLifetime = time.Hour
+	maxVerifiedDomains   = 4096
 )
 
-// Peers is one relay's side of all its peerings. It is safe for concurrent use.
-type Peers struct {
-	domain    string
-	secret    string
-	transport *http.Transport
-	fetches   singleflight.Group
-	fetchRate *ratelimit.Limiter[string]
-
-	mutex   sync.Mutex
-	digests map[string][sha256.Size]byte
+// Options are the dependencies of a Service. All are required.
+type Options struct {
+	// Domain is this relay's domain.
+	Domain  string
+	Network *network.Network
+	// TLSConfig is the relay's server configuration, with Domain's certificate.
+	TLSConfig *tls.Config
 }
 
-// New returns the peerings of the relay at domain, with a new secret.
-func New(domain string, relays *network.Network) *Peers {
-	p := &Peers{
-		domain: domain, secret: rand.Text(), transport: relays.NewHTTPTransport(),
-		fetchRate: ratelimit.New[string](relays.Clock(), maxFetchesPerHour, time.Hour), digests: map[string][sha256.Size]byte{},
+// Service sends requests to other relays and authenticates theirs. It is safe
+// for concurrent use.
+type Service struct {
+	options Options
+	idle    *pool.Pool[*connection]
+
+	mutex    sync.Mutex
+	verified map[string]verifiedCertificate
+}
+
+type verifiedCertificate struct {
+	raw       []byte
+	expiresAt time.Time
+}
+
+// New returns a Service without open connections.
+func New(options Options) *Service {
+	return &Service{
+		options:  options,
+		idle:     pool.New(IdleTimeout, (*connection).close),
+		verified: map[string]verifiedCertificate{},
 	}
-	p.transport.MaxIdleConnsPerHost = maxIdleConnections
-	return p
 }
 
-// Close closes the idle connections.
-func (p *Peers) Close() { p.transport.CloseIdleConnections() }
+// Close closes the idle connections, and each busy one when its response ends.
+func (s *Service) Close() { s.idle.Close() }
 
-func (p *Peers) deriveToken(destination string) string {
-	mac := hmac.New(sha256.New, []byte(p.secret))
-	mac.Write([]byte(destination))
-	return hex.EncodeToString(mac.Sum(nil))
-}
-
-// RoundTrip sends an authenticated request to another relay.
-func (p *Peers) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	request.Header.Set("Authorization", scheme+" "+p.domain+" "+p.deriveToken(request.URL.Host))
-	return p.transport.RoundTrip(request)
-}
-
-// ServeTokenDigest is the handler of PathTokenDigest.
-func (p *Peers) ServeTokenDigest(writer http.ResponseWriter, request *http.Request) {
-	digest := sha256.Sum256([]byte(p.deriveToken(strings.TrimPrefix(request.URL.Path, PathTokenDigest))))
-	_, _ = writer.Write(digest[:]) // It fails only if the peer is gone.
-}
-
-// Authenticate returns the domain of the relay that sent request. Any error may
-// be temporary.
-func (p *Peers) Authenticate(request *http.Request) (string, error) {
-	fields := strings.Fields(request.Header.Get("Authorization"))
-	if len(fields) != 3 || fields[0] != scheme {
-		return "", errors.New("request has no " + scheme + " credentials")
-	}
-	domain, err := address.ParseDomain(fields[1])
-	if err != nil {
-		return "", err
-	}
-	digest := sha256.Sum256([]byte(fields[2]))
-	if p.getDigest(domain) != digest {
-		// The peer is new, or has restarted with a new secret.
-		if _, err, _ := p.fetches.Do(domain, func() (any, error) { return nil, p.fetchDigest(domain) }); err != nil {
-			return "", fmt.Errorf("confirm the token with %s: %w", domain, err)
+// BuildServerConfig returns the TLS configuration of the HTTPS listener.
+func (s *Service) BuildServerConfig() *tls.Config {
+	peerConfig := s.options.TLSConfig.Clone()
+	// The handshake proves possession of the key; Authenticate checks the chain.
+	peerConfig.ClientAuth = tls.RequireAnyClientCert
+	peerConfig.NextProtos = []string{"http/1.1"}
+	peerConfig.SessionTicketsDisabled = true
+	peerConfig.DynamicRecordSizingDisabled = true
+	config := s.options.TLSConfig.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, protocolMarker) {
+			return peerConfig, nil
 		}
+		return nil, nil
 	}
-	if p.getDigest(domain) != digest {
-		return "", fmt.Errorf("%s does not confirm the token", domain)
+	return config
+}
+
+func (s *Service) configureClient(config *tls.Config) {
+	config.NextProtos = []string{protocolMarker, "http/1.1"}
+	config.DynamicRecordSizingDisabled = true
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		if server := s.options.TLSConfig; server.GetCertificate != nil {
+			return server.GetCertificate(&tls.ClientHelloInfo{ServerName: s.options.Domain})
+		}
+		return &s.options.TLSConfig.Certificates[0], nil
 	}
+}
+
+// Authenticate returns the domain of the relay that sent request. The text of
+// an error is safe to show to the peer.
+func (s *Service) Authenticate(request *http.Request) (domain string, err error) {
+	if request.TLS == nil || len(request.TLS.PeerCertificates) == 0 {
+		return "", errors.New("connection has no client certificate")
+	}
+	if domain, err = address.ParseDomain(request.Header.Get(domainField)); err != nil {
+		return "", fmt.Errorf("header field %s: %w", domainField, err)
+	}
+	leaf, now := request.TLS.PeerCertificates[0], time.Now()
+	s.mutex.Lock()
+	known := s.verified[domain]
+	s.mutex.Unlock()
+	if now.Before(known.expiresAt) && bytes.Equal(known.raw, leaf.Raw) {
+		return domain, nil
+	}
+	// The certificate is verified for server use, the default, because public
+	// authorities no longer issue certificates for client use.
+	verifyOptions := x509.VerifyOptions{
+		DNSName: domain, Roots: s.options.Network.TLSConfig(domain).RootCAs, Intermediates: x509.NewCertPool(),
+	}
+	for _, intermediate := range request.TLS.PeerCertificates[1:] {
+		verifyOptions.Intermediates.AddCert(intermediate)
+	}
+	if _, err := leaf.Verify(verifyOptions); err != nil {
+		return "", fmt.Errorf("client certificate is not valid for %s: %w", domain, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.verified) >= maxVerifiedDomains {
+		clear(s.verified)
+	}
+	s.verified[domain] = verifiedCertificate{leaf.Raw, now.Add(min(verificationLifetime, leaf.NotAfter.Sub(now)))}
 	return domain, nil
-}
-
-func (p *Peers) getDigest(domain string) [sha256.Size]byte {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.digests[domain]
-}
-
-func (p *Peers) fetchDigest(domain string) error {
-	if !p.fetchRate.Allow(domain, 1) {
-		return errors.New("too many unconfirmed tokens")
-	}
-	// Several requests share the fetch, so none of them may cancel it.
-	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+domain+PathTokenDigest+p.domain, nil)
-	if err != nil {
-		return err
-	}
-	response, err := p.transport.RoundTrip(request)
-	if err != nil {
-		return errors.New("no answer")
-	}
-	defer response.Body.Close()
-	digest, err := io.ReadAll(io.LimitReader(response.Body, sha256.Size+1))
-	if err != nil || response.StatusCode != http.StatusOK || len(digest) != sha256.Size {
-		return errors.New("the answer is no digest")
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.digests) >= maxCachedDigests {
-		clear(p.digests)
-	}
-	p.digests[domain] = [sha256.Size]byte(digest)
-	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/record"
-	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
@@ -120,8 +119,9 @@ func TestWaitEndsAtNextWrite(t *testing.T) {
 
 func TestWriteNeedsConfirmedVoucher(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
-	impostor := api.NewClient(peer.New(ownRelay, f.Network.Network()))
-	for name, client := range map[string]*api.Client{"no token": f.API(), "unconfirmed token": impostor} {
+	// The certificate is valid, but for another domain.
+	impostor := api.NewClient(f.NewPeer(1, ownRelay))
+	for name, client := range map[string]*api.Client{"no certificate": f.API(), "another relay's certificate": impostor} {
 		_, err := client.ForwardRecords(t.Context(), recordRelay, []api.RecordOperation{f.buildWrite(recordRelay, 1, nil)})
 		if !api.HasCode(err, api.CodeUnauthorized) {
 			t.Errorf("write with %s returned %v, expected unauthorized", name, err)
