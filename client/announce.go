@@ -19,7 +19,8 @@ const (
 	announcementLockName = "announcement"
 	drainLockName        = "drain"
 
-	// Both timeouts are in real time. Requests that carry chunks get the longer.
+	// The timeouts are in real time.
+	directReadTimeout     = 5 * time.Second
 	accountRequestTimeout = 15 * time.Second
 	chunksRequestTimeout  = 3 * time.Minute
 	// retryPause is in protocol time, and maxRetryPause in real time.
@@ -62,26 +63,8 @@ func (c *Client) newPass(force bool) *announce.Pass {
 	return announce.NewPass(c.getTimers(), rand.Reader, force)
 }
 
-// reconcileAccount takes every step that is due for announcements and drains,
-// and returns when the next is due, or zero. With force it does not wait for
-// timers. A relay that fails is no error here: the failure is recorded for
-// GetStatus and retried.
-func (c *Client) reconcileAccount(ctx context.Context, force bool) (next time.Time, err error) {
-	return c.reconcileWithDrains(ctx, force, func() (time.Time, error) { return c.reconcileAnnouncements(ctx, force) })
-}
-
-// reconcileWithDrains runs reconcileDrains beside announcements, so that an old
-// relay that no longer answers delays no update.
-func (c *Client) reconcileWithDrains(ctx context.Context, force bool, announcements func() (time.Time, error)) (next time.Time, err error) {
-	var drains sync.WaitGroup
-	var nextDrain time.Time
-	var drainErr error
-	drains.Go(func() { nextDrain, drainErr = c.reconcileDrains(ctx, force) })
-	next, err = announcements()
-	drains.Wait()
-	return clock.Earliest(next, nextDrain), errors.Join(err, drainErr)
-}
-
+// reconcileAnnouncements runs one pass, and returns when the next is due, or
+// zero. With force it does not wait for timers.
 func (c *Client) reconcileAnnouncements(ctx context.Context, force bool) (next time.Time, err error) {
 	unlock, err := c.store.Lock(ctx, announcementLockName)
 	if err != nil {
@@ -97,12 +80,13 @@ type passExecutor struct {
 	// account is a copy from the transaction that chose the current step.
 	account    announce.Account
 	recipients recipientSet
+	proxy      *recordProxy
 }
 
 // runPass runs pass to its end. The caller holds announcementLockName, which
 // only saves duplicate work: concurrent passes are as safe as sibling devices.
 func (c *Client) runPass(ctx context.Context, pass *announce.Pass) (next time.Time, err error) {
-	executor := passExecutor{client: c}
+	executor := passExecutor{client: c, proxy: c.newRecordProxy()}
 	var step announce.Step
 	var result announce.Result
 	for {
@@ -135,6 +119,10 @@ func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (res
 	if step.Action == announce.ActionUpload || step.Recipients != announce.RecipientsKeep {
 		timeout = chunksRequestTimeout
 	}
+	if step.Action == announce.ActionSyncRecord {
+		result.Copies, err = e.proxy.syncAccountRecord(ctx, &e.account, step.Hosts)
+		return result, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
@@ -143,10 +131,6 @@ func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (res
 	case announce.ActionReadRecipients:
 		e.recipients, err = e.client.readRecipients(ctx, &e.account)
 		result.Digest = e.recipients.digest
-	case announce.ActionSyncRecord:
-		for _, host := range step.Hosts {
-			result.Copies = append(result.Copies, announce.CopyResult{Host: host, Err: api.ErrUnsupported})
-		}
 	case announce.ActionProbe:
 		_, result.Err = relays.CreateAccount(ctx, step.Login)
 	case announce.ActionObserve:

@@ -101,23 +101,25 @@ func (c *Client) publishAccount(tx *store.Tx, a *announce.Account) error {
 
 // certify returns the certificate of state. Every device computes the same one.
 func (c *Client) certify(state *account.State) (*cert.Certificate, error) {
-	return c.identity.Certify(cert.RelayList{Addresses: state.ListAddresses(), Version: state.Version()}, nil)
+	return c.identity.Certify(cert.RelayList{Addresses: state.ListAddresses(), Version: state.Version()}, c.deriveLocator(state).Marshal())
 }
 
 // initializeAccount stores the state of a new profile whose relay list is
 // mailboxes, with the given version. It needs no announcement.
-func (c *Client) initializeAccount(tx *store.Tx, mailboxes []store.Mailbox, version uint32) error {
+func (c *Client) initializeAccount(tx *store.Tx, mailboxes []store.Mailbox, recordRelays []string, version uint32) error {
 	var logins []api.Credentials
 	for _, mailbox := range mailboxes {
 		logins = append(logins, getCredentials(mailbox))
 	}
 	created := time.Unix(int64(version), 0)
-	state, err := account.New(logins, nil, created)
+	state, err := account.New(logins, recordRelays, created)
 	if err != nil {
 		return err
 	}
 	state.PutDevice(account.Device{ID: c.deviceID, LinkedAt: account.NewTimestamp(created)})
-	return c.saveAccount(tx, &storedAccount{Account: announce.Account{State: state}})
+	stored := &storedAccount{Account: announce.Account{State: state}}
+	announce.SkipFirstLocator(&stored.Account, c.clock.Now())
+	return c.saveAccount(tx, stored)
 }
 
 // updateAccount calls edit with the account and the corrected time, and stores

@@ -59,6 +59,7 @@ const (
 	SourceChat   CertificateSource = "chat"
 	SourceGossip CertificateSource = "gossip"
 	SourceVCard  CertificateSource = "vcard"
+	SourceLookup CertificateSource = "lookup"
 )
 
 // MailboxOnline is the event for a mailbox that Run has connected to and read to

@@ -1,16 +1,30 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/lookup"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/locator"
 )
 
 const (
 	trackerStateName   = "lookup_tracker"
 	trackerStateFormat = 1
+	lookupLockName     = "lookup"
 )
 
 func loadTracker(tx *store.Tx) (*lookup.Tracker, error) {
@@ -24,4 +38,197 @@ func loadTracker(tx *store.Tx) (*lookup.Tracker, error) {
 		return nil, fmt.Errorf("decode lookup state: %w", err)
 	}
 	return &tracker, nil
+}
+
+// lookupRound is one run of reconcileLookups. All its times are on the device's
+// clock. A crash repeats the round, which is idempotent.
+type lookupRound struct {
+	client  *Client
+	account *announce.Account
+	tracker *lookup.Tracker
+	delay   time.Duration
+}
+
+// reconcileLookups looks up the contacts that neither chat nor the user's update
+// reaches, and redirects the update to those who have moved. It returns when
+// the next step is due, or zero.
+func (c *Client) reconcileLookups(ctx context.Context) (next time.Time, err error) {
+	unlock, err := c.store.Lock(ctx, lookupLockName)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
+	round := lookupRound{client: c, delay: cmp.Or(c.options.Announcement.LookupDelay, lookup.DefaultDelay)}
+	if round.account, err = c.readAccount(); err != nil {
+		return time.Time{}, err
+	}
+	if round.tracker, err = readProfile(c, loadTracker); err != nil {
+		return time.Time{}, err
+	}
+	before, err := json.Marshal(round.tracker)
+	if err != nil {
+		return time.Time{}, err
+	}
+
+	next, roundErr := round.run(ctx)
+
+	after, err := json.Marshal(round.tracker)
+	if err == nil && !bytes.Equal(before, after) {
+		err = c.store.Update(ctx, func(tx *store.Tx) error {
+			return tx.PutState(trackerStateName, store.State{Format: trackerStateFormat, Value: after})
+		})
+	}
+	return next, cmp.Or(err, roundErr)
+}
+
+func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
+	c := r.client
+	// Before an announcement is served, its pending addresses may just be
+	// waiting in the relay's queue.
+	if stage, carrier := announce.FindCarrier(r.account.State); stage == announce.StageServed {
+		r.tracker.Follow(carrier.ID, convertToDeviceTime(r.account, announce.EstimateRelease(r.account.State, carrier, c.getTimers())))
+	} else {
+		r.tracker.Follow("", time.Time{})
+	}
+	if checkAt := r.tracker.ComputeCheckTime(r.delay, c.clock.Now()); !checkAt.IsZero() && !c.clock.Now().Before(checkAt) {
+		if err := r.checkUndelivered(ctx); err != nil {
+			return time.Time{}, err
+		}
+	}
+
+	failingChats := make(map[Fingerprint]time.Time)
+	// Contacts whose newer list is known already need no lookup.
+	redirectErr := r.redirectUpdates(ctx)
+	due, _ := r.tracker.PlanLookups(failingChats, r.delay, c.clock.Now())
+	if len(due) > 0 {
+		err = r.lookUpContacts(ctx, due)
+		redirectErr = r.redirectUpdates(ctx)
+	}
+	_, next = r.tracker.PlanLookups(failingChats, r.delay, c.clock.Now())
+	return clock.Earliest(next, r.tracker.ComputeCheckTime(r.delay, c.clock.Now())), errors.Join(err, redirectErr)
+}
+
+// checkUndelivered asks the outbox relay whom the announcement has not reached.
+func (r *lookupRound) checkUndelivered(ctx context.Context) error {
+	c := r.client
+	r.tracker.CheckedAt = c.clock.Now()
+	carrier, _ := r.account.State.FindAnnouncement(r.tracker.Announcement)
+	report, err := c.requestReport(ctx, r.account, carrier, accountRequestTimeout)
+	if err != nil {
+		c.logFailure(ctx, "list undelivered updates", err)
+		return nil
+	}
+	var eligible []lookup.Contact
+	if len(report.Status.Undelivered) > 0 || len(r.tracker.Targets) > 0 {
+		recipients, err := c.readRecipients(ctx, r.account)
+		if err != nil {
+			return err
+		}
+		eligible = recipients.listEligibleForLookup()
+	}
+	r.tracker.ApplyUndelivered(report.Status.Undelivered, eligible)
+	return nil
+}
+
+// lookupQuery is a contact with the record relays that are still to be asked.
+type lookupQuery struct {
+	contact store.Contact
+	locator locator.Locator
+}
+
+// lookUpContacts asks one record relay per contact, and the next one only if
+// that has no newer list.
+func (r *lookupRound) lookUpContacts(ctx context.Context, fingerprints []Fingerprint) error {
+	c, start := r.client, r.client.clock.Now()
+	contacts, err := c.readContacts(fingerprints)
+	if err != nil {
+		return err
+	}
+	var queries []lookupQuery
+	for _, contact := range contacts {
+		certificate, err := cert.ParseTrusted(contact.Certificate)
+		if err != nil {
+			return err
+		}
+		// Delta Chat and GnuPG keys have no locator.
+		if found, err := locator.Parse(certificate.Locator()); err == nil && !contact.Blocked {
+			rand.Shuffle(len(found.Relays), func(i, j int) { found.Relays[i], found.Relays[j] = found.Relays[j], found.Relays[i] })
+			queries = append(queries, lookupQuery{contact: contact, locator: found})
+		}
+	}
+
+	proxy := c.newRecordProxy()
+	for len(queries) > 0 {
+		// Sorting puts a relay that does not answer into few batches.
+		slices.SortFunc(queries, func(a, b lookupQuery) int { return cmp.Compare(a.locator.Relays[0], b.locator.Relays[0]) })
+		var remaining []lookupQuery
+		for batch := range slices.Chunk(queries, api.MaxRecordOperations) {
+			unresolved, err := r.lookUpBatch(ctx, proxy, batch)
+			if err != nil {
+				return err
+			}
+			remaining = append(remaining, unresolved...)
+		}
+		queries = remaining
+	}
+	for _, fingerprint := range fingerprints {
+		r.tracker.MarkLookedUp(fingerprint, start)
+	}
+	return nil
+}
+
+// lookUpBatch merges the newer certificates, and returns the other queries that
+// have a relay left.
+func (r *lookupRound) lookUpBatch(ctx context.Context, proxy *recordProxy, batch []lookupQuery) (unresolved []lookupQuery, err error) {
+	operations := make([]api.RecordOperation, len(batch))
+	for index, query := range batch {
+		operations[index] = api.RecordOperation{Relay: query.locator.Relays[0], Key: query.locator.Key}
+	}
+	results, err := proxy.exchange(ctx, r.account, operations)
+	if err != nil {
+		return nil, relayFailure{fmt.Errorf("look up contacts: %w", err)}
+	}
+	var found []*cert.Certificate
+	for index, query := range batch {
+		if sealed := results[index].Record; sealed != nil && locator.GetVersion(*sealed) > query.contact.Version {
+			if certificate, err := query.locator.Open(*sealed, query.contact.Fingerprint); err == nil {
+				found = append(found, certificate)
+				continue
+			}
+		}
+		if query.locator.Relays = query.locator.Relays[1:]; len(query.locator.Relays) > 0 {
+			unresolved = append(unresolved, query)
+		}
+	}
+	if len(found) == 0 {
+		return unresolved, nil
+	}
+	defer crashpoint.Reach("client.lookup.after-merge")
+	return unresolved, r.client.store.Update(ctx, func(tx *store.Tx) error {
+		for _, certificate := range found {
+			if _, err := r.client.mergeCertificate(tx, certificate, SourceLookup, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readContacts leaves out the fingerprints that belong to no contact.
+func (c *Client) readContacts(fingerprints []Fingerprint) ([]store.Contact, error) {
+	if len(fingerprints) == 0 {
+		return nil, nil
+	}
+	return readProfile(c, func(tx *store.Tx) (contacts []store.Contact, err error) {
+		for _, fingerprint := range fingerprints {
+			contact, found, err := tx.GetContact(fingerprint)
+			if err != nil {
+				return nil, err
+			}
+			if found {
+				contacts = append(contacts, contact)
+			}
+		}
+		return contacts, nil
+	})
 }

@@ -49,6 +49,11 @@ type MoveOptions struct {
 	// Now releases the updates at once instead of after the hold. A further
 	// change then costs another set of updates.
 	Now bool
+	// RetireLocator keeps everyone who does not get the update from looking up
+	// the new address, such as a blocked contact. The cost: a contact who loses
+	// their relay before the update arrives can no longer find the user, and
+	// has to wait until the user finds them.
+	RetireLocator bool
 }
 
 // ChangeResult describes a saved change of the relay list.
@@ -87,7 +92,7 @@ func (c *Client) Move(ctx context.Context, relay string, options MoveOptions) (C
 	if err != nil {
 		return ChangeResult{}, err
 	}
-	return c.changeList(ctx, options.Now, func(current []address.Address) listEdit {
+	return c.changeList(ctx, options, func(current []address.Address) listEdit {
 		index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain })
 		if index < 0 {
 			return listEdit{addedDomain: domain, removed: current}
@@ -103,7 +108,7 @@ func (c *Client) AddAddress(ctx context.Context, relay string) (ChangeResult, er
 	if err != nil {
 		return ChangeResult{}, err
 	}
-	return c.changeList(ctx, false, func([]address.Address) listEdit { return listEdit{addedDomain: domain} })
+	return c.changeList(ctx, MoveOptions{}, func([]address.Address) listEdit { return listEdit{addedDomain: domain} })
 }
 
 // RemoveAddress removes one of at least two current addresses and starts its
@@ -113,7 +118,7 @@ func (c *Client) RemoveAddress(ctx context.Context, text string) (ChangeResult, 
 	if err != nil {
 		return ChangeResult{}, err
 	}
-	return c.changeList(ctx, false, func([]address.Address) listEdit {
+	return c.changeList(ctx, MoveOptions{}, func([]address.Address) listEdit {
 		return listEdit{subject: removed, removed: []address.Address{removed}}
 	})
 }
@@ -128,7 +133,7 @@ type listEdit struct {
 }
 
 // changeList saves the edit that plan returns for the current list, then queues it.
-func (c *Client) changeList(ctx context.Context, immediate bool, plan func(current []address.Address) listEdit) (ChangeResult, error) {
+func (c *Client) changeList(ctx context.Context, options MoveOptions, plan func(current []address.Address) listEdit) (ChangeResult, error) {
 	if err := c.getTimers().Validate(); err != nil {
 		return ChangeResult{}, err
 	}
@@ -140,16 +145,17 @@ func (c *Client) changeList(ctx context.Context, immediate bool, plan func(curre
 	defer unlock()
 
 	pass := c.newPass(true)
-	if immediate {
+	if options.Now {
 		pass.ReleaseNow()
 	}
-	result, err := c.saveChange(ctx, pass, immediate, plan)
+	result, err := c.saveChange(ctx, pass, options, plan)
 	if err != nil {
 		return ChangeResult{}, err
 	}
-	_, reconcileErr := c.reconcileWithDrains(ctx, false, func() (time.Time, error) {
+	reconcileErr := c.reconcileChange(ctx, false, func() error {
 		defer unlock()
-		return c.runPass(ctx, pass)
+		_, err := c.runPass(ctx, pass)
+		return err
 	})
 
 	result.State = ChangeStateSaved
@@ -172,7 +178,7 @@ func (c *Client) changeList(ctx context.Context, immediate bool, plan func(curre
 }
 
 // saveChange creates the new address, if any, and commits the change.
-func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, immediate bool, plan func([]address.Address) listEdit) (ChangeResult, error) {
+func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options MoveOptions, plan func([]address.Address) listEdit) (ChangeResult, error) {
 	a, err := c.readAccount()
 	if err != nil {
 		return ChangeResult{}, err
@@ -180,6 +186,9 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, immediate 
 	current := a.State.ListAddresses()
 	edit := plan(current)
 	if edit.addedDomain == "" && len(edit.removed) == 0 {
+		if options.RetireLocator && !a.State.Changes[len(a.State.Changes)-1].RetiresLocator {
+			return ChangeResult{}, fmt.Errorf("the locator is retired only by a move to another relay; the address is already %s", edit.subject)
+		}
 		return ChangeResult{Address: edit.subject, Addresses: current, Version: a.State.Version()}, nil
 	}
 	addedCount := 0
@@ -190,7 +199,7 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, immediate 
 		return ChangeResult{}, err
 	}
 
-	change := account.Change{Removed: edit.removed, Immediate: immediate}
+	change := account.Change{Removed: edit.removed, Immediate: options.Now, RetiresLocator: options.RetireLocator}
 	if change.ID, err = account.NewID(rand.Reader); err != nil {
 		return ChangeResult{}, err
 	}
@@ -200,7 +209,9 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, immediate 
 		// The address must exist before any contact can learn it.
 		login := generateCredentials(edit.addedDomain)
 		offset, err := c.measureClockOffset(ctx, accountRequestTimeout, func(ctx context.Context) (api.Info, error) {
-			return c.api.CreateAccount(ctx, login, a.State.ListLinkedDevices()...)
+			info, err := c.api.CreateAccount(ctx, login, a.State.ListLinkedDevices()...)
+			change.RecordRelays = announce.SelectRecordRelays(a, info.RecordRelays, edit.addedDomain)
+			return info, err
 		})
 		if err != nil {
 			return ChangeResult{}, fmt.Errorf("create an address on %s: %w", edit.addedDomain, err)

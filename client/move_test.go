@@ -67,7 +67,7 @@ func TestMoveHoldsTheUpdateAndDrainsTheOldAddress(t *testing.T) {
 	mover.takeRequests()
 
 	moved := f.requireQueued(mover.Move(t.Context(), "https://"+strings.ToUpper(f.Domain(1))+"/", client.MoveOptions{}))
-	expectedRequests := []string{"relay1.test PUT drain", "relay2.test PUT account", "relay2.test PUT announcements"}
+	expectedRequests := []string{"relay1.test PUT drain", "relay2.test POST record-exchange", "relay2.test PUT account", "relay2.test PUT announcements"}
 	if requests := mover.takeRequests(); !slices.Equal(requests, expectedRequests) {
 		t.Errorf("requests are %q, expected %q", requests, expectedRequests)
 	}

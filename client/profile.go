@@ -12,7 +12,9 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/locator"
 )
 
 const (
@@ -74,7 +76,9 @@ func Create(ctx context.Context, directory, relay string, options Options) (*Cli
 		return nil, err
 	}
 	err = c.createProfile(ctx, directory, func(tx *store.Tx) error {
-		if err := c.initializeAccount(tx, []store.Mailbox{{Address: login.Address, Password: login.Password}}, uint32(now.Unix())); err != nil {
+		mailboxes := []store.Mailbox{{Address: login.Address, Password: login.Password}}
+		recordRelays := announce.DrawRecordRelays(info.RecordRelays, []string{domain}, locator.MaxRelays)
+		if err := c.initializeAccount(tx, mailboxes, recordRelays, uint32(now.Unix())); err != nil {
 			return err
 		}
 		return tx.SetAcknowledgedCursor(login.Address, store.Cursor{}, c.clock.Now())

@@ -50,7 +50,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	fetchNewMailboxes()
 	var submitErr error
 	background.Go(func() { submitErr = c.submitQueuedMessages(ctx) })
-	_, reconcileErr := c.reconcileAccount(ctx, true)
+	reconcileErr := c.reconcileAccount(ctx)
 	fetchNewMailboxes()
 	background.Wait()
 	return errors.Join(errors.Join(fetchErrors...), reconcileErr, submitErr)
@@ -69,10 +69,8 @@ func (c *Client) Run(ctx context.Context) error {
 		c.newTask("submit messages", func(ctx context.Context) (time.Time, error) {
 			return time.Time{}, c.submitQueuedMessages(ctx)
 		}),
-		c.newTask("announce relay change", func(ctx context.Context) (time.Time, error) {
-			return c.reconcileAccount(ctx, false)
-		}),
 	}
+	tasks = append(tasks, c.newAccountTasks(&workers)...)
 	for _, task := range tasks {
 		workers.Go(func() { task.run(workerContext) })
 	}

@@ -17,6 +17,9 @@ type SeedProfile struct {
 	Credentials []api.Credentials
 	// Version is the version of the relay list that Credentials form.
 	Version uint32
+	// RecordRelays keep the user's records. The certificate that contacts hold
+	// must carry locator.Derive(Identity, "", RecordRelays).
+	RecordRelays []string
 	// DeviceID is random if empty.
 	DeviceID api.ID
 	Contacts []SeedContact
@@ -56,7 +59,7 @@ func Seed(directory string, profile SeedProfile, options Options) (*Client, erro
 				return err
 			}
 		}
-		return c.initializeAccount(tx, mailboxes, profile.Version)
+		return c.initializeAccount(tx, mailboxes, profile.RecordRelays, profile.Version)
 	})
 	if err != nil {
 		return nil, err

@@ -174,7 +174,7 @@ func (c *Client) refreshReport(ctx context.Context, a *announce.Account) (report
 	case stored.ID == carrier.ID && stored.Status.State == api.StateDone && stored.Status.Refused == 0:
 		return stored, ""
 	}
-	report, err := c.requestReport(ctx, a, carrier)
+	report, err := c.requestReport(ctx, a, carrier, statusRequestTimeout)
 	if err != nil && (carrier.Served || !api.HasCode(err, api.CodeNotFound)) {
 		return stored, err.Error()
 	}
@@ -185,8 +185,8 @@ func (c *Client) refreshReport(ctx context.Context, a *announce.Account) (report
 	return report, ""
 }
 
-func (c *Client) requestReport(ctx context.Context, a *announce.Account, entry account.Announcement) (announce.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
+func (c *Client) requestReport(ctx context.Context, a *announce.Account, entry account.Announcement, timeout time.Duration) (announce.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	login, _ := a.State.FindCredentials(entry.Outbox)
 	status, err := c.api.GetAnnouncement(ctx, login, entry.ID, api.DetailUndelivered)

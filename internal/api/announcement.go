@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strconv"
@@ -278,4 +279,20 @@ func ParseReceiptID(messageID string) (id ID, version uint32, ok bool) {
 		return "", 0, false
 	}
 	return id, uint32(number), true
+}
+
+// RedirectPrefix starts the ID of a redirect: an announcement that carries an
+// undelivered update to the new addresses of one contact. It has at most
+// MaxAddresses recipients and no hold, and the relay limits redirects apart.
+const RedirectPrefix = "redirect-"
+
+// RedirectIDLength is the length of the ID of every redirect.
+const RedirectIDLength = len(RedirectPrefix) + 24
+
+// FormatRedirectID returns the ID of the redirect with the given hash.
+func FormatRedirectID(hash [12]byte) ID { return ID(RedirectPrefix + hex.EncodeToString(hash[:])) }
+
+// IsRedirect reports whether id names a redirect.
+func (id ID) IsRedirect() bool {
+	return len(id) == RedirectIDLength && strings.HasPrefix(string(id), RedirectPrefix)
 }

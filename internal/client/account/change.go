@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/locator"
 )
 
 // MaxChanges limits the changes that one account can save, and with them the
@@ -61,7 +62,7 @@ func (c Change) validate() error {
 	if slices.ContainsFunc(c.Added, func(login api.Credentials) bool { return login.Address == "" }) || slices.Contains(c.Removed, "") {
 		return errors.New("a change names an empty address")
 	}
-	return validateRecordRelays(c.RecordRelays)
+	return locator.ValidateRelays(c.RecordRelays)
 }
 
 // AddChange appends a change that was made on this device and sets its

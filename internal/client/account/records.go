@@ -1,28 +1,15 @@
 package account
 
 import (
+	"bytes"
+	"compress/flate"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
-
-// RecordRelayCount is the number of record relays that an account aims for.
-const RecordRelayCount = 3
-
-func validateRecordRelays(domains []string) error {
-	if len(domains) > RecordRelayCount {
-		return fmt.Errorf("a change names %d record relays, the limit is %d", len(domains), RecordRelayCount)
-	}
-	for _, domain := range domains {
-		if parsed, err := address.ParseDomain(domain); err != nil || parsed != domain {
-			return fmt.Errorf("record relay %q is not a normalized domain", domain)
-		}
-	}
-	return nil
-}
 
 // ListRecordRelays returns the domains that keep the account's records whatever
 // its addresses are. The caller must not modify the result.
@@ -35,6 +22,10 @@ func (s *State) ListRecordRelays() []string {
 	return nil
 }
 
+// CanReplaceRecordRelays is false once the remaining changes are reserved for
+// those that the user asks for.
+func (s *State) CanReplaceRecordRelays() bool { return len(s.Changes) < MaxChanges/2 }
+
 // ReplaceRecordRelays appends a change that raises the version but needs no
 // announcement.
 func (s *State) ReplaceRecordRelays(id api.ID, changeTime Timestamp, domains []string) error {
@@ -42,8 +33,7 @@ func (s *State) ReplaceRecordRelays(id api.ID, changeTime Timestamp, domains []s
 	switch {
 	case len(domains) == 0:
 		return errors.New("the change names no record relay")
-	case len(s.Changes) >= MaxChanges/2:
-		// The rest is left for changes that the user asks for.
+	case !s.CanReplaceRecordRelays():
 		return errTooManyChanges
 	}
 	if err := change.validate(); err != nil {
@@ -67,3 +57,32 @@ func (s *State) LocatorEpoch() string {
 // HasSiblings reports whether a second device was ever linked. Without one, the
 // account record has no reader and is not written.
 func (s *State) HasSiblings() bool { return len(s.Devices) > 1 }
+
+// MarshalCompressed returns the content of the account record: the output of
+// Marshal, compressed with DEFLATE so that MaxChanges changes fit.
+func (s *State) MarshalCompressed() ([]byte, error) {
+	encoded, err := s.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	var compressed bytes.Buffer
+	writer, err := flate.NewWriter(&compressed, flate.BestSpeed)
+	if err != nil {
+		return nil, err
+	}
+	_, err = writer.Write(encoded)
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return nil, err
+	}
+	return compressed.Bytes(), nil
+}
+
+// ParseCompressed reverses [State.MarshalCompressed].
+func ParseCompressed(data []byte) (*State, error) {
+	const maxSize = 4 << 20
+	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(data)), maxSize))
+	if err != nil {
+		return nil, fmt.Errorf("decompress account state: %w", err)
+	}
+	return Parse(encoded)
+}

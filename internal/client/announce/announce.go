@@ -117,6 +117,10 @@ type Progress struct {
 	NoOutbox Failure `json:"no_outbox,omitzero"`
 	// Copies has an entry for each relay that keeps the account record.
 	Copies map[string]Copy `json:"copies,omitempty"`
+	// Locators has an entry for each record relay, and RecordRelaysCheckedAt is
+	// when the device last looked for replacements.
+	Locators              map[string]Copy `json:"locators,omitempty"`
+	RecordRelaysCheckedAt time.Time       `json:"record_relays_checked_at,omitzero"`
 	// SiblingActiveAt is when a sibling's write to the account record arrived.
 	SiblingActiveAt time.Time `json:"sibling_active_at,omitzero"`
 	// Drains has an entry for each address whose drain this device has handled.

@@ -69,7 +69,7 @@ type modelHistory struct {
 	cutOff, lost []api.ID
 	standbys     map[api.ID]*modelRelay
 
-	crashCount, uploadCount, recordRequestCount int
+	crashCount, uploadCount, recordRoundCount int
 }
 
 func (h *modelHistory) markServed(id api.ID, at time.Duration) {

@@ -162,9 +162,7 @@ func (d *modelDevice) continuePass(previous Step, result Result) {
 func (d *modelDevice) endPass(until time.Time) {
 	w := d.world
 	d.pass = nil
-	for _, host := range d.account.ListWatchedHosts() {
-		d.scheduleAlive(w.drawLatency(), func() { d.watchRecord(w.findRelay(host)) })
-	}
+	d.scheduleAlive(w.drawLatency(), d.watchRecord)
 	stage, _ := FindCarrier(d.account.State)
 	switch {
 	case d.pendingChanges > 0:
@@ -236,14 +234,32 @@ func (d *modelDevice) sendRequest(step Step) {
 	})
 }
 
+// syncRecord goes through the first own relay that the device reaches. Without
+// one, it can only read.
 func (d *modelDevice) syncRecord(step Step) {
 	w, state := d.world, d.account.State.Clone()
+	mailboxes := d.account.ListMailboxes()
+	proxyIndex := slices.IndexFunc(mailboxes, func(mailbox Mailbox) bool { return d.canReach(w.findRelay(mailbox.Address.Domain())) })
 	var results []CopyResult
+	w.history.recordRoundCount++
 	for _, host := range step.Hosts {
 		relay := w.findRelay(host)
-		var result CopyResult
-		w.history.recordRequestCount++
-		d.exchange(relay, func() { result = relay.mergeRecord(state) }, func(isAnswered bool) {
+		firstHop := relay
+		if proxyIndex >= 0 {
+			firstHop = w.findRelay(mailboxes[proxyIndex].Address.Domain())
+		}
+		result := CopyResult{Host: host, Err: errUnreachable}
+		d.exchange(firstHop, func() {
+			switch {
+			case proxyIndex >= 0 && relay.isUp():
+				result = relay.mergeRecord(state)
+			case proxyIndex < 0 && relay.record != nil:
+				result.State, result.Sequence = relay.record, relay.sequence
+				if relay.record.Includes(state) {
+					result.Err = nil
+				}
+			}
+		}, func(isAnswered bool) {
 			if !isAnswered {
 				result = CopyResult{Host: host, Err: errUnreachable}
 			}
@@ -261,24 +277,24 @@ func (d *modelDevice) listSyncedHosts() []string {
 	return slices.DeleteFunc(d.account.ListRecordHosts(), func(host string) bool { return d.account.Progress.Copies[host].Digest != digest })
 }
 
-// watchRecord is the answer to a long poll.
-func (d *modelDevice) watchRecord(relay *modelRelay) {
-	if !d.isOnline || relay.record == nil || !slices.Contains(d.account.ListWatchedHosts(), relay.domain) {
-		return
-	}
-	if !d.canReach(relay) {
-		end := d.partitions[relay].end
-		if !relay.isUp() {
-			end = relay.outage.end
+// watchRecord is the two long polls, on the first and the last reachable copy.
+func (d *modelDevice) watchRecord() {
+	var reachable []*modelRelay
+	for _, host := range d.account.ListRecordHosts() {
+		if relay := d.world.findRelay(host); d.isOnline && d.canReach(relay) {
+			reachable = append(reachable, relay)
 		}
-		d.scheduleAlive(end-d.world.elapsed+time.Second, func() { d.watchRecord(relay) })
-		return
 	}
-	if relay.sequence != d.account.Progress.Copies[relay.domain].Sequence {
-		ApplySiblingWrite(&d.account, CopyResult{Host: relay.domain, State: relay.record, Sequence: relay.sequence}, d.now())
-		d.world.history.noteKnowledge(d)
-		d.fetchReceipts()
-		d.wake()
+	for index, relay := range reachable {
+		isWatched := index == 0 || index == len(reachable)-1
+		if !isWatched || relay.record == nil || relay.sequence == d.account.Progress.Copies[relay.domain].Sequence {
+			continue
+		}
+		if ApplySiblingWrite(&d.account, CopyResult{Host: relay.domain, State: relay.record, Sequence: relay.sequence}, d.now()) {
+			d.world.history.noteKnowledge(d)
+			d.fetchReceipts()
+			d.wake()
+		}
 	}
 }
 

@@ -128,6 +128,7 @@ func (w *world) scheduleFaults() {
 	}
 	for range w.random.IntN(w.settings.maxPartitions + 1) {
 		device, partition, share := w.devices[w.random.IntN(len(w.devices))], w.drawFaultInterval(), w.random.Float64()
+		w.scheduleReconnect(partition.end)
 		for _, relay := range w.relays {
 			if _, isSet := device.partitions[relay]; !isSet && w.random.Float64() < share {
 				w.logf("device %d will not reach %s from %v to %v", device.index, relay.domain, partition.start, partition.end)
@@ -186,7 +187,7 @@ func exploreModel(t *testing.T, settings modelSettings, permittedCauses ...strin
 		}
 		counts["crashes"] += w.history.crashCount
 		counts["uploads"] += w.history.uploadCount
-		counts["record requests"] += w.history.recordRequestCount
+		counts["record rounds"] += w.history.recordRoundCount
 		if at, found := w.findReachTime(); found && at > w.history.lastSavedAt+reachDeadline {
 			counts["reach later than 30 minutes after the save"]++
 			if w.isOutboxGone() {

@@ -117,6 +117,18 @@ func (w *world) drawLatency() time.Duration {
 	return w.drawDuration(100 * time.Millisecond)
 }
 
+// scheduleReconnect lets the devices renew their connections after a fault ends.
+func (w *world) scheduleReconnect(faultEnd time.Duration) {
+	for _, device := range w.devices {
+		w.schedule(faultEnd+w.drawDuration(time.Minute), func() {
+			device.watchRecord()
+			if device.fetchReceipts() {
+				device.wake()
+			}
+		})
+	}
+}
+
 func (w *world) findRelay(domain string) *modelRelay {
 	return w.relays[slices.IndexFunc(w.relays, func(relay *modelRelay) bool { return relay.domain == domain })]
 }
@@ -139,6 +151,7 @@ func (r *modelRelay) isUp() bool { return !r.outage.contains(r.world.elapsed) }
 func (r *modelRelay) scheduleOutage(outage interval, losesDisk bool) {
 	r.outage = outage
 	r.world.logf("%s will be down from %v to %v, loses disk: %t", r.domain, outage.start, outage.end, losesDisk)
+	r.world.scheduleReconnect(outage.end)
 	r.world.schedule(outage.end, func() {
 		r.restart = outbox.Restart{At: r.world.now(), Grace: modelRestartGrace}
 		ids := make([]api.ID, 0, len(r.announcements))
@@ -226,7 +239,7 @@ func (r *modelRelay) mergeRecord(state *account.State) CopyResult {
 		r.record = merged
 		r.sequence++
 		for _, device := range r.world.devices {
-			r.world.schedule(r.world.drawLatency(), func() { device.watchRecord(r) })
+			r.world.schedule(r.world.drawLatency(), device.watchRecord)
 		}
 	}
 	return CopyResult{Host: r.domain, State: r.record, Sequence: r.sequence}

@@ -36,7 +36,8 @@ func (c Copy) computeWriteTime(digest string, timers Timers, now time.Time) time
 // CopyResult is the outcome of a request about one copy of the account record.
 type CopyResult struct {
 	Host string
-	// State and Sequence are the content of the copy afterwards, unless Err is set.
+	// State and Sequence are the content of the copy afterwards, which is empty
+	// if the relay has none. With Err, State is nil or what could still be read.
 	State    *account.State
 	Sequence uint64
 	Err      error
@@ -63,28 +64,16 @@ func (a *Account) ListRecordHosts() []string {
 	return hosts
 }
 
-// ListWatchedHosts returns the copies on which a running device waits for its
-// siblings' writes: the user's newest relay and one record relay, or the next
-// in line for one that fails.
-func (a *Account) ListWatchedHosts() []string {
-	hosts := a.ListRecordHosts()
-	working := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !a.Progress.Copies[host].Failure.Since.IsZero() })
-	switch len(working) {
-	case 0:
-		return hosts
-	case 1:
-		return working
-	}
-	return []string{working[0], working[len(working)-1]}
-}
-
-// ApplySiblingWrite merges a copy that the device has watched outside a pass.
-func ApplySiblingWrite(a *Account, result CopyResult, now time.Time) {
+// ApplySiblingWrite merges a copy that the device has watched outside a pass,
+// and reports whether a pass is needed.
+func ApplySiblingWrite(a *Account, result CopyResult, now time.Time) bool {
 	before := a.State.Digest()
 	applyCopies(a, []CopyResult{result}, now)
 	if a.State.Digest() != before {
 		a.Progress.SiblingActiveAt = now
+		return true
 	}
+	return !result.State.Includes(a.State)
 }
 
 func applyCopies(a *Account, results []CopyResult, now time.Time) {
@@ -93,10 +82,12 @@ func applyCopies(a *Account, results []CopyResult, now time.Time) {
 	}
 	for _, result := range results {
 		known := a.Progress.Copies[result.Host]
+		if result.State != nil {
+			a.State.Merge(result.State)
+		}
 		if result.Err != nil {
 			known.At, known.Failure = now, known.Failure.extend(result.Err, now)
 		} else {
-			a.State.Merge(result.State)
 			known = Copy{Sequence: result.Sequence, Digest: result.State.Digest(), At: now}
 		}
 		a.Progress.Copies[result.Host] = known
@@ -150,5 +141,10 @@ func (p *Pass) applyRecordSync(a *Account, results []CopyResult, now time.Time) 
 		}
 		p.copies[result.Host] = visit
 	}
+	newest := a.State.ListAddresses()[0]
 	applyCopies(a, results, now)
+	if a.State.ListAddresses()[0] != newest {
+		// Writes go through an own relay, and there is now another one.
+		maps.DeleteFunc(p.copies, func(_ string, visit copyVisit) bool { return visit.failureCount > 0 })
+	}
 }

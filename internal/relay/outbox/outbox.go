@@ -165,7 +165,7 @@ func (s *Service) update(ctx context.Context, announcement identifier, content *
 			return err
 		}
 		if !before.Exists() {
-			if err := admitAnnouncement(tx, announcement.owner, after); err != nil {
+			if err := admitAnnouncement(tx, announcement, after); err != nil {
 				return err
 			}
 		}

@@ -23,6 +23,8 @@ const (
 	tableTimers
 	// tableStageCounts counts the held and the released announcements.
 	tableStageCounts
+	// tableRedirectCounts counts the redirects of each owner in tableStates.
+	tableRedirectCounts
 )
 
 const rowVersion = 1

@@ -28,7 +28,8 @@ type transport struct {
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	id, isAnnouncement := strings.CutPrefix(request.URL.Path, api.PathAnnouncements)
-	if !isAnnouncement {
+	// A redirect is a slice of a chunk that was counted at its release.
+	if !isAnnouncement || api.ID(id).IsRedirect() {
 		return t.next.RoundTrip(request)
 	}
 	// The relay computes release_in after this time, so the release time errs

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/keyupdate"
+)
+
+// maxConcurrentRedirects is low because each needs its own connection.
+const maxConcurrentRedirects = 2
+
+// redirectUpdates sends the update to each contact that lacks it and whose
+// newer list the device now knows.
+func (r *lookupRound) redirectUpdates(ctx context.Context) error {
+	contacts, err := r.client.readContacts(r.tracker.ListOpenTargets())
+	if err != nil {
+		return err
+	}
+	contacts = slices.DeleteFunc(contacts, func(contact store.Contact) bool {
+		return contact.Blocked || !r.tracker.NeedsRedirect(newLookupContact(contact))
+	})
+	// Siblings prefer the same relay, which refuses all but the first upload.
+	carrier, _ := r.account.State.FindAnnouncement(r.tracker.Announcement)
+	mailboxes := r.account.ListMailboxes()
+	if index := slices.IndexFunc(mailboxes, func(mailbox announce.Mailbox) bool { return mailbox.Address == carrier.Outbox }); index > 0 {
+		mailboxes[0], mailboxes[index] = mailboxes[index], mailboxes[0]
+	}
+	for _, mailbox := range mailboxes {
+		if len(contacts) == 0 {
+			break
+		}
+		contacts, err = r.redirectThrough(ctx, carrier, mailbox.Credentials, contacts)
+	}
+	return err
+}
+
+// redirectThrough stops at the first failure, and returns the contacts that are left.
+func (r *lookupRound) redirectThrough(ctx context.Context, carrier account.Announcement, login api.Credentials, contacts []store.Contact) ([]store.Contact, error) {
+	carrier.Outbox = login.Address
+	certificate, err := r.client.certify(r.account.State)
+	if err != nil {
+		return contacts, err
+	}
+	content, err := buildContent(carrier, certificate)
+	if err != nil {
+		return contacts, err
+	}
+	content.Receipt = nil
+
+	isAccepted := make([]bool, len(contacts))
+	uploads, uploadCtx := errgroup.WithContext(ctx)
+	uploads.SetLimit(maxConcurrentRedirects)
+	for index, contact := range contacts {
+		uploads.Go(func() error {
+			if err := uploadCtx.Err(); err != nil {
+				return err
+			}
+			err := r.client.uploadRedirect(uploadCtx, carrier, login, content, contact)
+			isAccepted[index] = err == nil
+			return err
+		})
+	}
+	err = uploads.Wait()
+
+	var remaining []store.Contact
+	for index, contact := range contacts {
+		if isAccepted[index] {
+			r.tracker.MarkRedirected(contact.Fingerprint)
+		} else {
+			remaining = append(remaining, contact)
+		}
+	}
+	return remaining, err
+}
+
+// uploadRedirect releases the update of carrier for one contact. The identifier
+// is a function of the contact's list, so a repetition, by any device, conflicts.
+func (c *Client) uploadRedirect(ctx context.Context, carrier account.Announcement, login api.Credentials, content api.Content, contact store.Contact) error {
+	recipients, err := c.buildRecipients(carrier, recipientSet{eligible: []keyupdate.Contact{newCandidate(contact)}})
+	if err != nil {
+		return err
+	}
+	mac := hmac.New(sha256.New, carrier.Secret)
+	fmt.Fprintf(mac, "redirect %s %d", contact.Fingerprint, contact.Version)
+	id := api.FormatRedirectID([12]byte(mac.Sum(nil)))
+
+	ctx, cancel := context.WithTimeout(ctx, accountRequestTimeout)
+	defer cancel()
+	_, err = c.api.PutAnnouncement(ctx, login, id, api.Announcement{Content: content, Recipients: recipients})
+	crashpoint.Reach("client.lookup.after-redirect")
+	if err != nil && !api.HasCode(err, api.CodeConflict) {
+		return relayFailure{fmt.Errorf("redirect update: %w", err)}
+	}
+	return nil
+}

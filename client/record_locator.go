@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/locator"
+)
+
+const locatorLockName = "locator"
+
+// RecordRelaysReplaced is the event for a new version of the user's certificate
+// that names other record relays. It has the same addresses and is not announced.
+type RecordRelaysReplaced struct {
+	Addresses    []Address
+	Version      uint32
+	RecordRelays []string
+}
+
+func (RecordRelaysReplaced) isEvent() {}
+
+func (c *Client) deriveLocator(state *account.State) locator.Owner {
+	return locator.Derive(c.identity, state.LocatorEpoch(), state.ListRecordRelays())
+}
+
+// reconcileLocator keeps the current certificate on the record relays and
+// replaces the dead ones. It returns when the next step is due, or zero.
+func (c *Client) reconcileLocator(ctx context.Context, force bool) (next time.Time, err error) {
+	unlock, err := c.store.Lock(ctx, locatorLockName)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
+	// One round each to write, to replace, and to write to the replacements.
+	for range 3 {
+		a, err := c.readAccount()
+		if err != nil {
+			return time.Time{}, err
+		}
+		now := c.getCorrectedTime(a)
+		hosts, nextWrite := announce.PlanLocatorWrites(a, c.getTimers(), force, now)
+		switch replaceAt := announce.ComputeReplacementTime(a, now); {
+		case len(hosts) > 0:
+			err = c.writeLocator(ctx, a, hosts)
+		case !replaceAt.IsZero() && !now.Before(replaceAt):
+			err = c.replaceRecordRelays(ctx, a)
+		default:
+			return convertToDeviceTime(a, clock.Earliest(nextWrite, replaceAt)), nil
+		}
+		if err != nil {
+			return time.Time{}, err
+		}
+		force = false
+	}
+	return c.clock.Now(), nil
+}
+
+func (c *Client) writeLocator(ctx context.Context, a *announce.Account, hosts []string) error {
+	certificate, err := c.certify(a.State)
+	if err != nil {
+		return err
+	}
+	owner := c.deriveLocator(a.State)
+	sealed, err := owner.Seal(certificate, c.getCorrectedTime(a))
+	if err != nil {
+		return err
+	}
+	var operations []api.RecordOperation
+	for _, host := range hosts {
+		operations = append(operations, api.RecordOperation{Relay: host, Key: owner.Key, Write: &sealed})
+	}
+	crashpoint.Reach("client.locator.before-write")
+	results, err := c.newRecordProxy().exchange(ctx, a, operations)
+	if err != nil {
+		return relayFailure{fmt.Errorf("write locator record: %w", err)}
+	}
+	return c.updateAccount(ctx, func(_ *store.Tx, stored *announce.Account, now time.Time) error {
+		for index, result := range results {
+			var failure error
+			// A conflict means that a sibling has written this list or a newer one.
+			if result.Error != nil && result.Error.Code != api.CodeConflict {
+				failure = result.Error
+			}
+			announce.ApplyLocatorWrite(stored, hosts[index], a.State.Version(), failure, now)
+		}
+		return nil
+	})
+}
+
+func (c *Client) replaceRecordRelays(ctx context.Context, a *announce.Account) error {
+	var suggestions []string
+	for _, mailbox := range a.State.ListAddresses() {
+		requestCtx, cancel := context.WithTimeout(ctx, accountRequestTimeout)
+		info, err := c.api.GetInfo(requestCtx, mailbox.Domain())
+		cancel()
+		if err == nil {
+			suggestions = append(suggestions, info.RecordRelays...)
+		}
+	}
+	id, err := account.NewID(rand.Reader)
+	if err != nil {
+		return err
+	}
+	// A replacement that is concurrent with a sibling's move would be announced,
+	// so the siblings' changes are merged first.
+	if a.State.HasSiblings() && announce.SelectRecordRelays(a, suggestions, "") != nil {
+		if _, err := c.reconcileAnnouncements(ctx, true); err != nil {
+			return err
+		}
+	}
+	return c.updateAccount(ctx, func(tx *store.Tx, stored *announce.Account, now time.Time) error {
+		stored.Progress.RecordRelaysCheckedAt = now
+		state, relays := stored.State, announce.SelectRecordRelays(stored, suggestions, "")
+		if relays == nil || !state.CanReplaceRecordRelays() {
+			return nil
+		}
+		if err := state.ReplaceRecordRelays(id, account.NewTimestamp(now), relays); err != nil {
+			return err
+		}
+		tx.NotifyWatcher()
+		c.emitOnCommit(tx, RecordRelaysReplaced{Addresses: state.ListAddresses(), Version: state.Version(), RecordRelays: relays})
+		return nil
+	})
+}
