@@ -1,0 +1,169 @@
+package client_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/api"
+)
+
+// syncUntil lets protocol time pass in steps, with a sync of every device in
+// each, until condition holds.
+func (f *moveFixture) syncUntil(description string, devices []*recordingDevice, condition func() bool) {
+	f.t.Helper()
+	f.WaitUntil(description, func() bool {
+		for _, device := range devices {
+			_ = device.Sync(f.t.Context()) // Some relays are down.
+		}
+		if condition() {
+			return true
+		}
+		f.Clock().Jump(time.Minute)
+		return false
+	})
+}
+
+func (d *recordingDevice) knowsAddressesOf(other *recordingDevice) bool {
+	d.fixture.t.Helper()
+	contact, err := d.GetContact(other.Fingerprint())
+	d.fixture.requireSuccess(err)
+	addresses, err := other.ListAddresses()
+	d.fixture.requireSuccess(err)
+	return slices.Equal(contact.Addresses, addresses)
+}
+
+func refuseRecordExchanges(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+	if request.URL.Path == api.PathRecordExchange {
+		return nil, errInjected
+	}
+	return next.RoundTrip(request)
+}
+
+func TestReachWhenTheOldRelayDiesAndAllItsUsersMove(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	var users []*recordingDevice
+	for range 4 {
+		user := f.createUser(0)
+		for _, other := range users {
+			user.importContact(other)
+			other.importContact(user)
+		}
+		users = append(users, user)
+	}
+	f.Stop(0)
+	for index, user := range users {
+		f.requireQueued(user.Move(t.Context(), f.Domain(1+index%2), client.MoveOptions{}))
+	}
+
+	// The last user stays offline, so only a redirected update can reach them.
+	online, offline := users[:len(users)-1], users[len(users)-1]
+	f.syncUntil("the users who are online have found everyone", online, func() bool {
+		for _, user := range online {
+			if slices.ContainsFunc(users, func(other *recordingDevice) bool { return other != user && !user.knowsAddressesOf(other) }) {
+				return false
+			}
+		}
+		return true
+	})
+	offline.setIntercept(refuseRecordExchanges)
+	f.syncUntil("the returning user has the redirected updates", users, func() bool {
+		return !slices.ContainsFunc(online, func(other *recordingDevice) bool { return !offline.knowsAddressesOf(other) })
+	})
+	if offline.updates != len(online) {
+		t.Errorf("the returning user fetched %d updates, expected %d", offline.updates, len(online))
+	}
+	if contacts := online[0].requireStatus().Contacts; contacts != (client.ContactProgress{Redirected: len(users) - 1}) {
+		t.Errorf("contacts are %+v, expected all to be redirected", contacts)
+	}
+
+	_, err := offline.Send(t.Context(), online[0].Fingerprint(), "found you")
+	f.requireSuccess(err)
+	f.syncUntil("the chat message arrives", online, func() bool {
+		messages, err := online[0].ListMessages(client.MessageQuery{IncomingOnly: true})
+		return err == nil && len(messages) == 1
+	})
+}
+
+func TestLookupsWaitForTheDelayAndGoThroughTheOwnRelay(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	mover := f.createUser(0)
+	f.createContactOf(mover, 0)
+	f.Stop(0)
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
+	f.WaitUntil("the update is served", func() bool { return mover.requireStatus().State == client.ChangeStateServed })
+	if status := mover.requireStatus(); status.WaitingFor != client.WaitContactRelays || status.Contacts.Pending != 1 {
+		t.Errorf("status is %+v, expected one contact whose relay is awaited", status)
+	}
+
+	countExchanges := func(jump time.Duration) (count int) {
+		f.Clock().Jump(jump)
+		mover.takeRequests()
+		mover.requireSync()
+		for _, request := range mover.takeRequests() {
+			if strings.Contains(request, "record") {
+				count++
+				if request != f.Domain(1)+" POST record-exchange" {
+					t.Errorf("request %q does not go through the own relay", request)
+				}
+			}
+		}
+		return count
+	}
+	// The contact has not moved, so each lookup asks all three record relays.
+	for index, step := range []struct {
+		jump     time.Duration
+		expected int
+	}{{0, 0}, {6 * time.Minute, 3}, {time.Minute, 0}, {10 * time.Minute, 3}, {5 * time.Minute, 0}} {
+		if count := countExchanges(step.jump); count != step.expected {
+			t.Errorf("sync %d made %d record exchanges, expected %d", index, count, step.expected)
+		}
+	}
+}
+
+func TestRetiredLocatorHidesTheNewAddress(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	hiding := f.createUser(0)
+	blocked := f.createContactOf(hiding, 0)
+	visible := f.createContactOf(blocked, 0)
+	f.requireSuccess(hiding.Block(blocked.Fingerprint()))
+	f.Stop(0)
+	f.requireQueued(hiding.Move(t.Context(), f.Domain(1), client.MoveOptions{RetireLocator: true}))
+	f.requireQueued(visible.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	f.requireQueued(blocked.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
+
+	f.syncUntil("the lookups have happened", []*recordingDevice{blocked, hiding}, func() bool { return blocked.knowsAddressesOf(visible) })
+	if blocked.knowsAddressesOf(hiding) {
+		t.Error("the blocked contact found the new address through the retired locator")
+	}
+}
+
+func TestDeadRecordRelayIsReplacedWithoutAnAnnouncement(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	user := f.createUser(0)
+	before := user.requireStatus()
+	dead := before.RecordRelays[0]
+	for index := range 5 {
+		if f.Domain(index) == dead {
+			f.Stop(index)
+		}
+	}
+	for week := range 2 {
+		if status := user.requireStatus(); !slices.Equal(status.RecordRelays, before.RecordRelays) {
+			t.Fatalf("record relays are %v after %d weeks, expected %v", status.RecordRelays, week, before.RecordRelays)
+		}
+		f.Clock().Jump(8 * 24 * time.Hour)
+		user.requireSync()
+	}
+	after := user.requireStatus()
+	if len(after.RecordRelays) != 3 || slices.Contains(after.RecordRelays, dead) || after.Version <= before.Version {
+		t.Errorf("record relays are %v at version %d, expected three without %s and a version above %d", after.RecordRelays, after.Version, dead, before.Version)
+	}
+	isAnnounced := slices.ContainsFunc(user.takeRequests(), func(request string) bool { return strings.HasSuffix(request, "announcements") })
+	if isAnnounced || after.State != client.ChangeStateUnchanged {
+		t.Errorf("the replacement was announced, and the state is %s", after.State)
+	}
+}
