@@ -32,7 +32,7 @@ func (r *lookupRound) redirectUpdates(ctx context.Context) error {
 	})
 	// Siblings prefer the same relay, which refuses all but the first upload.
 	carrier, _ := r.account.State.FindAnnouncement(r.tracker.Announcement)
-	mailboxes := r.account.ListMailboxes()
+	mailboxes := r.account.ListTrustedMailboxes()
 	if index := slices.IndexFunc(mailboxes, func(mailbox announce.Mailbox) bool { return mailbox.Address == carrier.Outbox }); index > 0 {
 		mailboxes[0], mailboxes[index] = mailboxes[index], mailboxes[0]
 	}

@@ -49,6 +49,9 @@ type MoveOptions struct {
 	// Now releases the updates at once instead of after the hold. A further
 	// change then costs another set of updates.
 	Now bool
+	// NoForward keeps the new address from the old relays. They forward nothing,
+	// so their mail arrives only while a device can fetch it there.
+	NoForward bool
 	// RetireLocator keeps everyone who does not get the update from looking up
 	// the new address, such as a blocked contact. The cost: a contact who loses
 	// their relay before the update arrives can no longer find the user, and
@@ -199,7 +202,7 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		return ChangeResult{}, err
 	}
 
-	change := account.Change{Removed: edit.removed, Immediate: options.Now, RetiresLocator: options.RetireLocator}
+	change := account.Change{Removed: edit.removed, Immediate: options.Now, Unforwarded: options.NoForward, RetiresLocator: options.RetireLocator}
 	if change.ID, err = account.NewID(rand.Reader); err != nil {
 		return ChangeResult{}, err
 	}

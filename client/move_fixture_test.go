@@ -26,7 +26,7 @@ var errInjected = errors.New("injected network failure")
 // moveFixture is a network whose users record what they send and fetch.
 type moveFixture struct {
 	*relaytest.Network
-	t *testing.T
+	t testing.TB
 }
 
 func startMoveFixture(t *testing.T, relayCount int) *moveFixture {
@@ -217,4 +217,21 @@ func (f *moveFixture) fetchLists(contact seededContact) (lists []cert.RelayList)
 		lists = append(lists, received.Certificate.RelayList())
 	}
 	return lists
+}
+
+// seedUser returns a user on the first relay who has seen contacts[i] i hours ago.
+func (f *moveFixture) seedUser(contacts []seededContact) (*recordingDevice, api.Credentials) {
+	login := f.CreateAccount(0)
+	profile := client.SeedProfile{
+		Identity:    certtest.NewUser(f.t, login.Address).Identity,
+		Credentials: []api.Credentials{login},
+		Version:     uint32(f.Clock().Now().Unix()),
+	}
+	for index, contact := range contacts {
+		lastSeen := f.Clock().Now().Add(-time.Duration(index) * time.Hour)
+		profile.Contacts = append(profile.Contacts, client.SeedContact{Certificate: contact.Certificate, LastSeen: lastSeen})
+	}
+	return f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
+		return client.Seed(directory, profile, options)
+	}), login
 }

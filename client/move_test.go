@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,27 +13,16 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/parallel"
+	"example.org/vostok/relay/relaytest"
 )
 
 func TestBudgetThreeChangesFor5200ContactsMakeOneSet(t *testing.T) {
 	const contactCount, eligibleCount = 5200, 5000
 	f := startMoveFixture(t, 4)
 	contacts := f.seedContacts(contactCount, 2)
-	login := f.CreateAccount(0)
-	profile := client.SeedProfile{
-		Identity:    certtest.NewUser(t, login.Address).Identity,
-		Credentials: []api.Credentials{login},
-		Version:     uint32(f.Clock().Now().Unix()),
-	}
-	for index, contact := range contacts {
-		lastSeen := f.Clock().Now().Add(-time.Duration(index) * time.Hour)
-		profile.Contacts = append(profile.Contacts, client.SeedContact{Certificate: contact.Certificate, LastSeen: lastSeen})
-	}
-	mover := f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
-		return client.Seed(directory, profile, options)
-	})
+	mover, login := f.seedUser(contacts)
 
 	f.requireQueued(mover.AddAddress(t.Context(), f.Domain(2)))
 	f.Clock().Jump(5 * time.Minute)
@@ -174,6 +165,9 @@ func TestAmendmentFailsOverAndCancelsTheFirstAnnouncement(t *testing.T) {
 	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
 	f.Stop(1)
 	moved := f.requireQueued(mover.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
+	if status := mover.requireStatus(); !slices.Equal(status.UncancelledRelays, []string{f.Domain(1)}) || status.OutboxRelay != f.Domain(2) {
+		t.Errorf("status is %+v, expected an outstanding cancellation on %s", status, f.Domain(1))
+	}
 	f.Clock().Jump(15 * time.Minute)
 	f.Restart(1)
 	mover.requireSync()
@@ -215,4 +209,82 @@ func TestHeldAnnouncementFollowsTheAddressBook(t *testing.T) {
 	f.releaseAll()
 	late.requireList(mover, moved, 1)
 	blocked.requireList(mover, client.ChangeResult{Addresses: before.Addresses, Version: before.Version}, 0)
+}
+
+func TestUnforwardedMoveKeepsTheNewAddressFromTheOldRelay(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 0)
+	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if request.URL.Host == f.Domain(0) && request.Body != nil {
+			copied, _ := request.GetBody()
+			if body, _ := io.ReadAll(copied); bytes.Contains(body, []byte(f.Domain(1))) {
+				t.Errorf("the old relay got %s", body)
+			}
+		}
+		return next.RoundTrip(request)
+	})
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{NoForward: true}))
+	_, err := contact.Send(t.Context(), mover.Fingerprint(), "to the old address")
+	f.requireSuccess(err)
+	mover.requireSync()
+	if messages, err := mover.ListMessages(client.MessageQuery{}); err != nil || len(messages) != 1 {
+		t.Errorf("mover has %d messages (error %v), expected 1", len(messages), err)
+	}
+	if drains := mover.requireStatus().Drains; len(drains) != 1 || drains[0].Forwarding || drains[0].EndsAt.IsZero() {
+		t.Errorf("drains are %+v, expected one that ends and does not forward", drains)
+	}
+}
+
+func TestWrongDeviceClockShiftsNeitherVersionNorRelease(t *testing.T) {
+	for name, offset := range map[string]time.Duration{"ahead": 10 * 365 * 24 * time.Hour, "behind": -365 * 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			f := startMoveFixture(t, 2)
+			deviceClock := clock.System()
+			mover := f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
+				options.Clock = deviceClock
+				return client.Create(t.Context(), directory, f.Domain(0), options)
+			})
+			contact := f.createContactOf(mover, 0)
+			deviceClock.Jump(offset)
+			moved := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+			if skew := time.Unix(int64(moved.Version), 0).Sub(f.Clock().Now()).Abs(); skew > time.Hour {
+				t.Errorf("the version is %v away from the relays' time", skew)
+			}
+			if remaining := mover.requireStatus().ReleaseAt.Sub(deviceClock.Now()); remaining < 5*time.Minute || remaining > 12*time.Minute {
+				t.Errorf("the release is in %v, expected about 12 minutes", remaining)
+			}
+			f.releaseAll()
+			contact.requireList(mover, moved, 1)
+		})
+	}
+}
+
+func TestWaitUntilServedReportsEachState(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	f.createContactOf(mover, 0)
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	var reasons []client.WaitReason
+	status, err := mover.WaitUntilServed(t.Context(), func(status client.Status) {
+		reasons = append(reasons, status.WaitingFor)
+		f.Clock().Jump(13 * time.Minute)
+	})
+	if err != nil || reasons[0] != client.WaitRelease || status.WaitingFor != "" || status.Contacts != (client.ContactProgress{Reached: 1}) {
+		t.Errorf("waited for %q and ended with %+v, error %v", reasons, status, err)
+	}
+}
+
+// BenchmarkMove5000Contacts times a whole Move: the sign-up, reading the address
+// book, encryption, the upload and the relay's commit.
+func BenchmarkMove5000Contacts(b *testing.B) {
+	f := &moveFixture{Network: relaytest.Start(b, 3, relaytest.Options{}), t: b}
+	mover, _ := f.seedUser(f.seedContacts(5000, 1))
+	for index := 0; b.Loop(); index++ {
+		f.requireQueued(mover.Move(b.Context(), f.Domain(1+index%2), client.MoveOptions{}))
+		b.StopTimer()
+		f.releaseAll()
+		mover.requireSync()
+		b.StartTimer()
+	}
 }

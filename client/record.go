@@ -37,7 +37,7 @@ func (c *Client) newRecordProxy() *recordProxy {
 // exchange returns one result per operation, or an error if no relay of a works.
 func (p *recordProxy) exchange(ctx context.Context, a *announce.Account, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	const maxFailures = 2
-	for _, mailbox := range a.ListMailboxes() {
+	for _, mailbox := range a.ListTrustedMailboxes() {
 		if p.failureCounts[mailbox.Address] >= maxFailures {
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/lookup"
+	"example.org/vostok/internal/clock"
 )
 
 const (
@@ -43,6 +44,9 @@ type Status struct {
 	Problem  string          `json:"problem,omitempty"`
 	Contacts ContactProgress `json:"contacts"`
 	Drains   []DrainStatus   `json:"drains"`
+	// UncancelledRelays may hold an outdated announcement, and release it unless
+	// Sync or Run reaches them first. Contacts would then get a second update.
+	UncancelledRelays []string `json:"uncancelled_relays,omitempty"`
 	// RecordRelays are where contacts look the user up if all addresses fail.
 	RecordRelays []string `json:"record_relays"`
 }
@@ -132,6 +136,12 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		status.FailoverAt = convertToDeviceTime(a, a.Progress.Checked.FailoverAt)
 	}
 
+	for _, entry := range a.State.Announcements {
+		if entry.IsOpen() && entry.ID != carrier.ID && entry.OfferedVersion != 0 {
+			status.UncancelledRelays = append(status.UncancelledRelays, entry.Outbox.Domain())
+		}
+	}
+
 	recipients, err := c.readRecipients(ctx, a)
 	if err != nil {
 		return Status{}, err
@@ -202,7 +212,10 @@ func countContacts(recipients recipientSet, status api.AnnouncementStatus, track
 	case isReleased && len(status.Undelivered) >= status.Pending+status.Refused:
 		tracker.ApplyUndelivered(status.Undelivered, recipients.listEligibleForLookup())
 	case !tracker.IsChecked:
-		progress.Pending = len(recipients.eligible)
+		// While the relay is delivering, it names only some of the undelivered
+		// addresses. Each of them can keep at most one contact from the update.
+		progress.Reached = min(max(len(recipients.eligible)-status.Pending-status.Refused, 0), status.Delivered)
+		progress.Pending = len(recipients.eligible) - progress.Reached
 		return progress
 	}
 	isRefused := make(map[address.Address]bool)
@@ -237,6 +250,7 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 		if _, err := c.reconcileAnnouncements(ctx, force); err != nil {
 			return Status{}, err
 		}
+		checkedAt := c.clock.Now()
 		status, err := c.GetStatus(ctx)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return Status{}, err
@@ -246,12 +260,14 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 			return status, nil
 		}
 		force = status.WaitingFor == WaitSync
-		pause := minStatusInterval
-		if status.WaitingFor == WaitRelease || status.WaitingFor == WaitOutboxRelay {
-			untilChange := min(max(status.ReleaseAt.Sub(c.clock.Now()), time.Second), maxStatusInterval)
-			pause = max(pause, c.clock.ToRealDuration(untilChange))
+		next := checkedAt.Add(maxStatusInterval)
+		switch status.WaitingFor {
+		case WaitRelease:
+			next = clock.Earliest(next, status.ReleaseAt)
+		case WaitDelivery:
+			next = checkedAt
 		}
-		if err := sleepRealTime(ctx, pause); err != nil {
+		if err := cmp.Or(sleepRealTime(ctx, minStatusInterval), c.clock.WaitUntil(ctx, next, nil)); err != nil {
 			return Status{}, err
 		}
 	}

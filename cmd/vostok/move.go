@@ -32,6 +32,7 @@ this device is online.`,
 		}),
 	}
 	command.Flags().BoolVar(&options.Now, "now", false, "release the updates without the hold")
+	command.Flags().BoolVar(&options.NoForward, "no-forward", false, "keep the new address from the old relays; your devices fetch the old mailboxes themselves")
 	command.Flags().BoolVar(&options.RetireLocator, "retire-locator", false, "keep everyone who gets no update, such as blocked contacts, from looking up the new address")
 	command.Flags().BoolVar(&wait, "wait", false, "stay online and show the progress until every reachable contact has the update")
 	return command

@@ -45,6 +45,9 @@ func printStatus(w io.Writer, status client.Status) {
 	if status.Problem != "" {
 		printField("Problem", "%s", status.Problem)
 	}
+	for _, relay := range status.UncancelledRelays {
+		printField("To cancel", "an earlier set of updates on %s; 'vostok sync' tries again", relay)
+	}
 	for _, drain := range status.Drains {
 		description := drain.Address.String()
 		if !drain.EndsAt.IsZero() {

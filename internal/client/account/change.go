@@ -35,6 +35,8 @@ type Change struct {
 	Removed []address.Address `json:"removed,omitempty"`
 	// Immediate asks for a release without the hold.
 	Immediate bool `json:"immediate,omitempty"`
+	// Unforwarded keeps the current list from the relays of the removed addresses.
+	Unforwarded bool `json:"unforwarded,omitempty"`
 
 	// RecordRelays, unless empty, replaces the domains of the record relays.
 	RecordRelays []string `json:"record_relays,omitempty"`
@@ -140,6 +142,13 @@ func (s *State) ListRemovedAddresses() []address.Address {
 		}
 	}
 	return removed
+}
+
+// IsUnforwarded reports whether a change removed mailbox without forwarding.
+func (s *State) IsUnforwarded(mailbox address.Address) bool {
+	return slices.ContainsFunc(s.Changes, func(change Change) bool {
+		return change.Unforwarded && slices.Contains(change.Removed, mailbox)
+	})
 }
 
 // FindCredentials returns the login of a current or removed address.

@@ -120,7 +120,7 @@ func (p *Pass) computeFailoverTime(a *Account, entry account.Announcement) time.
 // reachable relay: current addresses first, each group newest first.
 func (p *Pass) open(a *Account, now time.Time) (Step, error) {
 	var cause error
-	for _, mailbox := range a.ListMailboxes() {
+	for _, mailbox := range a.ListTrustedMailboxes() {
 		probeErr, probed := p.probes[mailbox.Address]
 		if !probed {
 			return Step{Action: ActionProbe, Login: mailbox.Credentials}, nil

@@ -2,6 +2,7 @@ package announce
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -51,6 +52,14 @@ func (a *Account) ListMailboxes() []Mailbox {
 	return mailboxes
 }
 
+// ListTrustedMailboxes is ListMailboxes without the draining addresses whose
+// relays must not learn the current list.
+func (a *Account) ListTrustedMailboxes() []Mailbox {
+	return slices.DeleteFunc(a.ListMailboxes(), func(mailbox Mailbox) bool {
+		return mailbox.Draining && a.State.IsUnforwarded(mailbox.Address)
+	})
+}
+
 // DrainStep is one idempotent request about a drain.
 type DrainStep struct {
 	Login   api.Credentials
@@ -88,7 +97,7 @@ func PlanDrains(a *Account, timers Timers, force bool, now time.Time) (steps []D
 			continue
 		}
 		step := DrainStep{Login: mailbox.Credentials, Request: api.DrainRequest{Version: version}, Stop: !mailbox.Draining}
-		if mailbox.Draining {
+		if mailbox.Draining && !a.State.IsUnforwarded(mailbox.Address) {
 			step.Request.ForwardTo = a.State.ListAddresses()
 		}
 		steps = append(steps, step)

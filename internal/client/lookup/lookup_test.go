@@ -1,0 +1,84 @@
+package lookup
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert"
+)
+
+var start = time.Unix(1_800_000_000, 0)
+
+func listAddresses(texts ...address.Address) []address.Address { return texts }
+
+func listUndelivered(mailboxes ...address.Address) (recipients []api.UndeliveredRecipient) {
+	for _, mailbox := range mailboxes {
+		recipients = append(recipients, api.UndeliveredRecipient{Address: mailbox})
+	}
+	return recipients
+}
+
+func TestTargetsAreTheContactsWithoutADeliveredAddress(t *testing.T) {
+	var tracker Tracker
+	tracker.Follow("announcement", start)
+	contacts := []Contact{
+		{Fingerprint: "REACHED", Version: 1, Addresses: listAddresses("a@live.test")},
+		{Fingerprint: "HALF", Version: 1, Addresses: listAddresses("b@live.test", "b@dead.test")},
+		{Fingerprint: "FAILING", Version: 1, Addresses: listAddresses("c@dead.test")},
+		{Fingerprint: "MOVED", Version: 2, Addresses: listAddresses("d@live.test"), FormerAddresses: listAddresses("d@dead.test")},
+	}
+	undelivered := listUndelivered("b@dead.test", "c@dead.test", "d@dead.test")
+	tracker.ApplyUndelivered(undelivered, contacts)
+	if expected := (map[cert.Fingerprint]Target{"FAILING": {FailedVersion: 1}, "MOVED": {}}); !maps.Equal(tracker.Targets, expected) {
+		t.Fatalf("targets are %v, expected %v", tracker.Targets, expected)
+	}
+	if tracker.NeedsRedirect(contacts[2]) || !tracker.NeedsRedirect(contacts[3]) {
+		t.Error("only the contact who has moved needs a redirect")
+	}
+
+	// The failing contact adds an address and keeps the dead one.
+	tracker.MarkRedirected("MOVED")
+	contacts[2].Version, contacts[2].Addresses = 2, listAddresses("c@live.test", "c@dead.test")
+	tracker.ApplyUndelivered(undelivered, contacts)
+	if !tracker.NeedsRedirect(contacts[2]) || tracker.NeedsRedirect(contacts[3]) {
+		t.Errorf("targets are %v, expected a redirect for the new address only", tracker.Targets)
+	}
+
+	// The dead relay returns.
+	tracker.ApplyUndelivered(nil, contacts)
+	if open := tracker.ListOpenTargets(); len(open) != 0 || !tracker.ComputeCheckTime(DefaultDelay, start).IsZero() {
+		t.Errorf("open targets are %v, expected none and no further check", open)
+	}
+}
+
+func TestLookupsBackOffAndEnd(t *testing.T) {
+	var tracker Tracker
+	failing := map[cert.Fingerprint]time.Time{"CONTACT": start}
+	var offsets []time.Duration
+	for now := start; ; {
+		due, next := tracker.PlanLookups(failing, DefaultDelay, now)
+		if len(due) > 0 {
+			offsets = append(offsets, now.Sub(start))
+			tracker.MarkLookedUp(due[0], now)
+		} else if now = next; next.IsZero() {
+			break
+		}
+	}
+	expected := []time.Duration{5 * time.Minute, 10 * time.Minute, 20 * time.Minute, 40 * time.Minute}
+	if !slices.Equal(offsets[:4], expected) || len(offsets) > 45 || offsets[len(offsets)-1] < maxAge {
+		t.Fatalf("lookups are at %v, expected them to start with %v and to end after %v", offsets, expected, maxAge)
+	}
+
+	// A new failure starts over.
+	later := start.Add(2 * maxAge)
+	if _, next := tracker.PlanLookups(map[cert.Fingerprint]time.Time{"CONTACT": later}, DefaultDelay, later); !next.Equal(later.Add(DefaultDelay)) {
+		t.Errorf("the next lookup is %v after the new failure", next.Sub(later))
+	}
+	if tracker.PlanLookups(nil, DefaultDelay, later); len(tracker.LookedUpAt) != 0 {
+		t.Error("a contact that no longer fails is still tracked")
+	}
+}
