@@ -77,6 +77,9 @@ const (
 	FaultStarted
 	// FaultEnded: the fault was undone. Message.
 	FaultEnded
+	// ActionFinished: the device completed an entry of its schedule. Count (the
+	// index). A restarted client process resumes after it; the checker ignores it.
+	ActionFinished
 
 	kindLimit
 )

@@ -36,50 +36,57 @@ func (h *Host) Audit(ctx context.Context, start time.Time) error {
 		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
 		defer cancel()
 		defer h.addCounts(Counts{AuditedUsers: 1})
-		return describeUserError(user, h.auditUser(ctx, user))
-	})
-}
-
-func (h *Host) auditUser(ctx context.Context, user int) error {
-	if h.users.IsOnline(user) {
-		return h.auditDevice(ctx, user)
-	}
-	// This comes first, because relays delete what a client has acknowledged.
-	if err := h.auditMailboxes(ctx, user); err != nil {
-		return err
-	}
-	messages := h.users.ListReceivedMessages(user)
-	if len(messages) == 0 && !h.users.IsAuditedByClient(user) {
+		if err := h.auditUser(ctx, user); err != nil {
+			return fmt.Errorf("audit user %d: %w", user, err)
+		}
 		return nil
-	}
-	if isActive(h.users, user) {
-		return h.auditDevice(ctx, user)
-	}
-	// Contacts who send this user nothing cannot affect the result, and deriving
-	// their keys would take most of the time.
-	contacts := slices.DeleteFunc(h.users.ListContacts(user), func(contact int) bool {
-		return !h.users.IsMover(contact) &&
-			!slices.ContainsFunc(messages, func(message population.Message) bool { return message.Sender == contact })
 	})
-	if err := h.seedProfile(user, contacts); err != nil {
-		return err
-	}
-	if err := h.auditDevice(ctx, user); err != nil {
-		return err
-	}
-	return os.RemoveAll(h.getProfileDirectory(user))
 }
 
-// auditDevice lets the user's client catch up, and records what it has stored.
-func (h *Host) auditDevice(ctx context.Context, user int) (err error) {
-	d, err := h.openDevice(user, h.users.IsOnline(user))
-	if err != nil {
-		return err
+func (h *Host) auditUser(ctx context.Context, user int) (err error) {
+	isOnline := h.users.IsOnline(user)
+	if !isOnline {
+		// This comes first, because relays delete what every device has acknowledged.
+		if err := h.auditMailboxes(ctx, user); err != nil || !h.needsClientAudit(user) {
+			return err
+		}
 	}
-	defer func() { err = errors.Join(err, d.close()) }()
-	if err := d.syncUntilComplete(ctx); err != nil {
-		return err
+	var devices []*device
+	for index := range h.users.GetDeviceCount(user) {
+		id := DeviceID{user, index}
+		if !h.users.IsActive(user, index) {
+			defer func() { err = errors.Join(err, os.RemoveAll(h.settings.GetProfileDirectory(id))) }()
+			if err := h.seedProfile(id); err != nil {
+				return err
+			}
+		} else if h.isLost(id) {
+			continue
+		}
+		d, openErr := h.openDevice(id, isOnline)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, d.close()) }()
+		devices = append(devices, d)
 	}
+	for _, d := range devices {
+		if err := errors.Join(d.catchUp(ctx), d.recordFinalState()); err != nil {
+			return describeDeviceError(d.id, err)
+		}
+	}
+	return nil
+}
+
+// needsClientAudit reports whether an offline user's devices run in the audit.
+// After changes on several devices, only they can tell the merged list.
+func (h *Host) needsClientAudit(user int) bool {
+	changes := h.users.ListChanges(user)
+	return h.users.IsAuditedByClient(user) || len(h.users.ListReceivedMessages(user)) > 0 ||
+		slices.ContainsFunc(changes, func(change population.Change) bool { return change.Device != changes[0].Device })
+}
+
+// recordFinalState records the device's list, contacts and inbox.
+func (d *device) recordFinalState() error {
 	contacts, err := d.client.ListContacts()
 	if err != nil {
 		return err
@@ -93,7 +100,7 @@ func (h *Host) auditDevice(ctx context.Context, user int) (err error) {
 		if contact.Version == population.InitialVersion {
 			continue
 		}
-		peer, found := h.keyring.findPeer(user, contact.Fingerprint)
+		peer, found := d.host.keyring.findPeer(d.id.User, contact.Fingerprint)
 		if !found {
 			return fmt.Errorf("the profile has the unknown contact %s", contact.Fingerprint)
 		}
@@ -108,23 +115,36 @@ func (h *Host) auditDevice(ctx context.Context, user int) (err error) {
 }
 
 // listAccounts returns the user's current and draining accounts.
-func (h *Host) listAccounts(ctx context.Context, user int) (accounts []population.Account, err error) {
+func (h *Host) listAccounts(ctx context.Context, user int) ([]population.Account, error) {
 	if !h.users.IsMover(user) {
 		return h.users.ListAccounts(user), nil
 	}
-	// Only the profile has the credentials that the client generated.
-	profile, err := store.Open(h.getProfileDirectory(user))
-	if err != nil {
-		return nil, err
-	}
-	err = profile.View(ctx, func(tx *store.Tx) error {
-		mailboxes, err := tx.ListMailboxes()
-		for _, mailbox := range mailboxes {
-			accounts = append(accounts, population.Account{Address: mailbox.Address, Password: mailbox.Password})
+	// Only the profiles have the credentials that the client generated.
+	var accounts []population.Account
+	for index := range h.users.GetDeviceCount(user) {
+		profile, err := store.Open(h.settings.GetProfileDirectory(DeviceID{user, index}))
+		if errors.Is(err, store.ErrNoProfile) {
+			continue
+		} else if err != nil {
+			return nil, err
 		}
-		return err
-	})
-	return accounts, errors.Join(err, profile.Close())
+		err = profile.View(ctx, func(tx *store.Tx) error {
+			mailboxes, err := tx.ListMailboxes()
+			for _, mailbox := range mailboxes {
+				if account := (population.Account{Address: mailbox.Address, Password: mailbox.Password}); !slices.Contains(accounts, account) {
+					accounts = append(accounts, account)
+				}
+			}
+			return err
+		})
+		if err := errors.Join(err, profile.Close()); err != nil {
+			return nil, err
+		}
+	}
+	if len(accounts) == 0 { // Every profile is lost.
+		return h.users.ListAccounts(user), nil
+	}
+	return accounts, nil
 }
 
 // auditMailboxes records every update in the user's mailboxes.

@@ -9,11 +9,11 @@ type Counts struct {
 	// Changes is the number of completed changes of relay lists.
 	Changes int
 	// AppliedUpdates is the number of pairs of an online user and a mover in
-	// which the former has stored the latter's last list.
+	// which the former's first device has stored the latter's last list.
 	AppliedUpdates int
 	// SentMessages is the number of chat messages sent.
 	SentMessages int
-	// StoredMessages is the number of chat messages stored by their recipients.
+	// StoredMessages is the number of chat messages stored on their recipients' first devices.
 	StoredMessages int
 	// AuditedUsers is the number of users whom the audit has finished.
 	AuditedUsers int
@@ -37,12 +37,12 @@ func ComputeExpectedCounts(users *population.Population, partition Partition) Co
 		counts.Changes += len(users.ListChanges(user))
 		counts.SentMessages += len(users.ListSentMessages(user))
 		counts.StoredMessages += len(users.ListReceivedMessages(user))
-		if isActive(users, user) {
-			counts.Profiles++
-		}
 		if users.IsOnline(user) {
 			counts.AppliedUpdates += len(users.ListAnnouncers(user))
 		}
+	}
+	for range partition.ScanActiveDevices(users) {
+		counts.Profiles++
 	}
 	return counts
 }

@@ -25,9 +25,9 @@ func (d *device) handleEvent(event client.Event) {
 	case client.MessageFetched:
 		if d.inspectsMail {
 			mail := fetchedMail{mailbox: event.Mailbox, uid: event.UID, raw: event.Raw, fetchedAt: d.host.getElapsed()}
-			recipient := d.host.newRecipient(d.user, d.identity, d.getOwnList().Addresses)
+			recipient := d.host.newRecipient(d.id.User, d.identity, []address.Address{event.Mailbox})
 			d.host.inspections.Go(func() error {
-				if update, isUpdate := d.host.inspectMail(d.user, recipient, mail); isUpdate {
+				if update, isUpdate := d.host.inspectMail(d.id.User, recipient, mail); isUpdate {
 					d.record(update)
 				}
 				return nil
@@ -36,13 +36,15 @@ func (d *device) handleEvent(event client.Event) {
 	case client.ContactUpdated:
 		d.recordContactUpdate(event.Contact)
 	case client.MessageQueued:
-		if peer, found := d.host.keyring.findPeer(d.user, event.Message.Contact); found {
+		if peer, found := d.host.keyring.findPeer(d.id.User, event.Message.Contact); found {
 			d.record(history.Event{Kind: history.ChatSent, Peer: peer, Message: history.Digest(event.Message.Text)})
 		}
 	case client.MessageStored:
 		if stored, found := d.newChatEvent(history.ChatStored, event.Message); found {
 			d.record(stored)
-			d.host.addCounts(Counts{StoredMessages: 1})
+			if d.id.Device == 0 {
+				d.host.addCounts(Counts{StoredMessages: 1})
+			}
 		}
 	}
 }
@@ -52,13 +54,13 @@ func newListEvent(kind history.Kind, peer uint32, list cert.RelayList) history.E
 }
 
 func (d *device) recordContactUpdate(contact client.Contact) {
-	peer, found := d.host.keyring.findPeer(d.user, contact.Fingerprint)
+	peer, found := d.host.keyring.findPeer(d.id.User, contact.Fingerprint)
 	if !found {
 		return
 	}
 	d.record(newListEvent(history.ContactUpdated, peer, cert.RelayList{Addresses: contact.Addresses, Version: contact.Version}))
 	users := d.host.users
-	if changes := users.ListChanges(int(peer)); len(changes) > 0 && users.IsOnline(d.user) && users.IsEligible(int(peer), d.user) &&
+	if changes := users.ListChanges(int(peer)); len(changes) > 0 && d.id.Device == 0 && users.IsOnline(d.id.User) && users.IsEligible(int(peer), d.id.User) &&
 		isListOnRelays(contact.Addresses, changes[len(changes)-1].Relays) {
 		d.host.addCounts(Counts{AppliedUpdates: 1})
 	}
@@ -82,22 +84,22 @@ func isListOnRelays(addresses []address.Address, relays []int) bool {
 	})
 }
 
-// chatFormat is the text of a chat message. It tells the recipient when the
-// message was scheduled, and the newest address that the sender knew.
-const chatFormat = "message %d from user %d to user %d, scheduled at %d ns, for %s"
+// chatPrefixFormat and the newest address that the sender knew form the text of
+// a chat message.
+const chatPrefixFormat = "message %d from user %d to user %d, scheduled at %d ns, for "
 
-func formatChatText(message population.Message, newestAddress address.Address) string {
-	return fmt.Sprintf(chatFormat, message.Sequence, message.Sender, message.Recipient, int64(message.At), newestAddress)
+func formatChatPrefix(message population.Message) string {
+	return fmt.Sprintf(chatPrefixFormat, message.Sequence, message.Sender, message.Recipient, int64(message.At))
 }
 
 // newChatEvent describes a received message. It reports false if the sender is
 // no contact. An altered text has another digest, so the checker misses it.
 func (d *device) newChatEvent(kind history.Kind, message client.Message) (history.Event, bool) {
-	peer, found := d.host.keyring.findPeer(d.user, message.Contact)
+	peer, found := d.host.keyring.findPeer(d.id.User, message.Contact)
 	event := history.Event{Kind: kind, Peer: peer, Message: history.Digest(message.Text)}
 	var sent population.Message
 	var destination string
-	_, err := fmt.Sscanf(message.Text, chatFormat, &sent.Sequence, &sent.Sender, &sent.Recipient, &event.Reference, &destination)
+	_, err := fmt.Sscanf(message.Text, chatPrefixFormat+"%s", &sent.Sequence, &sent.Sender, &sent.Recipient, &event.Reference, &destination)
 	if err == nil && kind == history.ChatStored && !slices.Contains(d.getOwnList().Addresses, address.Address(destination)) {
 		event.Flags = history.ViaOldAddress
 	}

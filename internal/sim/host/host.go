@@ -8,9 +8,13 @@ package host
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
 
@@ -27,13 +31,32 @@ import (
 type Settings struct {
 	Scenario  *scenario.Scenario
 	Partition Partition
+	// ProcessCount client processes share the partition, and this is number ProcessIndex.
+	ProcessIndex, ProcessCount int
 	// Directory holds the profiles, the history and the logs of one machine.
 	Directory   string
 	NetworkFile string
+	// SeedTime is the time that the ages of contacts count back from.
+	SeedTime time.Time
+	// ResumedStart is the origin of the schedule if this process continues the
+	// work of a killed one, and zero otherwise. Process sets it.
+	ResumedStart time.Time
 }
 
 // GetHistoryDirectory returns the directory of the history files.
 func (s Settings) GetHistoryDirectory() string { return filepath.Join(s.Directory, "history") }
+
+// GetProfileDirectory returns the directory of a device's profile.
+func (s Settings) GetProfileDirectory(id DeviceID) string {
+	const usersPerDirectory = 1000
+	return filepath.Join(s.Directory, "profiles", strconv.Itoa(id.User/s.Partition.Count/usersPerDirectory), fmt.Sprintf("%d-%d", id.User, id.Device))
+}
+
+// FindProcess returns the index of the client process that runs a device. A
+// user's devices are in different processes, so that they fail separately.
+func (s Settings) FindProcess(id DeviceID) int {
+	return (id.User/s.Partition.Count + id.Device) % s.ProcessCount
+}
 
 // Host runs the users of one partition in this process.
 type Host struct {
@@ -50,6 +73,9 @@ type Host struct {
 
 	// start is the origin of the schedule and of the history's times.
 	start time.Time
+	// scheduleOnce starts the schedule, and keeps scheduleErr for later requests.
+	scheduleOnce sync.Once
+	scheduleErr  error
 	// onlineDevices stay open from runSchedule to finishDevices.
 	onlineDevices []*device
 
@@ -83,6 +109,21 @@ func Open(settings Settings, logger *slog.Logger) (*Host, error) {
 func (h *Host) Close() error {
 	_ = h.inspections.Wait() // Inspections record their failures as events.
 	return h.history.Close()
+}
+
+func (h *Host) isResumed() bool { return !h.settings.ResumedStart.IsZero() }
+
+// isLost reports whether a fault has removed the profile of an active device.
+func (h *Host) isLost(id DeviceID) bool {
+	_, err := os.Stat(h.settings.GetProfileDirectory(id))
+	return errors.Is(err, os.ErrNotExist)
+}
+
+func describeDeviceError(id DeviceID, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("device %d of user %d: %w", id.Device, id.User, err)
 }
 
 // getElapsed returns the simulated time since the start of the run.

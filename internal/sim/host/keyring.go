@@ -2,10 +2,15 @@ package host
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/sim/population"
 )
+
+// maxCachedCertificates bounds the memory of a keyring. In a larger population
+// few contacts recur within one process.
+const maxCachedCertificates = 100_000
 
 // keyring caches the keys of the population. It holds only users who are
 // contacts of this process's users.
@@ -13,7 +18,8 @@ type keyring struct {
 	users *population.Population
 	// certificates maps a user to the encoded initial certificate, which is
 	// much smaller than the parsed one.
-	certificates sync.Map
+	certificates     sync.Map
+	certificateCount atomic.Int64
 	// fingerprints maps a user to a cert.Fingerprint, and owners is its inverse.
 	fingerprints, owners sync.Map
 }
@@ -53,7 +59,9 @@ func (k *keyring) getInitialCertificate(user int) (*cert.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	k.certificates.Store(user, certificate.Bytes())
+	if k.certificateCount.Add(1) <= maxCachedCertificates {
+		k.certificates.Store(user, certificate.Bytes())
+	}
 	return certificate, nil
 }
 

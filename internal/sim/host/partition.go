@@ -13,15 +13,6 @@ type Partition struct{ Index, Count int }
 // Contains reports whether the user belongs to the partition.
 func (p Partition) Contains(user int) bool { return user%p.Count == p.Index }
 
-// Split returns count partitions that together equal p.
-func (p Partition) Split(count int) []Partition {
-	parts := make([]Partition, count)
-	for index := range parts {
-		parts[index] = Partition{Index: p.Index + index*p.Count, Count: p.Count * count}
-	}
-	return parts
-}
-
 // ScanUsers yields the users of the partition.
 func (p Partition) ScanUsers(users *population.Population) iter.Seq[int] {
 	return func(yield func(int) bool) {
@@ -31,7 +22,29 @@ func (p Partition) ScanUsers(users *population.Population) iter.Seq[int] {
 	}
 }
 
-// isActive reports whether a device of the user runs before the audit.
-func isActive(users *population.Population, user int) bool {
-	return users.IsOnline(user) || users.IsMover(user) || len(users.ListSentMessages(user)) > 0
+// DeviceID names one device of one user.
+type DeviceID struct{ User, Device int }
+
+// ScanActiveDevices yields the devices of the partition that run before the audit.
+func (p Partition) ScanActiveDevices(users *population.Population) iter.Seq[DeviceID] {
+	return func(yield func(DeviceID) bool) {
+		for user := range p.ScanUsers(users) {
+			for device := range users.GetDeviceCount(user) {
+				if users.IsActive(user, device) && !yield(DeviceID{user, device}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// scanOwnDevices yields the active devices of this client process.
+func (h *Host) scanOwnDevices() iter.Seq[DeviceID] {
+	return func(yield func(DeviceID) bool) {
+		for id := range h.settings.Partition.ScanActiveDevices(h.users) {
+			if h.settings.FindProcess(id) == h.settings.ProcessIndex && !yield(id) {
+				return
+			}
+		}
+	}
 }

@@ -16,83 +16,122 @@ import (
 // ProcessCommand is the subcommand of `vostok sim` that calls [Serve].
 const ProcessCommand = "clients"
 
-// Process is the parent's handle of one client process. Call Seed, RunSchedule
-// and Finish in that order, and always Stop.
+// Process is the parent's handle of one client process, across its restarts.
+// Call Seed, RunSchedule and Finish in that order, and always Stop. The other
+// methods may be called meanwhile.
 type Process struct {
-	command  *exec.Cmd
-	logPath  string
-	input    io.WriteCloser
-	finished chan reply
-	// exited is closed after the process has exited.
-	exited chan struct{}
+	executable string
 
-	mutex  sync.Mutex
-	counts Counts
+	mutex    sync.Mutex
+	settings Settings
+	current  *instance
+	// earlierCounts are the sum over the instances before current.
+	earlierCounts Counts
 }
 
-// StartProcess starts executable as a client process for the users of
-// settings.Partition. The process exits when its parent does.
+// instance is one run of a client process. Process.mutex guards counts and
+// isExitExpected.
+type instance struct {
+	command  *exec.Cmd
+	input    io.WriteCloser
+	finished chan reply
+	// exited is closed after the exit, and replaced after the restart.
+	exited, replaced chan struct{}
+	counts           Counts
+	isExitExpected   bool
+}
+
+// StartProcess starts executable as the client process settings.ProcessIndex.
+// The process exits when its parent does.
 func StartProcess(executable string, settings Settings) (*Process, error) {
-	logPath := filepath.Join(settings.Directory, fmt.Sprintf("clients-%d.log", settings.Partition.Index))
-	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	p := &Process{executable: executable, settings: settings}
+	var err error
+	p.current, err = p.startInstance(nil)
+	return p, err
+}
+
+func (p *Process) getLogPath() string {
+	return filepath.Join(p.settings.Directory, fmt.Sprintf("clients-%d.log", p.settings.ProcessIndex))
+}
+
+func (p *Process) startInstance(environment []string) (*instance, error) {
+	log, err := os.OpenFile(p.getLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{
-		command:  exec.Command(executable, "sim", ProcessCommand),
-		logPath:  logPath,
-		finished: make(chan reply, 1),
-		exited:   make(chan struct{}),
+	defer log.Close() //nolint:errcheck // Only the child writes to it.
+	started := &instance{
+		command:  exec.Command(p.executable, "sim", ProcessCommand),
+		finished: make(chan reply, 1), exited: make(chan struct{}), replaced: make(chan struct{}),
+		isExitExpected: len(environment) > 0,
 	}
-	p.command.Stderr = log
-	input, inputErr := p.command.StdinPipe()
-	output, outputErr := p.command.StdoutPipe()
+	started.command.Env, started.command.Stderr = append(os.Environ(), environment...), log
+	input, inputErr := started.command.StdinPipe()
+	output, outputErr := started.command.StdoutPipe()
 	if err = errors.Join(inputErr, outputErr); err == nil {
-		err = p.command.Start()
+		err = started.command.Start()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("start client process: %w", err), log.Close())
+		return nil, fmt.Errorf("start client process: %w", err)
 	}
-	p.input = input
-	go p.readReplies(output)
-	if err := errors.Join(log.Close(), json.NewEncoder(input).Encode(settings)); err != nil {
-		p.Stop()
-		return nil, fmt.Errorf("configure client process: %w", err)
-	}
-	return p, nil
+	started.input = input
+	go p.readReplies(started, output)
+	started.send(p.settings)
+	return started, nil
 }
 
-func (p *Process) readReplies(output io.Reader) {
-	defer close(p.exited)
-	decoder := json.NewDecoder(output)
-	for {
+// send ignores a failed write: the process has then exited, which call reports.
+func (i *instance) send(message any) { _ = json.NewEncoder(i.input).Encode(message) }
+
+func (p *Process) readReplies(source *instance, output io.Reader) {
+	defer close(source.exited)
+	for decoder := json.NewDecoder(output); ; {
 		var received reply
 		if decoder.Decode(&received) != nil {
 			break
 		}
 		p.mutex.Lock()
-		p.counts = received.Counts
+		source.counts = received.Counts
 		p.mutex.Unlock()
 		if received.Finished {
-			p.finished <- received
+			source.finished <- received
 		}
 	}
-	_ = p.command.Wait() // call reports the exit status from ProcessState.
+	_ = source.command.Wait() // call reports the exit status from ProcessState.
 }
 
+func (p *Process) getCurrent() *instance {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current
+}
+
+// call repeats the request to each restarted instance until one replies.
 func (p *Process) call(ctx context.Context, sent request) error {
-	// A failed write means that the process has exited, which is reported below.
-	_ = json.NewEncoder(p.input).Encode(sent)
-	select {
-	case received := <-p.finished:
-		if received.Error != "" {
-			return errors.New(received.Error)
+	for {
+		current := p.getCurrent()
+		current.send(sent)
+		select {
+		case received := <-current.finished:
+			if received.Error != "" {
+				return errors.New(received.Error)
+			}
+			return nil
+		case <-current.exited:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
-		return nil
-	case <-p.exited:
-		return fmt.Errorf("client process ended with %s; see %s", p.command.ProcessState, p.logPath)
-	case <-ctx.Done():
-		return context.Cause(ctx)
+		p.mutex.Lock()
+		isExitExpected := current.isExitExpected
+		p.mutex.Unlock()
+		if !isExitExpected {
+			return fmt.Errorf("client process ended with %s; see %s", current.command.ProcessState, p.getLogPath())
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 }
 
@@ -105,6 +144,9 @@ func (p *Process) Seed(ctx context.Context) error {
 // scheduled action is complete. The schedule is relative to start, a time on
 // the network's clock. Online devices keep running.
 func (p *Process) RunSchedule(ctx context.Context, start time.Time) error {
+	p.mutex.Lock()
+	p.settings.ResumedStart = start
+	p.mutex.Unlock()
 	return p.call(ctx, request{Operation: operationRun, Start: start})
 }
 
@@ -117,11 +159,44 @@ func (p *Process) Finish(ctx context.Context) error {
 func (p *Process) GetCounts() Counts {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.counts
+	counts := p.earlierCounts
+	counts.Add(p.current.counts)
+	return counts
 }
 
-// Stop kills the process and waits for its exit. Recorded events survive.
+// Stop kills the process and waits for its exit. Recorded events survive. A call
+// in progress waits for Restart.
 func (p *Process) Stop() {
-	_ = p.command.Process.Kill() // It fails only if the process has exited.
-	<-p.exited
+	p.mutex.Lock()
+	current := p.current
+	current.isExitExpected = true
+	p.mutex.Unlock()
+	_ = current.command.Process.Kill() // It fails only if the process has exited.
+	<-current.exited
 }
+
+// Restart stops the process if it runs, and starts one that resumes the schedule.
+// It skips devices whose profile directory is gone. environment holds further
+// NAME=value entries. With any, such as a crash point, the process may end by
+// itself, and a call in progress then waits for the next Restart.
+func (p *Process) Restart(environment ...string) error {
+	p.Stop()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	started, err := p.startInstance(environment)
+	if err != nil {
+		return err
+	}
+	p.earlierCounts.Add(p.current.counts)
+	close(p.current.replaced)
+	p.current = started
+	return nil
+}
+
+// Signal sends a signal to the process.
+func (p *Process) Signal(signal os.Signal) error {
+	return p.getCurrent().command.Process.Signal(signal)
+}
+
+// WatchExit returns a channel that is closed when the current process has exited.
+func (p *Process) WatchExit() <-chan struct{} { return p.getCurrent().exited }

@@ -4,32 +4,24 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"example.org/vostok/client"
-	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/sim/history"
-	"example.org/vostok/internal/sim/population"
-	"example.org/vostok/internal/sim/scenario"
 )
 
-// A process may have 20,000 descriptors, and an open device needs up to 12.
+// A process may have 20,000 descriptors, and an open device needs up to 16.
 const (
-	// MaxOnlineDevices is the number of online devices that one process can run.
-	MaxOnlineDevices = 800
-	// maxVisitingDevices limits the offline users' devices that are open at once.
-	maxVisitingDevices = 500
+	// MaxRunningDevices is the number of devices that one process can keep online.
+	MaxRunningDevices = 700
+	// maxBriefVisits limits the devices that are open just for one action.
+	maxBriefVisits = 400
 	// maxConcurrentSyncs limits the devices that catch up at once after the run.
 	maxConcurrentSyncs = 64
 )
-
-// syncBackoff spaces the attempts of a device that has unfinished work.
-var syncBackoff = clock.Backoff{Initial: time.Second, Max: 30 * time.Second}
 
 // action is one entry of a device's schedule.
 type action struct {
@@ -37,52 +29,122 @@ type action struct {
 	// stayOnline is how long an offline user's device runs afterwards.
 	stayOnline time.Duration
 	perform    func(*device, context.Context) error
+	// index is the position in the device's schedule.
+	index int
 }
 
-func (h *Host) listActions(user int) []action {
+// visit is a series of actions for which a device stays open.
+type visit struct {
+	actions []action
+	// isRunning is true if the device is online, and not only open.
+	isRunning bool
+}
+
+func (h *Host) listActions(id DeviceID) []action {
 	var actions []action
-	for _, change := range h.users.ListChanges(user) {
-		actions = append(actions, action{change.At, change.StayOnline, func(d *device, ctx context.Context) error {
-			return d.performChange(ctx, change)
-		}})
+	for _, change := range h.users.ListChanges(id.User) {
+		if change.Device == id.Device {
+			actions = append(actions, action{at: change.At, stayOnline: change.StayOnline, perform: func(d *device, ctx context.Context) error {
+				return d.performChange(ctx, change)
+			}})
+		}
 	}
-	for _, message := range h.users.ListSentMessages(user) {
-		actions = append(actions, action{message.At, 0, func(d *device, ctx context.Context) error {
-			return d.sendMessage(ctx, message)
-		}})
+	for _, message := range h.users.ListSentMessages(id.User) {
+		if message.Device == id.Device {
+			actions = append(actions, action{at: message.At, perform: func(d *device, ctx context.Context) error {
+				return d.sendMessage(ctx, message)
+			}})
+		}
+	}
+	if at, returns := h.users.GetReturnTime(id.User); returns && id.Device == 0 {
+		actions = append(actions, action{at: at, perform: (*device).catchUp})
 	}
 	slices.SortStableFunc(actions, func(a, b action) int { return cmp.Compare(a.at, b.at) })
 	return actions
+}
+
+// listVisits returns the device's schedule. An online user's is one visit.
+func (h *Host) listVisits(id DeviceID) []visit {
+	actions := h.listActions(id)
+	visits := []visit{{actions: actions, isRunning: true}}
+	if !h.users.IsOnline(id.User) {
+		visits = groupVisits(actions)
+	}
+	index := 0
+	for _, current := range visits {
+		for position := range current.actions {
+			current.actions[position].index, index = index, index+1
+		}
+	}
+	return visits
+}
+
+// groupVisits joins the actions that are due before the device goes offline.
+// Going offline is an action too, so that a restarted process resumes a visit.
+func groupVisits(actions []action) (visits []visit) {
+	for len(actions) > 0 {
+		var current visit
+		for end := actions[0].at; ; {
+			end = max(end, actions[0].at+actions[0].stayOnline)
+			current.isRunning = current.isRunning || actions[0].stayOnline > 0
+			current.actions, actions = append(current.actions, actions[0]), actions[1:]
+			if len(actions) > 0 && actions[0].at <= end {
+				continue
+			}
+			if current.isRunning {
+				current.actions = append(current.actions, action{at: end, perform: (*device).goOffline})
+			}
+			break
+		}
+		visits = append(visits, current)
+	}
+	return visits
+}
+
+// readFinishedCounts returns how many actions each device finished before a restart.
+func (h *Host) readFinishedCounts() (map[DeviceID]int, error) {
+	counts := map[DeviceID]int{}
+	if !h.isResumed() {
+		return counts, nil
+	}
+	return counts, history.ReadDirectory(h.settings.GetHistoryDirectory(), func(event history.Event) {
+		if event.Kind == history.ActionFinished {
+			counts[DeviceID{int(event.User), int(event.Device)}] = int(event.Count) + 1
+		}
+	})
 }
 
 // runSchedule returns when every action is complete. The online devices run
 // until finishDevices, or until ctx ends.
 func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
 	h.start = start
+	finishedCounts, err := h.readFinishedCounts()
+	if err != nil {
+		return err
+	}
 	group, groupContext := errgroup.WithContext(ctx)
-	visitors := semaphore.NewWeighted(maxVisitingDevices)
-	for user := range h.settings.Partition.ScanUsers(h.users) {
-		actions := h.listActions(user)
-		if h.users.IsOnline(user) {
-			d, err := h.openDevice(user, true)
-			if err != nil {
-				return describeUserError(user, err)
-			}
-			d.startRunning(ctx)
-			h.onlineDevices = append(h.onlineDevices, d)
-			group.Go(func() error { return describeUserError(user, d.performActions(groupContext, actions)) })
-		} else if len(actions) > 0 {
-			group.Go(func() error { return describeUserError(user, h.runOfflineUser(groupContext, user, actions, visitors)) })
+	briefVisits := semaphore.NewWeighted(maxBriefVisits)
+	for id := range h.scanOwnDevices() {
+		if h.isLost(id) {
+			continue
 		}
+		visits := h.listVisits(id)
+		for index := range visits {
+			visits[index].actions = slices.DeleteFunc(visits[index].actions, func(next action) bool { return next.index < finishedCounts[id] })
+		}
+		if !h.users.IsOnline(id.User) {
+			group.Go(func() error { return describeDeviceError(id, h.runVisits(groupContext, id, visits, briefVisits)) })
+			continue
+		}
+		d, err := h.openDevice(id, true)
+		if err != nil {
+			return describeDeviceError(id, err)
+		}
+		d.startRunning(ctx)
+		h.onlineDevices = append(h.onlineDevices, d)
+		group.Go(func() error { return describeDeviceError(id, d.performActions(groupContext, visits[0].actions)) })
 	}
 	return group.Wait()
-}
-
-func describeUserError(user int, err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("user %d: %w", user, err)
 }
 
 func (d *device) performActions(ctx context.Context, actions []action) error {
@@ -93,122 +155,50 @@ func (d *device) performActions(ctx context.Context, actions []action) error {
 		if err := next.perform(d, ctx); err != nil {
 			return err
 		}
+		d.record(history.Event{Kind: history.ActionFinished, Count: uint32(next.index)})
 	}
 	return nil
 }
 
-// runOfflineUser opens the user's device only for its actions.
-func (h *Host) runOfflineUser(ctx context.Context, user int, actions []action, visitors *semaphore.Weighted) error {
-	for len(actions) > 0 {
-		// One visit covers the actions that are due before the device goes offline.
-		count := 1
-		for count < len(actions) && actions[count].at <= actions[count-1].at+actions[count-1].stayOnline {
-			count++
+// runVisits opens an offline user's device only for its visits.
+func (h *Host) runVisits(ctx context.Context, id DeviceID, visits []visit, briefVisits *semaphore.Weighted) error {
+	for _, current := range visits {
+		if len(current.actions) == 0 {
+			continue
 		}
-		if err := h.waitUntil(ctx, actions[0].at); err != nil {
+		// A resumed visit whose next action is still ahead is online meanwhile.
+		if first := current.actions[0]; !current.isRunning || !h.isResumed() || first.stayOnline > 0 {
+			if err := h.waitUntil(ctx, first.at); err != nil {
+				return err
+			}
+		}
+		if err := h.runVisit(ctx, id, current, briefVisits); err != nil {
 			return err
 		}
-		if err := visitors.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		err := h.runVisit(ctx, user, actions[:count])
-		visitors.Release(1)
-		if err != nil {
-			return err
-		}
-		actions = actions[count:]
 	}
 	return nil
 }
 
-func (h *Host) runVisit(ctx context.Context, user int, actions []action) (err error) {
-	d, err := h.openDevice(user, true)
+func (h *Host) runVisit(ctx context.Context, id DeviceID, current visit, briefVisits *semaphore.Weighted) error {
+	if !current.isRunning {
+		if err := briefVisits.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer briefVisits.Release(1)
+	}
+	d, err := h.openDevice(id, true)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, d.close()) }()
-	if actions[0].stayOnline > 0 {
+	if current.isRunning {
 		d.startRunning(ctx)
-		defer d.record(history.Event{Kind: history.DeviceOffline})
 	}
-	if err := d.performActions(ctx, actions); err != nil {
-		return err
-	}
-	return h.network.Clock().Sleep(ctx, actions[len(actions)-1].stayOnline)
-}
-
-// performChange returns once the relay has queued the announcement.
-func (d *device) performChange(ctx context.Context, change population.Change) error {
-	previous := d.getOwnList()
-	d.record(newListEvent(history.ChangeRequested, 0, previous))
-	domain := population.FormatRelayDomain(change.Relay)
-	var result client.ChangeResult
-	var err error
-	switch change.Action {
-	case scenario.ActionMove:
-		result, err = d.client.Move(ctx, domain, client.MoveOptions{Now: change.Now})
-	case scenario.ActionAdd:
-		result, err = d.client.AddAddress(ctx, domain)
-	case scenario.ActionRemove:
-		removed, _ := findAddress(previous.Addresses, change.Relay)
-		result, err = d.client.RemoveAddress(ctx, removed.String())
-	}
-	if err == nil && result.State == client.ChangeStateSaved {
-		err = d.syncUntilComplete(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("%s on %s: %w", change.Action, domain, err)
-	}
-	if current := d.getOwnList().Addresses; !isListOnRelays(current, change.Relays) {
-		return fmt.Errorf("%s on %s gave the addresses %v, expected one on each of the relays %v", change.Action, domain, current, change.Relays)
-	}
-	d.host.addCounts(Counts{Changes: 1})
-	return nil
-}
-
-// sendMessage sends without fetching first, so an offline user writes to the
-// addresses that the device knew at the start of the run.
-func (d *device) sendMessage(ctx context.Context, message population.Message) error {
-	fingerprint, err := d.host.keyring.getFingerprint(message.Recipient)
-	if err != nil {
-		return err
-	}
-	contact, err := d.client.GetContact(fingerprint)
-	if err != nil {
-		return err
-	}
-	sent, err := d.client.Send(ctx, fingerprint, formatChatText(message, contact.Addresses[0]))
-	if err == nil && sent.State == client.MessageStateQueued && !d.host.users.IsOnline(d.user) {
-		err = d.syncUntilComplete(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("send to user %d: %w", message.Recipient, err)
-	}
-	d.host.addCounts(Counts{SentMessages: 1})
-	return nil
-}
-
-// syncUntilComplete repeats Sync until it succeeds or ctx ends. A user who keeps
-// an address on a stopped relay cannot succeed, and gets one attempt.
-func (d *device) syncUntilComplete(ctx context.Context) error {
-	isStopped := func(own client.Address) bool { return d.host.users.IsStopped(own.Domain()) }
-	for attempt := 0; ; attempt++ {
-		err := d.client.Sync(ctx)
-		if err == nil || slices.ContainsFunc(d.getOwnList().Addresses, isStopped) {
-			return nil
-		}
-		d.host.logger.Warn("sync failed and will be retried", "user", d.user, "error", err)
-		if d.host.network.Clock().Sleep(ctx, syncBackoff.Delay(attempt)) != nil {
-			return err
-		}
-	}
+	return errors.Join(d.performActions(ctx, current.actions), d.close())
 }
 
 // finishDevices closes each online device after it has fetched all its mail.
 func (h *Host) finishDevices(ctx context.Context) error {
 	return processConcurrently(ctx, slices.Values(h.onlineDevices), maxConcurrentSyncs, func(ctx context.Context, d *device) error {
-		stopErr := d.stopRunning()
-		d.stopRunning = nil
-		return describeUserError(d.user, errors.Join(stopErr, d.syncUntilComplete(ctx), d.close()))
+		return describeDeviceError(d.id, errors.Join(d.stopRunning(), d.catchUp(ctx), d.close()))
 	})
 }

@@ -48,6 +48,9 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if host.isResumed() {
+		go host.waitForSchedule(ctx, settings.ResumedStart) //nolint:errcheck // The next request returns the error.
+	}
 	requests := make(chan request)
 	go func() {
 		defer cancel()
@@ -86,14 +89,20 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.
 	}
 }
 
+// waitForSchedule runs the schedule unless it has been started, and returns its result.
+func (h *Host) waitForSchedule(ctx context.Context, start time.Time) error {
+	h.scheduleOnce.Do(func() { h.scheduleErr = h.runSchedule(ctx, start) })
+	return h.scheduleErr
+}
+
 func (h *Host) execute(ctx context.Context, received request) error {
 	switch received.Operation {
 	case operationSeed:
 		return h.seedProfiles(ctx)
 	case operationRun:
-		return h.runSchedule(ctx, received.Start)
+		return h.waitForSchedule(ctx, received.Start)
 	case operationFinish:
-		return errors.Join(h.finishDevices(ctx), h.Close())
+		return errors.Join(h.waitForSchedule(ctx, h.settings.ResumedStart), h.finishDevices(ctx), h.Close())
 	}
 	return fmt.Errorf("unknown operation %q", received.Operation)
 }

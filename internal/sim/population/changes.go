@@ -20,11 +20,14 @@ type Change struct {
 	Action scenario.Action
 	// Relay is the relay of the added address, or of the removed one.
 	Relay int
+	// Device is the device that makes the change.
+	Device int
 	// Now releases the announcement at once.
 	Now bool
 	// StayOnline is how long an offline user's device runs after the change.
 	StayOnline time.Duration
-	// Relays are the relays of the list after the change, oldest first.
+	// Relays are the relays of the list after the change, oldest first, if the
+	// device knows of every earlier change.
 	Relays []int
 }
 
@@ -44,9 +47,20 @@ func (p *Population) IsReachable(user int) bool {
 	return slices.ContainsFunc(relays, func(relay int) bool { return !p.IsStopped(FormatRelayDomain(relay)) })
 }
 
+// HasUsedStoppedRelay reports whether the user ever has an address on a relay
+// that is gone at the end of the run.
+func (p *Population) HasUsedStoppedRelay(user int) bool {
+	relays := p.appendInitialRelays(nil, user)
+	for _, change := range p.ListChanges(user) {
+		relays = append(relays, change.Relay)
+	}
+	return slices.ContainsFunc(relays, func(relay int) bool { return p.IsStopped(FormatRelayDomain(relay)) })
+}
+
 // ListChanges returns the user's changes in order of time.
 func (p *Population) ListChanges(user int) []Change {
 	var changes []Change
+	var device int
 	var storage [scenario.MaxAddressCount]int
 	relays := p.appendInitialRelays(storage[:0], user)
 	for waveIndex := range p.scenario.Waves {
@@ -67,6 +81,8 @@ func (p *Population) ListChanges(user int) []Change {
 			if !possible {
 				continue
 			}
+			device = p.pickDevice(user, step.Device, device, random)
+			change.Device = device
 			change.At, change.Now, change.StayOnline = arrival+step.At.Duration, step.Now, wave.StayOnline.Duration
 			changes, relays = append(changes, change), change.Relays
 		}

@@ -6,22 +6,29 @@ import (
 	"time"
 )
 
+// The sequence numbers of the messages that are not background chat.
+const (
+	sequenceLate      = -1
+	sequenceMoverPair = -2
+)
+
 // Message is one scheduled chat message. Sender, Recipient and Sequence
 // identify it within the run.
 type Message struct {
 	// At is the simulated time since the start of the run.
 	At                          time.Duration
 	Sender, Recipient, Sequence int
+	// Device is the sender's device.
+	Device int
 }
 
 // ListSentMessages returns the messages that the user sends, in order of time.
 func (p *Population) ListSentMessages(user int) []Message {
-	if !p.IsOnline(user) {
-		return p.appendLateMessage(nil, user)
-	}
-	var messages []Message
-	for _, contact := range p.ListContacts(user) {
-		messages = p.appendBackgroundMessages(messages, user, contact)
+	messages := p.appendLateMessage(nil, user)
+	if p.IsOnline(user) || p.scenario.Chat.MoverPairShare > 0 && p.IsMover(user) {
+		for _, contact := range p.ListContacts(user) {
+			messages = p.appendMoverPairMessage(p.appendBackgroundMessages(messages, user, contact), user, contact)
+		}
 	}
 	slices.SortStableFunc(messages, func(a, b Message) int { return cmp.Compare(a.At, b.At) })
 	return messages
@@ -32,15 +39,33 @@ func (p *Population) ListReceivedMessages(user int) []Message {
 	var messages []Message
 	isMover := p.IsMover(user)
 	for _, contact := range p.ListContacts(user) {
-		if p.IsOnline(contact) {
-			messages = p.appendBackgroundMessages(messages, contact, user)
-		} else if isMover {
-			if late := p.appendLateMessage(nil, contact); len(late) > 0 && late[0].Recipient == user {
-				messages = append(messages, late...)
-			}
+		messages = p.appendBackgroundMessages(messages, contact, user)
+		if !isMover {
+			continue
+		}
+		messages = p.appendMoverPairMessage(messages, contact, user)
+		if late := p.appendLateMessage(nil, contact); len(late) > 0 && late[0].Recipient == user {
+			messages = append(messages, late...)
 		}
 	}
 	return messages
+}
+
+// appendMoverPairMessage appends the message that shows that two users who both
+// moved can still chat. It is sent from the device of the sender's last change.
+func (p *Population) appendMoverPairMessage(messages []Message, sender, recipient int) []Message {
+	chat := p.scenario.Chat
+	if p.source.drawUniform(purposeMoverPair, sender, recipient) >= chat.MoverPairShare || !p.IsMover(recipient) {
+		return messages
+	}
+	changes := p.ListChanges(sender)
+	if len(changes) == 0 || !p.canChat(sender, recipient) {
+		return messages
+	}
+	return append(messages, Message{
+		At: chat.MoverPairWriteAt.Duration, Sender: sender, Recipient: recipient,
+		Sequence: sequenceMoverPair, Device: changes[len(changes)-1].Device,
+	})
 }
 
 // canChat restricts chat to pairs who are eligible for each other. A message
@@ -49,10 +74,13 @@ func (p *Population) canChat(sender, recipient int) bool {
 	return p.IsEligible(sender, recipient) && p.IsEligible(recipient, sender)
 }
 
-// appendBackgroundMessages appends the messages from the online user sender to
+// appendBackgroundMessages appends the messages from sender, if online, to
 // recipient. Each ordered pair has its own Poisson process, so that the
 // recipient can derive it without the sender's other contacts.
 func (p *Population) appendBackgroundMessages(messages []Message, sender, recipient int) []Message {
+	if !p.IsOnline(sender) {
+		return messages
+	}
 	chat, onlineShare := p.scenario.Chat, p.scenario.Accounts.OnlineShare
 	messageShare, recipientShare := 1-chat.OfflineShare, onlineShare
 	if !p.IsOnline(recipient) {
@@ -72,22 +100,23 @@ func (p *Population) appendBackgroundMessages(messages []Message, sender, recipi
 			return messages
 		}
 		at := chat.Start.Duration + time.Duration(seconds*float64(time.Second))
-		messages = append(messages, Message{At: at, Sender: sender, Recipient: recipient, Sequence: sequence})
+		device := int(p.source.drawUniform(purposeChatDevice, sender, sequence+recipient) * float64(p.GetDeviceCount(sender)))
+		messages = append(messages, Message{At: at, Sender: sender, Recipient: recipient, Sequence: sequence, Device: device})
 	}
 }
 
-// appendLateMessage appends the message of the offline user sender, if that
-// user is a late writer and has a contact who moves.
+// appendLateMessage appends the message of sender, if that user is offline,
+// is a late writer and has a contact who moves.
 func (p *Population) appendLateMessage(messages []Message, sender int) []Message {
 	chat := p.scenario.Chat
-	if p.source.drawUniform(purposeLateWriter, sender, 0) >= chat.LateWriterShare || p.IsMover(sender) {
+	if p.source.drawUniform(purposeLateWriter, sender, 0) >= chat.LateWriterShare || p.IsOnline(sender) || p.IsMover(sender) {
 		return messages
 	}
 	contacts := p.ListContacts(sender)
 	first := int(p.source.drawUniform(purposeLateRecipient, sender, 0) * float64(len(contacts)))
 	for offset := range contacts {
 		if contact := contacts[(first+offset)%len(contacts)]; p.IsMover(contact) && p.canChat(sender, contact) {
-			return append(messages, Message{At: chat.LateWriteAt.Duration, Sender: sender, Recipient: contact})
+			return append(messages, Message{At: chat.LateWriteAt.Duration, Sender: sender, Recipient: contact, Sequence: sequenceLate})
 		}
 	}
 	return messages

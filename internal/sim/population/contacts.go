@@ -22,10 +22,14 @@ const (
 
 // ListContacts returns the user's contacts, without duplicates. The relation
 // is symmetric.
-func (p *Population) ListContacts(user int) []int { return p.graph.listNeighbors(user) }
+func (p *Population) ListContacts(user int) []int {
+	return p.appendHubContacts(p.graph.listNeighbors(user), user)
+}
 
 // AreContacts reports whether second is one of ListContacts(first).
-func (p *Population) AreContacts(first, second int) bool { return p.graph.hasEdge(first, second) }
+func (p *Population) AreContacts(first, second int) bool {
+	return p.graph.hasEdge(first, second) || p.hasHubEdge(first, second)
+}
 
 // GetContactAge returns how long before the start of the run the user last saw
 // the contact, in whole seconds.
@@ -63,7 +67,7 @@ func (p *Population) ListAnnouncers(recipient int) []int {
 
 // getAgeLimit returns the greatest age at which a contact of the user is eligible.
 func (p *Population) getAgeLimit(user int) time.Duration {
-	if p.graph.getDegree(user) <= maxEligibleCount {
+	if p.graph.getDegree(user)+len(p.hubs) <= maxEligibleCount && !p.isHub(user) {
 		return maxEligibleAge
 	}
 	if limit, found := p.ageLimits.Load(user); found {

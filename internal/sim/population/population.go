@@ -22,6 +22,8 @@ type Population struct {
 	scenario *scenario.Scenario
 	source   source
 	graph    graph
+	// hubs holds the indexes of the hubs, ascending.
+	hubs []int
 	// relayBounds[r-1] and relayBounds[r] delimit the positions on relay r.
 	relayBounds []int
 	// addressShifts[i] is added to a user's index to get the position of the
@@ -44,6 +46,7 @@ func New(settings *scenario.Scenario) *Population {
 		}
 	}
 	p.graph = newGraph(settings.Contacts, settings.Accounts.Count, p.source.newGenerator(purposeGraph, 0, 0))
+	p.hubs = computeHubs(settings.Hubs.Count, settings.Accounts.Count)
 	p.relayBounds = computeRelayBounds(settings.Relays, settings.Accounts.Count)
 	for index := 1; index < len(p.addressShifts); index++ {
 		// One shift per fifth of the positions keeps the addresses of a user apart.
@@ -84,7 +87,7 @@ func (p *Population) GetUserCount() int { return p.scenario.Accounts.Count }
 
 // IsOnline reports whether the user is online for the whole run.
 func (p *Population) IsOnline(user int) bool {
-	return p.source.drawUniform(purposeOnline, user, 0) < p.scenario.Accounts.OnlineShare
+	return p.source.drawUniform(purposeOnline, user, 0) < p.scenario.Accounts.OnlineShare || p.scenario.Hubs.Online && p.isHub(user)
 }
 
 // IsAuditedByClient reports whether the user returns with a real client after the run.

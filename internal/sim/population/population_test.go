@@ -31,16 +31,17 @@ func drawPopulation(t *rapid.T) *Population {
 name = "random"
 seed = %d
 relays = { count = %d, first_share = %.1f }
-accounts = { count = %d, online_share = 0.4, address_weights = [3, 2, 1, 1, 1] }
+accounts = { count = %d, online_share = 0.4, address_weights = [3, 2, 1, 1, 1], device_weights = [1, 1, 1] }
+hubs = { count = 2, listed_by_share = 0.5 }
 contacts = { mean = %d, sigma = 1.0, community_size = %d, community_share = %.1f, same_relay_share = %.1f, stale_share = 0.1, blocked_share = 0.1 }
-chat = { messages_per_second = 5, duration = "10s", sigma = 1.0, offline_share = 0.3, late_writer_share = 0.5, late_write_at = "20s" }
+chat = { messages_per_second = 5, duration = "10s", sigma = 1.0, offline_share = 0.3, late_writer_share = 0.5, late_write_at = "20s", mover_pair_share = 0.5, mover_pair_write_at = "9s" }
 [[waves]]
 relay = 1
 duration = "10s"
 curve = "peak"
 popular_share = 0.5
 popular_relays = [2]
-bursts = [{ steps = [{ action = "move" }] }, { steps = [{ action = "add" }, { at = "1s", action = "add" }, { at = "9s", action = "remove" }] }]
+bursts = [{ steps = [{ action = "move" }] }, { steps = [{ action = "add" }, { at = "1s", action = "add", device = "next" }, { at = "9s", action = "remove", device = "random" }] }]
 [[waves]]
 relay = 2
 share = 0.5
@@ -132,7 +133,7 @@ func TestChangesAreOrderedAndKeepListsValid(t *testing.T) {
 			for _, change := range p.ListChanges(user) {
 				distinctCount := len(slices.Compact(slices.Sorted(slices.Values(change.Relays))))
 				isRemoval := change.Action == scenario.ActionRemove
-				if change.At < previous.At || change.At > p.scenario.GetEnd() ||
+				if change.At < previous.At || change.At > p.scenario.GetEnd() || !p.IsActive(user, change.Device) || change.Device >= p.GetDeviceCount(user) ||
 					distinctCount != len(change.Relays) || distinctCount == 0 || distinctCount > scenario.MaxAddressCount ||
 					slices.Contains(previous.Relays, change.Relay) != isRemoval || slices.Contains(change.Relays, change.Relay) == isRemoval {
 					t.Fatalf("user %d: change %+v follows %+v", user, change, previous)

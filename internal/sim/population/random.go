@@ -27,6 +27,11 @@ const (
 	purposeLateWriter
 	purposeLateRecipient
 	purposeAudit
+	purposeDeviceCount
+	purposeReturn
+	purposeHub
+	purposeChatDevice
+	purposeMoverPair
 )
 
 // source yields random values that depend only on the seed and the arguments.

@@ -264,13 +264,17 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 	return err
 }
 
-func (r *runner) countOnlineUsers() (count int) {
-	for user := range r.settings.Partition.ScanUsers(r.users) {
-		if r.users.IsOnline(user) {
-			count++
+// countDevices returns how many devices on this host are online throughout, and
+// how many others stay online after a change.
+func (r *runner) countDevices() (onlineCount, stayingCount int) {
+	for id := range r.settings.Partition.ScanActiveDevices(r.users) {
+		if r.users.IsOnline(id.User) {
+			onlineCount++
+		} else if slices.ContainsFunc(r.users.ListChanges(id.User), func(change population.Change) bool { return change.StayOnline > 0 }) {
+			stayingCount++
 		}
 	}
-	return count
+	return onlineCount, stayingCount
 }
 
 func (r *runner) startProcesses() error {
@@ -280,11 +284,13 @@ func (r *runner) startProcesses() error {
 		return err
 	}
 	r.clock = localNetwork.Clock()
-	processCount := max(minProcessCount, 1+r.countOnlineUsers()/host.MaxOnlineDevices,
+	r.settings.SeedTime = r.clock.Now()
+	onlineCount, stayingCount := r.countDevices()
+	r.settings.ProcessCount = max(minProcessCount, 1+(onlineCount+stayingCount)/host.MaxRunningDevices,
 		min(runtime.GOMAXPROCS(0)/coresPerProcess, r.progress.expected.Profiles/profilesPerProcess))
-	for _, partition := range r.settings.Partition.Split(processCount) {
+	for index := range r.settings.ProcessCount {
 		settings := r.settings
-		settings.Partition = partition
+		settings.ProcessIndex = index
 		process, err := host.StartProcess(r.options.Executable, settings)
 		if err != nil {
 			return err

@@ -31,7 +31,8 @@ func (r *runner) chooseStart(ctx context.Context) (err error) {
 	if err := r.waitForPeers(ctx); err != nil {
 		return err
 	}
-	delay := baseConnectTime + time.Duration(r.countOnlineUsers())*connectTimePerDevice
+	onlineCount, _ := r.countDevices()
+	delay := baseConnectTime + time.Duration(onlineCount)*connectTimePerDevice
 	if !r.options.StartAt.IsZero() {
 		delay = max(delay, time.Until(r.options.StartAt))
 	}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -63,23 +64,23 @@ func (s *Scenario) applyDefaults() {
 	if len(s.Accounts.AddressWeights) == 0 {
 		s.Accounts.AddressWeights = []float64{1}
 	}
+	if len(s.Accounts.DeviceWeights) == 0 {
+		s.Accounts.DeviceWeights = []float64{1}
+	}
 	if s.Contacts.CommunitySize == 0 {
 		s.Contacts.CommunitySize = min(s.Accounts.Count, 1000)
 	}
 	for index := range s.Waves {
 		wave := &s.Waves[index]
-		if wave.Share == 0 {
-			wave.Share = 1
-		}
-		if wave.Curve == "" {
-			wave.Curve = CurveUniform
-		}
+		wave.Share, wave.Curve = cmp.Or(wave.Share, 1), cmp.Or(wave.Curve, CurveUniform)
 		if len(wave.Bursts) == 0 {
 			wave.Bursts = []Burst{{Steps: []Step{{Action: ActionMove}}}}
 		}
 		for burstIndex := range wave.Bursts {
-			if burst := &wave.Bursts[burstIndex]; burst.Weight == 0 {
-				burst.Weight = 1
+			burst := &wave.Bursts[burstIndex]
+			burst.Weight = cmp.Or(burst.Weight, 1)
+			for stepIndex, step := range burst.Steps {
+				burst.Steps[stepIndex].Device = cmp.Or(step.Device, DeviceSame)
 			}
 		}
 	}

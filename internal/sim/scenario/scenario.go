@@ -24,6 +24,8 @@ type Scenario struct {
 	Relays   Relays   `toml:"relays"`
 	Accounts Accounts `toml:"accounts"`
 	Contacts Contacts `toml:"contacts"`
+	Hubs     Hubs     `toml:"hubs"`
+	Returns  Returns  `toml:"returns"`
 	Timers   Timers   `toml:"timers"`
 	Waves    []Wave   `toml:"waves"`
 	Chat     Chat     `toml:"chat"`
@@ -51,6 +53,8 @@ type Accounts struct {
 	OnlineShare float64 `toml:"online_share"`
 	// AddressWeights[i] is the relative frequency of users with i+1 addresses.
 	AddressWeights []float64 `toml:"address_weights"`
+	// DeviceWeights[i] is the relative frequency of users with i+1 devices.
+	DeviceWeights []float64 `toml:"device_weights"`
 }
 
 // Contacts describes the contact graph. Contacts are mutual.
@@ -72,6 +76,22 @@ type Contacts struct {
 	StaleShare float64 `toml:"stale_share"`
 	// BlockedShare is the share of contacts that a user has blocked.
 	BlockedShare float64 `toml:"blocked_share"`
+}
+
+// Hubs describes accounts that very many users have as a contact.
+type Hubs struct {
+	Count int `toml:"count"`
+	// ListedByShare is the share of all users who are contacts of each hub.
+	ListedByShare float64 `toml:"listed_by_share"`
+	// Online keeps every hub online for the whole run.
+	Online bool `toml:"online"`
+}
+
+// Returns describes offline users who fetch their mail once during the run.
+type Returns struct {
+	Share    float64  `toml:"share"`
+	Start    Duration `toml:"start"`
+	Duration Duration `toml:"duration"`
 }
 
 // Timers overrides the client's announcement timers. Zero keeps the default.
@@ -139,11 +159,26 @@ const (
 	ActionRemove Action = "remove"
 )
 
+// DeviceChoice selects the device that makes a change.
+type DeviceChoice string
+
+// The choices of a device. They are equal for a user with one device.
+const (
+	// DeviceSame is the device of the user's previous change, or else device 0.
+	DeviceSame DeviceChoice = "same"
+	// DeviceNext is the one after that device, cyclically.
+	DeviceNext DeviceChoice = "next"
+	// DeviceRandom is any of the user's devices.
+	DeviceRandom DeviceChoice = "random"
+)
+
 // Step is one change of a burst.
 type Step struct {
 	// At is the offset from the user's arrival.
 	At     Duration `toml:"at"`
 	Action Action   `toml:"action"`
+	// Device defaults to DeviceSame.
+	Device DeviceChoice `toml:"device"`
 	// Now releases the announcement at once.
 	Now bool `toml:"now"`
 }
@@ -163,6 +198,10 @@ type Chat struct {
 	// to one contact who moved, without fetching that contact's update first.
 	LateWriterShare float64  `toml:"late_writer_share"`
 	LateWriteAt     Duration `toml:"late_write_at"`
+	// MoverPairShare is the share of the ordered pairs of contacts who both move
+	// in which the first writes to the second at MoverPairWriteAt.
+	MoverPairShare   float64  `toml:"mover_pair_share"`
+	MoverPairWriteAt Duration `toml:"mover_pair_write_at"`
 }
 
 // Audit describes the inspection of offline users' mailboxes after the run.
@@ -198,7 +237,8 @@ func (w Wave) GetEnd() time.Duration {
 
 // GetEnd returns an upper bound on the time of the last scheduled action.
 func (s *Scenario) GetEnd() time.Duration {
-	end := max(s.Chat.Start.Duration+s.Chat.Duration.Duration, s.Chat.LateWriteAt.Duration)
+	end := max(s.Chat.Start.Duration+s.Chat.Duration.Duration, s.Chat.LateWriteAt.Duration, s.Chat.MoverPairWriteAt.Duration,
+		s.Returns.Start.Duration+s.Returns.Duration.Duration)
 	for _, wave := range s.Waves {
 		end = max(end, wave.GetEnd()+wave.StayOnline.Duration, wave.StopAt.Duration)
 	}

@@ -47,7 +47,7 @@ func TestDefaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := Wave{Relay: 1, Share: 1, Curve: CurveUniform, Bursts: []Burst{{Weight: 1, Steps: []Step{{Action: ActionMove}}}}}
+	expected := Wave{Relay: 1, Share: 1, Curve: CurveUniform, Bursts: []Burst{{Weight: 1, Steps: []Step{{Action: ActionMove, Device: DeviceSame}}}}}
 	if !reflect.DeepEqual(scenario.Waves[0], expected) {
 		t.Errorf("wave is %+v, expected %+v", scenario.Waves[0], expected)
 	}

@@ -14,6 +14,8 @@ const MaxAddressCount = 5
 const (
 	maxRelayCount    = 10_000
 	maxAccountCount  = 100_000_000
+	maxDeviceCount   = 10
+	maxHubCount      = 1000
 	maxCommunitySize = 10_000
 	maxContactCount  = 100_000
 	// maxCommunityContactCount bounds the memory of the contact graph.
@@ -69,6 +71,15 @@ func (s *Scenario) validate() error {
 	requireRange(v, "accounts.count", s.Accounts.Count, 2, maxAccountCount)
 	v.requireShare("accounts.online_share", s.Accounts.OnlineShare)
 	v.requireWeights("accounts.address_weights", s.Accounts.AddressWeights, MaxAddressCount)
+	v.requireWeights("accounts.device_weights", s.Accounts.DeviceWeights, maxDeviceCount)
+
+	requireRange(v, "hubs.count", s.Hubs.Count, 0, min(maxHubCount, max(s.Accounts.Count, 0)))
+	v.requireShare("hubs.listed_by_share", s.Hubs.ListedByShare)
+	v.require((s.Hubs.Count > 0) == (s.Hubs.ListedByShare > 0), "hubs.count and hubs.listed_by_share must be set together")
+
+	v.requireShare("returns.share", s.Returns.Share)
+	v.requireDuration("returns.start", s.Returns.Start)
+	v.requireDuration("returns.duration", s.Returns.Duration)
 
 	v.requireDuration("timers.hold", s.Timers.Hold)
 	v.requireDuration("timers.max_hold", s.Timers.MaxHold)
@@ -122,6 +133,10 @@ func (s *Scenario) validateChat(v *validator) {
 		v.require(chat.Duration.Duration > 0, "chat.messages_per_second is set, but chat.duration is not")
 		v.require(s.Accounts.OnlineShare > 0, "chat.messages_per_second is set, but accounts.online_share is 0")
 	}
+	v.requireShare("chat.mover_pair_share", chat.MoverPairShare)
+	v.requireDuration("chat.mover_pair_write_at", chat.MoverPairWriteAt)
+	v.require(chat.MoverPairShare == 0 || chat.MoverPairWriteAt.Duration > 0,
+		"chat.mover_pair_share is set, but chat.mover_pair_write_at is not")
 	v.require(chat.LateWriterShare == 0 || chat.LateWriteAt.Duration > 0,
 		"chat.late_writer_share is set, but chat.late_write_at is not")
 }
@@ -160,6 +175,8 @@ func validateBurst(v *validator, key string, burst Burst) {
 			"%s.at is %v, which is before the previous step", stepKey, step.At)
 		v.require(slices.Contains([]Action{ActionMove, ActionAdd, ActionRemove}, step.Action),
 			"%s.action is %q, expected %q, %q or %q", stepKey, step.Action, ActionMove, ActionAdd, ActionRemove)
+		v.require(slices.Contains([]DeviceChoice{DeviceSame, DeviceNext, DeviceRandom}, step.Device),
+			"%s.device is %q, expected %q, %q or %q", stepKey, step.Device, DeviceSame, DeviceNext, DeviceRandom)
 		v.require(!step.Now || step.Action == ActionMove, "%s.now is set, but only %q supports it", stepKey, ActionMove)
 	}
 }

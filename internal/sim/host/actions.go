@@ -1,0 +1,150 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/scenario"
+)
+
+// maxAttemptsWithStoppedRelay limits the attempts of a Sync that may be failing
+// only because one of the user's relays is gone.
+const maxAttemptsWithStoppedRelay = 2
+
+// retryBackoff spaces the attempts of a user whose command has failed.
+var retryBackoff = clock.Backoff{Initial: time.Second, Max: 30 * time.Second}
+
+// retry repeats attempt until it succeeds. If ctx ends, it returns the last failure.
+func (d *device) retry(ctx context.Context, operation string, attempt func() error) error {
+	for failureCount := 0; ; failureCount++ {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		d.logger.Warn("simulated user will retry", "operation", operation, "error", err)
+		if d.host.network.Clock().Sleep(ctx, retryBackoff.Delay(failureCount)) != nil {
+			return fmt.Errorf("%s: %w", operation, err)
+		}
+	}
+}
+
+// performChange returns once a relay has queued the announcement.
+func (d *device) performChange(ctx context.Context, change population.Change) error {
+	d.record(newListEvent(history.ChangeRequested, 0, d.getOwnList()))
+	var state client.ChangeState
+	err := d.retry(ctx, fmt.Sprintf("%s on relay %d", change.Action, change.Relay), func() (err error) {
+		state, err = d.requestChange(ctx, change)
+		return err
+	})
+	if err == nil && state != client.ChangeStateQueued {
+		err = d.retry(ctx, "queue the announcement", func() error {
+			syncErr := d.client.Sync(ctx)
+			status, err := d.client.GetStatus(ctx)
+			if err == nil && status.State == client.ChangeStateSaved && d.host.users.IsReachable(d.id.User) {
+				err = errors.Join(fmt.Errorf("the state is still %q", status.State), syncErr)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	// With several devices, the result depends on what this one knew.
+	if list := d.getOwnList().Addresses; d.host.users.GetDeviceCount(d.id.User) == 1 && !isListOnRelays(list, change.Relays) {
+		return fmt.Errorf("%s on relay %d gave the addresses %v, expected one on each of the relays %v", change.Action, change.Relay, list, change.Relays)
+	}
+	d.host.addCounts(Counts{Changes: 1})
+	return nil
+}
+
+// requestChange does nothing if the list already has the change, as it may after
+// a restart, or if a sibling's change has made this one impossible.
+func (d *device) requestChange(ctx context.Context, change population.Change) (client.ChangeState, error) {
+	list := d.getOwnList()
+	own, exists := findAddress(list.Addresses, change.Relay)
+	domain := population.FormatRelayDomain(change.Relay)
+	var result client.ChangeResult
+	var err error
+	switch count := len(list.Addresses); {
+	case change.Action == scenario.ActionMove && (!exists || count > 1):
+		result, err = d.client.Move(ctx, domain, client.MoveOptions{Now: change.Now})
+	case change.Action == scenario.ActionAdd && !exists && count < scenario.MaxAddressCount:
+		result, err = d.client.AddAddress(ctx, domain)
+	case change.Action == scenario.ActionRemove && exists && count > 1:
+		result, err = d.client.RemoveAddress(ctx, own.String())
+	case list.Version != population.InitialVersion && d.host.isResumed():
+		// The process may have been killed between the commit and the event.
+		d.record(newListEvent(history.ChangeSaved, 0, list))
+	}
+	return result.State, err
+}
+
+// sendMessage sends without fetching first, so an offline user writes to the
+// addresses that the device knew when it last ran.
+func (d *device) sendMessage(ctx context.Context, message population.Message) error {
+	fingerprint, err := d.host.keyring.getFingerprint(message.Recipient)
+	if err != nil {
+		return err
+	}
+	contact, err := d.client.GetContact(fingerprint)
+	if err != nil {
+		return err
+	}
+	var sent client.Message
+	var isSaved bool
+	if d.host.isResumed() {
+		if sent, isSaved, err = d.findSentMessage(fingerprint, message); isSaved {
+			d.handleEvent(client.MessageQueued{Message: sent})
+		}
+	}
+	if err == nil && !isSaved {
+		err = d.retry(ctx, "send", func() (err error) {
+			sent, err = d.client.Send(ctx, fingerprint, formatChatPrefix(message)+contact.Addresses[0].String())
+			return err
+		})
+	}
+	if err == nil && sent.State == client.MessageStateQueued && !d.host.users.IsOnline(d.id.User) {
+		err = d.catchUp(ctx)
+	}
+	if err == nil {
+		d.host.addCounts(Counts{SentMessages: 1})
+	}
+	return err
+}
+
+func (d *device) findSentMessage(recipient client.Fingerprint, message population.Message) (client.Message, bool, error) {
+	stored, err := d.client.ListMessages(client.MessageQuery{Contact: recipient})
+	index := slices.IndexFunc(stored, func(candidate client.Message) bool {
+		return strings.HasPrefix(candidate.Text, formatChatPrefix(message))
+	})
+	if index < 0 {
+		return client.Message{}, false, err
+	}
+	return stored[index], true, nil
+}
+
+// catchUp repeats Sync until it succeeds. It cannot for a user who has an
+// address on a stopped relay, whose failures are therefore ignored.
+func (d *device) catchUp(ctx context.Context) error {
+	attemptCount := 0
+	return d.retry(ctx, "sync", func() error {
+		err := d.client.Sync(ctx)
+		if attemptCount++; attemptCount >= maxAttemptsWithStoppedRelay && d.host.users.HasUsedStoppedRelay(d.id.User) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (d *device) goOffline(context.Context) error {
+	d.record(history.Event{Kind: history.DeviceOffline})
+	return nil
+}
