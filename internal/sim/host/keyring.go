@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/locator"
 	"example.org/vostok/internal/sim/population"
 )
 
@@ -55,7 +56,7 @@ func (k *keyring) getInitialCertificate(user int) (*cert.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := identity.Certify(k.users.GetInitialList(user), nil)
+	certificate, err := identity.Certify(k.users.GetInitialList(user), locator.Derive(identity, "", k.users.ListRecordRelays(user)).Marshal())
 	if err != nil {
 		return nil, err
 	}

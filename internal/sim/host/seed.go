@@ -41,11 +41,9 @@ func (h *Host) seedProfile(id DeviceID) error {
 	if err != nil {
 		return err
 	}
-	profile := client.SeedProfile{Identity: identity, Version: population.InitialVersion, DeviceID: formatDeviceID(id.Device)}
-	for device := range h.users.GetDeviceCount(user) {
-		if device != id.Device {
-			profile.Siblings = append(profile.Siblings, formatDeviceID(device))
-		}
+	profile := client.SeedProfile{
+		Identity: identity, Version: population.InitialVersion,
+		DeviceID: formatDeviceID(id.Device), RecordRelays: h.users.ListRecordRelays(user),
 	}
 	for _, account := range slices.Backward(h.users.ListAccounts(user)) {
 		profile.Credentials = append(profile.Credentials, api.Credentials{Address: account.Address, Password: account.Password})

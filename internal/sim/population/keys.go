@@ -23,6 +23,23 @@ func (p *Population) DeriveIdentity(user int) (*cert.Identity, error) {
 	return identity, nil
 }
 
+// recordRelayCount is the number of record relays that a client keeps.
+const recordRelayCount = 3
+
+// ListRecordRelays returns the domains of the user's record relays: random
+// relays on which the user has no initial address.
+func (p *Population) ListRecordRelays(user int) []string {
+	taken := p.appendInitialRelays(nil, user)
+	random := p.source.newGenerator(purposeRecordRelay, user, 0)
+	var domains []string
+	for len(domains) < recordRelayCount && len(taken) < p.scenario.Relays.Count {
+		if relay := 1 + random.IntN(p.scenario.Relays.Count); !slices.Contains(taken, relay) {
+			taken, domains = append(taken, relay), append(domains, FormatRelayDomain(relay))
+		}
+	}
+	return domains
+}
+
 // GetInitialList returns the user's relay list at the start of the run.
 func (p *Population) GetInitialList(user int) cert.RelayList {
 	list := cert.RelayList{Version: InitialVersion}

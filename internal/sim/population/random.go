@@ -32,6 +32,7 @@ const (
 	purposeHub
 	purposeChatDevice
 	purposeMoverPair
+	purposeRecordRelay
 )
 
 // source yields random values that depend only on the seed and the arguments.
