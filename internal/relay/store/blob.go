@@ -1,6 +1,9 @@
 package store
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // BlobID identifies an immutable, reference-counted value. It is opaque, never
 // zero and never reused.
@@ -15,7 +18,7 @@ func (tx *Tx) PutBlob(data []byte, referenceCount int) (BlobID, error) {
 	if err != nil {
 		return 0, err
 	}
-	tx.Set(NewKey(tableBlobs).AppendUint64(id), data)
+	tx.Set(buildBlobKey(BlobID(id)), data)
 	tx.SetUint(NewKey(tableBlobReferences).AppendUint64(id), uint64(referenceCount))
 	return BlobID(id), nil
 }
@@ -39,21 +42,36 @@ func (tx *Tx) addBlobReferences(id BlobID, delta int64) error {
 	if err != nil {
 		return err
 	}
+	tx.overlay.cache.remove(string(key)) // Most counts are not read again for a long time.
 	next := int64(current) + delta
 	if current == 0 || next < 0 {
 		return fmt.Errorf("blob %d has %d references, cannot add %d", id, current, delta)
 	}
 	tx.SetUint(key, uint64(next))
 	if next == 0 {
-		tx.Delete(NewKey(tableBlobs).AppendUint64(uint64(id)))
+		tx.Delete(buildBlobKey(id))
 	}
 	return nil
 }
 
-func (r pebbleReader) GetBlob(id BlobID) ([]byte, error) {
-	data, found, err := r.Get(NewKey(tableBlobs).AppendUint64(uint64(id)))
-	if err == nil && !found {
-		err = fmt.Errorf("blob %d does not exist", id)
+// GetBlob implements Reader. It bypasses the cache.
+func (tx *Tx) GetBlob(id BlobID) ([]byte, error) {
+	if _, written, found := tx.overlay.rows.Get(string(buildBlobKey(id))); found {
+		return written.value, checkBlobExists(id, written.exists)
 	}
-	return data, err
+	return pebbleReader{tx.overlay.db}.GetBlob(id)
 }
+
+func (r pebbleReader) GetBlob(id BlobID) ([]byte, error) {
+	data, found, err := r.Get(buildBlobKey(id))
+	return data, cmp.Or(err, checkBlobExists(id, found))
+}
+
+func checkBlobExists(id BlobID, exists bool) error {
+	if !exists {
+		return fmt.Errorf("blob %d does not exist", id)
+	}
+	return nil
+}
+
+func buildBlobKey(id BlobID) Key { return NewKey(tableBlobs).AppendUint64(uint64(id)) }

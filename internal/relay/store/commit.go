@@ -16,7 +16,7 @@ import (
 // A group ends at either limit, which bounds the latency of its first member.
 const (
 	maxGroupRequests = 1024
-	maxGroupBytes    = 4 << 20
+	maxGroupBytes    = 1 << 20
 )
 
 // request is one call of Update.
@@ -100,15 +100,17 @@ func (s *Store) collectRequests(first *request) []*request {
 func (s *Store) commitGroup(waiting []*request) (remaining []*request) {
 	s.groupMutex.Lock()
 	defer s.groupMutex.Unlock()
-	batch := s.db.NewIndexedBatch()
 	memberCount := 0
-	for memberCount < len(waiting) && batch.Len() < maxGroupBytes {
-		batch = s.executeRequest(waiting[memberCount], batch)
+	for memberCount < len(waiting) && s.overlay.byteCount < maxGroupBytes {
+		s.executeRequest(waiting[memberCount])
 		if memberCount++; len(waiting) < maxGroupRequests && len(s.requests) > 0 {
 			waiting = append(waiting, <-s.requests)
 		}
 	}
-	err := s.commitBatch(batch)
+	err := s.commitOverlay()
+	if err != nil {
+		s.overlay.cache = rowCache{}
+	}
 	// Failed and read-only transactions also wait for the fsync: their result
 	// may depend on an earlier write of the same group.
 	for _, member := range waiting[:memberCount] {
@@ -117,25 +119,15 @@ func (s *Store) commitGroup(waiting []*request) (remaining []*request) {
 	return waiting[memberCount:]
 }
 
-// executeRequest adds the writes of pending to batch, and returns the batch
-// that the group continues with.
-func (s *Store) executeRequest(pending *request, batch *pebble.Batch) *pebble.Batch {
+func (s *Store) executeRequest(pending *request) {
 	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil || s.logFailure != nil {
-		return batch
+		return
 	}
-	recordCount := batch.Count()
-	tx := &Tx{pebbleReader: pebbleReader{batch}, batch: batch}
-	pending.err = s.callFunction(pending.function, tx)
-	if pending.err == nil {
+	tx := &Tx{overlay: s.overlay}
+	if pending.err = s.callFunction(pending.function, tx); pending.err == nil {
 		pending.callbacks = tx.callbacks
-		return batch
 	}
-	if batch.Count() == recordCount {
-		return batch
-	}
-	truncated := s.db.NewIndexedBatch()
-	s.failure = copyRecords(truncated, batch, recordCount)
-	return truncated
+	s.overlay.endTransaction(pending.err == nil)
 }
 
 func (s *Store) callFunction(function func(*Tx) error, tx *Tx) (err error) {
@@ -145,41 +137,14 @@ func (s *Store) callFunction(function func(*Tx) error, tx *Tx) (err error) {
 			err = fmt.Errorf("transaction panicked: %v", value)
 		}
 	}()
-	if err := function(tx); err != nil {
-		return err
-	}
-	return tx.err
+	return function(tx)
 }
 
-// copyRecords copies the first recordCount records of source. It stands in for
-// a rollback, which Pebble batches lack.
-func copyRecords(destination, source *pebble.Batch, recordCount uint32) error {
-	reader := source.Reader()
-	for range recordCount {
-		kind, key, value, _, err := reader.Next()
-		if err == nil {
-			switch kind {
-			case pebble.InternalKeyKindSet:
-				err = destination.Set(key, value, nil)
-			case pebble.InternalKeyKindDelete:
-				err = destination.Delete(key, nil)
-			case pebble.InternalKeyKindRangeDelete:
-				err = destination.DeleteRange(key, value, nil)
-			default:
-				err = fmt.Errorf("unexpected record kind %v", kind)
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("roll back transaction: %w", err)
-		}
-	}
-	return nil
-}
-
-func (s *Store) commitBatch(batch *pebble.Batch) error {
+func (s *Store) commitOverlay() error {
+	batch, err := s.overlay.extractBatch()
 	switch {
-	case s.failure != nil || s.logFailure != nil:
-		return cmp.Or(s.failure, s.logFailure)
+	case s.failure != nil || s.logFailure != nil || err != nil:
+		return cmp.Or(s.failure, s.logFailure, err)
 	case s.log != nil:
 		return errors.Join(s.commitToLog(batch), batch.Close())
 	case batch.Empty():

@@ -33,7 +33,7 @@ type Log interface {
 func (s *Store) SetLog(log Log) {
 	s.groupMutex.Lock()
 	defer s.groupMutex.Unlock()
-	s.logFailure = nil
+	s.logFailure, s.overlay.cache = nil, rowCache{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.log = log
@@ -42,6 +42,9 @@ func (s *Store) SetLog(log Log) {
 // Apply atomically writes changes, which may be empty, and position, and makes
 // them visible to View. It does not wait for an fsync. It may be called while
 // [Log.Commit] is blocked, and does not keep its arguments.
+//
+// Changes that did not come from this Store's current Log bypass its cache, so
+// call SetLog after applying them and before the next Update that can commit.
 func (s *Store) Apply(changes, position []byte) error {
 	if err := s.beginOperation(); err != nil {
 		return err

@@ -54,8 +54,9 @@ type Store struct {
 	stopped  chan struct{} // closed when the commit loop has returned
 
 	groupMutex sync.Mutex // held while a group executes and commits
-	failure    error      // first storage error
-	logFailure error      // first error of log.Commit
+	overlay    *overlay
+	failure    error // first storage error
+	logFailure error // first error of log.Commit
 
 	applyMutex sync.Mutex // orders the snapshots of concurrent calls of Apply
 
@@ -82,6 +83,7 @@ func Open(directory string, options Options) (*Store, error) {
 		requests: make(chan *request, maxGroupRequests),
 		stopped:  make(chan struct{}),
 		durable:  newSnapshot(db),
+		overlay:  newOverlay(db),
 	}
 	go s.runCommitLoop()
 	return s, nil

@@ -134,7 +134,10 @@ func applyOperations(tx *Tx, operations []int, outcome string) (err error) {
 		case 0:
 			tx.Delete(buildTestKey(index))
 		case 1:
-			tx.DeleteRange(buildTestKey(index), buildTestKey(index+2))
+			err = errors.Join(err, tx.Scan(buildTestKey(index), buildTestKey(index+2), func(key, _ []byte) (bool, error) {
+				tx.Delete(key)
+				return true, nil
+			}))
 		default:
 			err = errors.Join(err, incrementRow(tx, index))
 		}

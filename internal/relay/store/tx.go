@@ -1,37 +1,51 @@
 package store
 
-import (
-	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "bytes"
 
 // Tx is a transaction: a [Reader] that sees its own writes. It is valid only
-// inside the function passed to Update. The write methods copy their arguments
-// and return no error; a failed write makes Update fail.
+// inside the function passed to Update. The write methods copy their arguments.
+//
+// Get is served from a cache, and only the last write of a key in a group
+// reaches the disk, so small rows that change often are cheap.
 type Tx struct {
-	pebbleReader
-	batch     *pebble.Batch
+	overlay   *overlay
 	callbacks []func()
-	err       error
+}
+
+// Get implements Reader.
+func (tx *Tx) Get(key []byte) (value []byte, found bool, err error) {
+	result, err := tx.overlay.getRow(key)
+	return bytes.Clone(result.value), result.exists, err
+}
+
+// Scan implements Reader.
+func (tx *Tx) Scan(lower, upper []byte, visit func(key, value []byte) (more bool, err error)) error {
+	return tx.overlay.scanRows(lower, upper, visit)
 }
 
 // Set stores value under key.
 func (tx *Tx) Set(key, value []byte) {
-	tx.recordError(tx.batch.Set(key, value, nil))
+	tx.overlay.putRow(string(key), row{value: bytes.Clone(value), exists: true})
 }
 
 // Delete removes key if it exists.
-func (tx *Tx) Delete(key []byte) {
-	tx.recordError(tx.batch.Delete(key, nil))
+func (tx *Tx) Delete(key []byte) { tx.overlay.putRow(string(key), row{}) }
+
+// SetDerived caches a value that the caller can recompute from rows, and that it
+// must set again whenever it changes those rows. The value is never written to
+// disk, may be evicted at any time, and is dropped if the transaction fails. No
+// row may ever have the same key. The store keeps value.
+func (tx *Tx) SetDerived(key, value []byte) {
+	cacheKey := string(key)
+	tx.overlay.cache.put(cacheKey, row{value: value, exists: true})
+	tx.overlay.undoLog = append(tx.overlay.undoLog, undoRecord{keyedRow: keyedRow{key: cacheKey}})
 }
 
-// DeleteRange removes the keys in [lower, upper). Each call slows all reads
-// until the next flush, so use Delete on frequent paths.
-func (tx *Tx) DeleteRange(lower, upper []byte) {
-	if bytes.Compare(lower, upper) < 0 {
-		tx.recordError(tx.batch.DeleteRange(lower, upper, nil))
-	}
+// GetDerived returns the latest value passed to SetDerived, unless it was
+// evicted. The caller must not modify it.
+func (tx *Tx) GetDerived(key []byte) (value []byte, found bool) {
+	cached, _ := tx.overlay.cache.get(key)
+	return cached.value, cached.exists
 }
 
 // OnCommit registers callback to run once the transaction is durable, before
@@ -73,10 +87,4 @@ func GetUint(reader Reader, key []byte) (uint64, error) {
 	decoder := NewDecoder(value, 1)
 	number := decoder.ReadUint()
 	return number, decoder.Finish()
-}
-
-func (tx *Tx) recordError(err error) {
-	if tx.err == nil {
-		tx.err = err
-	}
 }

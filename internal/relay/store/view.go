@@ -86,7 +86,7 @@ func (s *Store) publishSnapshot() error {
 	return previous.release()
 }
 
-// pebbleReader implements Reader on a snapshot or an indexed batch.
+// pebbleReader implements Reader on the database or a snapshot.
 type pebbleReader struct{ source pebble.Reader }
 
 func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
