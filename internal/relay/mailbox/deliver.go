@@ -110,10 +110,7 @@ func (d *delivery) appendMessage(single envelope.Envelope, recipientIndex int) (
 		}
 	}
 	row.blob = d.blob
-	putMessage(d.tx, owner, row)
-	current.nextUID++
-	err = current.addUsage(d.tx, row, 1)
-	d.service.saveState(d.tx, current)
+	err = current.appendMessage(d.tx, row)
 	d.appended = append(d.appended, appendedMessage{recipientIndex, row.UID})
 	return result, err
 }
@@ -123,6 +120,11 @@ func (d *delivery) finish(message envelope.Envelope) error {
 	if err := d.tx.RetainBlob(d.blob, len(d.appended)-1); err != nil {
 		return err
 	}
+	d.tx.OnCommit(func() {
+		for _, appended := range d.appended {
+			d.service.watchers.notify(message.Recipients[appended.recipientIndex])
+		}
+	})
 	for _, appended := range d.appended {
 		single := message.SelectRecipient(appended.recipientIndex)
 		for _, hook := range d.service.hooks {

@@ -28,6 +28,7 @@ const (
 	tableDeduplication                             // digest -> deliveryRecord
 	tableValidity                                  // -> offset of every UIDVALIDITY
 	tableSweep                                     // -> time and horizon of the last retention sweep
+	tableCachedStates                              // local part -> state; only in the store's cache
 )
 
 const day = 24 * time.Hour

@@ -78,7 +78,7 @@ func decodeMessage(owner address.Address, key, value []byte) (Message, error) {
 // Scan visits the messages of owner with a UID of at least firstUID, in
 // ascending order, until visit returns false or an error.
 func (s *Service) Scan(reader store.Reader, owner address.Address, firstUID uint32, visit func(Message) (more bool, err error)) error {
-	current, err := loadState(reader, owner)
+	current, err := loadCheckpoint(reader, owner)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (s *Service) Scan(reader store.Reader, owner address.Address, firstUID uint
 
 func (current *state) scanMessages(reader store.Reader, firstUID uint32, visit func(Message) (bool, error)) error {
 	lower := buildMessageKey(current.owner, max(firstUID, current.firstUID))
-	return reader.Scan(lower, buildMessageKey(current.owner, current.nextUID), func(key, value []byte) (bool, error) {
+	return reader.Scan(lower, buildOwnerKey(tableMessages, current.owner).End(), func(key, value []byte) (bool, error) {
 		message, err := decodeMessage(current.owner, key, value)
 		if err != nil {
 			return false, err

@@ -41,7 +41,7 @@ func TestMailboxesMatchModel(t *testing.T) {
 		owners, devices := rapid.SampledFrom([]address.Address{alice, bob}), rapid.SampledFrom([]string{"phone", "laptop"})
 		t.Repeat(map[string]func(*rapid.T){
 			"deliver": func(t *rapid.T) {
-				text := fmt.Sprintf("body %d", rapid.IntRange(0, 30).Draw(t, "key"))
+				text := fmt.Sprintf("body %d", rapid.IntRange(0, 100).Draw(t, "key"))
 				message := newChat(text, rapid.SliceOfN(owners, 1, 3).Draw(t, "recipients")...)
 				message.Class = envelope.Class(rapid.IntRange(0, 1).Draw(t, "class"))
 				message.DeduplicationKey = message.Data

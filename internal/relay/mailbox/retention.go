@@ -188,6 +188,7 @@ func (s *Service) deleteAccount(tx *store.Tx, current *state) error {
 	if err := current.deleteMessagesThrough(tx, math.MaxUint32); err != nil {
 		return err
 	}
-	tx.Delete(buildOwnerKey(tableStates, current.owner))
+	current.devices = nil
+	s.saveState(tx, current)
 	return s.accounts.Delete(tx, current.owner)
 }

@@ -10,18 +10,24 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// state is the row that summarizes one mailbox. A mailbox that never changed
-// has none.
+// checkpointInterval is the number of deliveries between writes of a state row.
+const checkpointInterval = 32
+
+// state summarizes one mailbox. A delivery writes only its message row, so the
+// state is the state row plus the messages from that row's next UID on. Every
+// other change writes the state row.
 type state struct {
 	owner address.Address
 	// firstUID is a lower bound of all UIDs. Scans start there, to skip the
 	// tombstones of deleted messages.
-	firstUID     uint32
-	nextUID      uint32
-	messageCount int
-	chatBytes    int64
-	updateBytes  int64
-	devices      []Device
+	firstUID uint32
+	nextUID  uint32
+	// checkpointUID is the nextUID of the state row.
+	checkpointUID uint32
+	messageCount  int
+	chatBytes     int64
+	updateBytes   int64
+	devices       []Device
 }
 
 // Device is a linked device's position in a mailbox.
@@ -37,17 +43,42 @@ func buildOwnerKey(table store.Table, owner address.Address) store.Key {
 	return store.NewKey(table).AppendString(owner.Local())
 }
 
+// loadState returns the current state. Transactions keep it in the store's cache.
 func loadState(reader store.Reader, owner address.Address) (*state, error) {
+	tx, isTransaction := reader.(*store.Tx)
+	if isTransaction {
+		if value, found := tx.GetDerived(buildOwnerKey(tableCachedStates, owner)); found {
+			return decodeState(owner, value)
+		}
+	}
+	current, err := loadCheckpoint(reader, owner)
+	if err != nil {
+		return nil, err
+	}
+	err = current.scanMessages(reader, current.checkpointUID, func(message Message) (bool, error) {
+		current.nextUID = message.UID + 1
+		current.addTotals(message, 1)
+		return true, nil
+	})
+	return current, err
+}
+
+// loadCheckpoint returns the state row alone.
+func loadCheckpoint(reader store.Reader, owner address.Address) (*state, error) {
 	value, found, err := reader.Get(buildOwnerKey(tableStates, owner))
 	if err != nil {
 		return nil, err
 	}
 	if !found {
-		return &state{owner: owner, firstUID: 1, nextUID: 1}, nil
+		return &state{owner: owner, firstUID: 1, nextUID: 1, checkpointUID: 1}, nil
 	}
+	return decodeState(owner, value)
+}
+
+func decodeState(owner address.Address, value []byte) (*state, error) {
 	row := store.NewDecoder(value, 1)
 	result := &state{
-		owner: owner, firstUID: uint32(row.ReadUint()), nextUID: uint32(row.ReadUint()),
+		owner: owner, firstUID: uint32(row.ReadUint()), nextUID: uint32(row.ReadUint()), checkpointUID: uint32(row.ReadUint()),
 		messageCount: int(row.ReadUint()), chatBytes: row.ReadInt(), updateBytes: row.ReadInt(),
 	}
 	for range row.ReadCount() {
@@ -59,29 +90,57 @@ func loadState(reader store.Reader, owner address.Address) (*state, error) {
 	return result, nil
 }
 
-// saveState writes current, and notifies the mailbox's watchers on commit.
-func (s *Service) saveState(tx *store.Tx, current *state) {
-	if current.messageCount == 0 {
-		current.firstUID = current.nextUID
-	}
-	row := store.NewEncoder(1).PutUint(uint64(current.firstUID)).PutUint(uint64(current.nextUID)).
+func (current *state) encode() []byte {
+	row := store.NewEncoder(1).PutUint(uint64(current.firstUID)).PutUint(uint64(current.nextUID)).PutUint(uint64(current.checkpointUID)).
 		PutUint(uint64(current.messageCount)).PutInt(current.chatBytes).PutInt(current.updateBytes).
 		PutUint(uint64(len(current.devices)))
 	for _, device := range current.devices {
 		row.PutString(device.ID).PutUint(uint64(device.Cursor)).PutTime(device.LastSeen)
 	}
-	tx.Set(buildOwnerKey(tableStates, current.owner), row.Bytes())
+	return row.Bytes()
+}
+
+// saveState writes current, and notifies the mailbox's watchers on commit.
+func (s *Service) saveState(tx *store.Tx, current *state) {
+	if current.messageCount == 0 {
+		current.firstUID = current.nextUID
+	}
+	current.writeCheckpoint(tx)
 	tx.OnCommit(func() { s.watchers.notify(current.owner) })
+}
+
+func (current *state) writeCheckpoint(tx *store.Tx) {
+	current.checkpointUID = current.nextUID
+	value := current.encode()
+	tx.Set(buildOwnerKey(tableStates, current.owner), value)
+	tx.SetDerived(buildOwnerKey(tableCachedStates, current.owner), value)
+}
+
+// appendMessage writes message, whose UID is nextUID.
+func (current *state) appendMessage(tx *store.Tx, message Message) error {
+	putMessage(tx, current.owner, message)
+	current.nextUID++
+	err := current.addUsage(tx, message, 1)
+	if current.nextUID-current.checkpointUID >= checkpointInterval {
+		current.writeCheckpoint(tx)
+	} else {
+		tx.SetDerived(buildOwnerKey(tableCachedStates, current.owner), current.encode())
+	}
+	return err
+}
+
+func (current *state) addTotals(message Message, sign int64) {
+	current.messageCount += int(sign)
+	if message.Class == envelope.Chat {
+		current.chatBytes += sign * message.Size
+	} else {
+		current.updateBytes += sign * message.Size
+	}
 }
 
 // addUsage counts message in (sign 1) or out (sign -1).
 func (current *state) addUsage(tx *store.Tx, message Message, sign int64) error {
-	current.messageCount += int(sign)
-	if message.Class == envelope.Chat {
-		current.chatBytes += sign * message.Size
-		return nil
-	}
-	current.updateBytes += sign * message.Size
+	current.addTotals(message, sign)
 	if message.chargedSource == "" {
 		return nil
 	}

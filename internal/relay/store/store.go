@@ -23,7 +23,7 @@ import (
 
 // formatVersion is the version of the table layout that this package reads
 // and writes.
-const formatVersion = 1
+const formatVersion = 2
 
 const (
 	defaultCacheBytes    = 64 << 20
