@@ -13,6 +13,8 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+
+	"example.org/vostok/internal/relay/store"
 )
 
 // The admin socket speaks HTTP. Its directory admits only the relay's user.
@@ -45,6 +47,12 @@ type Status struct {
 	CompactionDebtBytes uint64 `json:"compaction_debt_bytes"`
 	// CompactionsInProgress includes flushes of memtables.
 	CompactionsInProgress int64 `json:"compactions_in_progress"`
+
+	// Cluster is set for a three-node relay. The figures above are then those
+	// of the leader, and zero on the other nodes.
+	Cluster *ClusterStatus `json:"cluster,omitempty"`
+	// IsServing is false on a node that is not the leader.
+	IsServing bool `json:"is_serving"`
 }
 
 // IsSettled reports whether the relay has nothing to release, forward, deliver
@@ -56,11 +64,27 @@ func (s Status) IsSettled() bool {
 
 // GetStatus returns the current status.
 func (s *Server) GetStatus(ctx context.Context) (Status, error) {
+	status := Status{Domain: s.config.Domain}
+	err := s.useServices(func(set *services) (err error) {
+		status, err = s.measureServices(ctx, set)
+		return err
+	})
+	status.IsServing = err == nil
+	if node := s.node.Load(); node != nil {
+		status.Cluster = new(node.GetStatus())
+		if errors.Is(err, ErrNotLeader) || errors.Is(err, store.ErrClosed) {
+			err = nil
+		}
+	}
+	return status, err
+}
+
+func (s *Server) measureServices(ctx context.Context, set *services) (Status, error) {
 	// Work moves from the outbox and the drains to the queue. Reading in that
 	// order may count it twice, but never misses it.
-	announcements, outboxErr := s.services.outbox.GetStats(ctx)
-	drains, drainErr := s.services.drains.GetStats(ctx)
-	deliveries, storage := s.services.queue.Stats(), s.store.Stats()
+	announcements, outboxErr := set.outbox.GetStats(ctx)
+	drains, drainErr := set.drains.GetStats(ctx)
+	deliveries, storage := set.queue.Stats(), s.store.Stats()
 	return Status{
 		Domain:                s.config.Domain,
 		QueuedDeliveries:      uint64(deliveries.PendingDeliveries),
@@ -93,6 +117,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 		writeAdminResponse(writer, status, err)
 	})
 	handleCPUProfile(mux)
+	s.addClusterRoutes(mux)
 	server := newHTTPServer(s.options.Logger, mux)
 	go server.Serve(socket) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return server, nil

@@ -52,6 +52,7 @@ type ListenConfig struct {
 	Submission string `toml:"submission" comment:"Mail from users, with implicit TLS."`
 	IMAP       string `toml:"imap" comment:"IMAP, with implicit TLS."`
 	HTTPS      string `toml:"https" comment:"The HTTPS API."`
+	Cluster    string `toml:"cluster" comment:"The other nodes of a three-node relay. Empty means the address by which they know this node."`
 }
 
 func (l ListenConfig) getAddress(service network.Service) string {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -39,8 +40,8 @@ func Init(directory string, options InitOptions) (Config, error) {
 	if err := config.validate(); err != nil {
 		return Config{}, err
 	}
-	if _, err := os.Stat(config.resolvePath(ConfigFileName)); err == nil {
-		return Config{}, fmt.Errorf("%s already holds a relay; edit its %s or choose another directory", directory, ConfigFileName)
+	if err := checkHoldsNoRelay(directory); err != nil {
+		return Config{}, err
 	}
 	configText, err := toml.Marshal(config)
 	if err != nil {
@@ -72,6 +73,13 @@ func Init(directory string, options InitOptions) (Config, error) {
 		}
 	}
 	return config, nil
+}
+
+func checkHoldsNoRelay(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, ConfigFileName)); err == nil {
+		return fmt.Errorf("%s already holds a relay; edit its %s or choose another directory", directory, ConfigFileName)
+	}
+	return nil
 }
 
 // GenerateDKIMKey returns a new private key for InitOptions.DKIMKeyPEM.

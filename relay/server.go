@@ -6,11 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,10 +19,9 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/listener"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
 )
-
-const storeDirectoryName = "store"
 
 // Options connect a relay to its surroundings. The zero value is a relay on the
 // internet that logs nothing.
@@ -36,6 +36,10 @@ type Options struct {
 	Listeners map[network.Service]net.Listener
 	// FS holds the store. It defaults to the operating system's file system.
 	FS vfs.FS
+	// ClusterListener, if set, accepts the other nodes of a three-node relay.
+	ClusterListener net.Listener
+	// DialNode, if set, connects to the other nodes of a three-node relay.
+	DialNode network.DialFunc
 }
 
 func (o Options) applyDefaults() Options {
@@ -49,26 +53,39 @@ func (o Options) applyDefaults() Options {
 
 // Server is a running relay. Its methods are safe for concurrent use.
 //
-// The sockets, the keys and the store live as long as the Server. The services
-// behind the sockets keep all their state in the store, and can be replaced.
+// The sockets and the keys live as long as the Server. The services behind the
+// sockets keep all their state in the store. Of a three-node relay, only the
+// leader runs them.
 type Server struct {
 	config    Config
 	options   Options
 	tlsConfig *tls.Config
 	signer    *mailauth.Signer
-	store     *store.Store
 	sockets   map[network.Service]*listener.Switch
-	services  *services
 	admin     *http.Server
 
-	closeOnce sync.Once
-	closeErr  error
+	// node is nil for a one-node relay.
+	node atomic.Pointer[replica.Node]
+
+	// servicesMutex guards services, and store, which is the one that they use.
+	servicesMutex sync.RWMutex
+	services      *services
+	store         *store.Store
+
+	done     <-chan struct{}
+	markDone func()
+	// lifecycleMutex serializes Grow and Close.
+	lifecycleMutex sync.Mutex
+	closeOnce      sync.Once
+	closeErr       error
 }
 
 // Start opens the store and returns once the relay accepts connections. ctx
 // limits only the start; the relay runs until Close.
 func Start(ctx context.Context, config Config, options Options) (*Server, error) {
 	s := &Server{config: config, options: options.applyDefaults(), sockets: map[network.Service]*listener.Switch{}}
+	lifetime, cancel := context.WithCancel(context.Background())
+	s.done, s.markDone = lifetime.Done(), cancel
 	for service, socket := range options.Listeners {
 		s.sockets[service] = listener.NewSwitch(socket)
 	}
@@ -90,17 +107,38 @@ func (s *Server) start(ctx context.Context) (err error) {
 	}
 	// The store's lock comes first: it keeps a second process from taking over
 	// the admin socket.
+	membership, err := replica.ReadMembership(s.config.resolvePath(membershipFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.startAlone(ctx)
+	} else if err == nil {
+		err = s.startAsNode(membership)
+	}
+	if err != nil {
+		return err
+	}
+	s.admin, err = s.startAdmin()
+	return err
+}
+
+func (s *Server) startAlone(ctx context.Context) (err error) {
 	if s.store, err = openStore(ctx, s.config, s.options); err != nil {
 		return err
 	}
 	if err := s.bindSockets(); err != nil {
 		return err
 	}
-	if s.services, err = s.startServices(ctx); err != nil {
+	return s.activateServices(ctx, s.store, func(service network.Service) net.Listener { return s.sockets[service].Attach() })
+}
+
+func (s *Server) startAsNode(membership replica.Membership) error {
+	if err := s.bindSockets(); err != nil {
 		return err
 	}
-	s.admin, err = s.startAdmin()
-	return err
+	socket, err := s.bindClusterSocket(membership)
+	if err != nil {
+		return err
+	}
+	return s.startNode(membership, socket, false)
 }
 
 func (s *Server) bindSockets() error {
@@ -117,45 +155,28 @@ func (s *Server) bindSockets() error {
 	return nil
 }
 
-// openStore opens the store, and refuses one that belongs to another domain.
-func openStore(ctx context.Context, config Config, options Options) (*store.Store, error) {
-	database, err := store.Open(config.resolvePath(storeDirectoryName), store.Options{FS: options.FS, Logger: options.Logger})
-	if errors.Is(err, syscall.EAGAIN) {
-		return nil, fmt.Errorf("another process is using the relay in %s: %w", config.Directory, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	err = database.Update(ctx, func(tx *store.Tx) error {
-		key := store.NewKey(store.TableRelay)
-		stored, found, err := tx.Get(key)
-		if !found {
-			tx.Set(key, []byte(config.Domain))
-		} else if string(stored) != config.Domain {
-			return fmt.Errorf("domain is %s, but the store belongs to %s", config.Domain, stored)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, errors.Join(err, database.Close())
-	}
-	return database, nil
-}
-
 // Addr returns the address on which service listens.
 func (s *Server) Addr(service network.Service) net.Addr { return s.sockets[service].Addr() }
+
+// Done is closed when the relay has stopped. If it stopped by itself, Close
+// returns the cause.
+func (s *Server) Done() <-chan struct{} { return s.done }
 
 // Close drops all connections and closes the store. Work in progress is either
 // durable or was never confirmed, as after a crash.
 func (s *Server) Close() error {
 	s.closeOnce.Do(func() {
-		var errs []error
+		s.lifecycleMutex.Lock()
+		defer s.lifecycleMutex.Unlock()
+		defer s.markDone()
+		errs := []error{s.closeErr}
 		if s.admin != nil {
 			errs = append(errs, s.admin.Close())
 		}
-		if s.services != nil {
-			errs = append(errs, s.services.stop())
+		if node := s.node.Load(); node != nil {
+			errs = append(errs, node.Close())
 		}
+		errs = append(errs, s.deactivateServices())
 		for _, socket := range s.sockets {
 			errs = append(errs, socket.Close())
 		}

@@ -25,6 +25,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/smtpd"
+	"example.org/vostok/internal/relay/store"
 )
 
 // services is everything that acts on the store. It is built from the store
@@ -51,8 +52,40 @@ type protocolServer interface {
 	io.Closer
 }
 
-// startServices builds the services and attaches them to the sockets.
-func (s *Server) startServices(ctx context.Context) (*services, error) {
+// activateServices starts the services on database, and makes them the current ones.
+func (s *Server) activateServices(ctx context.Context, database *store.Store, attach func(network.Service) net.Listener) (err error) {
+	s.servicesMutex.Lock()
+	defer s.servicesMutex.Unlock()
+	s.store = database
+	s.services, err = s.startServices(ctx, attach)
+	return err
+}
+
+// deactivateServices stops the current services, if there are any.
+func (s *Server) deactivateServices() error {
+	s.servicesMutex.Lock()
+	set := s.services
+	s.services = nil
+	s.servicesMutex.Unlock()
+	if set == nil {
+		return nil
+	}
+	return set.stop()
+}
+
+// useServices calls use while the services run; use may also read s.store. On a
+// node that is not the leader it returns an error that wraps [ErrNotLeader].
+func (s *Server) useServices(use func(*services) error) error {
+	s.servicesMutex.RLock()
+	defer s.servicesMutex.RUnlock()
+	if s.services == nil {
+		return s.describeMissingServices()
+	}
+	return use(s.services)
+}
+
+// startServices builds the services and serves the listeners that attach returns.
+func (s *Server) startServices(ctx context.Context, attach func(network.Service) net.Listener) (*services, error) {
 	set, err := s.buildServices(ctx)
 	if err != nil {
 		return nil, err
@@ -70,7 +103,7 @@ func (s *Server) startServices(ctx context.Context) (*services, error) {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
 	for service, server := range set.servers {
-		socket := s.sockets[service].Attach()
+		socket := attach(service)
 		// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
 		switch service {
 		case network.IMAP:

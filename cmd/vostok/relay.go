@@ -22,7 +22,7 @@ type relayCommands struct {
 func newRelayCommand(app *application) *cobra.Command {
 	commands := &relayCommands{app: app}
 	parent := newParentCommand("relay", "Set up, run and inspect a relay",
-		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand())
+		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand(), commands.newNodeCommand())
 	parent.PersistentFlags().StringVar(&commands.directory, "dir", "vostok-relay", "`DIR` with the relay's configuration, keys and store")
 	return parent
 }
@@ -92,7 +92,10 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			if err := c.printListeners(config.Domain, server); err != nil {
 				return errors.Join(err, server.Close())
 			}
-			<-command.Context().Done()
+			select {
+			case <-command.Context().Done():
+			case <-server.Done():
+			}
 			return server.Close()
 		},
 	}
@@ -133,6 +136,13 @@ func (c *relayCommands) newStatusCommand() *cobra.Command {
 }
 
 func printRelayStatus(w io.Writer, status relay.Status) {
+	if status.Cluster != nil {
+		printClusterStatus(w, *status.Cluster)
+		if !status.IsServing {
+			fmt.Fprintln(w, "The leader has the rest of the status.")
+			return
+		}
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Domain\t%s\n", status.Domain)
 	fmt.Fprintf(table, "Queued deliveries\t%d\n", status.QueuedDeliveries)

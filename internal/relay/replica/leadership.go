@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrNotLeader is the error of a store operation on a node that is not the
+// leader, or that stopped being the leader while the operation ran. A write
+// may or may not have taken effect.
+var ErrNotLeader = errors.New("this node is not the leader")
+
+// leadership is one term as the leader. It implements store.Log.
+type leadership struct {
+	term uint64
+	// ctx ends with the term.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// proposals and reads are read by the Raft loop.
+	proposals chan proposal
+	reads     chan chan<- struct{}
+
+	// The remaining fields belong to the Raft loop.
+
+	// isServing is set once the store has applied all entries of earlier terms.
+	isServing bool
+	// pendingWrites are closed, in order, as their entries are applied.
+	pendingWrites []chan<- struct{}
+	// pendingReads wait for the heartbeat round with number readRound.
+	pendingReads []chan<- struct{}
+	readRound    uint64
+}
+
+type proposal struct {
+	changes []byte
+	applied chan<- struct{}
+}
+
+// maxReadsPerRound is the capacity of the queue for the next heartbeat round.
+const maxReadsPerRound = 1024
+
+func newLeadership(ctx context.Context, term uint64) *leadership {
+	l := &leadership{term: term, proposals: make(chan proposal), reads: make(chan chan<- struct{}, maxReadsPerRound)}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	return l
+}
+
+// Commit returns once a majority has changes durably and the store has applied
+// them.
+func (l *leadership) Commit(changes []byte) error {
+	applied := make(chan struct{})
+	select {
+	case l.proposals <- proposal{changes, applied}:
+	case <-l.ctx.Done():
+	}
+	return l.waitUntilClosed(context.Background(), applied)
+}
+
+// Confirm returns once a majority has answered a heartbeat that was sent after
+// the call began. No write was acknowledged by a later leader before then, and
+// this leader applies its own writes before it acknowledges them, so the store
+// is current. No clock is involved.
+func (l *leadership) Confirm(ctx context.Context) error {
+	confirmed := make(chan struct{})
+	select {
+	case l.reads <- confirmed:
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	return l.waitUntilClosed(ctx, confirmed)
+}
+
+func (l *leadership) waitUntilClosed(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-l.ctx.Done():
+		return ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// followerLog is the store.Log of a node that is not the leader.
+type followerLog struct{}
+
+func (followerLog) Commit([]byte) error           { return ErrNotLeader }
+func (followerLog) Confirm(context.Context) error { return ErrNotLeader }

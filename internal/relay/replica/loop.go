@@ -1,0 +1,421 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/vostok/internal/crashpoint"
+)
+
+const (
+	maxMessageBytes  = 1 << 20
+	maxInFlightBytes = 16 << 20
+	// maxInFlightMessages leaves room for heartbeats in a peer's send queue.
+	maxInFlightMessages = sendQueueCapacity / 2
+	// promotionLagEntries is how far behind a learner may be when it gets a vote.
+	promotionLagEntries = 64
+	// snapshotLogFactor multiplies the log's size limit while a snapshot is in transit.
+	snapshotLogFactor = 4
+)
+
+// loop is the state of the one goroutine that drives Raft, and that writes the
+// log and the store.
+type loop struct {
+	node *Node
+	log  *diskLog
+	// raft is nil until the recovery has ended.
+	raft     *raft.RawNode
+	peerLogs map[uint64]peerLog
+	floor    voteFloor
+	// silentTicks counts the ticks since the last message from the leader.
+	silentTicks int
+	// leadership is nil unless Raft is in the leader state.
+	leadership *leadership
+}
+
+func openLoop(n *Node) (*loop, error) {
+	applied, err := n.openStore()
+	if err != nil {
+		return nil, err
+	}
+	l := &loop{node: n, peerLogs: map[uint64]peerLog{}}
+	if l.log, err = n.openLog(applied); err != nil {
+		return nil, errors.Join(err, n.GetStore().Close())
+	}
+	if n.options.IsFounder {
+		if err := l.startRaft(); err != nil {
+			return nil, errors.Join(err, l.close())
+		}
+	}
+	l.publishState()
+	return l, nil
+}
+
+func (l *loop) close() error {
+	return errors.Join(l.node.GetStore().Close(), l.log.db.Close())
+}
+
+// run returns nil when the node is closed, and otherwise the failure.
+func (l *loop) run() (err error) {
+	ticker := time.NewTicker(l.node.options.TickInterval)
+	defer ticker.Stop()
+	for err == nil {
+		var proposals <-chan proposal
+		var reads <-chan chan<- struct{}
+		if current := l.leadership; current != nil {
+			proposals = current.proposals
+			if len(current.pendingReads) == 0 {
+				reads = current.reads
+			}
+		}
+		select {
+		case <-l.node.ctx.Done():
+			if err = context.Cause(l.node.ctx); errors.Is(err, net.ErrClosed) {
+				return nil
+			}
+		case <-ticker.C:
+			err = l.tick()
+		case next := <-proposals:
+			l.propose(next)
+		case first := <-reads:
+			l.startReadRound(first)
+		case function := <-l.node.inbox:
+			err = function(l)
+			// One fsync covers all messages that have arrived.
+			for count := len(l.node.inbox); count > 0 && err == nil; count-- {
+				err = (<-l.node.inbox)(l)
+			}
+		}
+		if err == nil {
+			err = l.processReady()
+		}
+	}
+	return err
+}
+
+// describeLog answers the greeting of node id.
+func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
+	// Messages that Raft has taken from the node's earlier process count.
+	if err := l.processReady(); err != nil {
+		return answer, err
+	}
+	answer = peerLog{Term: l.log.hardState.GetTerm(), Last: l.log.getLastID()}
+	if l.leadership != nil {
+		answer.Acknowledged.Index = l.raft.Status().Progress[id].Match
+		answer.Acknowledged.Term, _ = l.log.Term(answer.Acknowledged.Index) // 0 if compacted
+	}
+	return answer, nil
+}
+
+// recordPeerLog ends the recovery once both peers have answered.
+func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
+	if l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1 {
+		return nil
+	}
+	floor, term := computeRecovery(l.log, l.peerLogs)
+	if l.raft != nil {
+		// A peer has reconnected. If it has lost its disk meanwhile, the floor
+		// may name an entry that no longer exists. A restart of this node
+		// would compute the lower one too.
+		if floor.last.isBefore(l.floor.last) {
+			l.floor.last = floor.last
+		}
+		return nil
+	}
+	if term > floor.term {
+		l.node.logger.Warn("the disk lacks entries that this node had acknowledged; it will copy them from the leader")
+	}
+	l.floor = floor
+	l.log.raiseTerm(term)
+	if err := l.log.save(nil, nil, true); err != nil {
+		return err
+	}
+	return l.startRaft()
+}
+
+func (l *loop) startRaft() (err error) {
+	l.raft, err = raft.NewRawNode(&raft.Config{
+		ID: l.node.id, Storage: l.log, Applied: l.log.applied.GetIndex(), Logger: newRaftLogger(l.node.logger),
+		HeartbeatTick: 1, ElectionTick: electionTicks, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInFlightMessages, MaxInflightBytes: maxInFlightBytes,
+	})
+	if err == nil && !l.isCatchingUp() && slices.Equal(l.log.applied.GetConfState().GetVoters(), []uint64{l.node.id}) {
+		err = l.raft.Campaign() // The only voter need not wait for a timeout.
+	}
+	return err
+}
+
+func (l *loop) isCatchingUp() bool { return l.log.getLastID().isBefore(l.floor.last) }
+
+func (l *loop) isGrowing() bool { return len(l.log.applied.GetConfState().GetLearners()) > 0 }
+
+// step passes a peer's message to Raft.
+func (l *loop) step(message *raftpb.Message) {
+	if l.raft == nil || !l.floor.allows(message) {
+		return
+	}
+	if err := l.raft.Step(message); err != nil {
+		l.node.logger.Debug("Raft refused a message", "type", message.GetType(), "error", err)
+	}
+	if message.GetFrom() == l.raft.BasicStatus().Lead {
+		l.silentTicks = 0
+	}
+}
+
+func (l *loop) tick() error {
+	switch l.silentTicks++; {
+	case l.raft == nil:
+		return nil
+	case !l.isCatchingUp():
+		l.raft.Tick()
+	case l.silentTicks > electionTicks:
+		// A node that is catching up must not campaign, so Raft gets no ticks.
+		// It would then refuse every candidate for the sake of a dead leader.
+		return l.raft.ForgetLeader()
+	}
+	if l.leadership != nil && l.isGrowing() {
+		l.promoteLearners()
+	}
+	return l.compactLog()
+}
+
+// promoteLearners gives both learners a vote once both have caught up.
+func (l *loop) promoteLearners() {
+	status := l.raft.Status()
+	if status.Applied < l.log.getLastID().Index {
+		return // The promotion may be among the pending entries.
+	}
+	change := &raftpb.ConfChangeV2{}
+	for id := range l.node.peers {
+		if progress := status.Progress[id]; progress.State != tracker.StateReplicate || progress.Match+promotionLagEntries < status.Applied {
+			return
+		}
+		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+	}
+	_ = l.raft.ProposeConfChange(change) // The next tick repeats a dropped proposal.
+}
+
+// compactLog trims a log that is over its limit to three quarters of it.
+func (l *loop) compactLog() error {
+	limit := l.node.options.MaxLogBytes
+	for _, remote := range l.node.peers {
+		if remote.isSendingSnapshot.Load() {
+			limit = snapshotLogFactor * l.node.options.MaxLogBytes
+		}
+	}
+	if l.log.sizeBytes <= limit {
+		return nil
+	}
+	if err := l.node.GetStore().Sync(); err != nil {
+		return err
+	}
+	// After a snapshot the log shrinks in steps, so that the peer can read it first.
+	return l.log.compact(l.log.applied.GetIndex(), max(limit*3/4, min(l.log.sizeBytes-limit/4, snapshotLogFactor*limit)))
+}
+
+func (l *loop) propose(next proposal) {
+	if err := l.raft.Propose(next.changes); err != nil {
+		// Raft drops proposals only while it hands the leadership over.
+		l.leadership.cancel()
+		return
+	}
+	l.leadership.pendingWrites = append(l.leadership.pendingWrites, next.applied)
+}
+
+// startReadRound confirms the leadership once for all waiting reads.
+func (l *loop) startReadRound(first chan<- struct{}) {
+	current := l.leadership
+	current.pendingReads = append(current.pendingReads, first)
+	for range len(current.reads) {
+		current.pendingReads = append(current.pendingReads, <-current.reads)
+	}
+	current.readRound++
+	l.raft.ReadIndex(current.encodeReadRound())
+}
+
+func (l *leadership) encodeReadRound() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readRound)
+}
+
+// transferLeadership asks the peer with the longest log to take over.
+func (l *loop) transferLeadership() error {
+	if l.leadership == nil || l.isGrowing() {
+		return nil
+	}
+	var best, bestMatch uint64
+	for id, progress := range l.raft.Status().Progress {
+		if remote := l.node.peers[id]; remote != nil && remote.report.Load().Role == RoleFollower && progress.Match >= bestMatch {
+			best, bestMatch = id, progress.Match
+		}
+	}
+	if best != raft.None {
+		l.raft.TransferLeader(best)
+	}
+	return nil
+}
+
+// processReady does all the writing, sending and applying that Raft asks for.
+func (l *loop) processReady() error {
+	for l.raft != nil && l.raft.HasReady() {
+		ready := l.raft.Ready()
+		if err := l.updateLeadership(); err != nil {
+			return err
+		}
+		// An established leader writes its log while its followers write theirs
+		// (Ongaro's dissertation, section 10.2.1). A sole voter may not: a
+		// learner could get ahead of the only node that can be elected.
+		sendsEarly := l.leadership != nil && l.leadership.isServing && !l.isGrowing()
+		if sendsEarly {
+			l.sendMessages(ready.Messages)
+			l.finishReads(ready.ReadStates)
+		}
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			if err := l.installSnapshot(); err != nil {
+				return err
+			}
+		}
+		if err := l.log.save(ready.HardState, ready.Entries, ready.MustSync); err != nil {
+			return err
+		}
+		if len(ready.Entries) > 0 {
+			crashpoint.Reach("replica.after-log-sync")
+		}
+		if !sendsEarly {
+			l.sendMessages(ready.Messages)
+			l.finishReads(ready.ReadStates)
+		}
+		for _, entry := range ready.CommittedEntries {
+			if err := l.applyEntry(entry); err != nil {
+				return fmt.Errorf("apply Raft log entry %d: %w", entry.GetIndex(), err)
+			}
+		}
+		l.raft.Advance(ready)
+	}
+	l.publishState()
+	return nil
+}
+
+// updateLeadership follows Raft into and out of the leader state.
+func (l *loop) updateLeadership() error {
+	status := l.raft.BasicStatus()
+	isLeader := status.RaftState == raft.StateLeader
+	if previous := l.leadership; previous != nil && (!isLeader || previous.term != status.GetTerm()) {
+		previous.cancel()
+		l.leadership = nil
+		l.publishState()
+		// A goroutine of the old services must not write during a later term.
+		if err := l.node.reopenStore(); err != nil {
+			return err
+		}
+	}
+	if isLeader && l.leadership == nil {
+		l.leadership = newLeadership(l.node.ctx, status.GetTerm())
+	}
+	return nil
+}
+
+func (l *loop) sendMessages(messages []*raftpb.Message) {
+	for _, message := range messages {
+		remote := l.node.peers[message.GetTo()]
+		if message.GetType() == raftpb.MsgSnap {
+			l.node.startSnapshotTransfer(remote, message)
+		} else if !remote.offer(message) {
+			l.raft.ReportUnreachable(remote.id)
+		}
+	}
+}
+
+func (l *loop) finishReads(states []raft.ReadState) {
+	for _, state := range states {
+		if current := l.leadership; current != nil && slices.Equal(state.RequestCtx, current.encodeReadRound()) {
+			for _, confirmed := range current.pendingReads {
+				close(confirmed)
+			}
+			current.pendingReads = nil
+		}
+	}
+}
+
+func (l *loop) applyEntry(entry *raftpb.Entry) error {
+	applied := &raftpb.SnapshotMetadata{Index: new(entry.GetIndex()), Term: new(entry.GetTerm()), ConfState: l.log.applied.GetConfState()}
+	changes := entry.GetData()
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		var change raftpb.ConfChangeV2
+		if err := proto.Unmarshal(changes, &change); err != nil {
+			return err
+		}
+		changes, applied.ConfState = nil, l.raft.ApplyConfChange(&change)
+	}
+	if err := applyChanges(l.node.GetStore(), changes, applied); err != nil {
+		return err
+	}
+	l.log.applied = applied
+	switch current := l.leadership; {
+	case current == nil || current.term != entry.GetTerm():
+	case !current.isServing:
+		current.isServing = true
+		l.node.startLeading(current)
+	case len(changes) > 0:
+		crashpoint.Reach("replica.after-commit")
+		close(current.pendingWrites[0])
+		current.pendingWrites = current.pendingWrites[1:]
+	}
+	return nil
+}
+
+// startLeading runs the relay's services for the rest of the term.
+func (n *Node) startLeading(current *leadership) {
+	database := n.GetStore()
+	database.SetLog(current)
+	n.goroutines.Go(func() {
+		n.leadMutex.Lock()
+		defer n.leadMutex.Unlock()
+		if err := n.options.Lead(current.ctx, database); err != nil && current.ctx.Err() == nil {
+			n.logger.Error("the leader's services failed", "error", err)
+			sleep(current.ctx, n.getElectionTimeout())
+		}
+		_ = n.enqueue(n.ctx, func(l *loop) error { return l.resign(current) }) // It fails only if the node has stopped.
+	})
+}
+
+// resign ends a term whose services have stopped. Raft has no call for that, so
+// the node starts Raft again from its disk, as a follower.
+func (l *loop) resign(stopped *leadership) error {
+	if err := l.processReady(); err != nil || l.leadership != stopped {
+		return err
+	}
+	if err := l.startRaft(); err != nil {
+		return err
+	}
+	return l.updateLeadership()
+}
+
+func (l *loop) publishState() {
+	report := Report{Role: RoleFollower, Term: l.log.hardState.GetTerm(), AppliedIndex: l.log.applied.GetIndex(), LogBytes: l.log.sizeBytes}
+	if l.raft != nil {
+		report.Leader = l.raft.BasicStatus().Lead
+	}
+	switch {
+	case l.raft == nil:
+		report.Role = RoleRecovering
+	case l.leadership != nil:
+		report.Role = RoleLeader
+	case l.isCatchingUp():
+		report.Role = RoleCatchingUp
+	case !slices.Contains(l.log.applied.GetConfState().GetVoters(), l.node.id):
+		report.Role = RoleLearner
+	}
+	if previous := l.node.state.Load(); previous == nil || previous.Report != report {
+		l.node.publishState(report)
+	}
+}

@@ -1,0 +1,251 @@
+// Package replica runs one relay as three nodes, with etcd's Raft library.
+//
+// Start at [Start]. The log entries are the change sets of the store's commit
+// path, so everything in the store is replicated and the code above it does not
+// change. The relay's services run on the leader alone ([Options.Lead]); the
+// other nodes pass their connections to it ([Node.Route]).
+//
+// A node never trusts its disk to be current; recovery.go has the rules. The
+// log, the membership file and the protocol between nodes are versioned; see
+// docs/replication.md.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// DefaultMaxLogBytes is the default of Options.MaxLogBytes.
+	DefaultMaxLogBytes  = 256 << 20
+	defaultTickInterval = 100 * time.Millisecond
+	// electionTicks is the least silence after which a follower campaigns.
+	electionTicks = 10
+	// inboxCapacity bounds the received messages that wait for the Raft loop.
+	inboxCapacity = 64
+)
+
+// Options configure a Node.
+type Options struct {
+	// Membership is the content of the file at MembershipPath, which the node
+	// rewrites when it learns of a replacement.
+	Membership     Membership
+	MembershipPath string
+	// StoreDirectory holds the store, and Directory the log and the snapshots
+	// in transit. They must be on one file system.
+	StoreDirectory, Directory string
+	// Store configures the store. Its FS and Logger also serve the node.
+	Store store.Options
+	// Listener accepts the connections of the other nodes. The Node closes it.
+	Listener net.Listener
+	// Dial connects to the other nodes. The default is a net.Dialer.
+	Dial network.DialFunc
+	// IsFounder skips the recovery. Only the process that has just called
+	// Found, and served from the store until then, may set it.
+	IsFounder bool
+	// MaxLogBytes bounds the log. A node that is further behind gets a
+	// snapshot, during which the log may grow to four times the size.
+	MaxLogBytes int64
+	// TickInterval is the heartbeat interval, and a tenth of the election timeout.
+	TickInterval time.Duration
+
+	// Lead runs the relay's services on database until ctx ends, which it does
+	// when the node stops being the leader. Calls never overlap. If it returns
+	// early, the node hands the leadership over.
+	Lead func(ctx context.Context, database *store.Store) error
+	// Serve takes a user's connection on the leader. It must not block for long.
+	Serve func(network.Service, net.Conn)
+}
+
+// Node is one of the three nodes of a relay. It is safe for concurrent use.
+type Node struct {
+	options   Options
+	id        uint64
+	logger    *slog.Logger
+	tlsConfig *tls.Config
+	peers     map[uint64]*peer
+
+	// ctx ends when the node is closed or has failed.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// inbox holds the functions that the Raft loop is to run.
+	inbox chan func(*loop) error
+
+	database atomic.Pointer[store.Store]
+	state    atomic.Pointer[publishedState]
+	// leadMutex serializes the calls of Options.Lead.
+	leadMutex sync.Mutex
+	// stagingMutex is held while the staging directory holds a snapshot.
+	stagingMutex sync.Mutex
+	// membershipMutex guards options.Membership.Members.
+	membershipMutex sync.Mutex
+
+	closeErr error // set by the Raft loop as it ends
+}
+
+// Start opens the node's store and log, and returns without waiting for a peer.
+func Start(options Options) (*Node, error) {
+	options.applyDefaults()
+	n := &Node{
+		options: options, id: options.Membership.Node, logger: options.Store.Logger,
+		peers: map[uint64]*peer{}, inbox: make(chan func(*loop) error, inboxCapacity),
+	}
+	for id := uint64(1); id <= NodeCount; id++ {
+		if id != n.id {
+			n.peers[id] = newPeer(id)
+		}
+	}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	context.AfterFunc(n.ctx, func() { options.Listener.Close() })
+	var raftLoop *loop
+	var err error
+	if n.tlsConfig, err = buildTLSConfig(options.Membership.Secret); err == nil {
+		raftLoop, err = openLoop(n)
+	}
+	if err != nil {
+		n.cancel(err)
+		return nil, err
+	}
+	n.goroutines.Go(func() {
+		err := raftLoop.run()
+		n.cancel(err)
+		n.closeErr = errors.Join(err, raftLoop.close())
+	})
+	n.goroutines.Go(n.acceptPeers)
+	for _, remote := range n.peers {
+		n.goroutines.Go(func() { n.maintainStream(remote) })
+	}
+	return n, nil
+}
+
+func (o *Options) applyDefaults() {
+	o.Store = applyStoreDefaults(o.Store)
+	o.MaxLogBytes = cmp.Or(o.MaxLogBytes, DefaultMaxLogBytes)
+	o.TickInterval = cmp.Or(o.TickInterval, defaultTickInterval)
+	if o.Dial == nil {
+		o.Dial = new(net.Dialer).DialContext
+	}
+}
+
+// Done is closed when the node has been closed, or has stopped because its disk
+// failed or it was replaced. Close then returns the cause.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// GetStore returns the node's store, for statistics. The node closes it and
+// opens another after each leadership and each snapshot.
+func (n *Node) GetStore() *store.Store { return n.database.Load() }
+
+// Close hands the leadership over, if the node has it, and stops the node.
+func (n *Node) Close() error {
+	ctx, cancel := context.WithTimeout(n.ctx, n.getElectionTimeout())
+	defer cancel()
+	if n.state.Load().Role == RoleLeader && n.enqueue(ctx, (*loop).transferLeadership) == nil {
+		_, _ = n.waitForState(ctx, func(state *publishedState) bool { return state.Leader != n.id && state.Leader != 0 })
+	}
+	n.cancel(net.ErrClosed)
+	n.options.Listener.Close()
+	n.goroutines.Wait()
+	return n.closeErr
+}
+
+// Replace gives node number id to a new machine at address, and returns that
+// machine's membership. The other nodes learn of it from this node or from the
+// new machine, and from then on refuse the old one.
+func (n *Node) Replace(id uint64, address string) (Membership, error) {
+	if err := CheckNodeNumber(id); err != nil {
+		return Membership{}, err
+	}
+	if id == n.id {
+		return Membership{}, fmt.Errorf("node %d cannot replace itself; run this on another node", id)
+	}
+	replacement := n.GetMembership()
+	replacement.Node = id
+	replacement.Members[id-1] = Member{Address: address, Generation: replacement.GetSelf().Generation + 1}
+	if err := replacement.Validate(); err != nil {
+		return Membership{}, err
+	}
+	return replacement, n.mergeMembers(replacement.Members)
+}
+
+// GetMembership returns the current membership.
+func (n *Node) GetMembership() Membership {
+	n.membershipMutex.Lock()
+	defer n.membershipMutex.Unlock()
+	return n.options.Membership
+}
+
+// mergeMembers records the replacements in members, and disconnects the
+// machines that they replace. If this node is one of them, it stops.
+func (n *Node) mergeMembers(members Members) error {
+	n.membershipMutex.Lock()
+	defer n.membershipMutex.Unlock()
+	previous := n.options.Membership
+	merged := previous
+	if !merged.Members.merge(members) {
+		return nil
+	}
+	if self := merged.GetSelf(); self != previous.GetSelf() {
+		err := fmt.Errorf("node %d was replaced by the machine at %s", n.id, self.Address)
+		n.cancel(err)
+		return err
+	}
+	if err := merged.Write(n.options.MembershipPath); err != nil {
+		return err
+	}
+	n.options.Membership.Members = merged.Members
+	for id, remote := range n.peers {
+		if merged.Members[id-1] != previous.Members[id-1] {
+			remote.inbound.replace(nil)
+			remote.outbound.replace(nil)
+		}
+	}
+	return nil
+}
+
+// enqueue has the Raft loop call function. An error from function stops the node.
+func (n *Node) enqueue(ctx context.Context, function func(*loop) error) error {
+	select {
+	case n.inbox <- function:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// call is enqueue, and also waits until function has returned.
+func (n *Node) call(function func(*loop) error) error {
+	done := make(chan error, 1)
+	_ = n.enqueue(n.ctx, func(l *loop) error { // A failure ends the wait below too.
+		err := function(l)
+		done <- err
+		return err
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-n.ctx.Done():
+		return context.Cause(n.ctx)
+	}
+}
+
+func (n *Node) getElectionTimeout() time.Duration { return electionTicks * n.options.TickInterval }
+
+// sleep waits for duration, or until ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,61 @@
+package replica
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Raft assumes that a node remembers its votes and the entries that it has
+// acknowledged. A disk that was restored from an old image breaks that, and
+// the node cannot tell. So every start is treated as a possible loss: the node
+// stays out of Raft until both peers have answered its greeting, and their
+// answers bound what it may have forgotten.
+//
+// A peer that answers has stopped accepting messages from the earlier process,
+// so the bounds stay valid.
+
+// peerLog is a peer's answer to a greeting.
+type peerLog struct {
+	Term uint64  `json:"term"`
+	Last entryID `json:"last"`
+	// Acknowledged is set by a leader: the last entry that it believes the
+	// greeting node to have. Its Term is 0 if the leader has compacted it.
+	Acknowledged entryID `json:"acknowledged"`
+}
+
+// voteFloor bounds what a node may have promised before it started.
+type voteFloor struct {
+	// term is the last term in which the node may have voted, since the
+	// candidate wrote that term to its disk before it asked.
+	term uint64
+	// last is at least as up to date as every committed entry that the node has
+	// acknowledged, since a majority includes one of the peers.
+	last entryID
+}
+
+// computeRecovery returns the floor of a node with the given log, and the
+// least term in which it may join Raft.
+func computeRecovery(log *diskLog, peers map[uint64]peerLog) (floor voteFloor, term uint64) {
+	hasLostEntries := false
+	for _, peer := range peers {
+		floor.term = max(floor.term, peer.Term)
+		if floor.last.isBefore(peer.Last) {
+			floor.last = peer.Last
+		}
+		if peer.Acknowledged.Index > log.hardState.GetCommit() && !log.contains(peer.Acknowledged) {
+			hasLostEntries = true
+		}
+	}
+	if hasLostEntries {
+		// A leader never resends an acknowledged entry within its term. A
+		// later term forces an election, which resets that state.
+		return floor, floor.term + 1
+	}
+	return floor, floor.term
+}
+
+// allows reports whether Raft may see message. It hides the vote requests that
+// the node might have refused, had it forgotten nothing.
+func (f voteFloor) allows(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgVote && message.GetType() != raftpb.MsgPreVote {
+		return true
+	}
+	return message.GetTerm() > f.term && !(entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(f.last)
+}

@@ -1,0 +1,112 @@
+package replica
+
+import "context"
+
+// Role is what a node is doing.
+type Role string
+
+// The roles of a node.
+const (
+	// RoleRecovering waits for both peers to answer after a start.
+	RoleRecovering Role = "recovering"
+	// RoleCatchingUp lacks entries that a peer had when this node started.
+	RoleCatchingUp Role = "catching up"
+	// RoleLearner copies the store of a relay that is growing, and does not
+	// count toward a majority yet.
+	RoleLearner  Role = "learner"
+	RoleFollower Role = "follower"
+	RoleLeader   Role = "leader"
+	// RoleUnreachable is a peer from which this node has no current report.
+	RoleUnreachable Role = "unreachable"
+)
+
+// Report is what a node says of itself.
+type Report struct {
+	Role Role `json:"role"`
+	// Leader is 0 if the node knows of none.
+	Leader       uint64 `json:"leader"`
+	Term         uint64 `json:"term"`
+	AppliedIndex uint64 `json:"applied_index"`
+	LogBytes     int64  `json:"log_bytes"`
+	// Problem says why a peer is unreachable.
+	Problem string `json:"problem,omitempty"`
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	Node uint64 `json:"node"`
+	Member
+	Report
+}
+
+// Status is the state of all nodes, as one of them sees it.
+type Status struct {
+	// Node is the number of the node that answered.
+	Node  uint64       `json:"node"`
+	Nodes []NodeStatus `json:"nodes"`
+}
+
+// IsRedundant reports whether the relay serves, and would survive the loss of
+// any one node.
+func (s Status) IsRedundant() bool {
+	roleCounts := map[Role]int{}
+	for _, node := range s.Nodes {
+		roleCounts[node.Role]++
+	}
+	return roleCounts[RoleLeader] == 1 && roleCounts[RoleFollower] == NodeCount-1
+}
+
+// GetStatus returns this node's state and the last reports of its peers.
+func (n *Node) GetStatus() Status {
+	status := Status{Node: n.id}
+	for index, member := range n.GetMembership().Members {
+		node := NodeStatus{Node: uint64(index + 1), Member: member, Report: n.state.Load().Report}
+		if remote := n.peers[node.Node]; remote != nil {
+			node.Report = *remote.report.Load()
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	return status
+}
+
+// publishedState is an immutable copy of the Raft loop's state.
+type publishedState struct {
+	Report
+	// leaderContext ends when Leader changes.
+	leaderContext context.Context
+	cancelLeader  context.CancelFunc
+}
+
+// publishState is called by the Raft loop only.
+func (n *Node) publishState(report Report) {
+	previous := n.state.Load()
+	next := &publishedState{Report: report}
+	if previous != nil && previous.Leader == report.Leader {
+		next.leaderContext, next.cancelLeader = previous.leaderContext, previous.cancelLeader
+	} else {
+		next.leaderContext, next.cancelLeader = context.WithCancel(n.ctx)
+		if previous != nil {
+			defer previous.cancelLeader()
+		}
+	}
+	n.state.Store(next)
+	if previous == nil || previous.Role != report.Role || previous.Leader != report.Leader {
+		n.logger.Info("replication state changed", "node", n.id, "role", report.Role, "leader", report.Leader, "term", report.Term)
+	}
+}
+
+// waitForState returns the first state that condition accepts. It checks again
+// whenever the leader changes.
+func (n *Node) waitForState(ctx context.Context, condition func(*publishedState) bool) (*publishedState, error) {
+	for ctx.Err() == nil {
+		state := n.state.Load()
+		if condition(state) {
+			return state, nil
+		}
+		select {
+		case <-state.leaderContext.Done():
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}

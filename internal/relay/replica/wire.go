@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+)
+
+// A connection between nodes starts with protocolVersion and a connectionKind.
+const protocolVersion = 1
+
+type connectionKind byte
+
+const (
+	// kindStream carries one node's Raft messages to another, and reports back.
+	kindStream connectionKind = 'R'
+	// kindSnapshot carries one copy of the store.
+	kindSnapshot connectionKind = 'S'
+	// kindForward carries a user's connection to the leader.
+	kindForward connectionKind = 'F'
+)
+
+const (
+	// peerTimeout is the silence after which a connection between nodes counts
+	// as broken, and the limit on each step of its set-up.
+	peerTimeout = 3 * time.Second
+	// maxFrameBytes is above the largest group of transactions.
+	maxFrameBytes = 1 << 30
+	// clusterServerName is the name in the certificate that all nodes share.
+	clusterServerName = "node.vostok.invalid"
+	bufferBytes       = 64 << 10
+)
+
+func deriveKey(secret []byte, purpose string) []byte {
+	key, _ := hkdf.Key(sha256.New, secret, nil, "vostok replica "+purpose, sha256.Size) // It fails only for a longer key.
+	return key
+}
+
+// buildTLSConfig returns a configuration, for both ends, that accepts only a
+// peer who knows secret.
+func buildTLSConfig(secret []byte) (*tls.Config, error) {
+	key := ed25519.NewKeyFromSeed(deriveKey(secret, "tls"))
+	template := &x509.Certificate{
+		DNSNames: []string{clusterServerName}, NotAfter: time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC),
+		IsCA: true, BasicConstraintsValid: true,
+		// Ed25519 is deterministic, so with this every node creates the same bytes.
+		SerialNumber: big.NewInt(1),
+	}
+	template.Subject.CommonName = clusterServerName
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("create the cluster's certificate: %w", err)
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("parse the cluster's certificate: %w", err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}},
+		RootCAs:      roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
+		ServerName: clusterServerName, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+	}, nil
+}
+
+// dialPeer opens a connection of the given kind to node id.
+func (n *Node) dialPeer(ctx context.Context, id uint64, kind connectionKind) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	connection, err := n.options.Dial(ctx, "tcp", n.GetMembership().Members[id-1].Address)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := connection.Write([]byte{protocolVersion, byte(kind)}); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// channel is an authenticated and encrypted connection between two nodes. One
+// goroutine may read while another writes.
+type channel struct {
+	reader *bufio.Reader
+	writer *bufio.Writer
+	socket *timeoutConn
+}
+
+func newChannel(connection net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *channel {
+	socket := &timeoutConn{Conn: connection, readTimeout: peerTimeout, writeTimeout: peerTimeout}
+	secured := secure(socket, config)
+	return &channel{bufio.NewReaderSize(secured, bufferBytes), bufio.NewWriterSize(secured, bufferBytes), socket}
+}
+
+// sendJSON writes value as one line.
+func (c *channel) sendJSON(value any) error {
+	return errors.Join(json.NewEncoder(c.writer).Encode(value), c.writer.Flush())
+}
+
+func (c *channel) receiveJSON(value any) error {
+	line, err := c.reader.ReadSlice('\n')
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(line, value)
+}
+
+// writeMessage buffers message, preceded by its length.
+func (c *channel) writeMessage(message *raftpb.Message) error {
+	_, err := protodelim.MarshalTo(c.writer, message)
+	return err
+}
+
+func (c *channel) receiveMessage() (*raftpb.Message, error) {
+	message := &raftpb.Message{}
+	return message, protodelim.UnmarshalOptions{MaxSize: maxFrameBytes}.UnmarshalFrom(c.reader, message)
+}
+
+// timeoutConn limits each single read and write. A timeout of 0 means none.
+type timeoutConn struct {
+	net.Conn
+	readTimeout, writeTimeout time.Duration
+}
+
+func computeDeadline(timeout time.Duration) time.Time {
+	if timeout == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(timeout)
+}
+
+func (c *timeoutConn) Read(buffer []byte) (int, error) {
+	if err := c.SetReadDeadline(computeDeadline(c.readTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(buffer)
+}
+
+func (c *timeoutConn) Write(buffer []byte) (int, error) {
+	if err := c.SetWriteDeadline(computeDeadline(c.writeTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(buffer)
+}
+
+// closeWhenDone closes connection when ctx ends, or at once when the result is called.
+func closeWhenDone(ctx context.Context, connection net.Conn) (closeNow func()) {
+	stop := context.AfterFunc(ctx, func() { connection.Close() })
+	return func() {
+		stop()
+		connection.Close()
+	}
+}
