@@ -115,6 +115,9 @@ func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (res
 			return result, err
 		}
 	}
+	if step.Announcement.Holder != "" {
+		return e.performHeldStep(ctx, step)
+	}
 	timeout := accountRequestTimeout
 	if step.Action == announce.ActionUpload || step.Recipients != announce.RecipientsKeep {
 		timeout = chunksRequestTimeout
@@ -132,7 +135,7 @@ func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (res
 		e.recipients, err = e.client.readRecipients(ctx, &e.account)
 		result.Digest = e.recipients.digest
 	case announce.ActionProbe:
-		_, result.Err = relays.CreateAccount(ctx, step.Login)
+		result = e.client.probeMailbox(ctx, step.Login)
 	case announce.ActionObserve:
 		result.Status, result.Err = relays.GetAnnouncement(ctx, step.Login, id, api.DetailNone)
 	case announce.ActionUpload:

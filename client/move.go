@@ -170,6 +170,8 @@ func (c *Client) changeList(ctx context.Context, options MoveOptions, plan func(
 	switch stage, _ := announce.FindCarrier(a.State); {
 	case stage == announce.StageUnchanged:
 		result.State = ChangeStateUnchanged
+	case needsDevice(a.State):
+		result.Problem = describeDeviceHold(a)
 	case stage != announce.StageSaved:
 		result.State = ChangeStateQueued
 	case reconcileErr != nil:
@@ -212,7 +214,10 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		// The address must exist before any contact can learn it.
 		login := generateCredentials(edit.addedDomain)
 		offset, err := c.measureClockOffset(ctx, accountRequestTimeout, func(ctx context.Context) (api.Info, error) {
-			info, err := c.api.CreateAccount(ctx, login, a.State.ListLinkedDevices()...)
+			info, isStock, err := c.ensureAccount(ctx, login, a.State.ListLinkedDevices()...)
+			if err == nil && !isStock {
+				pass.AssumeReachable(login.Address)
+			}
 			change.RecordRelays = announce.SelectRecordRelays(a, info.RecordRelays, edit.addedDomain)
 			return info, err
 		})
@@ -220,7 +225,6 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 			return ChangeResult{}, fmt.Errorf("create an address on %s: %w", edit.addedDomain, err)
 		}
 		crashpoint.Reach("client.move.after-sign-up")
-		pass.AssumeReachable(login.Address)
 		change.Added, result.Address, offsets = []api.Credentials{login}, login.Address, append(offsets, offset)
 	}
 	// If the new relay agrees with the device, the old ones need not be asked.

@@ -61,7 +61,7 @@ func Create(ctx context.Context, directory, relay string, options Options) (*Cli
 	login := generateCredentials(domain)
 	requestContext, cancel := context.WithTimeout(ctx, apiTimeout)
 	defer cancel()
-	info, err := c.api.CreateAccount(requestContext, login, c.deviceID)
+	info, _, err := c.ensureAccount(requestContext, login, c.deviceID)
 	c.httpTransport.CloseIdleConnections()
 	if err != nil {
 		return nil, fmt.Errorf("create an address on %s: %w", domain, err)

@@ -58,6 +58,9 @@ type WaitReason string
 const (
 	// WaitSync means that Sync or Run has to hand the updates to a relay.
 	WaitSync WaitReason = "sync"
+	// WaitDevice means that OutboxRelay is a stock relay, so a device holds the
+	// updates. It must be online from ReleaseAt until it has submitted them.
+	WaitDevice WaitReason = "device"
 	// WaitOutboxRelay means that the relay that is to deliver the updates does
 	// not answer.
 	WaitOutboxRelay WaitReason = "outbox_relay"
@@ -124,7 +127,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if stage == announce.StageQueued && problem == "" && report.Status.State == "" {
 		stage = announce.StageSaved // The relay has lost the announcement.
 	}
-	if stage == announce.StageSaved || report.ID != carrier.ID {
+	if (stage == announce.StageSaved && carrier.Holder == "") || report.ID != carrier.ID {
 		report = announce.Report{} // It is about another list.
 	}
 	status.State, status.Problem = ChangeState(stage), problem
@@ -152,7 +155,9 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	}
 	tracker.Follow(carrier.ID, time.Time{})
 	status.Contacts = countContacts(recipients, report.Status, tracker)
-	status.WaitingFor = status.selectWaitReason()
+	if status.WaitingFor = status.selectWaitReason(); needsDevice(a.State) {
+		status.WaitingFor = WaitDevice
+	}
 	return status, nil
 }
 
@@ -198,6 +203,10 @@ func (c *Client) refreshReport(ctx context.Context, a *announce.Account) (report
 func (c *Client) requestReport(ctx context.Context, a *announce.Account, entry account.Announcement, timeout time.Duration) (announce.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if entry.Holder != "" {
+		status, err := c.getHeldStatus(a, entry)
+		return announce.Report{ID: entry.ID, At: c.getCorrectedTime(a), Status: status}, err
+	}
 	login, _ := a.State.FindCredentials(entry.Outbox)
 	status, err := c.api.GetAnnouncement(ctx, login, entry.ID, api.DetailUndelivered)
 	return announce.Report{ID: entry.ID, At: c.getCorrectedTime(a), Status: status}, err
@@ -262,7 +271,7 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 		force = status.WaitingFor == WaitSync
 		next := checkedAt.Add(maxStatusInterval)
 		switch status.WaitingFor {
-		case WaitRelease:
+		case WaitRelease, WaitDevice:
 			next = clock.Earliest(next, status.ReleaseAt)
 		case WaitDelivery:
 			next = checkedAt

@@ -68,6 +68,12 @@ func describeProgress(status client.Status) string {
 	switch status.WaitingFor {
 	case client.WaitSync:
 		return "Waiting for 'vostok sync' or 'vostok run' to upload the updates"
+	case client.WaitDevice:
+		waiting := status.OutboxRelay + " has no outbox: the device that made the change must be online to send the updates"
+		if !status.ReleaseAt.IsZero() {
+			waiting += ", at " + formatTime(status.ReleaseAt) + " or later"
+		}
+		return waiting
 	case client.WaitOutboxRelay:
 		waiting := "Waiting for an answer from " + cmp.Or(status.OutboxRelay, "one of your relays")
 		if !status.FailoverAt.IsZero() {

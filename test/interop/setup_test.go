@@ -70,13 +70,20 @@ func parseCard(t *testing.T, text []byte) vcard.Card {
 // vostokUser is a Vostok client whose methods fail the test on error.
 type vostokUser struct {
 	*client.Client
-	t      *testing.T
-	relays *relaytest.Network
+	t         *testing.T
+	relays    *relaytest.Network
+	directory string
 }
 
 func newVostokUser(t *testing.T, relays *relaytest.Network, relayIndex int, name string) vostokUser {
 	t.Helper()
-	device, err := client.Create(t.Context(), filepath.Join(t.TempDir(), "profile"), relays.Domain(relayIndex), client.Options{
+	return newVostokUserOn(t, relays, relays.Domain(relayIndex), name)
+}
+
+func newVostokUserOn(t *testing.T, relays *relaytest.Network, domain, name string) vostokUser {
+	t.Helper()
+	directory := filepath.Join(t.TempDir(), "profile")
+	device, err := client.Create(t.Context(), directory, domain, client.Options{
 		Name: name, Network: relays.Network(),
 		OnEvent: func(event client.Event) {
 			if fetched, isFetched := event.(client.MessageFetched); isFetched && fetched.Err != nil {
@@ -86,7 +93,7 @@ func newVostokUser(t *testing.T, relays *relaytest.Network, relayIndex int, name
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, device.Close()) })
-	return vostokUser{Client: device, t: t, relays: relays}
+	return vostokUser{Client: device, t: t, relays: relays, directory: directory}
 }
 
 func (u vostokUser) exportCard() []byte {

@@ -25,6 +25,9 @@ type Announcement struct {
 	OpenedAt   Timestamp `json:"opened_at"`
 	// Outbox is the account that holds the announcement on its relay.
 	Outbox address.Address `json:"outbox"`
+	// Holder is set if Outbox is on a stock relay. It is the device that holds
+	// the announcement instead, and submits it through Outbox.
+	Holder api.ID `json:"holder,omitempty"`
 	// Secret determines the session key, so that any device can amend.
 	Secret []byte `json:"secret"`
 

@@ -191,7 +191,7 @@ func FindCarrier(state *account.State) (Stage, account.Announcement) {
 			return StageServed, entry
 		case entry.ReleasedVersion >= required && !entry.Closed:
 			stage, carrier = StageReleased, entry
-		case entry.IsOpen() && entry.HeldVersion >= required && stage != StageReleased:
+		case entry.IsOpen() && entry.HeldVersion >= required && entry.Holder == "" && stage != StageReleased:
 			stage, carrier = StageQueued, entry
 		case entry.IsOpen() && stage == StageSaved:
 			carrier = entry

@@ -129,6 +129,9 @@ func (p *Pass) open(a *Account, now time.Time) (Step, error) {
 			cause = cmp.Or(cause, probeErr)
 			continue
 		}
+		if p.holders[mailbox.Address] != "" && p.mayHaveCurrentOutbox(a.State) {
+			continue
+		}
 		if p.digest == nil {
 			// Before the opening, so that one write to the account record
 			// covers it together with the offer.
@@ -150,6 +153,14 @@ func (p *Pass) open(a *Account, now time.Time) (Step, error) {
 	return p.finish(a, time.Time{}, now), nil
 }
 
+// mayHaveCurrentOutbox reports whether a current address may be on a reachable
+// relay with an outbox, which is better than holding the announcement on a device.
+func (p *Pass) mayHaveCurrentOutbox(state *account.State) bool {
+	return slices.ContainsFunc(state.ListAddresses(), func(current address.Address) bool {
+		return p.probes[current] == nil && p.holders[current] == ""
+	})
+}
+
 func (p *Pass) newAnnouncement(state *account.State, outbox address.Address, now time.Time) (account.Announcement, error) {
 	id, err := account.NewID(p.random)
 	if err != nil {
@@ -164,6 +175,7 @@ func (p *Pass) newAnnouncement(state *account.State, outbox address.Address, now
 		Generation: state.NextGeneration(),
 		OpenedAt:   account.NewTimestamp(now),
 		Outbox:     outbox,
+		Holder:     p.holders[outbox],
 		Secret:     secret,
 	}, nil
 }

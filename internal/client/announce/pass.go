@@ -51,6 +51,8 @@ type Pass struct {
 	probes       map[address.Address]error
 	copies       map[string]copyVisit
 	openingCount int
+	// holders maps a probed address to its Result.Holder.
+	holders map[address.Address]api.ID
 }
 
 // observation is the outcome of the last request about an announcement.
@@ -78,6 +80,7 @@ func NewPass(timers Timers, random io.Reader, force bool) *Pass {
 		force:        force,
 		observations: make(map[api.ID]observation),
 		probes:       make(map[address.Address]error),
+		holders:      make(map[address.Address]api.ID),
 		copies:       make(map[string]copyVisit),
 	}
 }
@@ -97,7 +100,7 @@ func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
 	case ActionSyncRecord:
 		p.applyRecordSync(a, result.Copies, now)
 	case ActionProbe:
-		p.probes[step.Login.Address] = result.Err
+		p.probes[step.Login.Address], p.holders[step.Login.Address] = result.Err, result.Holder
 	default:
 		p.applyStatus(a, step, result, now)
 	}
@@ -334,6 +337,9 @@ func (p *Pass) computeNextCheck(a *Account, entry account.Announcement, now time
 	switch {
 	case observed.err != nil:
 		return a.Progress.Failures[entry.ID].computeRetry(p.timers, now)
+	case entry.Holder != "" && observed.status.ReleaseIn > 0:
+		// The request itself releases what the device holds.
+		return observed.at.Add(min(time.Duration(observed.status.ReleaseIn), p.timers.MaxHold))
 	case observed.status.State == api.StateHeld:
 		releaseIn := min(time.Duration(observed.status.ReleaseIn), p.timers.MaxHold)
 		return observed.at.Add(releaseIn + maxRetryDelay)

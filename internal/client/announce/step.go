@@ -74,6 +74,8 @@ type Result struct {
 	Digest []byte
 	// Copies has one entry for each of Step.Hosts.
 	Copies []CopyResult
+	// Holder is this device, if ActionProbe has found a relay without an outbox.
+	Holder api.ID
 	// Status and Err are the return values of the [api.Client] method.
 	Status api.AnnouncementStatus
 	Err    error

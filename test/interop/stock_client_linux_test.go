@@ -1,0 +1,171 @@
+package interop
+
+import (
+	"bytes"
+	"context"
+	"net/mail"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/crashpoint"
+)
+
+func (u vostokUser) getStatus() client.Status {
+	u.t.Helper()
+	status, err := u.GetStatus(u.t.Context())
+	requireNoError(u.t, err)
+	return status
+}
+
+// importStockContacts gives the user count contacts on the stock relay.
+func (u vostokUser) importStockContacts(count int) (contacts []offlineContact) {
+	u.t.Helper()
+	var cards []byte
+	for range count {
+		contact := newOfflineContact(u.t, generateLogin(stockDomain).Address)
+		contacts, cards = append(contacts, contact), append(cards, contact.card...)
+	}
+	_, err := u.ImportContacts(bytes.NewReader(cards))
+	requireNoError(u.t, err)
+	return contacts
+}
+
+// countMessageIDs returns the number of distinct messages that contacts have
+// received, and the greatest number of copies in one mailbox.
+func (n mixedNetwork) countMessageIDs(contacts []offlineContact, expected []address.Address) (messageCount, maxCopyCount int) {
+	n.t.Helper()
+	n.waitUntilAllSettled()
+	messageIDs := make(map[string]bool)
+	for _, contact := range contacts {
+		messages := n.waitForStockMail(contact.Address, 1)
+		contact.requireOneUpdate(messages[:1], expected)
+		maxCopyCount = max(maxCopyCount, len(messages))
+		for _, raw := range messages {
+			message, err := mail.ReadMessage(bytes.NewReader(raw))
+			requireNoError(n.t, err)
+			messageIDs[message.Header.Get("Message-Id")] = true
+		}
+	}
+	return len(messageIDs), maxCopyCount
+}
+
+func TestClientMovesOffAStockRelayAndDrainsIt(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice, bob := newVostokUserOn(t, n.Network, stockDomain, "Alice"), newVostokUser(t, n.Network, 0, "Bob")
+	aliceFingerprint, bobFingerprint := bob.importCard(alice.exportCard()), alice.importCard(bob.exportCard())
+	alice.sendText(bobFingerprint, "from the stock relay")
+	bob.waitForTexts("from the stock relay")
+	bob.sendText(aliceFingerprint, "before the move")
+	n.waitUntilAllSettled()
+
+	moved := alice.moveNow(1)
+	bob.sendText(aliceFingerprint, "to the old address") // Bob has not fetched the update.
+	alice.waitForTexts("before the move", "to the old address")
+	if drains := alice.getStatus().Drains; len(drains) != 1 || drains[0].Forwarding || drains[0].EndsAt.IsZero() || drains[0].Problem != "" {
+		t.Errorf("drains are %+v, expected one without forwarding", drains)
+	}
+
+	bob.waitForAddresses(aliceFingerprint, moved.Address)
+	requireNoError(t, n.stock.Stop())
+	bob.sendText(aliceFingerprint, "to the new address")
+	alice.waitForTexts("before the move", "to the old address", "to the new address")
+}
+
+func TestDeviceHoldsABurstOnAStockRelay(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice, bob := newVostokUser(t, n.Network, 0, "Alice"), newDeltaChatUser(t, n.Network, 1, "Bob")
+	alice.importCard(bob.exportCard())
+	contactID, chatID := bob.importCard(alice.exportCard())
+	contacts := alice.importStockContacts(210)
+	n.Stop(0)
+
+	first, err := alice.Move(t.Context(), stockDomain, client.MoveOptions{})
+	requireNoError(t, err)
+	n.Clock().Jump(5 * time.Minute)
+	_, err = alice.AddAddress(t.Context(), stockDomain)
+	requireNoError(t, err)
+	n.Clock().Jump(4 * time.Minute)
+	last, err := alice.RemoveAddress(t.Context(), first.Address.String())
+	if err != nil || last.State != client.ChangeStateSaved || !strings.Contains(last.Problem, "must be online") {
+		t.Fatalf("result is %+v, error %v; the device must not be told that it may go offline", last, err)
+	}
+	n.Clock().Jump(8 * time.Minute)
+	requireNoError(t, alice.Sync(t.Context()))
+	if status := alice.getStatus(); status.WaitingFor != client.WaitDevice || status.ReleaseAt.IsZero() || status.Contacts.Pending != 211 {
+		t.Fatalf("status during the hold is %+v", status)
+	}
+
+	// Run has to wake itself for the release.
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- alice.Run(ctx) }()
+	n.Clock().Jump(3 * time.Minute)
+	n.WaitUntil("the change is served", func() bool { return alice.getStatus().State == client.ChangeStateServed })
+	cancel()
+	requireNoError(t, <-stopped)
+
+	if messageCount, maxCopyCount := n.countMessageIDs(contacts, last.Addresses); messageCount != 2 || maxCopyCount != 1 {
+		t.Errorf("%d messages with up to %d copies, expected 2 chunks and 1 copy", messageCount, maxCopyCount)
+	}
+	if status := alice.getStatus(); status.Contacts.Reached != 211 || status.ChunkCount != 2 || status.WaitingFor != "" {
+		t.Errorf("final status is %+v", status)
+	}
+	bob.waitForAddresses(contactID, last.Addresses...)
+	bob.sendText(chatID, "to the stock relay")
+	alice.waitForTexts("to the stock relay")
+}
+
+func TestVostokRelayIsPreferredAsOutbox(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice := newVostokUser(t, n.Network, 0, "Alice")
+	result, err := alice.AddAddress(t.Context(), stockDomain)
+	if status := alice.getStatus(); err != nil || result.State != client.ChangeStateQueued || status.OutboxRelay != n.Domain(0) {
+		t.Errorf("result %+v, status %+v, error %v", result, status, err)
+	}
+}
+
+// The test binary runs itself with these variables, as the process that crashes.
+const (
+	profileVariable = "INTEROP_CRASH_PROFILE"
+	networkVariable = "INTEROP_CRASH_NETWORK"
+)
+
+func TestCrashDuringAMoveToAStockRelayCostsNoSecondSet(t *testing.T) {
+	if directory := os.Getenv(profileVariable); directory != "" {
+		relays, err := client.LoadNetwork(os.Getenv(networkVariable))
+		requireNoError(t, err)
+		device, err := client.Open(directory, client.Options{Network: relays})
+		requireNoError(t, err)
+		_, err = device.Move(t.Context(), stockDomain, client.MoveOptions{Now: true})
+		t.Fatalf("the move passed the crash point, with error %v", err)
+	}
+	t.Parallel()
+	testName := t.Name()
+	// After a submission that was not recorded, the same message is sent again.
+	for point, expectedCopyCount := range map[string]int{"client.move.after-save": 1, "client.stock.after-release": 1, "client.stock.after-submit": 2} {
+		t.Run(point, func(t *testing.T) {
+			t.Parallel()
+			n := startMixedNetwork(t)
+			alice := newVostokUser(t, n.Network, 0, "Alice")
+			contacts := alice.importStockContacts(3)
+			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+testName+"$")
+			command.Env = append(os.Environ(), profileVariable+"="+alice.directory, networkVariable+"="+n.NetworkFile(), crashpoint.EnvironmentVariable+"="+point)
+			if output, _ := command.CombinedOutput(); !bytes.Contains(output, []byte(crashpoint.LogPrefix)) {
+				t.Fatalf("the process did not crash:\n%s", output)
+			}
+			requireNoError(t, alice.Sync(t.Context()))
+			requireNoError(t, alice.Sync(t.Context()))
+			if messageCount, copyCount := n.countMessageIDs(contacts, alice.getStatus().Addresses); messageCount != 1 || copyCount != expectedCopyCount {
+				t.Errorf("%d messages with %d copies, expected 1 with %d", messageCount, copyCount, expectedCopyCount)
+			}
+		})
+	}
+}
