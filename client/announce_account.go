@@ -31,6 +31,7 @@ type storedAccount struct {
 	version                       uint32
 	mailboxes                     []announce.Mailbox
 	stage                         announce.Stage
+	devices                       []account.Device
 }
 
 func loadAccount(tx *store.Tx) (*storedAccount, error) {
@@ -50,6 +51,7 @@ func loadAccount(tx *store.Tx) (*storedAccount, error) {
 	}
 	stored.version, stored.mailboxes = stored.State.Version(), stored.ListMailboxes()
 	stored.stage, _ = announce.FindCarrier(stored.State)
+	stored.devices = slices.Clone(stored.State.Devices)
 	return &stored, nil
 }
 
@@ -66,6 +68,9 @@ func (c *Client) saveAccount(tx *store.Tx, stored *storedAccount) error {
 	}
 	if err := putChangedState(tx, progressStateName, stored.encodedProgress, encodedProgress); err != nil {
 		return err
+	}
+	if !slices.Equal(stored.State.Devices, stored.devices) {
+		tx.NotifyWatcher()
 	}
 	version := stored.State.Version()
 	if version != stored.version || !slices.Equal(stored.ListMailboxes(), stored.mailboxes) {

@@ -75,8 +75,8 @@ func BenchmarkLargeProfile(b *testing.B) {
 	for name, call := range map[string]func(*Client) (any, error){
 		"ListContacts": func(c *Client) (any, error) { return c.ListContacts() },
 		"FindContact":  func(c *Client) (any, error) { return c.FindContact("user4999") },
-		"QueueMessage": func(c *Client) (any, error) {
-			return c.QueueMessage(b.Context(), users[1].Identity.Fingerprint(), "text")
+		"QueueDraft": func(c *Client) (any, error) {
+			return c.QueueDraft(b.Context(), Draft{Contact: users[1].Identity.Fingerprint(), Text: "text"})
 		},
 		"ListAllMessages": func(c *Client) (any, error) { return c.ListMessages(MessageQuery{IncomingOnly: true}) },
 		"ListOneChat":     func(c *Client) (any, error) { return c.ListMessages(MessageQuery{Contact: fingerprint}) },

@@ -189,7 +189,7 @@ func TestRunTakesUpWorkOfAnotherProcess(t *testing.T) {
 	if err := alice.openSameProfile().Run(t.Context()); !errors.Is(err, ErrAlreadyRunning) {
 		t.Errorf("second Run returned %v", err)
 	}
-	_, err := alice.openSameProfile().QueueMessage(t.Context(), bob.Fingerprint(), "1")
+	_, err := alice.openSameProfile().QueueDraft(t.Context(), Draft{Contact: bob.Fingerprint(), Text: "1"})
 	requireNoError(t, err)
 	bob.waitForInbox("1")
 

@@ -102,6 +102,7 @@ func (c *Client) ImportContacts(reader io.Reader) (ImportResult, error) {
 	result := ImportResult{Rejected: cardErrors}
 	now := c.clock.Now()
 	err = c.store.Update(context.Background(), func(tx *store.Tx) error {
+		var fingerprints []Fingerprint
 		for _, card := range cards {
 			if card.Certificate.Fingerprint() == c.Fingerprint() {
 				result.Rejected = append(result.Rejected, fmt.Errorf("card %q holds this profile's own key", card.Name))
@@ -111,14 +112,19 @@ func (c *Client) ImportContacts(reader io.Reader) (ImportResult, error) {
 			if seenAt.IsZero() || seenAt.After(now) {
 				seenAt = now
 			}
-			contact, err := c.mergeCertificate(tx, card.Certificate, SourceVCard,
-				&introduction{name: card.Name, replacesName: true, address: card.Address, seenAt: seenAt})
+			contact, err := c.mergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
+				if name := normalizeName(card.Name); name != "" && name != contact.Name {
+					c.setName(contact, name)
+				}
+				recordSighting(contact, card.Address, seenAt)
+			})
 			if err != nil {
 				return err
 			}
 			result.Contacts = append(result.Contacts, newContact(contact))
+			fingerprints = append(fingerprints, contact.Fingerprint)
 		}
-		return nil
+		return c.queueContactChanges(tx, fingerprints...)
 	})
 	if err != nil {
 		return ImportResult{}, err
@@ -217,17 +223,17 @@ func newContactMatcher(query string) func(store.Contact) bool {
 // Block discards the contact's future messages and leaves the contact out of the
 // user's announcements. The contact's own relay list is still followed.
 func (c *Client) Block(fingerprint Fingerprint) error {
-	return c.editContact(fingerprint, func(contact *store.Contact) { contact.Blocked = true })
+	return c.editContact(fingerprint, func(contact *store.Contact) { c.setBlocked(contact, true) })
 }
 
 // Unblock reverses Block. Messages that were discarded meanwhile stay lost.
 func (c *Client) Unblock(fingerprint Fingerprint) error {
-	return c.editContact(fingerprint, func(contact *store.Contact) { contact.Blocked = false })
+	return c.editContact(fingerprint, func(contact *store.Contact) { c.setBlocked(contact, false) })
 }
 
 // RenameContact sets the name of a contact.
 func (c *Client) RenameContact(fingerprint Fingerprint, name string) error {
-	return c.editContact(fingerprint, func(contact *store.Contact) { contact.Name = normalizeName(name) })
+	return c.editContact(fingerprint, func(contact *store.Contact) { c.setName(contact, normalizeName(name)) })
 }
 
 func (c *Client) editContact(fingerprint Fingerprint, edit func(*store.Contact)) error {
@@ -237,8 +243,23 @@ func (c *Client) editContact(fingerprint Fingerprint, edit func(*store.Contact))
 			return err
 		}
 		edit(&contact)
-		// A held announcement may have to add or drop this recipient.
-		tx.NotifyWatcher()
-		return tx.PutContact(contact)
+		if err := tx.PutContact(contact); err != nil {
+			return err
+		}
+		return c.queueContactChanges(tx, fingerprint)
 	})
+}
+
+func (c *Client) setBlocked(contact *store.Contact, blocked bool) {
+	contact.Blocked, contact.BlockRevision = blocked, c.computeNextRevision(contact.BlockRevision)
+}
+
+func (c *Client) setName(contact *store.Contact, name string) {
+	contact.Name, contact.NameRevision = name, c.computeNextRevision(contact.NameRevision)
+}
+
+// computeNextRevision makes an edit win over the one that it replaces whatever
+// the clocks say, and over a concurrent one if it is later.
+func (c *Client) computeNextRevision(previous int64) int64 {
+	return max(previous+1, c.clock.Now().UnixMilli())
 }

@@ -71,15 +71,15 @@ func TestFindContact(t *testing.T) {
 	}
 }
 
-func TestQueueMessageRefusesInvalidInput(t *testing.T) {
+func TestQueueDraftRefusesInvalidInput(t *testing.T) {
 	peer := certtest.NewUser(t, "peer@relay.test")
 	d := newOfflineDevice(t, peer)
 	for expected, text := range map[string]string{"empty": " \n", "UTF-8": "\xff", "limit": strings.Repeat("x", MaxTextSize+1)} {
-		if _, err := d.QueueMessage(t.Context(), peer.Identity.Fingerprint(), text); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := d.QueueDraft(t.Context(), Draft{Contact: peer.Identity.Fingerprint(), Text: text}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
 	}
-	if _, err := d.QueueMessage(t.Context(), "unknown", "text"); !errors.Is(err, ErrContactNotFound) {
+	if _, err := d.QueueDraft(t.Context(), Draft{Contact: "unknown", Text: "text"}); !errors.Is(err, ErrContactNotFound) {
 		t.Errorf("unknown contact: %v", err)
 	}
 }

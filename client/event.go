@@ -27,18 +27,21 @@ type MessageStored struct {
 	Mailbox Address
 }
 
+// MessageSynced is the event for a message that the user sent on another device.
+type MessageSynced struct{ Message Message }
+
 // MessageQueued is the event for an outgoing message that Send has saved.
 type MessageQueued struct{ Message Message }
 
 // MessageSubmitted is the event for an outgoing message that the user's relay
-// has accepted.
+// has accepted. It recurs when an undelivered message is sent again.
 type MessageSubmitted struct {
 	Message    Message
 	Recipients []Address
 }
 
-// MessageFailed is the event for an outgoing message that will not be
-// delivered. Message.Failure says why.
+// MessageFailed is the event for an outgoing message that every address of its
+// recipients has refused. Message.Failure says why.
 type MessageFailed struct{ Message Message }
 
 // ContactUpdated is the event for a new contact, and for a contact whose
@@ -59,6 +62,7 @@ const (
 	SourceChat   CertificateSource = "chat"
 	SourceGossip CertificateSource = "gossip"
 	SourceVCard  CertificateSource = "vcard"
+	SourceDevice CertificateSource = "device"
 	SourceLookup CertificateSource = "lookup"
 )
 
@@ -68,6 +72,7 @@ type MailboxOnline struct{ Mailbox Address }
 
 func (MessageFetched) isEvent()   {}
 func (MessageStored) isEvent()    {}
+func (MessageSynced) isEvent()    {}
 func (MessageQueued) isEvent()    {}
 func (MessageSubmitted) isEvent() {}
 func (MessageFailed) isEvent()    {}

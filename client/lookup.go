@@ -96,7 +96,10 @@ func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
 		}
 	}
 
-	failingChats := make(map[Fingerprint]time.Time)
+	failingChats, err := readProfile(c, (*store.Tx).ListFailingContacts)
+	if err != nil {
+		return time.Time{}, err
+	}
 	// Contacts whose newer list is known already need no lookup.
 	redirectErr := r.redirectUpdates(ctx)
 	due, _ := r.tracker.PlanLookups(failingChats, r.delay, c.clock.Now())

@@ -27,6 +27,10 @@ const (
 	presenceInterval = 24 * time.Hour
 )
 
+// closingTimeout is how long the last fetch of a mailbox is retried after the end
+// of its drain.
+const closingTimeout = 30 * 24 * time.Hour
+
 // drainingBackoff replaces retryBackoff for a draining mailbox, whose relay may
 // be gone for good.
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
@@ -39,10 +43,33 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox) error {
 		session.Close()
 	}
 	if err != nil {
-		return fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err)
+		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
 	}
 	_, err = c.acknowledgeMail(ctx, mailbox, 0)
+	if mailbox.Closing {
+		// Without the acknowledgement, the relay only keeps the mail longer.
+		err = errors.Join(err, c.store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteClosingMailbox(mailbox.Address) }))
+	}
 	return err
+}
+
+// recordFetchFailure takes a draining mailbox that cannot be read as a sign that
+// its relay is lost, together with the mail in its queue.
+func (c *Client) recordFetchFailure(ctx context.Context, mailbox store.Mailbox, cause error) error {
+	if !mailbox.Draining || ctx.Err() != nil {
+		return nil
+	}
+	return c.store.Update(ctx, func(tx *store.Tx) error {
+		if err := tx.RequeueSubmissions(mailbox.Address, lostSubmissionWindow); err != nil || !mailbox.Closing {
+			return err
+		}
+		now := c.clock.Now()
+		since, err := tx.RecordClosingFailure(mailbox.Address, now)
+		if err != nil || (now.Sub(since) < closingTimeout && !errors.Is(cause, fetch.ErrLoginRefused)) {
+			return err
+		}
+		return tx.DeleteClosingMailbox(mailbox.Address)
+	})
 }
 
 // followMailbox stores the mail of mailbox as it arrives, until ctx ends.
@@ -50,6 +77,16 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 	backoff := retryBackoff
 	if mailbox.Draining {
 		backoff = drainingBackoff
+	}
+
+	if mailbox.Closing {
+		closer := c.newTask("fetch closing mailbox", func(ctx context.Context) (time.Time, error) {
+			return time.Time{}, c.syncMailbox(ctx, mailbox)
+		})
+		closer.backoff = backoff
+		closer.wake()
+		closer.run(ctx)
+		return
 	}
 
 	var unacknowledgedSize atomic.Int64
@@ -76,6 +113,8 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 		})
 		if fetchCount > 0 {
 			failureCount = 0
+		} else {
+			err = errors.Join(err, c.recordFetchFailure(ctx, mailbox, err))
 		}
 		c.logFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", mailbox.Address.Domain(), err))
 		if c.clock.Sleep(ctx, backoff.Delay(failureCount)) != nil {
@@ -135,15 +174,11 @@ func getLastStoredUID(tx *store.Tx, owner Address, uidValidity uint32) (uint32, 
 
 // acknowledgeMail reports the cursor of mailbox to its relay, if the cursor has
 // moved and the last report is at least interval old, or if that report is
-// presenceInterval old. It returns when the next report is due.
+// presenceInterval old. It returns when the next report is due. The caller has
+// read the mailbox to its end.
 func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, interval time.Duration) (time.Time, error) {
-	var progress store.MailboxProgress
-	var found bool
-	err := c.store.View(ctx, func(tx *store.Tx) (err error) {
-		progress, found, err = tx.GetMailboxProgress(mailbox.Address)
-		return err
-	})
-	if err != nil || !found {
+	progress, err := c.applyDeviceLinks(ctx, mailbox)
+	if err != nil || progress == nil {
 		return time.Time{}, err
 	}
 	if progress.Stored == progress.Acknowledged {
@@ -154,16 +189,28 @@ func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, int
 	if age := now.Sub(progress.AcknowledgedAt); age >= 0 && age < interval {
 		return progress.AcknowledgedAt.Add(interval), nil
 	}
-
-	requestContext, cancel := context.WithTimeout(ctx, apiTimeout)
-	defer cancel()
-	err = c.api.PutDevice(requestContext, getCredentials(mailbox), c.deviceID, api.DeviceCursor(progress.Stored))
-	// A stock relay has no API, and expires mail by age.
-	if err != nil && !errors.Is(err, api.ErrUnsupported) {
+	err = callDeviceAPI(ctx, func(ctx context.Context) error {
+		return c.api.PutDevice(ctx, getCredentials(mailbox), c.deviceID, api.DeviceCursor(progress.Stored))
+	})
+	if err != nil {
 		return time.Time{}, fmt.Errorf("acknowledge mail on %s: %w", mailbox.Address.Domain(), err)
 	}
 	crashpoint.Reach("client.fetch.after-acknowledge")
 	return now.Add(presenceInterval), c.store.Update(ctx, func(tx *store.Tx) error {
+		if err := tx.DeleteOldDeliveries(mailbox.Address, now.Add(-deliveryLifetime)); err != nil {
+			return err
+		}
 		return tx.SetAcknowledgedCursor(mailbox.Address, progress.Stored, now)
 	})
+}
+
+// callDeviceAPI runs a request about devices. A stock relay has no such API and
+// expires mail by age, so it needs none.
+func callDeviceAPI(ctx context.Context, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, apiTimeout)
+	defer cancel()
+	if err := request(ctx); !errors.Is(err, api.ErrUnsupported) {
+		return err
+	}
+	return nil
 }

@@ -12,25 +12,14 @@ import (
 // maxFormerAddresses bounds the addresses that FindContact remembers per contact.
 const maxFormerAddresses = 10
 
-// introduction is what a vCard or a signed chat message says about its key's
-// holder, besides the certificate.
-type introduction struct {
-	name string
-	// replacesName is true if name may replace a name that the contact has.
-	replacesName bool
-	// address is used only while the certificate has no relay list.
-	address Address
-	seenAt  time.Time
-}
-
 // mergeCertificate is the only path by which a verified certificate enters the
 // profile, whatever its source.
 //
-// With an introduction, the holder becomes a contact and counts as seen. Without
-// one, as for updates and gossip, neither happens: the certificate of a stranger
-// is only cached, so that it wins over an older vCard that is imported later.
-// The result is the zero Contact in that case.
-func (c *Client) mergeCertificate(tx *store.Tx, incoming *cert.Certificate, source CertificateSource, introduced *introduction) (store.Contact, error) {
+// With an edit function, the holder becomes a contact, and edit sets what else
+// the source says about them. Without one, as for updates and gossip, the
+// certificate of a stranger is only cached, so that it wins over an older vCard
+// that is imported later. The result is the zero Contact in that case.
+func (c *Client) mergeCertificate(tx *store.Tx, incoming *cert.Certificate, source CertificateSource, edit func(*store.Contact)) (store.Contact, error) {
 	fingerprint := incoming.Fingerprint()
 	if fingerprint == c.Fingerprint() {
 		return store.Contact{}, nil
@@ -59,9 +48,9 @@ func (c *Client) mergeCertificate(tx *store.Tx, incoming *cert.Certificate, sour
 	}
 
 	switch {
-	case introduced == nil && !changed:
+	case edit == nil && !changed:
 		return contact, nil
-	case introduced == nil && !isContact:
+	case edit == nil && !isContact:
 		return contact, tx.PutCachedCertificate(fingerprint, merged.Bytes())
 	case !isContact && stored != nil:
 		if err := tx.DeleteCachedCertificate(fingerprint); err != nil {
@@ -71,25 +60,38 @@ func (c *Client) mergeCertificate(tx *store.Tx, incoming *cert.Certificate, sour
 
 	previous := contact
 	setCertificate(&contact, merged)
-	if introduced != nil {
-		introduced.applyTo(&contact, merged)
+	if edit != nil {
+		edit(&contact)
 	}
-	if changed || !slices.Equal(previous.Addresses, contact.Addresses) {
-		c.emitOnCommit(tx, ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
+	if err := tx.PutContact(contact); err != nil {
+		return contact, err
 	}
-	return contact, tx.PutContact(contact)
+	if isContact && !changed && slices.Equal(previous.Addresses, contact.Addresses) {
+		return contact, nil
+	}
+	c.emitOnCommit(tx, ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
+	// An undelivered update for the contact may have to be redirected.
+	tx.NotifyWatcher()
+	if source == SourceLookup {
+		if err := c.queueContactChanges(tx, fingerprint); err != nil {
+			return contact, err
+		}
+	}
+	if !isContact {
+		return contact, nil
+	}
+	return contact, c.requeueUndelivered(tx, fingerprint)
 }
 
-func (i *introduction) applyTo(contact *store.Contact, certificate *cert.Certificate) {
-	if name := normalizeName(i.name); name != "" && (i.replacesName || contact.Name == "") {
-		contact.Name = name
-	}
-	isLatest := !i.seenAt.Before(contact.LastSeen)
+// recordSighting advances LastSeen. A contact without a relay list is reached at
+// the address of the latest sighting.
+func recordSighting(contact *store.Contact, seenAddress Address, seenAt time.Time) {
+	isLatest := !seenAt.Before(contact.LastSeen)
 	if isLatest {
-		contact.LastSeen = i.seenAt
+		contact.LastSeen = seenAt
 	}
-	if len(certificate.RelayList().Addresses) == 0 && i.address != "" && (isLatest || len(contact.Addresses) == 0) {
-		setAddresses(contact, []Address{i.address})
+	if contact.Version == 0 && seenAddress != "" && (isLatest || len(contact.Addresses) == 0) {
+		setAddresses(contact, []Address{seenAddress})
 	}
 }
 

@@ -1,10 +1,15 @@
 package client
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"example.org/vostok/internal/client/store"
 )
+
+// ErrMessageNotFound means that no message has the given ID.
+var ErrMessageNotFound = errors.New("no such message")
 
 // MessageState is the stage of a chat message.
 type MessageState = store.MessageState
@@ -18,7 +23,8 @@ const (
 	MessageStateQueued = store.MessageQueued
 	// MessageStateSubmitted means that the user's relay has accepted it.
 	MessageStateSubmitted = store.MessageSubmitted
-	// MessageStateFailed means that no further attempt is made.
+	// MessageStateFailed means that every known address has refused it. It is
+	// queued again if the recipient turns out to have another.
 	MessageStateFailed = store.MessageFailed
 )
 
@@ -29,15 +35,19 @@ type Message struct {
 	// MessageID is chosen by the sender, and is the same on every device.
 	MessageID string `json:"message_id"`
 	// Contact is the verified sender of an incoming message, and the recipient
-	// of an outgoing one.
-	Contact  Fingerprint `json:"contact"`
-	Outgoing bool        `json:"outgoing"`
+	// of an outgoing one. It is empty for an outgoing group message.
+	Contact Fingerprint `json:"contact"`
+	// Group is the ID of the message's group, or empty in a one-to-one chat.
+	Group    string `json:"group,omitempty"`
+	Outgoing bool   `json:"outgoing"`
 	// From is the address that the sender used. It is empty until an outgoing
 	// message is submitted.
 	From Address `json:"from,omitempty"`
 	// Text of an incoming message is untrusted, and may hold control characters.
-	Text  string       `json:"text"`
-	State MessageState `json:"state"`
+	Text string `json:"text"`
+	// Attachments describes the files. ReadAttachment returns their content.
+	Attachments []Attachment `json:"attachments,omitempty"`
+	State       MessageState `json:"state"`
 	// Failure is the reason for MessageStateFailed.
 	Failure string `json:"failure,omitempty"`
 	// SentAt is by the sender's clock, StoredAt by this device's.
@@ -47,23 +57,27 @@ type Message struct {
 
 func newMessage(row store.Message) Message {
 	return Message{
-		ID:        row.ID,
-		MessageID: row.MessageID,
-		Contact:   row.Contact,
-		Outgoing:  row.Outgoing,
-		From:      row.From,
-		Text:      row.Text,
-		State:     row.State,
-		Failure:   row.Failure,
-		SentAt:    row.SentAt,
-		StoredAt:  row.StoredAt,
+		ID:          row.ID,
+		MessageID:   row.MessageID,
+		Contact:     row.Contact,
+		Group:       row.Group,
+		Attachments: row.Details.Attachments,
+		Outgoing:    row.Outgoing,
+		From:        row.From,
+		Text:        row.Text,
+		State:       row.State,
+		Failure:     row.Failure,
+		SentAt:      row.SentAt,
+		StoredAt:    row.StoredAt,
 	}
 }
 
 // MessageQuery selects messages. The zero value selects all.
 type MessageQuery struct {
-	// Contact, if not empty, selects the messages from and to one contact.
+	// Contact, if not empty, selects the one-to-one chat with a contact.
 	Contact Fingerprint
+	// Group, if not empty, selects the messages of a group.
+	Group string
 	// IncomingOnly leaves out the user's own messages.
 	IncomingOnly bool
 	// AfterID selects the messages with a greater ID.
@@ -85,4 +99,18 @@ func (c *Client) ListMessages(query MessageQuery) ([]Message, error) {
 		messages[index] = newMessage(row)
 	}
 	return messages, nil
+}
+
+// GetMessage returns the message with the given ID, or ErrMessageNotFound.
+func (c *Client) GetMessage(id int64) (Message, error) {
+	row, err := readProfile(c, func(tx *store.Tx) (store.Message, error) { return requireMessage(tx, id) })
+	return newMessage(row), err
+}
+
+func requireMessage(tx *store.Tx, id int64) (store.Message, error) {
+	message, found, err := tx.GetMessage(id)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: %d", ErrMessageNotFound, id)
+	}
+	return message, err
 }

@@ -50,9 +50,7 @@ func Create(ctx context.Context, directory, relay string, options Options) (*Cli
 	if err != nil {
 		return nil, err
 	}
-	if existing, err := store.Open(directory); err == nil {
-		return nil, errors.Join(fmt.Errorf("%w in %s", ErrProfileExists, directory), existing.Close())
-	} else if !errors.Is(err, ErrNoProfile) {
+	if err := store.CheckNoProfile(directory); err != nil {
 		return nil, err
 	}
 
@@ -93,17 +91,21 @@ func Create(ctx context.Context, directory, relay string, options Options) (*Cli
 // with what fill writes, and sets c.store.
 func (c *Client) createProfile(ctx context.Context, directory string, fill func(*store.Tx) error) (err error) {
 	c.name = normalizeName(c.options.Name)
-	encoded, err := json.Marshal(profileState{Identity: c.identity.Marshal(), DeviceID: c.deviceID, Name: c.name})
-	if err != nil {
-		return err
-	}
 	c.store, err = store.Create(ctx, directory, func(tx *store.Tx) error {
-		if err := tx.PutState(profileStateName, store.State{Format: profileStateFormat, Value: encoded}); err != nil {
+		if err := c.saveProfile(tx); err != nil {
 			return err
 		}
 		return fill(tx)
 	})
 	return err
+}
+
+func (c *Client) saveProfile(tx *store.Tx) error {
+	encoded, err := json.Marshal(profileState{Identity: c.identity.Marshal(), DeviceID: c.deviceID, Name: c.name})
+	if err != nil {
+		return err
+	}
+	return tx.PutState(profileStateName, store.State{Format: profileStateFormat, Value: encoded})
 }
 
 // Open opens the profile in directory, without using the network.

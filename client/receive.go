@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net/mail"
+	"strings"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/dsn"
 	"example.org/vostok/internal/parallel"
 	"example.org/vostok/internal/pgpmime"
 )
@@ -27,8 +29,11 @@ type incomingMail struct {
 	fetch.Message
 	// outerID is the cleartext Message-ID.
 	outerID string
-	// received is nil if err is set, and for the receipt of an announcement.
+	// received is nil if err is set, for a report, and for the receipt of an
+	// announcement.
 	received *pgpmime.Received
+	// report is set for a delivery status notification.
+	report *dsn.Report
 	// err says why the mail is unusable. It never depends on the network or the
 	// disk, so reading the mail again would not help.
 	err error
@@ -47,6 +52,10 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity 
 		if err != nil {
 			return err
 		}
+		needsCopies, err := c.isCopyRequired(tx, mailbox)
+		if err != nil {
+			return err
+		}
 		for index := range mails {
 			incoming := &mails[index]
 			if incoming.UID <= lastUID {
@@ -61,6 +70,10 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity 
 			}
 			if incoming.err != nil {
 				c.logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.err)
+			} else if needsCopies && incoming.report == nil {
+				if err := tx.QueueMailCopy(incoming.Raw); err != nil {
+					return err
+				}
 			}
 		}
 		return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: lastUID})
@@ -84,6 +97,11 @@ func (c *Client) decodeMail(message fetch.Message) incomingMail {
 	if _, _, isReceipt := api.ParseReceiptID(incoming.outerID); !isReceipt {
 		incoming.received, incoming.err = pgpmime.Decrypt(c.identity, message.Raw, nil)
 	}
+	if errors.Is(incoming.err, pgpmime.ErrNotEncrypted) {
+		if report, err := dsn.Parse(message.Raw); err == nil {
+			incoming.report, incoming.err = &report, nil
+		}
+	}
 	return incoming
 }
 
@@ -92,6 +110,9 @@ func (c *Client) decodeMail(message fetch.Message) incomingMail {
 func (c *Client) applyMail(tx *store.Tx, mailbox Address, incoming *incomingMail) error {
 	if incoming.err != nil {
 		return nil
+	}
+	if incoming.report != nil {
+		return c.applyReport(tx, *incoming.report)
 	}
 	if incoming.received == nil {
 		_, err := c.applyReceipt(tx, incoming.outerID)
@@ -135,21 +156,57 @@ func (c *Client) verifyWithStoredKeys(tx *store.Tx, incoming *incomingMail) (err
 	return err
 }
 
+// applyChat stores the effects of a message with a verified sender.
 func (c *Client) applyChat(tx *store.Tx, mailbox Address, incoming *incomingMail) error {
 	received := incoming.received
 	sender := received.Sender.Fingerprint()
-	if sender == c.Fingerprint() {
-		return nil
+	isOwn := sender == c.Fingerprint()
+	if isOwn && received.Headers[headerContactSync] != "" {
+		return c.applyContactSync(tx, incoming)
+	}
+	for _, gossip := range received.Gossip {
+		if _, err := c.mergeCertificate(tx, gossip.Certificate, SourceGossip, nil); err != nil {
+			return err
+		}
 	}
 	contact, _, err := tx.GetContact(sender)
 	if err != nil {
 		return err
 	}
+	var row store.Message
+	if !contact.Blocked {
+		if row, err = c.storeReceivedMessage(tx, received); err != nil {
+			return err
+		}
+	}
+	if row.ID == 0 {
+		// A replay or a blocked message does not show that its sender is active.
+		_, err := c.mergeCertificate(tx, received.Sender, SourceChat, nil)
+		return err
+	}
+	if isOwn {
+		c.emitOnCommit(tx, MessageSynced{Message: newMessage(row)})
+		return nil
+	}
+	_, err = c.mergeCertificate(tx, received.Sender, SourceChat, func(contact *store.Contact) {
+		if contact.Name == "" && contact.NameRevision == 0 {
+			contact.Name = normalizeName(received.FromName)
+		}
+		recordSighting(contact, received.From, row.StoredAt)
+	})
+	if err != nil {
+		return err
+	}
+	c.emitOnCommit(tx, MessageStored{Message: newMessage(row), Mailbox: mailbox})
+	return nil
+}
 
-	// Only a message that is new and not blocked shows that its sender is active.
-	var introduced *introduction
-	row := store.Message{
-		Contact:   sender,
+// storeReceivedMessage stores a message from a contact or from another of the
+// user's devices. The result has ID 0 for a duplicate, and for a message without
+// content.
+func (c *Client) storeReceivedMessage(tx *store.Tx, received *pgpmime.Received) (row store.Message, err error) {
+	row = store.Message{
+		Contact:   received.Sender.Fingerprint(),
 		MessageID: received.MessageID,
 		State:     store.MessageReceived,
 		From:      received.From,
@@ -157,28 +214,28 @@ func (c *Client) applyChat(tx *store.Tx, mailbox Address, incoming *incomingMail
 		StoredAt:  c.clock.Now(),
 		Text:      received.Text,
 	}
+	if row.Group, err = c.applyGroupHeaders(tx, received); err != nil {
+		return row, err
+	}
+	if row.Contact == c.Fingerprint() {
+		row.Outgoing, row.State, row.Contact = true, store.MessageSubmitted, ""
+		if row.Group == "" {
+			if row.Contact, err = cert.ParseFingerprint(received.Headers[headerRecipient]); err != nil {
+				return row, nil // Another program that holds the user's key wrote it.
+			}
+		}
+	}
+	if strings.TrimSpace(row.Text) == "" && len(received.Attachments) == 0 {
+		return row, nil
+	}
 	if row.MessageID == "" {
-		row.MessageID = fmt.Sprintf("%x@content", sha256.Sum256(fmt.Appendf(nil, "%d %s", row.SentAt.Unix(), row.Text)))
-	}
-	if !contact.Blocked {
-		var inserted bool
-		if row.ID, inserted, err = tx.InsertMessage(row); err != nil {
-			return err
+		digest := sha256.New()
+		fmt.Fprintf(digest, "%d %s %q", row.SentAt.Unix(), row.Group, row.Text)
+		for _, attachment := range received.Attachments {
+			digest.Write(attachment.Data)
 		}
-		if inserted {
-			introduced = &introduction{name: received.FromName, address: received.From, seenAt: row.StoredAt}
-		}
+		row.MessageID = fmt.Sprintf("%x@content", digest.Sum(nil))
 	}
-	if _, err := c.mergeCertificate(tx, received.Sender, SourceChat, introduced); err != nil {
-		return err
-	}
-	for _, gossip := range received.Gossip {
-		if _, err := c.mergeCertificate(tx, gossip.Certificate, SourceGossip, nil); err != nil {
-			return err
-		}
-	}
-	if introduced != nil {
-		c.emitOnCommit(tx, MessageStored{Message: newMessage(row), Mailbox: mailbox})
-	}
-	return nil
+	err = insertMessage(tx, &row, received.Attachments)
+	return row, err
 }

@@ -214,8 +214,8 @@ func TestBlockingDiscardsMessagesButMergesRelayList(t *testing.T) {
 	requireNoError(t, d.Block(fingerprint))
 	moved := peer.Certify(t, certtest.InitialVersion+1, "peer@new.test")
 	d.receiveMail(d.buildChat(peer, moved, pgpmime.Message{Text: "blocked"}))
-	if _, err := d.QueueMessage(t.Context(), fingerprint, "reply"); !errors.Is(err, ErrContactBlocked) {
-		t.Errorf("QueueMessage returned %v", err)
+	if _, err := d.QueueDraft(t.Context(), Draft{Contact: fingerprint, Text: "reply"}); !errors.Is(err, ErrContactBlocked) {
+		t.Errorf("QueueDraft returned %v", err)
 	}
 	requireNoError(t, d.Unblock(fingerprint))
 	d.receiveMail(d.buildChat(peer, peer.Certificate, pgpmime.Message{Text: "unblocked"}))

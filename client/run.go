@@ -21,39 +21,55 @@ var retryBackoff = clock.Backoff{Initial: time.Second, Max: time.Minute}
 // change and submits queued messages. A failure in one part stops no other, and
 // what failed stays pending. The relay of a draining address may be gone for
 // good, so a failure to fetch from it is only logged.
+//
+// On a device that another has removed, Sync and Run return ErrDeviceRemoved.
 func (c *Client) Sync(ctx context.Context) error {
-	var (
-		background    sync.WaitGroup
-		fetchErrors   []error
-		seenMailboxes []store.Mailbox
-	)
-	fetchNewMailboxes := func() {
+	var background sync.WaitGroup
+	defer background.Wait()
+	fetchErrors := make(map[store.Mailbox]*error)
+	// fetchNewMailboxes waits only for the current ones.
+	fetchNewMailboxes := func() ([]store.Mailbox, error) {
 		mailboxes, err := readProfile(c, (*store.Tx).ListMailboxes)
-		results := make([]error, len(mailboxes))
 		var foreground sync.WaitGroup
-		for index, mailbox := range mailboxes {
-			if slices.Contains(seenMailboxes, mailbox) {
+		for _, mailbox := range mailboxes {
+			if fetchErrors[mailbox] != nil {
 				continue
 			}
-			seenMailboxes = append(seenMailboxes, mailbox)
+			workers, fetchErr := &foreground, new(error)
 			if mailbox.Draining {
-				background.Go(func() { c.logFailure(ctx, "fetch draining mailbox", c.syncMailbox(ctx, mailbox)) })
-			} else {
-				foreground.Go(func() { results[index] = c.syncMailbox(ctx, mailbox) })
+				workers = &background
 			}
+			fetchErrors[mailbox] = fetchErr
+			workers.Go(func() { *fetchErr = c.syncMailbox(ctx, mailbox) })
 		}
 		foreground.Wait()
-		fetchErrors = append(fetchErrors, err, errors.Join(results...))
+		return mailboxes, err
 	}
 
 	// Fetching comes first, because it brings the contacts' newest addresses.
-	fetchNewMailboxes()
+	initial, err := fetchNewMailboxes()
+	if err != nil {
+		return err
+	}
 	var submitErr error
-	background.Go(func() { submitErr = c.submitQueuedMessages(ctx) })
+	background.Go(func() { submitErr = c.submitOutgoing(ctx) })
 	reconcileErr := c.reconcileAccount(ctx)
-	fetchNewMailboxes()
+	final, listErr := fetchNewMailboxes()
 	background.Wait()
-	return errors.Join(errors.Join(fetchErrors...), reconcileErr, submitErr)
+	// The steps above may have queued more, or found a relay that works.
+	if submitErr == nil || !slices.Equal(initial, final) {
+		submitErr = c.submitOutgoing(ctx)
+	}
+
+	syncErrors := []error{c.checkDeviceLinked(ctx), reconcileErr, listErr, submitErr, ctx.Err()}
+	for _, mailbox := range final {
+		if mailbox.Draining {
+			c.logFailure(ctx, "fetch draining mailbox", *fetchErrors[mailbox])
+		} else {
+			syncErrors = append(syncErrors, *fetchErrors[mailbox])
+		}
+	}
+	return errors.Join(syncErrors...)
 }
 
 // Run does the work of Sync continuously, until ctx ends, and then returns nil.
@@ -67,7 +83,7 @@ func (c *Client) Run(ctx context.Context) error {
 
 	tasks := []*task{
 		c.newTask("submit messages", func(ctx context.Context) (time.Time, error) {
-			return time.Time{}, c.submitQueuedMessages(ctx)
+			return time.Time{}, c.submitOutgoing(ctx)
 		}),
 	}
 	tasks = append(tasks, c.newAccountTasks(&workers)...)
@@ -77,6 +93,9 @@ func (c *Client) Run(ctx context.Context) error {
 
 	followers := make(map[store.Mailbox]context.CancelFunc)
 	err := c.store.Watch(ctx, func() error {
+		if err := c.checkDeviceLinked(ctx); err != nil {
+			return err
+		}
 		mailboxes, err := readProfile(c, (*store.Tx).ListMailboxes)
 		if err != nil {
 			return err

@@ -22,6 +22,8 @@ type SeedProfile struct {
 	RecordRelays []string
 	// DeviceID is random if empty.
 	DeviceID api.ID
+	// Siblings are the IDs of the user's other devices.
+	Siblings []api.ID
 	Contacts []SeedContact
 }
 
@@ -59,7 +61,10 @@ func Seed(directory string, profile SeedProfile, options Options) (*Client, erro
 				return err
 			}
 		}
-		return c.initializeAccount(tx, mailboxes, profile.RecordRelays, profile.Version)
+		if err := c.initializeAccount(tx, mailboxes, profile.RecordRelays, profile.Version); err != nil {
+			return err
+		}
+		return c.seedSiblings(tx, profile.Siblings)
 	})
 	if err != nil {
 		return nil, err

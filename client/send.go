@@ -5,198 +5,143 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 	"unicode/utf8"
 
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/pgpmime"
 )
 
-// MaxTextSize is the greatest size of the text that Send accepts, in bytes.
+// MaxTextSize is the greatest size of the text of a Draft, in bytes.
 const MaxTextSize = 1 << 20
 
-const (
-	// submitLockName is the lock that keeps two processes from submitting the
-	// same queued message.
-	submitLockName = "submit"
-	// submitLockTimeout is in real time. The holder of the lock may be waiting
-	// for a relay that does not answer.
-	submitLockTimeout = 10 * time.Second
-)
-
-// ErrContactBlocked means that Send was called for a blocked contact.
+// ErrContactBlocked means that a message was addressed to a blocked contact.
 var ErrContactBlocked = errors.New("contact is blocked")
 
-// Send saves a message to a contact and tries to submit it. It returns an error
-// only if the message was not saved. If no relay of the user can be reached, the
-// result is in MessageStateQueued, and Sync or Run submits it later.
+// Draft is a message to send. It needs one of Contact and Group, and at least one
+// of Text and File.
+type Draft struct {
+	Contact Fingerprint
+	// Group is the ID of a group that the user is a member of.
+	Group string
+	Text  string
+	// File is nil for none. Delta Chat shows one file per message.
+	File *File
+}
+
+func (d Draft) validate() error {
+	switch {
+	case (d.Contact == "") == (d.Group == ""):
+		return errors.New("a message needs either a contact or a group")
+	case strings.TrimSpace(d.Text) == "" && d.File == nil:
+		return errors.New("message text is empty")
+	case len(d.Text) > MaxTextSize:
+		return fmt.Errorf("message text has %d bytes; the limit is %d", len(d.Text), MaxTextSize)
+	case !utf8.ValidString(d.Text):
+		return errors.New("message text is not valid UTF-8")
+	case d.File != nil && len(d.File.Data) > MaxFileSize:
+		return fmt.Errorf("file %q is larger than the limit of %d MiB", d.File.Name, MaxFileSize>>20)
+	}
+	return nil
+}
+
+// Send is SendDraft for a text to one contact.
+func (c *Client) Send(ctx context.Context, contact Fingerprint, text string) (Message, error) {
+	return c.SendDraft(ctx, Draft{Contact: contact, Text: text})
+}
+
+// SendDraft saves a message and tries to submit it. It returns an error only if
+// the message was not saved. If no relay of the user can be reached, the result
+// is in MessageStateQueued, and Sync or Run submits it later.
 //
 // A message is signed, encrypted and addressed when it is submitted, so it goes
-// to the addresses that the contact has then.
-func (c *Client) Send(ctx context.Context, contact Fingerprint, text string) (Message, error) {
-	message, err := c.QueueMessage(ctx, contact, text)
+// to the addresses that its recipients have then. If they all fail and the device
+// learns of another, the message is sent there too.
+func (c *Client) SendDraft(ctx context.Context, draft Draft) (Message, error) {
+	message, err := c.QueueDraft(ctx, draft)
 	if err != nil {
 		return Message{}, err
 	}
-	c.logFailure(ctx, "submit messages", c.submitQueuedMessages(ctx))
-	err = c.store.View(context.WithoutCancel(ctx), func(tx *store.Tx) error {
-		row, found, err := tx.GetMessage(message.ID)
-		if found {
-			message = newMessage(row)
-		}
-		return err
-	})
-	c.logFailure(ctx, "read message state", err)
-	return message, nil
+	c.logFailure(ctx, "submit messages", c.submitOutgoing(ctx))
+	submitted, err := c.GetMessage(message.ID)
+	if err != nil {
+		c.logFailure(ctx, "read message state", err)
+		return message, nil
+	}
+	return submitted, nil
 }
 
-// QueueMessage is like Send, but leaves the submission to Sync or Run.
-func (c *Client) QueueMessage(ctx context.Context, contact Fingerprint, text string) (Message, error) {
-	switch {
-	case strings.TrimSpace(text) == "":
-		return Message{}, errors.New("message text is empty")
-	case len(text) > MaxTextSize:
-		return Message{}, fmt.Errorf("message text has %d bytes; the limit is %d", len(text), MaxTextSize)
-	case !utf8.ValidString(text):
-		return Message{}, errors.New("message text is not valid UTF-8")
+// QueueDraft is like SendDraft, but leaves the submission to Sync or Run.
+func (c *Client) QueueDraft(ctx context.Context, draft Draft) (message Message, err error) {
+	if err := draft.validate(); err != nil {
+		return Message{}, err
 	}
-	now := c.clock.Now()
-	row := store.Message{
-		Contact:   contact,
-		Outgoing:  true,
-		MessageID: pgpmime.NewMessageID(),
-		State:     store.MessageQueued,
-		SentAt:    now,
-		StoredAt:  now,
-		Text:      text,
-	}
-	err := c.store.Update(ctx, func(tx *store.Tx) error {
-		recipient, err := requireContact(tx, contact)
+	err = c.store.Update(ctx, func(tx *store.Tx) error {
+		recipients, err := c.listRecipients(tx, draft)
 		if err != nil {
 			return err
 		}
-		if recipient.Blocked {
-			return fmt.Errorf("%w: %s", ErrContactBlocked, contact)
-		}
-		row.ID, _, err = tx.InsertMessage(row)
-		c.emitOnCommit(tx, MessageQueued{Message: newMessage(row)})
+		message, err = c.queueMessage(tx, draft, nil, recipients)
 		return err
 	})
 	if err != nil {
 		return Message{}, err
 	}
 	crashpoint.Reach("client.send.after-queue")
+	return message, nil
+}
+
+func (c *Client) listRecipients(tx *store.Tx, draft Draft) ([]Fingerprint, error) {
+	if draft.Group != "" {
+		state, err := c.requireMembership(tx, draft.Group)
+		if err != nil {
+			return nil, err
+		}
+		return state.ListMembers(), nil
+	}
+	contact, err := requireContact(tx, draft.Contact)
+	if err == nil && contact.Blocked {
+		err = fmt.Errorf("%w: %s", ErrContactBlocked, draft.Contact)
+	}
+	return []Fingerprint{draft.Contact}, err
+}
+
+// queueMessage stores an outgoing message with one delivery per recipient. It
+// skips the user, and group members whose key the device lacks.
+func (c *Client) queueMessage(tx *store.Tx, draft Draft, headers map[string]string, recipients []Fingerprint) (Message, error) {
+	now := c.clock.Now()
+	row := store.Message{
+		Contact:   draft.Contact,
+		Group:     draft.Group,
+		Outgoing:  true,
+		MessageID: pgpmime.NewMessageID(),
+		State:     store.MessageQueued,
+		SentAt:    now,
+		StoredAt:  now,
+		Text:      draft.Text,
+		Details:   store.MessageDetails{Headers: headers},
+	}
+	var files []pgpmime.Attachment
+	if draft.File != nil {
+		files = append(files, pgpmime.Attachment{FileName: draft.File.Name, MediaType: draft.File.MediaType, Data: draft.File.Data})
+	}
+	if err := insertMessage(tx, &row, files); err != nil {
+		return Message{}, err
+	}
+	for _, recipient := range recipients {
+		_, found, err := tx.GetContact(recipient)
+		if found {
+			err = tx.PutDelivery(store.Delivery{Message: row.ID, Contact: recipient, Queued: true})
+		}
+		if err != nil {
+			return Message{}, err
+		}
+	}
+	if draft.Group != "" {
+		if err := c.markMembersSeen(tx, recipients); err != nil {
+			return Message{}, err
+		}
+	}
+	c.emitOnCommit(tx, MessageQueued{Message: newMessage(row)})
 	return newMessage(row), nil
-}
-
-// submission is a queued message with what it takes to submit it.
-type submission struct {
-	message     store.Message
-	recipient   store.Contact
-	certificate *cert.Certificate
-	mailboxes   []store.Mailbox
-}
-
-// submitQueuedMessages tries each queued message once, oldest first. It stops
-// when none of the user's relays works.
-func (c *Client) submitQueuedMessages(ctx context.Context) error {
-	if count, err := readProfile(c, (*store.Tx).CountQueuedMessages); err != nil || count == 0 {
-		return err
-	}
-	lockContext, cancel := context.WithTimeout(ctx, submitLockTimeout)
-	defer cancel()
-	unlock, err := c.store.Lock(lockContext, submitLockName)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-
-	var deferral error
-	for afterID := int64(0); ; {
-		next, err := readProfile(c, func(tx *store.Tx) (*submission, error) { return getNextSubmission(tx, afterID) })
-		if err != nil || next == nil {
-			return errors.Join(deferral, err)
-		}
-		afterID = next.message.ID
-		if err := c.submitMessage(ctx, next); errors.Is(err, submit.ErrDeferred) {
-			deferral = err
-		} else if err != nil {
-			return err
-		}
-	}
-}
-
-// getNextSubmission returns nil at the end of the queue.
-func getNextSubmission(tx *store.Tx, afterID int64) (*submission, error) {
-	message, found, err := tx.GetNextQueuedMessage(afterID)
-	if err != nil || !found {
-		return nil, err
-	}
-	next := &submission{message: message}
-	if next.recipient, err = requireContact(tx, message.Contact); err != nil {
-		return nil, err
-	}
-	if next.certificate, err = getOwnCertificate(tx); err != nil {
-		return nil, err
-	}
-	next.mailboxes, err = tx.ListMailboxes()
-	return next, err
-}
-
-// submitMessage tries the user's current relays in order, and records the
-// result unless the message has to stay queued. A crash before that record
-// submits the message again, under the same Message-ID.
-func (c *Client) submitMessage(ctx context.Context, next *submission) error {
-	var relayErrors []error
-	for _, mailbox := range next.mailboxes {
-		if mailbox.Draining {
-			continue
-		}
-		raw, err := c.encryptMessage(next, mailbox.Address)
-		if err != nil {
-			return c.recordFailure(ctx, next.message, err)
-		}
-		err = c.submitter.Submit(ctx, getCredentials(mailbox), next.recipient.Addresses, raw)
-		if errors.Is(err, submit.ErrRefused) {
-			return c.recordFailure(ctx, next.message, err)
-		}
-		if err != nil {
-			relayErrors = append(relayErrors, fmt.Errorf("submit message on %s: %w", mailbox.Address.Domain(), err))
-			continue
-		}
-		crashpoint.Reach("client.send.after-submit")
-		next.message.State, next.message.From = store.MessageSubmitted, mailbox.Address
-		return c.recordResult(ctx, next.message, MessageSubmitted{Message: newMessage(next.message), Recipients: next.recipient.Addresses})
-	}
-	return errors.Join(relayErrors...)
-}
-
-func (c *Client) encryptMessage(next *submission, from Address) ([]byte, error) {
-	recipient, err := cert.ParseTrusted(next.recipient.Certificate)
-	if err != nil {
-		return nil, err
-	}
-	return pgpmime.Encrypt(c.identity, next.certificate, []*cert.Certificate{recipient}, pgpmime.Message{
-		From:      from,
-		FromName:  c.name,
-		To:        next.recipient.Addresses[:min(len(next.recipient.Addresses), 1)],
-		MessageID: next.message.MessageID,
-		Date:      next.message.SentAt,
-		Text:      next.message.Text,
-	})
-}
-
-func (c *Client) recordFailure(ctx context.Context, message store.Message, cause error) error {
-	message.State, message.Failure = store.MessageFailed, cause.Error()
-	return c.recordResult(ctx, message, MessageFailed{Message: newMessage(message)})
-}
-
-func (c *Client) recordResult(ctx context.Context, message store.Message, event Event) error {
-	return c.store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error {
-		c.emitOnCommit(tx, event)
-		return tx.SetSubmissionResult(message)
-	})
 }

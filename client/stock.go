@@ -196,7 +196,7 @@ func (h *heldAnnouncement) submitPending(ctx context.Context) (relayErr, err err
 		}
 		message := h.entry.Pending[index]
 		var refused []address.Address
-		submitErr := h.client.submitter.Submit(ctx, h.step.Login, message.Recipients, message.Data)
+		_, submitErr := h.client.submitter.Submit(ctx, h.step.Login, message.Recipients, message.Data)
 		switch {
 		case submitErr == nil:
 			crashpoint.Reach("client.stock.after-submit")

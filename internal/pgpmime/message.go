@@ -52,7 +52,9 @@ type Message struct {
 	From address.Address
 	// FromName is the sender's display name.
 	FromName string
-	To       []address.Address
+	// To of a decrypted message has an empty entry for each malformed address,
+	// because group headers refer to recipients by index.
+	To []address.Address
 	// MessageID has no angle brackets. See NewMessageID.
 	MessageID string
 	Date      time.Time
@@ -181,9 +183,8 @@ func (m *Message) readHeader(header gomail.Header) {
 	}
 	recipients, _ := header.AddressList("To")
 	for _, recipient := range recipients {
-		if parsed, err := address.Parse(recipient.Address); err == nil {
-			m.To = append(m.To, parsed)
-		}
+		parsed, _ := address.Parse(recipient.Address)
+		m.To = append(m.To, parsed)
 	}
 	m.MessageID = sanitizeMessageID(header.Get("Message-Id"))
 	m.Date, _ = header.Date()

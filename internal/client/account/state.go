@@ -193,6 +193,10 @@ func isStrictlySorted[T any](elements []T, compare func(a, b T) int) bool {
 type Device struct {
 	ID       api.ID    `json:"id"`
 	LinkedAt Timestamp `json:"linked_at"`
+	Name     string    `json:"name,omitempty"`
+	// Reserved marks the placeholder of a link file. It holds mail back until a
+	// device imports the file and unlinks it.
+	Reserved bool `json:"reserved,omitempty"`
 	// Unlinked is final: a device that is linked again gets a new ID.
 	Unlinked bool `json:"unlinked,omitempty"`
 }
@@ -202,6 +206,8 @@ func compareDevices(a, b Device) int { return cmp.Compare(a.ID, b.ID) }
 func (d *Device) merge(other Device) bool {
 	before := *d
 	d.LinkedAt = min(d.LinkedAt, other.LinkedAt)
+	d.Name = max(d.Name, other.Name)
+	d.Reserved = d.Reserved || other.Reserved
 	d.Unlinked = d.Unlinked || other.Unlinked
 	return *d != before
 }

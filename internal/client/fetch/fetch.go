@@ -32,6 +32,9 @@ const (
 	maxBatchMessages = 512
 	maxBatchSize     = 4 << 20
 
+	// appendPieceSize is how much of an upload must pass per responseTimeout.
+	appendPieceSize = 64 << 10
+
 	// The timeouts are in real time. responseTimeout is the longest silence of
 	// a server that owes a response.
 	connectTimeout  = 20 * time.Second
@@ -40,8 +43,12 @@ const (
 	idleRefreshInterval = 10 * time.Minute
 )
 
-// ErrLoginRefused means that the server rejected the credentials.
-var ErrLoginRefused = errors.New("login refused")
+var (
+	// ErrLoginRefused means that the server rejected the credentials.
+	ErrLoginRefused = errors.New("login refused")
+	// ErrMessageRefused means that the server will never accept the message.
+	ErrMessageRefused = errors.New("message refused")
+)
 
 // Message is one message of the mailbox.
 type Message struct {
@@ -253,6 +260,27 @@ func (s *Session) WaitForMail(ctx context.Context) error {
 			return fmt.Errorf("IMAP idle: %w", err)
 		}
 		return nil
+	})
+}
+
+// Append adds a message to the INBOX. After ErrMessageRefused the session is
+// still usable.
+func (s *Session) Append(ctx context.Context, raw []byte) error {
+	return s.runExchange(ctx, func() error {
+		command := s.client.Append("INBOX", int64(len(raw)), nil)
+		var writeErr error
+		for piece := range slices.Chunk(raw, appendPieceSize) {
+			s.connection.arm()
+			if _, writeErr = command.Write(piece); writeErr != nil {
+				break
+			}
+		}
+		closeErr := command.Close()
+		_, err := command.Wait()
+		if response, ok := errors.AsType[*imap.Error](err); ok && response.Code == imap.ResponseCodeTooBig {
+			return fmt.Errorf("%w: %w", ErrMessageRefused, err)
+		}
+		return cmp.Or(err, writeErr, closeErr)
 	})
 }
 

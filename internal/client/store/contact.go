@@ -11,7 +11,7 @@ import (
 // user's certificate can add to it.
 const MaxCachedCertificates = 20_000
 
-const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate"
+const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision"
 
 // Contact is a row of the address book.
 type Contact struct {
@@ -28,13 +28,16 @@ type Contact struct {
 	Blocked  bool
 	// Certificate was verified before it was stored.
 	Certificate []byte
+	// NameRevision and BlockRevision order the user's edits of Name and Blocked
+	// across devices. They are 0 before the first edit.
+	NameRevision, BlockRevision int64
 }
 
 func decodeContact(row rowScanner) (contact Contact, err error) {
 	var addresses, formerAddresses string
 	var lastSeen int64
 	err = row.Scan(&contact.Fingerprint, &contact.Name, &addresses, &formerAddresses,
-		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate)
+		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate, &contact.NameRevision, &contact.BlockRevision)
 	contact.Addresses, contact.FormerAddresses = decodeAddresses(addresses), decodeAddresses(formerAddresses)
 	contact.LastSeen = decodeTime(lastSeen)
 	return contact, err
@@ -47,11 +50,12 @@ func (tx *Tx) GetContact(fingerprint cert.Fingerprint) (contact Contact, found b
 
 // PutContact inserts or replaces a contact.
 func (tx *Tx) PutContact(contact Contact) error {
-	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
+	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)
 		ON CONFLICT (fingerprint) DO UPDATE
-		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8`,
+		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8,
+			name_revision = ?9, block_revision = ?10`,
 		contact.Fingerprint.String(), contact.Name, encodeAddresses(contact.Addresses), encodeAddresses(contact.FormerAddresses),
-		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate)
+		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate, contact.NameRevision, contact.BlockRevision)
 	return err
 }
 

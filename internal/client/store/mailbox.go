@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -18,6 +19,10 @@ type Mailbox struct {
 	Password string
 	// Draining is true once the address has left the relay list.
 	Draining bool
+	// Closing is true once the drain has ended. The mailbox remains until it
+	// has been read one last time, because the relay that it forwarded to may
+	// have lost the mail. It implies Draining.
+	Closing bool
 }
 
 // Cursor is a position in a mailbox: every message up to and including UID is
@@ -35,11 +40,14 @@ type MailboxProgress struct {
 	// AcknowledgedAt. That time is zero before the first confirmation.
 	Acknowledged   Cursor
 	AcknowledgedAt time.Time
+	// DeviceLinks names the links and unlinks of devices that the relay has
+	// confirmed. No entry contains white space.
+	DeviceLinks []string
 }
 
 // PublishAccount sets the user's own certificate and the mailboxes to fetch,
 // in order of preference for sending, and notifies the watcher. A mailbox that
-// stays keeps its progress; one that is omitted is forgotten.
+// stays keeps its progress; one that is omitted becomes Closing.
 func (tx *Tx) PublishAccount(certificate []byte, mailboxes []Mailbox) error {
 	if err := tx.PutState(certificateStateName, State{Format: certificateStateFormat, Value: certificate}); err != nil {
 		return err
@@ -52,13 +60,13 @@ func (tx *Tx) PublishAccount(certificate []byte, mailboxes []Mailbox) error {
 		if slices.ContainsFunc(mailboxes, func(mailbox Mailbox) bool { return mailbox.Address == stored.Address }) {
 			continue
 		}
-		if _, err := tx.execute("DELETE FROM mailboxes WHERE address = ?", stored.Address.String()); err != nil {
+		if _, err := tx.execute("UPDATE mailboxes SET draining = 1, closing = 1 WHERE address = ?", stored.Address.String()); err != nil {
 			return err
 		}
 	}
 	for index, mailbox := range mailboxes {
 		_, err := tx.execute(`INSERT INTO mailboxes (address, password, draining, list_index) VALUES (?1, ?2, ?3, ?4)
-			ON CONFLICT (address) DO UPDATE SET password = ?2, draining = ?3, list_index = ?4`,
+			ON CONFLICT (address) DO UPDATE SET password = ?2, draining = ?3, list_index = ?4, closing = 0`,
 			mailbox.Address.String(), mailbox.Password, mailbox.Draining, index)
 		if err != nil {
 			return err
@@ -75,23 +83,25 @@ func (tx *Tx) GetOwnCertificate() ([]byte, error) {
 	return tx.RequireState(certificateStateName, certificateStateFormat)
 }
 
-// ListMailboxes returns the mailboxes of the last PublishAccount, in its order.
+// ListMailboxes returns the mailboxes of the last PublishAccount, in its order,
+// and then the closing ones.
 func (tx *Tx) ListMailboxes() ([]Mailbox, error) {
 	return listRows(tx, func(row rowScanner) (mailbox Mailbox, err error) {
-		err = row.Scan(&mailbox.Address, &mailbox.Password, &mailbox.Draining)
+		err = row.Scan(&mailbox.Address, &mailbox.Password, &mailbox.Draining, &mailbox.Closing)
 		return mailbox, err
-	}, "SELECT address, password, draining FROM mailboxes ORDER BY list_index")
+	}, "SELECT address, password, draining, closing FROM mailboxes ORDER BY closing, list_index")
 }
 
 // GetMailboxProgress returns the progress of the mailbox of owner.
 func (tx *Tx) GetMailboxProgress(owner address.Address) (progress MailboxProgress, found bool, err error) {
 	return getRow(tx, func(row rowScanner) (progress MailboxProgress, err error) {
 		var acknowledgedAt int64
+		var deviceLinks string
 		err = row.Scan(&progress.Stored.UIDValidity, &progress.Stored.UID,
-			&progress.Acknowledged.UIDValidity, &progress.Acknowledged.UID, &acknowledgedAt)
-		progress.AcknowledgedAt = decodeTime(acknowledgedAt)
+			&progress.Acknowledged.UIDValidity, &progress.Acknowledged.UID, &acknowledgedAt, &deviceLinks)
+		progress.AcknowledgedAt, progress.DeviceLinks = decodeTime(acknowledgedAt), strings.Fields(deviceLinks)
 		return progress, err
-	}, `SELECT uid_validity, uid, acknowledged_uid_validity, acknowledged_uid, acknowledged_at
+	}, `SELECT uid_validity, uid, acknowledged_uid_validity, acknowledged_uid, acknowledged_at, device_links
 		FROM mailboxes WHERE address = ?`, owner.String())
 }
 
@@ -106,5 +116,36 @@ func (tx *Tx) SetStoredCursor(owner address.Address, cursor Cursor) error {
 func (tx *Tx) SetAcknowledgedCursor(owner address.Address, cursor Cursor, now time.Time) error {
 	_, err := tx.execute(`UPDATE mailboxes SET acknowledged_uid_validity = ?, acknowledged_uid = ?, acknowledged_at = ?
 		WHERE address = ?`, cursor.UIDValidity, cursor.UID, encodeTime(now), owner.String())
+	return err
+}
+
+// SetDeviceLinks sets MailboxProgress.DeviceLinks.
+func (tx *Tx) SetDeviceLinks(owner address.Address, links []string) error {
+	_, err := tx.execute("UPDATE mailboxes SET device_links = ? WHERE address = ?", strings.Join(links, " "), owner.String())
+	return err
+}
+
+// RecordClosingFailure records that a closing mailbox could not be read at now,
+// and returns the time of the first such failure.
+func (tx *Tx) RecordClosingFailure(owner address.Address, now time.Time) (since time.Time, err error) {
+	_, err = tx.execute("UPDATE mailboxes SET failing_since = ? WHERE address = ? AND failing_since = 0", encodeTime(now), owner.String())
+	if err != nil {
+		return since, err
+	}
+	milliseconds, _, err := getRow(tx, decodeColumn[int64], "SELECT failing_since FROM mailboxes WHERE address = ?", owner.String())
+	return decodeTime(milliseconds), err
+}
+
+// DeleteClosingMailbox forgets the mailbox of owner if it is closing, and
+// notifies the watcher.
+func (tx *Tx) DeleteClosingMailbox(owner address.Address) error {
+	tx.NotifyWatcher()
+	_, err := tx.execute("DELETE FROM mailboxes WHERE address = ? AND closing", owner.String())
+	return err
+}
+
+// ResetAcknowledgements forgets what the relays have confirmed to another device.
+func (tx *Tx) ResetAcknowledgements() error {
+	_, err := tx.execute("UPDATE mailboxes SET acknowledged_uid_validity = 0, acknowledged_uid = 0, acknowledged_at = 0")
 	return err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"math"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ const (
 	MessageFailed    MessageState = "failed"
 )
 
-const messageColumns = "contact, outgoing, message_id, state, failure, from_address, sent_at, stored_at, text"
+const messageColumns = "contact, outgoing, message_id, state, failure, from_address, sent_at, stored_at, text, group_id, details"
 
 // Message is a chat message. MessageID, Contact and Outgoing together are its
 // deduplication key; the key includes the verified sender, so that nobody can
@@ -30,8 +31,10 @@ type Message struct {
 	// ID grows in the order in which this device stored the messages.
 	ID int64
 	// Contact is the sender of an incoming message and the recipient of an
-	// outgoing one.
-	Contact   cert.Fingerprint
+	// outgoing one. It is empty for an outgoing group message.
+	Contact cert.Fingerprint
+	// Group is empty in a one-to-one chat.
+	Group     string
 	Outgoing  bool
 	MessageID string
 	State     MessageState
@@ -43,12 +46,31 @@ type Message struct {
 	SentAt   time.Time
 	StoredAt time.Time
 	Text     string
+	Details  MessageDetails
+}
+
+// MessageDetails are the parts that most messages lack.
+type MessageDetails struct {
+	Attachments []Attachment `json:"attachments,omitempty"`
+	// Headers are further header fields of an outgoing message.
+	Headers map[string]string `json:"headers,omitempty"`
+}
+
+// Attachment describes a file of a message.
+type Attachment struct {
+	// Name is a single path element without control characters.
+	Name      string `json:"name"`
+	MediaType string `json:"media_type"`
+	// Size is in bytes.
+	Size int `json:"size"`
 }
 
 // MessageFilter selects messages. The zero value selects all.
 type MessageFilter struct {
-	// Contact, if not empty, selects the messages from and to one contact.
-	Contact      cert.Fingerprint
+	// Contact, if not empty, selects the one-to-one chat with a contact.
+	Contact cert.Fingerprint
+	// Group, if not empty, selects the messages of a group.
+	Group        string
 	IncomingOnly bool
 	// AfterID selects the messages with a greater ID.
 	AfterID int64
@@ -58,8 +80,12 @@ type MessageFilter struct {
 
 func decodeMessage(row rowScanner) (message Message, err error) {
 	var sentAt, storedAt int64
+	var details string
 	err = row.Scan(&message.ID, &message.Contact, &message.Outgoing, &message.MessageID, &message.State,
-		&message.Failure, &message.From, &sentAt, &storedAt, &message.Text)
+		&message.Failure, &message.From, &sentAt, &storedAt, &message.Text, &message.Group, &details)
+	if err == nil && details != "" {
+		err = json.Unmarshal([]byte(details), &message.Details)
+	}
 	message.SentAt, message.StoredAt = decodeTime(sentAt), decodeTime(storedAt)
 	return message, err
 }
@@ -70,10 +96,16 @@ func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error
 	if message.State == MessageQueued {
 		tx.NotifyWatcher()
 	}
+	var details []byte
+	if len(message.Details.Attachments) > 0 || len(message.Details.Headers) > 0 {
+		if details, err = json.Marshal(message.Details); err != nil {
+			return 0, false, err
+		}
+	}
 	return getRow(tx, decodeColumn[int64],
-		"INSERT INTO messages ("+messageColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING id",
+		"INSERT INTO messages ("+messageColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING id",
 		message.Contact.String(), message.Outgoing, message.MessageID, string(message.State), message.Failure,
-		message.From.String(), encodeTime(message.SentAt), encodeTime(message.StoredAt), message.Text)
+		message.From.String(), encodeTime(message.SentAt), encodeTime(message.StoredAt), message.Text, message.Group, string(details))
 }
 
 // GetMessage returns the message with the given ID.
@@ -81,8 +113,27 @@ func (tx *Tx) GetMessage(id int64) (message Message, found bool, err error) {
 	return getRow(tx, decodeMessage, "SELECT id, "+messageColumns+" FROM messages WHERE id = ?", id)
 }
 
+// FindOutgoingMessage returns the outgoing message with the given Message-ID.
+func (tx *Tx) FindOutgoingMessage(messageID string) (message Message, found bool, err error) {
+	return getRow(tx, decodeMessage, "SELECT id, "+messageColumns+" FROM messages WHERE message_id = ? AND outgoing", messageID)
+}
+
+// PutAttachmentData stores the content of the attachment with the given index.
+func (tx *Tx) PutAttachmentData(messageID int64, index int, data []byte) error {
+	_, err := tx.execute("INSERT INTO attachments (message, list_index, data) VALUES (?, ?, coalesce(?, x''))", messageID, index, data)
+	return err
+}
+
+// GetAttachmentData returns what PutAttachmentData stored.
+func (tx *Tx) GetAttachmentData(messageID int64, index int) (data []byte, found bool, err error) {
+	return getRow(tx, decodeColumn[[]byte], "SELECT data FROM attachments WHERE message = ? AND list_index = ?", messageID, index)
+}
+
 // SetSubmissionResult stores the State, Failure and From of message.
 func (tx *Tx) SetSubmissionResult(message Message) error {
+	if message.State == MessageQueued {
+		tx.NotifyWatcher()
+	}
 	_, err := tx.execute("UPDATE messages SET state = ?, failure = ?, from_address = ? WHERE id = ?",
 		string(message.State), message.Failure, message.From.String(), message.ID)
 	return err
@@ -95,19 +146,17 @@ func (tx *Tx) GetNextQueuedMessage(afterID int64) (message Message, found bool, 
 		WHERE state = 'queued' AND id > ? ORDER BY id LIMIT 1`, afterID)
 }
 
-// CountQueuedMessages returns the number of messages in MessageQueued.
-func (tx *Tx) CountQueuedMessages() (int, error) {
-	count, _, err := getRow(tx, decodeColumn[int], "SELECT count(*) FROM messages INDEXED BY queued_messages WHERE state = 'queued'")
-	return count, err
-}
-
 // ListMessages returns the messages that filter selects, oldest first.
 func (tx *Tx) ListMessages(filter MessageFilter) ([]Message, error) {
 	query := "SELECT id, " + messageColumns + " FROM messages WHERE id > ?"
 	arguments := []any{filter.AfterID}
 	if filter.Contact != "" {
-		query += " AND contact = ?"
+		query += " AND contact = ? AND group_id = ''"
 		arguments = append(arguments, filter.Contact.String())
+	}
+	if filter.Group != "" {
+		query += " AND group_id = ? AND group_id != ''"
+		arguments = append(arguments, filter.Group)
 	}
 	if filter.IncomingOnly {
 		query += " AND NOT outgoing"

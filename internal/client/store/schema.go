@@ -58,6 +58,53 @@ CREATE TABLE messages (
 ) STRICT;
 CREATE INDEX messages_by_contact ON messages (contact);
 CREATE INDEX queued_messages ON messages (id) WHERE state = 'queued';
+`, `
+ALTER TABLE contacts ADD COLUMN name_revision INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE contacts ADD COLUMN block_revision INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE mailboxes ADD COLUMN closing INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE mailboxes ADD COLUMN failing_since INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE mailboxes ADD COLUMN device_links TEXT NOT NULL DEFAULT '';
+ALTER TABLE messages ADD COLUMN group_id TEXT NOT NULL DEFAULT '';
+ALTER TABLE messages ADD COLUMN details TEXT NOT NULL DEFAULT '';
+CREATE INDEX messages_by_group ON messages (group_id) WHERE group_id != '';
+
+CREATE TABLE attachments (
+	message    INTEGER NOT NULL,
+	list_index INTEGER NOT NULL,
+	data       BLOB NOT NULL,
+	PRIMARY KEY (message, list_index)
+) STRICT;
+
+CREATE TABLE groups (
+	id    TEXT PRIMARY KEY,
+	state BLOB NOT NULL
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE deliveries (
+	message       INTEGER NOT NULL,
+	contact       TEXT NOT NULL,
+	queued        INTEGER NOT NULL,
+	via           TEXT NOT NULL DEFAULT '',
+	submitted_at  INTEGER NOT NULL DEFAULT 0,
+	tried         TEXT NOT NULL DEFAULT '',
+	failed        TEXT NOT NULL DEFAULT '',
+	refused       TEXT NOT NULL DEFAULT '',
+	failing_since INTEGER NOT NULL DEFAULT 0,
+	PRIMARY KEY (message, contact)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX failed_deliveries ON deliveries (contact) WHERE failed != '';
+INSERT INTO deliveries (message, contact, queued) SELECT id, contact, 1 FROM messages WHERE state = 'queued';
+
+CREATE TABLE contact_changes (
+	id      INTEGER PRIMARY KEY AUTOINCREMENT,
+	contact TEXT NOT NULL UNIQUE,
+	via     TEXT NOT NULL
+) STRICT;
+
+CREATE TABLE mail_copies (
+	id  INTEGER PRIMARY KEY AUTOINCREMENT,
+	raw BLOB NOT NULL
+) STRICT;
 `}
 
 func (tx *Tx) getSchemaVersion() (int, error) {

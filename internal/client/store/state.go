@@ -39,3 +39,9 @@ func (tx *Tx) PutState(name string, state State) error {
 		name, state.Format, state.Value)
 	return err
 }
+
+// DeleteState removes the value stored under name, if there is one.
+func (tx *Tx) DeleteState(name string) error {
+	_, err := tx.execute("DELETE FROM state WHERE name = ?", name)
+	return err
+}

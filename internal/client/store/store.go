@@ -19,8 +19,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-
-	_ "modernc.org/sqlite" // Registers the driver "sqlite".
 )
 
 const (
@@ -74,7 +72,7 @@ func Create(ctx context.Context, directory string, initialize func(*Tx) error) (
 	if err := createPrivateFiles(directory); err != nil {
 		return nil, fmt.Errorf("create profile: %w", err)
 	}
-	s, err := connect(directory)
+	s, err := connect(directory, databaseFileName)
 	if err != nil {
 		return nil, err
 	}
@@ -97,21 +95,35 @@ func Create(ctx context.Context, directory string, initialize func(*Tx) error) (
 	return s, nil
 }
 
-// createPrivateFiles creates directory and an empty database file. SQLite gives
-// its other files the mode of the database file. A directory that holds other
-// files keeps its mode.
-func createPrivateFiles(directory string) error {
+// CheckNoProfile returns ErrProfileExists if directory holds a profile.
+func CheckNoProfile(directory string) error {
+	existing, err := Open(directory)
+	switch {
+	case err == nil:
+		return errors.Join(fmt.Errorf("%w in %s", ErrProfileExists, directory), existing.Close())
+	case errors.Is(err, ErrNoProfile):
+		return nil
+	}
+	return err
+}
+
+// createPrivateDirectory leaves the mode of a directory that holds other files.
+func createPrivateDirectory(directory string) error {
 	if err := os.MkdirAll(directory, privateDirectoryMode); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(directory)
-	if err != nil {
+	if err != nil || len(entries) > 0 {
 		return err
 	}
-	if len(entries) == 0 {
-		if err := os.Chmod(directory, privateDirectoryMode); err != nil {
-			return err
-		}
+	return os.Chmod(directory, privateDirectoryMode)
+}
+
+// createPrivateFiles creates directory and an empty database file. SQLite gives
+// its other files the mode of the database file.
+func createPrivateFiles(directory string) error {
+	if err := createPrivateDirectory(directory); err != nil {
+		return err
 	}
 	// O_EXCL, because closing any descriptor of an existing database would
 	// drop the POSIX locks that SQLite holds on it in this process.
@@ -133,7 +145,7 @@ func Open(directory string) (*Store, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("open profile: %w", err)
 	}
-	s, err := connect(directory)
+	s, err := connect(directory, databaseFileName)
 	if err != nil {
 		return nil, err
 	}
@@ -155,14 +167,14 @@ func Open(directory string) (*Store, error) {
 	return s, nil
 }
 
-func connect(directory string) (*Store, error) {
+func connect(directory, fileName string) (*Store, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, fmt.Errorf("open profile: %w", err)
 	}
 	source := url.URL{
 		Scheme:   "file",
-		Path:     filepath.Join(directory, databaseFileName),
+		Path:     filepath.Join(directory, fileName),
 		RawQuery: url.Values{"_pragma": connectionPragmas}.Encode(),
 	}
 	database, err := sql.Open("sqlite", source.String())

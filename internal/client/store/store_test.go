@@ -162,6 +162,7 @@ func TestCertificateCacheEvictsOldestEntries(t *testing.T) {
 func TestPublishAccountKeepsCursorsOfRemainingMailboxes(t *testing.T) {
 	first, second := Mailbox{Address: "a@one.test", Password: "1"}, Mailbox{Address: "a@two.test", Password: "2"}
 	draining := Mailbox{Address: first.Address, Password: "1", Draining: true}
+	closing := Mailbox{Address: "a@gone.test", Draining: true, Closing: true}
 	cursor := Cursor{UIDValidity: 7, UID: 9}
 	mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
 		err := errors.Join(
@@ -170,7 +171,7 @@ func TestPublishAccountKeepsCursorsOfRemainingMailboxes(t *testing.T) {
 			tx.PublishAccount([]byte{2}, []Mailbox{second, draining}))
 		mailboxes, listErr := tx.ListMailboxes()
 		progress, _, progressErr := tx.GetMailboxProgress(first.Address)
-		if !slices.Equal(mailboxes, []Mailbox{second, draining}) || progress.Stored != cursor {
+		if !slices.Equal(mailboxes, []Mailbox{second, draining, closing}) || progress.Stored != cursor {
 			t.Errorf("mailboxes = %v, progress = %+v", mailboxes, progress)
 		}
 		return errors.Join(err, listErr, progressErr)

@@ -21,6 +21,9 @@ import (
 	"example.org/vostok/internal/network"
 )
 
+// MaxRecipients is the most recipients that relays accept in one submission.
+const MaxRecipients = 1000
+
 // The timeouts are in real time.
 const (
 	connectTimeout = 20 * time.Second
@@ -78,25 +81,30 @@ func (s *Submitter) dropSession() {
 	s.session = nil
 }
 
-// Submit sends message from login.Address. It returns nil once the relay has
-// accepted it for at least one recipient and deferred none.
+// Submit sends message from login.Address. It returns a nil error once the relay
+// has accepted it for at least one recipient and deferred none; refused has the
+// recipients that the relay refused for good.
 //
 // ErrRefused and ErrDeferred concern the message. Any other error concerns the
 // relay or the account, and the relay may have accepted the message.
-func (s *Submitter) Submit(ctx context.Context, login api.Credentials, recipients []address.Address, message []byte) error {
+func (s *Submitter) Submit(ctx context.Context, login api.Credentials, recipients []address.Address, message []byte) (refused []address.Address, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := s.startTransaction(ctx, login)
-	if err == nil {
-		err = s.session.runExchange(ctx, func() error { return s.session.sendMessage(recipients, message) })
+	if err = s.startTransaction(ctx, login); err == nil {
+		err = s.session.runExchange(ctx, func() (err error) {
+			if refused, err = s.session.sendRecipients(recipients); err != nil {
+				return err
+			}
+			return s.session.sendData(message)
+		})
 	}
 	if err != nil {
 		s.dropSession()
-		return err
+		return nil, err
 	}
 	connection := s.session.connection
 	s.session.idleTimer = time.AfterFunc(idleTimeout, func() { connection.Close() })
-	return nil
+	return refused, nil
 }
 
 // startTransaction sends MAIL FROM, on the kept connection if that still works
@@ -141,22 +149,23 @@ func (s *session) runExchange(ctx context.Context, exchange func() error) error 
 	return err
 }
 
-func (s *session) sendMessage(recipients []address.Address, message []byte) error {
+func (s *session) sendRecipients(recipients []address.Address) (refused []address.Address, err error) {
 	lastRefusal := fmt.Errorf("%w: it has no recipient", ErrRefused)
-	acceptedCount := 0
 	for _, recipient := range recipients {
 		switch err := classifyReply(s.client.Rcpt(recipient.String(), nil)); {
-		case err == nil:
-			acceptedCount++
 		case errors.Is(err, ErrRefused):
-			lastRefusal = err
-		default:
-			return err
+			refused, lastRefusal = append(refused, recipient), err
+		case err != nil:
+			return nil, err
 		}
 	}
-	if acceptedCount == 0 {
-		return lastRefusal
+	if len(refused) == len(recipients) {
+		return nil, lastRefusal
 	}
+	return refused, nil
+}
+
+func (s *session) sendData(message []byte) error {
 	data, err := s.client.Data()
 	if err != nil {
 		return classifyReply(err)

@@ -55,7 +55,13 @@ func TestRepliesAreClassified(t *testing.T) {
 			recipients = append(recipients, address.Address(code+"@relay.test"))
 		}
 		s := session{connection: clientSide, client: smtp.NewClient(clientSide)}
-		err := s.sendMessage(recipients, []byte("body\r\n"))
+		refused, err := s.sendRecipients(recipients)
+		if err == nil {
+			err = s.sendData([]byte("body\r\n"))
+			if len(refused) != strings.Count(test.recipients, "550") {
+				t.Errorf("RCPT %q: refused = %v", test.recipients, refused)
+			}
+		}
 		clientSide.Close()
 
 		actual := "relay failure"

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"modernc.org/sqlite"
+
+	"example.org/vostok/internal/atomicfile"
+)
+
+// Export writes a consistent copy of the profile to a private file at path,
+// after edit has changed the copy. The file appears complete or not at all.
+func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error) error {
+	if target, err := os.Lstat(path); err == nil {
+		own, err := os.Stat(filepath.Join(s.directory, databaseFileName))
+		if !target.Mode().IsRegular() || (err == nil && os.SameFile(target, own)) {
+			return fmt.Errorf("%s exists and is not a file that an export may replace", path)
+		}
+	}
+	return installCopy(ctx, path, s.copyDatabase, edit, os.Rename)
+}
+
+func (s *Store) copyDatabase(target *os.File) error {
+	s.connectionMutex.Lock()
+	defer s.connectionMutex.Unlock()
+	if s.connection == nil {
+		return errClosed
+	}
+	return s.connection.Raw(func(driverConnection any) error {
+		source := driverConnection.(interface {
+			NewBackup(string) (*sqlite.Backup, error)
+		})
+		backup, err := source.NewBackup((&url.URL{Scheme: "file", Path: target.Name()}).String())
+		if err != nil {
+			return err
+		}
+		_, err = backup.Step(-1)
+		return errors.Join(err, backup.Finish())
+	})
+}
+
+// Import creates a profile in directory from the output of Export, after edit
+// has changed the copy. It returns ErrProfileExists if there is a profile.
+func Import(ctx context.Context, directory string, source io.Reader, edit func(*Tx) error) (*Store, error) {
+	if err := CheckNoProfile(directory); err != nil {
+		return nil, err
+	}
+	if err := createPrivateDirectory(directory); err != nil {
+		return nil, fmt.Errorf("create profile: %w", err)
+	}
+	// A failed Create leaves a database without a schema.
+	path := filepath.Join(directory, databaseFileName)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	fill := func(target *os.File) error {
+		_, err := io.Copy(target, source)
+		return err
+	}
+	err := installCopy(ctx, path, fill, func(tx *Tx) error {
+		if err := tx.upgradeSchema(); err != nil {
+			return err
+		}
+		if result, _, err := getRow(tx, decodeColumn[string], "PRAGMA quick_check(1)"); err != nil || result != "ok" {
+			return errors.Join(fmt.Errorf("database is damaged: %s", result), err)
+		}
+		return edit(tx)
+	}, os.Link)
+	if err != nil {
+		return nil, err
+	}
+	return Open(directory)
+}
+
+// installCopy builds a database in a temporary file beside path, and calls
+// install with the names of both.
+func installCopy(ctx context.Context, path string, fill func(*os.File) error, edit func(*Tx) error, install func(from, to string) error) error {
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directory, ".vostok-*.tmp")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(file.Name()) }() // After a rename there is nothing to remove.
+	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	temporary, err := connect(directory, filepath.Base(file.Name()))
+	if err != nil {
+		return err
+	}
+	// The checkpoint moves the edit from the write-ahead log into the file.
+	// Close would too, but reports no failure to do so.
+	if err = temporary.Update(ctx, edit); err == nil {
+		_, err = temporary.connection.ExecContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)")
+	}
+	if err := errors.Join(err, temporary.Close()); err != nil {
+		return err
+	}
+	if err := install(file.Name(), path); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(directory)
+}
