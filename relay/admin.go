@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,7 +15,6 @@ import (
 	"strings"
 	"syscall"
 
-	"example.org/vostok/internal/relay/store"
 )
 
 // The admin socket speaks HTTP. Its directory admits only the relay's user.
@@ -29,83 +29,6 @@ const (
 // ErrNotRunning means that no relay answers on the admin socket of a directory.
 var ErrNotRunning = errors.New("relay is not running")
 
-// Status is a summary of the work that a relay has in progress.
-type Status struct {
-	Domain string `json:"domain"`
-	// QueuedDeliveries counts the recipients that are waiting in the queue.
-	QueuedDeliveries uint64 `json:"queued_deliveries"`
-	// HeldAnnouncements are waiting for their release.
-	HeldAnnouncements uint64 `json:"held_announcements"`
-	// ReleasedAnnouncements still have pending recipients.
-	ReleasedAnnouncements uint64 `json:"released_announcements"`
-	// Drains counts the addresses that are draining.
-	Drains uint64 `json:"drains"`
-	// DrainBacklogs counts the drains with mail that is not yet in the queue.
-	DrainBacklogs uint64 `json:"drain_backlogs"`
-
-	DiskBytes           uint64 `json:"disk_bytes"`
-	CompactionDebtBytes uint64 `json:"compaction_debt_bytes"`
-	// CompactionsInProgress includes flushes of memtables.
-	CompactionsInProgress int64 `json:"compactions_in_progress"`
-
-	// Cluster is set for a three-node relay. The figures above are then those
-	// of the leader, and zero on the other nodes.
-	Cluster *ClusterStatus `json:"cluster,omitempty"`
-	// IsServing is false on a node that is not the leader.
-	IsServing bool `json:"is_serving"`
-}
-
-// IsSettled reports whether the relay has nothing to release, forward, deliver
-// or compact. It ignores CompactionDebtBytes, which stays above zero until a
-// level is large enough to be worth compacting.
-func (s Status) IsSettled() bool {
-	return s.QueuedDeliveries+s.HeldAnnouncements+s.ReleasedAnnouncements+s.DrainBacklogs == 0 && s.CompactionsInProgress == 0
-}
-
-// GetStatus returns the current status.
-func (s *Server) GetStatus(ctx context.Context) (Status, error) {
-	status := Status{Domain: s.config.Domain}
-	err := s.useServices(func(set *services) (err error) {
-		status, err = s.measureServices(ctx, set)
-		return err
-	})
-	status.IsServing = err == nil
-	if node := s.node.Load(); node != nil {
-		status.Cluster = new(node.GetStatus())
-		if errors.Is(err, ErrNotLeader) || errors.Is(err, store.ErrClosed) {
-			err = nil
-		}
-	}
-	return status, err
-}
-
-func (s *Server) measureServices(ctx context.Context, set *services) (Status, error) {
-	// Work moves from the outbox and the drains to the queue. Reading in that
-	// order may count it twice, but never misses it.
-	announcements, outboxErr := set.outbox.GetStats(ctx)
-	drains, drainErr := set.drains.GetStats(ctx)
-	deliveries, storage := set.queue.Stats(), s.store.Stats()
-	return Status{
-		Domain:                s.config.Domain,
-		QueuedDeliveries:      uint64(deliveries.PendingDeliveries),
-		HeldAnnouncements:     announcements.Held,
-		ReleasedAnnouncements: announcements.Released,
-		Drains:                drains.Active,
-		DrainBacklogs:         drains.Backlogs,
-		DiskBytes:             storage.DiskBytes,
-		CompactionDebtBytes:   storage.CompactionDebtBytes,
-		CompactionsInProgress: storage.CompactionsInProgress + storage.FlushesInProgress,
-	}, errors.Join(outboxErr, drainErr)
-}
-
-// GetStatus returns the status of the relay that runs in directory, usually in
-// another process. It returns [ErrNotRunning] until that relay serves.
-func GetStatus(ctx context.Context, directory string) (Status, error) {
-	var status Status
-	err := callAdmin(ctx, directory, http.MethodGet, adminStatusPath, &status)
-	return status, err
-}
-
 func (s *Server) startAdmin() (*http.Server, error) {
 	socket, err := listenAdmin(s.config.Directory)
 	if err != nil {
@@ -118,6 +41,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 	})
 	handleCPUProfile(mux)
 	s.addClusterRoutes(mux)
+	s.handleShutdown(mux)
 	server := newHTTPServer(s.options.Logger, mux)
 	go server.Serve(socket) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return server, nil
@@ -162,8 +86,34 @@ func openAdminSocket[Socket any](directory string, open func(path string) (Socke
 	return open(fmt.Sprintf("/proc/self/fd/%d/%s", parent.Fd(), adminSocketName))
 }
 
-// callAdmin sends one request to the relay in directory and decodes the result.
+// handleAdminPost serves a function that [postAdmin] calls.
+func handleAdminPost[Request, Result any](mux *http.ServeMux, path string, serve func(context.Context, Request) (Result, error)) {
+	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
+		var body Request
+		var result Result
+		err := json.NewDecoder(request.Body).Decode(&body)
+		if err == nil {
+			result, err = serve(request.Context(), body)
+		}
+		writeAdminResponse(writer, result, err)
+	})
+}
+
+// postAdmin sends body to the relay in directory and returns the result.
+func postAdmin[Result any](ctx context.Context, directory, path string, body any) (result Result, err error) {
+	encoded, err := json.Marshal(body)
+	if err == nil {
+		err = sendAdminRequest(ctx, directory, http.MethodPost, path, bytes.NewReader(encoded), &result)
+	}
+	return result, err
+}
+
+// callAdmin sends a request without a body and decodes the result.
 func callAdmin(ctx context.Context, directory, method, path string, result any) error {
+	return sendAdminRequest(ctx, directory, method, path, nil, result)
+}
+
+func sendAdminRequest(ctx context.Context, directory, method, path string, requestBody io.Reader, result any) error {
 	transport := &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -172,7 +122,7 @@ func callAdmin(ctx context.Context, directory, method, path string, result any) 
 			})
 		},
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://relay"+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "http://relay"+path, requestBody)
 	if err != nil {
 		return err
 	}

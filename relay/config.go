@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,13 +38,15 @@ type Config struct {
 	Version int    `toml:"version" comment:"Format version of this file."`
 	Domain  string `toml:"domain" comment:"Mail domain of the relay. It cannot change after the first start."`
 
-	Listen    ListenConfig    `toml:"listen" comment:"Listen addresses, as host:port. An empty host means all interfaces."`
-	TLS       TLSConfig       `toml:"tls"`
-	DKIM      DKIMConfig      `toml:"dkim"`
-	Limits    LimitsConfig    `toml:"limits"`
-	Outbox    OutboxConfig    `toml:"outbox" comment:"Announcements of relay changes."`
-	Retention RetentionConfig `toml:"retention"`
-	Records   RecordsConfig   `toml:"records" comment:"Signed records, by which devices and contacts find a user whose relay has died."`
+	Listen     ListenConfig     `toml:"listen" comment:"Listen addresses, as host:port. An empty host means all interfaces."`
+	Monitoring MonitoringConfig `toml:"monitoring"`
+	TLS        TLSConfig        `toml:"tls"`
+	DKIM       DKIMConfig       `toml:"dkim"`
+	Outbound   OutboundConfig   `toml:"outbound"`
+	Limits     LimitsConfig     `toml:"limits"`
+	Outbox     OutboxConfig     `toml:"outbox" comment:"Announcements of relay changes."`
+	Retention  RetentionConfig  `toml:"retention"`
+	Records    RecordsConfig    `toml:"records" comment:"Signed records, by which devices and contacts find a user whose relay has died."`
 }
 
 // ListenConfig holds the listen address of each public service.
@@ -59,6 +62,11 @@ func (l ListenConfig) getAddress(service network.Service) string {
 	return [...]string{network.SMTP: l.SMTP, network.Submission: l.Submission, network.IMAP: l.IMAP, network.HTTPS: l.HTTPS}[service]
 }
 
+// MonitoringConfig configures the private HTTP server.
+type MonitoringConfig struct {
+	Listen string `toml:"listen" comment:"host:port of the dashboard, /metrics and /health, or '' for none. They have no login, so keep it private."`
+}
+
 // TLSConfig names the server certificate of the relay's domain.
 type TLSConfig struct {
 	CertificateFile string `toml:"certificate_file" comment:"PEM certificate chain for the domain."`
@@ -71,11 +79,24 @@ type DKIMConfig struct {
 	KeyFile  string `toml:"key_file" comment:"PEM private key that signs outgoing mail."`
 }
 
-// LimitsConfig holds the size limits.
+// OutboundConfig restricts the connections that the relay opens.
+type OutboundConfig struct {
+	PrivateNetworks []netip.Prefix `toml:"private_networks" comment:"Private ranges that the relay may connect to, such as ['10.1.0.0/16']. It connects to no others."`
+}
+
+// LimitsConfig holds the limits on sizes, connections and logins. A client is an
+// IPv4 address or an IPv6 /64 network.
 type LimitsConfig struct {
 	MessageBytes     int64 `toml:"message_bytes" comment:"Larger messages are refused."`
 	ChatQuotaBytes   int64 `toml:"chat_quota_bytes" comment:"A mailbox with this much chat defers new chat. Nothing is evicted."`
 	UpdateQuotaBytes int64 `toml:"update_quota_bytes" comment:"The same for relay list updates, shared fairly among sending relays."`
+
+	Accounts             int            `toml:"accounts" comment:"Sign-ups close at this many active accounts. 0 closes them now."`
+	Connections          int            `toml:"connections" comment:"Open connections on all ports. Keep it below the limit of file descriptors."`
+	ConnectionsPerClient int            `toml:"connections_per_client" comment:"A client is an IPv4 address or an IPv6 /64 network."`
+	SignUpsPerHour       int            `toml:"sign_ups_per_hour" comment:"New accounts from one client."`
+	FailedLoginsPerHour  int            `toml:"failed_logins_per_hour" comment:"Past this many wrong passwords, a client's logins are deferred."`
+	ExemptNetworks       []netip.Prefix `toml:"exempt_networks" comment:"The limits per client do not apply to these, such as a reverse proxy."`
 }
 
 // OutboxConfig holds the timers of the announcement outbox. Clients choose the
@@ -138,9 +159,14 @@ func NewConfig(directory, domain string) Config {
 		Listen:    ListenConfig{SMTP: ":25", Submission: ":465", IMAP: ":993", HTTPS: ":443"},
 		TLS:       TLSConfig{CertificateFile: "tls.crt", KeyFile: "tls.key"},
 		DKIM:      DKIMConfig{Selector: mailauth.DefaultSelector, KeyFile: "dkim.key"},
-		Limits:    LimitsConfig{MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes},
-		Records:   RecordsConfig{QuotaBytes: 2 << 30},
-		Outbox:    OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
+		Limits: LimitsConfig{
+			MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes,
+			Accounts: 1_000_000, Connections: 500_000, ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000,
+			ExemptNetworks: listPrivateNetworks(),
+		},
+		Outbound: OutboundConfig{PrivateNetworks: []netip.Prefix{}},
+		Records:  RecordsConfig{QuotaBytes: 2 << 30},
+		Outbox:   OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
 		Retention: RetentionConfig{
 			Drain:       Duration(30 * day),
 			Chat:        Duration(defaults.ChatRetention),
@@ -204,7 +230,16 @@ func (c *Config) validate() error {
 	if c.Records.SuggestedRelays, err = parseRelays(c.Records.SuggestedRelays); err != nil {
 		return fmt.Errorf("records.suggested_relays: %w", err)
 	}
+	if c.Monitoring.Listen != "" {
+		if err := checkListenAddress("monitoring.listen", c.Monitoring.Listen); err != nil {
+			return err
+		}
+	}
 	return errors.Join(
+		checkPositive("limits.connections", c.Limits.Connections),
+		checkPositive("limits.connections_per_client", c.Limits.ConnectionsPerClient),
+		checkPositive("limits.sign_ups_per_hour", c.Limits.SignUpsPerHour),
+		checkPositive("limits.failed_logins_per_hour", c.Limits.FailedLoginsPerHour),
 		checkPositive("records.quota_bytes", c.Records.QuotaBytes),
 		checkListenAddress("listen.smtp", c.Listen.SMTP),
 		checkListenAddress("listen.submission", c.Listen.Submission),

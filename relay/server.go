@@ -42,9 +42,9 @@ type Options struct {
 	DialNode network.DialFunc
 }
 
-func (o Options) applyDefaults() Options {
+func (o Options) applyDefaults(config Config) Options {
 	if o.Network == nil {
-		o.Network = network.Public(network.PublicOptions{})
+		o.Network = network.Public(network.PublicOptions{AllowedPrivate: config.Outbound.PrivateNetworks})
 	}
 	o.Clock = cmp.Or(o.Clock, o.Network.Clock())
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
@@ -63,6 +63,7 @@ type Server struct {
 	signer    *mailauth.Signer
 	sockets   map[network.Service]*listener.Switch
 	admin     *http.Server
+	monitor   *monitor // nil unless configured
 
 	// node is nil for a one-node relay.
 	node atomic.Pointer[replica.Node]
@@ -83,7 +84,7 @@ type Server struct {
 // Start opens the store and returns once the relay accepts connections. ctx
 // limits only the start; the relay runs until Close.
 func Start(ctx context.Context, config Config, options Options) (*Server, error) {
-	s := &Server{config: config, options: options.applyDefaults(), sockets: map[network.Service]*listener.Switch{}}
+	s := &Server{config: config, options: options.applyDefaults(config), sockets: map[network.Service]*listener.Switch{}}
 	lifetime, cancel := context.WithCancel(context.Background())
 	s.done, s.markDone = lifetime.Done(), cancel
 	for service, socket := range options.Listeners {
@@ -114,6 +115,9 @@ func (s *Server) start(ctx context.Context) (err error) {
 		err = s.startAsNode(membership)
 	}
 	if err != nil {
+		return err
+	}
+	if s.monitor, err = s.startMonitor(); err != nil {
 		return err
 	}
 	s.admin, err = s.startAdmin()
@@ -172,6 +176,9 @@ func (s *Server) Close() error {
 		errs := []error{s.closeErr}
 		if s.admin != nil {
 			errs = append(errs, s.admin.Close())
+		}
+		if s.monitor != nil {
+			errs = append(errs, s.monitor.server.Close())
 		}
 		if node := s.node.Load(); node != nil {
 			errs = append(errs, node.Close())

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/pgpmime"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/httpd"
@@ -24,13 +25,20 @@ import (
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/records"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/smtpd"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/website"
 )
+
+// maxHeaderBytes limits the header of an HTTP request.
+const maxHeaderBytes = 256 << 10
 
 // services is everything that acts on the store. It is built from the store
 // alone, so stopping one set and starting another loses nothing.
 type services struct {
+	gate      *admission.Gate
+	shutdown  *shutdown.Service
 	accounts  *account.Service
 	mailboxes *mailbox.Service
 	peers     *peer.Service
@@ -98,12 +106,13 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"queue":     set.queue.Run,
 		"outbox":    set.outbox.Run,
 		"records":   set.records.Run,
+		"shutdown":  set.shutdown.Run,
 		"drain":     set.drains.Run,
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
 	for service, server := range set.servers {
-		socket := attach(service)
+		socket := set.gate.LimitListener(attach(service), buildRefusal(service, s.tlsConfig))
 		// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
 		switch service {
 		case network.IMAP:
@@ -119,7 +128,8 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 
 func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 	domain, timeSource, logger := s.config.Domain, s.options.Clock, s.options.Logger
-	set = &services{accounts: account.New(account.Dependencies{Store: s.store, Clock: timeSource, Domain: domain})}
+	set = &services{gate: admission.New(s.store, timeSource, s.config.Limits.getAdmissionLimits())}
+	set.accounts = account.New(account.Dependencies{Store: s.store, Clock: timeSource, Domain: domain, Gate: set.gate})
 	set.mailboxes = mailbox.New(mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: timeSource, Logger: logger, Limits: s.config.getMailboxLimits(),
 	})
@@ -140,6 +150,7 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: timeSource, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain),
 	})
+	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: timeSource, Logger: logger})
 	set.records = records.New(records.Options{
 		Domain: domain, Store: s.store, Peers: api.NewClient(set.peers), Clock: timeSource, Logger: logger,
 		VoucherQuotaBytes: s.config.Records.QuotaBytes,
@@ -171,9 +182,24 @@ func (s *Server) buildHTTPHandler(set *services) http.Handler {
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Outbox: set.outbox, Drains: set.drains,
 		Records: set.records, AuthenticatePeer: set.peers.Authenticate, Clock: s.options.Clock, Logger: s.options.Logger,
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
-		RecordRelays: s.listRecordRelays(),
+		RecordRelays: s.config.listRecordRelays(s.options.Network), Gate: set.gate,
+	}))
+	mux.Handle("/", website.New(website.Options{
+		Domain: s.config.Domain, Gate: set.gate, Logger: s.options.Logger,
+		IMAPPort: s.getPublicPort(network.IMAP), SubmissionPort: s.getPublicPort(network.Submission),
+		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
+		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
 	}))
 	return mux
+}
+
+// getPublicPort returns the port that clients connect to. On the internet that is
+// the standard one, whichever port a firewall maps it to.
+func (s *Server) getPublicPort(service network.Service) int {
+	if socket, isTCP := s.Addr(service).(*net.TCPAddr); isTCP && s.options.Network.IsLocal() {
+		return socket.Port
+	}
+	return service.StandardPort()
 }
 
 // startGoroutine runs a function that must not return before ctx is done.
@@ -209,7 +235,7 @@ func newHTTPServer(logger *slog.Logger, handler http.Handler) *http.Server {
 		ReadTimeout:       5 * time.Minute,
 		WriteTimeout:      10 * time.Minute,
 		IdleTimeout:       peer.IdleTimeout + time.Minute,
-		MaxHeaderBytes:    256 << 10,
+		MaxHeaderBytes:    maxHeaderBytes,
 		// These messages are failed handshakes, with the peer's IP address.
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}

@@ -45,6 +45,10 @@ func (app *application) printResult(value any, printText func(w io.Writer)) erro
 	return err
 }
 
+func (app *application) printWarning(text string) {
+	fmt.Fprintln(app.stderr, "warning:", terminal.EscapeText(text))
+}
+
 func (app *application) printError(err error) {
 	fmt.Fprintln(app.stderr, "vostok:", terminal.EscapeText(err.Error()))
 	if hinted, found := errors.AsType[hintedError](err); found {

@@ -22,9 +22,28 @@ type relayCommands struct {
 func newRelayCommand(app *application) *cobra.Command {
 	commands := &relayCommands{app: app}
 	parent := newParentCommand("relay", "Set up, run and inspect a relay",
-		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand(), commands.newNodeCommand())
+		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand(),
+		commands.newCheckCommand(), commands.newDNSCommand(), commands.newShutdownCommand(), commands.newForwardCommand(),
+		commands.newNodeCommand())
 	parent.PersistentFlags().StringVar(&commands.directory, "dir", "vostok-relay", "`DIR` with the relay's configuration, keys and store")
 	return parent
+}
+
+// loadNetwork returns the network of --network, or nil for the internet as the
+// relay's configuration restricts it.
+func (c *relayCommands) loadNetwork() (*network.Network, error) {
+	if c.app.networkFile == "" {
+		return nil, nil
+	}
+	return c.app.loadNetwork()
+}
+
+// addStartHint says how to start the relay if err means that it is not running.
+func (c *relayCommands) addStartHint(err error) error {
+	if errors.Is(err, relay.ErrNotRunning) {
+		return addHint(err, "start it with 'vostok relay run --dir %s'", c.directory)
+	}
+	return err
 }
 
 func (c *relayCommands) newInitCommand() *cobra.Command {
@@ -62,9 +81,7 @@ func (c *relayCommands) printSetup(config relay.Config) error {
 	return c.app.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Created the relay %s in %s. Its configuration is %s there.\n\n", config.Domain, config.Directory, relay.ConfigFileName)
 		fmt.Fprintf(w, "1. Point the A and AAAA records of %s at this machine, and add:\n\n", config.Domain)
-		for _, record := range records {
-			fmt.Fprintln(w, record)
-		}
+		printDNSRecords(w, records)
 		fmt.Fprintf(w, "\n2. Put the TLS certificate and its key into that directory, as %s and %s.\n", config.TLS.CertificateFile, config.TLS.KeyFile)
 		fmt.Fprintf(w, "3. Run: vostok relay run --dir %s\n", config.Directory)
 	})
@@ -73,16 +90,17 @@ func (c *relayCommands) printSetup(config relay.Config) error {
 func (c *relayCommands) newRunCommand() *cobra.Command {
 	var logLevel slog.Level
 	command := &cobra.Command{
-		Use:   "run",
-		Short: "Serve until SIGINT or SIGTERM",
-		Args:  requireArguments(),
+		Use:     "run",
+		Short:   "Serve until SIGINT or SIGTERM",
+		Example: "  vostok relay run --dir /var/lib/vostok",
+		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := relay.LoadConfig(c.directory)
 			if err != nil {
 				return err
 			}
 			options := relay.Options{Logger: slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))}
-			if options.Network, err = c.app.loadNetwork(); err != nil {
+			if options.Network, err = c.loadNetwork(); err != nil {
 				return err
 			}
 			server, err := relay.Start(command.Context(), config, options)
@@ -119,21 +137,22 @@ func (c *relayCommands) printListeners(domain string, server *relay.Server) erro
 
 func (c *relayCommands) newStatusCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "status",
-		Short: "Show the work that the running relay has in progress",
-		Args:  requireArguments(),
+		Use:     "status",
+		Short:   "Show the users, drains and queues of the running relay",
+		Example: "  vostok relay status --dir /var/lib/vostok",
+		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			status, err := relay.GetStatus(command.Context(), c.directory)
-			if errors.Is(err, relay.ErrNotRunning) {
-				return addHint(err, "start it with 'vostok relay run --dir %s'", c.directory)
-			}
 			if err != nil {
-				return err
+				return c.addStartHint(err)
 			}
 			return c.app.printResult(status, func(w io.Writer) { printRelayStatus(w, status) })
 		},
 	}
 }
+
+// maxPrintedDestinations limits the text output. --json has all that the relay reports.
+const maxPrintedDestinations = 20
 
 func printRelayStatus(w io.Writer, status relay.Status) {
 	if status.Cluster != nil {
@@ -144,10 +163,14 @@ func printRelayStatus(w io.Writer, status relay.Status) {
 		}
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Domain\t%s\n", status.Domain)
-	fmt.Fprintf(table, "Queued deliveries\t%d\n", status.QueuedDeliveries)
-	fmt.Fprintf(table, "Announcements\t%d held, %d being delivered\n", status.HeldAnnouncements, status.ReleasedAnnouncements)
-	fmt.Fprintf(table, "Draining addresses\t%d, %d with a backlog\n", status.Drains, status.DrainBacklogs)
-	fmt.Fprintf(table, "Store\t%.1f MiB\n", float64(status.DiskBytes)/(1<<20))
+	for _, row := range status.Summarize() {
+		fmt.Fprintf(table, "%s\t%s\n", row.Label, row.Value)
+	}
+	if len(status.Destinations) > 0 {
+		fmt.Fprint(table, "\nDESTINATION\tQUEUED\tREASON\n")
+	}
+	for _, destination := range status.Destinations[:min(len(status.Destinations), maxPrintedDestinations)] {
+		fmt.Fprintf(table, "%s\t%d\t%s\n", destination.Domain, destination.QueuedDeliveries, destination.Reason)
+	}
 	_ = table.Flush() // w is a buffer in memory.
 }

@@ -85,6 +85,8 @@ type Info struct {
 	Time     time.Time       `json:"time"`
 	Limits   Limits          `json:"limits"`
 	Shutdown *ShutdownNotice `json:"shutdown,omitempty"`
+	// FreeAccounts is how many more accounts the relay accepts.
+	FreeAccounts uint64 `json:"free_accounts"`
 	// RecordRelays are relays of other operators that keep records, best first.
 	RecordRelays []string `json:"record_relays,omitempty"`
 }

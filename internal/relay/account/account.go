@@ -6,6 +6,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,11 +71,12 @@ type Account struct {
 	verifier verifier
 }
 
-// Dependencies are the collaborators of a Service. All are required.
+// Dependencies are the collaborators of a Service. Only Gate is optional.
 type Dependencies struct {
 	Store  *store.Store
 	Clock  *clock.Clock
 	Domain string
+	Gate   Gate
 }
 
 // Service manages the accounts of one domain. It is safe for concurrent use.
@@ -83,11 +85,15 @@ type Service struct {
 	clock  *clock.Clock
 	domain string
 	hasher *hasher
+	gate   Gate
 }
 
 // New returns a Service.
 func New(dependencies Dependencies) *Service {
-	return &Service{store: dependencies.Store, clock: dependencies.Clock, domain: dependencies.Domain, hasher: newHasher()}
+	return &Service{
+		store: dependencies.Store, clock: dependencies.Clock, domain: dependencies.Domain, hasher: newHasher(),
+		gate: cmp.Or[Gate](dependencies.Gate, openGate{}),
+	}
 }
 
 // Domain returns the domain of all accounts.
@@ -107,6 +113,9 @@ func (s *Service) Authenticate(ctx context.Context, owner address.Address, passw
 // Login is like Authenticate, but also accepts a retired account. Use it for
 // operations that fetch or acknowledge mail.
 func (s *Service) Login(ctx context.Context, owner address.Address, password string) (Account, error) {
+	if err := s.gate.AdmitLogin(ctx); err != nil {
+		return Account{}, err
+	}
 	var account Account
 	var found bool
 	err := s.store.View(ctx, func(reader store.Reader) (err error) {
@@ -126,6 +135,9 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 		return Account{}, ErrRetired
 	}
 	if err := s.hasher.checkPassword(ctx, account.verifier, password); err != nil {
+		if errors.Is(err, ErrWrongPassword) {
+			s.gate.RecordWrongPassword(ctx)
+		}
 		return Account{}, err
 	}
 	if s.clock.Now().Sub(account.LastLogin) < loginResolution {
@@ -147,6 +159,9 @@ func (s *Service) recordLogin(account *Account) {
 // signUp hashes outside the transaction, because a slow hash would delay all
 // other writes.
 func (s *Service) signUp(ctx context.Context, owner address.Address, password string) error {
+	if err := s.gate.AdmitSignUp(ctx); err != nil {
+		return err
+	}
 	account, err := s.buildAccount(ctx, owner, password)
 	if err != nil {
 		return err
@@ -185,7 +200,7 @@ func (s *Service) insertAccount(tx *store.Tx, account Account) error {
 		return ErrExists
 	}
 	putAccount(tx, account)
-	return nil
+	return tx.AddUint(buildCountKey(account.State), 1)
 }
 
 func (s *Service) checkNewAddress(owner address.Address) error {
@@ -233,9 +248,13 @@ func (s *Service) modifyAccount(tx *store.Tx, owner address.Address, modify func
 	if err != nil || !found || account.State == Deleted {
 		return err
 	}
+	previous := account.State
 	modify(&account)
 	putAccount(tx, account)
-	return nil
+	if account.State == previous {
+		return nil
+	}
+	return errors.Join(tx.AddUint(buildCountKey(previous), -1), tx.AddUint(buildCountKey(account.State), 1))
 }
 
 // Get returns the account of owner, in any state.

@@ -51,8 +51,9 @@ type Options struct {
 // They return an [*api.Error] for a request that they refuse, and return only
 // after their effect is durable.
 type Service struct {
-	options Options
-	timers  *schedule.Schedule
+	options  Options
+	timers   *schedule.Schedule
+	arrivals arrivalCounter
 }
 
 // New returns the service, and registers it for the new mail of
@@ -137,7 +138,10 @@ func (s *Service) update(ctx context.Context, owner address.Address, modify func
 }
 
 func (s *Service) checkNotRetired(reader store.Reader, owner address.Address) error {
-	holder, _, err := s.options.Accounts.Get(reader, owner)
+	holder, found, err := s.options.Accounts.Get(reader, owner)
+	if err == nil && !found {
+		return api.Errorf(api.CodeNotFound, "this relay has no such account")
+	}
 	if err == nil && holder.State != account.Active {
 		return api.Errorf(api.CodeRetired, "the drain of the address has ended")
 	}
@@ -166,10 +170,13 @@ type Stats struct {
 	Active uint64
 	// Backlogs counts those of them with mail that is not yet in the queue.
 	Backlogs uint64
+	// Arrivals counts the mail for draining addresses.
+	Arrivals Arrivals
 }
 
 // GetStats returns the current counts.
 func (s *Service) GetStats(ctx context.Context) (stats Stats, err error) {
+	stats.Arrivals = s.arrivals.getCounts(s.options.Clock.Now())
 	err = s.options.Store.View(ctx, func(reader store.Reader) error {
 		var activeErr, backlogsErr error
 		stats.Active, activeErr = store.GetUint(reader, store.NewKey(tableActiveCount))

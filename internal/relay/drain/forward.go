@@ -24,6 +24,9 @@ func (s *Service) forwardNewMail(tx *store.Tx, owner address.Address, uid uint32
 	if err != nil {
 		return err
 	}
+	if current.isActive() {
+		s.countArrival(tx, message)
+	}
 	var recipients []address.Address
 	for _, entry := range current.targets {
 		if !entry.isInBacklog(uid) {

@@ -9,10 +9,12 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-func (h *Handler) getInfo(*http.Request, address.Address) (any, error) {
+func (h *Handler) getInfo(request *http.Request, _ address.Address) (any, error) {
+	capacity, err := h.options.Gate.GetCapacity(request.Context())
 	return api.Info{
 		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits, RecordRelays: h.options.RecordRelays,
-	}, nil
+		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts,
+	}, err
 }
 
 func (h *Handler) putAccount(request *http.Request, owner address.Address) (any, error) {

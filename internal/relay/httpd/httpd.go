@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/outbox"
@@ -28,6 +29,7 @@ const maxSmallBodySize = 64 << 10
 // Options are the dependencies and settings of a Handler. All are required.
 type Options struct {
 	Store     *store.Store
+	Gate      *admission.Gate
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
 	Outbox    *outbox.Service
@@ -122,10 +124,11 @@ func (h *Handler) authenticate(request *http.Request, required access) (address.
 	if err != nil {
 		return "", api.Errorf(api.CodeUnauthorized, "user name: %v", err)
 	}
+	ctx := account.WithRemoteAddress(request.Context(), request.RemoteAddr)
 	if required == accessActive {
-		return owner, h.options.Accounts.Authenticate(request.Context(), owner, password)
+		return owner, h.options.Accounts.Authenticate(ctx, owner, password)
 	}
-	_, err = h.options.Accounts.Login(request.Context(), owner, password)
+	_, err = h.options.Accounts.Login(ctx, owner, password)
 	return owner, err
 }
 
@@ -156,6 +159,10 @@ func (h *Handler) classifyError(request *http.Request, err error) *api.Error {
 	switch {
 	case errors.Is(err, account.ErrRetired):
 		return api.Errorf(api.CodeRetired, "%v", err)
+	case errors.Is(err, account.ErrSignUpsClosed):
+		return api.Errorf(api.CodeForbidden, "%v", err)
+	case errors.Is(err, account.ErrLimited):
+		return api.Errorf(api.CodeRateLimited, "%v", err)
 	case errors.Is(err, account.ErrDenied):
 		return api.Errorf(api.CodeUnauthorized, "%v", err)
 	case errors.Is(err, mailbox.ErrInvalidDevice):

@@ -61,7 +61,7 @@ func New(dependencies Dependencies) *Server {
 		InsecureAuth: true,
 		NewSession: func(conn *imapserver.Conn) (imapserver.Session, *imapserver.GreetingData, error) {
 			stopCloser := context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-			return &session{Dependencies: &server.dependencies, ctx: ctx, stopCloser: stopCloser}, nil, nil
+			return &session{Dependencies: &server.dependencies, ctx: ctx, stopCloser: stopCloser, remoteAddress: conn.NetConn().RemoteAddr().String()}, nil, nil
 		},
 	})
 	return server

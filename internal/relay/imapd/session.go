@@ -29,9 +29,10 @@ const (
 // except that Idle can outlive its command.
 type session struct {
 	*Dependencies
-	ctx        context.Context
-	stopCloser func() bool
-	owner      address.Address
+	ctx           context.Context
+	remoteAddress string
+	stopCloser    func() bool
+	owner         address.Address
 
 	mutex    sync.Mutex // guards selected and its fields
 	selected *selection
@@ -59,6 +60,8 @@ func (s *session) translateError(err error) error {
 		return nil
 	case errors.Is(err, account.ErrDenied):
 		return newRefusal(imap.ResponseCodeAuthenticationFailed, err.Error())
+	case errors.Is(err, account.ErrLimited):
+		return newRefusal(imap.ResponseCodeLimit, err.Error())
 	case errors.Is(err, mailbox.ErrNotFound):
 		return newRefusal(imap.ResponseCodeNonExistent, "the account was deleted")
 	}
@@ -86,7 +89,7 @@ func (s *session) Login(username, password string) error {
 	if err != nil {
 		return newRefusal(imap.ResponseCodeAuthenticationFailed, "the user name is not a valid mail address")
 	}
-	if _, err := s.Accounts.Login(s.ctx, owner, password); err != nil {
+	if _, err := s.Accounts.Login(account.WithRemoteAddress(s.ctx, s.remoteAddress), owner, password); err != nil {
 		return s.translateError(err)
 	}
 	s.owner = owner

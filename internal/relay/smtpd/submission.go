@@ -18,8 +18,8 @@ import (
 // (RFC 8314 section 3.3). It registers the handler for queue.KindSubmission, so
 // call it before the queue runs.
 func NewSubmission(options Options) *Server {
-	s := newServer(options, func(s *Server, _ *smtp.Conn) smtp.Session {
-		return &submissionSession{transaction: transaction{server: s}}
+	s := newServer(options, func(s *Server, connection *smtp.Conn) smtp.Session {
+		return &submissionSession{transaction: transaction{server: s}, remoteAddress: connection.Conn().RemoteAddr().String()}
 	})
 	s.implicitTLS = true
 	options.Queue.HandleResults(queue.KindSubmission, s.notifySender)
@@ -28,7 +28,8 @@ func NewSubmission(options Options) *Server {
 
 type submissionSession struct {
 	transaction
-	login address.Address
+	remoteAddress string
+	login         address.Address
 }
 
 // AuthMechanisms implements smtp.AuthSession.
@@ -47,7 +48,10 @@ func (s *submissionSession) Auth(mechanism string) (sasl.Server, error) {
 		if err != nil {
 			return newReply(535, 7, 8, "user name must be an address: "+err.Error())
 		}
-		err = s.server.options.Accounts.Authenticate(s.server.ctx, login, password)
+		err = s.server.options.Accounts.Authenticate(account.WithRemoteAddress(s.server.ctx, s.remoteAddress), login, password)
+		if errors.Is(err, account.ErrLimited) {
+			return newReply(454, 7, 0, err.Error())
+		}
 		if errors.Is(err, account.ErrDenied) {
 			return newReply(535, 7, 8, err.Error())
 		}

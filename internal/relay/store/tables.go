@@ -31,4 +31,6 @@ const (
 	TableRecord       Table = 0x70
 	TableRelay        Table = 0x80
 	TableReplica      Table = 0x90
+	TableShutdown     Table = 0xa0
+	TableCertificate  Table = 0xb0
 )

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/relay"
+)
+
+func (c *relayCommands) newShutdownCommand() *cobra.Command {
+	var (
+		dateText    string
+		suggestions []string
+		withdraw    bool
+	)
+	command := &cobra.Command{
+		Use:   "shutdown --date DATE [--suggest RELAY...]",
+		Short: "Announce that the relay will close: stop sign-ups and tell every user",
+		Long: `Announce that the relay will close: stop sign-ups and tell every user.
+
+The relay keeps running, also past the date, until you stop it. Run the command
+again to change the date or the suggestions.`,
+		Example: `  vostok relay shutdown --date 2030-06-30 --suggest chat.example.net chat.example.com
+  vostok relay shutdown --withdraw`,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var notice *relay.ShutdownNotice
+			switch {
+			case len(arguments) > 0 && len(suggestions) == 0:
+				return addUsageHint(command, fmt.Errorf("unexpected argument %q", arguments[0]))
+			case withdraw && (dateText != "" || len(suggestions) > 0):
+				return addUsageHint(command, errors.New("--withdraw takes neither --date nor --suggest"))
+			case !withdraw:
+				date, err := parseShutdownDate(dateText)
+				if err != nil {
+					return addUsageHint(command, err)
+				}
+				notice = &relay.ShutdownNotice{Date: date, SuggestedRelays: append(suggestions, arguments...)}
+			}
+			result, err := relay.SetShutdown(command.Context(), c.directory, notice)
+			if err != nil {
+				return c.addStartHint(err)
+			}
+			for _, warning := range result.Warnings {
+				c.app.printWarning(warning)
+			}
+			return c.app.printResult(result, func(w io.Writer) { printShutdownResult(w, result.Notice) })
+		},
+	}
+	command.Flags().StringVar(&dateText, "date", "", "`DATE` of the shutdown: YYYY-MM-DD (00:00 UTC) or an RFC 3339 time")
+	command.Flags().StringSliceVar(&suggestions, "suggest", nil, "one or more `RELAY`s that users can move to")
+	command.Flags().BoolVar(&withdraw, "withdraw", false, "withdraw the notice and open sign-ups again")
+	return command
+}
+
+func parseShutdownDate(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, errors.New("missing flag --date")
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if date, err := time.Parse(layout, text); err == nil {
+			return date, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("--date is %q, expected YYYY-MM-DD or an RFC 3339 time", text)
+}
+
+func printShutdownResult(w io.Writer, notice *relay.ShutdownNotice) {
+	if notice == nil {
+		fmt.Fprintln(w, "No shutdown is announced.")
+		return
+	}
+	fmt.Fprintf(w, "Announced the shutdown for %s. Sign-ups are closed, and every account gets a mail.\n", notice.Date.Format(time.DateOnly))
+	fmt.Fprintln(w, "Delta Chat shows that mail only if its user allows unencrypted mail, so tell those users another way too.")
+	fmt.Fprintln(w, "Follow the moves with 'vostok relay status'.")
+}
+
+func (c *relayCommands) newForwardCommand() *cobra.Command {
+	var stop bool
+	command := &cobra.Command{
+		Use:   "forward ADDRESS NEW_ADDRESS...",
+		Short: "Drain an address for a user whose app cannot ask for that",
+		Long: `Drain an address for a user whose app cannot ask for that, such as Delta Chat.
+
+The relay forwards the stored and all new mail. When the drain ends, the address
+is retired for good.`,
+		Example: `  vostok relay forward alice@chat.example.org alice@chat.example.net
+  vostok relay forward --stop alice@chat.example.org`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if stop {
+				return requireArguments("ADDRESS")(command, arguments)
+			}
+			return requireArguments("ADDRESS", "NEW_ADDRESS")(command, arguments[:min(len(arguments), 2)])
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			result, err := relay.SetForward(command.Context(), c.directory, relay.Forward{Address: arguments[0], ForwardTo: arguments[1:]})
+			if err != nil {
+				return c.addStartHint(err)
+			}
+			return c.app.printResult(result, func(w io.Writer) {
+				if stop {
+					fmt.Fprintf(w, "%s is not forwarded.\n", result.Address)
+					return
+				}
+				fmt.Fprintf(w, "%s is forwarded to %s, and is retired on %s.\n",
+					result.Address, strings.Join(result.ForwardTo, ", "), result.EndsAt.Format(time.DateOnly))
+			})
+		},
+	}
+	command.Flags().BoolVar(&stop, "stop", false, "stop the drain and keep the address")
+	return command
+}

@@ -1,0 +1,93 @@
+// Package notice writes and reads the mail in which a relay tells its users that
+// it is going to shut down.
+//
+// The mail is cleartext, because a relay has no key of its users. Only the relay
+// itself can put cleartext mail from [Sender] into one of its mailboxes.
+package notice
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"net/mail"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+const (
+	// MaxSuggestions limits the suggested relays of a notice.
+	MaxSuggestions = 20
+
+	// shutdownField holds the date in RFC 3339 form, or withdrawnValue.
+	shutdownField  = "Vostok-Shutdown"
+	withdrawnValue = "withdrawn"
+	// suggestionField occurs once per suggested relay.
+	suggestionField = "Vostok-Suggested-Relay"
+)
+
+// Sender returns the address that the relay at domain sends notices from.
+func Sender(domain string) address.Address { return address.Address("postmaster@" + domain) }
+
+// Format returns the mail that announces a shutdown of the relay at domain, or
+// withdraws the announcement if shutdown is nil.
+func Format(domain string, shutdown *api.ShutdownNotice, now time.Time) []byte {
+	subject := domain + " stays open"
+	fields := []string{shutdownField + ": " + withdrawnValue}
+	body := []string{"The shutdown of " + domain + " has been withdrawn. You can keep your address."}
+	if shutdown != nil {
+		date := shutdown.Date.UTC().Format("2 January 2006")
+		subject = domain + " shuts down on " + date
+		fields = []string{shutdownField + ": " + shutdown.Date.UTC().Format(time.RFC3339)}
+		body = []string{
+			"The relay " + domain + " shuts down on " + date + " (UTC).",
+			"After that, your address there receives no mail.",
+			"",
+			"Move to another relay soon, so that your contacts learn your new address.",
+			"In Delta Chat, add a relay in the advanced settings, and keep this one until it closes.",
+			"In Vostok, run: vostok move",
+		}
+		if len(shutdown.SuggestedRelays) > 0 {
+			body = append(body, "", "Suggested relays:")
+		}
+		for _, suggested := range shutdown.SuggestedRelays {
+			fields = append(fields, suggestionField+": "+suggested)
+			body = append(body, "https://"+suggested)
+		}
+	}
+	var output bytes.Buffer
+	fmt.Fprintf(&output, "From: \"%s\" <%s>\r\nTo: \"hidden-recipients\": ;\r\nSubject: %s\r\n", domain, Sender(domain), subject)
+	fmt.Fprintf(&output, "Date: %s\r\nMessage-ID: <%s@%s>\r\n", now.UTC().Format(time.RFC1123Z), rand.Text(), domain)
+	fmt.Fprintf(&output, "%s\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=us-ascii\r\n\r\n", strings.Join(fields, "\r\n"))
+	fmt.Fprintf(&output, "%s\r\n", strings.Join(body, "\r\n"))
+	return output.Bytes()
+}
+
+// Parse reads a mail from a mailbox on the relay at domain. isNotice is false
+// for any other mail, and shutdown is nil for a withdrawal. Call it only for mail
+// that is not encrypted: anyone can put these fields on encrypted mail.
+func Parse(domain string, raw []byte) (shutdown *api.ShutdownNotice, isNotice bool) {
+	message, err := mail.ReadMessage(bytes.NewReader(raw))
+	if err != nil {
+		return nil, false
+	}
+	if from, err := mail.ParseAddress(message.Header.Get("From")); err != nil || from.Address != Sender(domain).String() {
+		return nil, false
+	}
+	if message.Header.Get(shutdownField) == withdrawnValue {
+		return nil, true
+	}
+	date, err := time.Parse(time.RFC3339, message.Header.Get(shutdownField))
+	if err != nil {
+		return nil, false
+	}
+	shutdown = &api.ShutdownNotice{Date: date.UTC()}
+	for _, text := range message.Header[suggestionField] {
+		if suggested, err := address.ParseDomain(text); err == nil && len(shutdown.SuggestedRelays) < MaxSuggestions {
+			shutdown.SuggestedRelays = append(shutdown.SuggestedRelays, suggested)
+		}
+	}
+	return shutdown, true
+}

@@ -1,0 +1,146 @@
+// Package shutdown keeps a relay's shutdown notice, and mails each change of it
+// to every active account exactly once.
+package shutdown
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/notice"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/schedule"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	tableState = store.TableShutdown + iota
+	tableTimers
+)
+
+// pageSize is the number of accounts per transaction of a mailing.
+const pageSize = 256
+
+// Queue is the part of [queue.Queue] that the service uses.
+type Queue interface {
+	Enqueue(tx *store.Tx, message envelope.Envelope, origin queue.Origin) error
+}
+
+// Options are the dependencies of a Service. All are required.
+type Options struct {
+	Store    *store.Store
+	Accounts *account.Service
+	Queue    Queue
+	Clock    *clock.Clock
+	Logger   *slog.Logger
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	options Options
+	timers  *schedule.Schedule
+}
+
+// New returns the service.
+func New(options Options) *Service {
+	s := &Service{options: options}
+	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.mailNextPage)
+	return s
+}
+
+// Run continues a mailing until ctx is done.
+func (s *Service) Run(ctx context.Context) error { return s.timers.Run(ctx) }
+
+// State is the notice with the progress of its mailing.
+type State struct {
+	// Notice is nil unless a shutdown is announced.
+	Notice *api.ShutdownNotice
+	// IsMailing is true until every account has been sent the last change.
+	IsMailing bool
+
+	// mailedThrough is the last account that the mailing has passed.
+	mailedThrough address.Address
+}
+
+// Load returns the stored state.
+func Load(reader store.Reader) (State, error) {
+	value, found, err := reader.Get(store.NewKey(tableState))
+	if err != nil || !found {
+		return State{}, err
+	}
+	row := store.NewDecoder(value, 1)
+	state := State{IsMailing: row.ReadBool(), mailedThrough: address.Address(row.ReadString())}
+	if row.ReadBool() {
+		state.Notice = &api.ShutdownNotice{Date: row.ReadTime()}
+		for range row.ReadCount() {
+			state.Notice.SuggestedRelays = append(state.Notice.SuggestedRelays, row.ReadString())
+		}
+	}
+	return state, row.Finish()
+}
+
+// save schedules the next page if the mailing is unfinished.
+func (s *Service) save(tx *store.Tx, state State) {
+	row := store.NewEncoder(1).PutBool(state.IsMailing).PutString(state.mailedThrough.String()).PutBool(state.Notice != nil)
+	if state.Notice != nil {
+		row.PutTime(state.Notice.Date).PutUint(uint64(len(state.Notice.SuggestedRelays)))
+		for _, domain := range state.Notice.SuggestedRelays {
+			row.PutString(domain)
+		}
+	}
+	tx.Set(store.NewKey(tableState), row.Bytes())
+	if state.IsMailing {
+		s.timers.Add(tx, s.options.Clock.Now(), nil)
+	}
+}
+
+// SetNotice publishes next, or withdraws the notice if next is nil, and starts
+// the mailing. Repeating the current notice changes nothing.
+func (s *Service) SetNotice(ctx context.Context, next *api.ShutdownNotice) error {
+	return s.options.Store.Update(ctx, func(tx *store.Tx) error {
+		state, err := Load(tx)
+		if err == nil && !isSameNotice(state.Notice, next) {
+			s.save(tx, State{Notice: next, IsMailing: true})
+		}
+		return err
+	})
+}
+
+func isSameNotice(first, second *api.ShutdownNotice) bool {
+	if first == nil || second == nil {
+		return first == second
+	}
+	return first.Date.Equal(second.Date) && slices.Equal(first.SuggestedRelays, second.SuggestedRelays)
+}
+
+func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
+	state, err := Load(tx)
+	if err != nil || !state.IsMailing {
+		return err
+	}
+	// The null sender keeps a drain from forwarding the mail.
+	domain := s.options.Accounts.Domain()
+	message := envelope.Envelope{Data: notice.Format(domain, state.Notice, s.options.Clock.Now()), SourceDomain: domain}
+	visitedCount := 0
+	err = s.options.Accounts.Scan(tx, state.mailedThrough, func(holder account.Account) (bool, error) {
+		if holder.State == account.Active {
+			message.Recipients = append(message.Recipients, holder.Address)
+		}
+		state.mailedThrough = holder.Address
+		visitedCount++
+		return visitedCount < pageSize, nil
+	})
+	if err != nil {
+		return err
+	}
+	state.IsMailing = visitedCount == pageSize
+	s.save(tx, state)
+	tx.OnCommit(func() { crashpoint.Reach("relay.shutdown.after-page") })
+	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
+}

@@ -1,0 +1,110 @@
+// Package website serves a relay's public pages: the landing page with its
+// invitation, and the autoconfiguration of mail clients.
+package website
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/xml"
+	"html/template"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/skip2/go-qrcode"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/admission"
+)
+
+const qrCodePixels = 480
+
+var (
+	//go:embed layout.html
+	layoutText string
+	//go:embed landing.html
+	landingText string
+)
+
+// Options are the dependencies and settings of the handler. All are required.
+type Options struct {
+	Domain string
+	Gate   *admission.Gate
+	Logger *slog.Logger
+
+	IMAPPort, SubmissionPort int
+	// The limits that the landing page states.
+	MessageBytes, MailboxBytes int64
+	Drain, IdleAccount         time.Duration
+}
+
+// New returns the handler of all pages.
+func New(options Options) http.Handler {
+	// Delta Chat makes up an address and a password for a link of this form.
+	link := "dcaccount:" + options.Domain
+	getLandingPage := sync.OnceValue(func() *template.Template { return ParsePage(landingText) })
+	getQRCode := sync.OnceValues(func() ([]byte, error) { return qrcode.Encode(link, qrcode.Medium, qrCodePixels) })
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
+		capacity, err := options.Gate.GetCapacity(request.Context())
+		if err != nil {
+			http.Error(writer, "temporary failure; try again later", http.StatusServiceUnavailable)
+			return
+		}
+		const day = 24 * time.Hour
+		WritePage(writer, options.Logger, getLandingPage(), landingData{
+			Domain: options.Domain, Link: template.URL(link), Shutdown: capacity.Shutdown.Notice, IsOpen: capacity.FreeAccounts > 0,
+			MessageMiB: options.MessageBytes >> 20, MailboxMiB: options.MailboxBytes >> 20,
+			DrainDays: int64(options.Drain / day), IdleAccountDays: int64(options.IdleAccount / day),
+		})
+	})
+	mux.HandleFunc("GET /qr.png", func(writer http.ResponseWriter, _ *http.Request) {
+		image, err := getQRCode()
+		writeContent(writer, options.Logger, "image/png", image, err)
+	})
+	serveAutoconfig := func(writer http.ResponseWriter, _ *http.Request) {
+		document, err := xml.MarshalIndent(buildClientConfig(options), "", "  ")
+		writeContent(writer, options.Logger, "text/xml; charset=utf-8", append([]byte(xml.Header), document...), err)
+	}
+	mux.HandleFunc("GET /.well-known/autoconfig/mail/config-v1.1.xml", serveAutoconfig)
+	return mux
+}
+
+type landingData struct {
+	Domain string
+	// Link is trusted because it consists of a fixed scheme and a parsed domain.
+	Link                       template.URL
+	Shutdown                   *api.ShutdownNotice
+	IsOpen                     bool
+	MessageMiB, MailboxMiB     int64
+	DrainDays, IdleAccountDays int64
+}
+
+// ParsePage combines the common layout with a template that defines "head" and
+// "body". It panics if text, which is part of the program, is invalid.
+func ParsePage(text string) *template.Template {
+	return template.Must(template.Must(template.New("layout").Parse(layoutText)).Parse(text))
+}
+
+// WritePage renders a page from ParsePage. Pages run no script and load nothing
+// from other hosts.
+func WritePage(writer http.ResponseWriter, logger *slog.Logger, page *template.Template, data any) {
+	var output bytes.Buffer
+	err := page.Execute(&output, data)
+	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src 'self' data:; frame-ancestors 'none'")
+	writer.Header().Set("Referrer-Policy", "no-referrer")
+	writeContent(writer, logger, "text/html; charset=utf-8", output.Bytes(), err)
+}
+
+func writeContent(writer http.ResponseWriter, logger *slog.Logger, contentType string, content []byte, err error) {
+	if err != nil {
+		logger.Error("cannot render page", "error", err)
+		http.Error(writer, "internal error", http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	_, _ = writer.Write(content) // It fails only if the client is gone.
+}
