@@ -85,7 +85,9 @@ type Service struct {
 	clock  *clock.Clock
 	domain string
 	hasher *hasher
-	gate   Gate
+
+	stateHooks []func(*store.Tx, address.Address)
+	gate       Gate
 }
 
 // New returns a Service.
@@ -254,7 +256,16 @@ func (s *Service) modifyAccount(tx *store.Tx, owner address.Address, modify func
 	if account.State == previous {
 		return nil
 	}
+	for _, hook := range s.stateHooks {
+		hook(tx, owner)
+	}
 	return errors.Join(tx.AddUint(buildCountKey(previous), -1), tx.AddUint(buildCountKey(account.State), 1))
+}
+
+// OnStateChange registers hook to run in the transaction that retires or
+// deletes an account. Call it before the first transaction.
+func (s *Service) OnStateChange(hook func(tx *store.Tx, owner address.Address)) {
+	s.stateHooks = append(s.stateHooks, hook)
 }
 
 // Get returns the account of owner, in any state.

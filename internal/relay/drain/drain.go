@@ -26,10 +26,6 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// holdDeviceID is a linked device that acknowledges nothing, and so keeps the
-// mailbox from deleting mail. It is no valid api.ID, so no client can name it.
-const holdDeviceID = ":drain"
-
 // Queue is the part of [queue.Queue] that the drain uses.
 type Queue interface {
 	Enqueue(tx *store.Tx, message envelope.Envelope, origin queue.Origin) error
@@ -61,8 +57,17 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{options: options}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
-	options.Mailboxes.OnAppend(s.forwardNewMail)
+	options.Mailboxes.OnAppend(s.forwardAppended)
 	return s
+}
+
+func (s *Service) forwardAppended(tx *store.Tx, uids []uint32, message envelope.Envelope) error {
+	for index, owner := range message.Recipients {
+		if err := s.forwardNewMail(tx, owner, uids[index], message.SelectRecipients(index)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Run forwards backlogs and retires addresses until ctx is done.
@@ -93,9 +98,7 @@ func (s *Service) startForwarding(tx *store.Tx, current *state, forwardTo []addr
 	if !current.isActive() {
 		current.endsAt = s.options.Clock.Now().Add(s.options.Duration)
 		s.timers.Add(tx, current.endsAt, []byte(current.owner))
-		// At the limit of devices, the real ones still hold the mail that they lack.
-		err := s.options.Mailboxes.SetDeviceCursor(tx, current.owner, holdDeviceID, 0, 0)
-		if err != nil && !errors.Is(err, mailbox.ErrInvalidDevice) {
+		if err := s.options.Mailboxes.SetDraining(tx, current.owner, true); err != nil {
 			return err
 		}
 	}
@@ -124,7 +127,7 @@ func (s *Service) stopForwarding(tx *store.Tx, current *state) error {
 		return nil
 	}
 	*current = state{owner: current.owner, version: current.version}
-	return s.options.Mailboxes.RemoveDevice(tx, current.owner, holdDeviceID)
+	return s.options.Mailboxes.SetDraining(tx, current.owner, false)
 }
 
 // update lets modify change the drain of an account that is not retired.

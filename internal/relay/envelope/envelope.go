@@ -52,6 +52,8 @@ type Envelope struct {
 	// KeyPackets is nil, except in a sliced update. There it has the key packet
 	// of each element of Recipients, and an address may occur with several.
 	KeyPackets [][]byte
+	// IsForwarded is set on a message that a drain has forwarded.
+	IsForwarded bool
 	// SourceDomain is the authenticated domain of the sending relay. It scopes
 	// DeduplicationKey and is charged for the update quota.
 	SourceDomain string
@@ -63,13 +65,20 @@ type Envelope struct {
 // IsSliced reports whether each recipient gets Data with their own key packet.
 func (e Envelope) IsSliced() bool { return e.KeyPackets != nil }
 
-// SelectRecipient returns the envelope for the recipient at index alone.
-func (e Envelope) SelectRecipient(index int) Envelope {
-	e.Recipients = e.Recipients[index : index+1 : index+1]
+// SelectRecipients returns the envelope for the recipients at indexes alone.
+func (e Envelope) SelectRecipients(indexes ...int) Envelope {
+	selected := e
+	selected.Recipients = make([]address.Address, len(indexes))
 	if e.IsSliced() {
-		e.KeyPackets = e.KeyPackets[index : index+1 : index+1]
+		selected.KeyPackets = make([][]byte, len(indexes))
 	}
-	return e
+	for position, index := range indexes {
+		selected.Recipients[position] = e.Recipients[index]
+		if e.IsSliced() {
+			selected.KeyPackets[position] = e.KeyPackets[index]
+		}
+	}
+	return selected
 }
 
 // Status is the outcome of a delivery attempt. The zero value is Deferred, so

@@ -72,11 +72,6 @@ func openBenchmarkRelay(b *testing.B, accountCount int) *benchmarkRelay {
 	b.Cleanup(func() { requireElements(b, []error{database.Close()}, nil) })
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: mailboxtest.Domain})
 	relay := &benchmarkRelay{store: database, mailboxes: mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})}
-	// Like the drain, the hook looks up one row per delivery.
-	relay.mailboxes.OnAppend(func(tx *store.Tx, owner address.Address, _ uint32, _ envelope.Envelope) error {
-		_, _, err := tx.Get(store.NewKey(store.TableDrain).AppendString(owner.Local()))
-		return err
-	})
 	for len(relay.owners) < accountCount && err == nil {
 		err = database.Update(b.Context(), func(tx *store.Tx) error {
 			for range 1000 {

@@ -47,21 +47,21 @@ func decodeDeliveryRecord(key store.Key, value []byte) (deliveryRecord, error) {
 	return record, nil
 }
 
-// formatRecipient identifies the only recipient of single within its message.
-func formatRecipient(single envelope.Envelope) string {
-	if single.IsSliced() {
-		return string(single.Recipients[0]) + " " + string(single.KeyPackets[0])
+// formatRecipient identifies the recipient at index within its message.
+func formatRecipient(message *envelope.Envelope, index int) string {
+	if message.IsSliced() {
+		return string(message.Recipients[index]) + " " + string(message.KeyPackets[index])
 	}
-	return string(single.Recipients[0])
+	return string(message.Recipients[index])
 }
 
-func (r deliveryRecord) contains(single envelope.Envelope) bool {
-	return r.recipients != nil && r.recipients[formatRecipient(single)]
+func (r deliveryRecord) contains(message *envelope.Envelope, index int) bool {
+	return r.recipients != nil && r.recipients[formatRecipient(message, index)]
 }
 
-func (r deliveryRecord) add(single envelope.Envelope) {
+func (r deliveryRecord) add(message *envelope.Envelope, index int) {
 	if r.recipients != nil {
-		r.recipients[formatRecipient(single)] = true
+		r.recipients[formatRecipient(message, index)] = true
 	}
 }
 

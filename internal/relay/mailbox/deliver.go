@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/net/publicsuffix"
-
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
@@ -47,26 +45,25 @@ func (s *Service) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.R
 	if err != nil {
 		return nil, err
 	}
-	current := delivery{service: s, tx: tx, now: s.clock.Now()}
+	current := delivery{service: s, tx: tx, message: message, now: s.clock.Now(), appended: make([]address.Address, 0, len(message.Recipients))}
 	results := make([]envelope.Result, len(message.Recipients))
 	for index := range message.Recipients {
-		single := message.SelectRecipient(index)
-		if record.contains(single) {
+		if record.contains(&message, index) {
 			results[index] = newDeliveredResult()
 			continue
 		}
-		if results[index], err = current.appendMessage(single, index); err != nil {
+		if results[index], err = current.appendMessage(index); err != nil {
 			return nil, err
 		}
 		if results[index].Status == envelope.Delivered {
-			record.add(single)
+			record.add(&message, index)
 		}
 	}
 	if len(current.appended) == 0 {
 		return results, nil
 	}
 	record.save(tx, current.now)
-	return results, current.finish(message)
+	return results, current.finish()
 }
 
 func isEmpty(data []byte) bool { return len(data) == 0 }
@@ -75,62 +72,73 @@ func isEmpty(data []byte) bool { return len(data) == 0 }
 type delivery struct {
 	service  *Service
 	tx       *store.Tx
+	message  envelope.Envelope
 	now      time.Time
 	blob     store.BlobID // zero until the first recipient is admitted
-	appended []appendedMessage
+	appended []address.Address
+	// The draining mailboxes among appended: their indexes in the recipients,
+	// and the UIDs that they gave to the message.
+	drainingIndexes []int
+	drainingUIDs    []uint32
 }
 
-type appendedMessage struct {
-	recipientIndex int
-	uid            uint32
+// loadRecipient returns the state of recipient's mailbox, or nil and a refusal.
+func (s *Service) loadRecipient(tx *store.Tx, recipient address.Address) (*state, envelope.Result, error) {
+	if cached, found := s.states.Get(tx, recipient.Local()); found && cached.isKnownActive && cached.owner == recipient {
+		return cached, envelope.Result{}, nil
+	}
+	if result, err := s.CheckRecipient(tx, recipient); err != nil || result.Status != envelope.Delivered {
+		return nil, result, err
+	}
+	current, err := s.loadState(tx, recipient)
+	if err != nil {
+		return nil, envelope.Result{}, err
+	}
+	current.isKnownActive = true
+	return current, envelope.Result{}, nil
 }
 
-// appendMessage delivers an envelope that has one recipient.
-func (d *delivery) appendMessage(single envelope.Envelope, recipientIndex int) (envelope.Result, error) {
-	owner := single.Recipients[0]
-	result, err := d.service.CheckRecipient(d.tx, owner)
-	if err != nil || result.Status != envelope.Delivered {
+// appendMessage delivers to the recipient at index.
+func (d *delivery) appendMessage(index int) (envelope.Result, error) {
+	message := &d.message
+	current, result, err := d.service.loadRecipient(d.tx, message.Recipients[index])
+	if current == nil {
 		return result, err
 	}
-	current, err := loadState(d.tx, owner)
-	if err != nil {
-		return envelope.Result{}, err
+	row := Message{UID: current.nextUID, From: message.From, Class: message.Class, Received: d.now, IsForwarded: message.IsForwarded}
+	if message.IsSliced() {
+		row.keyPacket = message.KeyPackets[index]
 	}
-	row := Message{UID: current.nextUID, From: single.From, Class: single.Class, Received: d.now}
-	if single.IsSliced() {
-		row.keyPacket = single.KeyPackets[0]
-	}
-	row.Size = int64(len(single.Data) + len(row.keyPacket))
-	if result, err = d.service.checkQuota(d.tx, current, &row, single.SourceDomain); err != nil || result.Status != envelope.Delivered {
+	row.Size = int64(len(message.Data) + len(row.keyPacket))
+	if result, err = d.service.checkQuota(d.tx, current, &row, message.SourceDomain); err != nil || result.Status != envelope.Delivered {
 		return result, err
 	}
 	if d.blob == 0 {
-		if d.blob, err = d.tx.PutBlob(single.Data, 1); err != nil {
+		if d.blob, err = d.tx.PutBlob(message.Data, len(message.Recipients)); err != nil {
 			return envelope.Result{}, err
 		}
 	}
 	row.blob = d.blob
-	err = current.appendMessage(d.tx, row)
-	d.appended = append(d.appended, appendedMessage{recipientIndex, row.UID})
-	return result, err
+	d.appended = append(d.appended, current.owner)
+	if current.isDraining {
+		d.drainingIndexes, d.drainingUIDs = append(d.drainingIndexes, index), append(d.drainingUIDs, row.UID)
+	}
+	return result, current.appendMessage(d.tx, row)
 }
 
 // finish runs the hooks last, because they may deliver to the same mailboxes.
-func (d *delivery) finish(message envelope.Envelope) error {
-	if err := d.tx.RetainBlob(d.blob, len(d.appended)-1); err != nil {
+func (d *delivery) finish() error {
+	if err := d.tx.ReleaseBlob(d.blob, len(d.message.Recipients)-len(d.appended)); err != nil {
 		return err
 	}
-	d.tx.OnCommit(func() {
-		for _, appended := range d.appended {
-			d.service.watchers.notify(message.Recipients[appended.recipientIndex])
-		}
-	})
-	for _, appended := range d.appended {
-		single := message.SelectRecipient(appended.recipientIndex)
-		for _, hook := range d.service.hooks {
-			if err := hook(d.tx, single.Recipients[0], appended.uid, single); err != nil {
-				return err
-			}
+	watchers, appended := &d.service.watchers, d.appended
+	d.tx.OnCommit(func() { watchers.notify(appended...) })
+	if len(d.drainingIndexes) == 0 {
+		return nil
+	}
+	for _, hook := range d.service.hooks {
+		if err := hook(d.tx, d.drainingUIDs, d.message.SelectRecipients(d.drainingIndexes...)); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -155,7 +163,7 @@ func (s *Service) checkQuota(reader store.Reader, current *state, row *Message, 
 	case row.Class == envelope.Chat || used+row.Size <= quota/2:
 		return newDeliveredResult(), nil
 	}
-	row.chargedSource = getRegisteredDomain(sourceDomain)
+	row.chargedSource = address.GetRegisteredDomain(sourceDomain)
 	charged, err := store.GetUint(reader, buildOwnerKey(tableSourceUsage, current.owner).AppendString(row.chargedSource))
 	if err != nil {
 		return envelope.Result{}, err
@@ -164,13 +172,4 @@ func (s *Service) checkQuota(reader store.Reader, current *state, row *Message, 
 		return envelope.NewResult(452, "4.2.2 the sending relay has used its share of the update quota"), nil
 	}
 	return newDeliveredResult(), nil
-}
-
-// getRegisteredDomain makes all subdomains of one operator share one quota. The
-// result is never empty.
-func getRegisteredDomain(domain string) string {
-	if registered, err := publicsuffix.EffectiveTLDPlusOne(domain); err == nil && domain[0] != '[' {
-		return registered
-	}
-	return domain + "."
 }

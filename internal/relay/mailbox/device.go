@@ -34,7 +34,7 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 	if err != nil {
 		return err
 	}
-	current, err := loadState(tx, owner)
+	current, err := s.loadState(tx, owner)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 // RemoveDevice unlinks a device, and deletes the mail that only it lacked.
 // Removing the last device deletes nothing. An unknown device is no error.
 func (s *Service) RemoveDevice(tx *store.Tx, owner address.Address, deviceID string) error {
-	current, err := loadState(tx, owner)
+	current, err := s.loadState(tx, owner)
 	if err != nil {
 		return err
 	}
@@ -66,11 +66,11 @@ func (s *Service) RemoveDevice(tx *store.Tx, owner address.Address, deviceID str
 
 // ListDevices returns the devices linked to owner's mailbox.
 func (s *Service) ListDevices(reader store.Reader, owner address.Address) ([]Device, error) {
-	current, err := loadState(reader, owner)
+	current, err := s.loadState(reader, owner)
 	if err != nil {
 		return nil, err
 	}
-	return current.devices, nil
+	return slices.Clone(current.devices), nil
 }
 
 // saveDevices deletes the mail that every linked device has, and saves current.

@@ -28,7 +28,6 @@ const (
 	tableDeduplication                             // digest -> deliveryRecord
 	tableValidity                                  // -> offset of every UIDVALIDITY
 	tableSweep                                     // -> time and horizon of the last retention sweep
-	tableCachedStates                              // local part -> state; only in the store's cache
 )
 
 const day = 24 * time.Hour
@@ -83,9 +82,10 @@ type Dependencies struct {
 	Limits   Limits
 }
 
-// AppendHook runs in the transaction that added message to the mailbox of
-// owner. The envelope has no other recipient. The hook may call Deliver. An error aborts the transaction.
-type AppendHook func(tx *store.Tx, owner address.Address, uid uint32, message envelope.Envelope) error
+// AppendHook runs in the transaction that delivered message to draining
+// mailboxes. The envelope lists only those, and uids has the new UID in each.
+// The hook may call Deliver. An error aborts the transaction.
+type AppendHook func(tx *store.Tx, uids []uint32, message envelope.Envelope) error
 
 // Service manages all mailboxes of a relay. It is safe for concurrent use.
 type Service struct {
@@ -96,21 +96,36 @@ type Service struct {
 	limits   Limits
 	hooks    []AppendHook
 	watchers watcherSet
+	states   *store.Cache[*state] // by local part
 }
 
 // New returns a Service. Mail expires only while Run is running.
 func New(dependencies Dependencies) *Service {
-	return &Service{
+	s := &Service{
 		store:    dependencies.Store,
 		accounts: dependencies.Accounts,
 		clock:    dependencies.Clock,
 		logger:   cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler)),
 		limits:   dependencies.Limits.applyDefaults(),
+		states:   store.NewCache[*state](stateCacheBytes, stateBytes),
 	}
+	s.accounts.OnStateChange(func(tx *store.Tx, owner address.Address) { s.states.Remove(tx, owner.Local()) })
+	return s
 }
 
 // OnAppend registers hook. Call it before the first delivery.
 func (s *Service) OnAppend(hook AppendHook) { s.hooks = append(s.hooks, hook) }
+
+// SetDraining starts or ends a period in which owner's mailbox deletes nothing
+// and reports each delivery to the hooks.
+func (s *Service) SetDraining(tx *store.Tx, owner address.Address, isDraining bool) error {
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	current.isDraining = isDraining
+	return s.saveDevices(tx, current)
+}
 
 // Status summarizes a mailbox.
 type Status struct {
@@ -137,7 +152,7 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 	if err != nil {
 		return Status{}, err
 	}
-	current, err := loadState(reader, owner)
+	current, err := s.loadState(reader, owner)
 	if err != nil {
 		return Status{}, err
 	}

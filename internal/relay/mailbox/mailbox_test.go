@@ -52,11 +52,12 @@ func countRowsContaining(f *mailboxtest.Fixture, text string) (rowCount int) {
 
 func TestDeliverReportsEachRecipient(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
+	f.Deliver(newChat("earlier", alice, bob))
 	f.Update(func(tx *store.Tx) error { return f.Accounts.Retire(tx, bob) })
 	requireElements(t, f.Deliver(newChat("text", alice, bob, "nobody@relay.test", "alice@other.test", alice)),
 		envelope.Delivered, envelope.Refused, envelope.Refused, envelope.Refused, envelope.Delivered)
-	requireElements(t, f.ReadMessages(alice), "text")
-	requireElements(t, f.ReadMessages(bob))
+	requireElements(t, f.ReadMessages(alice), "earlier", "text")
+	requireElements(t, f.ReadMessages(bob), "earlier")
 }
 
 func TestBodyIsStoredOnceAndDeletedWithLastRecipient(t *testing.T) {
@@ -125,24 +126,25 @@ func TestJunkFromOneOperatorLeavesRoomForOtherUpdates(t *testing.T) {
 func TestHookMayDeliverAndItsErrorAbortsDelivery(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
 	errHook := errors.New("hook failed")
-	f.Mailboxes.OnAppend(func(tx *store.Tx, owner address.Address, _ uint32, message envelope.Envelope) (err error) {
-		if string(message.Data) == "fail" {
+	f.Update(func(tx *store.Tx) error { return f.Mailboxes.SetDraining(tx, alice, true) })
+	f.Mailboxes.OnAppend(func(tx *store.Tx, _ []uint32, message envelope.Envelope) error {
+		if string(message.Data) == "fail" || !slices.Equal(message.Recipients, []address.Address{alice}) {
 			return errHook
 		}
-		if owner == alice {
-			_, err = f.Mailboxes.Deliver(tx, newChat("forwarded", bob))
-		}
+		_, err := f.Mailboxes.Deliver(tx, newChat("forwarded", bob))
 		return err
 	})
 	f.Deliver(newChat("text", alice, bob))
 	err := f.Store.Update(t.Context(), func(tx *store.Tx) error {
-		_, err := f.Mailboxes.Deliver(tx, newChat("fail", bob))
+		_, err := f.Mailboxes.Deliver(tx, newChat("fail", bob, alice))
 		return err
 	})
 	if !errors.Is(err, errHook) {
 		t.Fatalf("Deliver returned %v, expected the hook's error", err)
 	}
 	requireElements(t, f.ReadMessages(bob), "text", "forwarded")
+	f.Deliver(newChat("later", bob))
+	requireElements(t, []uint32{f.GetStatus(bob).NextUID}, 4)
 }
 
 func TestAcknowledgementFromAnotherHistoryDeletesNothing(t *testing.T) {

@@ -33,9 +33,10 @@ type Message struct {
 	Class envelope.Class
 	// Size is what the quota counts: the length of the message or, for a
 	// slice, that of its payload and key packet.
-	Size     int64
-	Received time.Time
-	Flags    Flags
+	Size        int64
+	Received    time.Time
+	Flags       Flags
+	IsForwarded bool
 
 	owner     address.Address
 	blob      store.BlobID
@@ -56,7 +57,8 @@ func buildMessageKey(owner address.Address, uid uint32) store.Key {
 func putMessage(tx *store.Tx, owner address.Address, message Message) {
 	tx.Set(buildMessageKey(owner, message.UID), store.NewEncoder(1).
 		PutString(string(message.From)).PutUint(uint64(message.Class)).PutInt(message.Size).PutTime(message.Received).
-		PutUint(uint64(message.Flags)).PutUint(uint64(message.blob)).PutString(message.chargedSource).PutBytes(message.keyPacket).Bytes())
+		PutUint(uint64(message.Flags)).PutUint(uint64(message.blob)).PutString(message.chargedSource).PutBytes(message.keyPacket).
+		PutBool(message.IsForwarded).Bytes())
 }
 
 func decodeMessage(owner address.Address, key, value []byte) (Message, error) {
@@ -67,7 +69,7 @@ func decodeMessage(owner address.Address, key, value []byte) (Message, error) {
 		UID:  fields.ReadUint32(),
 		From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), Size: row.ReadInt(), Received: row.ReadTime(),
 		Flags: Flags(row.ReadUint()), blob: store.BlobID(row.ReadUint()), chargedSource: row.ReadString(),
-		keyPacket: row.ReadBytes(), owner: owner,
+		keyPacket: row.ReadBytes(), IsForwarded: row.ReadBool(), owner: owner,
 	}
 	if err := row.Finish(); err != nil {
 		return Message{}, fmt.Errorf("read message row: %w", err)
@@ -130,7 +132,9 @@ func (m Message) deriveMessageID() string {
 // deduplication key, and only that of a slice has a source domain.
 func (s *Service) ReadEnvelope(reader store.Reader, message Message) (envelope.Envelope, error) {
 	data, err := reader.GetBlob(message.blob)
-	result := envelope.Envelope{From: message.From, Recipients: []address.Address{message.owner}, Class: message.Class, Data: data}
+	result := envelope.Envelope{
+		From: message.From, Recipients: []address.Address{message.owner}, Class: message.Class, Data: data, IsForwarded: message.IsForwarded,
+	}
 	if message.IsSlice() {
 		result.KeyPackets, result.SourceDomain = [][]byte{message.keyPacket}, message.From.Domain()
 	}
@@ -153,7 +157,7 @@ func (s *Service) UpdateFlags(tx *store.Tx, owner address.Address, uid uint32, c
 // Expunge deletes those of the given messages that have FlagDeleted and that no
 // linked device lacks.
 func (s *Service) Expunge(tx *store.Tx, owner address.Address, uids []uint32) error {
-	current, err := loadState(tx, owner)
+	current, err := s.loadState(tx, owner)
 	if err != nil {
 		return err
 	}

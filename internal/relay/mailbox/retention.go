@@ -123,7 +123,7 @@ func (s *Service) sweepAccount(tx *store.Tx, holder account.Account, now time.Ti
 	if holder.State == account.Deleted {
 		return nil
 	}
-	current, err := loadState(tx, holder.Address)
+	current, err := s.loadState(tx, holder.Address)
 	if err != nil {
 		return err
 	}
@@ -168,7 +168,7 @@ func (s *Service) unlinkIdleDevices(tx *store.Tx, current *state, now time.Time)
 // expireMessages deletes old mail. With a linked device there is none to
 // delete: every remaining message is one that some device lacks.
 func (s *Service) expireMessages(tx *store.Tx, current *state, holder account.Account, now time.Time) error {
-	if len(current.devices) > 0 {
+	if len(current.devices) > 0 || current.isDraining {
 		return nil
 	}
 	// Chat expires only after the account has been logging in for the whole

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -10,8 +11,13 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// checkpointInterval is the number of deliveries between writes of a state row.
-const checkpointInterval = 32
+const (
+	// checkpointInterval is the number of deliveries between writes of a state row.
+	checkpointInterval = 32
+	// The cache holds the states of at least 130,000 mailboxes.
+	stateCacheBytes = 64 << 20
+	stateBytes      = 160
+)
 
 // state summarizes one mailbox. A delivery writes only its message row, so the
 // state is the state row plus the messages from that row's next UID on. Every
@@ -28,6 +34,9 @@ type state struct {
 	chatBytes     int64
 	updateBytes   int64
 	devices       []Device
+	isDraining    bool
+	// isKnownActive spares deliveries the lookup of the account. It is not stored.
+	isKnownActive bool
 }
 
 // Device is a linked device's position in a mailbox.
@@ -43,14 +52,25 @@ func buildOwnerKey(table store.Table, owner address.Address) store.Key {
 	return store.NewKey(table).AppendString(owner.Local())
 }
 
-// loadState returns the current state. Transactions keep it in the store's cache.
-func loadState(reader store.Reader, owner address.Address) (*state, error) {
+// loadState returns the current state. In a transaction that is the cached
+// object, so a caller that modifies it must save it.
+func (s *Service) loadState(reader store.Reader, owner address.Address) (*state, error) {
 	tx, isTransaction := reader.(*store.Tx)
-	if isTransaction {
-		if value, found := tx.GetDerived(buildOwnerKey(tableCachedStates, owner)); found {
-			return decodeState(owner, value)
-		}
+	if !isTransaction {
+		return rebuildState(reader, owner)
 	}
+	if cached, found := s.states.Get(tx, owner.Local()); found {
+		return cached, nil
+	}
+	// The clone keeps the cache from retaining a buffer that owner is part of.
+	current, err := rebuildState(tx, address.Address(strings.Clone(string(owner))))
+	if err == nil {
+		s.states.Put(tx, owner.Local(), current)
+	}
+	return current, err
+}
+
+func rebuildState(reader store.Reader, owner address.Address) (*state, error) {
 	current, err := loadCheckpoint(reader, owner)
 	if err != nil {
 		return nil, err
@@ -79,7 +99,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	row := store.NewDecoder(value, 1)
 	result := &state{
 		owner: owner, firstUID: uint32(row.ReadUint()), nextUID: uint32(row.ReadUint()), checkpointUID: uint32(row.ReadUint()),
-		messageCount: int(row.ReadUint()), chatBytes: row.ReadInt(), updateBytes: row.ReadInt(),
+		messageCount: int(row.ReadUint()), chatBytes: row.ReadInt(), updateBytes: row.ReadInt(), isDraining: row.ReadBool(),
 	}
 	for range row.ReadCount() {
 		result.devices = append(result.devices, Device{ID: row.ReadString(), Cursor: uint32(row.ReadUint()), LastSeen: row.ReadTime()})
@@ -92,7 +112,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 
 func (current *state) encode() []byte {
 	row := store.NewEncoder(1).PutUint(uint64(current.firstUID)).PutUint(uint64(current.nextUID)).PutUint(uint64(current.checkpointUID)).
-		PutUint(uint64(current.messageCount)).PutInt(current.chatBytes).PutInt(current.updateBytes).
+		PutUint(uint64(current.messageCount)).PutInt(current.chatBytes).PutInt(current.updateBytes).PutBool(current.isDraining).
 		PutUint(uint64(len(current.devices)))
 	for _, device := range current.devices {
 		row.PutString(device.ID).PutUint(uint64(device.Cursor)).PutTime(device.LastSeen)
@@ -106,14 +126,13 @@ func (s *Service) saveState(tx *store.Tx, current *state) {
 		current.firstUID = current.nextUID
 	}
 	current.writeCheckpoint(tx)
+	s.states.Put(tx, current.owner.Local(), current) // It may have been evicted and rebuilt.
 	tx.OnCommit(func() { s.watchers.notify(current.owner) })
 }
 
 func (current *state) writeCheckpoint(tx *store.Tx) {
 	current.checkpointUID = current.nextUID
-	value := current.encode()
-	tx.Set(buildOwnerKey(tableStates, current.owner), value)
-	tx.SetDerived(buildOwnerKey(tableCachedStates, current.owner), value)
+	tx.Set(buildOwnerKey(tableStates, current.owner), current.encode())
 }
 
 // appendMessage writes message, whose UID is nextUID.
@@ -123,8 +142,6 @@ func (current *state) appendMessage(tx *store.Tx, message Message) error {
 	err := current.addUsage(tx, message, 1)
 	if current.nextUID-current.checkpointUID >= checkpointInterval {
 		current.writeCheckpoint(tx)
-	} else {
-		tx.SetDerived(buildOwnerKey(tableCachedStates, current.owner), current.encode())
 	}
 	return err
 }
@@ -150,8 +167,11 @@ func (current *state) addUsage(tx *store.Tx, message Message, sign int64) error 
 	return err
 }
 
-// getLowestCursor returns the UID above which some linked device lacks mail.
+// getLowestCursor returns the UID above which mail must be kept.
 func (current *state) getLowestCursor() uint32 {
+	if current.isDraining {
+		return 0
+	}
 	lowest := uint32(math.MaxUint32)
 	for _, device := range current.devices {
 		lowest = min(lowest, device.Cursor)

@@ -39,13 +39,15 @@ func (w *watcherSet) remove(owner address.Address, channel chan struct{}) {
 	}
 }
 
-func (w *watcherSet) notify(owner address.Address) {
+func (w *watcherSet) notify(owners ...address.Address) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, channel := range w.channels[owner] {
-		select {
-		case channel <- struct{}{}:
-		default:
+	for _, owner := range owners {
+		for _, channel := range w.channels[owner] {
+			select {
+			case channel <- struct{}{}:
+			default:
+			}
 		}
 	}
 }

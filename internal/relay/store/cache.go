@@ -1,60 +1,110 @@
 package store
 
-const (
-	cacheGenerationBytes = 32 << 20
-	cacheEntryOverhead   = 80
-	maxCachedValueBytes  = 4 << 10
-)
+import "strings"
 
-// rowCache holds the rows that transactions have read, including the absence of
-// a row. It has two generations: when the young one is full, the old one is
-// dropped, and a hit in the old one moves the row to the young one. The zero
-// value is empty.
-type rowCache struct {
-	young, old map[string]row
+// cacheEntryOverhead estimates the bytes that a map takes per entry.
+const cacheEntryOverhead = 80
+
+// boundedMap is a map of bounded size with two generations: when the young one
+// is full, the old one is dropped, and a hit in the old one moves the entry to
+// the young one.
+type boundedMap[V any] struct {
+	maxBytes int
+	// measure returns the bytes of an entry beyond cacheEntryOverhead.
+	measure    func(key string, value V) int
+	young, old map[string]V
 	youngBytes int
 }
 
-func (c *rowCache) get(key []byte) (row, bool) {
-	cached, found := c.young[string(key)]
+func (m *boundedMap[V]) get(key string) (V, bool) {
+	value, found := m.young[key]
 	if !found {
-		if cached, found = c.old[string(key)]; found {
-			c.put(string(key), cached)
+		if value, found = m.old[key]; found {
+			m.put(key, value)
 		}
 	}
-	return cached, found
+	return value, found
 }
 
-func (c *rowCache) put(key string, next row) {
-	if len(next.value) > maxCachedValueBytes {
-		c.remove(key)
-		return
+func (m *boundedMap[V]) put(key string, value V) {
+	if m.young == nil || m.youngBytes > m.maxBytes/2 {
+		m.young, m.old, m.youngBytes = map[string]V{}, m.young, 0
 	}
-	if c.young == nil || c.youngBytes > cacheGenerationBytes {
-		c.young, c.old, c.youngBytes = map[string]row{}, c.young, 0
-	}
-	if previous, found := c.young[key]; found {
-		c.youngBytes += cap(next.value) - cap(previous.value)
+	m.remove(key)
+	m.young[strings.Clone(key)] = value
+	m.youngBytes += cacheEntryOverhead + m.measure(key, value)
+}
+
+// replace updates key only if it is present.
+func (m *boundedMap[V]) replace(key string, value V) {
+	if previous, found := m.young[key]; found {
+		m.young[key] = value
+		m.youngBytes += m.measure(key, value) - m.measure(key, previous)
 	} else {
-		c.youngBytes += cacheEntryOverhead + len(key) + cap(next.value)
-		delete(c.old, key)
-	}
-	c.young[key] = next
-}
-
-// replace updates key only if it is cached, so rows that are written and never
-// read take no room.
-func (c *rowCache) replace(key string, next row) {
-	_, found := c.young[key]
-	if !found {
-		_, found = c.old[key]
-	}
-	if found {
-		c.put(key, next)
+		delete(m.old, key)
 	}
 }
 
-func (c *rowCache) remove(key string) {
-	delete(c.young, key)
-	delete(c.old, key)
+func (m *boundedMap[V]) remove(key string) {
+	if previous, found := m.young[key]; found {
+		m.youngBytes -= cacheEntryOverhead + m.measure(key, previous)
+		delete(m.young, key)
+	}
+	delete(m.old, key)
+}
+
+func (m *boundedMap[V]) clear() { m.young, m.old, m.youngBytes = nil, nil, 0 }
+
+// Cache keeps values that transactions derive from rows, and that they may
+// modify in place. Its owner must update or remove a value whenever it changes
+// those rows. Any value can be evicted at any time. Those that a failed
+// transaction touched are dropped, as are all after a failed commit or SetLog.
+//
+// A Cache belongs to one Store, and is used only in transactions.
+type Cache[V any] struct {
+	entries boundedMap[V]
+	// epoch is the overlay's cacheEpoch for which entries are valid.
+	epoch uint64
+	// touchedKeys are the keys that lastTx has used.
+	lastTx      *Tx
+	touchedKeys []string
+}
+
+// NewCache returns a Cache of about maxBytes, whose values take valueBytes each.
+func NewCache[V any](maxBytes, valueBytes int) *Cache[V] {
+	return &Cache[V]{entries: boundedMap[V]{maxBytes: maxBytes, measure: func(key string, _ V) int { return len(key) + valueBytes }}}
+}
+
+// Get returns the value of key, if it is cached.
+func (c *Cache[V]) Get(tx *Tx, key string) (value V, found bool) {
+	c.touchKey(tx, key)
+	return c.entries.get(key)
+}
+
+// Put caches value.
+func (c *Cache[V]) Put(tx *Tx, key string, value V) {
+	c.touchKey(tx, key)
+	c.entries.put(key, value)
+}
+
+// Remove drops the value of key.
+func (c *Cache[V]) Remove(tx *Tx, key string) {
+	c.touchKey(tx, key)
+	c.entries.remove(key)
+}
+
+func (c *Cache[V]) touchKey(tx *Tx, key string) {
+	if c.lastTx != tx {
+		if c.epoch != tx.overlay.cacheEpoch {
+			c.epoch = tx.overlay.cacheEpoch
+			c.entries.clear()
+		}
+		c.lastTx, c.touchedKeys = tx, c.touchedKeys[:0]
+		tx.overlay.rollbacks = append(tx.overlay.rollbacks, func() {
+			for _, touched := range c.touchedKeys {
+				c.entries.remove(touched)
+			}
+		})
+	}
+	c.touchedKeys = append(c.touchedKeys, key)
 }

@@ -109,7 +109,7 @@ func (s *Store) commitGroup(waiting []*request) (remaining []*request) {
 	}
 	err := s.commitOverlay()
 	if err != nil {
-		s.overlay.cache = rowCache{}
+		s.overlay.invalidateCaches()
 	}
 	// Failed and read-only transactions also wait for the fsync: their result
 	// may depend on an earlier write of the same group.

@@ -33,7 +33,8 @@ type Log interface {
 func (s *Store) SetLog(log Log) {
 	s.groupMutex.Lock()
 	defer s.groupMutex.Unlock()
-	s.logFailure, s.overlay.cache = nil, rowCache{}
+	s.logFailure = nil
+	s.overlay.invalidateCaches()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.log = log

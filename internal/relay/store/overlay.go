@@ -2,13 +2,17 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const overlayDegree = 16
+const (
+	overlayDegree = 16
+	rowCacheBytes = 32 << 20
+)
 
 // row is the state of one key. Its value is immutable.
 type row struct {
@@ -28,8 +32,15 @@ type overlay struct {
 	db        *pebble.DB
 	rows      *btreemap.BTreeMap[string, row]
 	byteCount int // of all writes, also replaced ones
-	cache     rowCache
-	undoLog   []undoRecord // of the current transaction
+
+	// cache holds the rows that transactions have read, and the absence of rows.
+	cache boundedMap[row]
+	// cacheEpoch changes when cached state may no longer match the database.
+	cacheEpoch uint64
+
+	// undoLog and rollbacks undo the current transaction.
+	undoLog   []undoRecord
+	rollbacks []func()
 }
 
 // undoRecord restores one key of an overlay.
@@ -39,11 +50,19 @@ type undoRecord struct {
 }
 
 func newOverlay(db *pebble.DB) *overlay {
-	return &overlay{db: db, rows: btreemap.New[string, row](overlayDegree, strings.Compare)}
+	return &overlay{
+		db: db, rows: btreemap.New[string, row](overlayDegree, strings.Compare),
+		cache: boundedMap[row]{maxBytes: rowCacheBytes, measure: func(key string, cached row) int { return len(key) + cap(cached.value) }},
+	}
+}
+
+func (o *overlay) invalidateCaches() {
+	o.cache.clear()
+	o.cacheEpoch++
 }
 
 func (o *overlay) getRow(key []byte) (row, error) {
-	if cached, found := o.cache.get(key); found {
+	if cached, found := o.cache.get(string(key)); found {
 		return cached, nil
 	}
 	_, result, found := o.rows.Get(string(key))
@@ -66,16 +85,24 @@ func (o *overlay) putRow(key string, next row) {
 
 // endTransaction keeps or undoes the writes since its last call.
 func (o *overlay) endTransaction(succeeded bool) {
-	for index := len(o.undoLog) - 1; index >= 0 && !succeeded; index-- {
-		record := o.undoLog[index]
+	if !succeeded {
+		o.rollBack()
+	}
+	clear(o.undoLog)
+	o.undoLog, o.rollbacks = o.undoLog[:0], o.rollbacks[:0]
+}
+
+func (o *overlay) rollBack() {
+	for _, record := range slices.Backward(o.undoLog) {
 		if o.cache.remove(record.key); record.wasWritten {
 			o.rows.ReplaceOrInsert(record.key, record.row)
 		} else {
 			o.rows.Delete(record.key)
 		}
 	}
-	clear(o.undoLog)
-	o.undoLog = o.undoLog[:0]
+	for _, rollBack := range o.rollbacks {
+		rollBack()
+	}
 }
 
 // scanRows merges the overlay, as it is now, into a scan of the database.

@@ -31,23 +31,6 @@ func (tx *Tx) Set(key, value []byte) {
 // Delete removes key if it exists.
 func (tx *Tx) Delete(key []byte) { tx.overlay.putRow(string(key), row{}) }
 
-// SetDerived caches a value that the caller can recompute from rows, and that it
-// must set again whenever it changes those rows. The value is never written to
-// disk, may be evicted at any time, and is dropped if the transaction fails. No
-// row may ever have the same key. The store keeps value.
-func (tx *Tx) SetDerived(key, value []byte) {
-	cacheKey := string(key)
-	tx.overlay.cache.put(cacheKey, row{value: value, exists: true})
-	tx.overlay.undoLog = append(tx.overlay.undoLog, undoRecord{keyedRow: keyedRow{key: cacheKey}})
-}
-
-// GetDerived returns the latest value passed to SetDerived, unless it was
-// evicted. The caller must not modify it.
-func (tx *Tx) GetDerived(key []byte) (value []byte, found bool) {
-	cached, _ := tx.overlay.cache.get(key)
-	return cached.value, cached.exists
-}
-
 // OnCommit registers callback to run once the transaction is durable, before
 // Update returns. Callbacks run in commit order on the store's goroutine, so
 // they must not block or call Update. Later transactions of the same group
