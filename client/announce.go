@@ -71,7 +71,7 @@ func (c *Client) reconcileAnnouncements(ctx context.Context, force bool) (next t
 		return time.Time{}, err
 	}
 	defer unlock()
-	return c.runPass(ctx, c.newPass(force))
+	return c.runPass(ctx, c.newPass(force), true)
 }
 
 // passExecutor performs the steps of one announce.Pass.
@@ -85,7 +85,8 @@ type passExecutor struct {
 
 // runPass runs pass to its end. The caller holds announcementLockName, which
 // only saves duplicate work: concurrent passes are as safe as sibling devices.
-func (c *Client) runPass(ctx context.Context, pass *announce.Pass) (next time.Time, err error) {
+// With needsClock it corrects the clock before any timer can decide a step.
+func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bool) (next time.Time, err error) {
 	executor := passExecutor{client: c, proxy: c.newRecordProxy()}
 	var step announce.Step
 	var result announce.Result
@@ -101,6 +102,12 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass) (next time.Ti
 		}
 		if step.Action == announce.ActionWait {
 			return convertToDeviceTime(&executor.account, step.Until), nil
+		}
+		if needsClock && (step.Action == announce.ActionObserve || step.Action == announce.ActionProbe) {
+			needsClock = false
+			if err := c.correctClock(ctx, &executor.account); err != nil {
+				return time.Time{}, err
+			}
 		}
 		if result, err = executor.performStep(ctx, step); err != nil {
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)

@@ -16,14 +16,6 @@ import (
 	"example.org/vostok/internal/crashpoint"
 )
 
-const (
-	// clockTolerance is the difference up to which two clocks count as equal.
-	clockTolerance = time.Minute
-	// clockRequestTimeout is in real time. A change waits no longer for the
-	// clock of a relay that may be gone.
-	clockRequestTimeout = 2 * time.Second
-)
-
 // ChangeState says how far the newest change of the relay list has come.
 type ChangeState string
 
@@ -157,7 +149,7 @@ func (c *Client) changeList(ctx context.Context, options MoveOptions, plan func(
 	}
 	reconcileErr := c.reconcileChange(ctx, false, func() error {
 		defer unlock()
-		_, err := c.runPass(ctx, pass)
+		_, err := c.runPass(ctx, pass, false)
 		return err
 	})
 
@@ -209,7 +201,7 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		return ChangeResult{}, err
 	}
 	result := ChangeResult{Address: edit.subject}
-	var offsets []time.Duration
+	offsets := make(map[string]time.Duration)
 	if edit.addedDomain != "" {
 		// The address must exist before any contact can learn it.
 		login := generateCredentials(edit.addedDomain)
@@ -225,17 +217,12 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 			return ChangeResult{}, fmt.Errorf("create an address on %s: %w", edit.addedDomain, err)
 		}
 		crashpoint.Reach("client.move.after-sign-up")
-		change.Added, result.Address, offsets = []api.Credentials{login}, login.Address, append(offsets, offset)
+		change.Added, result.Address, offsets[edit.addedDomain] = []api.Credentials{login}, login.Address, offset
 	}
-	// If the new relay agrees with the device, the old ones need not be asked.
-	if !slices.Contains(offsets, 0) {
-		offsets = append(offsets, c.measureClockOffsets(ctx, current)...)
-	}
+	offset := c.selectClockOffset(ctx, a, offsets)
 
 	err = c.updateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
-		if len(offsets) > 0 {
-			a.Progress.ClockOffset = account.SelectClockOffset(offsets)
-		}
+		a.Progress.ClockOffset = offset
 		change.Time = account.NewTimestamp(c.getCorrectedTime(a))
 		if err := a.State.AddChange(change); err != nil {
 			return err
@@ -249,44 +236,4 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 	}
 	crashpoint.Reach("client.move.after-save")
 	return result, nil
-}
-
-// measureClockOffset returns how far the clock in the answer to request is
-// ahead of the device's, or 0 if the difference is within clockTolerance.
-func (c *Client) measureClockOffset(ctx context.Context, timeout time.Duration, request func(context.Context) (api.Info, error)) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	start := c.clock.Now()
-	info, err := request(ctx)
-	end := c.clock.Now()
-	if err != nil || (info.Time.After(start.Add(-clockTolerance)) && info.Time.Before(end.Add(clockTolerance))) {
-		return 0, err
-	}
-	return info.Time.Sub(end), nil
-}
-
-// measureClockOffsets returns the offsets of those relays of mailboxes that answer.
-func (c *Client) measureClockOffsets(ctx context.Context, mailboxes []address.Address) []time.Duration {
-	var offsets []time.Duration
-	var mutex sync.Mutex
-	var requests sync.WaitGroup
-	asked := make(map[string]bool)
-	for _, mailbox := range mailboxes {
-		if asked[mailbox.Domain()] {
-			continue
-		}
-		asked[mailbox.Domain()] = true
-		requests.Go(func() {
-			offset, err := c.measureClockOffset(ctx, clockRequestTimeout, func(ctx context.Context) (api.Info, error) {
-				return c.api.GetInfo(ctx, mailbox.Domain())
-			})
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil {
-				offsets = append(offsets, offset)
-			}
-		})
-	}
-	requests.Wait()
-	return offsets
 }

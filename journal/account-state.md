@@ -49,4 +49,10 @@ replacement is concurrent with a move.
 The median of two clocks is ambiguous, and the lower one is taken: a version that is dated
 too early still grows with the number of changes, while one that is dated too late can
 exhaust the 32 bits. If the new relay agrees with the device, the old relay is not asked.
-It may be dead, and the move would wait for its timeout.
+It may be dead, and the move would wait for its timeout. If they disagree, the record
+relays vote too, because a dead old relay would otherwise leave only two clocks.
+
+The correction was first measured only when saving a change. That left a hole: a sibling
+whose clock is ahead takes an announcement over, finds it overdue and releases it after a
+minute, in the middle of the burst. So each pass that acts on an announcement measures
+first, which costs one request.

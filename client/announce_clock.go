@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/store"
+)
+
+const (
+	// clockTolerance is the difference up to which two clocks count as equal.
+	clockTolerance = time.Minute
+	// clockRequestTimeout is in real time. Nothing waits longer for the clock of
+	// a relay that may be gone.
+	clockRequestTimeout = 2 * time.Second
+)
+
+// correctClock measures and stores the device's clock offset, unless the newest
+// change is served and no timer depends on it.
+func (c *Client) correctClock(ctx context.Context, a *announce.Account) error {
+	if stage, _ := announce.FindCarrier(a.State); stage == announce.StageServed {
+		return nil
+	}
+	offset := c.selectClockOffset(ctx, a, make(map[string]time.Duration))
+	if (offset - a.Progress.ClockOffset).Abs() < clockTolerance {
+		return nil
+	}
+	return c.updateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+		stored.Progress.ClockOffset = offset
+		return nil
+	})
+}
+
+// selectClockOffset returns the correction from the median of all clocks, or the
+// previous one if no relay answers. offsets has the measurements so far, by
+// domain. One relay that agrees with the device makes the others unnecessary.
+func (c *Client) selectClockOffset(ctx context.Context, a *announce.Account, offsets map[string]time.Duration) time.Duration {
+	var domains []string
+	for _, mailbox := range a.State.ListAddresses() {
+		domains = append(domains, mailbox.Domain())
+	}
+	domains = append(domains, a.State.ListRecordRelays()...)
+	if len(offsets) == 0 {
+		c.measureClockOffsets(ctx, domains[:1], offsets)
+		domains = domains[1:]
+	}
+	if slices.Contains(slices.Collect(maps.Values(offsets)), 0) {
+		return 0
+	}
+	if c.measureClockOffsets(ctx, domains, offsets); len(offsets) == 0 {
+		return a.Progress.ClockOffset
+	}
+	return account.SelectClockOffset(slices.Collect(maps.Values(offsets)))
+}
+
+// measureClockOffsets adds to offsets each of domains that answers.
+func (c *Client) measureClockOffsets(ctx context.Context, domains []string, offsets map[string]time.Duration) {
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, domain := range domains {
+		requests.Go(func() {
+			offset, err := c.measureClockOffset(ctx, clockRequestTimeout, func(ctx context.Context) (api.Info, error) {
+				return c.api.GetInfo(ctx, domain)
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				offsets[domain] = offset
+			}
+		})
+	}
+	requests.Wait()
+}
+
+// measureClockOffset returns how far the clock in the answer to request is
+// ahead of the device's, or 0 if the difference is within clockTolerance.
+func (c *Client) measureClockOffset(ctx context.Context, timeout time.Duration, request func(context.Context) (api.Info, error)) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := c.clock.Now()
+	info, err := request(ctx)
+	end := c.clock.Now()
+	if err != nil || info.Time.IsZero() || (info.Time.After(start.Add(-clockTolerance)) && info.Time.Before(end.Add(clockTolerance))) {
+		return 0, err
+	}
+	return info.Time.Sub(end), nil
+}
