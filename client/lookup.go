@@ -85,7 +85,7 @@ func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
 	c := r.client
 	// Before an announcement is served, its pending addresses may just be
 	// waiting in the relay's queue.
-	if stage, carrier := announce.FindCarrier(r.account.State); stage == announce.StageServed {
+	if stage, carrier := announce.FindCarrier(r.account.State); stage == announce.StageServed && !carrier.Complete {
 		r.tracker.Follow(carrier.ID, convertToDeviceTime(r.account, announce.EstimateRelease(r.account.State, carrier, c.getTimers())))
 	} else {
 		r.tracker.Follow("", time.Time{})
@@ -117,7 +117,14 @@ func (r *lookupRound) checkUndelivered(ctx context.Context) error {
 	r.tracker.CheckedAt = c.clock.Now()
 	carrier, _ := r.account.State.FindAnnouncement(r.tracker.Announcement)
 	report, err := c.requestReport(ctx, r.account, carrier, accountRequestTimeout)
-	if err != nil {
+	if api.HasCode(err, api.CodeNotFound) {
+		// The relay has lost the updates that were pending, so all are sent again.
+		return c.updateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+			announce.ApplyReport(a.State, report)
+			return nil
+		})
+	}
+	if err != nil || !report.Status.Served {
 		c.logFailure(ctx, "list undelivered updates", err)
 		return nil
 	}

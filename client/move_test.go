@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -286,5 +288,30 @@ func BenchmarkMove5000Contacts(b *testing.B) {
 		f.releaseAll()
 		mover.requireSync()
 		b.StartTimer()
+	}
+}
+
+func TestReachSurvivesTheLossOfTheOutboxRelaysDisk(t *testing.T) {
+	for name, isReleased := range map[string]bool{"while held": false, "while a contact is pending": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startMoveFixture(t, 3)
+			mover := f.createUser(0)
+			contact := f.createContactOf(mover, 2)
+			f.Stop(2)
+			added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(1)))
+			if isReleased {
+				f.syncUntil("the update is served", []*recordingDevice{mover}, func() bool { return mover.requireStatus().State == client.ChangeStateServed })
+				mover.requireSync()
+			}
+			f.Stop(1)
+			f.requireSuccess(os.RemoveAll(filepath.Join(f.Config(1).Directory, "store")))
+			f.Restart(1)
+			f.Restart(2)
+			if status := mover.requireStatus(); status.State != client.ChangeStateSaved || status.WaitingFor != client.WaitSync {
+				t.Errorf("status is %+v, expected a saved change that waits for a sync", status)
+			}
+			f.syncUntil("the contact has the list", []*recordingDevice{mover, contact}, func() bool { return contact.knowsAddressesOf(mover) })
+			contact.requireList(mover, added, 1)
+		})
 	}
 }

@@ -30,7 +30,9 @@ func (c *Client) reconcileAccount(ctx context.Context) error {
 		return err
 	})
 	_, lookupErr := c.reconcileLookups(ctx)
-	return errors.Join(err, c.dropRelayFailure(ctx, "look up contacts", lookupErr))
+	// The lookups may have found that the outbox relay lost the announcement.
+	_, repeatErr := c.reconcileAnnouncements(ctx, false)
+	return errors.Join(err, c.dropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr)
 }
 
 // reconcileChange calls announceChange while it starts the drains and writes the

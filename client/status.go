@@ -132,7 +132,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	}
 	status.State, status.Problem = ChangeState(stage), problem
 	status.OutboxRelay, status.ChunkCount = carrier.Outbox.Domain(), report.Status.ChunkCount
-	if report.Status.State == api.StateHeld {
+	if stage == announce.StageQueued && report.Status.State == api.StateHeld {
 		status.ReleaseAt = convertToDeviceTime(a, report.At.Add(time.Duration(report.Status.ReleaseIn)))
 	}
 	if problem != "" && stage != announce.StageServed {
@@ -154,6 +154,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	tracker.Follow(carrier.ID, time.Time{})
+	tracker.IsChecked = tracker.IsChecked || (carrier.Complete && stage == announce.StageServed)
 	status.Contacts = countContacts(recipients, report.Status, tracker)
 	if status.WaitingFor = status.selectWaitReason(); needsDevice(a.State) {
 		status.WaitingFor = WaitDevice
@@ -190,7 +191,7 @@ func (c *Client) refreshReport(ctx context.Context, a *announce.Account) (report
 		return stored, ""
 	}
 	report, err := c.requestReport(ctx, a, carrier, statusRequestTimeout)
-	if err != nil && (carrier.Served || !api.HasCode(err, api.CodeNotFound)) {
+	if err != nil && (carrier.Complete || !api.HasCode(err, api.CodeNotFound)) {
 		return stored, err.Error()
 	}
 	announce.ApplyReport(a.State, report)

@@ -255,13 +255,28 @@ func validateHold(field string, value Duration) error {
 	return nil
 }
 
-const receiptPrefix = "vostok-receipt."
+const (
+	receiptPrefix         = "vostok-receipt."
+	receiptCompleteSuffix = ".complete"
+)
 
 // FormatReceiptID returns the Message-ID, without angle brackets, of the
 // receipt for an announcement that domain released with the given version. No
-// contact knows the announcement's ID, so none can forge a receipt.
-func FormatReceiptID(id ID, version uint32, domain string) string {
-	return fmt.Sprintf("%s%s.%d@%s", receiptPrefix, id, version, domain)
+// contact knows the announcement's ID, so none can forge a receipt. isComplete
+// says that every address is delivered.
+func FormatReceiptID(id ID, version uint32, isComplete bool, domain string) string {
+	suffix := ""
+	if isComplete {
+		suffix = receiptCompleteSuffix
+	}
+	return fmt.Sprintf("%s%s.%d%s@%s", receiptPrefix, id, version, suffix, domain)
+}
+
+// IsCompleteReceipt returns the isComplete of a Message-ID that
+// [ParseReceiptID] accepts.
+func IsCompleteReceipt(messageID string) bool {
+	local, _, _ := strings.Cut(messageID, "@")
+	return strings.HasSuffix(local, receiptCompleteSuffix)
 }
 
 // ParseReceiptID reverses [FormatReceiptID]. It accepts angle brackets, and
@@ -272,7 +287,7 @@ func ParseReceiptID(messageID string) (id ID, version uint32, ok bool) {
 	if !ok {
 		return "", 0, false
 	}
-	idText, versionText, _ := strings.Cut(fields, ".")
+	idText, versionText, _ := strings.Cut(strings.TrimSuffix(fields, receiptCompleteSuffix), ".")
 	id, idErr := ParseID(idText)
 	number, versionErr := strconv.ParseUint(versionText, 10, 32)
 	if idErr != nil || versionErr != nil {

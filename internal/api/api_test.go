@@ -132,14 +132,14 @@ func FuzzAnnouncement(f *testing.F) {
 }
 
 func FuzzParseReceiptID(f *testing.F) {
-	f.Add("<" + FormatReceiptID("0123abcd", 1800000000, "a.test") + ">")
+	f.Add("<" + FormatReceiptID("0123abcd", 1800000000, true, "a.test") + ">")
 	f.Add("vostok-receipt.0123abcd.4294967296@a.test")
 	f.Fuzz(func(t *testing.T, messageID string) {
 		id, version, ok := ParseReceiptID(messageID)
 		if !ok {
 			return
 		}
-		if againID, againVersion, ok := ParseReceiptID(FormatReceiptID(id, version, "a.test")); !ok || againID != id || againVersion != version {
+		if againID, againVersion, ok := ParseReceiptID(FormatReceiptID(id, version, false, "a.test")); !ok || againID != id || againVersion != version {
 			t.Fatalf("receipt of %s at version %d parses as %s at version %d", id, version, againID, againVersion)
 		}
 	})

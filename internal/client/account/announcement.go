@@ -39,12 +39,18 @@ type Announcement struct {
 	ReleasedVersion uint32 `json:"released_version,omitempty"`
 	// Served means that the relay has served every reachable destination.
 	Served bool `json:"served,omitempty"`
+	// Complete means that it has delivered to every address.
+	Complete bool `json:"complete,omitempty"`
 	// Closed means that it was cancelled, lost after its release, or given up.
 	Closed bool `json:"closed,omitempty"`
 }
 
 // IsOpen reports whether the announcement may still be uploaded or amended.
 func (a Announcement) IsOpen() bool { return !a.Closed && a.ReleasedVersion == 0 }
+
+// IsServed reports whether every contact has the update, or has an unreachable
+// relay that the outbox relay keeps trying.
+func (a Announcement) IsServed() bool { return a.Served && (a.Complete || !a.Closed) }
 
 // compareAnnouncements orders by rank. Within a generation the one opened first
 // ranks highest, because it is the most likely to be uploaded already.
@@ -54,11 +60,13 @@ func compareAnnouncements(a, b Announcement) int {
 
 func (a *Announcement) merge(other Announcement) bool {
 	changed := other.OfferedVersion > a.OfferedVersion || other.HeldVersion > a.HeldVersion ||
-		other.ReleasedVersion > a.ReleasedVersion || (other.Served && !a.Served) || (other.Closed && !a.Closed)
+		other.ReleasedVersion > a.ReleasedVersion || (other.Served && !a.Served) ||
+		(other.Complete && !a.Complete) || (other.Closed && !a.Closed)
 	a.OfferedVersion = max(a.OfferedVersion, other.OfferedVersion)
 	a.HeldVersion = max(a.HeldVersion, other.HeldVersion)
 	a.ReleasedVersion = max(a.ReleasedVersion, other.ReleasedVersion)
 	a.Served = a.Served || other.Served
+	a.Complete = a.Complete || other.Complete
 	a.Closed = a.Closed || other.Closed
 	return changed
 }
@@ -122,7 +130,7 @@ func (s *State) ApplyReceipt(messageID string) bool {
 		return false
 	}
 	announcement.ReleasedVersion = version
-	announcement.Served = true
+	announcement.Served, announcement.Complete = true, api.IsCompleteReceipt(messageID)
 	s.PutAnnouncement(announcement)
 	return true
 }

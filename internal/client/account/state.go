@@ -100,7 +100,7 @@ func (s *State) Digest() string {
 	for _, entry := range s.Announcements {
 		data = append(append(data, entry.ID...), 2)
 		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, entry.OfferedVersion), entry.ReleasedVersion)
-		data = strconv.AppendBool(strconv.AppendBool(data, entry.Served), entry.Closed)
+		data = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(data, entry.Served), entry.Complete), entry.Closed)
 	}
 	sum := sha256.Sum256(data)
 	return hex.EncodeToString(sum[:12])

@@ -186,11 +186,11 @@ func TestReceiptNeedsAKnownAnnouncementAndVersion(t *testing.T) {
 	state := newState(t, "a@old.test")
 	applyChange(t, state, "change-1", 10, "b@new.test")
 	state.PutAnnouncement(Announcement{ID: "announcement", Outbox: "b@new.test"})
-	if state.ApplyReceipt(api.FormatReceiptID("guessed-id", state.Version(), "new.test")) ||
-		state.ApplyReceipt(api.FormatReceiptID("announcement", state.Version()+1, "new.test")) {
+	if state.ApplyReceipt(api.FormatReceiptID("guessed-id", state.Version(), false, "new.test")) ||
+		state.ApplyReceipt(api.FormatReceiptID("announcement", state.Version()+1, false, "new.test")) {
 		t.Fatal("a forged receipt was applied")
 	}
-	if !state.ApplyReceipt(api.FormatReceiptID("announcement", state.Version(), "new.test")) || !state.Announcements[0].Served {
+	if !state.ApplyReceipt(api.FormatReceiptID("announcement", state.Version(), false, "new.test")) || !state.Announcements[0].Served {
 		t.Fatal("the true receipt was not applied")
 	}
 }

@@ -187,7 +187,7 @@ func FindCarrier(state *account.State) (Stage, account.Announcement) {
 	stage, carrier := StageSaved, account.Announcement{}
 	for _, entry := range state.Announcements {
 		switch {
-		case entry.ReleasedVersion >= required && entry.Served:
+		case entry.ReleasedVersion >= required && entry.IsServed():
 			return StageServed, entry
 		case entry.ReleasedVersion >= required && !entry.Closed:
 			stage, carrier = StageReleased, entry

@@ -62,7 +62,7 @@ func (p *Pass) findTrustedRelease(state *account.State) (account.Announcement, b
 	for _, entry := range state.Announcements {
 		observed, isObserved := p.observations[entry.ID]
 		isDelivering := !entry.Closed && isObserved && observed.err == nil
-		if entry.ReleasedVersion >= required && (entry.Served || isDelivering) {
+		if entry.ReleasedVersion >= required && (entry.IsServed() || isDelivering) {
 			return entry, true
 		}
 	}

@@ -205,7 +205,7 @@ func (r *modelRelay) advance(id api.ID) {
 		r.announcements[id] = state.AddProgress(progress, w.now())
 		w.history.markServed(id, w.elapsed)
 		for _, mailbox := range w.contents[contentKey{id, state.Version}].ListAddresses() {
-			r.sendReceipt(mailbox, api.FormatReceiptID(id, state.Version, r.domain))
+			r.sendReceipt(mailbox, api.FormatReceiptID(id, state.Version, !w.settings.hasDeadContact, r.domain))
 		}
 		w.cancelStandby(r, id)
 	}

@@ -173,9 +173,9 @@ func validateStatus(status api.AnnouncementStatus, state *account.State, entry a
 }
 
 // ApplyReport records in state what a status that was requested outside a pass
-// says. It ignores a status that a pass would treat as a failure.
+// says, where the zero status stands for CodeNotFound. It ignores a status that a pass would treat as a failure.
 func ApplyReport(state *account.State, report Report) {
-	if entry, found := state.FindAnnouncement(report.ID); found && validateStatus(report.Status, state, entry) == nil {
+	if entry, found := state.FindAnnouncement(report.ID); found && (report.Status.State == "" || validateStatus(report.Status, state, entry) == nil) {
 		state.PutAnnouncement(deriveFacts(entry, report.Status))
 	}
 }
@@ -188,6 +188,7 @@ func deriveFacts(entry account.Announcement, status api.AnnouncementStatus) acco
 	case api.StateReleased, api.StateDone:
 		entry.ReleasedVersion = status.Version
 		entry.Served = status.Served || status.State == api.StateDone
+		entry.Complete = status.State == api.StateDone && status.Refused == 0
 	case api.StateCancelled:
 		entry.Closed = true
 	default:

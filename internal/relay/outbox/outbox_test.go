@@ -194,7 +194,7 @@ func TestDeadDestinationDelaysNeitherReceiptNorErasure(t *testing.T) {
 	})
 	f.requireUpdates(f.remote, version)
 	f.requireUpdates(f.owner, version)
-	if receiptID := api.FormatReceiptID(testID, version, f.Domain(0)); !bytes.Contains(f.FetchMail(f.owner)[0], []byte(receiptID)) {
+	if receiptID := api.FormatReceiptID(testID, version, false, f.Domain(0)); !bytes.Contains(f.FetchMail(f.owner)[0], []byte(receiptID)) {
 		t.Errorf("receipt lacks Message-ID %s", receiptID)
 	}
 	f.Clock().Jump(30 * 24 * time.Hour)

@@ -48,7 +48,7 @@ func (s *Service) applyTransition(tx *store.Tx, announcement identifier, before,
 		tx.OnCommit(func() { crashpoint.Reach("relay.outbox.after-release") })
 	}
 	if after.IsServed() && !before.IsServed() {
-		return s.sendReceipt(tx, announcement)
+		return s.sendReceipt(tx, announcement, after)
 	}
 	return nil
 }
@@ -136,7 +136,7 @@ func (s *Service) buildEnvelope(recipients []address.Address, messageID string, 
 
 // sendReceipt enqueues the receipt, if one was requested, and deletes the
 // payloads, which nothing needs afterwards.
-func (s *Service) sendReceipt(tx *store.Tx, announcement identifier) error {
+func (s *Service) sendReceipt(tx *store.Tx, announcement identifier, state State) error {
 	content, err := loadContent(tx, announcement)
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (s *Service) sendReceipt(tx *store.Tx, announcement identifier) error {
 	if content.Receipt == nil || len(content.Receipt.To) == 0 {
 		return nil
 	}
-	messageID := api.FormatReceiptID(announcement.id, content.Version, s.options.Domain)
+	messageID := api.FormatReceiptID(announcement.id, content.Version, state.Progress.Delivered == state.RecipientCount, s.options.Domain)
 	message := s.buildEnvelope(content.Receipt.To, messageID, [][]byte{content.Receipt.KeyPacket}, content.Payloads.V2)
 	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
 }
