@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -36,13 +35,6 @@ func (d *recordingDevice) knowsAddressesOf(other *recordingDevice) bool {
 	return slices.Equal(contact.Addresses, addresses)
 }
 
-func refuseRecordExchanges(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-	if request.URL.Path == api.PathRecordExchange {
-		return nil, errInjected
-	}
-	return next.RoundTrip(request)
-}
-
 func TestReachWhenTheOldRelayDiesAndAllItsUsersMove(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	var users []*recordingDevice
@@ -69,7 +61,7 @@ func TestReachWhenTheOldRelayDiesAndAllItsUsersMove(t *testing.T) {
 		}
 		return true
 	})
-	offline.setIntercept(refuseRecordExchanges)
+	offline.setIntercept(refusePath(api.PathRecordExchange))
 	f.syncUntil("the returning user has the redirected updates", users, func() bool {
 		return !slices.ContainsFunc(online, func(other *recordingDevice) bool { return !offline.knowsAddressesOf(other) })
 	})

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/pgpmime"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -27,6 +28,8 @@ var errInjected = errors.New("injected network failure")
 type moveFixture struct {
 	*relaytest.Network
 	t testing.TB
+	// deviceClock, if set, is the clock of the devices that are opened next.
+	deviceClock *clock.Clock
 }
 
 func startMoveFixture(t *testing.T, relayCount int) *moveFixture {
@@ -63,6 +66,16 @@ func (d *recordingDevice) setIntercept(intercept func(*http.Request, http.RoundT
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.intercept = intercept
+}
+
+// refusePath returns an intercept that fails the requests below prefix.
+func refusePath(prefix string) func(*http.Request, http.RoundTripper) (*http.Response, error) {
+	return func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if strings.HasPrefix(request.URL.Path, prefix) {
+			return nil, errInjected
+		}
+		return next.RoundTrip(request)
+	}
 }
 
 // takeRequests returns the requests since the last call, sorted.
@@ -102,6 +115,7 @@ func (f *moveFixture) openDevice(open func(directory string, options client.Opti
 	var err error
 	device.Client, err = open(f.t.TempDir(), client.Options{
 		Network: f.Network.Network(),
+		Clock:   f.deviceClock,
 		OnEvent: device.recordEvent,
 		WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
 			device.next = next

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"os"
@@ -184,15 +183,11 @@ func TestRunningDeviceFailsOverWhenTheOutboxRelayDies(t *testing.T) {
 	added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(1)))
 	f.Stop(1)
 
-	ctx, stop := context.WithCancel(t.Context())
-	finished := make(chan error)
-	go func() { finished <- mover.Run(ctx) }()
+	mover.startRunning()
 	f.WaitUntil("the update is served from the other relay", func() bool {
 		f.Clock().Jump(time.Minute)
 		return mover.requireStatus().State == client.ChangeStateServed
 	})
-	stop()
-	f.requireSuccess(<-finished)
 	contact.requireList(mover, added, 1)
 }
 
@@ -243,10 +238,9 @@ func TestWrongDeviceClockShiftsNeitherVersionNorRelease(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startMoveFixture(t, 2)
 			deviceClock := clock.System()
-			mover := f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
-				options.Clock = deviceClock
-				return client.Create(t.Context(), directory, f.Domain(0), options)
-			})
+			f.deviceClock = deviceClock
+			mover := f.createUser(0)
+			f.deviceClock = nil
 			contact := f.createContactOf(mover, 0)
 			deviceClock.Jump(offset)
 			moved := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
