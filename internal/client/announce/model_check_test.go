@@ -209,7 +209,7 @@ func (w *world) sharedNoRelay(first, second api.ID) bool {
 }
 
 // couldAmend reports whether a device knew change and was online, with access to
-// the relay of set, for reactionTime on end before the release.
+// the relay of set and to the account record, for reactionTime on end before the release.
 func (w *world) couldAmend(change account.Change, set releasedSet) bool {
 	for _, device := range w.devices {
 		start, known := w.history.knownAt[deviceChange{device, change.ID}]
@@ -220,14 +220,33 @@ func (w *world) couldAmend(change account.Change, set releasedSet) bool {
 			}
 		}
 		slices.SortFunc(obstacles, func(a, b interval) int { return int(a.start - b.start) })
-		for _, obstacle := range obstacles {
-			if obstacle.end > start && obstacle.start < start+reactionTime {
-				start = obstacle.end
+		start = skipObstacles(obstacles, start)
+		for known && start+reactionTime <= set.releasedAt {
+			if w.reachesRecord(device, start) && w.reachesRecord(device, start+reactionTime/2) && w.reachesRecord(device, start+reactionTime) {
+				return true
 			}
-		}
-		if known && start+reactionTime <= set.releasedAt {
-			return true
+			start = skipObstacles(obstacles, start+10*time.Second)
 		}
 	}
 	return false
+}
+
+// skipObstacles returns the first time from start that is followed by
+// reactionTime without an obstacle. obstacles are sorted by their start.
+func skipObstacles(obstacles []interval, start time.Duration) time.Duration {
+	for _, obstacle := range obstacles {
+		if obstacle.end > start && obstacle.start < start+reactionTime {
+			start = obstacle.end
+		}
+	}
+	return start
+}
+
+// reachesRecord reports whether device reaches one of the relays that all devices
+// know from the start. Otherwise it cannot find a sibling's outbox relay.
+func (w *world) reachesRecord(device *modelDevice, at time.Duration) bool {
+	return slices.ContainsFunc(append([]string{"r0.test"}, w.truth.ListRecordRelays()...), func(domain string) bool {
+		relay := w.findRelay(domain)
+		return !relay.outage.contains(at) && !device.partitions[relay].contains(at)
+	})
 }

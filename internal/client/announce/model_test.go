@@ -204,7 +204,8 @@ func exploreModel(t *testing.T, settings modelSettings, permittedCauses ...strin
 	if len(failedSeeds) > 0 {
 		var trace strings.Builder
 		_, causes, err := runModel(settings, slices.Min(failedSeeds), &trace)
-		t.Errorf("%d of %d seeds fail; -model.seed=%d: error %v, causes %q\n%s", len(failedSeeds), *modelRuns, slices.Min(failedSeeds), err, causes, &trace)
+		t.Errorf("%d of %d seeds fail, among them %v; -model.seed=%d: error %v, causes %q\n%s",
+			len(failedSeeds), *modelRuns, failedSeeds[:min(len(failedSeeds), 10)], slices.Min(failedSeeds), err, causes, &trace)
 	}
 	return counts
 }
