@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"mime"
 	"path"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -18,8 +19,9 @@ import (
 const MaxFileSize = 24 << 20
 
 const (
-	// maxFileNameSize is in bytes, as in common file systems.
-	maxFileNameSize  = 255
+	// maxFileNameSize is in bytes. File systems allow 255, and a repeated name
+	// gets a prefix.
+	maxFileNameSize  = 250
 	defaultFileName  = "attachment"
 	defaultMediaType = "application/octet-stream"
 )
@@ -28,7 +30,7 @@ const (
 var ErrAttachmentNotFound = errors.New("no such attachment")
 
 // Attachment describes a file of a message. Its Name is a single path element,
-// without control characters and without a leading dot.
+// unique in the message, without control characters and without a leading dot.
 type Attachment = store.Attachment
 
 // File is an attachment with its content.
@@ -67,6 +69,9 @@ func readAttachment(tx *store.Tx, message store.Message, index int) (File, error
 func insertMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) error {
 	for _, file := range files {
 		name := sanitizeFileName(file.FileName)
+		for number, original := 2, name; isNameTaken(row.Details.Attachments, name); number++ {
+			name = fmt.Sprintf("%d-%s", number, original)
+		}
 		mediaType, _, err := mime.ParseMediaType(cmp.Or(file.MediaType, mime.TypeByExtension(path.Ext(name))))
 		if err != nil {
 			mediaType = defaultMediaType
@@ -84,6 +89,10 @@ func insertMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment)
 		}
 	}
 	return nil
+}
+
+func isNameTaken(attachments []Attachment, name string) bool {
+	return slices.ContainsFunc(attachments, func(attachment Attachment) bool { return attachment.Name == name })
 }
 
 // sanitizeFileName returns a name that is safe to show and to create in a

@@ -195,8 +195,7 @@ func (h *heldAnnouncement) submitPending(ctx context.Context) (relayErr, err err
 			return nil, err
 		}
 		message := h.entry.Pending[index]
-		var refused []address.Address
-		_, submitErr := h.client.submitter.Submit(ctx, h.step.Login, message.Recipients, message.Data)
+		refused, submitErr := h.client.submitter.Submit(ctx, h.step.Login, message.Recipients, message.Data)
 		switch {
 		case submitErr == nil:
 			crashpoint.Reach("client.stock.after-submit")

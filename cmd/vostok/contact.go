@@ -16,12 +16,13 @@ import (
 )
 
 func newContactCommand(app *application) *cobra.Command {
-	return newParentCommand("contact", "Export your vCard; import, list and block contacts",
+	return newParentCommand("contact", "Export your vCard; import, list, rename and block contacts",
 		newContactExportCommand(app),
 		newContactImportCommand(app),
 		newContactListCommand(app),
 		newContactEditCommand(app, "block", "Discard a contact's messages and send them no updates", (*client.Client).Block),
 		newContactEditCommand(app, "unblock", "Reverse block", (*client.Client).Unblock),
+		newContactRenameCommand(app),
 	)
 }
 
@@ -99,23 +100,43 @@ func newContactListCommand(app *application) *cobra.Command {
 
 func newContactEditCommand(app *application, verb, summary string, edit func(*client.Client, client.Fingerprint) error) *cobra.Command {
 	return &cobra.Command{
-		Use:   verb + " CONTACT",
-		Short: summary,
-		Args:  requireArguments("CONTACT"),
+		Use:               verb + " CONTACT",
+		Short:             summary,
+		Example:           "  vostok contact " + verb + " Mallory",
+		Args:              requireArguments("CONTACT"),
+		ValidArgsFunction: app.completeArguments(listContactNames),
 		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
-			contact, err := findContact(device, arguments[0])
-			if err != nil {
-				return err
-			}
-			if err := edit(device, contact.Fingerprint); err != nil {
-				return err
-			}
-			if contact, err = device.GetContact(contact.Fingerprint); err != nil {
-				return err
-			}
-			return app.printResult(contact, func(w io.Writer) { printContacts(w, contact) })
+			return app.editContact(device, arguments[0], func(contact client.Fingerprint) error { return edit(device, contact) })
 		}),
 	}
+}
+
+func newContactRenameCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:               "rename CONTACT NAME",
+		Short:             "Set the name under which you see a contact",
+		Example:           `  vostok contact rename k3v9x2m1q@relay.example.org "Bob at work"`,
+		Args:              requireArguments("CONTACT", "NAME"),
+		ValidArgsFunction: app.completeArguments(listContactNames),
+		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+			return app.editContact(device, arguments[0], func(contact client.Fingerprint) error { return device.RenameContact(contact, arguments[1]) })
+		}),
+	}
+}
+
+// editContact calls edit for the contact that query names, and prints the result.
+func (app *application) editContact(device *client.Client, query string, edit func(client.Fingerprint) error) error {
+	contact, err := findContact(device, query)
+	if err != nil {
+		return err
+	}
+	if err := edit(contact.Fingerprint); err != nil {
+		return err
+	}
+	if contact, err = device.GetContact(contact.Fingerprint); err != nil {
+		return err
+	}
+	return app.printResult(contact, func(w io.Writer) { printContacts(w, contact) })
 }
 
 // findContact is Client.FindContact, with a hint in each error.

@@ -32,8 +32,12 @@ var commandGroups = []struct {
 		newContactCommand,
 		newSendCommand,
 		newInboxCommand,
+		newHistoryCommand,
+		newAttachmentCommand,
+		newGroupCommand,
 		newSyncCommand,
 		newRunCommand,
+		newDeviceCommand,
 	}},
 	{"Changing relays:", []func(*application) *cobra.Command{
 		newMoveCommand,

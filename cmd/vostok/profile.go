@@ -50,7 +50,10 @@ func (app *application) useProfile(onEvent func(client.Event), use func(*client.
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(use(device), device.Close())
+	if err = use(device); errors.Is(err, client.ErrDeviceRemoved) {
+		err = addHint(err, "link it again: run 'vostok device export FILE' on another device, and import FILE into a new profile")
+	}
+	return errors.Join(err, device.Close())
 }
 
 // runWithProfile adapts the body of a client command to cobra.Command.RunE.

@@ -68,12 +68,8 @@ func (app *application) printEvent(device *client.Client, event client.Event) er
 			fmt.Fprintln(w, "Online at", event.Mailbox)
 		})
 	case client.MessageStored:
-		sender, err := device.GetContact(event.Message.Contact)
-		if err != nil {
-			return err
-		}
 		return app.printResult(map[string]any{"event": "message", "message": event.Message}, func(w io.Writer) {
-			printMessage(w, formatContactName(sender), event.Message)
+			newMessagePrinter(device).printMessage(w, event.Message)
 		})
 	case client.MessageFailed:
 		return app.printResult(map[string]any{"event": "failure", "message": event.Message}, func(w io.Writer) {
