@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
@@ -21,8 +22,12 @@ import (
 	"example.org/vostok/internal/sim/population"
 )
 
-// userAuditTimeout is the real time in which one user's audit must finish.
-const userAuditTimeout = 10 * time.Minute
+const (
+	// userAuditTimeout is the real time in which one user's audit must finish.
+	userAuditTimeout = 10 * time.Minute
+	// auditsPerCore keeps the cores busy while audits wait for round trips.
+	auditsPerCore = 6
+)
 
 // Audit records the final state of every user of the partition. No client
 // process may have a profile open. start is the origin of the schedule.
@@ -32,7 +37,10 @@ const userAuditTimeout = 10 * time.Minute
 // client, whose contacts and inbox are recorded.
 func (h *Host) Audit(ctx context.Context, start time.Time) error {
 	h.start = start
-	return processConcurrently(ctx, h.settings.Partition.ScanUsers(h.users), 2*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
+	// In order of index, all hosts would load the same relay at the same time.
+	users := slices.Collect(h.settings.Partition.ScanUsers(h.users))
+	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
+	return processConcurrently(ctx, slices.Values(users), auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
 		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
 		defer cancel()
 		defer h.addCounts(Counts{AuditedUsers: 1})

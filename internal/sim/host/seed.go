@@ -45,6 +45,11 @@ func (h *Host) seedProfile(id DeviceID) error {
 		Identity: identity, Version: population.InitialVersion,
 		DeviceID: formatDeviceID(id.Device), RecordRelays: h.users.ListRecordRelays(user),
 	}
+	for device := range h.users.GetDeviceCount(user) {
+		if device != id.Device {
+			profile.Siblings = append(profile.Siblings, formatDeviceID(device))
+		}
+	}
 	for _, account := range slices.Backward(h.users.ListAccounts(user)) {
 		profile.Credentials = append(profile.Credentials, api.Credentials{Address: account.Address, Password: account.Password})
 	}

@@ -16,6 +16,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/sim/timeline"
 )
 
 const (
@@ -63,6 +64,8 @@ type Host struct {
 	Index   int            `json:"index"`
 	Check   *check.Summary `json:"check"`
 	Usage   Usage          `json:"usage"`
+	// Timeline may be nil.
+	Timeline *timeline.Timeline `json:"timeline,omitempty"`
 	// Errors lists what kept the host from running the scenario as written.
 	// Any entry makes the report fail.
 	Errors []string `json:"errors,omitempty"`

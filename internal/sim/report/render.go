@@ -50,9 +50,13 @@ func (r *Report) buildMainTables() []table {
 	addLatency("save to applied", r.SaveToApplied)
 	addLatency("release to applied", r.ReleaseToApplied)
 	addLatency("chat", r.ChatLatency)
+	addLatency("chat, quiet", r.QuietChatLatency)
+	addLatency("chat, at peak", r.PeakChatLatency)
 	costs := table{Header: []string{"Measurement", "Value"}}
 	costs.addRow("contact deliveries", r.ContactDeliveries)
 	costs.addRow("measured window", fmt.Sprintf("%.1f s", r.WindowSeconds))
+	costs.addRow("sustained deliveries per second", fmt.Sprintf("%.0f", r.SustainedDeliveriesPerSecond))
+	costs.addRow("peak cores of the busiest relay", r.RelayPeakCores)
 	costs.addRow("relay CPU", fmt.Sprintf("%.1f s", r.RelayCPUSeconds))
 	costs.addRow("deliveries per relay CPU-second", r.DeliveriesPerRelayCPUSecond)
 	costs.addRow("federation bytes per delivery", r.FederationBytesPerDelivery)
@@ -111,6 +115,7 @@ func (r *Report) renderHTML() ([]byte, error) {
 	var output bytes.Buffer
 	err = page.Execute(&output, map[string]any{
 		"Report":   r,
+		"Plots":    buildPlots(&r.Timeline),
 		"Verdict":  r.describeVerdict(),
 		"Problems": r.listProblems(),
 		"Tables": append(r.buildMainTables(),

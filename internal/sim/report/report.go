@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/sim/timeline"
 )
 
 // Report is the content of report.json.
@@ -31,10 +32,20 @@ type Report struct {
 	DeliveriesPerSecond         float64 `json:"deliveries_per_second"`
 	FederationBytesPerDelivery  float64 `json:"federation_bytes_per_delivery"`
 	StoredBytesPerDelivery      float64 `json:"stored_bytes_per_delivery"`
+	// SustainedDeliveriesPerSecond leaves out the first and the last tenth of the deliveries.
+	SustainedDeliveriesPerSecond float64 `json:"sustained_deliveries_per_second"`
+	// RelayPeakCores is the highest CPU use of one relay process in one interval of Timeline.
+	RelayPeakCores float64 `json:"relay_peak_cores"`
 
 	SaveToApplied    Latency `json:"save_to_applied_seconds"`
 	ReleaseToApplied Latency `json:"release_to_applied_seconds"`
 	ChatLatency      Latency `json:"chat_latency_seconds"`
+	// QuietChatLatency is from before the first wave, and PeakChatLatency from
+	// the time in which announcements are released.
+	QuietChatLatency Latency `json:"quiet_chat_latency_seconds"`
+	PeakChatLatency  Latency `json:"peak_chat_latency_seconds"`
+
+	Timeline timeline.Timeline `json:"timeline"`
 
 	Counters map[string]int64 `json:"counters"`
 	Maxima   map[string]int64 `json:"maxima"`
@@ -104,6 +115,9 @@ func Merge(directories ...string) (*Report, error) {
 			seen[host.Index] = true
 			total.Merge(host.Check)
 			report.merge(host.Usage)
+			if host.Timeline != nil {
+				report.Timeline.Merge(host.Timeline)
+			}
 			for _, message := range host.Errors {
 				report.Errors = append(report.Errors, fmt.Sprintf("host %d: %s", host.Index, message))
 			}
@@ -136,6 +150,8 @@ func (r *Report) setResults(total *check.Summary) {
 	r.SaveToApplied = summarizeLatency(&total.SaveToApplied)
 	r.ReleaseToApplied = summarizeLatency(&total.ReleaseToApplied)
 	r.ChatLatency = summarizeLatency(&total.ChatLatency)
+	r.QuietChatLatency, r.PeakChatLatency = summarizeLatency(&r.Timeline.QuietChat), summarizeLatency(&r.Timeline.PeakChat)
+	r.SustainedDeliveriesPerSecond, r.RelayPeakCores = r.Timeline.ComputeSustainedRate(), r.Timeline.GetPeakRelayCores()
 	deliveries := float64(r.ContactDeliveries)
 	r.DeliveriesPerRelayCPUSecond = computeRatio(deliveries, r.RelayCPUSeconds)
 	r.DeliveriesPerSecond = computeRatio(deliveries, r.WindowSeconds)

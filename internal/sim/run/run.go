@@ -185,6 +185,9 @@ func (r *runner) execute(ctx context.Context) (err error) {
 		r.result.Errors = append(r.result.Errors, failure.Error())
 	}
 	r.progress.enterPhase(PhaseCheck)
+	if err := r.completeTimeline(); err != nil {
+		return err
+	}
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
 	hold := r.settings.Scenario.Timers.Hold.Duration
 	r.result.Check, err = check.SummarizeHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings.Partition},

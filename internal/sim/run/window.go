@@ -48,6 +48,7 @@ func (r *runner) runWindow(ctx context.Context) error {
 	deadline := time.Now().Add(r.clock.ToRealDuration(limit.Sub(r.clock.Now())))
 
 	r.progress.enterPhase(PhaseSchedule)
+	defer r.startSampling(ctx)()
 	measured, err := r.runSchedule(ctx, deadline)
 	if err != nil {
 		return err

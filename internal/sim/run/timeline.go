@@ -1,0 +1,86 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/timeline"
+)
+
+// defaultHold is the client's hold, for a scenario that sets none.
+const defaultHold = 12 * time.Minute
+
+func (r *runner) getHold() time.Duration {
+	return cmp.Or(r.settings.Scenario.Timers.Hold.Duration, defaultHold)
+}
+
+// listBusiestDomains returns the relays that are expected to have a backlog:
+// the largest ones, and those that the waves name.
+func (r *runner) listBusiestDomains() (domains []string) {
+	var relays []int
+	for _, wave := range r.settings.Scenario.Waves {
+		relays = append(append(relays, wave.Relay), wave.PopularRelays...)
+	}
+	for relay := 1; relay <= timeline.MaxRelayCount; relay++ {
+		relays = append(relays, relay)
+	}
+	for _, relay := range relays {
+		domains = append(domains, population.FormatRelayDomain(relay))
+	}
+	return domains
+}
+
+// startSampling reads the relays' load once per interval of a new timeline, and
+// adds it to the result when stop is called.
+func (r *runner) startSampling(ctx context.Context) (stop func()) {
+	course := timeline.New(r.settings.Scenario.GetEnd())
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan []timeline.Relay)
+	go func() { result <- r.sampleRelays(ctx, course) }()
+	return func() {
+		cancel()
+		course.AddRelays(<-result...)
+		r.result.Timeline = course
+	}
+}
+
+func (r *runner) sampleRelays(ctx context.Context, course *timeline.Timeline) []timeline.Relay {
+	relays, cpuTimes := map[string]timeline.Relay{}, map[string]time.Duration{}
+	domains, interval := r.listBusiestDomains(), course.GetInterval()
+	var previous time.Time
+	for due := time.Duration(0); r.clock.WaitUntil(ctx, r.start.Add(due), nil) == nil; {
+		now, index := time.Now(), course.FindIndex(due-interval)
+		// A paused relay must not delay the next reading, and a failed reading
+		// only leaves a gap in the plot.
+		sampleContext, cancel := context.WithTimeout(ctx, r.clock.ToRealDuration(interval)/2)
+		loads, _ := r.relays.SampleLoads(sampleContext, domains)
+		cancel()
+		for _, load := range loads {
+			relay := relays[load.Name]
+			if relay.Name = load.Name; due > 0 {
+				relay.Millicores.Raise(index, int64(1000*(load.CPUTime-cpuTimes[load.Name])/now.Sub(previous)))
+			}
+			if load.Status != nil {
+				relay.Backlog.Raise(index, int64(load.Status.QueuedDeliveries))
+			}
+			relays[load.Name], cpuTimes[load.Name] = relay, load.CPUTime
+		}
+		// Half an interval is the shortest over which CPU use is averaged.
+		previous, due = now, r.clock.Now().Sub(r.start).Round(interval)+interval
+	}
+	return slices.Collect(maps.Values(relays))
+}
+
+// completeTimeline adds what the clients observed.
+func (r *runner) completeTimeline() error {
+	waves := r.settings.Scenario.Waves
+	periods := timeline.Periods{IsOnline: r.users.IsOnline, QuietEnd: waves[0].Start.Duration, PeakStart: waves[0].Start.Duration + r.getHold()}
+	for _, wave := range waves {
+		periods.PeakEnd = max(periods.PeakEnd, wave.GetEnd()+r.getHold())
+	}
+	return r.result.Timeline.AddHistory(r.settings.GetHistoryDirectory(), periods)
+}

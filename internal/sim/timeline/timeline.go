@@ -1,0 +1,164 @@
+// Package timeline summarizes the course of a simulated run in time series that
+// are small and can be merged across hosts. The verdict does not depend on it.
+//
+// [Timeline.AddHistory] adds what the clients observed, and [Timeline.AddRelays]
+// what was sampled from the relays.
+package timeline
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/check"
+)
+
+const (
+	// targetLength is the number of intervals up to the expected end of a run.
+	// What happens after maxLength intervals counts in the last one.
+	targetLength, maxLength = 120, 360
+	// MaxRelayCount is the number of relays whose series are kept.
+	MaxRelayCount = 5
+	maxFaultCount = 200
+)
+
+// Series has one value for each interval since the start of the run.
+type Series []int64
+
+// Timeline is the course of a run on one or more hosts.
+type Timeline struct {
+	// IntervalSeconds is the simulated length of one interval.
+	IntervalSeconds int64 `json:"interval_seconds"`
+	// ContactsReached counts the first update of a mover in a contact's mailboxes.
+	ContactsReached Series `json:"contacts_reached"`
+	// The chat series describe messages to online devices, by scheduled time.
+	ChatCount             Series `json:"chat_count"`
+	ChatTotalMilliseconds Series `json:"chat_total_milliseconds"`
+	ChatMaxMilliseconds   Series `json:"chat_max_milliseconds"`
+	// QuietChat holds the latencies before the first wave, and PeakChat those
+	// while announcements are released.
+	QuietChat check.Histogram `json:"quiet_chat"`
+	PeakChat  check.Histogram `json:"peak_chat"`
+	// Relays are the relay processes with the highest peak of CPU use.
+	Relays []Relay `json:"relays"`
+	Faults []Fault `json:"faults"`
+}
+
+// Relay is the load of one relay process.
+type Relay struct {
+	Name string `json:"name"`
+	// Backlog is the number of queued deliveries. It is empty if not sampled.
+	Backlog Series `json:"backlog"`
+	// Millicores is the CPU time per real time, in thousandths.
+	Millicores Series `json:"millicores"`
+}
+
+// Fault is one fired fault. EndSeconds equals StartSeconds if it was never undone.
+type Fault struct {
+	Kind         string  `json:"kind"`
+	StartSeconds float64 `json:"start_seconds"`
+	EndSeconds   float64 `json:"end_seconds"`
+}
+
+// New returns an empty timeline for a run of about the given length.
+func New(length time.Duration) *Timeline {
+	return &Timeline{IntervalSeconds: max(1, int64(math.Ceil(length.Seconds()/targetLength)))}
+}
+
+// GetInterval returns the simulated length of one interval.
+func (t *Timeline) GetInterval() time.Duration { return time.Duration(t.IntervalSeconds) * time.Second }
+
+// FindIndex returns the interval that contains a time.
+func (t *Timeline) FindIndex(at time.Duration) int {
+	return int(min(max(at/t.GetInterval(), 0), maxLength-1))
+}
+
+func (s *Series) extend(length int) {
+	if len(*s) < length {
+		*s = append(*s, make(Series, length-len(*s))...)
+	}
+}
+
+// Add adds value to an interval.
+func (s *Series) Add(index int, value int64) {
+	s.extend(index + 1)
+	(*s)[index] += value
+}
+
+// Raise sets an interval to value, if that is greater.
+func (s *Series) Raise(index int, value int64) {
+	s.extend(index + 1)
+	(*s)[index] = max((*s)[index], value)
+}
+
+// GetPeak returns the greatest value, or 0.
+func (s Series) GetPeak() int64 { return slices.Max(append(Series{0}, s...)) }
+
+// AddRelays keeps the busiest of its relays and the given ones.
+func (t *Timeline) AddRelays(relays ...Relay) {
+	t.Relays = append(t.Relays, relays...)
+	slices.SortFunc(t.Relays, func(a, b Relay) int {
+		return cmp.Or(cmp.Compare(b.Millicores.GetPeak(), a.Millicores.GetPeak()), cmp.Compare(a.Name, b.Name))
+	})
+	t.Relays = t.Relays[:min(len(t.Relays), MaxRelayCount)]
+}
+
+func (t *Timeline) addFaults(faults ...Fault) {
+	t.Faults = append(t.Faults, faults...)
+	slices.SortFunc(t.Faults, func(a, b Fault) int {
+		return cmp.Or(cmp.Compare(a.StartSeconds, b.StartSeconds), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.EndSeconds, b.EndSeconds))
+	})
+	t.Faults = slices.Compact(t.Faults)
+	t.Faults = t.Faults[:min(len(t.Faults), maxFaultCount)]
+}
+
+// Merge adds the timeline of other hosts of the same run. The zero Timeline is
+// that of no hosts.
+func (t *Timeline) Merge(other *Timeline) {
+	t.IntervalSeconds = max(t.IntervalSeconds, other.IntervalSeconds)
+	for target, source := range map[*Series]Series{
+		&t.ContactsReached: other.ContactsReached, &t.ChatCount: other.ChatCount, &t.ChatTotalMilliseconds: other.ChatTotalMilliseconds,
+	} {
+		for index, value := range source {
+			target.Add(index, value)
+		}
+	}
+	for index, value := range other.ChatMaxMilliseconds {
+		t.ChatMaxMilliseconds.Raise(index, value)
+	}
+	t.QuietChat.Merge(other.QuietChat)
+	t.PeakChat.Merge(other.PeakChat)
+	t.AddRelays(other.Relays...)
+	t.addFaults(other.Faults...)
+}
+
+// GetPeakRelayCores returns the highest CPU use of any relay process in any interval.
+func (t *Timeline) GetPeakRelayCores() float64 {
+	if len(t.Relays) == 0 {
+		return 0
+	}
+	return float64(t.Relays[0].Millicores.GetPeak()) / 1000
+}
+
+// ComputeSustainedRate returns the contacts reached per simulated second, from
+// when a tenth of them was reached until nine tenths were.
+func (t *Timeline) ComputeSustainedRate() float64 {
+	var total float64
+	for _, count := range t.ContactsReached {
+		total += float64(count)
+	}
+	if total <= 0 || t.IntervalSeconds <= 0 {
+		return 0
+	}
+	findPosition := func(remaining float64) float64 {
+		for index, count := range t.ContactsReached {
+			if float64(count) >= remaining {
+				return float64(index) + remaining/float64(count)
+			}
+			remaining -= float64(count)
+		}
+		return float64(len(t.ContactsReached))
+	}
+	return math.Round(0.8 * total / ((findPosition(0.9*total) - findPosition(0.1*total)) * float64(t.IntervalSeconds)))
+}
