@@ -14,7 +14,6 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
-
 )
 
 // The admin socket speaks HTTP. Its directory admits only the relay's user.

@@ -2,7 +2,9 @@ package relaytest
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"net"
 	"strings"
 
 	"github.com/emersion/go-imap/v2"
@@ -29,53 +31,86 @@ func (n *Network) CreateAccount(index int) api.Credentials {
 
 // SubmitMail sends message over SMTP, and returns the relay's refusal, if any.
 func (n *Network) SubmitMail(login api.Credentials, message []byte, recipients ...address.Address) error {
-	connection, err := n.network.DialTLS(n.t.Context(), login.Address.Domain(), network.Submission)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	client := smtp.NewClient(connection)
-	if err := client.Auth(sasl.NewPlainClient("", login.Address.String(), login.Password)); err != nil {
-		return err
-	}
-	var paths []string
-	for _, recipient := range recipients {
-		paths = append(paths, recipient.String())
-	}
-	return client.SendMail(login.Address.String(), paths, bytes.NewReader(message))
-}
-
-// openMailbox returns an IMAP session that has selected the inbox read-only.
-func (n *Network) openMailbox(login api.Credentials) (*imapclient.Client, *imap.SelectData) {
-	n.t.Helper()
-	connection, err := n.network.DialTLS(n.t.Context(), login.Address.Domain(), network.IMAP)
-	n.requireNoError(err)
-	client := imapclient.New(connection, nil)
-	n.requireNoError(client.Login(login.Address.String(), login.Password).Wait())
-	selected, err := client.Select("INBOX", &imap.SelectOptions{ReadOnly: true}).Wait()
-	n.requireNoError(err)
-	return client, selected
+	return SubmitMail(n.t.Context(), n.network, login, message, recipients...)
 }
 
 // GetLastCursor returns the cursor that acknowledges all mail of a mailbox.
-func (n *Network) GetLastCursor(login api.Credentials) api.DeviceCursor {
+func (n *Network) GetLastCursor(login api.Credentials) (cursor api.DeviceCursor) {
 	n.t.Helper()
-	client, selected := n.openMailbox(login)
-	defer client.Close() //nolint:errcheck // The session wrote nothing.
-	return api.DeviceCursor{UIDValidity: selected.UIDValidity, UID: uint32(selected.UIDNext) - 1}
+	n.requireNoError(useMailbox(n.t.Context(), n.network, login, func(_ *imapclient.Client, selected *imap.SelectData) error {
+		cursor = api.DeviceCursor{UIDValidity: selected.UIDValidity, UID: uint32(selected.UIDNext) - 1}
+		return nil
+	}))
+	return cursor
 }
 
 // FetchMail returns all messages of a mailbox over IMAP, and changes nothing.
 func (n *Network) FetchMail(login api.Credentials) [][]byte {
 	n.t.Helper()
-	client, _ := n.openMailbox(login)
-	defer client.Close() //nolint:errcheck // The session wrote nothing.
-	section := &imap.FetchItemBodySection{Peek: true}
-	fetched, err := client.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{BodySection: []*imap.FetchItemBodySection{section}}).Collect()
+	messages, err := FetchMail(n.t.Context(), n.network, login)
 	n.requireNoError(err)
-	var messages [][]byte
-	for _, message := range fetched {
-		messages = append(messages, message.FindBodySection(section))
-	}
 	return messages
+}
+
+// useConnection calls use with a connection that is closed when ctx ends.
+func useConnection(ctx context.Context, relays *network.Network, domain string, service network.Service, use func(net.Conn) error) error {
+	connection, err := relays.DialTLS(ctx, domain, service)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	return use(connection)
+}
+
+// SubmitMail is Network.SubmitMail for relays that run elsewhere.
+func SubmitMail(ctx context.Context, relays *network.Network, login api.Credentials, message []byte, recipients ...address.Address) error {
+	return useConnection(ctx, relays, login.Address.Domain(), network.Submission, func(connection net.Conn) error {
+		client := smtp.NewClient(connection)
+		if err := client.Auth(sasl.NewPlainClient("", login.Address.String(), login.Password)); err != nil {
+			return err
+		}
+		var paths []string
+		for _, recipient := range recipients {
+			paths = append(paths, recipient.String())
+		}
+		return client.SendMail(login.Address.String(), paths, bytes.NewReader(message))
+	})
+}
+
+// useMailbox calls use with an IMAP session that has selected the inbox read-only.
+func useMailbox(ctx context.Context, relays *network.Network, login api.Credentials, use func(*imapclient.Client, *imap.SelectData) error) error {
+	return useConnection(ctx, relays, login.Address.Domain(), network.IMAP, func(connection net.Conn) error {
+		client := imapclient.New(connection, nil)
+		if err := client.Login(login.Address.String(), login.Password).Wait(); err != nil {
+			return err
+		}
+		selected, err := client.Select("INBOX", &imap.SelectOptions{ReadOnly: true}).Wait()
+		if err != nil {
+			return err
+		}
+		return use(client, selected)
+	})
+}
+
+// FetchMail is Network.FetchMail for relays that run elsewhere.
+func FetchMail(ctx context.Context, relays *network.Network, login api.Credentials) (messages [][]byte, err error) {
+	err = useMailbox(ctx, relays, login, func(client *imapclient.Client, _ *imap.SelectData) error {
+		section := &imap.FetchItemBodySection{Peek: true}
+		fetched, err := client.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{BodySection: []*imap.FetchItemBodySection{section}}).Collect()
+		for _, message := range fetched {
+			messages = append(messages, message.FindBodySection(section))
+		}
+		return err
+	})
+	return messages, err
+}
+
+// CountMail returns the number of messages in a mailbox.
+func CountMail(ctx context.Context, relays *network.Network, login api.Credentials) (count int, err error) {
+	err = useMailbox(ctx, relays, login, func(_ *imapclient.Client, selected *imap.SelectData) error {
+		count = int(selected.NumMessages)
+		return nil
+	})
+	return count, err
 }

@@ -1,0 +1,297 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/record"
+	"example.org/vostok/relay/relaytest"
+)
+
+const (
+	// requestTimeout lets a client leave a paused node.
+	requestTimeout = 2 * time.Second
+	retryDelay     = 20 * time.Millisecond
+	// The intervals keep each client below the relay's rate limits.
+	mailInterval, announcementInterval, recordInterval = 100 * time.Millisecond, 300 * time.Millisecond, 50 * time.Millisecond
+	recipientsPerRelay, recordClientCount              = 20, 4
+)
+
+// workload sends mail, announcements and record operations to the replicated
+// relay, and keeps what it needs to check the outcome.
+type workload struct {
+	t       testing.TB
+	network *network.Network
+	api     *api.Client
+	// recipients have mailboxes on both relays.
+	recipients []api.Credentials
+
+	stopped chan struct{}
+	clients sync.WaitGroup
+
+	mutex sync.Mutex
+	// messages holds the accepted mail, and announcementCount the accepted announcements.
+	messages          [][]byte
+	announcementCount int
+	recordHistory     []porcupine.Operation
+	// lastSuccess and longestGap describe the record operations.
+	lastSuccess time.Time
+	longestGap  time.Duration
+}
+
+func newWorkload(t testing.TB, networkFile string) *workload {
+	local, err := network.Load(networkFile)
+	requireNoError(t, err)
+	transport := local.NewHTTPTransport()
+	transport.MaxIdleConnsPerHost = 256
+	t.Cleanup(transport.CloseIdleConnections)
+	return &workload{t: t, network: local, api: api.NewClient(transport), stopped: make(chan struct{})}
+}
+
+// retry repeats an idempotent request until it succeeds.
+func (w *workload) retry(request func(context.Context) error) {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(retryDelay) {
+		ctx, cancel := context.WithTimeout(w.t.Context(), requestTimeout)
+		err := request(ctx)
+		cancel()
+		if err == nil || w.t.Context().Err() != nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			w.t.Errorf("a request failed for %v: %v", waitTimeout, err)
+			return
+		}
+	}
+}
+
+func (w *workload) createAccount(domain string) api.Credentials {
+	login := api.Credentials{Address: address.Address(strings.ToLower(rand.Text()[:9]) + "@" + domain), Password: rand.Text()}
+	w.retry(func(ctx context.Context) error {
+		_, err := w.api.CreateAccount(ctx, login)
+		return err
+	})
+	return login
+}
+
+// startClient calls step repeatedly until the workload stops.
+func (w *workload) startClient(interval time.Duration, step func()) {
+	w.clients.Go(func() {
+		for {
+			select {
+			case <-w.stopped:
+				return
+			case <-w.t.Context().Done():
+				return
+			case <-time.After(interval):
+				step()
+			}
+		}
+	})
+}
+
+func (w *workload) start() {
+	w.t.Cleanup(w.clients.Wait)
+	var addresses []address.Address
+	for _, domain := range []string{replicatedDomain, peerDomain} {
+		for range recipientsPerRelay {
+			login := w.createAccount(domain)
+			w.recipients, addresses = append(w.recipients, login), append(addresses, login.Address)
+		}
+	}
+	// Mail and updates cross between the relays in both directions.
+	for _, domain := range []string{replicatedDomain, peerDomain} {
+		sender := w.createAccount(domain)
+		w.startClient(mailInterval, func() { w.submitMail(sender, addresses) })
+		w.startClient(announcementInterval, func() {
+			mover := w.createAccount(domain)
+			w.announce(mover, relaytest.NewAnnouncer(w.t, mover.Address).BuildUpload(1, 200*time.Millisecond, addresses...))
+		})
+	}
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never fails.
+	w.lastSuccess = time.Now()
+	for range recordClientCount {
+		login, known := w.createAccount(replicatedDomain), recordState{}
+		w.startClient(recordInterval, func() { known = w.swapRecord(login, record.NewSigner(seed), known) })
+	}
+}
+
+func (w *workload) submitMail(sender api.Credentials, recipients []address.Address) {
+	message := relaytest.NewMail(w.t, sender.Address)
+	w.retry(func(ctx context.Context) error {
+		return relaytest.SubmitMail(ctx, w.network, sender, message, recipients...)
+	})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.messages = append(w.messages, message)
+}
+
+func (w *workload) announce(mover api.Credentials, upload api.Announcement) {
+	id := api.ID(strings.ToLower(rand.Text()))
+	w.retry(func(ctx context.Context) error {
+		_, err := w.api.PutAnnouncement(ctx, mover, id, upload)
+		if api.HasCode(err, api.CodeConflict) {
+			return nil // An earlier attempt lost only its reply.
+		}
+		return err
+	})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.announcementCount++
+}
+
+// recordState identifies one version of the record.
+type recordState struct {
+	sequence  uint64
+	signature string
+}
+
+func describeRecord(stored *record.Record) recordState {
+	if stored == nil {
+		return recordState{}
+	}
+	return recordState{stored.Sequence, string(stored.Signature)}
+}
+
+// recordModel is a register. The input is the state that a compare-and-swap
+// would write, or the zero state for a read. The output is the state after the
+// operation, or nil if the reply was lost.
+var recordModel = porcupine.Model{
+	Init: func() any { return recordState{} },
+	Step: func(state, input, output any) (bool, any) {
+		if written := input.(recordState); written.sequence == state.(recordState).sequence+1 {
+			state = written
+		}
+		return output == nil || output == state, state
+	},
+}
+
+// swapRecord reads the record, or tries to replace the known version, and
+// returns the version that it has learned.
+func (w *workload) swapRecord(login api.Credentials, signer record.Signer, known recordState) recordState {
+	operation := api.RecordOperation{Relay: replicatedDomain, Key: signer.Key()}
+	if isWrite := rand.Text()[0]%2 == 0; isWrite {
+		next, err := signer.Seal([32]byte{}, known.sequence+1, nil)
+		if err != nil {
+			w.t.Error(err)
+		}
+		operation.Write, operation.IfSequence = &next, &known.sequence
+	}
+	ctx, cancel := context.WithTimeout(w.t.Context(), requestTimeout)
+	defer cancel()
+	entry := porcupine.Operation{Input: describeRecord(operation.Write), Call: readMonotonicTime()}
+	results, err := w.api.ExchangeRecords(ctx, login, []api.RecordOperation{operation})
+	entry.Return = readMonotonicTime()
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case err != nil || results[0].Error != nil && results[0].Error.Code != api.CodeConflict:
+		if operation.Write != nil {
+			entry.Return = math.MaxInt64
+			w.recordHistory = append(w.recordHistory, entry)
+		}
+		return known
+	case operation.Write != nil && results[0].Error == nil:
+		known = describeRecord(operation.Write)
+	default:
+		known = describeRecord(results[0].Record)
+	}
+	entry.Output = known
+	w.recordHistory = append(w.recordHistory, entry)
+	w.longestGap, w.lastSuccess = max(w.longestGap, time.Since(w.lastSuccess)), time.Now()
+	return known
+}
+
+var processStart = time.Now()
+
+func readMonotonicTime() int64 { return int64(time.Since(processStart)) }
+
+// waitForProgress returns once every kind of client has succeeded again.
+func (w *workload) waitForProgress() {
+	w.t.Helper()
+	w.mutex.Lock()
+	messageCount, announcementCount, start := len(w.messages), w.announcementCount, time.Now()
+	w.mutex.Unlock()
+	waitUntil(w.t, func() error {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if len(w.messages) < messageCount+4 || w.announcementCount < announcementCount+2 || w.lastSuccess.Before(start) {
+			return errors.New("the workload makes no progress")
+		}
+		return nil
+	})
+}
+
+// verify stops the clients, and checks that every recipient has each accepted
+// message and announcement exactly once, and that the record is linearizable.
+func (w *workload) verify() {
+	w.t.Helper()
+	close(w.stopped)
+	w.clients.Wait()
+	// The second pass finds a repeat that arrives after a mailbox was complete.
+	for range 2 {
+		for _, login := range w.recipients {
+			waitUntil(w.t, func() error { return w.checkMailbox(login) })
+		}
+	}
+	// A write without a reply that nobody saw may as well have come last.
+	seen := map[any]bool{}
+	for _, entry := range w.recordHistory {
+		seen[entry.Output] = true
+	}
+	var history []porcupine.Operation
+	for _, entry := range w.recordHistory {
+		if entry.Output != nil || seen[entry.Input] {
+			history = append(history, entry)
+		}
+	}
+	if !porcupine.CheckOperations(recordModel, history) {
+		w.t.Errorf("the history of %d record operations is not linearizable", len(history))
+	}
+	w.t.Logf("%d messages and %d announcements, each to %d mailboxes; %d record operations, at most %v apart",
+		len(w.messages), w.announcementCount, len(w.recipients), len(history), w.longestGap.Round(time.Millisecond))
+}
+
+// checkMailbox returns an error while mail is missing, and fails the test for a repeat.
+func (w *workload) checkMailbox(login api.Credentials) error {
+	fetched, err := relaytest.FetchMail(w.t.Context(), w.network, login)
+	if err != nil {
+		return err
+	}
+	seen := map[string]bool{}
+	for _, raw := range fetched {
+		ciphertext := extractCiphertext(raw)
+		if seen[ciphertext] {
+			w.t.Fatalf("%s has a message twice:\n%s", login.Address, raw)
+		}
+		seen[ciphertext] = true
+	}
+	for index, message := range w.messages {
+		if !seen[extractCiphertext(message)] {
+			return fmt.Errorf("%s lacks message %d of %d", login.Address, index+1, len(w.messages))
+		}
+	}
+	if updateCount := len(fetched) - len(w.messages); updateCount != w.announcementCount {
+		return fmt.Errorf("%s has %d updates, expected %d", login.Address, updateCount, w.announcementCount)
+	}
+	return nil
+}
+
+func extractCiphertext(raw []byte) string {
+	_, armored, _ := strings.Cut(string(raw), "-----BEGIN PGP MESSAGE-----")
+	armored, _, _ = strings.Cut(armored, "-----END PGP MESSAGE-----")
+	return armored
+}
