@@ -67,12 +67,6 @@ type MonitoringConfig struct {
 	Listen string `toml:"listen" comment:"host:port of the dashboard, /metrics and /health, or '' for none. They have no login, so keep it private."`
 }
 
-// TLSConfig names the server certificate of the relay's domain.
-type TLSConfig struct {
-	CertificateFile string `toml:"certificate_file" comment:"PEM certificate chain for the domain."`
-	KeyFile         string `toml:"key_file" comment:"PEM private key of the certificate."`
-}
-
 // DKIMConfig names the key that signs outgoing mail.
 type DKIMConfig struct {
 	Selector string `toml:"selector" comment:"The public key is published at <selector>._domainkey.<domain>."`
@@ -245,8 +239,7 @@ func (c *Config) validate() error {
 		checkListenAddress("listen.submission", c.Listen.Submission),
 		checkListenAddress("listen.imap", c.Listen.IMAP),
 		checkListenAddress("listen.https", c.Listen.HTTPS),
-		checkNotEmpty("tls.certificate_file", c.TLS.CertificateFile),
-		checkNotEmpty("tls.key_file", c.TLS.KeyFile),
+		c.TLS.validate(),
 		checkNotEmpty("dkim.selector", c.DKIM.Selector),
 		checkNotEmpty("dkim.key_file", c.DKIM.KeyFile),
 		checkPositive("limits.message_bytes", c.Limits.MessageBytes),

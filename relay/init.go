@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"crypto/tls"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,7 +17,7 @@ type InitOptions struct {
 	// Listen replaces the standard mail ports, unless it is the zero value.
 	Listen ListenConfig
 	// CertificatePEM and KeyPEM are the TLS certificate chain and its key. If
-	// they are empty, the operator supplies the files before the first start.
+	// they are empty, the relay needs ACME or the files before its first start.
 	CertificatePEM, KeyPEM []byte
 	// DKIMKeyPEM is the DKIM private key. If it is empty, Init generates one,
 	// which takes about 0.1 s.
@@ -105,12 +104,4 @@ func (c *Config) loadSigner() (*mailauth.Signer, error) {
 		return nil, fmt.Errorf("dkim.key_file: %w", err)
 	}
 	return signer, nil
-}
-
-func (c *Config) loadTLSConfig() (*tls.Config, error) {
-	certificate, err := tls.LoadX509KeyPair(c.resolvePath(c.TLS.CertificateFile), c.resolvePath(c.TLS.KeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
 }

@@ -36,7 +36,11 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	status, err := c.server.GetStatus(ctx)
 	send(gauge, "up", "1 if the relay could read its status.", convertToNumber(err == nil))
-	if err != nil {
+	if status.Cluster != nil {
+		send(gauge, "leader", "1 on the node that serves.", convertToNumber(status.IsServing))
+		send(gauge, "redundant", "1 if any one node can be stopped.", convertToNumber(status.Cluster.IsRedundant()))
+	}
+	if !status.IsServing {
 		return
 	}
 	for state, count := range map[string]uint64{"remaining": status.RemainingUsers, "draining": status.Drains, "retired": status.RetiredAddresses} {

@@ -9,9 +9,11 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
+	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/website"
 )
@@ -105,11 +107,17 @@ func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 }
 
 // checkHealth returns nil if the relay can take mail: the store commits a write,
-// and the certificate is valid.
+// and the certificate is valid. A follower only needs a leader to pass it to.
 func (s *Server) checkHealth(ctx context.Context) error {
 	status, err := s.GetStatus(ctx)
 	if err != nil {
 		return err
+	}
+	if !status.IsServing {
+		if !slices.ContainsFunc(status.Cluster.Nodes, func(node replica.NodeStatus) bool { return node.Role == replica.RoleLeader }) {
+			return errors.New("this node reaches no leader")
+		}
+		return nil
 	}
 	if !time.Now().Before(status.CertificateExpiresAt) {
 		return errors.New("the relay has no valid TLS certificate")

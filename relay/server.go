@@ -17,6 +17,7 @@ import (
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/certificate"
 	"example.org/vostok/internal/relay/listener"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/replica"
@@ -57,13 +58,14 @@ func (o Options) applyDefaults(config Config) Options {
 // sockets keep all their state in the store. Of a three-node relay, only the
 // leader runs them.
 type Server struct {
-	config    Config
-	options   Options
-	tlsConfig *tls.Config
-	signer    *mailauth.Signer
-	sockets   map[network.Service]*listener.Switch
-	admin     *http.Server
-	monitor   *monitor // nil unless configured
+	config       Config
+	options      Options
+	certificates certificate.Source
+	tlsConfig    *tls.Config
+	signer       *mailauth.Signer
+	sockets      map[network.Service]*listener.Switch
+	admin        *http.Server
+	monitor      *monitor // nil unless configured
 
 	// node is nil for a one-node relay.
 	node atomic.Pointer[replica.Node]
@@ -100,7 +102,7 @@ func (s *Server) start(ctx context.Context) (err error) {
 	if err := s.config.validate(); err != nil {
 		return fmt.Errorf("invalid configuration: %w", err)
 	}
-	if s.tlsConfig, err = s.config.loadTLSConfig(); err != nil {
+	if err := s.setUpTLS(); err != nil {
 		return err
 	}
 	if s.signer, err = s.config.loadSigner(); err != nil {

@@ -102,12 +102,13 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	set.servers = s.buildProtocolServers(set)
 	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for name, run := range map[string]func(context.Context) error{
-		"retention": set.mailboxes.Run,
-		"queue":     set.queue.Run,
-		"outbox":    set.outbox.Run,
-		"records":   set.records.Run,
-		"shutdown":  set.shutdown.Run,
-		"drain":     set.drains.Run,
+		"certificate": s.certificates.Attach(ctx, s.store),
+		"retention":   set.mailboxes.Run,
+		"queue":       set.queue.Run,
+		"outbox":      set.outbox.Run,
+		"records":     set.records.Run,
+		"shutdown":    set.shutdown.Run,
+		"drain":       set.drains.Run,
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
@@ -118,7 +119,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		case network.IMAP:
 			socket = tls.NewListener(socket, s.tlsConfig)
 		case network.HTTPS:
-			socket = tls.NewListener(socket, set.peers.BuildServerConfig())
+			socket = tls.NewListener(socket, s.addChallenges(set.peers.BuildServerConfig()))
 		}
 		set.sockets = append(set.sockets, socket)
 		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })

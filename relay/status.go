@@ -92,6 +92,9 @@ type SummaryRow struct{ Label, Value string }
 // Summarize returns the status without its destinations, for people to read.
 func (s Status) Summarize() []SummaryRow {
 	rows := []SummaryRow{{"Domain", s.Domain}}
+	if !s.IsServing {
+		return append(rows, SummaryRow{"Status", "the leader has the rest"})
+	}
 	if s.Shutdown != nil {
 		text := s.Shutdown.Date.Format(time.DateOnly)
 		if len(s.Shutdown.SuggestedRelays) > 0 {
@@ -174,7 +177,7 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 	storage := s.store.Stats()
 	status.DiskBytes, status.CompactionDebtBytes = storage.DiskBytes, storage.CompactionDebtBytes
 	status.CompactionsInProgress = storage.CompactionsInProgress + storage.FlushesInProgress
-	status.CertificateExpiresAt = s.tlsConfig.Certificates[0].Leaf.NotAfter
+	status.CertificateExpiresAt = s.getCertificateExpiry()
 	return errors.Join(usersErr, outboxErr, drainErr)
 }
 

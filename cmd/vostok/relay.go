@@ -46,47 +46,6 @@ func (c *relayCommands) addStartHint(err error) error {
 	return err
 }
 
-func (c *relayCommands) newInitCommand() *cobra.Command {
-	var options relay.InitOptions
-	command := &cobra.Command{
-		Use:     "init --domain DOMAIN",
-		Short:   "Write the configuration and the keys, and print the DNS records",
-		Example: "  vostok relay init --dir /var/lib/vostok --domain chat.example.org",
-		Args:    requireArguments(),
-		RunE: func(command *cobra.Command, _ []string) error {
-			if options.Domain == "" {
-				return addUsageHint(command, errors.New("missing flag --domain"))
-			}
-			config, err := relay.Init(c.directory, options)
-			if err != nil {
-				return err
-			}
-			return c.printSetup(config)
-		},
-	}
-	command.Flags().StringVar(&options.Domain, "domain", "", "mail `DOMAIN` of the relay")
-	return command
-}
-
-func (c *relayCommands) printSetup(config relay.Config) error {
-	records, err := config.ListDNSRecords()
-	if err != nil {
-		return err
-	}
-	result := struct {
-		Domain     string            `json:"domain"`
-		Directory  string            `json:"directory"`
-		DNSRecords []relay.DNSRecord `json:"dns_records"`
-	}{config.Domain, config.Directory, records}
-	return c.app.printResult(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Created the relay %s in %s. Its configuration is %s there.\n\n", config.Domain, config.Directory, relay.ConfigFileName)
-		fmt.Fprintf(w, "1. Point the A and AAAA records of %s at this machine, and add:\n\n", config.Domain)
-		printDNSRecords(w, records)
-		fmt.Fprintf(w, "\n2. Put the TLS certificate and its key into that directory, as %s and %s.\n", config.TLS.CertificateFile, config.TLS.KeyFile)
-		fmt.Fprintf(w, "3. Run: vostok relay run --dir %s\n", config.Directory)
-	})
-}
-
 func (c *relayCommands) newRunCommand() *cobra.Command {
 	var logLevel slog.Level
 	command := &cobra.Command{
@@ -126,12 +85,18 @@ func (c *relayCommands) printListeners(domain string, server *relay.Server) erro
 	for _, service := range network.Services() {
 		result[service.String()] = server.Addr(service).String()
 	}
+	if monitoring := server.MonitoringAddr(); monitoring != nil {
+		result["dashboard"] = "http://" + monitoring.String()
+	}
 	return c.app.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Serving %s:", domain)
 		for _, service := range network.Services() {
 			fmt.Fprintf(w, " %s=%s", service, server.Addr(service))
 		}
 		fmt.Fprintln(w)
+		if dashboard := result["dashboard"]; dashboard != "" {
+			fmt.Fprintln(w, "Dashboard:", dashboard)
+		}
 	})
 }
 

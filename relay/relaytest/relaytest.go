@@ -199,6 +199,13 @@ func (n *Network) Restart(index int) {
 	n.requireNoError(err)
 }
 
+// Reconfigure restarts a relay with an edited configuration.
+func (n *Network) Reconfigure(index int, edit func(*relay.Config)) {
+	n.t.Helper()
+	edit(&n.nodes[index].config)
+	n.Restart(index)
+}
+
 // GetStatus returns the status of a running relay.
 func (n *Network) GetStatus(index int) relay.Status {
 	n.t.Helper()

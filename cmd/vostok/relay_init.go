@@ -1,0 +1,80 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/relay"
+)
+
+// defaultMonitoringAddress is where a relay from `relay init` has its dashboard.
+const defaultMonitoringAddress = "127.0.0.1:9465"
+
+func (c *relayCommands) newInitCommand() *cobra.Command {
+	var domain, email, certificateFile, keyFile string
+	command := &cobra.Command{
+		Use:   "init --domain DOMAIN",
+		Short: "Write the configuration and the keys, and print the DNS records",
+		Example: `  vostok relay init --dir /var/lib/vostok --domain chat.example.org
+  vostok relay init --domain chat.example.org --certificate fullchain.pem --key privkey.pem`,
+		Args: requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			if domain == "" {
+				return addUsageHint(command, errors.New("missing flag --domain"))
+			}
+			if (certificateFile == "") != (keyFile == "") {
+				return addUsageHint(command, errors.New("--certificate and --key need each other"))
+			}
+			// The configuration's file names are relative to the relay's directory.
+			certificatePath, certificateErr := filepath.Abs(certificateFile)
+			keyPath, keyErr := filepath.Abs(keyFile)
+			if err := errors.Join(certificateErr, keyErr); err != nil {
+				return err
+			}
+			config, err := relay.Init(c.directory, relay.InitOptions{Domain: domain, Configure: func(config *relay.Config) {
+				config.Monitoring.Listen = defaultMonitoringAddress
+				if certificateFile == "" {
+					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = relay.LetsEncryptDirectory, email
+				} else {
+					config.TLS.CertificateFile, config.TLS.KeyFile = certificatePath, keyPath
+				}
+			}})
+			if err != nil {
+				return err
+			}
+			return c.printSetup(config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&domain, "domain", "", "mail `DOMAIN` of the relay")
+	flags.StringVar(&email, "email", "", "contact `ADDRESS` for Let's Encrypt")
+	flags.StringVar(&certificateFile, "certificate", "", "PEM `FILE` with the certificate chain, instead of Let's Encrypt")
+	flags.StringVar(&keyFile, "key", "", "PEM `FILE` with the key of --certificate")
+	return command
+}
+
+func (c *relayCommands) printSetup(config relay.Config) error {
+	records, err := config.ListDNSRecords()
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Domain     string            `json:"domain"`
+		Directory  string            `json:"directory"`
+		DNSRecords []relay.DNSRecord `json:"dns_records"`
+	}{config.Domain, config.Directory, records}
+	return c.app.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s and the keys.\n\n", filepath.Join(config.Directory, relay.ConfigFileName))
+		fmt.Fprintf(w, "1. Point the A and AAAA records of %s at this machine, and add:\n\n", config.Domain)
+		printDNSRecords(w, records)
+		fmt.Fprintf(w, "\n2. Start the relay: vostok relay run --dir %s\n", config.Directory)
+		if config.TLS.ACMEDirectory != "" {
+			fmt.Fprintln(w, "   It then gets its certificate from Let's Encrypt, and accepts their terms of service.")
+		}
+		fmt.Fprintf(w, "3. Verify the set-up: vostok relay check --dir %s\n", config.Directory)
+	})
+}
