@@ -45,6 +45,7 @@ type Config struct {
 	Outbound   OutboundConfig   `toml:"outbound"`
 	Limits     LimitsConfig     `toml:"limits"`
 	Outbox     OutboxConfig     `toml:"outbox" comment:"Announcements of relay changes."`
+	Federation FederationConfig `toml:"federation" comment:"Mail to and from other relays."`
 	Retention  RetentionConfig  `toml:"retention"`
 	Records    RecordsConfig    `toml:"records" comment:"Signed records, by which devices and contacts find a user whose relay has died."`
 }
@@ -97,6 +98,11 @@ type LimitsConfig struct {
 // hold time of each announcement.
 type OutboxConfig struct {
 	RestartGrace Duration `toml:"restart_grace" comment:"After an outage, how long an overdue announcement waits for its cancellation."`
+}
+
+// FederationConfig trades the latency of updates for CPU time.
+type FederationConfig struct {
+	BatchDelay Duration `toml:"batch_delay" comment:"How long an update may wait to share a request with others. Chat never waits."`
 }
 
 // RetentionConfig says how long the relay keeps data.
@@ -158,9 +164,10 @@ func NewConfig(directory, domain string) Config {
 			Accounts: 1_000_000, Connections: 500_000, ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000,
 			ExemptNetworks: listPrivateNetworks(),
 		},
-		Outbound: OutboundConfig{PrivateNetworks: []netip.Prefix{}},
-		Records:  RecordsConfig{QuotaBytes: 2 << 30},
-		Outbox:   OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
+		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
+		Records:    RecordsConfig{QuotaBytes: 2 << 30},
+		Outbox:     OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
+		Federation: FederationConfig{BatchDelay: Duration(2 * time.Second)},
 		Retention: RetentionConfig{
 			Drain:       Duration(30 * day),
 			Chat:        Duration(defaults.ChatRetention),
@@ -246,6 +253,7 @@ func (c *Config) validate() error {
 		checkPositive("limits.chat_quota_bytes", c.Limits.ChatQuotaBytes),
 		checkPositive("limits.update_quota_bytes", c.Limits.UpdateQuotaBytes),
 		checkDuration("outbox.restart_grace", c.Outbox.RestartGrace),
+		checkDuration("federation.batch_delay", c.Federation.BatchDelay),
 		checkDuration("retention.drain", c.Retention.Drain),
 		checkDuration("retention.chat", c.Retention.Chat),
 		checkDuration("retention.max", c.Retention.Max),

@@ -42,7 +42,7 @@ type services struct {
 	accounts  *account.Service
 	mailboxes *mailbox.Service
 	peers     *peer.Service
-	transport *federation.SMTP
+	transport *federation.Transport
 	queue     *queue.Queue
 	outbox    *outbox.Service
 	drains    *drain.Service
@@ -135,9 +135,10 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 		Store: s.store, Accounts: set.accounts, Clock: timeSource, Logger: logger, Limits: s.config.getMailboxLimits(),
 	})
 	set.peers = peer.New(peer.Options{Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig})
-	set.transport = federation.NewSMTP(federation.SMTPOptions{Domain: domain, Network: s.options.Network, Signer: s.signer})
+	set.transport = federation.New(federation.Options{Domain: domain, Network: s.options.Network, Peers: set.peers, Signer: s.signer})
 	set.queue, err = queue.New(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
+		BatchDelay: time.Duration(s.config.Federation.BatchDelay),
 	})
 	if err != nil {
 		return nil, err
@@ -191,6 +192,11 @@ func (s *Server) buildHTTPHandler(set *services) http.Handler {
 		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
 		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
 	}))
+	federation.NewReceiver(mux, federation.ReceiverOptions{
+		Domain: s.config.Domain, Store: s.store, Mailboxes: set.mailboxes, Clock: s.options.Clock, Logger: s.options.Logger,
+		Authenticate: set.peers.Authenticate, LookupTXT: s.options.Network.LookupTXT,
+		MaxMessageBytes: s.config.Limits.MessageBytes, BatchDelay: time.Duration(s.config.Federation.BatchDelay),
+	})
 	return mux
 }
 

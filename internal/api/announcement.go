@@ -156,7 +156,8 @@ type AnnouncementStatus struct {
 	Undelivered []UndeliveredRecipient `json:"undelivered,omitempty"`
 }
 
-// UndeliveredRecipient is an address that is pending or was refused.
+// UndeliveredRecipient is an address whose latest attempt failed. One that has
+// had no attempt yet is only counted in Pending.
 type UndeliveredRecipient struct {
 	Address address.Address `json:"address"`
 	// Refused is true if the relay makes no further attempt.

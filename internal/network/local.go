@@ -71,6 +71,10 @@ func (r staticResolver) resolve(_ context.Context, domain string, service Servic
 	return endpoints, nil
 }
 
+func (r staticResolver) lookupMailHosts(_ context.Context, domain string) ([]string, error) {
+	return []string{domain}, nil
+}
+
 func (r staticResolver) lookupTXT(_ context.Context, name string) ([]string, error) {
 	record, found := r.txtRecords[strings.ToLower(strings.TrimSuffix(name, "."))]
 	if !found {

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -69,6 +70,8 @@ type resolver interface {
 	// resolve returns at least one endpoint, in order of preference.
 	resolve(ctx context.Context, domain string, service Service) ([]Endpoint, error)
 	lookupTXT(ctx context.Context, name string) ([]string, error)
+	// lookupMailHosts returns at least one host, in order of preference.
+	lookupMailHosts(ctx context.Context, domain string) ([]string, error)
 }
 
 // Network is safe for concurrent use.
@@ -117,6 +120,18 @@ func (n *Network) WithTLSOptions(configure func(*tls.Config)) *Network {
 // LookupTXT returns the TXT records of name. Failures are *net.DNSError.
 func (n *Network) LookupTXT(ctx context.Context, name string) ([]string, error) {
 	return n.resolver.lookupTXT(ctx, name)
+}
+
+// LookupMailHost returns the preferred MX host of domain.
+func (n *Network) LookupMailHost(ctx context.Context, domain string) (string, error) {
+	if strings.HasPrefix(domain, "[") {
+		return domain, nil
+	}
+	hosts, err := n.resolver.lookupMailHosts(ctx, domain)
+	if err != nil {
+		return "", fmt.Errorf("look up the MX of %s: %w", domain, err)
+	}
+	return hosts[0], nil
 }
 
 // TLSConfig returns a new client configuration that verifies serverName

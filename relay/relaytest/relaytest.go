@@ -27,6 +27,7 @@ import (
 const (
 	waitTimeout  = time.Minute
 	pollInterval = 5 * time.Millisecond
+	batchDelay   = 100 * time.Millisecond
 )
 
 // getDKIMKey returns the key that all test relays share, because generating an
@@ -114,7 +115,7 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 	})
 	const anyPort = "127.0.0.1:0"
 	options := relay.InitOptions{
-		Domain: domain, Configure: n.options.Configure,
+		Domain: domain, Configure: n.configureRelay,
 		Listen: relay.ListenConfig{SMTP: anyPort, Submission: anyPort, IMAP: anyPort, HTTPS: anyPort},
 	}
 	var err error
@@ -127,6 +128,13 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 	name, value, err := added.config.ReadDKIMRecord()
 	n.requireNoError(err)
 	file.TXTRecords[name] = value
+}
+
+func (n *Network) configureRelay(config *relay.Config) {
+	config.Federation.BatchDelay = relay.Duration(batchDelay)
+	if n.options.Configure != nil {
+		n.options.Configure(config)
+	}
 }
 
 func (n *Network) requireNoError(err error) {

@@ -57,17 +57,8 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{options: options}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
-	options.Mailboxes.OnAppend(s.forwardAppended)
+	options.Mailboxes.OnAppend(s.forwardNewMail)
 	return s
-}
-
-func (s *Service) forwardAppended(tx *store.Tx, uids []uint32, message envelope.Envelope) error {
-	for index, owner := range message.Recipients {
-		if err := s.forwardNewMail(tx, owner, uids[index], message.SelectRecipients(index)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Run forwards backlogs and retires addresses until ctx is done.

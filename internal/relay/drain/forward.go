@@ -1,7 +1,9 @@
 package drain
 
 import (
+	"crypto/sha256"
 	"math"
+	"slices"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
@@ -18,27 +20,59 @@ const (
 	maxBatchBytes    = 1 << 20
 )
 
-// forwardNewMail is the mailbox's append hook.
-func (s *Service) forwardNewMail(tx *store.Tx, owner address.Address, uid uint32, message envelope.Envelope) error {
+// forwardNewMail is the mailbox's append hook. The slices of all draining
+// recipients are forwarded together, so each new relay gets the payload once.
+func (s *Service) forwardNewMail(tx *store.Tx, uids []uint32, message envelope.Envelope) error {
+	var sliceIndexes []int
+	var sliceTargets []address.Address
+	for index, owner := range message.Recipients {
+		targets, err := s.listDirectTargets(tx, owner, message, uids[index])
+		if err != nil {
+			return err
+		}
+		if message.IsSliced() {
+			sliceIndexes, sliceTargets = append(sliceIndexes, slices.Repeat([]int{index}, len(targets))...), append(sliceTargets, targets...)
+		} else if err := s.enqueueForward(tx, owner, targets, message); err != nil {
+			return err
+		}
+	}
+	return s.enqueueSlices(tx, message, sliceIndexes, sliceTargets)
+}
+
+// listDirectTargets returns the targets that get a new message now. It leaves
+// the others to the backlog.
+func (s *Service) listDirectTargets(tx *store.Tx, owner address.Address, message envelope.Envelope, uid uint32) (targets []address.Address, err error) {
 	current, err := loadState(tx, owner)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if current.isActive() {
 		s.countArrival(tx, message)
 	}
-	var recipients []address.Address
 	for _, entry := range current.targets {
 		if !entry.isInBacklog(uid) {
-			recipients = append(recipients, entry.address)
+			targets = append(targets, entry.address)
 		}
 	}
-	if len(recipients) < len(current.targets) && !current.hasBacklog {
-		if err := modifyState(tx, owner, func(stored *state) error { s.scheduleBacklog(tx, stored); return nil }); err != nil {
-			return err
-		}
+	if len(targets) < len(current.targets) && !current.hasBacklog {
+		err = modifyState(tx, owner, func(stored *state) error { s.scheduleBacklog(tx, stored); return nil })
 	}
-	return s.enqueueForward(tx, owner, recipients, message)
+	return targets, err
+}
+
+// enqueueSlices sends the slice at each of indexes to the matching target.
+func (s *Service) enqueueSlices(tx *store.Tx, message envelope.Envelope, indexes []int, targets []address.Address) error {
+	if len(targets) == 0 {
+		return nil
+	}
+	message = message.SelectRecipients(indexes...)
+	// A deduplication key ends a loop. It costs a row, so only a second forward has one.
+	if message.IsForwarded {
+		digest := sha256.Sum256(message.Data)
+		message.DeduplicationKey = digest[:16]
+	}
+	message.Recipients, message.IsForwarded = targets, true
+	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
 }
 
 func (s *Service) scheduleBacklog(tx *store.Tx, current *state) {
@@ -85,11 +119,14 @@ func (s *Service) forwardStored(tx *store.Tx, current *state, message mailbox.Me
 	if len(recipients) == 0 {
 		return nil
 	}
-	data, err := s.options.Mailboxes.ReadMessage(tx, message)
+	stored, err := s.options.Mailboxes.ReadEnvelope(tx, message)
 	if err != nil {
 		return err
 	}
-	return s.enqueueForward(tx, current.owner, recipients, envelope.Envelope{From: message.From, Class: message.Class, Data: data})
+	if stored.IsSliced() {
+		return s.enqueueSlices(tx, stored, make([]int, len(recipients)), recipients)
+	}
+	return s.enqueueForward(tx, current.owner, recipients, stored)
 }
 
 // enqueueForward sends message on to recipients. A failure is not reported to

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/dsn"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
@@ -20,10 +19,6 @@ import (
 
 const (
 	handshakeTimeout = 30 * time.Second
-	// A transaction may take transactionTimeout, plus the time that its data
-	// needs at minBytesPerSecond.
-	transactionTimeout = 2 * time.Minute
-	minBytesPerSecond  = 32 << 10
 	// maxReplyBytes bounds the memory that a server's reply can take.
 	maxReplyBytes = 64 << 10
 	// pipelineWindow is the number of commands sent before their replies are
@@ -39,7 +34,6 @@ type smtpConnection struct {
 	reader     *textproto.Reader
 	writer     *bufio.Writer
 	extensions map[string]bool
-	idleTimer  *time.Timer
 }
 
 type smtpReply struct {
@@ -171,14 +165,13 @@ func (c *smtpConnection) runCommands(commands []string) ([]smtpReply, error) {
 // sendMessage runs one mail transaction (RFC 5321 section 3.3) and returns one
 // result per recipient. After an error the connection is unusable, and the
 // server may or may not have accepted the message.
-func (c *smtpConnection) sendMessage(ctx context.Context, from address.Address, recipients []address.Address, signature string, data []byte) ([]envelope.Result, error) {
+func (c *smtpConnection) sendMessage(ctx context.Context, message envelope.Envelope) ([]envelope.Result, error) {
 	defer context.AfterFunc(ctx, c.close)()
-	timeout := transactionTimeout + time.Duration(len(data)/minBytesPerSecond)*time.Second
-	if err := c.socket.SetDeadline(time.Now().Add(timeout)); err != nil {
+	if err := c.socket.SetDeadline(time.Now().Add(computeTimeout(len(message.Data)))); err != nil {
 		return nil, err
 	}
-	commands := append(make([]string, 0, len(recipients)+2), "MAIL FROM:<"+from.String()+">")
-	for _, recipient := range recipients {
+	commands := append(make([]string, 0, len(message.Recipients)+2), "MAIL FROM:<"+message.From.String()+">")
+	for _, recipient := range message.Recipients {
 		commands = append(commands, "RCPT TO:<"+recipient.String()+">")
 	}
 	replies, err := c.runCommands(append(commands, "DATA"))
@@ -188,7 +181,7 @@ func (c *smtpConnection) sendMessage(ctx context.Context, from address.Address, 
 	mailReply, dataReply := replies[0], replies[len(replies)-1]
 	switch {
 	case dataReply.code == 354:
-		if err = c.writeData(signature, data); err == nil {
+		if err = c.writeData(message.Data); err == nil {
 			dataReply, err = c.readReply()
 		}
 	case dataReply.isSuccess():
@@ -199,7 +192,7 @@ func (c *smtpConnection) sendMessage(ctx context.Context, from address.Address, 
 	if err != nil {
 		return nil, err
 	}
-	results := make([]envelope.Result, len(recipients))
+	results := make([]envelope.Result, len(message.Recipients))
 	for index := range results {
 		// The first command that failed for this recipient decides.
 		reply := mailReply
@@ -216,8 +209,7 @@ func (c *smtpConnection) sendMessage(ctx context.Context, from address.Address, 
 
 // writeData writes the message with dot-stuffing. It turns a bare LF into
 // CRLF, so that no server can find an early end of data in it.
-func (c *smtpConnection) writeData(signature string, data []byte) error {
-	c.writeText(signature)
+func (c *smtpConnection) writeData(data []byte) error {
 	writer := textproto.NewWriter(c.writer).DotWriter()
 	if _, err := writer.Write(data); err != nil {
 		return err

@@ -108,7 +108,7 @@ func requireNoError(t testing.TB, err error) {
 }
 
 // startTransport returns a transport whose only peer is server.
-func startTransport(t *testing.T, server *scriptedServer) *SMTP {
+func startTransport(t *testing.T, server *scriptedServer) *Transport {
 	t.Helper()
 	authority, err := testnet.NewAuthority()
 	requireNoError(t, err)
@@ -139,20 +139,24 @@ func startTransport(t *testing.T, server *scriptedServer) *SMTP {
 	requireNoError(t, err)
 	signer, err := mailauth.NewSigner("local.test", mailauth.DefaultSelector, signingKey)
 	requireNoError(t, err)
-	transport := NewSMTP(SMTPOptions{Domain: "local.test", Network: relays, Signer: signer})
+	transport := New(Options{Domain: "local.test", Network: relays, Peers: relays.NewHTTPTransport(), Signer: signer})
 	t.Cleanup(transport.Close)
 	return transport
 }
 
 func buildMessage(localParts ...string) queue.Message {
 	message := queue.Message{
-		From: "alice@local.test", DataID: 1, Size: len(sampleData),
+		Envelope: envelope.Envelope{From: "alice@local.test"}, DataID: 1, Size: len(sampleData),
 		LoadData: func(context.Context) ([]byte, error) { return []byte(sampleData), nil },
 	}
 	for _, local := range localParts {
 		message.Recipients = append(message.Recipients, address.Address(local+"@"+remoteDomain))
 	}
 	return message
+}
+
+func buildBatch(domain string, messages ...queue.Message) queue.Batch {
+	return queue.Batch{Domain: domain, Messages: messages}
 }
 
 func formatCodes(results [][]envelope.Result) string {
@@ -169,9 +173,7 @@ func TestEachRecipientGetsTheReplyThatConcernsIt(t *testing.T) {
 	for _, extensions := range [][]string{{"STARTTLS", "PIPELINING"}, {"STARTTLS"}} {
 		server := newScriptedServer()
 		server.extensions = extensions
-		results, err := startTransport(t, server).Deliver(t.Context(), remoteDomain, []queue.Message{
-			buildMessage("a", "unknown", "busy"), buildMessage("unknown", "busy"), buildMessage("a", "full"),
-		})
+		results, err := startTransport(t, server).Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a", "unknown", "busy"), buildMessage("unknown", "busy"), buildMessage("a", "full")))
 		requireNoError(t, err)
 		if codes, expected := formatCodes(results), "[[250 550 450] [550 450] [250 452]]"; codes != expected {
 			t.Errorf("with %q the codes are %s, expected %s", extensions, codes, expected)
@@ -185,13 +187,13 @@ func TestEachRecipientGetsTheReplyThatConcernsIt(t *testing.T) {
 func TestConnectionAndSignatureAreReused(t *testing.T) {
 	server := newScriptedServer()
 	transport := startTransport(t, server)
-	sign, signatureCount := transport.signatures.sign, 0
-	transport.signatures.sign = func(message []byte) (string, error) {
+	sign, signatureCount := transport.messages.signatures.sign, 0
+	transport.messages.signatures.sign = func(message []byte) (string, error) {
 		signatureCount++
 		return sign(message)
 	}
 	for range 3 {
-		_, err := transport.Deliver(t.Context(), remoteDomain, []queue.Message{buildMessage(slices.Repeat([]string{"a"}, 1000)...)})
+		_, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildMessage(slices.Repeat([]string{"a"}, 1000)...)))
 		requireNoError(t, err)
 	}
 	received := server.getReceived()
@@ -208,7 +210,7 @@ func TestStaleConnectionIsReplacedWithoutAnError(t *testing.T) {
 	server.closesAfterMessage = true
 	transport := startTransport(t, server)
 	for range 3 {
-		_, err := transport.Deliver(t.Context(), remoteDomain, []queue.Message{buildMessage("a")})
+		_, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a")))
 		requireNoError(t, err)
 	}
 	if received := server.getReceived(); len(received) != 3 {
@@ -217,9 +219,7 @@ func TestStaleConnectionIsReplacedWithoutAnError(t *testing.T) {
 }
 
 func TestMessageThatBreaksConnectionsIsDeferred(t *testing.T) {
-	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), remoteDomain, []queue.Message{
-		buildMessage("a"), buildMessage("drop"), buildMessage("b"),
-	})
+	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a"), buildMessage("drop"), buildMessage("b")))
 	if codes := formatCodes(results); err == nil || codes != "[[250] [451]]" {
 		t.Errorf("Deliver returned %s, %v, expected a delivery, a deferral and an error", codes, err)
 	}
@@ -229,7 +229,7 @@ func TestNothingIsSentWithoutVerifiedTLS(t *testing.T) {
 	withoutTLS, wrongName := newScriptedServer(), newScriptedServer()
 	withoutTLS.extensions, wrongName.certificateDomain = nil, "other.test"
 	for expected, server := range map[string]*scriptedServer{"STARTTLS": withoutTLS, "certificate": wrongName} {
-		results, err := startTransport(t, server).Deliver(t.Context(), remoteDomain, []queue.Message{buildMessage("a")})
+		results, err := startTransport(t, server).Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a")))
 		if err == nil || !strings.Contains(err.Error(), expected) || len(results) > 0 {
 			t.Errorf("Deliver returned %v, %v, expected an error about %s", results, err, expected)
 		}
@@ -237,7 +237,7 @@ func TestNothingIsSentWithoutVerifiedTLS(t *testing.T) {
 }
 
 func TestUnknownDomainIsRefused(t *testing.T) {
-	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), "missing.test", []queue.Message{buildMessage("a", "b")})
+	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), buildBatch("missing.test", buildMessage("a", "b")))
 	if codes := formatCodes(results); err != nil || codes != "[[550 550]]" {
 		t.Errorf("Deliver returned %s, %v, expected two refusals", codes, err)
 	}
@@ -265,7 +265,7 @@ func FuzzServerReplies(f *testing.F) {
 		defer peer.Close()
 		connection := &smtpConnection{socket: socket}
 		connection.setStream(bufio.NewReadWriter(bufio.NewReader(strings.NewReader(replies)), bufio.NewWriter(io.Discard)))
-		results, _ := connection.sendMessage(t.Context(), "", buildMessage("a", "b").Recipients, "", []byte(sampleData))
+		results, _ := connection.sendMessage(t.Context(), buildMessage("a", "b").Envelope)
 		for _, result := range results {
 			if result.Status == envelope.Delivered && !strings.Contains(replies, "354") {
 				t.Fatalf("result is %v although the server took no data", result)

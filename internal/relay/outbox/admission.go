@@ -96,8 +96,7 @@ func admitAnnouncement(tx *store.Tx, announcement identifier, added State) error
 	case !oldest.Exists():
 		return api.Errorf(api.CodeRateLimited, "account has %d unfinished announcements, the limit is %d", stateCount, maxStatesPerAccount)
 	}
-	evictState(tx, identifier{announcement.owner, oldestID}, oldest)
-	return nil
+	return evictState(tx, identifier{announcement.owner, oldestID})
 }
 
 // admitRedirect counts instead of scanning, because one move can cause
@@ -131,8 +130,7 @@ func admitRedirect(tx *store.Tx, owner address.Address, added State) error {
 	if !finished.isFinished() {
 		return api.Errorf(api.CodeRateLimited, "account has %d redirects, the limit is %d", count, maxRedirectsPerAccount)
 	}
-	evictState(tx, identifier{owner, finishedID}, finished)
-	return nil
+	return evictState(tx, identifier{owner, finishedID})
 }
 
 // buildStatePrefixes returns the prefix of all states of owner, and that of its
@@ -154,7 +152,7 @@ func scanStates(reader store.Reader, lower, upper store.Key, visit func(api.ID, 
 
 func (s State) isFinished() bool { return s.Stage == api.StateDone || s.Stage == api.StateCancelled }
 
-func evictState(tx *store.Tx, announcement identifier, state State) {
+func evictState(tx *store.Tx, announcement identifier) error {
 	tx.Delete(announcement.buildKey(tableStates))
-	eraseTrackers(tx, announcement, state.ChunkCount)
+	return eraseFailures(tx, announcement)
 }

@@ -112,25 +112,13 @@ func (s *Service) GetStatus(ctx context.Context, owner address.Address, id api.I
 				status.Chunks, err = loadChunks(reader, announcement, state.ChunkCount)
 			}
 		case api.DetailUndelivered:
-			status.Undelivered, err = listUndelivered(reader, announcement, state.ChunkCount)
+			status.Undelivered, err = listFailures(reader, announcement)
 		default:
 			err = api.Errorf(api.CodeInvalidRequest, "detail is %q, expected %q or %q", detail, api.DetailChunks, api.DetailUndelivered)
 		}
 		return err
 	})
 	return status, err
-}
-
-func listUndelivered(reader store.Reader, announcement identifier, chunkCount int) ([]api.UndeliveredRecipient, error) {
-	var undelivered []api.UndeliveredRecipient
-	for chunkIndex := range chunkCount {
-		chunk, err := loadTracker(reader, announcement, chunkIndex)
-		if err != nil {
-			return nil, err
-		}
-		undelivered = append(undelivered, chunk.listUndelivered()...)
-	}
-	return undelivered, nil
 }
 
 // Stats counts the announcements that are not finished.

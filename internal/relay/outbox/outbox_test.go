@@ -201,7 +201,7 @@ func TestDeadDestinationDelaysNeitherReceiptNorErasure(t *testing.T) {
 	f.WaitUntil("the refused address is erased", func() bool { return f.getStatus(api.DetailUndelivered).Undelivered == nil })
 }
 
-func TestAddressOfTwoContactsIsDeliveredOnceAndCountedTwice(t *testing.T) {
+func TestAddressOfTwoContactsGetsTheSliceOfEach(t *testing.T) {
 	f := newFixture(t)
 	upload := f.BuildUpload(version, 0, f.remote.Address, "other@relay2.test")
 	for index := range upload.Recipients.Chunks[0].Recipients {
@@ -212,7 +212,17 @@ func TestAddressOfTwoContactsIsDeliveredOnceAndCountedTwice(t *testing.T) {
 	if status := f.getStatus(api.DetailNone); status.State != api.StateDone || status.Delivered != 2 {
 		t.Fatalf("status is %+v, expected done with 2 deliveries", status)
 	}
-	f.requireUpdates(f.remote, version)
+	slices := f.FetchMail(f.remote)
+	if len(slices) != 2 {
+		t.Fatalf("mailbox has %d messages, expected 2 slices", len(slices))
+	}
+	for _, contact := range []address.Address{f.remote.Address, "other@relay2.test"} {
+		_, firstErr := pgpmime.Decrypt(certtest.NewUser(t, contact).Identity, slices[0], nil)
+		_, secondErr := pgpmime.Decrypt(certtest.NewUser(t, contact).Identity, slices[1], nil)
+		if (firstErr == nil) == (secondErr == nil) {
+			t.Errorf("%s decrypts with the errors %v and %v, expected exactly one success", contact, firstErr, secondErr)
+		}
+	}
 }
 
 func TestAnnouncementWithoutRecipientsIsDoneWithReceipt(t *testing.T) {

@@ -1,16 +1,13 @@
 package outbox
 
 import (
-	"bytes"
 	"errors"
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
@@ -33,12 +30,12 @@ func (s *Service) applyTransition(tx *store.Tx, announcement identifier, before,
 	}
 	switch {
 	case after.Stage == api.StateHeld:
-		s.timers.Add(tx, after.ReleaseAt, announcement.encodeReference(0))
+		s.timers.Add(tx, after.ReleaseAt, announcement.encodeReference())
 	case after.Stage == api.StateCancelled:
 		tx.Delete(announcement.buildKey(tableContents))
 		deleteChunkRows(tx, tableChunks, announcement, 0, before.ChunkCount)
 	case after.Stage == api.StateDone && after.Progress.Refused > 0:
-		s.timers.Add(tx, after.UpdatedAt.Add(refusalRetention), announcement.encodeReference(0))
+		s.timers.Add(tx, after.UpdatedAt.Add(refusalRetention), announcement.encodeReference())
 	}
 	if after.IsReleased() && !before.IsReleased() {
 		// The queue can call RecordOutcomes from here, which makes after stale.
@@ -55,7 +52,7 @@ func (s *Service) applyTransition(tx *store.Tx, announcement identifier, before,
 
 // handleTimer does whatever is due for an announcement.
 func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
-	announcement, _, err := decodeReference(reference)
+	announcement, err := decodeReference(reference)
 	if err != nil {
 		return err
 	}
@@ -77,18 +74,14 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 		if eraseAt := state.UpdatedAt.Add(refusalRetention); state.Progress.Refused > 0 && now.Before(eraseAt) {
 			s.timers.Add(tx, eraseAt, reference)
 		} else {
-			eraseTrackers(tx, announcement, state.ChunkCount)
+			return eraseFailures(tx, announcement)
 		}
 	}
 	return nil
 }
 
-func eraseTrackers(tx *store.Tx, announcement identifier, chunkCount int) {
-	deleteChunkRows(tx, tableAddresses, announcement, 0, chunkCount)
-	deleteChunkRows(tx, tableOutcomes, announcement, 0, chunkCount)
-}
-
-// enqueueChunks replaces the held chunks with trackers and queue entries.
+// enqueueChunks replaces the held chunks with one sliced update per payload, so
+// that each destination gets a payload once, however the chunks are drawn.
 func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCount int) error {
 	content, err := loadContent(tx, announcement)
 	if err != nil {
@@ -99,12 +92,18 @@ func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCoun
 		return err
 	}
 	deleteChunkRows(tx, tableChunks, announcement, 0, chunkCount)
-	for chunkIndex, chunk := range chunks {
-		progress := newTracker(chunk)
-		progress.save(tx, announcement, chunkIndex)
-		payload := keyupdate.Payloads(content.Payloads).Select(chunk.SEIPDVersion)
-		message := s.buildEnvelope(progress.listAddresses(), pgpmime.NewMessageID(), listKeyPackets(chunk), payload)
-		origin := queue.Origin{Kind: queue.KindAnnouncement, Reference: announcement.encodeReference(chunkIndex)}
+	origin := queue.Origin{Kind: queue.KindAnnouncement, Reference: announcement.encodeReference()}
+	for _, seipdVersion := range []int{1, 2} {
+		message := s.buildEnvelope(keyupdate.Payloads(content.Payloads).Select(seipdVersion))
+		for _, chunk := range chunks {
+			if chunk.SEIPDVersion != seipdVersion {
+				continue
+			}
+			for _, recipient := range chunk.Recipients {
+				message.Recipients = append(message.Recipients, recipient.Address)
+				message.KeyPackets = append(message.KeyPackets, recipient.KeyPacket)
+			}
+		}
 		if err := s.options.Queue.Enqueue(tx, message, origin); err != nil {
 			return err
 		}
@@ -112,26 +111,8 @@ func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCoun
 	return nil
 }
 
-// listKeyPackets returns the distinct key packets of a chunk. Sorting them by
-// their ciphertext makes their order independent of the addresses.
-func listKeyPackets(chunk api.Chunk) [][]byte {
-	keyPackets := make([][]byte, len(chunk.Recipients))
-	for index, recipient := range chunk.Recipients {
-		keyPackets[index] = recipient.KeyPacket
-	}
-	slices.SortFunc(keyPackets, bytes.Compare)
-	return slices.CompactFunc(keyPackets, bytes.Equal)
-}
-
-func (s *Service) buildEnvelope(recipients []address.Address, messageID string, keyPackets [][]byte, payload []byte) envelope.Envelope {
-	from := address.UpdateSender(s.options.Domain)
-	return envelope.Envelope{
-		From:         from,
-		Recipients:   recipients,
-		Class:        envelope.Update,
-		Data:         keyupdate.Assemble(from, messageID, s.options.Clock.Now(), keyPackets, payload),
-		SourceDomain: s.options.Domain,
-	}
+func (s *Service) buildEnvelope(data []byte) envelope.Envelope {
+	return envelope.Envelope{From: address.UpdateSender(s.options.Domain), Class: envelope.Update, Data: data, SourceDomain: s.options.Domain}
 }
 
 // sendReceipt enqueues the receipt, if one was requested, and deletes the
@@ -146,13 +127,15 @@ func (s *Service) sendReceipt(tx *store.Tx, announcement identifier, state State
 		return nil
 	}
 	messageID := api.FormatReceiptID(announcement.id, content.Version, state.Progress.Delivered == state.RecipientCount, s.options.Domain)
-	message := s.buildEnvelope(content.Receipt.To, messageID, [][]byte{content.Receipt.KeyPacket}, content.Payloads.V2)
+	from, keyPackets := address.UpdateSender(s.options.Domain), [][]byte{content.Receipt.KeyPacket}
+	message := s.buildEnvelope(keyupdate.Assemble(from, messageID, s.options.Clock.Now(), keyPackets, content.Payloads.V2))
+	message.Recipients = content.Receipt.To
 	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
 }
 
 // RecordOutcomes is the queue's result handler for queue.KindAnnouncement.
 func (s *Service) RecordOutcomes(tx *store.Tx, reference []byte, outcomes []queue.Outcome) error {
-	announcement, chunkIndex, err := decodeReference(reference)
+	announcement, err := decodeReference(reference)
 	if err != nil {
 		return err
 	}
@@ -160,15 +143,9 @@ func (s *Service) RecordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 	if err != nil {
 		return err
 	}
-	chunk, err := loadTracker(tx, announcement, chunkIndex)
-	if err != nil {
+	if err := recordFailures(tx, announcement, outcomes); err != nil {
 		return err
 	}
-	var delta Progress
-	for _, reported := range outcomes {
-		chunk.recordResult(reported.Recipient, reported.Result, &delta)
-	}
-	chunk.eraseDelivered()
-	chunk.save(tx, announcement, chunkIndex)
+	delta := countOutcomes(outcomes)
 	return s.applyTransition(tx, announcement, state, state.AddProgress(delta, s.options.Clock.Now()))
 }

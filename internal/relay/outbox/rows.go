@@ -17,9 +17,9 @@ const (
 	tableContents
 	// tableChunks has a row per chunk, until the release.
 	tableChunks
-	// tableAddresses and tableOutcomes have a row per released chunk; see tracker.
-	tableAddresses
-	tableOutcomes
+	// tableFailures has a row per destination with deferred or refused addresses.
+	tableFailures
+	_ // unused
 	tableTimers
 	// tableStageCounts counts the held and the released announcements.
 	tableStageCounts
@@ -44,15 +44,14 @@ func (i identifier) buildChunkKey(table store.Table, chunkIndex int) store.Key {
 }
 
 // encodeReference returns what timers and queue entries refer back with.
-func (i identifier) encodeReference(chunkIndex int) []byte {
-	return store.NewEncoder(rowVersion).PutString(i.owner.String()).PutString(string(i.id)).PutUint(uint64(chunkIndex)).Bytes()
+func (i identifier) encodeReference() []byte {
+	return store.NewEncoder(rowVersion).PutString(i.owner.String()).PutString(string(i.id)).Bytes()
 }
 
-func decodeReference(reference []byte) (announcement identifier, chunkIndex int, err error) {
+func decodeReference(reference []byte) (announcement identifier, err error) {
 	decoder := store.NewDecoder(reference, rowVersion)
 	announcement = identifier{address.Address(decoder.ReadString()), api.ID(decoder.ReadString())}
-	chunkIndex = int(decoder.ReadUint())
-	return announcement, chunkIndex, decoder.Finish()
+	return announcement, decoder.Finish()
 }
 
 func encodeState(s State) []byte {

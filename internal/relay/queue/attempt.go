@@ -18,7 +18,7 @@ func (q *Queue) sendBatch(ctx context.Context, b *batch) {
 	isLocal := b.entries[0].domain == q.options.Domain
 	var results [][]envelope.Result
 	if !isLocal {
-		results, b.err = q.options.Transport.Deliver(ctx, b.entries[0].domain, q.buildMessages(b.entries))
+		results, b.err = q.options.Transport.Deliver(ctx, Batch{b.entries[0].domain, q.buildMessages(b.entries), b.hasBacklog})
 		if len(results) == len(b.entries) {
 			b.err = nil
 		}
@@ -27,8 +27,12 @@ func (q *Queue) sendBatch(ctx context.Context, b *batch) {
 		}
 		crashpoint.Reach("relay.queue.after-send")
 	}
+	var delay time.Duration
+	if b.class == envelope.Update && !b.hasBacklog {
+		delay = q.recordPacer.ReserveDelay()
+	}
 	// Results are recorded during shutdown too, which spares a repeat.
-	err := q.options.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) (err error) {
+	err := q.options.Store.UpdateWithin(context.WithoutCancel(ctx), delay, func(tx *store.Tx) (err error) {
 		if isLocal {
 			if results, err = q.deliverLocally(tx, b.entries); err != nil {
 				return err
@@ -54,7 +58,7 @@ func (q *Queue) buildMessages(entries []*entry) []Message {
 	messages := make([]Message, len(entries))
 	for index, e := range entries {
 		messages[index] = Message{
-			From: e.from, Recipients: e.recipients, Class: e.class, DataID: e.dataID, Size: e.size,
+			Envelope: e.Envelope, CreatedAt: e.createdAt, DataID: e.dataID, Size: e.size,
 			LoadData: func(ctx context.Context) (data []byte, err error) {
 				err = q.options.Store.View(ctx, func(reader store.Reader) error {
 					data, err = reader.GetBlob(e.dataID)
@@ -70,11 +74,12 @@ func (q *Queue) buildMessages(entries []*entry) []Message {
 func (q *Queue) deliverLocally(tx *store.Tx, entries []*entry) ([][]envelope.Result, error) {
 	results := make([][]envelope.Result, len(entries))
 	for index, e := range entries {
-		data, err := tx.GetBlob(e.dataID)
-		if err != nil {
+		message := e.Envelope
+		var err error
+		if message.Data, err = tx.GetBlob(e.dataID); err != nil {
 			return nil, err
 		}
-		if results[index], err = q.options.Mailboxes.Deliver(tx, e.toEnvelope(data)); err != nil {
+		if results[index], err = q.options.Mailboxes.Deliver(tx, message); err != nil {
 			return nil, err
 		}
 	}
@@ -85,24 +90,24 @@ func (q *Queue) deliverLocally(tx *store.Tx, entries []*entry) ([][]envelope.Res
 // Recipients that the destination itself deferred move to tableRetry, so that
 // they hold up nobody else there.
 func (q *Queue) recordResults(tx *store.Tx, e entry, results []envelope.Result, attemptedAt time.Time, destinationReplied bool) error {
-	wasDelayReported := e.delayReported
+	reportedBefore := e.reported
 	outcomes := e.applyResults(results, attemptedAt)
 	var err error
 	switch {
-	case len(e.recipients) == 0:
+	case len(e.Recipients) == 0:
 		tx.Delete(e.key)
 		err = tx.ReleaseBlob(e.dataID, 1)
 	case destinationReplied:
 		tx.Delete(e.key)
 		e.scheduleRetry(q.options.Clock.Now())
 		err = q.insertEntry(tx, &e)
-	case e.delayReported != wasDelayReported:
+	case e.reported != reportedBefore:
 		tx.Set(e.key, e.encode())
 	}
 	if err != nil {
 		return err
 	}
-	if finalCount := len(outcomes) - len(e.recipients); finalCount > 0 {
+	if finalCount := len(outcomes) - len(e.Recipients); finalCount > 0 {
 		tx.OnCommit(func() { q.addPending(e.domain, -finalCount) })
 	}
 	return q.reportOutcomes(tx, e.origin, outcomes)

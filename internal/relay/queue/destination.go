@@ -82,7 +82,7 @@ func (q *Queue) markReady(e *entry) {
 	defer q.mutex.Unlock()
 	d := q.getDestination(e.domain)
 	for id := range cursorCount {
-		d.rewindCursor(e.class, id, e.key)
+		d.rewindCursor(e.Class, id, e.key)
 	}
 	if d.hasDispatcher {
 		signalWake(d.wake)

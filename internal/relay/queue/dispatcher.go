@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,11 +13,12 @@ import (
 )
 
 const (
-	// maxBatchesInFlight applies to each class of each destination, so chat
-	// never waits behind updates and updates never starve.
-	maxBatchesInFlight = 4
-	// maxBatchEntries is the number of entries per call of the transport.
-	maxBatchEntries = 16
+	// maxChatBatches may be in flight to one destination. Updates have their own
+	// slot, so chat never waits behind them and they never starve. They have
+	// only one, so that a receiver's reply sets their pace.
+	maxChatBatches = 4
+	// maxChatMessages keeps a batch short, since each message needs a signature.
+	maxChatMessages = 16
 	// maxPageEntries is the number of entries per housekeeping transaction.
 	maxPageEntries = 256
 )
@@ -38,13 +40,18 @@ type dispatcher struct {
 	failureCount int
 	lastFailure  time.Time
 	resumeAt     time.Time
+	// updateSlot, unless zero, is when the next update batch starts. It is not
+	// reserved while hasUpdateBacklog.
+	updateSlot       time.Time
+	hasUpdateBacklog bool
 }
 
 // batch is one call of the transport.
 type batch struct {
-	class     envelope.Class
-	entries   []*entry
-	startedAt time.Time
+	class      envelope.Class
+	entries    []*entry
+	startedAt  time.Time
+	hasBacklog bool
 	// recordedCount entries have their results recorded. The others remain
 	// in tableReady because of err.
 	recordedCount int
@@ -54,21 +61,23 @@ type batch struct {
 func (q *Queue) runDispatcher(ctx context.Context, d *destination) {
 	p := &dispatcher{
 		queue: q, destination: d, inFlight: map[string]bool{},
-		finished: make(chan *batch, int(classCount)*maxBatchesInFlight),
+		finished: make(chan *batch, maxChatBatches+1),
 	}
 	for {
 		for len(p.finished) > 0 {
 			p.finishBatch(ctx, <-p.finished)
 		}
-		if !p.queue.options.Clock.Now().Before(p.resumeAt) {
+		deadline := p.resumeAt
+		if !q.options.Clock.Now().Before(p.resumeAt) {
 			p.resumeAt = time.Time{}
-			p.startBatches(ctx, envelope.Chat)
-			p.startBatches(ctx, envelope.Update)
+			p.startChatBatches(ctx)
+			p.startUpdateBatch(ctx)
+			deadline = cmp.Or(p.resumeAt, p.updateSlot)
 		}
 		if len(p.inFlight) == 0 && p.stopIfIdle() {
 			return
 		}
-		if q.options.Clock.WaitUntil(ctx, p.resumeAt, d.wake) != nil {
+		if q.options.Clock.WaitUntil(ctx, deadline, d.wake) != nil {
 			break
 		}
 	}
@@ -89,55 +98,93 @@ func (p *dispatcher) stopIfIdle() bool {
 	return true
 }
 
-func (p *dispatcher) startBatches(ctx context.Context, class envelope.Class) {
+func (p *dispatcher) startChatBatches(ctx context.Context) {
 	limit := 1
 	if p.isReachable {
-		limit = maxBatchesInFlight
+		limit = maxChatBatches
 	}
-	for p.batchCount[class] < limit && ctx.Err() == nil {
-		entries, err := p.readEntries(ctx, class, cursorSend, maxBatchEntries, time.Time{})
-		if err != nil {
-			p.queue.logStoreError(ctx, err)
-			p.startBackoff()
-		}
-		if len(entries) == 0 {
+	for p.batchCount[envelope.Chat] < limit {
+		if p.startBatch(ctx, envelope.Chat, maxChatMessages) == nil {
 			return
 		}
-		for _, e := range entries {
-			p.inFlight[string(e.key)] = true
-		}
-		p.batchCount[class]++
-		b := &batch{class: class, entries: entries, startedAt: p.queue.options.Clock.Now()}
-		go func() {
-			p.queue.sendBatch(ctx, b)
-			p.finished <- b
-			signalWake(p.destination.wake)
-		}()
 	}
 }
 
-// readEntries returns up to limit entries that are not in flight, and advances
-// the cursor past them. Unless createdBy is zero, it stops at a later entry.
-func (p *dispatcher) readEntries(ctx context.Context, class envelope.Class, id cursorID, limit int, createdBy time.Time) ([]*entry, error) {
+// startUpdateBatch waits for a slot that all destinations share, so that updates
+// collect into few requests and the relay wakes once for all of them.
+func (p *dispatcher) startUpdateBatch(ctx context.Context) {
+	q := p.queue
+	q.mutex.Lock()
+	hasEntries := p.destination.cursors[envelope.Update][cursorSend] != nil
+	q.mutex.Unlock()
+	if !hasEntries || p.batchCount[envelope.Update] > 0 {
+		return
+	}
+	if !p.hasUpdateBacklog && p.failureCount == 0 {
+		now := q.options.Clock.Now()
+		if p.updateSlot.IsZero() || p.updateSlot.Sub(now) > q.options.BatchDelay { // The clock may have stepped back.
+			p.updateSlot = q.sendPacer.ReserveSlot()
+		}
+		if q.options.Clock.Now().Before(p.updateSlot) {
+			return
+		}
+	}
+	b := p.startBatch(ctx, envelope.Update, MaxBatchMessages)
+	p.updateSlot, p.hasUpdateBacklog = time.Time{}, b != nil && b.hasBacklog
+}
+
+// startBatch returns nil if there is nothing to send.
+func (p *dispatcher) startBatch(ctx context.Context, class envelope.Class, maxMessages int) *batch {
+	if p.failureCount > 1 {
+		maxMessages = 1 // A probe should cost little.
+	}
+	var messageCount, recipientCount, byteCount int
+	entries, hasBacklog, err := p.readEntries(ctx, class, cursorSend, func(e *entry) bool {
+		messageCount, recipientCount, byteCount = messageCount+1, recipientCount+len(e.Recipients), byteCount+e.size
+		return messageCount == 1 || messageCount <= maxMessages && recipientCount <= MaxBatchRecipients && byteCount <= MaxBatchBytes
+	})
+	if err != nil {
+		p.queue.logStoreError(ctx, err)
+		p.startBackoff()
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	for _, e := range entries {
+		p.inFlight[string(e.key)] = true
+	}
+	p.batchCount[class]++
+	b := &batch{class: class, entries: entries, hasBacklog: hasBacklog, startedAt: p.queue.options.Clock.Now()}
+	go func() {
+		p.queue.sendBatch(ctx, b)
+		p.finished <- b
+		signalWake(p.destination.wake)
+	}()
+	return b
+}
+
+// readEntries returns the entries that are not in flight, up to the first that
+// admit rejects, and advances the cursor past them.
+func (p *dispatcher) readEntries(ctx context.Context, class envelope.Class, id cursorID, admit func(*entry) bool) (entries []*entry, hasMore bool, err error) {
 	q, d := p.queue, p.destination
 	q.mutex.Lock()
 	lower := d.cursors[class][id]
 	d.cursors[class][id] = nil // A commit during the scan rewinds it again.
 	q.mutex.Unlock()
 	if lower == nil {
-		return nil, nil
+		return nil, false, nil
 	}
-	var entries []*entry
 	var next store.Key
-	err := q.options.Store.View(ctx, func(reader store.Reader) error {
+	err = q.options.Store.View(ctx, func(reader store.Reader) error {
 		return scanEntries(reader, lower, buildReadyPrefix(d.domain, class).End(), func(e *entry) bool {
-			if len(entries) == limit || (!createdBy.IsZero() && e.createdAt.After(createdBy)) {
+			if p.inFlight[string(e.key)] {
+				return true
+			}
+			if !admit(e) {
 				next = e.key
 				return false
 			}
-			if !p.inFlight[string(e.key)] {
-				entries = append(entries, e)
-			}
+			entries = append(entries, e)
 			return true
 		})
 	})
@@ -145,7 +192,7 @@ func (p *dispatcher) readEntries(ctx context.Context, class envelope.Class, id c
 		entries, next = nil, lower
 	}
 	p.rewindCursor(class, id, next)
-	return entries, err
+	return entries, next != nil, err
 }
 
 func (p *dispatcher) rewindCursor(class envelope.Class, id cursorID, key store.Key) {
@@ -218,7 +265,11 @@ func (p *dispatcher) reportUnreachable(ctx context.Context, reason string, probe
 	minAges := [cursorCount]time.Duration{cursorDelay: DelayThreshold, cursorExpiry: Lifetime}
 	for class := range classCount {
 		for id := cursorExpiry; id >= cursorDeferral; {
-			entries, err := p.readEntries(ctx, class, id, maxPageEntries, probedAt.Add(-minAges[id]))
+			entryCount := 0
+			entries, _, err := p.readEntries(ctx, class, id, func(e *entry) bool {
+				entryCount++
+				return entryCount <= maxPageEntries && probedAt.Sub(e.createdAt) >= minAges[id]
+			})
 			if err != nil {
 				return err
 			}
@@ -228,7 +279,7 @@ func (p *dispatcher) reportUnreachable(ctx context.Context, reason string, probe
 			}
 			err = p.queue.options.Store.Update(ctx, func(tx *store.Tx) error {
 				for _, e := range entries {
-					if err := p.queue.recordResults(tx, *e, slices.Repeat(deferral, len(e.recipients)), probedAt, false); err != nil {
+					if err := p.queue.recordResults(tx, *e, slices.Repeat(deferral, len(e.Recipients)), probedAt, false); err != nil {
 						return err
 					}
 				}

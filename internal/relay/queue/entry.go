@@ -20,29 +20,34 @@ const (
 	tableRetry
 )
 
-const entryVersion = 1
+const entryVersion = 2
 
 // entry is one row: a message and its pending recipients in one domain. It
 // holds one reference to the blob dataID.
 type entry struct {
 	key store.Key
+	// Envelope has the pending recipients, and no Data.
+	envelope.Envelope
 
 	domain    string
-	class     envelope.Class
 	createdAt time.Time
+	dataID    store.BlobID
+	size      int
+	origin    Origin
 	// retryAt is zero in tableReady.
-	retryAt       time.Time
-	deferralCount int
-	delayReported bool
-
-	from             address.Address
-	recipients       []address.Address
-	dataID           store.BlobID
-	size             int
-	origin           Origin
-	sourceDomain     string
-	deduplicationKey []byte
+	retryAt    time.Time
+	retryCount int
+	reported   progress
 }
+
+// progress is the worst news that the origin has had of an entry's recipients.
+type progress byte
+
+const (
+	progressNone progress = iota
+	progressDeferred
+	progressDelayed
+)
 
 func buildReadyPrefix(domain string, class envelope.Class) store.Key {
 	return store.NewKey(tableReady).AppendString(domain).AppendByte(byte(class))
@@ -52,21 +57,23 @@ func (e *entry) isReady() bool { return e.retryAt.IsZero() }
 
 func (e *entry) buildKey(id uint64) store.Key {
 	if e.isReady() {
-		return buildReadyPrefix(e.domain, e.class).AppendTime(e.createdAt).AppendUint64(id)
+		return buildReadyPrefix(e.domain, e.Class).AppendTime(e.createdAt).AppendUint64(id)
 	}
 	return store.NewKey(tableRetry).AppendTime(e.retryAt).AppendUint64(id)
 }
 
 func (e *entry) encode() []byte {
 	row := store.NewEncoder(entryVersion).
-		PutString(e.domain).PutUint(uint64(e.class)).PutTime(e.createdAt).
-		PutTime(e.retryAt).PutUint(uint64(e.deferralCount)).PutBool(e.delayReported).
-		PutString(e.from.String()).PutUint(uint64(e.dataID)).PutUint(uint64(e.size)).
+		PutString(e.domain).PutTime(e.createdAt).PutUint(uint64(e.dataID)).PutUint(uint64(e.size)).
 		PutUint(uint64(e.origin.Kind)).PutBytes(e.origin.Reference).
-		PutString(e.sourceDomain).PutBytes(e.deduplicationKey).
-		PutUint(uint64(len(e.recipients)))
-	for _, recipient := range e.recipients {
-		row.PutString(recipient.Local())
+		PutTime(e.retryAt).PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).
+		PutString(e.From.String()).PutUint(uint64(e.Class)).PutBool(e.IsForwarded).
+		PutString(e.SourceDomain).PutBytes(e.DeduplicationKey).
+		PutBool(e.IsSliced()).PutUint(uint64(len(e.Recipients)))
+	for index, recipient := range e.Recipients {
+		if row.PutString(recipient.String()); e.IsSliced() {
+			row.PutBytes(e.KeyPackets[index])
+		}
 	}
 	return row.Bytes()
 }
@@ -75,21 +82,28 @@ func decodeEntry(key, value []byte) (*entry, error) {
 	row := store.NewDecoder(value, entryVersion)
 	e := &entry{
 		key:    bytes.Clone(key),
-		domain: row.ReadString(), class: envelope.Class(row.ReadUint()), createdAt: row.ReadTime(),
-		retryAt: row.ReadTime(), deferralCount: int(row.ReadUint()), delayReported: row.ReadBool(),
-		from: address.Address(row.ReadString()), dataID: store.BlobID(row.ReadUint()), size: int(row.ReadUint()),
-		origin:       Origin{Kind: Kind(row.ReadUint()), Reference: row.ReadBytes()},
-		sourceDomain: row.ReadString(), deduplicationKey: row.ReadBytes(),
+		domain: row.ReadString(), createdAt: row.ReadTime(), dataID: store.BlobID(row.ReadUint()), size: int(row.ReadUint()),
+		origin:  Origin{Kind: Kind(row.ReadUint()), Reference: row.ReadBytes()},
+		retryAt: row.ReadTime(), retryCount: int(row.ReadUint()), reported: progress(row.ReadUint()),
+		Envelope: envelope.Envelope{
+			From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), IsForwarded: row.ReadBool(),
+			SourceDomain: row.ReadString(), DeduplicationKey: row.ReadBytes(),
+		},
 	}
-	e.recipients = make([]address.Address, row.ReadCount())
-	for index := range e.recipients {
-		e.recipients[index] = address.Address(row.ReadString() + "@" + e.domain)
+	isSliced := row.ReadBool()
+	if e.Recipients = make([]address.Address, row.ReadCount()); isSliced {
+		e.KeyPackets = make([][]byte, len(e.Recipients))
+	}
+	for index := range e.Recipients {
+		if e.Recipients[index] = address.Address(row.ReadString()); isSliced {
+			e.KeyPackets[index] = row.ReadBytes()
+		}
 	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("decode queue entry: %w", err)
 	}
-	if e.class >= classCount {
-		return nil, fmt.Errorf("queue entry has unknown class %d", e.class)
+	if e.Class >= classCount {
+		return nil, fmt.Errorf("queue entry has unknown class %d", e.Class)
 	}
 	return e, nil
 }
@@ -102,43 +116,39 @@ func scanEntries(reader store.Reader, lower, upper store.Key, visit func(*entry)
 	})
 }
 
-func (e *entry) toEnvelope(data []byte) envelope.Envelope {
-	return envelope.Envelope{
-		From: e.from, Recipients: e.recipients, Class: e.class, Data: data,
-		SourceDomain: e.sourceDomain, DeduplicationKey: e.deduplicationKey,
-	}
-}
-
 // applyResults keeps only the deferred recipients in e, and returns what to
 // report. attemptedAt is the start of the attempt, so that a message is never
 // refused on the evidence of an attempt from before its Lifetime ended.
 func (e *entry) applyResults(results []envelope.Result, attemptedAt time.Time) []Outcome {
 	age := attemptedAt.Sub(e.createdAt)
-	becomesDelayed := age >= DelayThreshold && !e.delayReported
-	outcomes := make([]Outcome, len(e.recipients))
-	var deferred []address.Address
-	for index, recipient := range e.recipients {
-		outcome := Outcome{Recipient: recipient, Result: results[index]}
+	reached := progressDeferred
+	if age >= DelayThreshold {
+		reached = progressDelayed
+	}
+	outcomes := make([]Outcome, len(e.Recipients))
+	var deferred []int
+	for index, recipient := range e.Recipients {
+		outcome := Outcome{Recipient: recipient, Result: results[index], WasDeferred: e.reported != progressNone}
 		switch {
 		case outcome.Result.Status != envelope.Deferred:
 		case age >= Lifetime:
 			outcome.Result = envelope.NewResult(554, "5.4.7 delivery time expired; last error: "+outcome.Result.Reason)
 		default:
-			outcome.Delayed = becomesDelayed
-			deferred = append(deferred, recipient)
+			outcome.Delayed = reached == progressDelayed && e.reported != progressDelayed
+			deferred = append(deferred, index)
 		}
 		outcomes[index] = outcome
 	}
-	e.recipients, e.delayReported = deferred, e.delayReported || becomesDelayed
+	e.Envelope, e.reported = e.SelectRecipients(deferred...), max(e.reported, reached)
 	return outcomes
 }
 
 // scheduleRetry sets the time of the next attempt after a deferral.
 func (e *entry) scheduleRetry(now time.Time) {
 	backoff := clock.Backoff{Initial: 5 * time.Second, Max: 10 * time.Minute}
-	e.retryAt = now.Add(backoff.Delay(e.deferralCount))
-	e.deferralCount++
-	if !e.delayReported {
+	e.retryAt = now.Add(backoff.Delay(e.retryCount))
+	e.retryCount++
+	if e.reported != progressDelayed {
 		e.retryAt = clock.Earliest(e.retryAt, e.createdAt.Add(DelayThreshold))
 	}
 }

@@ -73,7 +73,7 @@ func newFixture(t testingT) *fixture {
 func (f *fixture) restart() {
 	f.stop()
 	ctx, cancel := context.WithCancel(context.Background())
-	q, err := New(ctx, Options{Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock})
+	q, err := New(ctx, Options{Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, BatchDelay: 4 * time.Millisecond})
 	if err != nil {
 		f.t.Fatalf("create queue: %v", err)
 	}
@@ -101,7 +101,8 @@ func (f *fixture) modify(function func()) {
 	function()
 }
 
-func (f *fixture) Deliver(ctx context.Context, domain string, messages []Message) ([][]envelope.Result, error) {
+func (f *fixture) Deliver(ctx context.Context, batch Batch) ([][]envelope.Result, error) {
+	domain, messages := batch.Domain, batch.Messages
 	if f.beforeDeliver != nil {
 		if err := f.beforeDeliver(ctx, domain, messages); err != nil {
 			return nil, err

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +32,15 @@ const (
 	Lifetime = 30 * 24 * time.Hour
 	// maxEntryRecipients is the recipient limit per transaction of stock relays.
 	maxEntryRecipients = 1000
+	// maxEntrySlices bounds the key packets in a message to a stock relay.
+	maxEntrySlices = 200
+)
+
+// Limits of a Batch. A message above MaxBatchBytes is alone in its batch.
+const (
+	MaxBatchMessages   = 128
+	MaxBatchRecipients = 1024
+	MaxBatchBytes      = 1 << 20
 )
 
 // Kind selects the ResultHandler of a message. Its values are stored on disk.
@@ -59,6 +67,8 @@ type Origin struct {
 type Outcome struct {
 	Recipient address.Address
 	Result    envelope.Result
+	// WasDeferred is true if the recipient's previous outcome was Deferred.
+	WasDeferred bool
 	// Delayed marks the recipient's first deferral after DelayThreshold.
 	Delayed bool
 }
@@ -70,23 +80,31 @@ type ResultHandler func(tx *store.Tx, reference []byte, outcomes []Outcome) erro
 
 // Message is a queued message with its pending recipients in one domain.
 type Message struct {
-	From       address.Address
-	Recipients []address.Address
-	Class      envelope.Class
+	// Envelope has no Data.
+	envelope.Envelope
+	CreatedAt time.Time
 	// DataID is equal for all destinations and attempts of one Enqueue call.
 	DataID store.BlobID
 	// Size is the length of the data in bytes.
 	Size int
-	// LoadData reads the RFC 5322 message, which the caller must not modify.
+	// LoadData reads the data, which the caller must not modify.
 	LoadData func(context.Context) ([]byte, error)
+}
+
+// Batch is one or more messages of one class for one domain.
+type Batch struct {
+	Domain   string
+	Messages []Message
+	// HasBacklog is true if more messages are waiting behind these.
+	HasBacklog bool
 }
 
 // Transport carries messages to other relays.
 type Transport interface {
-	// Deliver returns, for a prefix of messages, one result per recipient. It
+	// Deliver returns, for a prefix of the messages, one result per recipient. It
 	// returns an error if the prefix is not all of them, which means that the
 	// destination as a whole is failing. It must return soon after ctx ends.
-	Deliver(ctx context.Context, domain string, messages []Message) ([][]envelope.Result, error)
+	Deliver(ctx context.Context, batch Batch) ([][]envelope.Result, error)
 }
 
 // Mailboxes stores mail for local recipients.
@@ -95,7 +113,7 @@ type Mailboxes interface {
 	Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error)
 }
 
-// Options are the dependencies of a Queue. All but Logger are required.
+// Options are the dependencies of a Queue. Logger and BatchDelay are optional.
 type Options struct {
 	// Domain is the relay's own domain.
 	Domain    string
@@ -104,6 +122,9 @@ type Options struct {
 	Transport Transport
 	Clock     *clock.Clock
 	Logger    *slog.Logger
+	// BatchDelay is the longest time that an update waits for others to the
+	// same destination. Results wait a quarter of it to share an fsync.
+	BatchDelay time.Duration
 }
 
 // Queue is the relay's outgoing mail. Its methods are safe for concurrent use,
@@ -112,6 +133,8 @@ type Queue struct {
 	options   Options
 	handlers  map[Kind]ResultHandler
 	wakeRetry chan struct{}
+	// The pacers apply to update batches that are not full.
+	sendPacer, recordPacer *clock.Pacer
 
 	mutex        sync.Mutex
 	destinations map[string]*destination
@@ -128,10 +151,12 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		handlers:     map[Kind]ResultHandler{},
 		wakeRetry:    make(chan struct{}, 1),
 		destinations: map[string]*destination{},
+		sendPacer:    clock.NewPacer(options.Clock, options.BatchDelay),
+		recordPacer:  clock.NewPacer(options.Clock, options.BatchDelay/4),
 	}
 	err := options.Store.View(ctx, func(reader store.Reader) error {
 		return scanEntries(reader, store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(e *entry) bool {
-			q.addPending(e.domain, len(e.recipients))
+			q.addPending(e.domain, len(e.Recipients))
 			if e.isReady() {
 				q.markReady(e)
 			}
@@ -149,64 +174,78 @@ func (q *Queue) HandleResults(kind Kind, handler ResultHandler) {
 	q.handlers[kind] = handler
 }
 
-// Enqueue takes responsibility for message once tx commits. A repeated
-// recipient counts once. Local recipients are delivered in tx, so the handler
-// of origin may run before Enqueue returns.
+// Enqueue takes responsibility for message once tx commits. A repeated recipient
+// counts once, unless message is sliced. Local recipients are delivered in tx, so
+// the handler of origin may run before Enqueue returns.
 func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) error {
-	var dataID store.BlobID
+	var entries []*entry
 	var localOutcomes []Outcome
 	now := q.options.Clock.Now()
-	for _, recipients := range groupByDomain(message.Recipients) {
-		e := &entry{
-			domain: recipients[0].Domain(), class: message.Class, createdAt: now,
-			from: message.From, recipients: recipients, size: len(message.Data), origin: origin,
-			sourceDomain: message.SourceDomain, deduplicationKey: message.DeduplicationKey,
-		}
-		if e.domain == q.options.Domain {
-			results, err := q.options.Mailboxes.Deliver(tx, e.toEnvelope(message.Data))
+	for _, indexes := range groupByDomain(message) {
+		e := &entry{Envelope: message.SelectRecipients(indexes...), createdAt: now, size: len(message.Data), origin: origin}
+		if e.domain = e.Recipients[0].Domain(); e.domain == q.options.Domain {
+			results, err := q.options.Mailboxes.Deliver(tx, e.Envelope)
 			if err != nil {
 				return err
 			}
 			localOutcomes = append(localOutcomes, e.applyResults(results, now)...)
-			if len(e.recipients) == 0 {
+			if len(e.Recipients) == 0 {
 				continue
 			}
 			e.scheduleRetry(now)
 		}
-		var err error
-		if dataID == 0 {
-			dataID, err = tx.PutBlob(message.Data, 1)
-		} else {
-			err = tx.RetainBlob(dataID, 1)
-		}
-		if err != nil {
-			return err
-		}
-		e.dataID = dataID
-		if err := q.insertEntry(tx, e); err != nil {
-			return err
-		}
-		pendingCount := len(e.recipients)
-		tx.OnCommit(func() { q.addPending(e.domain, pendingCount) })
+		e.Data, entries = nil, append(entries, e)
+	}
+	if err := q.insertMessage(tx, message.Data, entries); err != nil {
+		return err
 	}
 	return q.reportOutcomes(tx, origin, localOutcomes)
 }
 
-// groupByDomain returns the distinct recipients in groups that share a domain
-// and fit in one entry.
-func groupByDomain(recipients []address.Address) [][]address.Address {
-	sorted := slices.Clone(recipients)
-	slices.SortFunc(sorted, func(a, b address.Address) int {
-		return cmp.Or(cmp.Compare(a.Domain(), b.Domain()), cmp.Compare(a, b))
-	})
-	sorted = slices.Compact(sorted)
-	var groups [][]address.Address
-	for len(sorted) > 0 {
-		length := 1
-		for length < min(len(sorted), maxEntryRecipients) && sorted[length].Domain() == sorted[0].Domain() {
-			length++
+// insertMessage stores data once, and the entries that refer to it.
+func (q *Queue) insertMessage(tx *store.Tx, data []byte, entries []*entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	dataID, err := tx.PutBlob(data, len(entries))
+	if err != nil {
+		return err
+	}
+	tx.OnCommit(func() {
+		for _, e := range entries {
+			q.addPending(e.domain, len(e.Recipients))
 		}
-		groups, sorted = append(groups, sorted[:length:length]), sorted[length:]
+	})
+	for _, e := range entries {
+		e.dataID = dataID
+		if err := q.insertEntry(tx, e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// groupByDomain returns the indexes of the recipients, in groups that share a
+// domain and fit in one entry.
+func groupByDomain(message envelope.Envelope) (groups [][]int) {
+	limit, seen := maxEntrySlices, map[address.Address]bool{}
+	if !message.IsSliced() {
+		limit = maxEntryRecipients
+	}
+	openGroups := map[string]int{}
+	for index, recipient := range message.Recipients {
+		if !message.IsSliced() {
+			if seen[recipient] {
+				continue
+			}
+			seen[recipient] = true
+		}
+		groupIndex, found := openGroups[recipient.Domain()]
+		if !found || len(groups[groupIndex]) == limit {
+			groupIndex, groups = len(groups), append(groups, nil)
+			openGroups[recipient.Domain()] = groupIndex
+		}
+		groups[groupIndex] = append(groups[groupIndex], index)
 	}
 	return groups
 }

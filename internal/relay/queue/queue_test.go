@@ -74,7 +74,7 @@ func TestBlockedUpdatesAndDestinationsDelayNoChat(t *testing.T) {
 		f.enqueue(envelope.Chat, fmt.Sprint("chat", index), "a@busy.test", "a@silent.test")
 	}
 	f.waitUntil("all chat has arrived", 0, func() bool { return len(f.getReceived("a@busy.test")) == 300 })
-	if limit := int64(3 * maxBatchesInFlight * maxBatchEntries); loadedCount.Load() > limit {
+	if limit := int64(2*MaxBatchMessages + maxChatBatches*maxChatMessages); loadedCount.Load() > limit {
 		t.Errorf("%d blocked entries are in memory, expected at most %d", loadedCount.Load(), limit)
 	}
 }
@@ -213,7 +213,7 @@ func TestFaultsLoseAndRepeatNothing(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	f.Add((&entry{domain: "remote.test", createdAt: time.Unix(1e9, 0), recipients: []address.Address{"a@remote.test"}}).encode())
+	f.Add((&entry{domain: "remote.test", createdAt: time.Unix(1e9, 0), Envelope: envelope.Envelope{Recipients: []address.Address{"a@remote.test"}}}).encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		first, err := decodeEntry(nil, value)
 		if err != nil {
@@ -223,7 +223,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		if err != nil {
 			t.Fatalf("decode the re-encoded entry: %v", err)
 		}
-		if !reflect.DeepEqual(first.origin, second.origin) || len(first.recipients) != len(second.recipients) {
+		if !reflect.DeepEqual(first.origin, second.origin) || len(first.Recipients) != len(second.Recipients) {
 			t.Fatalf("entry changed from %+v to %+v", first, second)
 		}
 	})

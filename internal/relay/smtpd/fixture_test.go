@@ -113,7 +113,7 @@ func (f *fixture) startRelay(relay *testRelay, inboundListener, submissionListen
 	relay.Mailboxes = mailbox.New(mailbox.Dependencies{
 		Store: relay.Store, Accounts: relay.Accounts, Clock: f.clock, Limits: mailbox.Limits{ChatQuotaBytes: maxMessageBytes},
 	})
-	transport := federation.NewSMTP(federation.SMTPOptions{Domain: relay.Domain, Network: f.network, Signer: relay.signer})
+	transport := federation.New(federation.Options{Domain: relay.Domain, Network: f.network, Peers: f.network.NewHTTPTransport(), Signer: relay.signer})
 	relay.Queue, err = queue.New(ctx, queue.Options{
 		Domain: relay.Domain, Store: relay.Store, Mailboxes: relay.Mailboxes, Transport: transport, Clock: f.clock,
 	})

@@ -2,20 +2,16 @@ package smtpd
 
 import (
 	"context"
-	"errors"
 	"io"
-	"time"
 
 	"github.com/emersion/go-smtp"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/store"
 )
-
-const keyLookupTimeout = 20 * time.Second
 
 // NewInbound returns the server for other relays, with STARTTLS (RFC 3207).
 func NewInbound(options Options) *Server {
@@ -30,8 +26,7 @@ type inboundSession struct {
 	hasTLS bool
 }
 
-// Mail implements smtp.Session. The reverse path is not authenticated, and
-// differs from the From field in forwarded mail, so no decision depends on it.
+// Mail implements smtp.Session.
 func (s *inboundSession) Mail(text string, _ *smtp.MailOptions) (err error) {
 	if !s.hasTLS {
 		return newReply(530, 7, 0, "STARTTLS required")
@@ -72,24 +67,18 @@ func (s *inboundSession) Rcpt(text string, _ *smtp.RcptOptions) error {
 
 // Data implements smtp.Session.
 func (s *inboundSession) Data(reader io.Reader) error {
-	message, header, err := s.readMessage(reader)
+	data, err := readData(reader)
 	if err != nil {
 		return err
 	}
 	options := &s.server.options
-	ctx, cancel := context.WithTimeout(s.server.ctx, keyLookupTimeout)
+	ctx, cancel := context.WithTimeout(s.server.ctx, intake.KeyLookupTimeout)
 	defer cancel()
-	err = mailauth.Verify(ctx, message.Data, message.SourceDomain, options.LookupTXT)
-	if errors.Is(err, mailauth.ErrKeyUnavailable) {
-		return newReply(451, 7, 5, err.Error())
+	message, refusal := intake.CheckInbound(ctx, s.from, data, options.LookupTXT)
+	if refusal != nil {
+		return convertResult(*refusal)
 	}
-	if err != nil {
-		return newReply(554, 7, 1, err.Error())
-	}
-	// An empty sender in a mailbox marks this relay's own notifications.
-	if message.From == "" {
-		message.From = header.From
-	}
+	message.Recipients = s.recipients
 	var results []envelope.Result
 	err = options.Store.Update(s.server.ctx, func(tx *store.Tx) error {
 		results, err = options.Mailboxes.Deliver(tx, message)

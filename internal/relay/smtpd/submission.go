@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -87,10 +88,15 @@ func (s *submissionSession) Rcpt(text string, _ *smtp.RcptOptions) error {
 
 // Data implements smtp.Session.
 func (s *submissionSession) Data(reader io.Reader) error {
-	message, header, err := s.readMessage(reader)
+	data, err := readData(reader)
 	if err != nil {
 		return err
 	}
+	message, header, refusal := intake.Check(s.from, data)
+	if refusal != nil {
+		return convertResult(*refusal)
+	}
+	message.Recipients = s.recipients
 	if header.From != s.login {
 		return newReply(554, 7, 1, "the From field must be the login address")
 	}

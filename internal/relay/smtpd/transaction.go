@@ -8,9 +8,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/dsn"
-	"example.org/vostok/internal/pgpmime"
-	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/mailauth"
 )
 
 // transaction is the part of a session that both servers share.
@@ -26,36 +23,21 @@ func (t *transaction) Reset() { t.from, t.recipients = "", nil }
 // Logout implements smtp.Session.
 func (t *transaction) Logout() error { return nil }
 
-// readMessage reads the data and applies the checks that all mail must pass.
-func (t *transaction) readMessage(reader io.Reader) (envelope.Envelope, mailauth.Header, error) {
-	// After BDAT this runs on its own goroutine, which an aborted transfer
-	// leaves running during Reset. The fields are read only after a complete one.
+// readData returns the message or the reply to a failed transfer. After BDAT it
+// runs on its own goroutine, which an aborted transfer leaves running during
+// Reset, so callers must not read the transaction after an error.
+func readData(reader io.Reader) ([]byte, error) {
 	data, err := io.ReadAll(reader)
 	if errors.Is(err, smtp.ErrDataTooLarge) {
-		return envelope.Envelope{}, mailauth.Header{}, smtp.ErrDataTooLarge
+		return nil, smtp.ErrDataTooLarge
 	}
 	if errors.Is(err, smtp.ErrTooLongLine) {
-		return envelope.Envelope{}, mailauth.Header{}, newReply(554, 6, 0, "message has a line that is too long")
+		return nil, newReply(554, 6, 0, "message has a line that is too long")
 	}
 	if err != nil {
-		return envelope.Envelope{}, mailauth.Header{}, newReply(451, 4, 2, "message data is incomplete")
+		return nil, newReply(451, 4, 2, "message data is incomplete")
 	}
-	header, err := mailauth.ParseHeader(data)
-	if err != nil {
-		return envelope.Envelope{}, header, newReply(554, 6, 0, "malformed message: "+err.Error())
-	}
-	if err := pgpmime.CheckEncrypted(data); err != nil {
-		// 523 is the code by which Delta Chat recognizes this refusal.
-		return envelope.Envelope{}, header, newReply(523, 7, 10, "encryption needed: "+err.Error())
-	}
-	return envelope.Envelope{
-		From:             t.from,
-		Recipients:       t.recipients,
-		Class:            envelope.ClassifySender(header.From),
-		Data:             data,
-		SourceDomain:     header.From.Domain(),
-		DeduplicationKey: header.ComputeDeduplicationKey(),
-	}, header, nil
+	return data, nil
 }
 
 func parseRecipient(text string) (address.Address, error) {

@@ -1,0 +1,144 @@
+package federation
+
+import (
+	"errors"
+	"fmt"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// The native protocol; see docs/delivery.md.
+const (
+	// PathDeliveries is followed by the name of the class.
+	PathDeliveries = api.PathPrefix + "/deliveries/"
+	// nativeMediaType marks requests, and every response of a Vostok relay.
+	nativeMediaType = "application/vnd.vostok.deliveries"
+	batchVersion    = 1
+
+	// maxBatchBytes limits a request that has more than one message.
+	maxBatchBytes = 4 << 20
+	// maxReasonBytes keeps the largest response under peer.MaxResponseBytes.
+	maxReasonBytes = 200
+)
+
+// batch is the body of a request. Its messages have From, Recipients, Data and,
+// for slices, KeyPackets, IsForwarded and DeduplicationKey.
+type batch struct {
+	// domain is that of all recipients.
+	domain string
+	// hasBacklog says that the sender is waiting to send more.
+	hasBacklog bool
+	messages   []envelope.Envelope
+}
+
+func (b batch) encode() []byte {
+	fields := store.NewEncoder(batchVersion).PutString(b.domain).PutBool(b.hasBacklog).PutUint(uint64(len(b.messages)))
+	for _, message := range b.messages {
+		if fields.PutBool(message.IsSliced()); message.IsSliced() {
+			fields.PutBool(message.IsForwarded).PutBytes(message.DeduplicationKey)
+		}
+		fields.PutString(message.From.String()).PutBytes(message.Data).PutUint(uint64(len(message.Recipients)))
+		for index, recipient := range message.Recipients {
+			if fields.PutString(recipient.Local()); message.IsSliced() {
+				fields.PutBytes(message.KeyPackets[index])
+			}
+		}
+	}
+	return fields.Bytes()
+}
+
+// decodeBatch does not validate addresses: a malformed recipient matches no
+// account, and the caller checks From.
+func decodeBatch(body []byte) (batch, error) {
+	fields := store.NewDecoder(body, batchVersion)
+	b := batch{domain: fields.ReadString(), hasBacklog: fields.ReadBool()}
+	messageCount, recipientTotal := fields.ReadCount(), 0
+	if messageCount > queue.MaxBatchMessages || len(b.domain) > address.MaxLength {
+		return batch{}, fmt.Errorf("batch has more than %d messages, or its domain is too long", queue.MaxBatchMessages)
+	}
+	b.messages = make([]envelope.Envelope, messageCount)
+	for messageIndex := range b.messages {
+		isSliced, message := fields.ReadBool(), &b.messages[messageIndex]
+		if isSliced {
+			message.IsForwarded, message.DeduplicationKey = fields.ReadBool(), fields.ReadBytes()
+		}
+		message.From, message.Data = address.Address(fields.ReadString()), fields.ReadBytes()
+		recipientCount := fields.ReadCount()
+		if recipientTotal += recipientCount; recipientTotal > queue.MaxBatchRecipients {
+			return batch{}, fmt.Errorf("batch has more than %d recipients", queue.MaxBatchRecipients)
+		}
+		message.Recipients = make([]address.Address, recipientCount)
+		if isSliced {
+			message.KeyPackets = make([][]byte, recipientCount)
+		}
+		for index := range recipientCount {
+			if message.Recipients[index] = address.Address(fields.ReadString() + "@" + b.domain); isSliced {
+				message.KeyPackets[index] = fields.ReadBytes()
+			}
+		}
+	}
+	if err := fields.Finish(); err != nil {
+		return batch{}, fmt.Errorf("malformed batch: %w", err)
+	}
+	return b, nil
+}
+
+// encodeResults returns the body of a response: the results of all recipients
+// of all messages in order, as runs of equal results.
+func encodeResults(results [][]envelope.Result) []byte {
+	type run struct {
+		length int
+		result envelope.Result
+	}
+	var runs []run
+	for _, messageResults := range results {
+		for _, result := range messageResults {
+			if len(runs) == 0 || runs[len(runs)-1].result != result {
+				runs = append(runs, run{result: result})
+			}
+			runs[len(runs)-1].length++
+		}
+	}
+	fields := store.NewEncoder(batchVersion).PutUint(uint64(len(runs)))
+	for _, each := range runs {
+		reason := each.result.Reason
+		fields.PutUint(uint64(each.length)).PutUint(uint64(each.result.Code)).PutString(reason[:min(len(reason), maxReasonBytes)])
+	}
+	return fields.Bytes()
+}
+
+// decodeResults returns one result for each recipient of each of messages.
+func decodeResults(body []byte, messages []envelope.Envelope) ([][]envelope.Result, error) {
+	recipientCount := 0
+	for _, message := range messages {
+		recipientCount += len(message.Recipients)
+	}
+	all := make([]envelope.Result, 0, recipientCount)
+	fields := store.NewDecoder(body, batchVersion)
+	for range fields.ReadCount() {
+		length, code, reason := fields.ReadUint(), fields.ReadUint(), fields.ReadString()
+		if length > uint64(recipientCount-len(all)) || code > 599 {
+			return nil, errors.New("response has too many results or an invalid code")
+		}
+		result := envelope.NewResult(int(code), dsn.SanitizeText(reason))
+		for range length {
+			all = append(all, result)
+		}
+	}
+	if err := fields.Finish(); err != nil {
+		return nil, fmt.Errorf("malformed response: %w", err)
+	}
+	if len(all) != recipientCount {
+		return nil, fmt.Errorf("response has %d results, expected %d", len(all), recipientCount)
+	}
+	results := make([][]envelope.Result, len(messages))
+	for index, message := range messages {
+		results[index], all = all[:len(message.Recipients)], all[len(message.Recipients):]
+	}
+	return results, nil
+}

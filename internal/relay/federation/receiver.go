@@ -1,0 +1,294 @@
+package federation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/intake"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// The bodies being handled share one budget per class, and those above
+	// maxBatchBytes a third. Small chat, bounded by connections, needs none.
+	classBudgetBytes = 32 << 20
+	smallChatBytes   = 64 << 10
+	// A sending operator may have this many requests of one class in progress.
+	maxChatRequests   = 16
+	maxUpdateRequests = 4
+	// maxBacklogCommits bounds the full update batches that are ahead of chat in
+	// the store. The others wait in arrival order, one per sender.
+	maxBacklogCommits = 2
+)
+
+// ReceiverOptions are the dependencies and settings of a Receiver. All are
+// required.
+type ReceiverOptions struct {
+	Domain    string
+	Store     *store.Store
+	Mailboxes queue.Mailboxes
+	Clock     *clock.Clock
+	Logger    *slog.Logger
+	// Authenticate returns the domain of the relay that sent a request.
+	Authenticate    func(*http.Request) (string, error)
+	LookupTXT       mailauth.LookupTXT
+	MaxMessageBytes int64
+	// BatchDelay is as in queue.Options. Updates wait for half of it to share
+	// an fsync.
+	BatchDelay time.Duration
+}
+
+// Receiver accepts mail over HTTPS. It replies only once the mail is durable.
+type Receiver struct {
+	options        ReceiverOptions
+	commitPacer    *clock.Pacer
+	classBudgets   [envelope.Update + 1]*semaphore.Weighted
+	largeBudget    *semaphore.Weighted
+	backlogCommits *semaphore.Weighted
+
+	mutex         sync.Mutex
+	requestCounts map[senderLane]int
+}
+
+type senderLane struct {
+	operator string
+	class    envelope.Class
+}
+
+// NewReceiver returns a Receiver whose routes are in mux.
+func NewReceiver(mux *http.ServeMux, options ReceiverOptions) *Receiver {
+	r := &Receiver{
+		options: options, commitPacer: clock.NewPacer(options.Clock, options.BatchDelay/2),
+		largeBudget: semaphore.NewWeighted(largeMessageBudget), backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
+		requestCounts: map[senderLane]int{},
+	}
+	for class := range envelope.Update + 1 {
+		r.classBudgets[class] = semaphore.NewWeighted(classBudgetBytes)
+		mux.HandleFunc("POST "+PathDeliveries+class.String(), func(writer http.ResponseWriter, request *http.Request) {
+			r.serveBatch(writer, request, class)
+		})
+	}
+	mux.HandleFunc("POST "+PathMXDeliv, r.serveMXDeliv)
+	return r
+}
+
+// requestError is a refusal of a whole request, with its HTTP status.
+type requestError struct {
+	status int
+	text   string
+}
+
+func (e *requestError) Error() string { return e.text }
+
+// classifyError logs the cause of an internal error, which the peer is not told.
+func (r *Receiver) classifyError(ctx context.Context, err error) *requestError {
+	if refusal, isRefusal := errors.AsType[*requestError](err); isRefusal {
+		return refusal
+	}
+	if ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
+		r.options.Logger.Error("delivery request failed", "error", err)
+	}
+	return &requestError{http.StatusServiceUnavailable, "local error, try again later"}
+}
+
+func (r *Receiver) serveBatch(writer http.ResponseWriter, request *http.Request, class envelope.Class) {
+	status, mediaType := http.StatusOK, nativeMediaType
+	body, err := r.handleBatch(request, class)
+	if err != nil {
+		refusal := r.classifyError(request.Context(), err)
+		status, body = refusal.status, []byte(refusal.text)
+		if status == http.StatusUnauthorized || status == http.StatusMisdirectedRequest {
+			mediaType = "text/plain" // The sender falls back to another protocol.
+		}
+	}
+	writer.Header()["Content-Type"], writer.Header()["Date"] = []string{mediaType}, nil
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body) // It fails only if the peer is gone.
+}
+
+func (r *Receiver) handleBatch(request *http.Request, class envelope.Class) ([]byte, error) {
+	ctx := request.Context()
+	sender, err := r.options.Authenticate(request)
+	if err != nil {
+		return nil, &requestError{http.StatusUnauthorized, err.Error()}
+	}
+	lane := senderLane{address.GetRegisteredDomain(sender), class}
+	defer r.addRequestCount(lane, -1)
+	if limit := [...]int{envelope.Chat: maxChatRequests, envelope.Update: maxUpdateRequests}[class]; r.addRequestCount(lane, 1) > limit {
+		return nil, &requestError{http.StatusTooManyRequests, fmt.Sprintf("more than %d concurrent requests", limit)}
+	}
+	body, release, err := r.readBody(request, class)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	received, err := decodeBatch(body)
+	if err != nil {
+		return nil, &requestError{http.StatusBadRequest, err.Error()}
+	}
+	if received.domain != r.options.Domain {
+		return nil, &requestError{http.StatusMisdirectedRequest, "this relay accepts mail only for " + r.options.Domain}
+	}
+	results := r.checkMessages(ctx, sender, class, received.messages)
+	var delay time.Duration
+	if class == envelope.Update && received.hasBacklog {
+		if err := r.backlogCommits.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.backlogCommits.Release(1)
+	} else if class == envelope.Update {
+		delay = r.commitPacer.ReserveDelay()
+	}
+	fingerprints := computeFingerprints(received.messages)
+	err = r.options.Store.UpdateWithin(ctx, delay, func(tx *store.Tx) error {
+		return r.storeMessages(tx, sender, received.messages, fingerprints, results)
+	})
+	if err != nil {
+		return nil, err
+	}
+	crashpoint.Reach("relay.inbound.after-commit")
+	return encodeResults(results), nil
+}
+
+func (r *Receiver) addRequestCount(lane senderLane, delta int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count := r.requestCounts[lane] + delta
+	if r.requestCounts[lane] = count; count == 0 {
+		delete(r.requestCounts, lane)
+	}
+	return count
+}
+
+// readBody waits for memory before it reads, so that TCP slows the sender.
+func (r *Receiver) readBody(request *http.Request, class envelope.Class) (body []byte, release func(), err error) {
+	length, budget := request.ContentLength, r.classBudgets[class]
+	switch {
+	case length < 0:
+		return nil, nil, &requestError{http.StatusLengthRequired, "request has no Content-Length"}
+	case length > r.options.MaxMessageBytes+maxBatchBytes:
+		return nil, nil, &requestError{http.StatusRequestEntityTooLarge, "552 " + reasonTooLarge}
+	case length > maxBatchBytes:
+		budget = r.largeBudget
+	}
+	release = func() {}
+	if class != envelope.Chat || length > smallChatBytes {
+		weight := min(length, largeMessageBudget)
+		if err := budget.Acquire(request.Context(), weight); err != nil {
+			return nil, nil, err
+		}
+		release = func() { budget.Release(weight) }
+	}
+	body = make([]byte, length)
+	if _, err := io.ReadFull(request.Body, body); err != nil {
+		release()
+		return nil, nil, &requestError{http.StatusRequestTimeout, "request body is incomplete"}
+	}
+	return body, release, nil
+}
+
+// checkMessages completes the envelopes. It returns results for those that it
+// refuses, and nil for the others.
+func (r *Receiver) checkMessages(ctx context.Context, sender string, class envelope.Class, messages []envelope.Envelope) [][]envelope.Result {
+	deadline := time.Now().Add(intake.KeyLookupTimeout)
+	results := make([][]envelope.Result, len(messages))
+	for index, message := range messages {
+		var refusal *envelope.Result
+		if !message.IsSliced() {
+			messages[index], refusal = r.checkWholeMessage(ctx, deadline, message)
+		} else if err := checkSlices(&messages[index], sender, class); err != nil {
+			refusal = new(envelope.NewResult(554, "5.6.0 "+err.Error()))
+		}
+		if refusal != nil {
+			results[index] = repeatResult(message, refusal.Code, refusal.Reason)
+		}
+	}
+	return results
+}
+
+func (r *Receiver) checkWholeMessage(ctx context.Context, deadline time.Time, message envelope.Envelope) (envelope.Envelope, *envelope.Result) {
+	if int64(len(message.Data)) > r.options.MaxMessageBytes {
+		return message, new(envelope.NewResult(552, reasonTooLarge))
+	}
+	from, err := address.Parse(message.From.String())
+	if err != nil && message.From != "" {
+		return message, new(envelope.NewResult(501, "5.1.7 malformed sender"))
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	checked, refusal := intake.CheckInbound(ctx, from, message.Data, r.options.LookupTXT)
+	checked.Recipients = message.Recipients
+	return checked, refusal
+}
+
+// checkSlices requires that the packets can only form encrypted messages. The
+// origin that a forwarded update names is not verified: the update proves itself
+// to its recipient, and the quota is charged to sender.
+func checkSlices(message *envelope.Envelope, sender string, class envelope.Class) error {
+	if message.From != address.UpdateSender(sender) {
+		from, err := address.Parse(message.From.String())
+		if err != nil || from != message.From || from.Local() != address.UpdateLocalPart || !message.IsForwarded {
+			return errors.New("an update must be from the sending relay's update address, or be forwarded")
+		}
+	}
+	if class != envelope.Update {
+		return errors.New("a chat batch cannot hold slices")
+	}
+	version := 2
+	if keyupdate.CheckPayload(message.Data, version) != nil {
+		version = 1
+		if err := keyupdate.CheckPayload(message.Data, version); err != nil {
+			return err
+		}
+	}
+	for _, keyPacket := range message.KeyPackets {
+		if err := keyupdate.CheckKeyPacket(keyPacket, version); err != nil {
+			return err
+		}
+	}
+	message.Class, message.SourceDomain = envelope.Update, sender
+	return nil
+}
+
+// storeMessages delivers each message whose results are nil, and sets them.
+func (r *Receiver) storeMessages(tx *store.Tx, sender string, messages []envelope.Envelope, fingerprints []uint64, results [][]envelope.Result) (err error) {
+	var recent *recentBatches
+	for index, message := range messages {
+		switch {
+		case results[index] != nil:
+		case !message.IsSliced(): // The mailboxes recognize a whole message.
+			results[index], err = r.options.Mailboxes.Deliver(tx, message)
+		default:
+			if recent == nil {
+				if recent, err = loadRecentBatches(tx, sender); err != nil {
+					return err
+				}
+			}
+			results[index], err = recent.deliverOnce(tx, r.options.Mailboxes, message, fingerprints[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if recent != nil {
+		recent.save(tx)
+	}
+	return nil
+}
