@@ -30,6 +30,7 @@ var commandGroups = []struct {
 	{"Chat:", []func(*application) *cobra.Command{
 		newInitCommand,
 		newContactCommand,
+		newChatCommand,
 		newSendCommand,
 		newInboxCommand,
 		newHistoryCommand,

@@ -39,8 +39,8 @@ func (e *CardError) Error() string {
 
 func (e *CardError) Unwrap() error { return e.Err }
 
-// Parse reads all cards of a file, in order. It accepts a byte-order mark, LF or
-// CRLF line ends and folded lines. Each unusable card yields a *[CardError] in
+// Parse reads all cards of a file, in order. It accepts a byte-order mark, any
+// line ends and folded lines. Each unusable card yields a *[CardError] in
 // cardErrors and blocks no other. err is set only if the file as a whole cannot
 // be read, exceeds a limit or holds no card.
 func Parse(reader io.Reader) (cards []Card, cardErrors []error, err error) {
@@ -89,9 +89,9 @@ func splitCards(text []byte) ([]fileEntry, error) {
 	var entries []fileEntry
 	var current *fileEntry
 	lineNumber := 0
-	for line := range bytes.Lines(text) {
+	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	for line := range bytes.SplitSeq(text, []byte("\n")) {
 		lineNumber++
-		line = bytes.TrimRight(line, "\r\n")
 		// Concatenated files have a byte-order mark before each first card.
 		switch keyword := bytes.TrimPrefix(bytes.TrimRight(line, " \t"), []byte("\uFEFF")); {
 		case bytes.EqualFold(keyword, []byte("BEGIN:VCARD")):

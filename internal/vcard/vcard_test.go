@@ -52,6 +52,7 @@ func TestSavedVariantsEqualTheCleanCard(t *testing.T) {
 		"byte-order mark":     "\uFEFF" + clean,
 		"UTF-16":              utf16,
 		"LF":                  replace("\r\n", "\n"),
+		"CR":                  replace("\r\n", "\r"),
 		"no final line end":   strings.TrimSpace(clean),
 		"empty lines":         "\r\n" + replace("\r\n", "\r\n\r\n"),
 		"folded":              foldLines(clean),

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/tui"
+)
+
+func newChatCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "chat",
+		Short: "Chat in a full-screen terminal interface",
+		Long: `Show the chat list, live messages and the progress of a move. The profile stays
+online meanwhile, as with 'vostok run'.
+
+  Up, Down, Tab        select a chat
+  PgUp, PgDn           scroll
+  Enter                send the input line; start it with // to send a slash
+  /find TEXT           select the next chat with TEXT in its name or address
+  /file PATH           send a file
+  /move RELAY [--now]  move to another relay
+  /quit, Ctrl-C        quit`,
+		Example: "  vostok chat",
+		Args:    requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			input, isInputFile := app.stdin.(*os.File)
+			output, isOutputFile := app.stdout.(*os.File)
+			if app.jsonOutput || !isInputFile || !isOutputFile || !term.IsTerminal(int(input.Fd())) || !term.IsTerminal(int(output.Fd())) {
+				return addHint(errors.New("chat needs a terminal, and has no JSON output"), "in scripts, use 'vostok send' and 'vostok run --json'")
+			}
+			session := tui.NewSession(tui.Options{
+				Input: input, Output: output, DescribeProgress: describeProgress, ReadFile: readDraftFile,
+				GetSize: func() (width, height int, err error) { return term.GetSize(int(output.Fd())) },
+			})
+			redirected := *app
+			redirected.stderr = session
+			return redirected.useProfile(session.OnEvent, func(device *client.Client) (err error) {
+				previous, err := term.MakeRaw(int(input.Fd()))
+				if err != nil {
+					return fmt.Errorf("switch the terminal to raw mode: %w", err)
+				}
+				defer func() { err = errors.Join(err, term.Restore(int(input.Fd()), previous)) }()
+				return session.Run(command.Context(), device)
+			})
+		},
+	}
+}

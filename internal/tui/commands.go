@@ -1,0 +1,101 @@
+package tui
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.org/vostok/client"
+)
+
+const scrollLineCount = 10
+
+var errQuit = errors.New("quit")
+
+// handleKey reports whether the user has quit.
+func (s *Session) handleKey(ctx context.Context, pressed key) (hasQuit bool) {
+	m := s.model
+	m.notice = ""
+	switch pressed.code {
+	case keyQuit:
+		return true
+	case keyUp:
+		m.selectChat(m.findSelectedIndex() - 1)
+	case keyDown:
+		m.selectChat(m.findSelectedIndex() + 1)
+	case keyPageUp:
+		m.scrollOffset += scrollLineCount
+	case keyPageDown:
+		m.scrollOffset = max(m.scrollOffset-scrollLineCount, 0)
+	case keyEnter:
+		// The draft stays if it fails, so that the user can correct it.
+		origin := m.selected
+		if err := s.executeLine(ctx, m.drafts[origin].getText()); err != nil {
+			m.notice = err.Error()
+			return errors.Is(err, errQuit)
+		}
+		delete(m.drafts, origin)
+	default:
+		m.drafts[m.selected] = m.drafts[m.selected].applyKey(pressed)
+	}
+	return false
+}
+
+// executeLine sends line or, if it starts with a single slash, runs it.
+func (s *Session) executeLine(ctx context.Context, line string) error {
+	if strings.TrimSpace(line) == "" {
+		return nil
+	}
+	if !strings.HasPrefix(line, "/") || strings.HasPrefix(line, "//") {
+		return s.queueDraft(ctx, client.Draft{Text: strings.TrimPrefix(line, "/")})
+	}
+	command, argument, _ := strings.Cut(strings.TrimSpace(line), " ")
+	switch argument = strings.TrimSpace(argument); {
+	case command == "/quit":
+		return errQuit
+	case command == "/find" && argument != "":
+		if !s.model.selectNextMatch(argument) {
+			return fmt.Errorf("no chat matches %q", argument)
+		}
+		return nil
+	case command == "/file" && argument != "":
+		file, err := s.options.ReadFile(argument)
+		if err != nil {
+			return err
+		}
+		return s.queueDraft(ctx, client.Draft{File: file})
+	case command == "/move" && argument != "":
+		return s.startMove(ctx, strings.Fields(argument))
+	}
+	return errors.New("expected /find NAME, /file PATH, /move RELAY [--now] or /quit; // sends a slash")
+}
+
+// queueDraft saves a message to the selected chat. The running client submits it.
+func (s *Session) queueDraft(ctx context.Context, draft client.Draft) error {
+	m := s.model
+	if m.findSelectedIndex() < 0 {
+		return errors.New("there is no chat to send to")
+	}
+	draft.Contact, draft.Group, m.scrollOffset = m.selected.contact, m.selected.group, 0
+	_, err := s.device.QueueDraft(ctx, draft)
+	return err
+}
+
+// startMove moves in the background, so that chat continues.
+func (s *Session) startMove(ctx context.Context, arguments []string) error {
+	options := client.MoveOptions{Now: len(arguments) == 2 && arguments[1] == "--now"}
+	if len(arguments) > 1 && !options.Now {
+		return errors.New("expected /move RELAY [--now]")
+	}
+	s.model.notice = "Moving to " + arguments[0] + "…"
+	s.tasks.Go(func() {
+		result, err := s.device.Move(ctx, arguments[0], options)
+		notice := strings.TrimSpace("Your address is " + result.Address.String() + ". " + result.Problem)
+		if err != nil {
+			notice = "Not moved: " + err.Error()
+		}
+		s.postUpdate(ctx, func(m *model) { m.notice = notice })
+	})
+	return nil
+}

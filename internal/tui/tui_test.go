@@ -1,0 +1,199 @@
+package tui
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+	"unicode"
+
+	"github.com/rivo/uniseg"
+
+	"example.org/vostok/client"
+	"example.org/vostok/relay/relaytest"
+)
+
+// ownSequences matches the control sequences that renderFrame writes.
+var ownSequences = regexp.MustCompile(`\x1b\[([127]?m|[HJK]|\d+;\d+H)`)
+
+// testTerminal is a running Session of Alice, whose contacts are Bob and Carol.
+type testTerminal struct {
+	t                 *testing.T
+	relays            *relaytest.Network
+	alice, bob, carol *client.Client
+	keyboard          io.Writer
+	// wait returns the result of Session.Run.
+	wait func() error
+
+	mutex     sync.Mutex
+	lastWrite string
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newTestTerminal(t *testing.T, prepare func(*testTerminal)) *testTerminal {
+	t.Parallel()
+	input, keyboard := io.Pipe()
+	terminal := &testTerminal{t: t, relays: relaytest.Start(t, 2, relaytest.Options{}), keyboard: keyboard}
+	session := NewSession(Options{
+		Input: input, Output: terminal,
+		GetSize:          func() (int, int, error) { return 100, 20, nil },
+		DescribeProgress: func(status client.Status) string { return "state " + string(status.State) },
+		ReadFile:         func(path string) (*client.File, error) { return &client.File{Name: path, Data: []byte("data")}, nil },
+	})
+	terminal.alice = terminal.createUser("Alice", session.OnEvent)
+	terminal.bob, terminal.carol = terminal.createUser("Bob", nil), terminal.createUser("Carol", nil)
+	for _, pair := range [][2]*client.Client{{terminal.alice, terminal.bob}, {terminal.bob, terminal.alice}, {terminal.alice, terminal.carol}, {terminal.carol, terminal.alice}} {
+		card, err := pair[0].ExportContact()
+		requireNoError(t, err)
+		_, err = pair[1].ImportContacts(bytes.NewReader(card))
+		requireNoError(t, err)
+	}
+	if prepare != nil {
+		prepare(terminal)
+	}
+	result := make(chan error)
+	go func() { result <- session.Run(t.Context(), terminal.alice) }()
+	terminal.wait = sync.OnceValue(func() error { return <-result })
+	t.Cleanup(func() { requireNoError(t, errors.Join(keyboard.Close(), terminal.wait())) })
+	terminal.waitForScreen("> Bob")
+	return terminal
+}
+
+func (s *testTerminal) createUser(name string, onEvent func(client.Event)) *client.Client {
+	user, err := client.Create(s.t.Context(), s.t.TempDir(), s.relays.Domain(0), client.Options{Name: name, Network: s.relays.Network(), OnEvent: onEvent})
+	requireNoError(s.t, err)
+	s.t.Cleanup(func() { requireNoError(s.t, user.Close()) })
+	return user
+}
+
+func (s *testTerminal) Write(output []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastWrite = string(output)
+	return len(output), nil
+}
+
+func (s *testTerminal) waitForScreen(expected string) {
+	s.t.Helper()
+	s.relays.WaitUntil("the screen shows "+expected, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return strings.Contains(s.lastWrite, expected)
+	})
+}
+
+func (s *testTerminal) typeKeys(keys string) {
+	s.t.Helper()
+	_, err := io.WriteString(s.keyboard, keys)
+	requireNoError(s.t, err)
+}
+
+func (s *testTerminal) sendToAlice(sender *client.Client, text string) {
+	s.t.Helper()
+	_, err := sender.Send(s.t.Context(), s.alice.Fingerprint(), text)
+	requireNoError(s.t, err)
+}
+
+func (s *testTerminal) waitForMessage(receiver *client.Client) client.Message {
+	s.t.Helper()
+	var messages []client.Message
+	s.relays.WaitUntil("a message has arrived", func() bool {
+		err := receiver.Sync(s.t.Context())
+		requireNoError(s.t, err)
+		messages, err = receiver.ListMessages(client.MessageQuery{IncomingOnly: true})
+		requireNoError(s.t, err)
+		return len(messages) > 0
+	})
+	return messages[0]
+}
+
+func TestIncomingMessageDoesNotRedirectADraft(t *testing.T) {
+	s := newTestTerminal(t, nil)
+	s.typeKeys("for Bb\x1b[Do\x05 👍🏽\x7f\x7f\x1b[200~\r/quit\x1b[201~")
+	s.sendToAlice(s.carol, "look \x1b[2J here")
+	s.waitForScreen("(1) Carol")
+	s.typeKeys("\r")
+	if actual := s.waitForMessage(s.bob).Text; actual != "for Bob\n/quit" {
+		t.Errorf("Bob received %q", actual)
+	}
+	s.typeKeys("/find car\r")
+	s.waitForScreen(`look \x1b[2J here`)
+	s.typeKeys("/file notes.txt\r")
+	if attachments := s.waitForMessage(s.carol).Attachments; len(attachments) != 1 || attachments[0].Name != "notes.txt" {
+		t.Errorf("Carol received the attachments %v", attachments)
+	}
+}
+
+func TestMoveShowsItsProgress(t *testing.T) {
+	s := newTestTerminal(t, nil)
+	s.typeKeys("/move unknown.test\r")
+	s.waitForScreen("Not moved")
+	s.typeKeys("/move relay2.test\r")
+	s.waitForScreen("0/2 reached  state queued")
+	s.relays.Clock().Jump(15 * time.Minute)
+	s.waitForScreen("[################] 2/2 reached  state served")
+	s.typeKeys("/mvoe\r")
+	s.waitForScreen("expected /find")
+	s.typeKeys("\x15/quit\r")
+	requireNoError(t, s.wait())
+	s.waitForScreen(leaveScreen)
+}
+
+func TestSessionWorksBesideAnotherRun(t *testing.T) {
+	s := newTestTerminal(t, func(s *testTerminal) {
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- s.alice.Run(ctx) }()
+		t.Cleanup(func() { cancel(); requireNoError(t, <-result) })
+		s.sendToAlice(s.bob, "oldest")
+		s.relays.WaitUntil("the other Run is online", func() bool {
+			messages, err := s.alice.ListMessages(client.MessageQuery{})
+			return err == nil && len(messages) == 1
+		})
+	})
+	s.sendToAlice(s.bob, strings.Repeat("line\n", 30)+"newest")
+	s.waitForScreen("newest")
+	s.typeKeys(strings.Repeat("\x1b[5~", 5))
+	s.waitForScreen("oldest")
+}
+
+// FuzzRenderFrame checks that no input or message escapes its cell on the screen.
+func FuzzRenderFrame(f *testing.F) {
+	f.Add("a\x1b[Db\x1b[200~\x1b[31m\r\x1b[201~", "\x1b]0;title\a\u202e\t日本語 👨‍👩‍👧 "+strings.Repeat("x", 200), uint8(41), uint8(9))
+	f.Add("\x1b\x1b[", "\xff\u009b2J⸻⸻", uint8(3), uint8(0))
+	f.Add("", "क"+strings.Repeat("ा", 100), uint8(40), uint8(8))
+	f.Fuzz(func(t *testing.T, typed, text string, width, height uint8) {
+		fingerprint := client.Fingerprint(strings.Repeat("A", 40))
+		m := newModel()
+		m.setChats([]client.Contact{{Fingerprint: fingerprint, Name: text}}, []client.Group{{ID: "g", Name: text}})
+		m.messages = []client.Message{{Contact: fingerprint, Text: text, Failure: text, Attachments: []client.Attachment{{Name: text}}}}
+		m.notice, m.progress, m.status.State = text, text, client.ChangeStateQueued
+		for reader := newKeyReader(strings.NewReader(typed)); ; {
+			pressed, err := reader.readKey()
+			if err != nil {
+				break
+			}
+			m.drafts[m.selected] = m.drafts[m.selected].applyKey(pressed)
+		}
+		lines := strings.Split(ownSequences.ReplaceAllString(m.renderFrame(int(width), int(height)), ""), "\r\n")
+		if len(lines) > max(int(height), 1) {
+			t.Fatalf("%d lines on a screen with %d", len(lines), height)
+		}
+		for _, line := range lines {
+			if strings.ContainsFunc(line, unicode.IsControl) || uniseg.StringWidth(line) > int(width) {
+				t.Fatalf("line %q has a control character or exceeds %d columns", line, width)
+			}
+		}
+	})
+}
