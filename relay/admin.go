@@ -38,6 +38,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 		status, err := s.GetStatus(request.Context())
 		writeAdminResponse(writer, status, err)
 	})
+	mux.HandleFunc("POST "+adminBackupPath, s.serveBackup)
 	handleCPUProfile(mux)
 	s.addClusterRoutes(mux)
 	s.handleShutdown(mux)
@@ -113,6 +114,16 @@ func callAdmin(ctx context.Context, directory, method, path string, result any) 
 }
 
 func sendAdminRequest(ctx context.Context, directory, method, path string, requestBody io.Reader, result any) error {
+	body, err := openAdminResponse(ctx, directory, method, path, requestBody)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(body).Decode(result)
+}
+
+// openAdminResponse returns the body of a successful response.
+func openAdminResponse(ctx context.Context, directory, method, path string, requestBody io.Reader) (io.ReadCloser, error) {
 	transport := &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -123,22 +134,22 @@ func sendAdminRequest(ctx context.Context, directory, method, path string, reque
 	}
 	request, err := http.NewRequestWithContext(ctx, method, "http://relay"+path, requestBody)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := transport.RoundTrip(request)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
-		return fmt.Errorf("%w in %s", ErrNotRunning, directory)
+		return nil, fmt.Errorf("%w in %s", ErrNotRunning, directory)
 	}
 	if err != nil {
-		return fmt.Errorf("admin socket of %s: %w", directory, err)
+		return nil, fmt.Errorf("admin socket of %s: %w", directory, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	message, err := io.ReadAll(response.Body)
 	if err != nil {
-		return fmt.Errorf("admin socket of %s: %w", directory, err)
+		return nil, fmt.Errorf("admin socket of %s: %w", directory, err)
 	}
-	if response.StatusCode != http.StatusOK {
-		return errors.New(strings.TrimSpace(string(body)))
-	}
-	return json.Unmarshal(body, result)
+	return nil, errors.New(strings.TrimSpace(string(message)))
 }

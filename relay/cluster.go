@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 )
 
@@ -211,6 +212,14 @@ func Detach(directory string) error {
 	}
 	if err := replica.Detach(buildReplicaOptions(config, Options{})); err != nil {
 		return describeStoreError(config, err)
+	}
+	// The lost nodes may have assigned UIDs that this one will assign again.
+	database, err := openStore(context.Background(), config, Options{})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(database.Update(context.Background(), mailbox.ChangeUIDValidity), database.Close()); err != nil {
+		return err
 	}
 	if err := os.RemoveAll(config.resolvePath(membershipFileName)); err != nil {
 		return err

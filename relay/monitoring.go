@@ -125,7 +125,7 @@ func (s *Server) checkHealth(ctx context.Context) error {
 	return s.useServices(func(*services) error {
 		return s.store.Update(ctx, func(tx *store.Tx) error {
 			tx.Set(store.NewKey(tableHealthProbe), nil)
-			return nil
+			return tx.CheckSpace()
 		})
 	})
 }

@@ -130,10 +130,21 @@ func (s *Server) startAlone(ctx context.Context) (err error) {
 	if s.store, err = openStore(ctx, s.config, s.options); err != nil {
 		return err
 	}
+	go s.stopAfterFailure(s.store)
 	if err := s.bindSockets(); err != nil {
 		return err
 	}
 	return s.activateServices(ctx, s.store, func(service network.Service) net.Listener { return s.sockets[service].Attach() })
+}
+
+// stopAfterFailure lets the supervisor restart a relay whose store can no longer
+// write.
+func (s *Server) stopAfterFailure(database *store.Store) {
+	select {
+	case <-database.Failed():
+		s.markDone()
+	case <-s.done:
+	}
 }
 
 func (s *Server) startAsNode(membership replica.Membership) error {

@@ -5,6 +5,7 @@ package atomicfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -12,12 +13,20 @@ import (
 // Write replaces the file at path with data. The content and the directory
 // entry are durable when it returns.
 func Write(path string, data []byte, mode os.FileMode) error {
+	return WriteStream(path, mode, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// WriteStream is like Write, for the data that produce writes.
+func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) error {
 	directory := filepath.Dir(path)
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	_, err = temporary.Write(data)
+	err = produce(temporary)
 	if err = errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err == nil {
 		err = os.Rename(temporary.Name(), path)
 	}

@@ -10,9 +10,13 @@ import (
 type BlobID uint64
 
 // PutBlob stores data with referenceCount references, which must be positive.
+// It returns ErrDiskFull if the disk is nearly full.
 func (tx *Tx) PutBlob(data []byte, referenceCount int) (BlobID, error) {
 	if referenceCount <= 0 {
 		return 0, fmt.Errorf("blob reference count %d is not positive", referenceCount)
+	}
+	if err := tx.CheckSpace(); err != nil {
+		return 0, err
 	}
 	id, err := tx.NextID(tableBlobs)
 	if err != nil {

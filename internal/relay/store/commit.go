@@ -37,8 +37,10 @@ type request struct {
 // ends before function starts, the transaction has no effect. Once function
 // has started, Update waits for the outcome whatever happens to ctx.
 //
-// After a storage error the outcome of the transactions in progress is
-// unknown, and every later Update fails until the store is reopened.
+// If the disk fills up, the transactions in progress wait for room, and later
+// ones fail with ErrDiskFull. After any other storage error the outcome of
+// those in progress is unknown, and every later Update fails until the store is
+// reopened.
 func (s *Store) Update(ctx context.Context, function func(*Tx) error) error {
 	return s.UpdateWithin(ctx, 0, function)
 }
@@ -50,6 +52,9 @@ func (s *Store) UpdateWithin(ctx context.Context, maxDelay time.Duration, functi
 		return err
 	}
 	defer s.operations.Done()
+	if s.space.fs.blockedCount.Load() > 0 {
+		return ErrDiskFull
+	}
 	pending := &request{ctx: ctx, maxDelay: maxDelay, function: function, done: make(chan struct{})}
 	select {
 	case s.requests <- pending:
@@ -123,7 +128,7 @@ func (s *Store) executeRequest(pending *request) {
 	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil || s.logFailure != nil {
 		return
 	}
-	tx := &Tx{overlay: s.overlay}
+	tx := &Tx{overlay: s.overlay, space: s.space}
 	if pending.err = s.callFunction(pending.function, tx); pending.err == nil {
 		pending.callbacks = tx.callbacks
 	}
@@ -152,6 +157,7 @@ func (s *Store) commitOverlay() error {
 	}
 	if s.failure = s.commitLocally(batch); s.failure != nil {
 		s.logger.Error("commit failed; the store refuses further writes", "error", s.failure)
+		close(s.failed)
 	}
 	return s.failure
 }

@@ -1,28 +1,89 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"time"
 
-// unreservedFS creates files that ignore preallocation. Pebble would otherwise
-// reserve a whole memtable's size for each log, even in an empty store.
-type unreservedFS struct{ vfs.FS }
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
-func (fs unreservedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(fs.FS.Create(name, category))
+// fullDiskRetryInterval separates the attempts of a write to a full disk.
+const fullDiskRetryInterval = 100 * time.Millisecond
+
+// storeFS changes two behaviours of a file system. A write to a full disk
+// blocks until there is room, because Pebble cannot continue after a failed
+// write to its log or manifest. And preallocation is ignored, because Pebble
+// reserves a whole memtable's size for each log, even in an empty store.
+type storeFS struct {
+	vfs.FS
+	logger *slog.Logger
+	// blockedCount is the number of operations that are waiting for room.
+	blockedCount atomic.Int32
 }
 
-func (fs unreservedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func (fs unreservedFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *storeFS) retryWhileFull(operation func() error) error {
+	err := operation()
+	if !isOutOfSpace(err) {
+		return err
+	}
+	if fs.blockedCount.Add(1) == 1 {
+		fs.logger.Error("disk is full; writes wait until there is room", "error", err)
+	}
+	defer fs.blockedCount.Add(-1)
+	for isOutOfSpace(err) {
+		time.Sleep(fullDiskRetryInterval)
+		err = operation()
+	}
+	return err
+}
 
-type unreservedFile struct{ vfs.File }
-
-func wrapFile(file vfs.File, err error) (vfs.File, error) {
+func (fs *storeFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+	result := &storeFile{fs: fs}
+	err := fs.retryWhileFull(func() (err error) {
+		result.File, err = open()
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return unreservedFile{file}, nil
+	return result, nil
 }
 
-func (unreservedFile) Preallocate(_, _ int64) error { return nil }
+func (fs *storeFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs *storeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openFile(func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (fs *storeFS) Rename(oldName, newName string) error {
+	return fs.retryWhileFull(func() error { return fs.FS.Rename(oldName, newName) })
+}
+
+func (fs *storeFS) Unwrap() vfs.FS { return fs.FS }
+
+// storeFile does not retry Sync: after a failed fsync, the kernel may have
+// dropped the data.
+type storeFile struct {
+	vfs.File
+	fs *storeFS
+}
+
+func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
+	err = f.fs.retryWhileFull(func() error {
+		count, err := f.File.Write(data[writtenCount:])
+		writtenCount += count
+		return err
+	})
+	return writtenCount, err
+}
+
+func (*storeFile) Preallocate(_, _ int64) error { return nil }

@@ -103,6 +103,9 @@ func (s *Store) Checkpoint(directory string) error {
 		return err
 	}
 	defer s.operations.Done()
+	if err := s.space.checkSpace(); err != nil {
+		return fmt.Errorf("write checkpoint %s: %w", directory, err)
+	}
 	if err := s.db.Checkpoint(directory, pebble.WithFlushedWAL()); err != nil {
 		return fmt.Errorf("write checkpoint %s: %w", directory, err)
 	}

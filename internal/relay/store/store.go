@@ -49,7 +49,9 @@ type Options struct {
 type Store struct {
 	db     *pebble.DB
 	logger *slog.Logger
+	space  *spaceMonitor
 
+	failed   chan struct{} // closed when failure is set
 	requests chan *request
 	stopped  chan struct{} // closed when the commit loop has returned
 
@@ -69,8 +71,8 @@ type Store struct {
 
 // Open opens the store in directory, and creates it if it does not exist.
 func Open(directory string, options Options) (*Store, error) {
-	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	db, err := pebble.Open(directory, BuildPebbleOptions(options))
+	fileSystem := newStoreFS(options)
+	db, err := pebble.Open(directory, buildPebbleOptions(options, fileSystem))
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
@@ -79,7 +81,9 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		db:       db,
-		logger:   options.Logger,
+		logger:   fileSystem.logger,
+		space:    &spaceMonitor{fs: fileSystem, directory: directory},
+		failed:   make(chan struct{}),
 		requests: make(chan *request, maxGroupRequests),
 		stopped:  make(chan struct{}),
 		durable:  newSnapshot(db),
@@ -91,9 +95,17 @@ func Open(directory string, options Options) (*Store, error) {
 
 // BuildPebbleOptions returns the options with which Open opens Pebble.
 func BuildPebbleOptions(options Options) *pebble.Options {
+	return buildPebbleOptions(options, newStoreFS(options))
+}
+
+func newStoreFS(options Options) *storeFS {
+	return &storeFS{FS: cmp.Or(options.FS, vfs.Default), logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler))}
+}
+
+func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 	result := &pebble.Options{
-		FS:                          unreservedFS{cmp.Or(options.FS, vfs.Default)},
-		Logger:                      pebbleLogger{cmp.Or(options.Logger, slog.New(slog.DiscardHandler))},
+		FS:                          fileSystem,
+		Logger:                      pebbleLogger{fileSystem.logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   defaultCacheBytes,
 		MemTableSize:                defaultMemTableBytes,
@@ -142,8 +154,12 @@ func (s *Store) Close() error {
 	s.operations.Wait()
 	close(s.requests)
 	<-s.stopped
-	return errors.Join(s.durable.release(), s.db.Close())
+	return errors.Join(s.failure, s.durable.release(), s.db.Close())
 }
+
+// Failed is closed when a storage error has made the store refuse all writes.
+// Close returns that error.
+func (s *Store) Failed() <-chan struct{} { return s.failed }
 
 // beginOperation keeps the store open until the caller calls operations.Done.
 func (s *Store) beginOperation() error {

@@ -9,6 +9,7 @@ import "bytes"
 // reaches the disk, so small rows that change often are cheap.
 type Tx struct {
 	overlay   *overlay
+	space     *spaceMonitor
 	callbacks []func()
 }
 

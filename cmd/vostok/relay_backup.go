@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/terminal"
+	"example.org/vostok/relay"
+)
+
+const bytesPerMegabyte = 1e6
+
+func (c *relayCommands) newBackupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "backup FILE",
+		Short:   "Write the configuration, the keys and the store to FILE, while the relay keeps running",
+		Example: "  vostok relay backup --dir /var/lib/vostok /mnt/backup/vostok.tar",
+		Args:    requireArguments("FILE"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var summary relay.BackupSummary
+			err := atomicfile.WriteStream(arguments[0], 0o600, func(output io.Writer) (err error) {
+				summary, err = relay.Backup(command.Context(), c.directory, output)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return c.app.printResult(summary, func(w io.Writer) {
+				fmt.Fprintf(w, "Backed up %s to %s (%.1f MB). The file holds the relay's private keys.\n",
+					summary.Domain, arguments[0], float64(summary.Bytes)/bytesPerMegabyte)
+			})
+		},
+	}
+}
+
+func (c *relayCommands) newRestoreCommand() *cobra.Command {
+	var verifyOnly bool
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Verify the backup FILE and make it a relay in an empty directory",
+		Example: "  vostok relay restore --dir /var/lib/vostok /mnt/backup/vostok.tar\n" +
+			"  vostok relay restore --verify-only /mnt/backup/vostok.tar",
+		Args: requireArguments("FILE"),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			input, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close() //nolint:errcheck // Nothing was written.
+			directory := c.directory
+			if verifyOnly {
+				if directory, err = os.MkdirTemp("", "vostok-restore"); err != nil {
+					return err
+				}
+				defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+			}
+			summary, err := relay.Restore(command.Context(), directory, input)
+			if err != nil {
+				return err
+			}
+			return c.app.printResult(summary, func(w io.Writer) {
+				fmt.Fprintf(w, "Verified the backup of %s from %s. Accounts: %d. Messages: %d.\n",
+					terminal.EscapeLine(summary.Domain), summary.CreatedAt.Format(time.RFC3339), summary.Accounts, summary.Messages)
+				if !verifyOnly {
+					fmt.Fprintf(w, "Restored it. Make sure that the original is stopped, then run: vostok relay run --dir %s\n", directory)
+				}
+			})
+		},
+	}
+	command.Flags().BoolVar(&verifyOnly, "verify-only", false, "restore into a temporary directory, and delete it afterwards")
+	return command
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+)
+
+func TestTransactionReadsMatchModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := openTestStore(t, vfs.NewMem())
+		s.overlay.cache.maxBytes = 6 * cacheEntryOverhead // so that it evicts
+		committed, indexes := map[int]uint64{}, rapid.IntRange(0, 12)
+		for range 4 {
+			// The test goroutine stands in for the commit loop, which is idle.
+			tx, model := &Tx{overlay: s.overlay}, maps.Clone(committed)
+			for range rapid.IntRange(0, 20).Draw(t, "operationCount") {
+				index, value := indexes.Draw(t, "index"), rapid.Uint64Range(0, 3).Draw(t, "value")
+				tx.SetUint(buildTestKey(index), value)
+				if model[index] = value; value == 0 {
+					delete(model, index)
+				}
+				checkReads(t, tx, model, indexes.Draw(t, "lower"), indexes.Draw(t, "upper"), rapid.IntRange(1, 8).Draw(t, "limit"))
+			}
+			succeeded := rapid.Bool().Draw(t, "succeeded")
+			if s.overlay.endTransaction(succeeded); succeeded {
+				committed = model
+			}
+			if rapid.Bool().Draw(t, "endsGroup") {
+				requireNoError(t, s.commitOverlay())
+			}
+		}
+	})
+}
+
+func checkReads(t *rapid.T, tx *Tx, model map[int]uint64, lower, upper, limit int) {
+	if value, err := GetUint(tx, buildTestKey(lower)); err != nil || value != model[lower] {
+		t.Fatalf("row %d is %d with error %v, expected %d", lower, value, err, model[lower])
+	}
+	var actual, expected []string
+	for _, index := range slices.Sorted(maps.Keys(model)) {
+		if lower <= index && index < upper && len(expected) < limit {
+			expected = append(expected, fmt.Sprint(index, model[index]))
+		}
+	}
+	requireNoError(t, tx.Scan(buildTestKey(lower), buildTestKey(upper), func(key, value []byte) (bool, error) {
+		actual = append(actual, fmt.Sprint(NewKeyDecoder(key).ReadUint32(), NewDecoder(value, 1).ReadUint()))
+		return len(actual) < limit, nil
+	}))
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("scan returned %q, expected %q", actual, expected)
+	}
+}
+
+func TestCacheIsBoundedAndDropsWhatFailedTransactionTouched(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	cache := NewCache[int](100*cacheEntryOverhead, 0)
+	var foundKeys []string
+	updateAsOneGroup(t, s, []func(*Tx) error{
+		func(tx *Tx) error {
+			for index := range 1000 {
+				cache.Put(tx, fmt.Sprint(index), index)
+			}
+			return nil
+		},
+		func(tx *Tx) error { cache.Get(tx, "998"); cache.Put(tx, "new", 0); return errAborted },
+		func(tx *Tx) error {
+			for _, key := range []string{"0", "998", "999", "new"} {
+				if _, found := cache.Get(tx, key); found {
+					foundKeys = append(foundKeys, key)
+				}
+			}
+			return nil
+		},
+	})
+	if !slices.Equal(foundKeys, []string{"999"}) {
+		t.Fatalf("the cache has %q, expected only 999", foundKeys)
+	}
+}
+
+func TestUpdateWithinWaitsForDeadlineOrAnotherWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openTestStore(t, vfs.NewMem())
+		increment := func(tx *Tx) error { return incrementRow(tx, 0) }
+		var counts []uint64
+		for _, release := range []func(){
+			func() { time.Sleep(time.Hour) },
+			func() { requireNoError(t, s.Update(t.Context(), increment)) },
+		} {
+			go func() { _ = s.UpdateWithin(t.Context(), time.Hour, increment) }() // counts shows the result
+			synctest.Wait()
+			counts = append(counts, readRows(t, s)[0])
+			release()
+			synctest.Wait()
+			counts = append(counts, readRows(t, s)[0])
+		}
+		if expected := []uint64{0, 1, 1, 3}; !slices.Equal(counts, expected) {
+			t.Fatalf("row values are %v, expected %v", counts, expected)
+		}
+	})
+}

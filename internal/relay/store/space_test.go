@@ -1,0 +1,78 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func putTestBlob(tx *Tx) error {
+	_, err := tx.PutBlob(make([]byte, 100<<10), 1)
+	return errors.Join(err, incrementRow(tx, 0))
+}
+
+func TestNearlyFullDiskRefusesBlobsAndAcceptsDeletions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		s := openTestStore(t, fileSystem)
+		setAvailableBytes := func(byteCount uint64) {
+			fileSystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: byteCount, TotalBytes: 1 << 40})
+			time.Sleep(spaceCheckInterval)
+		}
+		requireNoError(t, s.Update(t.Context(), putTestBlob))
+		setAvailableBytes(reservedBytes - 1)
+		if err := s.Update(t.Context(), putTestBlob); !errors.Is(err, ErrDiskFull) {
+			t.Fatalf("PutBlob returned %v, expected ErrDiskFull", err)
+		}
+		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(1, 1) }))
+		setAvailableBytes(reservedBytes)
+		requireNoError(t, s.Update(t.Context(), putTestBlob))
+	})
+}
+
+// The disk fills up at every write in turn: to the log, a table or the manifest.
+func TestFullDiskDelaysWritesAndLosesNone(t *testing.T) {
+	for writeCount := range int32(60) {
+		var remainingWrites atomic.Int32
+		remainingWrites.Store(1 << 30)
+		disk := vfs.NewCrashableMem()
+		s := openTestStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			allocates := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpReuseForWrite
+			if allocates && remainingWrites.Add(-1) < 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		remainingWrites.Store(writeCount)
+		confirmedCounts := make(chan uint64)
+		go func() {
+			var confirmedCount uint64
+			for isLast := false; !isLast; {
+				isLast = remainingWrites.Load() > writeCount
+				if s.Update(t.Context(), putTestBlob) == nil {
+					confirmedCount++
+				}
+			}
+			confirmedCounts <- confirmedCount
+		}()
+		for s.space.fs.blockedCount.Load() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		if err := s.Update(t.Context(), putTestBlob); !errors.Is(err, ErrDiskFull) {
+			t.Errorf("Update on a full disk returned %v, expected ErrDiskFull", err)
+		}
+		remainingWrites.Store(1 << 30)
+		expected := <-confirmedCounts
+		recovered := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		if actual := readRows(t, recovered)[0]; actual != expected {
+			t.Fatalf("full after %d writes: the store has %d transactions, expected %d", writeCount, actual, expected)
+		}
+		requireNoError(t, recovered.Verify(t.Context()))
+	}
+}

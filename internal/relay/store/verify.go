@@ -1,0 +1,29 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+)
+
+// Verify reads every row, which checks the checksum of every block, and checks
+// that blobs and their reference counts correspond.
+func (s *Store) Verify(ctx context.Context) error {
+	return s.View(ctx, func(reader Reader) error {
+		var blobCount, referencedCount int
+		err := reader.Scan(nil, nil, func(key, _ []byte) (more bool, err error) {
+			switch Table(key[0]) {
+			case tableBlobs:
+				blobCount++
+			case tableBlobReferences:
+				referencedCount++
+				_, err = reader.GetBlob(BlobID(NewKeyDecoder(key).ReadUint64()))
+			}
+			return ctx.Err() == nil, err
+		})
+		if err == nil && ctx.Err() == nil && blobCount != referencedCount {
+			return fmt.Errorf("the store has %d blobs and %d reference counts", blobCount, referencedCount)
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+}
