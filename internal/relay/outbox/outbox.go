@@ -161,6 +161,9 @@ func (s *Service) update(ctx context.Context, announcement identifier, content *
 			tx.Set(announcement.buildKey(tableContents), encodeContent(*content))
 		}
 		if recipients != nil {
+			if err := tx.CheckSpace(); err != nil {
+				return err
+			}
 			for chunkIndex, chunk := range recipients.Chunks {
 				tx.Set(announcement.buildChunkKey(tableChunks, chunkIndex), encodeChunk(chunk))
 			}
