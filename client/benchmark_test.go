@@ -1,14 +1,26 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/parallel"
+	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/vcard"
+	"example.org/vostok/relay/relaytest"
 )
 
 func listBenchmarkUsers(b *testing.B, count int) []certtest.User {
@@ -50,17 +62,116 @@ func BenchmarkApplyUpdates(b *testing.B) {
 	}
 }
 
-// BenchmarkLargeProfile measures Open, one call and Close on a profile with
-// 5,000 contacts and 100,000 messages.
-func BenchmarkLargeProfile(b *testing.B) {
-	users := listBenchmarkUsers(b, 5000)
-	directory := b.TempDir()
-	d := seedOfflineDevice(b, directory, users...)
-	requireNoError(b, d.store.Update(b.Context(), func(tx *store.Tx) error {
+// commandRunner runs the vostok binary on a profile with 5,000 contacts. Its relay
+// is in this process, so the CPU time of a command is the client's alone.
+type commandRunner struct {
+	*offlineDevice
+	b          *testing.B
+	relays     *relaytest.Network
+	users      []certtest.User
+	executable string
+	directory  string
+	version    uint32
+}
+
+func newCommandRunner(b *testing.B) *commandRunner {
+	r := &commandRunner{
+		b: b, relays: relaytest.Start(b, 2, relaytest.Options{}), users: listBenchmarkUsers(b, 5000),
+		executable: filepath.Join(b.TempDir(), "vostok"), directory: b.TempDir(), version: certtest.InitialVersion,
+	}
+	if output, err := exec.Command("go", "build", "-o", r.executable, "example.org/vostok/cmd/vostok").CombinedOutput(); err != nil {
+		b.Fatalf("go build: %v: %s", err, output)
+	}
+	r.offlineDevice = seedOfflineDevice(b, r.directory, r.users...)
+	b.Cleanup(func() { requireNoError(b, r.Close()) })
+	r.runCommand("sync")
+	return r
+}
+
+func (r *commandRunner) newCommand(arguments ...string) *exec.Cmd {
+	return exec.CommandContext(r.b.Context(), r.executable, append(arguments, "--profile", r.directory, "--network", r.relays.NetworkFile())...)
+}
+
+// runCommand returns the standard output and the CPU time.
+func (r *commandRunner) runCommand(arguments ...string) ([]byte, time.Duration) {
+	command := r.newCommand(arguments...)
+	output, err := command.Output()
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
+		r.b.Fatalf("vostok %v: %s", arguments, exit.Stderr)
+	}
+	requireNoError(r.b, err)
+	return output, command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+}
+
+// buildUpdates returns count updates, each with a greater version than the last.
+func (r *commandRunner) buildUpdates(count int) [][]byte {
+	updates := make([][]byte, count)
+	parallel.ForEach(count, func(index int) {
+		updates[index] = r.buildUpdate(r.users[index*7%len(r.users)].Certify(r.b, r.version+1+uint32(index), "user@new.test"))
+	})
+	r.version += uint32(count)
+	return updates
+}
+
+func (r *commandRunner) dialMailbox() *fetch.Session {
+	session, err := fetch.Dial(r.b.Context(), r.relays.Network(), r.user.Address, offlineDevicePassword)
+	requireNoError(r.b, err)
+	r.b.Cleanup(session.Close)
+	return session
+}
+
+// BenchmarkReturningDevice measures vostok sync with 10,000 updates waiting.
+func BenchmarkReturningDevice(b *testing.B) {
+	const updateCount = 10_000
+	r := newCommandRunner(b)
+	session := r.dialMailbox()
+	var cpuTime time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		for _, update := range r.buildUpdates(updateCount) {
+			requireNoError(b, session.Append(b.Context(), update))
+		}
+		b.StartTimer()
+		output, commandTime := r.runCommand("sync", "--json")
+		if cpuTime += commandTime; !bytes.Contains(output, fmt.Appendf(nil, `"updated_contacts":%d`, updateCount)) {
+			b.Fatalf("sync printed %s", output)
+		}
+	}
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N*updateCount), "cpu-µs/update")
+}
+
+// BenchmarkOnlineDevice measures the whole CPU time of vostok run per update, when
+// each update arrives alone.
+func BenchmarkOnlineDevice(b *testing.B) {
+	r := newCommandRunner(b)
+	session, updates := r.dialMailbox(), r.buildUpdates(b.N)
+	command := r.newCommand("run", "--json")
+	output, err := command.StdoutPipe()
+	requireNoError(b, errors.Join(err, command.Start()))
+	events := bufio.NewScanner(output)
+	events.Scan() // The mailbox is online.
+	b.ResetTimer()
+	for _, update := range updates {
+		requireNoError(b, session.Append(b.Context(), update))
+		if !events.Scan() || !strings.Contains(events.Text(), "user@new.test") {
+			b.Fatalf("run printed %q", events.Text())
+		}
+		time.Sleep(3 * time.Millisecond) // Lets the device finish and return to IDLE.
+	}
+	requireNoError(b, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
+	cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-µs/update")
+}
+
+// BenchmarkCommands measures each command, from process start to exit, on a
+// profile with 5,000 contacts and 100,000 messages.
+func BenchmarkCommands(b *testing.B) {
+	r := newCommandRunner(b)
+	requireNoError(b, r.store.Update(b.Context(), func(tx *store.Tx) error {
 		for index := range 100_000 {
-			user := users[index%len(users)]
+			user := r.users[index%len(r.users)]
 			_, _, err := tx.InsertMessage(store.Message{
-				Contact: user.Identity.Fingerprint(), MessageID: fmt.Sprintf("%026d@localhost", index), State: store.MessageReceived,
+				Contact: user.Identity.Fingerprint(), MessageID: pgpmime.NewMessageID(), State: store.MessageReceived,
 				From: user.Address, SentAt: time.Now(), StoredAt: time.Now(), Text: fmt.Sprintf("%080d", index),
 			})
 			if err != nil {
@@ -69,25 +180,19 @@ func BenchmarkLargeProfile(b *testing.B) {
 		}
 		return nil
 	}))
-	requireNoError(b, d.Close())
+	_, err := r.CreateGroup("Hiking", r.users[1].Identity.Fingerprint())
+	cardPath := filepath.Join(b.TempDir(), "card.vcf")
+	requireNoError(b, errors.Join(err, os.WriteFile(cardPath, vcard.Format(vcard.Card{Certificate: r.users[2].Certificate}), 0o600)))
 
-	fingerprint := users[0].Identity.Fingerprint()
-	for name, call := range map[string]func(*Client) (any, error){
-		"ListContacts": func(c *Client) (any, error) { return c.ListContacts() },
-		"FindContact":  func(c *Client) (any, error) { return c.FindContact("user4999") },
-		"QueueDraft": func(c *Client) (any, error) {
-			return c.QueueDraft(b.Context(), Draft{Contact: users[1].Identity.Fingerprint(), Text: "text"})
-		},
-		"ListAllMessages": func(c *Client) (any, error) { return c.ListMessages(MessageQuery{IncomingOnly: true}) },
-		"ListOneChat":     func(c *Client) (any, error) { return c.ListMessages(MessageQuery{Contact: fingerprint}) },
+	for _, line := range []string{
+		"inbox --json", "inbox", "inbox --limit 50", "history user7", "contact list --json", "contact list", "contact export",
+		"contact import CARD", "contact block user9", "send user4999 text", "group send Hiking text", "group list",
+		"sync", "status", "device list", "device export LINK", "move relay2.test", "status",
 	} {
-		b.Run(name, func(b *testing.B) {
+		arguments := strings.Fields(strings.NewReplacer("CARD", cardPath, "LINK", filepath.Join(b.TempDir(), "link")).Replace(line))
+		b.Run(line, func(b *testing.B) {
 			for b.Loop() {
-				c, err := Open(directory, Options{})
-				requireNoError(b, err)
-				_, err = call(c)
-				requireNoError(b, err)
-				requireNoError(b, c.Close())
+				r.runCommand(arguments...)
 			}
 		})
 	}

@@ -265,3 +265,22 @@ func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
 	relays.Stop(1)
 	requireNoError(t, bob.Sync(t.Context()))
 }
+
+func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
+	for name, corrupt := range map[string]func(*store.Cursor){
+		"other UIDVALIDITY": func(cursor *store.Cursor) { cursor.UIDValidity++ },
+		"old disk":          func(*store.Cursor) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relays, alice, bob := startChat(t, 2)
+			alice.sendText(bob, "1", MessageStateSubmitted)
+			relays.WaitUntilSettled()
+			login := bob.getFirstLogin()
+			cursor := store.Cursor(relays.GetLastCursor(login))
+			cursor.UID += 10
+			corrupt(&cursor)
+			requireNoError(t, bob.store.Update(t.Context(), func(tx *store.Tx) error { return tx.SetStoredCursor(login.Address, cursor) }))
+			bob.syncAndExpectInbox("1")
+		})
+	}
+}

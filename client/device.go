@@ -118,7 +118,7 @@ func ImportDevice(ctx context.Context, directory string, linkFile io.Reader, dev
 	c.store, err = store.Import(ctx, directory, linkFile, func(tx *store.Tx) error {
 		reservedID, found, err := tx.GetState(linkStateName)
 		if err != nil || !found || reservedID.Format != linkStateFormat {
-			return cmp.Or(err, errors.New("it is not a link file of this version of Vostok"))
+			return cmp.Or(err, store.ErrNotExport)
 		}
 		if err := errors.Join(tx.DeleteState(linkStateName), c.loadProfile(tx)); err != nil {
 			return err

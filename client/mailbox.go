@@ -35,9 +35,37 @@ const closingTimeout = 30 * 24 * time.Hour
 // be gone for good.
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 
+// openMailbox connects to a mailbox. If its UIDVALIDITY has changed, or if the
+// relay has come back with an old disk and would assign UIDs that the cursor has
+// passed, the mailbox is read from the start. The deduplication keys drop what is
+// stored already.
+func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*fetch.Session, error) {
+	// The cursor is read first, because another process may advance it later.
+	cursor, err := readProfile(c, func(tx *store.Tx) (store.Cursor, error) {
+		progress, _, err := tx.GetMailboxProgress(mailbox.Address)
+		return progress.Stored, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	session, err := fetch.Dial(ctx, c.network, mailbox.Address, mailbox.Password)
+	if err != nil || cursor == (store.Cursor{}) {
+		return session, err
+	}
+	if cursor.UIDValidity == session.UIDValidity() && (session.UIDNext() == 0 || cursor.UID < session.UIDNext()) {
+		return session, nil
+	}
+	// The relay may have lost the links of the devices as well.
+	if err := c.store.Update(ctx, func(tx *store.Tx) error { return tx.ResetMailboxProgress(mailbox.Address) }); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
 // syncMailbox stores the new mail of mailbox and acknowledges it.
 func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox) error {
-	session, err := fetch.Dial(ctx, c.network, mailbox.Address, mailbox.Password)
+	session, err := c.openMailbox(ctx, mailbox)
 	if err == nil {
 		_, err = c.fetchNewMail(ctx, session, mailbox)
 		session.Close()
@@ -126,7 +154,7 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 // followSession follows mailbox on one connection until that fails. It calls
 // onFetched with the number of bytes of each completed fetch.
 func (c *Client) followSession(ctx context.Context, mailbox store.Mailbox, onFetched func(size int64)) error {
-	session, err := fetch.Dial(ctx, c.network, mailbox.Address, mailbox.Password)
+	session, err := c.openMailbox(ctx, mailbox)
 	if err != nil {
 		return err
 	}
@@ -161,9 +189,8 @@ func (c *Client) fetchNewMail(ctx context.Context, session *fetch.Session, mailb
 	return size, err
 }
 
-// getLastStoredUID returns the cursor of a mailbox. After a change of
-// UIDVALIDITY the mailbox is read again from the start, and the deduplication
-// keys drop what is stored already.
+// getLastStoredUID returns the cursor of a mailbox, or 0 if that belongs to
+// another UIDVALIDITY.
 func getLastStoredUID(tx *store.Tx, owner Address, uidValidity uint32) (uint32, error) {
 	progress, _, err := tx.GetMailboxProgress(owner)
 	if err != nil || progress.Stored.UIDValidity != uidValidity {

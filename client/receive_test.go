@@ -23,6 +23,8 @@ import (
 	"example.org/vostok/internal/vcard"
 )
 
+const offlineDevicePassword = "a generated password of the owner"
+
 // offlineDevice is a Client without relays, to which tests hand mail directly.
 type offlineDevice struct {
 	*Client
@@ -41,10 +43,10 @@ func requireNoError(t certtest.Failer, err error) {
 
 func seedOfflineDevice(t certtest.Failer, directory string, contacts ...certtest.User) *offlineDevice {
 	t.Helper()
-	d := &offlineDevice{t: t, user: certtest.NewUser(t, "owner@relay.test")}
+	d := &offlineDevice{t: t, user: certtest.NewUser(t, "owner@relay1.test")}
 	profile := SeedProfile{
 		Identity:    d.user.Identity,
-		Credentials: []api.Credentials{{Address: d.user.Address, Password: "password"}},
+		Credentials: []api.Credentials{{Address: d.user.Address, Password: offlineDevicePassword}},
 		Version:     certtest.InitialVersion,
 	}
 	for _, contact := range contacts {

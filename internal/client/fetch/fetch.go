@@ -63,6 +63,7 @@ type Session struct {
 	client      *imapclient.Client
 	connection  *watchedConnection
 	uidValidity uint32
+	uidNext     uint32
 	// newMail holds a value if the server announced mail since the last Fetch
 	// began.
 	newMail chan struct{}
@@ -96,7 +97,7 @@ func newSession(ctx context.Context, connection net.Conn, owner address.Address,
 		if err != nil {
 			return fmt.Errorf("IMAP select: %w", err)
 		}
-		s.uidValidity = selected.UIDValidity
+		s.uidValidity, s.uidNext = selected.UIDValidity, uint32(selected.UIDNext)
 		return nil
 	})
 	if err != nil {
@@ -118,6 +119,10 @@ func (s *Session) handleMailboxData(data *imapclient.UnilateralDataMailbox) {
 // UIDValidity identifies the UID sequence of the mailbox. UIDs that were seen
 // under another value mean nothing in this session.
 func (s *Session) UIDValidity() uint32 { return s.uidValidity }
+
+// UIDNext is greater than every UID that the mailbox had assigned when the session
+// began. It is 0 if the server did not say.
+func (s *Session) UIDNext() uint32 { return s.uidNext }
 
 // Close drops the connection.
 func (s *Session) Close() {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -148,4 +149,10 @@ func (tx *Tx) DeleteClosingMailbox(owner address.Address) error {
 func (tx *Tx) ResetAcknowledgements() error {
 	_, err := tx.execute("UPDATE mailboxes SET acknowledged_uid_validity = 0, acknowledged_uid = 0, acknowledged_at = 0")
 	return err
+}
+
+// ResetMailboxProgress returns the mailbox of owner to its state before the first
+// fetch.
+func (tx *Tx) ResetMailboxProgress(owner address.Address) error {
+	return errors.Join(tx.SetStoredCursor(owner, Cursor{}), tx.SetAcknowledgedCursor(owner, Cursor{}, time.Time{}), tx.SetDeviceLinks(owner, nil))
 }

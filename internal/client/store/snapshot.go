@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,12 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 )
+
+// databaseHeader starts every SQLite file.
+const databaseHeader = "SQLite format 3\x00"
+
+// ErrNotExport means that the input of Import is not the output of Export.
+var ErrNotExport = errors.New("it is not a Vostok link file")
 
 // Export writes a consistent copy of the profile to a private file at path,
 // after edit has changed the copy. The file appears complete or not at all.
@@ -52,6 +59,12 @@ func Import(ctx context.Context, directory string, source io.Reader, edit func(*
 	if err := CheckNoProfile(directory); err != nil {
 		return nil, err
 	}
+	input := bufio.NewReader(source)
+	if header, err := input.Peek(len(databaseHeader)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if string(header) != databaseHeader {
+		return nil, ErrNotExport
+	}
 	if err := createPrivateDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create profile: %w", err)
 	}
@@ -61,7 +74,7 @@ func Import(ctx context.Context, directory string, source io.Reader, edit func(*
 		return nil, err
 	}
 	fill := func(target *os.File) error {
-		_, err := io.Copy(target, source)
+		_, err := io.Copy(target, input)
 		return err
 	}
 	err := installCopy(ctx, path, fill, func(tx *Tx) error {
