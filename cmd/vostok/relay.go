@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/sim/machine"
 	"example.org/vostok/relay"
 )
 
@@ -61,6 +62,11 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			options := relay.Options{Logger: slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))}
 			if options.Network, err = c.loadNetwork(); err != nil {
 				return err
+			}
+			if simulated, err := machine.Attach(command.Context(), options.Network.Clock(), nil); err != nil {
+				return err
+			} else if simulated != nil {
+				options.FS = simulated.NewFS()
 			}
 			server, err := relay.Start(command.Context(), config, options)
 			if err != nil {

@@ -201,13 +201,15 @@ func (c *crashTest) superviseRelays() (stop func()) {
 	stopped := make(chan struct{})
 	var supervisors sync.WaitGroup
 	for _, domain := range c.domains {
+		node := c.relays.ListNodes(domain)[0]
+		requireNoError(c.t, node.Kill())
 		// An error means that the start itself reached the crash point.
-		_ = c.relays.Restart(c.t.Context(), domain, c.environment...)
+		_ = node.Start(c.t.Context(), c.environment...)
 		supervisors.Go(func() {
 			select {
 			case <-stopped:
-			case <-c.relays.WatchExit(domain):
-				if err := c.relays.Restart(c.t.Context(), domain); err != nil {
+			case <-node.Exited():
+				if err := errors.Join(node.Kill(), node.Start(c.t.Context())); err != nil {
 					c.t.Error(err)
 				}
 			}
@@ -221,8 +223,8 @@ func (c *crashTest) superviseRelays() (stop func()) {
 
 func (c *crashTest) disarmRelays() {
 	for _, domain := range c.domains {
-		if c.isRelayPoint() {
-			requireNoError(c.t, c.relays.Restart(c.t.Context(), domain))
+		if node := c.relays.ListNodes(domain)[0]; c.isRelayPoint() {
+			requireNoError(c.t, errors.Join(node.Kill(), node.Start(c.t.Context())))
 		}
 	}
 }
@@ -234,7 +236,7 @@ func (c *crashTest) waitUntilSettled() error {
 }
 
 func (c *crashTest) readLog(domain string) string {
-	log, err := os.ReadFile(filepath.Join(c.relays.GetRelayDirectory(domain), localnet.LogFileName))
+	log, err := os.ReadFile(filepath.Join(c.relays.ListNodes(domain)[0].Directory(), localnet.LogFileName))
 	if err != nil {
 		c.t.Error(err)
 	}

@@ -1,19 +1,127 @@
 package check
 
-import "example.org/vostok/internal/sim/history"
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+// The keys of Summary.SecondSets: the cases in which reach wins over the budget.
+const (
+	// CauseOutboxCutOff: a request to the outbox relay failed during a fault,
+	// and faults or an offline device kept the cancellation from it until the release.
+	CauseOutboxCutOff = "outbox_relay_cut_off"
+	// CauseOutboxLostData: the outbox relay lost its disk or was removed.
+	CauseOutboxLostData = "outbox_relay_lost_data"
+	// CauseMissedRelease: a fault kept a saved change from every relay until the release.
+	CauseMissedRelease = "change_missed_release"
+	// CauseNoSharedRelay: two devices opened announcements, and faults or an
+	// offline device kept them from learning of each other until the release.
+	CauseNoSharedRelay = "devices_shared_no_relay"
+)
+
+// recoveryTime is how long a device must be online and untouched by faults
+// before the checker expects it to have reached a relay.
+const recoveryTime = 3 * time.Minute
+
+// explainSecondSets finds the announcements of a local mover that another one
+// had to replace.
+func (c *Checker) explainSecondSets(owner *user) {
+	sets := slices.DeleteFunc(slices.Collect(maps.Values(owner.mover.announcements)), func(set *announcement) bool {
+		return !set.isSent() || set.isRedirection
+	})
+	slices.SortFunc(sets, func(a, b *announcement) int { return cmp.Compare(a.offered, b.offered) })
+	for index := 1; index < len(sets) && len(c.faults) > 0; index++ {
+		if cause := c.findSecondSetCause(owner, sets[index-1], sets[index]); cause != "" {
+			owner.mover.secondSetCauses = append(owner.mover.secondSetCauses, cause)
+		}
+	}
+}
+
+func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) string {
+	release := cmp.Or(first.releaseDue, first.offered+c.options.Hold)
+	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
+		return candidate.Flags&history.Outage == 0 || candidate.Mailbox != first.relay && !candidate.touchesUser(owner.index)
+	})
+	if slices.ContainsFunc(faults, func(loss fault) bool {
+		return loss.Flags&history.LosesData != 0 && loss.getInterval().overlaps(interval{first.offered, second.offered})
+	}) {
+		return CauseOutboxLostData
+	}
+	isDuringFault := func(at time.Duration) bool {
+		return slices.ContainsFunc(faults, func(candidate fault) bool { return candidate.getInterval().overlaps(interval{at - recoveryTime, at}) })
+	}
+	replacer := owner.findDevice(second.device)
+	if slices.ContainsFunc(first.failures, func(at time.Duration) bool { return at <= second.offered && isDuringFault(at) }) &&
+		!canReachRelay(replacer, faults, interval{second.offered, release}) {
+		return CauseOutboxCutOff
+	}
+	for _, save := range slices.Concat(owner.mover.saves, owner.mover.listUnconfirmedRequests()) {
+		pending := interval{save.At, release}
+		if save.Version > first.version && save.At <= release && release <= second.offered &&
+			hasFaultDuring(faults, pending) && !canReachRelay(owner.findDevice(save.Device), faults, pending) {
+			return CauseMissedRelease
+		}
+	}
+	if rivalry := (interval{first.offered, release}); first.device != second.device && hasFaultDuring(faults, rivalry) &&
+		!canReachRelay(replacer, faults, interval{second.offered, release}) && second.offered <= release {
+		return CauseNoSharedRelay
+	}
+	return ""
+}
+
+func hasFaultDuring(faults []fault, period interval) bool {
+	return slices.ContainsFunc(faults, func(candidate fault) bool { return candidate.getInterval().overlaps(period) })
+}
+
+// canReachRelay reports whether a device had recoveryTime within period in
+// which it was online and none of the faults was in force.
+func canReachRelay(current *device, faults []fault, period interval) bool {
+	if current == nil {
+		return false
+	}
+	starts := []time.Duration{period.start}
+	for _, candidate := range faults {
+		starts = append(starts, candidate.At+1)
+	}
+	for _, online := range current.online {
+		starts = append(starts, online.start)
+	}
+	return slices.ContainsFunc(starts, func(start time.Duration) bool {
+		quiet := interval{start, start + recoveryTime}
+		return period.start <= quiet.start && quiet.end <= period.end &&
+			current.isOnlineThroughout(quiet.start, quiet.end) && !hasFaultDuring(faults, quiet)
+	})
+}
+
+// countSecondSets records that a mover sent setCount sets, and reports whether
+// their bursts and the explained second sets allow that many.
+func (c *Checker) countSecondSets(sender *mover, setCount int) (isAllowed bool) {
+	extraCount := setCount - sender.burstCount
+	for ; sender.countedSecondSets < min(extraCount, len(sender.secondSetCauses)); sender.countedSecondSets++ {
+		c.summary.SecondSets[sender.secondSetCauses[sender.countedSecondSets]]++
+	}
+	return extraCount <= len(sender.secondSetCauses)
+}
 
 // checkUploadBudget counts the chunks that the devices of a local mover
 // uploaded and did not cancel.
 func (c *Checker) checkUploadBudget(owner *user) {
 	chunkCount, setCount := 0, 0
 	for _, uploaded := range owner.mover.announcements {
-		if uploaded.isSent() {
+		if uploaded.isRedirection {
+			c.summary.Counters[CounterRedirections]++
+		} else if uploaded.isSent() && uploaded.chunkCount > 0 {
 			chunkCount += int(uploaded.chunkCount)
 			setCount++
 		}
 	}
 	eligibleCount := len(c.plan.ListEligible(owner.index))
-	limit := owner.mover.burstCount * ((eligibleCount + contactsPerChunk - 1) / contactsPerChunk)
+	c.countSecondSets(owner.mover, setCount)
+	limit := (owner.mover.burstCount + owner.mover.countedSecondSets) * ((eligibleCount + contactsPerChunk - 1) / contactsPerChunk)
 	c.summary.Counters[CounterChunks] += int64(chunkCount)
 	c.summary.Promises.Budget.Checked += int64(owner.mover.burstCount)
 	if chunkCount > limit {
@@ -25,9 +133,12 @@ func (c *Checker) checkUploadBudget(owner *user) {
 // checkReceivedBudget counts the deliveries to one contact. It catches a second
 // set even if no device saw its upload succeed.
 func (c *Checker) checkReceivedBudget(recipient *user, sender *mover, updates []update) {
-	setCount, decryptedCount := 0, 0
+	setCount, versionCount, decryptedCount := 0, 0, 0
 	isDecrypted := false
 	for index, current := range updates {
+		if index == 0 || current.version != updates[index-1].version {
+			versionCount++
+		}
 		if index == 0 || current.payload != updates[index-1].payload {
 			setCount++
 			isDecrypted = false
@@ -41,8 +152,16 @@ func (c *Checker) checkReceivedBudget(recipient *user, sender *mover, updates []
 	}
 	c.summary.ContactDeliveries += int64(min(setCount, sender.burstCount))
 	c.summary.Counters[CounterDecryptedDeliveries] += int64(min(decryptedCount, sender.burstCount))
-	if setCount > sender.burstCount {
+	if setCount > sender.burstCount && len(c.plan.ListChangeTimes(recipient.index)) > 0 {
+		// A redirection to a contact who moved repeats a version in a new payload.
+		setCount = versionCount
+	}
+	switch index := updates[0].mover; {
+	case c.countSecondSets(sender, setCount):
+	case !c.plan.IsLocal(index) && len(c.outages) > 0:
+		c.summary.Counters[CounterSecondUpdatesBetweenHosts]++
+	default:
 		c.summary.Promises.Budget.addViolation("contact %d got %d different updates from mover %d for %d bursts",
-			recipient.index, setCount, updates[0].mover, sender.burstCount)
+			recipient.index, setCount, index, sender.burstCount)
 	}
 }

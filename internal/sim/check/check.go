@@ -44,6 +44,17 @@ type Plan interface {
 	// IsReachable is false for a user who ends the run with no mailbox on a
 	// running relay. Nothing is owed to such a user.
 	IsReachable(user uint32) bool
+	// ListRelays returns the domains of all addresses that user has in the run.
+	ListRelays(user uint32) []string
+	// ListActivity returns the initial addresses of the contacts of mover.
+	ListActivity(mover uint32) []Activity
+}
+
+// Activity says how long before the run a user last saw the contact at an address.
+type Activity struct {
+	Address string
+	Contact uint32
+	Age     time.Duration
 }
 
 // Options hold the timers of the run. Zero values select the product's defaults.
@@ -63,8 +74,10 @@ type Checker struct {
 	options Options
 	summary *Summary
 	users   map[uint32]*user
-	faults  map[uint64]*interval
-	outages []interval // the union of faults, in order; set by Finish
+	faults  []fault
+	// Set by Finish.
+	outages []interval // the union of the faults that delay work, in order
+	losses  []fault
 }
 
 // New returns a checker with no events.
@@ -74,7 +87,7 @@ func New(plan Plan, options Options) *Checker {
 	options.ReachDeadline = cmp.Or(options.ReachDeadline, defaultReachDeadline)
 	return &Checker{
 		plan: plan, options: options, summary: NewSummary(),
-		users: map[uint32]*user{}, faults: map[uint64]*interval{},
+		users: map[uint32]*user{},
 	}
 }
 
@@ -91,11 +104,11 @@ func SummarizeHost(directory string, plan Plan, options Options) (*Summary, erro
 // their order; all others may arrive in any order.
 func (c *Checker) Add(event history.Event) {
 	switch event.Kind {
-	case history.FaultStarted, history.FaultEnded:
+	case history.FaultFired:
 		c.addFault(event)
-	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost:
+	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost, history.DeviceRestored:
 		c.getDevice(event).addPresence(event)
-	case history.ChangeRequested, history.ChangeSaved,
+	case history.ChangeRequested, history.ChangeSaved, history.RecipientListed, history.AnnouncementOffered, history.AnnouncementFailed,
 		history.AnnouncementUploaded, history.AnnouncementReleased, history.AnnouncementCancelled:
 		c.getUser(event.User).getMover().add(event)
 	case history.AccountAudited:
@@ -115,13 +128,14 @@ func (c *Checker) Add(event history.Event) {
 // Finish judges the events and returns the host's summary. The checker must not
 // be used afterwards.
 func (c *Checker) Finish() *Summary {
-	c.mergeFaults()
+	c.indexFaults()
 	indexes := slices.Sorted(maps.Keys(c.users))
 	for _, index := range indexes {
 		current := c.users[index]
 		current.sortUpdates()
 		if current.mover != nil {
 			c.resolveChanges(current)
+			c.explainSecondSets(current)
 		}
 	}
 	for _, index := range indexes {
@@ -129,6 +143,7 @@ func (c *Checker) Finish() *Summary {
 		if current.mover != nil {
 			c.checkOutgoingReach(current)
 			c.checkUploadBudget(current)
+			c.checkShuffle(current)
 		}
 		for updates := range current.groupUpdates() {
 			c.checkIncomingUpdates(current, updates)

@@ -53,8 +53,7 @@ func TestCorrectHistoriesPass(t *testing.T) {
 		},
 		"outage explains the delay": func(f *fixture) {
 			f.find(history.UpdateFetched, offlineUser).Reference = 80 * time.Minute
-			f.add(history.Event{Kind: history.FaultStarted, At: 10 * time.Minute, Message: 1, Text: "kill"},
-				history.Event{Kind: history.FaultEnded, At: time.Hour, Message: 1})
+			f.add(makeRelayFault(blockedUser, 10*time.Minute, time.Hour, 0))
 		},
 		"contact has no mailbox left": func(f *fixture) {
 			f.removeLast(history.UpdateFetched, offlineUser)
@@ -87,8 +86,7 @@ func TestReachViolationsAreCaught(t *testing.T) {
 		},
 		"fault after the deadline excuses nothing": func(f *fixture) {
 			f.find(history.UpdateFetched, offlineUser).Reference = 80 * time.Minute
-			f.add(history.Event{Kind: history.FaultStarted, At: 50 * time.Minute, Message: 1, Text: "kill"},
-				history.Event{Kind: history.FaultEnded, At: 70 * time.Minute, Message: 1})
+			f.add(makeRelayFault(blockedUser, 50*time.Minute, 70*time.Minute, 0))
 		},
 	})
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,7 +49,22 @@ func (p testPlan) IsEligible(_, contact uint32) bool {
 }
 func (p testPlan) HasContact(_, _ uint32) bool  { return true }
 func (p testPlan) IsReachable(user uint32) bool { return !slices.Contains(p.unreachable, user) }
-func (p testPlan) ListChangeTimes(uint32) []time.Duration {
+
+// ListRelays gives each user a relay of their own.
+func (p testPlan) ListRelays(user uint32) []string { return []string{fmt.Sprint("relay", user)} }
+
+// ListActivity makes the contact with the lowest index the freshest.
+func (p testPlan) ListActivity(uint32) (activity []Activity) {
+	for _, contact := range p.eligible {
+		activity = append(activity, Activity{Address: fmt.Sprint(contact), Contact: contact, Age: time.Duration(contact)})
+	}
+	return activity
+}
+
+func (p testPlan) ListChangeTimes(user uint32) []time.Duration {
+	if user != moverUser {
+		return nil
+	}
 	return []time.Duration{firstChangeTime, lastChangeTime}
 }
 
@@ -122,7 +138,7 @@ func (f *fixture) checkHost(t failer, hostIndex, hostCount uint32) (summary *Sum
 	plan.hostIndex, plan.hostCount = hostIndex, hostCount
 	checker := New(plan, Options{})
 	for _, event := range f.events {
-		if plan.IsLocal(event.User) || event.Kind == history.FaultStarted || event.Kind == history.FaultEnded {
+		if plan.IsLocal(event.User) || event.Kind == history.FaultFired {
 			checker.Add(event)
 		}
 	}

@@ -17,11 +17,22 @@ type mover struct {
 	changes    []change
 	finalList  uint64
 	burstCount int
+
+	// secondSetCauses has one entry for each further set that a fault explains.
+	secondSetCauses   []string
+	countedSecondSets int
 }
 
 type announcementKey struct{ id, relay uint64 }
 
 type announcement struct {
+	relay uint64
+	// offered is the time of the first event, which device recorded.
+	offered                 time.Duration
+	device                  uint32
+	failures                []time.Duration
+	recipients              []listedRecipient
+	isRedirection           bool
 	version, chunkCount     uint32
 	releaseDue              time.Duration // 0 if unknown
 	isReleased, isCancelled bool
@@ -49,14 +60,24 @@ func (m *mover) add(event history.Event) {
 	default:
 		key := announcementKey{event.Message, event.Mailbox}
 		if m.announcements[key] == nil {
-			m.announcements[key] = &announcement{}
+			m.announcements[key] = &announcement{relay: event.Mailbox, offered: forever}
 		}
 		m.announcements[key].add(event)
 	}
 }
 
 func (a *announcement) add(event history.Event) {
+	if event.At < a.offered && event.Kind != history.AnnouncementFailed {
+		a.offered, a.device = event.At, event.Device
+	}
 	switch event.Kind {
+	case history.AnnouncementOffered:
+		a.isRedirection = event.Flags&history.Redirection != 0
+		a.recipients = nil // A repeated upload lists them again.
+	case history.RecipientListed:
+		a.recipients = append(a.recipients, listedRecipient{event.List, event.Count})
+	case history.AnnouncementFailed:
+		a.failures = append(a.failures, event.At)
 	case history.AnnouncementCancelled:
 		a.isCancelled = true
 	case history.AnnouncementReleased:
@@ -72,8 +93,20 @@ func (a *announcement) add(event history.Event) {
 	}
 }
 
-// isSent reports whether the relay released the announcement or is going to.
-func (a *announcement) isSent() bool { return a.isReleased || !a.isCancelled }
+// isSent reports whether the relay released the announcement, or may do so.
+func (a *announcement) isSent() bool { return a.isReleased || !a.isCancelled && a.offered != forever }
+
+// listUnconfirmedRequests returns the requests whose ChangeSaved event a crash
+// may have hidden, each with the least version that it can have saved.
+func (m *mover) listUnconfirmedRequests() (requests []history.Event) {
+	for _, request := range m.requests {
+		if !slices.ContainsFunc(m.saves, func(save history.Event) bool { return save.Device == request.Device && save.Version > request.Version }) {
+			request.Version++
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
 
 // resolveChanges derives the obligations of a local mover from their events.
 func (c *Checker) resolveChanges(owner *user) {
@@ -125,7 +158,7 @@ func (u *user) isLostWithDevice(save history.Event) bool {
 func (m *mover) findRelease(carried change, hold time.Duration) time.Duration {
 	release := forever
 	for _, candidate := range m.announcements {
-		if candidate.isSent() && candidate.version >= carried.version && candidate.releaseDue != 0 {
+		if candidate.isSent() && !candidate.isRedirection && candidate.version >= carried.version && candidate.releaseDue != 0 {
 			release = min(release, candidate.releaseDue)
 		}
 	}

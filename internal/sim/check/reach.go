@@ -1,8 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/sim/history"
 )
@@ -19,12 +21,16 @@ func (c *Checker) checkOutgoingReach(owner *user) {
 			c.summary.Counters[CounterUnreachableContacts]++
 			continue
 		}
-		c.summary.Promises.Reach.Checked++
-		if c.plan.IsLocal(contact) {
+		switch {
+		case c.plan.IsLocal(contact):
 			c.checkContactReached(owner.index, owner.mover, c.findUser(contact))
-		} else {
+		case c.isComparableAcrossHosts(owner.index, contact):
 			c.summary.UpdateLedger.expect(entry{owner.index, contact, owner.mover.finalList})
+		default:
+			c.summary.Counters[CounterUncheckedBetweenHosts]++
+			continue
 		}
+		c.summary.Promises.Reach.Checked++
 	}
 }
 
@@ -38,7 +44,7 @@ func (c *Checker) checkIncomingUpdates(recipient *user, updates []update) {
 	sender := c.findUser(index).mover
 	if !c.plan.IsLocal(index) {
 		sender = c.estimateMover(updates)
-		if c.plan.IsReachable(recipient.index) {
+		if c.plan.IsReachable(recipient.index) && c.isComparableAcrossHosts(index, recipient.index) {
 			c.summary.UpdateLedger.observe(entry{index, recipient.index, sender.finalList})
 			c.checkContactReached(index, sender, recipient)
 		}
@@ -48,31 +54,69 @@ func (c *Checker) checkIncomingUpdates(recipient *user, updates []update) {
 	c.checkReceivedBudget(recipient, sender, updates)
 }
 
+// reachCheck judges one mover and one contact.
+type reachCheck struct {
+	*Checker
+	owner, recipient *user
+	sender           *mover
+	// reachable is the time before which nothing is owed to the recipient.
+	reachable time.Duration
+	// problem is the first failure without an excuse, and excuse that of another.
+	problem, excuse string
+}
+
 // checkContactReached counts at most one violation for a mover and a contact.
 func (c *Checker) checkContactReached(index uint32, sender *mover, recipient *user) {
-	problem := c.checkMailbox(sender, recipient.findUpdates(index))
+	if len(sender.changes) == 0 {
+		return
+	}
+	r := reachCheck{Checker: c, owner: c.findUser(index), recipient: recipient, sender: sender, reachable: c.computeReachableTime(recipient.index)}
+	r.checkMailbox(recipient.findUpdates(index))
 	if c.plan.HasContact(recipient.index, index) {
 		for _, current := range recipient.devices {
-			if found := c.checkApplied(sender, current, current.contacts[index]); found != "" && problem == "" {
-				problem = fmt.Sprintf("device %d %s", current.index, found)
+			if !current.isLost {
+				r.checkApplied(current, cmp.Or(current.contacts[index], &storedContact{}))
 			}
 		}
 	}
-	if problem != "" {
-		c.summary.Promises.Reach.addViolation("mover %d, contact %d: %s", index, recipient.index, problem)
+	if r.problem != "" {
+		c.summary.Promises.Reach.addViolation("mover %d, contact %d: %s", index, recipient.index, r.problem)
+	} else if r.excuse != "" {
+		c.summary.Excused[r.excuse]++
 	}
 }
 
-// checkMailbox returns why updates do not deliver the changes of sender in
-// time, or an empty string.
-func (c *Checker) checkMailbox(sender *mover, updates []update) string {
+// addFailure reports whether the failure has an excuse.
+func (r *reachCheck) addFailure(current *device, owed change, due time.Duration, format string, arguments ...any) (isExcused bool) {
+	failed := failure{sender: r.owner, recipient: r.recipient, device: current, sent: owed.released, due: due}
+	for _, loss := range r.losses {
+		for _, uploaded := range r.sender.announcements {
+			if uploaded.relay == loss.Mailbox {
+				failed.senderLosses = append(failed.senderLosses, loss)
+			}
+		}
+	}
+	if excuse := r.findExcuse(failed); excuse != "" {
+		r.excuse = excuse
+		return true
+	}
+	r.problem = cmp.Or(r.problem, fmt.Sprintf(format, arguments...))
+	return false
+}
+
+func (r *reachCheck) getLastChange() change {
+	return slices.MaxFunc(r.sender.changes, func(a, b change) int { return cmp.Compare(a.version, b.version) })
+}
+
+func (r *reachCheck) checkMailbox(updates []update) {
 	if len(updates) == 0 {
-		return "no update is in the mailbox"
+		r.addFailure(nil, r.getLastChange(), forever, "no update is in the mailbox")
+		return
 	}
-	if newest := updates[len(updates)-1]; newest.list != sender.finalList {
-		return fmt.Sprintf("the newest update, version %d, does not carry the final list", newest.version)
+	if newest := updates[len(updates)-1]; newest.list != r.sender.finalList {
+		r.addFailure(nil, r.getLastChange(), forever, "the newest update, version %d, does not carry the final list", newest.version)
 	}
-	for _, owed := range sender.changes {
+	for _, owed := range r.sender.changes {
 		arrival := forever
 		for _, candidate := range updates {
 			if candidate.version >= owed.version {
@@ -80,49 +124,43 @@ func (c *Checker) checkMailbox(sender *mover, updates []update) string {
 			}
 		}
 		if arrival == forever {
-			return fmt.Sprintf("no update has version %d or greater", owed.version)
-		}
-		if deadline := c.computeDeadline(owed.saved); arrival > deadline {
-			return fmt.Sprintf("version %d arrived at %v, after the deadline %v", owed.version, arrival, deadline)
+			r.addFailure(nil, owed, forever, "no update has version %d or greater", owed.version)
+		} else if deadline := r.computeDeadline(max(owed.saved, r.reachable)); arrival > deadline {
+			r.addFailure(nil, owed, forever, "version %d arrived at %v, after the deadline %v", owed.version, arrival, deadline)
 		}
 	}
-	return ""
 }
 
-// checkApplied records the latencies of one device, and returns why it did not
-// apply the changes of sender in time, or an empty string.
-func (c *Checker) checkApplied(sender *mover, current *device, stored *storedContact) (problem string) {
-	if stored == nil {
-		stored = &storedContact{}
-	}
-	for _, owed := range sender.changes {
+// checkApplied judges one device, and records its latencies.
+func (r *reachCheck) checkApplied(current *device, stored *storedContact) {
+	for _, owed := range r.sender.changes {
 		applied := forever
 		if index := slices.IndexFunc(stored.applied, func(list signedList) bool { return list.version >= owed.version }); index >= 0 {
 			applied = stored.applied[index].at
 		} else if stored.audited.version >= owed.version {
-			// The audit applied it, or a crash hid the event: the time is unknown.
-			c.summary.Counters[CounterAppliedAtUnknownTime]++
+			// A crash hid the event, so the time is unknown.
+			r.summary.Counters[CounterAppliedAtUnknownTime]++
 			continue
 		}
-		if current.isOnlineThroughout(owed.saved, applied) {
-			c.summary.SaveToApplied.addInterval(owed.saved, applied)
-			if applied >= owed.released { // Otherwise a chat message carried the list first.
-				c.summary.ReleaseToApplied.addInterval(owed.released, applied)
-			}
-		}
+		isExcused := false
 		for _, period := range current.online {
-			if deadline := c.computeDeadline(max(owed.saved, period.start)); deadline <= period.end && applied > deadline {
-				problem = fmt.Sprintf("was online but had not applied version %d at the deadline %v", owed.version, deadline)
+			if deadline := r.computeDeadline(max(owed.saved, r.reachable, period.start)); deadline <= period.end && applied > deadline {
+				isExcused = r.addFailure(current, owed, deadline,
+					"device %d was online but had not applied version %d at the deadline %v", current.index, owed.version, deadline)
+			}
+		}
+		if !isExcused && current.isOnlineThroughout(owed.saved, applied) {
+			r.summary.SaveToApplied.addInterval(owed.saved, applied)
+			if applied >= owed.released { // Otherwise a chat message carried the list first.
+				r.summary.ReleaseToApplied.addInterval(owed.released, applied)
 			}
 		}
 	}
-	final := stored.getFinalList()
-	if final.digest == sender.finalList {
-		c.summary.Counters[CounterAppliedByDevices]++
-	} else if current.isAudited && !current.isLost && problem == "" {
-		problem = fmt.Sprintf("ended with version %d, which is not the final list", final.version)
+	if final := stored.getFinalList(); final.digest == r.sender.finalList {
+		r.summary.Counters[CounterAppliedByDevices]++
+	} else if current.isAudited {
+		r.addFailure(current, r.getLastChange(), forever, "device %d ended with version %d, which is not the final list", current.index, final.version)
 	}
-	return problem
 }
 
 // addUpdate judges the bytes of an update, and keeps it for the other checks.

@@ -47,6 +47,8 @@ func (c *Checker) checkStoredLists(owner *user) {
 			for index, next := range lists {
 				result.Checked++
 				switch {
+				case previous.at <= current.restoredAt && current.restoredAt <= next.at && current.restoredAt > 0 && next.version < previous.version:
+					// The disk went back, not the client.
 				case index > 0 && next.version < previous.version:
 					result.addViolation("user %d, device %d: the list of user %d went from version %d to %d",
 						owner.index, current.index, peer, previous.version, next.version)

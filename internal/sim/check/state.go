@@ -40,17 +40,19 @@ type user struct {
 	index    uint32
 	devices  []*device
 	updates  []update
-	audited  signedList        // the user's own newest list after the run
-	mover    *mover            // nil for a user who changed nothing
-	sentChat map[uint64]uint32 // message to recipient
+	audited  signedList // the user's own newest list after the run
+	mover    *mover     // nil for a user who changed nothing
+	sentChat map[uint64]sentChat
 }
 
 type device struct {
 	index             uint32
 	isAudited, isLost bool
-	online            []interval
-	contacts          map[uint32]*storedContact
-	chat              map[uint64]*storedChat
+	// restoredAt is when the profile was replaced, or 0.
+	restoredAt time.Duration
+	online     []interval
+	contacts   map[uint32]*storedContact
+	chat       map[uint64]*storedChat
 }
 
 // getUser returns the state of a user, which it creates if necessary.
@@ -141,12 +143,15 @@ func (u *user) groupUpdates() iter.Seq[[]update] {
 func (d *device) addPresence(event history.Event) {
 	isOnline := len(d.online) > 0 && d.online[len(d.online)-1].end == forever
 	switch {
+	case event.Kind == history.DeviceLost:
+		d.isLost = true
+	case event.Kind == history.DeviceRestored:
+		d.restoredAt = event.At
 	case event.Kind == history.DeviceOnline && !isOnline:
 		d.online = append(d.online, interval{event.At, forever})
-	case event.Kind != history.DeviceOnline && isOnline:
+	case event.Kind == history.DeviceOffline && isOnline:
 		d.online[len(d.online)-1].end = event.At
 	}
-	d.isLost = d.isLost || event.Kind == history.DeviceLost
 }
 
 // isOnlineThroughout reports whether the device ran from start until end.
@@ -154,44 +159,4 @@ func (d *device) isOnlineThroughout(start, end time.Duration) bool {
 	return slices.ContainsFunc(d.online, func(period interval) bool {
 		return period.start <= start && end <= period.end
 	})
-}
-
-func (c *Checker) addFault(event history.Event) {
-	fault := c.faults[event.Message]
-	if fault == nil {
-		fault = &interval{start: forever}
-		c.faults[event.Message] = fault
-	}
-	if event.Kind == history.FaultStarted {
-		c.summary.FaultsFired[event.Text]++
-	}
-	// A fault that is never undone extends no deadline beyond its start.
-	fault.start, fault.end = min(fault.start, event.At), max(fault.end, event.At)
-}
-
-func (c *Checker) mergeFaults() {
-	var faults []interval
-	for _, fault := range c.faults {
-		faults = append(faults, *fault)
-	}
-	slices.SortFunc(faults, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
-	for _, fault := range faults {
-		if last := len(c.outages) - 1; last >= 0 && fault.start <= c.outages[last].end {
-			c.outages[last].end = max(c.outages[last].end, fault.end)
-		} else {
-			c.outages = append(c.outages, fault)
-		}
-	}
-}
-
-// computeDeadline returns when work that became possible at start is overdue.
-// The promise counts from the time that relays are reachable, so a fault before
-// the deadline restarts the count when it ends.
-func (c *Checker) computeDeadline(start time.Duration) time.Duration {
-	for _, outage := range c.outages {
-		if outage.start <= start+c.options.ReachDeadline {
-			start = max(start, outage.end)
-		}
-	}
-	return start + c.options.ReachDeadline
 }

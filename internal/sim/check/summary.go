@@ -35,6 +35,14 @@ const (
 	CounterUnreachableContacts = "unreachable_contacts"
 	// CounterUnreachableChat counts messages to users with no mailbox left.
 	CounterUnreachableChat = "chat_to_unreachable_users"
+	// CounterRedirections counts uploads that repeat an update to a contact who moved.
+	CounterRedirections = "redirections"
+	// CounterUncheckedBetweenHosts counts deliveries between hosts that a loss of
+	// data might excuse. Neither host can tell, so they are not judged.
+	CounterUncheckedBetweenHosts = "unchecked_between_hosts"
+	// CounterSecondUpdatesBetweenHosts counts contacts who got a second set from
+	// another host in a run with faults. The mover's host judges the set.
+	CounterSecondUpdatesBetweenHosts = "second_updates_between_hosts"
 	// CounterChatViaOldAddress counts stored messages that were sent to a removed address.
 	CounterChatViaOldAddress = "chat_via_old_address"
 )
@@ -102,12 +110,19 @@ type Summary struct {
 	// mailboxes, at most one for each mover, contact and burst.
 	ContactDeliveries int64            `json:"contact_deliveries"`
 	FaultsFired       map[string]int64 `json:"faults_fired"`
-	Counters          map[string]int64 `json:"counters"`
-	Maxima            map[string]int64 `json:"maxima"`
+	// SecondSets and Excused count what faults explain, by cause.
+	SecondSets map[string]int64 `json:"second_sets"`
+	Excused    map[string]int64 `json:"excused"`
+	Counters   map[string]int64 `json:"counters"`
+	Maxima     map[string]int64 `json:"maxima"`
 
 	SaveToApplied    Histogram `json:"save_to_applied"`
 	ReleaseToApplied Histogram `json:"release_to_applied"`
 	ChatLatency      Histogram `json:"chat_latency"`
+
+	// RecipientOrder and ChunkMembership test uploads against the contacts' activity.
+	RecipientOrder  ChiSquared `json:"recipient_order"`
+	ChunkMembership ChiSquared `json:"chunk_membership"`
 
 	UpdateLedger Ledger `json:"update_ledger"`
 	ChatLedger   Ledger `json:"chat_ledger"`
@@ -115,7 +130,10 @@ type Summary struct {
 
 // NewSummary returns the summary of no hosts.
 func NewSummary() *Summary {
-	return &Summary{FaultsFired: map[string]int64{}, Counters: map[string]int64{}, Maxima: map[string]int64{}}
+	return &Summary{
+		FaultsFired: map[string]int64{}, SecondSets: map[string]int64{}, Excused: map[string]int64{},
+		Counters: map[string]int64{}, Maxima: map[string]int64{},
+	}
 }
 
 // Merge adds the summary of other hosts to s, which must come from NewSummary
@@ -126,12 +144,12 @@ func (s *Summary) Merge(other *Summary) {
 		result.merge(otherResults[index].Result)
 	}
 	s.ContactDeliveries += other.ContactDeliveries
-	for kind, count := range other.FaultsFired {
-		s.FaultsFired[kind] += count
-	}
-	for name, count := range other.Counters {
-		s.Counters[name] += count
-	}
+	addCounts(s.FaultsFired, other.FaultsFired)
+	addCounts(s.SecondSets, other.SecondSets)
+	addCounts(s.Excused, other.Excused)
+	addCounts(s.Counters, other.Counters)
+	s.RecipientOrder.merge(other.RecipientOrder)
+	s.ChunkMembership.merge(other.ChunkMembership)
 	for name, value := range other.Maxima {
 		s.Maxima[name] = max(s.Maxima[name], value)
 	}
@@ -142,11 +160,19 @@ func (s *Summary) Merge(other *Summary) {
 	s.ChatLedger.merge(&other.ChatLedger)
 }
 
-// Settle judges the deliveries between hosts. Call it after the last Merge.
+func addCounts(total, counts map[string]int64) {
+	for name, count := range counts {
+		total[name] += count
+	}
+}
+
+// Settle judges the deliveries between hosts and the statistical tests. Call it
+// once, after the last Merge.
 //
 // The merged summary does not say whether the recipient of a missing delivery
 // was online, so each one counts as an unfinished latency.
 func (s *Summary) Settle() {
+	s.settleShuffle()
 	missingUpdates := s.UpdateLedger.settle(&s.Promises.Reach, "the final list")
 	s.SaveToApplied.Unfinished += missingUpdates
 	s.ReleaseToApplied.Unfinished += missingUpdates

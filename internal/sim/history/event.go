@@ -17,7 +17,7 @@ import (
 )
 
 // Kind says what an Event reports. Every event sets At, and every event except
-// the fault events sets User and Device. Each constant names its other fields.
+// FaultFired sets User and Device. Each constant names its other fields.
 //
 // A process can be killed between a commit and the event that reports it. The
 // audit events, which are recorded after the run from the profiles, therefore
@@ -101,6 +101,18 @@ const (
 	Injected
 	// ViaOldAddress marks a chat message that was sent to a removed address.
 	ViaOldAddress
+	// Redirection marks an upload that repeats an update to a contact's new address.
+	Redirection
+	// Effective marks a fault that was seen to take effect on this host.
+	Effective
+	// Outage marks a fault that can delay deliveries.
+	Outage
+	// LosesData marks a fault that destroys the only copy of a relay's data.
+	LosesData
+	// Permanent marks the removal of a relay.
+	Permanent
+	// SkipsTime marks a calendar jump.
+	SkipsTime
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take

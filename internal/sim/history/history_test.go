@@ -39,7 +39,7 @@ func makeSampleEvents() []Event {
 	return []Event{
 		{Kind: ChangeSaved, At: 5, User: 7, Version: 9, List: 1 << 63},
 		{Kind: UpdateFetched, At: -1, Peer: 7, Flags: Decrypted},
-		{Kind: FaultStarted, Text: "kill"},
+		{Kind: FaultFired, Text: "kill"},
 	}
 }
 

@@ -37,5 +37,5 @@ func (n *Network) allocatePorts(count int) ([]portBlock, error) {
 
 // HasRelay reports whether this host runs the relay at domain.
 func (n *Network) HasRelay(domain string) bool {
-	return slices.ContainsFunc(n.nodes, func(candidate *node) bool { return candidate.entry.Domain == domain })
+	return slices.ContainsFunc(n.nodes, func(candidate *Node) bool { return candidate.entry.Domain == domain })
 }

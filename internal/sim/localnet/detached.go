@@ -27,7 +27,7 @@ func Up(ctx context.Context, options Options) (networkFile string, err error) {
 	if err != nil {
 		return "", err
 	}
-	err = n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if _, err := relay.GetStatus(ctx, current.directory); err == nil || current.isRunning() {
 			return nil
 		}
@@ -50,7 +50,7 @@ func Down(ctx context.Context, directory string) (stoppedCount int, err error) {
 		return 0, err
 	}
 	var count atomic.Int64
-	err = n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if current.isRunning() {
 			count.Add(1)
 		}
@@ -82,7 +82,7 @@ func load(options Options) (*Network, error) {
 
 // isRunning reports whether the recorded process ID is still this relay: the
 // system may have given it to another program.
-func (n *node) isRunning() bool {
+func (n *Node) isRunning() bool {
 	pid := int(n.pid.Load())
 	if pid <= 0 {
 		return false
@@ -94,7 +94,7 @@ func (n *node) isRunning() bool {
 	return actualErr == nil && expectedErr == nil && os.SameFile(actual, expected)
 }
 
-func (n *node) stopDetached(ctx context.Context) error {
+func (n *Node) stopDetached(ctx context.Context) error {
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		if !n.isRunning() {
 			break

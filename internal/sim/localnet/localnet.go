@@ -80,10 +80,12 @@ func ListDomains(count int) []string {
 // concurrent use.
 type Network struct {
 	options Options
-	nodes   []*node
+	nodes   []*Node
 	proxies []*proxyProcess
+	// viewCount is the number of calls of CreateView.
+	viewCount int
 	// remoteNodes run on other hosts. They appear only in the network files.
-	remoteNodes []*node
+	remoteNodes []*Node
 
 	fileMutex sync.Mutex
 	file      network.File // Relays is filled from nodes on each write
@@ -108,7 +110,7 @@ func Create(ctx context.Context, options Options) (*Network, error) {
 	}
 	for index, domain := range options.Domains {
 		if block := blocks[index]; block.isRemote {
-			n.remoteNodes = append(n.remoteNodes, &node{entry: block.describeNode(domain), ports: block})
+			n.remoteNodes = append(n.remoteNodes, &Node{name: domain, entry: block.describeNode(domain), ports: block})
 		} else {
 			n.addNode(block.describeNode(domain)).ports = block
 		}
@@ -134,8 +136,8 @@ func newNetwork(options Options) (n *Network, err error) {
 	return &Network{options: options}, nil
 }
 
-func (n *Network) addNode(entry network.Node) *node {
-	added := &node{entry: entry, directory: filepath.Join(n.options.Directory, entry.Domain)}
+func (n *Network) addNode(entry network.Node) *Node {
+	added := &Node{network: n, name: entry.Domain, entry: entry, directory: filepath.Join(n.options.Directory, entry.Domain)}
 	n.nodes = append(n.nodes, added)
 	return added
 }
@@ -168,7 +170,7 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 		name, value := signer.GetRecord()
 		n.file.TXTRecords[name] = value
 	}
-	err = n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		format := current.ports.formatListenAddress
 		options := relay.InitOptions{
 			Domain: current.entry.Domain, DKIMKeyPEM: dkimKey, Configure: n.options.Configure,
@@ -200,13 +202,13 @@ func (n *Network) initializeRelay(ctx context.Context, directory string, options
 func formatLoopback(port int) string { return net.JoinHostPort(loopbackHost, strconv.Itoa(port)) }
 
 // forEachNode runs action in parallel, and returns the first error.
-func (n *Network) forEachNode(ctx context.Context, action func(context.Context, *node) error) error {
+func (n *Network) forEachNode(ctx context.Context, action func(context.Context, *Node) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, current := range n.nodes {
 		group.Go(func() error {
 			if err := action(ctx, current); err != nil {
-				return fmt.Errorf("relay %s: %w", current.entry.Domain, err)
+				return fmt.Errorf("relay %s: %w", current.name, err)
 			}
 			return nil
 		})
@@ -214,21 +216,13 @@ func (n *Network) forEachNode(ctx context.Context, action func(context.Context, 
 	return group.Wait()
 }
 
-func (n *Network) findNode(domain string) (*node, error) {
-	index := slices.IndexFunc(n.nodes, func(candidate *node) bool { return candidate.entry.Domain == domain })
-	if index < 0 {
-		return nil, fmt.Errorf("the network has no relay %q", domain)
-	}
-	return n.nodes[index], nil
+// ListNodes returns the nodes of a relay that run on this host.
+func (n *Network) ListNodes(domain string) []*Node {
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(candidate *Node) bool { return candidate.entry.Domain != domain })
 }
 
 // NetworkFile returns the path of the network file for clients.
 func (n *Network) NetworkFile() string { return filepath.Join(n.options.Directory, NetworkFileName) }
-
-// GetRelayDirectory returns the directory of a relay, for `vostok relay --dir`.
-func (n *Network) GetRelayDirectory(domain string) string {
-	return filepath.Join(n.options.Directory, domain)
-}
 
 // SetClock sets the clock of the processes that start afterwards.
 func (n *Network) SetClock(settings clock.Settings) error {
@@ -273,43 +267,17 @@ func (n *Network) Start(ctx context.Context) error {
 	if err := n.writeNetworkFiles(); err != nil {
 		return err
 	}
-	err := n.forEachNode(ctx, func(ctx context.Context, current *node) error { return n.startNode(ctx, current, nil) })
+	err := n.forEachNode(ctx, func(ctx context.Context, current *Node) error { return n.startNode(ctx, current, nil) })
 	return errors.Join(err, n.writeNetworkFiles())
 }
 
-// Kill ends a relay with SIGKILL, if it runs, and waits until it has exited.
+// Kill ends all processes of a relay with SIGKILL; see Node.Kill.
 func (n *Network) Kill(domain string) error {
-	current, err := n.findNode(domain)
-	if err != nil {
-		return err
+	var problems []error
+	for _, current := range n.ListNodes(domain) {
+		problems = append(problems, current.Kill())
 	}
-	current.kill()
-	return nil
-}
-
-// Restart kills a relay if it runs, starts it with additional NAME=value
-// environment entries, and returns once it serves.
-func (n *Network) Restart(ctx context.Context, domain string, environment ...string) error {
-	current, err := n.findNode(domain)
-	if err != nil {
-		return err
-	}
-	current.kill()
-	if err := n.startNode(ctx, current, environment); err != nil {
-		return fmt.Errorf("relay %s: %w", domain, err)
-	}
-	return n.writeNetworkFiles()
-}
-
-// WatchExit returns a channel that closes when the current process of a relay
-// has exited. It is nil for an unknown relay and before Start.
-func (n *Network) WatchExit(domain string) <-chan struct{} {
-	if current, err := n.findNode(domain); err == nil {
-		if running := current.process.Load(); running != nil {
-			return running.exited
-		}
-	}
-	return nil
+	return errors.Join(problems...)
 }
 
 // Stop ends all processes and releases the ports; the directory stays. Relays

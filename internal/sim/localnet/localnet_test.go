@@ -60,7 +60,7 @@ func TestUsageCountsFederationAndSurvivesRestart(t *testing.T) {
 
 	requireNoError(t, n.Kill("relay1.test"))
 	requireNoError(t, n.WaitUntilSettled(t.Context()))
-	requireNoError(t, n.Restart(t.Context(), "relay1.test"))
+	requireNoError(t, n.ListNodes("relay1.test")[0].Start(t.Context()))
 	runSMTPSession(t, n.NetworkFile(), "relay1.test")
 	after, err := n.MeasureUsage()
 	if err != nil || after.CPUSeconds <= before.CPUSeconds {
@@ -80,7 +80,7 @@ func TestUnexpectedExitIsAnError(t *testing.T) {
 	n := createNetwork(t)
 	requireNoError(t, n.Start(t.Context()))
 	requireNoError(t, n.nodes[0].process.Load().command.Process.Kill())
-	<-n.WatchExit("relay1.test")
+	<-n.nodes[0].Exited()
 	for _, err := range []error{n.WaitUntilSettled(t.Context()), n.Stop(t.Context())} {
 		if err == nil || !strings.Contains(err.Error(), "relay1.test") {
 			t.Errorf("error is %v, expected it to name relay1.test", err)

@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -26,13 +27,19 @@ const (
 	logExcerptLength  = 2000
 )
 
-// node is one relay, across its restarts.
-type node struct {
-	entry     network.Node
-	directory string
-	ports     portBlock
-	pid       atomic.Int64
-	process   atomic.Pointer[process] // the latest one; nil before the first start
+// Node is one relay process, across its restarts. Its methods are safe for
+// concurrent use, except that Kill and Start must not overlap.
+type Node struct {
+	network *Network
+	name    string
+	// networkFile replaces the shared network file of the relays, if set.
+	networkFile string
+	environment []string
+	entry       network.Node
+	directory   string
+	ports       portBlock
+	pid         atomic.Int64
+	process     atomic.Pointer[process] // the latest one; nil before the first start
 }
 
 // process is one run of a relay.
@@ -55,11 +62,51 @@ func (p *process) hasExited() bool {
 	}
 }
 
+// Name returns the domain, with a suffix for the nodes of a replicated relay.
+func (n *Node) Name() string { return n.name }
+
+// Directory returns the directory for `vostok relay --dir`.
+func (n *Node) Directory() string { return n.directory }
+
+// AddEnvironment adds a NAME=value entry to every later process. Call it before
+// Network.Start.
+func (n *Node) AddEnvironment(entry string) { n.environment = append(n.environment, entry) }
+
+// Start starts a process with additional NAME=value environment entries, and
+// returns once it answers on its admin socket. The previous one must have exited.
+func (n *Node) Start(ctx context.Context, environment ...string) error {
+	if err := n.network.startNode(ctx, n, environment); err != nil {
+		return fmt.Errorf("relay %s: %w", n.name, err)
+	}
+	return n.network.writeNetworkFiles()
+}
+
+// Signal sends a signal, such as SIGSTOP, to the process.
+func (n *Node) Signal(signal os.Signal) error { return n.process.Load().command.Process.Signal(signal) }
+
+// Exited returns a channel that closes when the current process has exited.
+func (n *Node) Exited() <-chan struct{} { return n.process.Load().exited }
+
+// Kill ends the process with SIGKILL and waits for its exit. It returns an error
+// if the process had ended in any other way, so that no restart hides a panic.
+func (n *Node) Kill() error {
+	latest := n.process.Load()
+	if latest == nil {
+		return nil
+	}
+	latest.signal(os.Kill)
+	<-latest.exited
+	if status, ok := latest.command.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signal() != syscall.SIGKILL {
+		return fmt.Errorf("relay %s: %w", n.name, n.describeExit(latest))
+	}
+	return nil
+}
+
 // startNode returns once the relay answers on its admin socket. A network
 // without proxies is detached: its processes outlive this one.
-func (n *Network) startNode(ctx context.Context, current *node, environment []string) error {
+func (n *Network) startNode(ctx context.Context, current *Node, environment []string) error {
 	isDetached := n.proxies == nil
-	networkFile := filepath.Join(n.options.Directory, federationFileName)
+	networkFile := cmp.Or(current.networkFile, filepath.Join(n.options.Directory, federationFileName))
 	if isDetached {
 		networkFile = n.NetworkFile()
 	}
@@ -69,7 +116,7 @@ func (n *Network) startNode(ctx context.Context, current *node, environment []st
 	}
 	defer log.Close() //nolint:errcheck // Only the child writes to it.
 	command := exec.Command(n.options.Executable, "relay", "run", "--dir", current.directory, "--network", networkFile)
-	command.Env = slices.Concat(os.Environ(), n.options.Environment, environment)
+	command.Env = slices.Concat(os.Environ(), n.options.Environment, current.environment, environment)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = makeProcessAttributes(isDetached)
 	if err := command.Start(); err != nil {
@@ -85,7 +132,7 @@ func (n *Network) startNode(ctx context.Context, current *node, environment []st
 	return current.waitUntilServing(ctx, started)
 }
 
-func (n *node) waitUntilServing(ctx context.Context, started *process) error {
+func (n *Node) waitUntilServing(ctx context.Context, started *process) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
@@ -104,7 +151,7 @@ func (n *node) waitUntilServing(ctx context.Context, started *process) error {
 	}
 }
 
-func (n *node) describeExit(exited *process) error {
+func (n *Node) describeExit(exited *process) error {
 	log, _ := os.ReadFile(filepath.Join(n.directory, LogFileName)) // The exit is the error to report.
 	if index := max(bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))); index >= 0 {
 		log = log[index:min(len(log), index+logExcerptLength)]
@@ -113,7 +160,7 @@ func (n *node) describeExit(exited *process) error {
 }
 
 // findFailure returns an error if the latest process exited by itself.
-func (n *node) findFailure() error {
+func (n *Node) findFailure() error {
 	if latest := n.process.Load(); latest != nil && latest.hasExited() && !latest.isStopping.Load() {
 		return n.describeExit(latest)
 	}
@@ -127,21 +174,14 @@ func (p *process) signal(signal os.Signal) {
 	_ = p.command.Process.Signal(signal) // It fails only if the process has exited.
 }
 
-func (n *node) kill() {
-	if latest := n.process.Load(); latest != nil {
-		latest.signal(os.Kill)
-		<-latest.exited
-	}
-}
-
-func (n *node) stop(ctx context.Context) error {
+func (n *Node) stop(ctx context.Context) error {
 	latest := n.process.Load()
 	if latest == nil {
 		return nil
 	}
 	if err := n.findFailure(); err != nil {
 		latest.isStopping.Store(true)
-		return fmt.Errorf("relay %s: %w", n.entry.Domain, err)
+		return fmt.Errorf("relay %s: %w", n.name, err)
 	}
 	latest.signal(syscall.SIGTERM)
 	select {
@@ -149,6 +189,7 @@ func (n *node) stop(ctx context.Context) error {
 	case <-ctx.Done():
 	case <-time.After(stopTimeout):
 	}
-	n.kill()
+	latest.signal(os.Kill)
+	<-latest.exited
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 // StartCPUProfiles starts a CPU profile in each running relay.
 func (n *Network) StartCPUProfiles(ctx context.Context) error {
-	return n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if err := relay.StartCPUProfile(ctx, current.directory); !errors.Is(err, relay.ErrNotRunning) {
 			return err
 		}
@@ -25,7 +25,7 @@ func (n *Network) SaveCPUProfiles(ctx context.Context, directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	return n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		profile, err := relay.StopCPUProfile(ctx, current.directory)
 		if errors.Is(err, relay.ErrNotRunning) || err == nil && len(profile) == 0 {
 			return nil

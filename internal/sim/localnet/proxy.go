@@ -16,22 +16,35 @@ const proxyBufferSize = 64 << 10
 // route forwards the connections to one address to another.
 type route struct {
 	Listen, Target string
+	// Source and Destination are the names that a LinkFault matches. Source is empty
+	// for a route that many relays share.
+	Source, Destination string
+	// IsUncounted excludes the route from the federation bytes.
+	IsUncounted bool
 }
 
 type proxyRequest struct {
 	// Routes are added to the existing ones.
 	Routes []route
+	// AddedLink takes effect, and the fault with the ID RemovedLink ends.
+	AddedLink   *identifiedLink
+	RemovedLink int64
 }
 
 type proxyResponse struct {
-	// ForwardedBytes is the total of all routes, in both directions.
+	// ForwardedBytes is the total of the counted routes, in both directions.
 	ForwardedBytes int64
+	// Ports holds the listening port of each added route.
+	Ports []int
+	// EffectCount is how often the removed fault affected a connection.
+	EffectCount int64
 }
 
 type proxy struct {
 	forwardedBytes atomic.Int64
 	acceptErr      atomic.Pointer[error]
 	buffers        sync.Pool
+	links          linkTable
 }
 
 // ServeProxy is the body of `vostok sim proxy`, the child process that carries
@@ -50,15 +63,17 @@ func ServeProxy(input io.Reader, output io.Writer) error {
 		if err := p.acceptErr.Load(); err != nil {
 			return *err
 		}
+		response := proxyResponse{ForwardedBytes: p.forwardedBytes.Load(), EffectCount: p.links.update(request.AddedLink, request.RemovedLink)}
 		for _, added := range request.Routes {
 			listener, err := net.Listen("tcp", added.Listen)
 			if err != nil {
 				return err
 			}
 			defer listener.Close()
+			response.Ports = append(response.Ports, listener.Addr().(*net.TCPAddr).Port)
 			go p.serveRoute(listener, added)
 		}
-		if err := json.NewEncoder(output).Encode(proxyResponse{ForwardedBytes: p.forwardedBytes.Load()}); err != nil {
+		if err := json.NewEncoder(output).Encode(response); err != nil {
 			return fmt.Errorf("write proxy response: %w", err)
 		}
 	}
@@ -79,26 +94,33 @@ func (p *proxy) forward(source *net.TCPConn, served route) {
 	defer net.Conn(source).Close()
 	connection, err := net.Dial("tcp", served.Target)
 	if err != nil {
-		_ = source.SetLinger(0) // A reset is the closest match to a refused connection.
+		_ = p.links.apply(served, true) // A partition hides the refusal too.
+		_ = source.SetLinger(0)         // A reset is the closest match to a refused connection.
 		return
 	}
 	defer connection.Close()
 	target := connection.(*net.TCPConn)
 	var group sync.WaitGroup
-	group.Go(func() { p.copyStream(source, target) })
-	p.copyStream(target, source)
+	group.Go(func() { p.copyStream(source, target, served, true) })
+	p.copyStream(target, source, served, false)
 	group.Wait()
 }
 
 // copyStream passes on the end of the stream as a half close, and any failure
 // by closing both connections.
-func (p *proxy) copyStream(destination, source *net.TCPConn) {
+func (p *proxy) copyStream(destination, source *net.TCPConn, served route, isReply bool) {
 	raw, err := source.SyscallConn()
 	for err == nil {
 		var buffer *[proxyBufferSize]byte
 		var length int
-		if buffer, length, err = p.readBuffer(raw); err == nil {
-			p.forwardedBytes.Add(int64(length))
+		buffer, length, err = p.readBuffer(raw)
+		if linkErr := p.links.apply(served, isReply); linkErr != nil {
+			err = linkErr
+		}
+		if err == nil {
+			if !served.IsUncounted {
+				p.forwardedBytes.Add(int64(length))
+			}
 			_, err = destination.Write(buffer[:length])
 			p.buffers.Put(buffer)
 		}

@@ -24,15 +24,18 @@ type proxyProcess struct {
 }
 
 func (n *Network) startProxies() error {
-	n.proxies = []*proxyProcess{} // A host without relays is not detached either.
-	requests := make([]proxyRequest, (len(n.nodes)+relaysPerProxy-1)/relaysPerProxy)
+	if n.proxies != nil {
+		return nil
+	}
+	// A host without relays needs one for the views of its clients.
+	requests := make([]proxyRequest, max(1, (len(n.nodes)+relaysPerProxy-1)/relaysPerProxy))
 	for index, current := range n.nodes {
 		proxied := current.ports.describeProxiedNode(current.entry.Domain)
 		// Neighbours go to different proxies, because the first relays are the largest.
 		request := &requests[index%len(requests)]
 		request.Routes = append(request.Routes,
-			route{Listen: current.ports.formatListenAddress(proxied.SMTPPort), Target: formatLoopback(current.entry.SMTPPort)},
-			route{Listen: current.ports.formatListenAddress(proxied.HTTPSPort), Target: formatLoopback(current.entry.HTTPSPort)})
+			route{Listen: current.ports.formatListenAddress(proxied.SMTPPort), Target: formatLoopback(current.entry.SMTPPort), Destination: current.name},
+			route{Listen: current.ports.formatListenAddress(proxied.HTTPSPort), Target: formatLoopback(current.entry.HTTPSPort), Destination: current.name})
 	}
 	for range requests {
 		proxy, err := startProxy(n.options.Executable)

@@ -98,7 +98,7 @@ func measureDirectory(directory string) (byteCount int64) {
 // VisitStatus calls visit, concurrently, with the status of each running relay.
 // It skips killed relays, and fails for one that exited by itself.
 func (n *Network) VisitStatus(ctx context.Context, visit func(relay.Status)) error {
-	return n.forEachNode(ctx, func(ctx context.Context, current *node) error {
+	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		latest := current.process.Load()
 		if latest == nil || latest.hasExited() {
 			return current.findFailure()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -12,6 +13,10 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/sim/history"
 )
+
+// largeUploadSampling lists the recipients of one in so many uploads with
+// several chunks. The statistical tests need no more.
+const largeUploadSampling = 8
 
 // WrapTransport returns a transport that calls record with the state of an
 // announcement from each API response, before the client sees the response.
@@ -35,21 +40,20 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	// The relay computes release_in after this time, so the release time errs
 	// on the early side and latencies from it on the long side.
 	requested := t.now()
-	response, err := t.next.RoundTrip(request)
-	if err != nil {
-		return nil, err
+	event := history.Event{At: requested, Message: history.Digest(id), Mailbox: history.Digest(request.URL.Hostname())}
+	if request.Method == http.MethodPut {
+		if err := t.recordUpload(request, event); err != nil {
+			return nil, err
+		}
 	}
-	body, err := io.ReadAll(response.Body)
-	if err := errors.Join(err, response.Body.Close()); err != nil {
-		return nil, err
+	response, body, err := t.fetchResponse(request)
+	if err != nil || response.StatusCode >= http.StatusInternalServerError {
+		event.Kind, event.At = history.AnnouncementFailed, t.now()
+		t.record(event)
+		return response, err
 	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-
 	status := parseStatus(body)
-	event := history.Event{
-		At: requested, Message: history.Digest(id), Mailbox: history.Digest(request.URL.Hostname()),
-		Version: status.Version, Count: uint32(status.ChunkCount),
-	}
+	event.Version, event.Count = status.Version, uint32(status.ChunkCount)
 	switch status.State {
 	case api.StateHeld:
 		event.Kind, event.Reference = history.AnnouncementUploaded, requested+time.Duration(status.ReleaseIn)
@@ -62,6 +66,52 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	t.record(event)
 	return response, nil
+}
+
+func (t *transport) fetchResponse(request *http.Request) (*http.Response, []byte, error) {
+	response, err := t.next.RoundTrip(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	body, err := io.ReadAll(response.Body)
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return nil, nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, body, nil
+}
+
+// recordUpload records an upload before it is sent, since its reply may be lost.
+func (t *transport) recordUpload(request *http.Request, event history.Event) error {
+	body, err := request.GetBody()
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var upload struct {
+		RedirectOf string `json:"redirect_of"`
+		Recipients struct {
+			Chunks []struct{ Recipients []struct{ Address string } }
+		}
+	}
+	if err := json.NewDecoder(body).Decode(&upload); err != nil {
+		return fmt.Errorf("inspect upload: %w", err)
+	}
+	if event.Kind = history.AnnouncementOffered; upload.RedirectOf != "" {
+		event.Flags = history.Redirection
+	}
+	t.record(event)
+	chunks := upload.Recipients.Chunks
+	if len(chunks) > 1 && event.Message%largeUploadSampling != 0 {
+		return nil
+	}
+	for index, chunk := range chunks {
+		for _, recipient := range chunk.Recipients {
+			event.Kind, event.Count, event.List = history.RecipientListed, uint32(index), history.Digest(recipient.Address)
+			t.record(event)
+		}
+	}
+	return nil
 }
 
 // CloseIdleConnections forwards to the wrapped transport.

@@ -25,6 +25,9 @@ import (
 )
 
 const (
+	// ForgerAddress is the sender of the updates that faults make.
+	ForgerAddress = "keyupdate@forger.test"
+
 	// maxCachedPayloads is above the number of announcements in a full-size run.
 	maxCachedPayloads = 1 << 20
 
@@ -68,6 +71,10 @@ func (i *Inspector) InspectUpdate(raw []byte, recipient Recipient, decrypt bool)
 		return history.Event{}, false
 	}
 	event = history.Event{Kind: history.UpdateFetched, Size: uint32(len(raw))}
+	if from.Address == ForgerAddress {
+		event.Flags = history.Injected
+		return event, true
+	}
 	parts, err := splitUpdate(raw)
 	var content *payload
 	if err == nil {

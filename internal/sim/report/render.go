@@ -62,11 +62,10 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("federation bytes per delivery", r.FederationBytesPerDelivery)
 	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
-	tables := []table{promises, latencies, costs}
-	if len(r.FaultsFired) > 0 {
-		tables = append(tables, buildCountTable("Fault", "Fired", r.FaultsFired))
-	}
-	return tables
+	return slices.DeleteFunc([]table{
+		promises, latencies, costs, buildCountTable("Fault", "Fired", r.FaultsFired),
+		buildCountTable("Cause of a second set", "Sets", r.SecondSets), buildCountTable("Cause of an excused loss", "Deliveries", r.Excused),
+	}, func(section table) bool { return len(section.Rows) == 0 })
 }
 
 // listProblems returns the host errors and the examples of violations.

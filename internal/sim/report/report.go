@@ -23,8 +23,11 @@ type Report struct {
 	MissingHosts []int    `json:"missing_hosts"`
 	Errors       []string `json:"errors,omitempty"`
 
-	Promises          check.Promises   `json:"promises"`
-	FaultsFired       map[string]int64 `json:"faults_fired"`
+	Promises    check.Promises   `json:"promises"`
+	FaultsFired map[string]int64 `json:"faults_fired"`
+	// SecondSets and Excused count what faults explain, by cause.
+	SecondSets        map[string]int64 `json:"second_sets"`
+	Excused           map[string]int64 `json:"excused"`
 	ContactDeliveries int64            `json:"contact_deliveries"`
 	Usage
 
@@ -47,8 +50,23 @@ type Report struct {
 
 	Timeline timeline.Timeline `json:"timeline"`
 
+	// RecipientOrder and ChunkMembership test uploads against the contacts' activity.
+	RecipientOrder  ShuffleTest `json:"recipient_order_test"`
+	ChunkMembership ShuffleTest `json:"chunk_membership_test"`
+
 	Counters map[string]int64 `json:"counters"`
 	Maxima   map[string]int64 `json:"maxima"`
+}
+
+// ShuffleTest is the result of a statistical test.
+type ShuffleTest struct {
+	// Score is the distance from chance, in standard deviations.
+	Score            float64 `json:"score"`
+	DegreesOfFreedom int64   `json:"degrees_of_freedom"`
+}
+
+func summarizeShuffle(test check.ChiSquared) ShuffleTest {
+	return ShuffleTest{computeRatio(test.ComputeScore(), 1), test.DegreesOfFreedom}
 }
 
 // Latency summarizes a distribution, on the scenario's clock.
@@ -146,7 +164,8 @@ func (r Run) describe() string {
 
 func (r *Report) setResults(total *check.Summary) {
 	r.Promises, r.FaultsFired, r.ContactDeliveries = total.Promises, total.FaultsFired, total.ContactDeliveries
-	r.Counters, r.Maxima = total.Counters, total.Maxima
+	r.SecondSets, r.Excused, r.Counters, r.Maxima = total.SecondSets, total.Excused, total.Counters, total.Maxima
+	r.RecipientOrder, r.ChunkMembership = summarizeShuffle(total.RecipientOrder), summarizeShuffle(total.ChunkMembership)
 	r.SaveToApplied = summarizeLatency(&total.SaveToApplied)
 	r.ReleaseToApplied = summarizeLatency(&total.ReleaseToApplied)
 	r.ChatLatency = summarizeLatency(&total.ChatLatency)

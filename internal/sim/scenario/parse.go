@@ -61,6 +61,7 @@ func (s *Scenario) Encode() ([]byte, error) {
 }
 
 func (s *Scenario) applyDefaults() {
+	s.applyFaultDefaults()
 	if len(s.Accounts.AddressWeights) == 0 {
 		s.Accounts.AddressWeights = []float64{1}
 	}

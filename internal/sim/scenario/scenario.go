@@ -5,7 +5,10 @@
 // describes every key.
 package scenario
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // FormatVersion is the value of the version key that this build reads.
 const FormatVersion = 1
@@ -30,6 +33,7 @@ type Scenario struct {
 	Waves    []Wave   `toml:"waves"`
 	Chat     Chat     `toml:"chat"`
 	Audit    Audit    `toml:"audit"`
+	Faults   []Fault  `toml:"faults"`
 
 	// Overrides are those that ApplyOverrides applied.
 	Overrides []string `toml:"-"`
@@ -43,7 +47,12 @@ type Relays struct {
 	// FirstShare, if positive, is the share of accounts on relay 1. The Zipf
 	// ranks then start at relay 2.
 	FirstShare float64 `toml:"first_share"`
+	// Replicated lists the relays that run as three nodes.
+	Replicated []int `toml:"replicated"`
 }
+
+// IsReplicated reports whether a relay runs as three nodes.
+func (r Relays) IsReplicated(relay int) bool { return slices.Contains(r.Replicated, relay) }
 
 // Accounts describes the users.
 type Accounts struct {
@@ -239,6 +248,9 @@ func (w Wave) GetEnd() time.Duration {
 func (s *Scenario) GetEnd() time.Duration {
 	end := max(s.Chat.Start.Duration+s.Chat.Duration.Duration, s.Chat.LateWriteAt.Duration, s.Chat.MoverPairWriteAt.Duration,
 		s.Returns.Start.Duration+s.Returns.Duration.Duration)
+	for _, fault := range s.Faults {
+		end = max(end, fault.GetEnd())
+	}
 	for _, wave := range s.Waves {
 		end = max(end, wave.GetEnd()+wave.StayOnline.Duration, wave.StopAt.Duration)
 	}

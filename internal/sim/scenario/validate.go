@@ -68,6 +68,10 @@ func (s *Scenario) validate() error {
 	requireRange(v, "relays.zipf_exponent", s.Relays.ZipfExponent, 0, 4)
 	v.requireShare("relays.first_share", s.Relays.FirstShare)
 
+	for _, relay := range s.Relays.Replicated {
+		requireRange(v, "relays.replicated", relay, 1, s.Relays.Count)
+	}
+
 	requireRange(v, "accounts.count", s.Accounts.Count, 2, maxAccountCount)
 	v.requireShare("accounts.online_share", s.Accounts.OnlineShare)
 	v.requireWeights("accounts.address_weights", s.Accounts.AddressWeights, MaxAddressCount)
@@ -87,6 +91,9 @@ func (s *Scenario) validate() error {
 
 	s.validateContacts(v)
 	s.validateChat(v)
+	for index := range s.Faults {
+		s.validateFault(v, index)
+	}
 	v.require(len(s.Waves) > 0, "there is no [[waves]] table, so no user would move")
 	for index := range s.Waves {
 		s.validateWave(v, index)

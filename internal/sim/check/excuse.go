@@ -1,0 +1,147 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+// The keys of Summary.Excused: why a missing delivery is not a violation.
+const (
+	// ExcuseLostWithRelay: a one-node relay may have had the only copy when it
+	// lost its disk or was removed.
+	ExcuseLostWithRelay = "lost_with_relay"
+	// ExcuseSenderOffline: the recipient's relay or the outbox relay was removed
+	// or lost its data, and the sender has no online device to send again.
+	ExcuseSenderOffline = "sender_offline_after_relay_loss"
+	// ExcuseDeviceRestored: the device came back with an old or empty disk,
+	// after the relay may have deleted the mail.
+	ExcuseDeviceRestored = "lost_with_device_disk"
+)
+
+// reloginTime is how long an online device may take to log in again, which
+// recreates its account on a relay that has lost it.
+const reloginTime = 10 * time.Minute
+
+// fault is a FaultFired event.
+type fault history.Event
+
+func (f fault) getInterval() interval { return interval{f.Reference, f.At} }
+
+func (f fault) touchesUser(user uint32) bool { return f.Count > 0 && user%f.Count == f.Peer }
+
+func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }
+
+func (c *Checker) addFault(event history.Event) {
+	if event.Flags&history.Effective != 0 {
+		c.summary.FaultsFired[event.Text]++
+	}
+	c.faults = append(c.faults, fault(event))
+}
+
+// indexFaults derives outages and losses from the faults.
+func (c *Checker) indexFaults() {
+	slices.SortFunc(c.faults, func(a, b fault) int { return cmp.Compare(a.Reference, b.Reference) })
+	for _, current := range c.faults {
+		if current.Flags&history.LosesData != 0 {
+			c.losses = append(c.losses, current)
+		}
+		if current.Flags&history.Outage == 0 {
+			continue
+		}
+		if last := len(c.outages) - 1; last >= 0 && current.Reference <= c.outages[last].end {
+			c.outages[last].end = max(c.outages[last].end, current.At)
+		} else {
+			c.outages = append(c.outages, current.getInterval())
+		}
+	}
+}
+
+// computeDeadline returns when work that became possible at start is overdue.
+// The promise counts from the time that relays are reachable, so a fault before
+// the deadline restarts the count when it ends.
+func (c *Checker) computeDeadline(start time.Duration) time.Duration {
+	for _, outage := range c.outages {
+		if outage.start <= start+c.options.ReachDeadline {
+			start = max(start, outage.end)
+		}
+	}
+	return start + c.options.ReachDeadline
+}
+
+// listLosses returns the faults that destroyed data on a relay of user.
+func (c *Checker) listLosses(user uint32) (losses []fault) {
+	if len(c.losses) == 0 {
+		return nil
+	}
+	relays := c.plan.ListRelays(user)
+	for _, loss := range c.losses {
+		if slices.ContainsFunc(relays, func(domain string) bool { return history.Digest(domain) == loss.Mailbox }) {
+			losses = append(losses, loss)
+		}
+	}
+	return losses
+}
+
+// computeReachableTime returns from when a user certainly has a mailbox again:
+// after their last change if one of their relays is removed, and otherwise always.
+func (c *Checker) computeReachableTime(user uint32) time.Duration {
+	isRemoved := slices.ContainsFunc(c.listLosses(user), func(loss fault) bool { return loss.Flags&history.Permanent != 0 })
+	if !isRemoved {
+		return 0
+	}
+	return slices.Max(append(c.plan.ListChangeTimes(user), 0))
+}
+
+// hasOnlineDevice reports whether a device of the user runs at the end.
+func (u *user) hasOnlineDevice() bool {
+	return slices.ContainsFunc(u.devices, func(current *device) bool {
+		return !current.isLost && current.isOnlineThroughout(forever, forever)
+	})
+}
+
+// failure is a delivery that did not happen, or not in time.
+type failure struct {
+	sender, recipient *user
+	// device is nil if the mailbox lacks the delivery.
+	device *device
+	// sent is when the sender's relay could start the delivery. due is when it
+	// was overdue, or forever if the history does not show that.
+	sent, due time.Duration
+	// senderLosses are the losses of the relays that the sender handed it to.
+	senderLosses []fault
+}
+
+// findExcuse returns the key of Summary.Excused that explains a failure, or an
+// empty string.
+func (c *Checker) findExcuse(failed failure) string {
+	if failed.device != nil && failed.sent <= failed.device.restoredAt && failed.device.restoredAt > 0 {
+		return ExcuseDeviceRestored
+	}
+	recipientLosses := c.listLosses(failed.recipient.index)
+	for index, loss := range slices.Concat(recipientLosses, failed.senderLosses) {
+		isRecipientRelay, isPermanent := index < len(recipientLosses), loss.Flags&history.Permanent != 0
+		switch {
+		case failed.due < loss.Reference:
+			continue
+		case failed.sent <= loss.At:
+			return ExcuseLostWithRelay
+		case isRecipientRelay && !isPermanent && (failed.sent <= loss.At+reloginTime || !failed.recipient.hasOnlineDevice()):
+			return ExcuseLostWithRelay // The account itself may be lost until its next login.
+		case (isPermanent || !isRecipientRelay) && c.plan.IsLocal(failed.sender.index) && !failed.sender.hasOnlineDevice():
+			return ExcuseSenderOffline
+		}
+	}
+	return ""
+}
+
+// isComparableAcrossHosts reports whether no loss of data can excuse the final
+// list of a mover. Only then can the hosts of both users compare it. The answer
+// depends on the schedule alone, so it is the same on both.
+func (c *Checker) isComparableAcrossHosts(mover, contact uint32) bool {
+	return len(c.listLosses(contact)) == 0 && !slices.ContainsFunc(c.listLosses(mover), func(loss fault) bool {
+		return loss.Flags&history.Permanent == 0 || slices.ContainsFunc(c.plan.ListChangeTimes(mover), func(at time.Duration) bool { return at < loss.Reference })
+	})
+}

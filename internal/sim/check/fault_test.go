@@ -1,0 +1,150 @@
+package check
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+func digestRelay(user uint32) uint64 { return history.Digest(fmt.Sprint("relay", user)) }
+
+// makeRelayFault returns a fault on the relay of user.
+func makeRelayFault(user uint32, start, end time.Duration, flags history.Flags) history.Event {
+	return history.Event{
+		Kind: history.FaultFired, Text: "fault", Reference: start, At: end, Mailbox: digestRelay(user),
+		Flags: history.Effective | history.Outage | flags,
+	}
+}
+
+// excuseCase edits the fixture. An empty cause means that violations are expected.
+type excuseCase struct {
+	name, cause string
+	events      []history.Event
+}
+
+func runExcuseCases(t *testing.T, edit func(*fixture), cases []excuseCase) {
+	for _, test := range cases {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture()
+			edit(f)
+			f.add(test.events...)
+			summary := f.checkHosts(t, 1)
+			hasViolations := slices.ContainsFunc(summary.Promises.List(), func(result NamedResult) bool { return result.Violations > 0 })
+			if causeCount := summary.Excused[test.cause] + summary.SecondSets[test.cause]; hasViolations != (test.cause == "") || test.cause != "" && causeCount == 0 {
+				t.Errorf("excused %v, second sets %v, promises %+v; expected the cause %q", summary.Excused, summary.SecondSets, summary.Promises, test.cause)
+			}
+		})
+	}
+}
+
+func TestOnlyDataLossExcusesMissingUpdate(t *testing.T) {
+	const removal = history.LosesData | history.Permanent
+	moverGoesOffline := []history.Event{{Kind: history.DeviceOffline, At: 6 * time.Minute}, {Kind: history.DeviceOffline, At: 6 * time.Minute, Device: 1}}
+	runExcuseCases(t, func(f *fixture) { f.removeLast(history.UpdateFetched, offlineUser) }, []excuseCase{
+		{"relay is killed", "", []history.Event{makeRelayFault(offlineUser, releaseTime, time.Hour, 0)}},
+		{"another relay loses data", "", []history.Event{makeRelayFault(blockedUser, releaseTime, time.Hour, history.LosesData)}},
+		{"relay loses data", ExcuseLostWithRelay, []history.Event{makeRelayFault(offlineUser, releaseTime, time.Hour, history.LosesData)}},
+		{"relay is removed before the release", "", []history.Event{makeRelayFault(offlineUser, 1, 1, removal)}},
+		{"relay is removed and the mover is offline", ExcuseSenderOffline, append(moverGoesOffline, makeRelayFault(offlineUser, 1, 1, removal))},
+		{"mover is offline without a fault", "", moverGoesOffline},
+	})
+}
+
+func TestOnlyDataLossExcusesMissingChat(t *testing.T) {
+	runExcuseCases(t, func(f *fixture) {
+		f.removeLast(history.ChatStored, moverUser)
+		f.removeLast(history.ChatAudited, moverUser)
+	}, []excuseCase{
+		{"relay loses data", ExcuseLostWithRelay, []history.Event{makeRelayFault(moverUser, time.Minute, 3*time.Minute, history.LosesData)}},
+		{"relay loses data after the deadline", "", []history.Event{makeRelayFault(moverUser, time.Hour, time.Hour, history.LosesData)}},
+		{"relay of the sender lost data earlier", "", []history.Event{makeRelayFault(onlineUser, 1, 2, history.LosesData)}},
+		{"device is restored", ExcuseDeviceRestored, []history.Event{{Kind: history.DeviceRestored, Device: 1, At: 3 * time.Minute}}},
+		{"device was restored earlier", "", []history.Event{{Kind: history.DeviceRestored, Device: 1, At: time.Minute}}},
+		{"sibling is restored", "", []history.Event{{Kind: history.DeviceRestored, At: 3 * time.Minute}}},
+	})
+}
+
+// splitBurst leaves the first change in an announcement on the mover's relay, and
+// uploads the second to another relay at the given time.
+func splitBurst(f *fixture, device uint32, offered time.Duration) {
+	second := f.find(history.AnnouncementUploaded, moverUser)
+	second.At, second.Device, second.Message, second.Mailbox = offered, device, 2, digestRelay(blockedUser)
+	f.events[slices.IndexFunc(f.events, func(event history.Event) bool { return event.Kind == history.AnnouncementUploaded })].Mailbox = digestRelay(moverUser)
+}
+
+func TestSecondSetNeedsANamedCause(t *testing.T) {
+	const firstRelease = firstChangeTime + defaultHold
+	failedRequest := history.Event{Kind: history.AnnouncementFailed, At: lastChangeTime, Message: 1, Mailbox: digestRelay(moverUser)}
+	longOutage := makeRelayFault(moverUser, 4*time.Minute, firstRelease, 0)
+	shortOutage := makeRelayFault(moverUser, 4*time.Minute, 6*time.Minute, 0)
+	runExcuseCases(t, func(f *fixture) { splitBurst(f, 0, lastChangeTime) }, []excuseCase{
+		{"no fault", "", []history.Event{failedRequest}},
+		{"fault on another relay", "", []history.Event{failedRequest, makeRelayFault(offlineUser, 4*time.Minute, firstRelease, 0)}},
+		{"no request failed", "", []history.Event{longOutage}},
+		{"outage until the release", CauseOutboxCutOff, []history.Event{failedRequest, longOutage}},
+		{"online device had time to cancel", "", []history.Event{failedRequest, shortOutage}},
+		{"device went offline", CauseOutboxCutOff, []history.Event{failedRequest, shortOutage, {Kind: history.DeviceOffline, At: 7 * time.Minute}}},
+		{"outbox lost its disk", CauseOutboxLostData, []history.Event{makeRelayFault(moverUser, 4*time.Minute, 4*time.Minute, history.LosesData)}},
+		{"third set", "", []history.Event{failedRequest, longOutage,
+			{Kind: history.AnnouncementUploaded, At: 6 * time.Minute, Message: 3, Version: finalVersion, Count: 1}}},
+	})
+	makeClientFault := func(end time.Duration) []history.Event {
+		return []history.Event{{Kind: history.FaultFired, Reference: 4 * time.Minute, At: end, Count: 4, Flags: history.Outage}}
+	}
+	runExcuseCases(t, func(f *fixture) { splitBurst(f, 0, firstRelease+time.Second) }, []excuseCase{
+		{"device was cut off until the release", CauseMissedRelease, makeClientFault(firstRelease)},
+		{"device had time to amend", "", makeClientFault(6 * time.Minute)},
+	})
+	runExcuseCases(t, func(f *fixture) { splitBurst(f, 1, lastChangeTime) }, []excuseCase{
+		{"siblings were cut off until the release", CauseNoSharedRelay, []history.Event{longOutage}},
+		{"siblings had time to agree", "", []history.Event{shortOutage}},
+	})
+}
+
+func TestIneffectiveFaultIsNotCounted(t *testing.T) {
+	f := newFixture()
+	f.add(makeRelayFault(moverUser, 1, 2, 0), history.Event{Kind: history.FaultFired, Text: "fault", Flags: history.Outage})
+	if count := f.checkHosts(t, 1).FaultsFired["fault"]; count != 1 {
+		t.Errorf("count is %d, expected 1", count)
+	}
+}
+
+func TestShuffleTestsCatchDependenceOnActivity(t *testing.T) {
+	const contactCount = 400
+	random := rand.New(rand.NewPCG(1, 2))
+	shuffle := func(contacts []uint32) {
+		random.Shuffle(len(contacts), func(a, b int) { contacts[a], contacts[b] = contacts[b], contacts[a] })
+	}
+	for name, test := range map[string]struct {
+		arrange                     func([]uint32)
+		isOrdered, isGroupedByChunk bool
+	}{
+		"shuffled":      {shuffle, false, false},
+		"stalest first": {slices.Reverse[[]uint32], true, true},
+		"freshest first in each chunk": {func(contacts []uint32) {
+			shuffle(contacts)
+			slices.Sort(contacts[:200])
+			slices.Sort(contacts[200:])
+		}, true, false},
+		"shuffled within chunks only": {func(contacts []uint32) {
+			shuffle(contacts[:200])
+			shuffle(contacts[200:])
+		}, true, true},
+	} {
+		f := newWideFixture(contactCount-2, 0)
+		contacts := slices.Clone(f.plan.eligible)
+		test.arrange(contacts)
+		for position, contact := range contacts {
+			f.add(history.Event{Kind: history.RecipientListed, At: firstChangeTime, Message: 1, List: history.Digest(fmt.Sprint(contact)), Count: uint32(position / 200)})
+		}
+		summary := f.checkHosts(t, 2)
+		order, membership := summary.RecipientOrder.ComputeScore(), summary.ChunkMembership.ComputeScore()
+		if order > maxShuffleScore != test.isOrdered || membership > maxShuffleScore != test.isGroupedByChunk || summary.Promises.Privacy.Violations > 0 != test.isOrdered {
+			t.Errorf("%s: scores are %.1f for order and %.1f for membership, with %d violations", name, order, membership, summary.Promises.Privacy.Violations)
+		}
+	}
+}

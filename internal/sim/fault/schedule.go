@@ -1,0 +1,79 @@
+// Package fault injects the faults of a scenario into a run.
+//
+// [New] draws the schedule from the seed, so every host has the same one. The
+// runner registers its relays and client processes, and calls [Injector.Run].
+// Each fault leaves one history event, which says whether it took effect and
+// what the checker may excuse because of it.
+package fault
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/scenario"
+)
+
+// instance is one fault on one target.
+type instance struct {
+	scenario.Fault
+	failure scenario.Failure
+	start   time.Duration
+	// relay is 0 unless the target is a relay node.
+	relay int
+	// choice picks the client process or the node; random makes all other choices.
+	choice int
+	random *rand.Rand
+}
+
+// drawSchedule gives each entry of the scenario a random stream of its own, so
+// that editing one entry leaves the others' faults as they are.
+func drawSchedule(settings *scenario.Scenario) []instance {
+	var schedule []instance
+	for index, fault := range settings.Faults {
+		random := rand.New(rand.NewPCG(settings.Seed, uint64(index)))
+		for range fault.Count {
+			start := fault.At.Duration + time.Duration(random.Int64N(int64(fault.Spread.Duration)+1))
+			firstChoice := random.IntN(1 << 30)
+			for offset, relay := range drawRelays(settings, fault, random) {
+				schedule = append(schedule, instance{
+					Fault: fault, failure: fault.Kind.GetFailure(), start: start, relay: relay,
+					choice: firstChoice + offset, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+				})
+			}
+		}
+	}
+	return schedule
+}
+
+// drawRelays returns one entry for each target; it is 0 for other targets than relays.
+func drawRelays(settings *scenario.Scenario, fault scenario.Fault, random *rand.Rand) []int {
+	switch {
+	case fault.Kind.IsPermanent():
+		return fault.Relays
+	case fault.Kind.TargetsClient():
+		return make([]int, fault.Targets)
+	case !fault.Kind.TargetsRelay():
+		return []int{0}
+	}
+	candidates := slices.Clone(fault.Relays)
+	for relay := 1; len(fault.Relays) == 0 && relay <= settings.Relays.Count; relay++ {
+		_, isRemoved := settings.FindRemoval(relay)
+		isStopped := slices.ContainsFunc(settings.Waves, func(wave scenario.Wave) bool { return wave.Relay == relay && wave.StopAt.Duration > 0 })
+		if !isRemoved && !isStopped {
+			candidates = append(candidates, relay)
+		}
+	}
+	random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+	return candidates[:min(len(candidates), fault.Targets)]
+}
+
+func (i instance) needsLink() bool {
+	return slices.Contains([]scenario.Failure{
+		scenario.Partition, scenario.OneWayPartition, scenario.LostReplies, scenario.Latency, scenario.GoneSilent,
+	}, i.failure)
+}
+
+func (i instance) needsMachine() bool {
+	return slices.Contains([]scenario.Failure{scenario.PowerLoss, scenario.SlowDisk, scenario.FullDisk, scenario.WrongClock}, i.failure)
+}

@@ -1,0 +1,171 @@
+package localnet
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/vostok/internal/network"
+)
+
+// LinkFault impairs the TCP streams of one process, whichever side connected.
+// It affects the connections to a node, and those that pass through a view.
+type LinkFault struct {
+	// Name is the Node.Name or the source of a view.
+	Name string
+	// StallsOutput and StallsInput hold back the bytes that the process sends,
+	// and those sent to it. They arrive when the fault ends, as after a partition.
+	StallsOutput, StallsInput bool
+	// StallTimeout closes a connection that has stalled for this long.
+	StallTimeout time.Duration
+	// ReplyLoss is the probability that a connection breaks instead of
+	// delivering a server's next bytes.
+	ReplyLoss float64
+	// Latency delays each segment, in both directions.
+	Latency time.Duration
+}
+
+// CreateView returns a network file for the client process named source. Its
+// connections pass through a proxy, where a LinkFault can reach them. Call it
+// after SetClock, and not concurrently.
+func (n *Network) CreateView(source string) (networkFile string, err error) {
+	return n.createView(source, network.Services(), true)
+}
+
+// ExposeToLinkFaults gives the node's outgoing connections a view of their own.
+// Call it after SetClock and before Network.Start.
+func (n *Node) ExposeToLinkFaults() (err error) {
+	n.networkFile, err = n.network.createView(n.name, []network.Service{network.SMTP, network.HTTPS}, false)
+	return err
+}
+
+func (n *Network) createView(source string, services []network.Service, isUncounted bool) (string, error) {
+	if err := n.startProxies(); err != nil {
+		return "", err
+	}
+	nodes := slices.Concat(n.nodes, n.remoteNodes)
+	var request proxyRequest
+	for _, destination := range nodes {
+		for _, service := range services {
+			request.Routes = append(request.Routes, route{
+				Listen: formatLoopback(0), Target: net.JoinHostPort(destination.entry.Host, strconv.Itoa(destination.entry.Port(service))),
+				Source: source, Destination: destination.name, IsUncounted: isUncounted,
+			})
+		}
+	}
+	n.viewCount++
+	response, err := n.proxies[n.viewCount%len(n.proxies)].call(request)
+	if err != nil {
+		return "", err
+	}
+	n.fileMutex.Lock()
+	view := n.file
+	n.fileMutex.Unlock()
+	view.Relays = nil
+	for index, destination := range nodes {
+		ports := map[network.Service]int{}
+		for offset, service := range services {
+			ports[service] = response.Ports[index*len(services)+offset]
+		}
+		view.Relays = append(view.Relays, network.Node{
+			Domain: destination.entry.Domain, Host: loopbackHost, SMTPPort: ports[network.SMTP],
+			SubmissionPort: ports[network.Submission], IMAPPort: ports[network.IMAP], HTTPSPort: ports[network.HTTPS],
+		})
+	}
+	path := filepath.Join(n.options.Directory, "view-"+source+".json")
+	return path, view.Write(path)
+}
+
+// AddLinkFault starts a fault in all proxies of this host. remove ends it, and
+// returns how often it affected a connection.
+func (n *Network) AddLinkFault(fault LinkFault) (remove func() (effectCount int64, err error), err error) {
+	added := &identifiedLink{ID: 1 + rand.Int64N(1<<50), LinkFault: fault}
+	callProxies := func(request proxyRequest) (effectCount int64, err error) {
+		for _, proxy := range n.proxies {
+			response, err := proxy.call(request)
+			if err != nil {
+				return 0, err
+			}
+			effectCount += response.EffectCount
+		}
+		return effectCount, nil
+	}
+	_, err = callProxies(proxyRequest{AddedLink: added})
+	return func() (int64, error) { return callProxies(proxyRequest{RemovedLink: added.ID}) }, err
+}
+
+type identifiedLink struct {
+	ID int64
+	LinkFault
+}
+
+// activeLink is a fault inside a proxy process.
+type activeLink struct {
+	identifiedLink
+	effectCount atomic.Int64
+	removed     chan struct{}
+}
+
+type linkTable struct {
+	mutex sync.RWMutex
+	links []*activeLink // replaced, never modified
+}
+
+var errLinkFault = errors.New("connection broken by a fault")
+
+func (t *linkTable) update(added *identifiedLink, removedID int64) (effectCount int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var links []*activeLink
+	for _, link := range t.links {
+		if link.ID != removedID {
+			links = append(links, link)
+			continue
+		}
+		close(link.removed)
+		effectCount = link.effectCount.Load()
+	}
+	if added != nil {
+		links = append(links, &activeLink{identifiedLink: *added, removed: make(chan struct{})})
+	}
+	t.links = links
+	return effectCount
+}
+
+// apply returns when the next segment of a route may pass, or an error if the
+// connection must break. isReply is true for a segment from the server.
+func (t *linkTable) apply(served route, isReply bool) error {
+	sender, receiver := served.Source, served.Destination
+	if isReply {
+		sender, receiver = receiver, sender
+	}
+	t.mutex.RLock()
+	links := t.links
+	t.mutex.RUnlock()
+	for _, link := range links {
+		switch {
+		case link.Name != sender && link.Name != receiver:
+			continue
+		case link.Name == sender && link.StallsOutput || link.Name == receiver && link.StallsInput:
+			link.effectCount.Add(1)
+			select {
+			case <-link.removed:
+			case <-time.After(link.StallTimeout):
+				return errLinkFault
+			}
+		case isReply && rand.Float64() < link.ReplyLoss:
+			link.effectCount.Add(1)
+			return errLinkFault
+		case link.Latency > 0:
+			link.effectCount.Add(1)
+			time.Sleep(link.Latency)
+		}
+	}
+	return nil
+}
