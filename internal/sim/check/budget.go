@@ -44,7 +44,8 @@ func (c *Checker) explainSecondSets(owner *user) {
 func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) string {
 	release := cmp.Or(first.releaseDue, first.offered+c.options.Hold)
 	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
-		return candidate.Flags&history.Outage == 0 || candidate.Mailbox != first.relay && !candidate.touchesUser(owner.index)
+		return candidate.Flags&history.Outage == 0 || candidate.Mailbox != first.relay &&
+			!c.touchesDevice(candidate, owner.index, first.device) && !c.touchesDevice(candidate, owner.index, second.device)
 	})
 	if slices.ContainsFunc(faults, func(loss fault) bool {
 		return loss.Flags&history.LosesData != 0 && loss.getInterval().overlaps(interval{first.offered, second.offered})

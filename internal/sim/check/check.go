@@ -44,6 +44,8 @@ type Plan interface {
 	// IsReachable is false for a user who ends the run with no mailbox on a
 	// running relay. Nothing is owed to such a user.
 	IsReachable(user uint32) bool
+	// FindProcess returns the index of the client process of a local device.
+	FindProcess(user, device uint32) uint32
 	// ListRelays returns the domains of all addresses that user has in the run.
 	ListRelays(user uint32) []string
 	// ListActivity returns the initial addresses of the contacts of mover.

@@ -30,7 +30,10 @@ type fault history.Event
 
 func (f fault) getInterval() interval { return interval{f.Reference, f.At} }
 
-func (f fault) touchesUser(user uint32) bool { return f.Count > 0 && user%f.Count == f.Peer }
+// touchesDevice reports whether a fault hits the process of a device.
+func (c *Checker) touchesDevice(f fault, user, device uint32) bool {
+	return f.Flags&history.SkipsTime != 0 || f.Flags&history.OnClient != 0 && c.plan.FindProcess(user, device) == f.Peer
+}
 
 func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }
 

@@ -93,7 +93,7 @@ func TestSecondSetNeedsANamedCause(t *testing.T) {
 			{Kind: history.AnnouncementUploaded, At: 6 * time.Minute, Message: 3, Version: finalVersion, Count: 1}}},
 	})
 	makeClientFault := func(end time.Duration) []history.Event {
-		return []history.Event{{Kind: history.FaultFired, Reference: 4 * time.Minute, At: end, Count: 4, Flags: history.Outage}}
+		return []history.Event{{Kind: history.FaultFired, Reference: 4 * time.Minute, At: end, Flags: history.Outage | history.OnClient}}
 	}
 	runExcuseCases(t, func(f *fixture) { splitBurst(f, 0, firstRelease+time.Second) }, []excuseCase{
 		{"device was cut off until the release", CauseMissedRelease, makeClientFault(firstRelease)},

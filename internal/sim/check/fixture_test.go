@@ -50,6 +50,8 @@ func (p testPlan) IsEligible(_, contact uint32) bool {
 func (p testPlan) HasContact(_, _ uint32) bool  { return true }
 func (p testPlan) IsReachable(user uint32) bool { return !slices.Contains(p.unreachable, user) }
 
+func (p testPlan) FindProcess(user, _ uint32) uint32 { return user }
+
 // ListRelays gives each user a relay of their own.
 func (p testPlan) ListRelays(user uint32) []string { return []string{fmt.Sprint("relay", user)} }
 

@@ -60,7 +60,7 @@ func (m *mover) add(event history.Event) {
 	default:
 		key := announcementKey{event.Message, event.Mailbox}
 		if m.announcements[key] == nil {
-			m.announcements[key] = &announcement{relay: event.Mailbox, offered: forever}
+			m.announcements[key] = &announcement{relay: event.Mailbox, offered: forever, isRedirection: event.Flags&history.Redirection != 0}
 		}
 		m.announcements[key].add(event)
 	}
@@ -72,7 +72,6 @@ func (a *announcement) add(event history.Event) {
 	}
 	switch event.Kind {
 	case history.AnnouncementOffered:
-		a.isRedirection = event.Flags&history.Redirection != 0
 		a.recipients = nil // A repeated upload lists them again.
 	case history.RecipientListed:
 		a.recipients = append(a.recipients, listedRecipient{event.List, event.Count})

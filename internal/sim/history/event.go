@@ -72,14 +72,23 @@ const (
 	// ChatAudited: one row of the device's inbox after the run. Peer, Message.
 	// A second event for the same message and device is a duplicate.
 	ChatAudited
-	// FaultStarted: a fault fired. Text (the kind of fault), Message (a number
-	// that is unique in the run and pairs it with FaultEnded).
-	FaultStarted
-	// FaultEnded: the fault was undone. Message.
-	FaultEnded
+	// FaultFired: a fault has ended. Text (its kind), Reference (its scheduled
+	// start), Flags, and its target: Mailbox (digest of a relay's domain), or Peer
+	// (index of a client process).
+	FaultFired
+	// DeviceRestored: the device's profile was replaced by an old or a new one.
+	DeviceRestored
 	// ActionFinished: the device completed an entry of its schedule. Count (the
 	// index). A restarted client process resumes after it; the checker ignores it.
 	ActionFinished
+	// AnnouncementOffered: an upload is about to be sent. Message, Mailbox.
+	AnnouncementOffered
+	// AnnouncementFailed: a request about an announcement got no answer, or the
+	// relay's failure. Message, Mailbox.
+	AnnouncementFailed
+	// RecipientListed: one address of an upload, in the upload's order. Message,
+	// Mailbox, List (digest of the address), Count (index of the chunk).
+	RecipientListed
 
 	kindLimit
 )
@@ -101,7 +110,7 @@ const (
 	Injected
 	// ViaOldAddress marks a chat message that was sent to a removed address.
 	ViaOldAddress
-	// Redirection marks an upload that repeats an update to a contact's new address.
+	// Redirection marks the events of an announcement that repeats an update to a contact's new address.
 	Redirection
 	// Effective marks a fault that was seen to take effect on this host.
 	Effective
@@ -113,6 +122,8 @@ const (
 	Permanent
 	// SkipsTime marks a calendar jump.
 	SkipsTime
+	// OnClient marks a fault whose target is a client process.
+	OnClient
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take

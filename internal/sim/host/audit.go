@@ -192,6 +192,11 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 // scanMailbox calls visit for each mail of account, and changes nothing. It
 // shares no code with the client's fetcher, which the audit is a check of.
 func (h *Host) scanMailbox(ctx context.Context, account population.Account, visit func(fetchedMail)) error {
+	return h.openSession(ctx, account, func(session *imapclient.Client) error { return h.scanSession(session, account, visit) })
+}
+
+// openSession calls use with an IMAP session that is logged in to account.
+func (h *Host) openSession(ctx context.Context, account population.Account, use func(*imapclient.Client) error) error {
 	connection, err := h.network.DialTLS(ctx, account.Address.Domain(), network.IMAP)
 	if err != nil {
 		return err
@@ -202,6 +207,10 @@ func (h *Host) scanMailbox(ctx context.Context, account population.Account, visi
 	if err := session.Login(account.Address.String(), account.Password).Wait(); err != nil {
 		return err
 	}
+	return use(session)
+}
+
+func (h *Host) scanSession(session *imapclient.Client, account population.Account, visit func(fetchedMail)) error {
 	selected, err := session.Select("INBOX", &imap.SelectOptions{ReadOnly: true}).Wait()
 	if err != nil || selected.NumMessages == 0 {
 		return err

@@ -44,6 +44,7 @@ func (h *Host) openDevice(id DeviceID, inspectsMail bool) (*device, error) {
 	timers := h.settings.Scenario.Timers
 	d.client, err = client.Open(h.settings.GetProfileDirectory(id), client.Options{
 		Network:      h.network,
+		Clock:        h.deviceClock,
 		Logger:       d.logger,
 		OnEvent:      d.handleEvent,
 		Announcement: client.AnnouncementOptions{Hold: timers.Hold.Duration, MaxHold: timers.MaxHold.Duration},

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
@@ -36,6 +37,8 @@ type Settings struct {
 	// Directory holds the profiles, the history and the logs of one machine.
 	Directory   string
 	NetworkFile string
+	// Environment holds NAME=value entries for every start of a client process.
+	Environment []string
 	// SeedTime is the time that the ages of contacts count back from.
 	SeedTime time.Time
 	// ResumedStart is the origin of the schedule if this process continues the
@@ -60,13 +63,15 @@ func (s Settings) FindProcess(id DeviceID) int {
 
 // Host runs the users of one partition in this process.
 type Host struct {
-	settings  Settings
-	users     *population.Population
-	keyring   *keyring
-	network   *network.Network
-	logger    *slog.Logger
-	history   *history.Writer
-	inspector *observe.Inspector
+	settings Settings
+	users    *population.Population
+	keyring  *keyring
+	network  *network.Network
+	// deviceClock, if set, replaces the network's clock on the devices.
+	deviceClock *clock.Clock
+	logger      *slog.Logger
+	history     *history.Writer
+	inspector   *observe.Inspector
 	// inspections keeps the checks of fetched mail off the devices' goroutines,
 	// where they would add to the measured latencies.
 	inspections errgroup.Group

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 )
@@ -65,7 +66,7 @@ func (p *Process) startInstance(environment []string) (*instance, error) {
 		finished: make(chan reply, 1), exited: make(chan struct{}), replaced: make(chan struct{}),
 		isExitExpected: len(environment) > 0,
 	}
-	started.command.Env, started.command.Stderr = append(os.Environ(), environment...), log
+	started.command.Env, started.command.Stderr = slices.Concat(os.Environ(), p.settings.Environment, environment), log
 	input, inputErr := started.command.StdinPipe()
 	output, outputErr := started.command.StdoutPipe()
 	if err = errors.Join(inputErr, outputErr); err == nil {
@@ -165,7 +166,7 @@ func (p *Process) GetCounts() Counts {
 }
 
 // Stop kills the process and waits for its exit. Recorded events survive. A call
-// in progress waits for Restart.
+// in progress waits for Start.
 func (p *Process) Stop() {
 	p.mutex.Lock()
 	current := p.current
@@ -175,11 +176,11 @@ func (p *Process) Stop() {
 	<-current.exited
 }
 
-// Restart stops the process if it runs, and starts one that resumes the schedule.
+// Start stops the process if it runs, and starts one that resumes the schedule.
 // It skips devices whose profile directory is gone. environment holds further
 // NAME=value entries. With any, such as a crash point, the process may end by
-// itself, and a call in progress then waits for the next Restart.
-func (p *Process) Restart(environment ...string) error {
+// itself, and a call in progress then waits for the next Start.
+func (p *Process) Start(_ context.Context, environment ...string) error {
 	p.Stop()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -198,5 +199,5 @@ func (p *Process) Signal(signal os.Signal) error {
 	return p.getCurrent().command.Process.Signal(signal)
 }
 
-// WatchExit returns a channel that is closed when the current process has exited.
-func (p *Process) WatchExit() <-chan struct{} { return p.getCurrent().exited }
+// Exited returns a channel that is closed when the current process has exited.
+func (p *Process) Exited() <-chan struct{} { return p.getCurrent().exited }

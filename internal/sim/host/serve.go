@@ -48,6 +48,9 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := host.attachMachine(ctx); err != nil {
+		return err
+	}
 	if host.isResumed() {
 		go host.waitForSchedule(ctx, settings.ResumedStart) //nolint:errcheck // The next request returns the error.
 	}

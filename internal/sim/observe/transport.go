@@ -33,14 +33,16 @@ type transport struct {
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	id, isAnnouncement := strings.CutPrefix(request.URL.Path, api.PathAnnouncements)
-	// A redirect is a slice of a chunk that was counted at its release.
-	if !isAnnouncement || api.ID(id).IsRedirect() {
+	if !isAnnouncement {
 		return t.next.RoundTrip(request)
 	}
 	// The relay computes release_in after this time, so the release time errs
 	// on the early side and latencies from it on the long side.
 	requested := t.now()
 	event := history.Event{At: requested, Message: history.Digest(id), Mailbox: history.Digest(request.URL.Hostname())}
+	if api.ID(id).IsRedirect() {
+		event.Flags = history.Redirection
+	}
 	if request.Method == http.MethodPut {
 		if err := t.recordUpload(request, event); err != nil {
 			return nil, err
@@ -89,7 +91,6 @@ func (t *transport) recordUpload(request *http.Request, event history.Event) err
 	}
 	defer body.Close()
 	var upload struct {
-		RedirectOf string `json:"redirect_of"`
 		Recipients struct {
 			Chunks []struct{ Recipients []struct{ Address string } }
 		}
@@ -97,9 +98,7 @@ func (t *transport) recordUpload(request *http.Request, event history.Event) err
 	if err := json.NewDecoder(body).Decode(&upload); err != nil {
 		return fmt.Errorf("inspect upload: %w", err)
 	}
-	if event.Kind = history.AnnouncementOffered; upload.RedirectOf != "" {
-		event.Flags = history.Redirection
-	}
+	event.Kind = history.AnnouncementOffered
 	t.record(event)
 	chunks := upload.Recipients.Chunks
 	if len(chunks) > 1 && event.Message%largeUploadSampling != 0 {

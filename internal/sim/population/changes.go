@@ -50,11 +50,18 @@ func (p *Population) IsReachable(user int) bool {
 // HasUsedStoppedRelay reports whether the user ever has an address on a relay
 // that is gone at the end of the run.
 func (p *Population) HasUsedStoppedRelay(user int) bool {
-	relays := p.appendInitialRelays(nil, user)
-	for _, change := range p.ListChanges(user) {
-		relays = append(relays, change.Relay)
+	return slices.ContainsFunc(p.ListUsedDomains(user), p.IsStopped)
+}
+
+// ListUsedDomains returns the relays on which the user ever has an address.
+func (p *Population) ListUsedDomains(user int) (domains []string) {
+	for _, relay := range p.appendInitialRelays(nil, user) {
+		domains = append(domains, FormatRelayDomain(relay))
 	}
-	return slices.ContainsFunc(relays, func(relay int) bool { return p.IsStopped(FormatRelayDomain(relay)) })
+	for _, change := range p.ListChanges(user) {
+		domains = append(domains, FormatRelayDomain(change.Relay))
+	}
+	return domains
 }
 
 // ListChanges returns the user's changes in order of time.

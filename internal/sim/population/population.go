@@ -45,6 +45,13 @@ func New(settings *scenario.Scenario) *Population {
 			p.stopTimes[FormatRelayDomain(wave.Relay)] = wave.StopAt.Duration
 		}
 	}
+	for _, fault := range settings.Faults {
+		for _, relay := range fault.Relays {
+			if fault.Kind.IsPermanent() {
+				p.stopTimes[FormatRelayDomain(relay)] = fault.At.Duration
+			}
+		}
+	}
 	p.graph = newGraph(settings.Contacts, settings.Accounts.Count, p.source.newGenerator(purposeGraph, 0, 0))
 	p.hubs = computeHubs(settings.Hubs.Count, settings.Accounts.Count)
 	p.relayBounds = computeRelayBounds(settings.Relays, settings.Accounts.Count)

@@ -3,17 +3,18 @@ package run
 import (
 	"time"
 
+	"example.org/vostok/internal/sim/check"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/population"
 )
 
 // plan tells the checker what the scenario expects of one host's users.
 type plan struct {
-	users     *population.Population
-	partition host.Partition
+	users    *population.Population
+	settings host.Settings
 }
 
-func (p plan) IsLocal(user uint32) bool { return p.partition.Contains(int(user)) }
+func (p plan) IsLocal(user uint32) bool { return p.settings.Partition.Contains(int(user)) }
 
 func (p plan) IsReachable(user uint32) bool { return p.users.IsReachable(int(user)) }
 
@@ -21,6 +22,21 @@ func (p plan) HasContact(user, peer uint32) bool { return p.users.AreContacts(in
 
 func (p plan) IsEligible(mover, contact uint32) bool {
 	return p.users.AreContacts(int(mover), int(contact)) && p.users.IsEligible(int(mover), int(contact))
+}
+
+func (p plan) FindProcess(user, device uint32) uint32 {
+	return uint32(p.settings.FindProcess(host.DeviceID{User: int(user), Device: int(device)}))
+}
+
+func (p plan) ListRelays(user uint32) []string { return p.users.ListUsedDomains(int(user)) }
+
+func (p plan) ListActivity(mover uint32) (activity []check.Activity) {
+	for _, contact := range p.users.ListEligibleContacts(int(mover)) {
+		for _, own := range p.users.GetInitialList(contact).Addresses {
+			activity = append(activity, check.Activity{Address: own.String(), Contact: uint32(contact), Age: p.users.GetContactAge(int(mover), contact)})
+		}
+	}
+	return activity
 }
 
 func (p plan) ListEligible(mover uint32) []uint32 {

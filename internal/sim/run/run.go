@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/sim/fault"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/peer"
@@ -75,6 +76,7 @@ type runner struct {
 
 	peers     *peer.Group
 	relays    *localnet.Network
+	faults    *fault.Injector
 	clock     *clock.Clock
 	processes []*host.Process
 	// start is the origin of the schedule, on clock.
@@ -190,7 +192,7 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	}
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
 	hold := r.settings.Scenario.Timers.Hold.Duration
-	r.result.Check, err = check.SummarizeHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings.Partition},
+	r.result.Check, err = check.SummarizeHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings},
 		check.Options{Hold: hold, BurstWindow: hold * 10 / 12})
 	return err
 }
@@ -209,6 +211,9 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 		err = errors.Join(err, r.relays.Stop(context.WithoutCancel(ctx)))
 	}()
 	if err := r.relays.SetClock(clock.Settings{Scale: r.settings.Scenario.TimeScale, Origin: seed.ClockOrigin}); err != nil {
+		return err
+	}
+	if r.faults, err = fault.New(r.settings.Scenario, r.relays, filepath.Join(r.settings.Directory, "machines")); err != nil {
 		return err
 	}
 	if err := r.relays.Start(ctx); err != nil {
@@ -294,7 +299,7 @@ func (r *runner) startProcesses() error {
 	for index := range r.settings.ProcessCount {
 		settings := r.settings
 		settings.ProcessIndex = index
-		process, err := host.StartProcess(r.options.Executable, settings)
+		process, err := r.faults.StartClientProcess(r.options.Executable, settings)
 		if err != nil {
 			return err
 		}
@@ -328,6 +333,7 @@ func (r *runner) audit(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, log.Close())
 	}
+	auditor.FollowClock(r.clock, r.start)
 	r.progress.addSource(auditor.GetCounts)
 	return errors.Join(auditor.Audit(ctx, r.start), auditor.Close(), log.Close())
 }
@@ -344,6 +350,9 @@ func listNotes(settings *scenario.Scenario) []string {
 	}
 	if maxHold := settings.Timers.MaxHold; maxHold.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("The maximum hold of announcements was set to %v.", maxHold))
+	}
+	if len(settings.Faults) > 0 {
+		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
 	}
 	if settings.TimeScale != 1 {
 		notes = append(notes, "Time was scaled, so the latencies and rates are not performance figures.")

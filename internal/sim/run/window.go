@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/report"
 )
 
@@ -44,7 +45,7 @@ func (r *runner) chooseStart(ctx context.Context) (err error) {
 // first wave until the online devices have caught up and the relays are idle.
 func (r *runner) runWindow(ctx context.Context) error {
 	settings := r.settings.Scenario
-	limit := r.start.Add(settings.GetEnd() + settings.SettleTimeout.Duration)
+	limit := r.start.Add(settings.GetEnd() + settings.SettleTimeout.Duration - settings.SumCalendarJumps())
 	deadline := time.Now().Add(r.clock.ToRealDuration(limit.Sub(r.clock.Now())))
 
 	r.progress.enterPhase(PhaseSchedule)
@@ -100,14 +101,15 @@ func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured 
 		measured, err = r.openWindow(ctx)
 		return err
 	})
-	for domain, stopTime := range r.users.GetStopTimes() {
-		if r.relays.HasRelay(domain) {
-			scheduleStep(stopTime, func() error {
+	for _, wave := range settings.Waves {
+		if domain := population.FormatRelayDomain(wave.Relay); wave.StopAt.Duration > 0 && r.relays.HasRelay(domain) {
+			scheduleStep(wave.StopAt.Duration, func() error {
 				r.progress.addStoppedRelay(domain)
 				return r.relays.Kill(domain)
 			})
 		}
 	}
+	group.Go(func() error { return r.runFaults(ctx) })
 	err = group.Wait()
 	return measured, err
 }

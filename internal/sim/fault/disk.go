@@ -1,0 +1,126 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/host"
+)
+
+// disk is the state that a disk fault replaces: all data of a relay node, or
+// the profile of one device.
+type disk struct {
+	directories []string
+	device      *host.DeviceID
+}
+
+// selectDisk reports false if a client process has no device left to use.
+func (i *Injector) selectDisk(fault instance, chosen *target) (selected disk, found bool) {
+	if chosen.node != nil {
+		return disk{directories: chosen.node.ListDataDirectories()}, true
+	}
+	devices := i.users.ListIdleDevices(chosen.index)
+	for _, index := range fault.random.Perm(len(devices)) {
+		if _, isUsed := i.usedUsers.LoadOrStore(devices[index].User, true); !isUsed {
+			return disk{directories: []string{i.users.GetProfileDirectory(devices[index])}, device: &devices[index]}, true
+		}
+	}
+	return disk{}, false
+}
+
+// erase removes the data of a process that is down.
+func (d disk) erase(owner *target) error {
+	var problems []error
+	if owner.machine != nil {
+		problems = append(problems, owner.machine.KeepUnsyncedWrites())
+	}
+	for _, directory := range d.directories {
+		problems = append(problems, os.RemoveAll(directory))
+	}
+	return errors.Join(problems...)
+}
+
+func (i *Injector) recordDeviceEvent(kind history.Kind, selected disk) {
+	if id := selected.device; id != nil {
+		i.users.Record(history.Event{Kind: kind, At: i.getElapsed(), User: uint32(id.User), Device: uint32(id.Device)})
+	}
+}
+
+// eraseDisk restarts a relay node without data, or a device as a newly linked one.
+func (i *Injector) eraseDisk(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
+	selected, found := i.selectDisk(fault, chosen)
+	if !found {
+		return false, nil
+	}
+	err = chosen.restart(ctx, func() error {
+		if err := errors.Join(selected.erase(chosen), i.waitForEnd(ctx, fault)); err != nil || selected.device == nil {
+			return err
+		}
+		defer i.recordDeviceEvent(history.DeviceRestored, selected)
+		return i.users.RelinkDevice(ctx, *selected.device)
+	})
+	return true, err
+}
+
+func (i *Injector) loseDevice(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
+	selected, found := i.selectDisk(fault, chosen)
+	if !found {
+		return false, nil
+	}
+	return true, chosen.restart(ctx, func() error {
+		i.recordDeviceEvent(history.DeviceLost, selected)
+		return selected.erase(chosen)
+	})
+}
+
+// restoreOldDisk copies the data at the start of the fault, and puts the copy
+// back at its end. The process is killed for each step.
+func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
+	selected, found := i.selectDisk(fault, chosen)
+	if !found {
+		return false, nil
+	}
+	snapshot, err := os.MkdirTemp(filepath.Dir(i.directory), "snapshot-")
+	if err != nil {
+		return false, err
+	}
+	restartWith := func(prepare func() error, transfer func(live, saved string) error) (bool, error) {
+		return chosen.useExclusively(func() (bool, error) {
+			return true, chosen.restart(ctx, func() error {
+				problems := []error{prepare()}
+				for _, directory := range selected.directories {
+					problems = append(problems, transfer(directory, filepath.Join(snapshot, filepath.Base(directory))))
+				}
+				return errors.Join(problems...)
+			})
+		})
+	}
+	_, err = restartWith(func() error { return nil }, copyDirectory)
+	if err := errors.Join(err, i.waitForEnd(ctx, fault)); err != nil {
+		return false, err
+	}
+	return restartWith(func() error {
+		i.recordDeviceEvent(history.DeviceRestored, selected)
+		return selected.erase(chosen)
+	}, func(live, saved string) error { return os.Rename(saved, live) })
+}
+
+// copyDirectory makes a copy that only its owner can read, like the original.
+func copyDirectory(source, destination string) error {
+	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
+		return err
+	}
+	return filepath.WalkDir(destination, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() {
+			return os.Chmod(path, 0o700)
+		}
+		return os.Chmod(path, 0o600)
+	})
+}

@@ -1,0 +1,230 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/sim/machine"
+	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/scenario"
+)
+
+// remoteRecoveryTime is added to a fault on another host, whose real end this
+// host does not see.
+const remoteRecoveryTime = time.Minute
+
+// process is a localnet.Node or a host.Process.
+type process interface {
+	// Kill ends the process with SIGKILL. It returns an error if the process had
+	// ended in any other way.
+	Kill() error
+	// Start starts it again, with additional NAME=value environment entries.
+	Start(ctx context.Context, environment ...string) error
+	Signal(os.Signal) error
+	// Exited closes when the current process has exited.
+	Exited() <-chan struct{}
+}
+
+// target is a process that faults can hit.
+type target struct {
+	name    string
+	process process
+	node    *localnet.Node      // nil for a client process
+	index   int                 // of a client process
+	machine *machine.Controller // nil if no fault needs it
+
+	// mutex makes the faults that stop or start the process take turns.
+	mutex  sync.Mutex
+	isGone bool
+}
+
+// Injector runs the faults of one host.
+type Injector struct {
+	settings  *scenario.Scenario
+	directory string
+	network   *localnet.Network
+	schedule  []instance
+	relays    map[int][]*target
+	clients   []*target
+	// usedUsers holds the users of whom a disk fault has used a device.
+	usedUsers sync.Map
+
+	// Set by Run. A calendar jump moves clock.
+	clock *clock.Clock
+	start time.Time
+	users *host.Host
+}
+
+// New prepares the relays that faults will hit. Call it after
+// network.SetClock and before network.Start. It keeps its files in directory.
+func New(settings *scenario.Scenario, network *localnet.Network, directory string) (*Injector, error) {
+	i := &Injector{
+		settings: settings, directory: directory, network: network,
+		schedule: drawSchedule(settings), relays: map[int][]*target{},
+	}
+	for relay := 1; relay <= settings.Relays.Count && len(i.schedule) > 0; relay++ {
+		for _, node := range network.ListNodes(population.FormatRelayDomain(relay)) {
+			added := &target{name: node.Name(), process: node, node: node}
+			i.relays[relay] = append(i.relays[relay], added)
+			needsLink, err := i.prepareTarget(added, func(fault instance) bool { return fault.relay == relay })
+			if err == nil && needsLink {
+				err = node.ExposeToLinkFaults()
+			}
+			if err != nil {
+				return nil, fmt.Errorf("prepare faults of %s: %w", added.name, err)
+			}
+			if added.machine != nil {
+				node.AddEnvironment(added.machine.FormatEnvironment())
+			}
+		}
+	}
+	return i, nil
+}
+
+// prepareTarget gives added a machine if a fault needs one.
+func (i *Injector) prepareTarget(added *target, isCandidate func(instance) bool) (needsLink bool, err error) {
+	needsMachine := i.settings.SumCalendarJumps() > 0
+	for _, fault := range i.schedule {
+		if isCandidate(fault) {
+			needsLink, needsMachine = needsLink || fault.needsLink(), needsMachine || fault.needsMachine()
+		}
+	}
+	if needsMachine {
+		added.machine, err = machine.NewController(filepath.Join(i.directory, added.name))
+	}
+	return needsLink, err
+}
+
+// StartClientProcess starts a client process that faults can hit.
+func (i *Injector) StartClientProcess(executable string, settings host.Settings) (*host.Process, error) {
+	added := &target{name: fmt.Sprintf("clients-%d", settings.ProcessIndex), index: settings.ProcessIndex}
+	needsLink, err := i.prepareTarget(added, func(fault instance) bool { return fault.Kind.TargetsClient() })
+	if err == nil && needsLink {
+		settings.NetworkFile, err = i.network.CreateView(added.name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("prepare faults of %s: %w", added.name, err)
+	}
+	if added.machine != nil {
+		settings.Environment = []string{added.machine.FormatEnvironment()}
+	}
+	started, err := host.StartProcess(executable, settings)
+	added.process = started
+	i.clients = append(i.clients, added)
+	return started, err
+}
+
+// Run returns when the last fault has been undone. start is the origin of the
+// schedule on the runner's clock, and users records the events. It returns an
+// error if a fault could not be applied, or if a process crashed by itself.
+func (i *Injector) Run(ctx context.Context, runnerClock *clock.Clock, start time.Time, users *host.Host) error {
+	i.clock, i.start, i.users = runnerClock, start, users
+	group, ctx := errgroup.WithContext(ctx)
+	for _, fault := range i.schedule {
+		group.Go(func() error {
+			if err := i.clock.WaitUntil(ctx, start.Add(fault.start), nil); err != nil {
+				return err
+			}
+			if err := i.runFault(ctx, fault); err != nil {
+				return fmt.Errorf("fault %s at %v: %w", fault.Kind, fault.start.Round(time.Second), err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (i *Injector) getElapsed() time.Duration { return i.clock.Now().Sub(i.start) }
+
+func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
+	event := history.Event{Kind: history.FaultFired, Text: string(fault.Kind), Reference: fault.start, Flags: i.classifyFault(fault)}
+	var isEffective bool
+	switch {
+	case fault.Kind.TargetsClient():
+		chosen := i.clients[fault.choice%len(i.clients)]
+		event.Peer, event.Flags = uint32(chosen.index), event.Flags|history.OnClient
+		isEffective, err = i.hitTarget(ctx, fault, chosen)
+	case fault.Kind.TargetsRelay():
+		event.Mailbox = history.Digest(population.FormatRelayDomain(fault.relay))
+		targets := i.selectNodes(ctx, fault)
+		if len(targets) == 0 { // Another host has the node.
+			event.At = fault.start + fault.Duration.Duration + remoteRecoveryTime
+		}
+		for _, chosen := range targets {
+			wasEffective, hitErr := i.hitTarget(ctx, fault, chosen)
+			isEffective, err = isEffective || wasEffective, errors.Join(err, hitErr)
+		}
+	case fault.failure == scenario.CalendarJump:
+		isEffective, err = true, i.jumpCalendar(fault.Offset.Duration)
+	default:
+		var updateCount int
+		updateCount, err = i.users.TamperWithUpdates(ctx, fault.failure, fault.random, func() error { return i.waitForEnd(ctx, fault) })
+		isEffective = updateCount > 0
+	}
+	if event.At = max(event.At, i.getElapsed()); isEffective {
+		event.Flags |= history.Effective
+	}
+	i.users.Record(event)
+	return err
+}
+
+// classifyFault returns the flags that tell the checker what a fault can explain.
+func (i *Injector) classifyFault(fault instance) history.Flags {
+	switch fault.failure {
+	case scenario.WrongClock, scenario.ReorderedUpdate, scenario.ReplayedUpdate, scenario.ForgedUpdate, scenario.DelayedUpdate:
+		return 0
+	case scenario.CalendarJump:
+		return history.Outage | history.SkipsTime
+	case scenario.GoneRefusing, scenario.GoneSilent:
+		return history.Outage | history.LosesData | history.Permanent
+	case scenario.EmptyDisk, scenario.OldDisk:
+		if fault.Kind.TargetsRelay() && !i.settings.Relays.IsReplicated(fault.relay) {
+			return history.Outage | history.LosesData
+		}
+	}
+	return history.Outage
+}
+
+// selectNodes returns the nodes on this host that a relay fault hits.
+func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
+	nodes := i.relays[fault.relay]
+	if fault.Kind.IsPermanent() || !i.settings.Relays.IsReplicated(fault.relay) {
+		return nodes
+	}
+	for _, candidate := range nodes {
+		if candidate.node.IsSelected(ctx, fault.Node == scenario.RoleLeader, fault.Node == scenario.RoleFollower, fault.choice) {
+			return []*target{candidate}
+		}
+	}
+	return nil
+}
+
+func (i *Injector) waitForEnd(ctx context.Context, fault instance) error {
+	return i.clock.Sleep(ctx, fault.Duration.Duration)
+}
+
+func (i *Injector) jumpCalendar(offset time.Duration) error {
+	targets := slices.Clone(i.clients)
+	for _, nodes := range i.relays {
+		targets = append(targets, nodes...)
+	}
+	for _, current := range targets {
+		if err := current.machine.Update(func(conditions *machine.Conditions) { conditions.CalendarOffset += offset }); err != nil {
+			return err
+		}
+	}
+	i.clock.Jump(offset)
+	return nil
+}
