@@ -63,6 +63,7 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			if options.Network, err = c.loadNetwork(); err != nil {
 				return err
 			}
+			options.DialNode = options.Network.DialNode
 			if simulated, err := machine.Attach(command.Context(), options.Network.Clock(), nil); err != nil {
 				return err
 			} else if simulated != nil {

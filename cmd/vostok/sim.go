@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/relay"
 )
 
 const defaultRelayCount = 3
@@ -39,7 +40,7 @@ func addNetworkDirectoryFlag(command *cobra.Command, directory *string) {
 
 func newSimUpCommand(app *application) *cobra.Command {
 	var options localnet.Options
-	var relayCount int
+	var relayCount, replicaCount int
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start relay1.test and further relays in the background",
@@ -58,6 +59,13 @@ If DIR already holds a network, start the relays that are down, with their data.
 			if _, err := os.Stat(filepath.Join(options.Directory, localnet.NetworkFileName)); err != nil || command.Flags().Changed("relays") {
 				options.Domains = localnet.ListDomains(relayCount)
 			}
+			switch replicaCount {
+			case 1:
+			case relay.NodeCount:
+				options.Replicated = localnet.ListDomains(relayCount)
+			default:
+				return fmt.Errorf("--replicas is %d, expected 1 or %d", replicaCount, relay.NodeCount)
+			}
 			path, err := localnet.Up(command.Context(), options)
 			if err != nil {
 				return err
@@ -67,6 +75,7 @@ If DIR already holds a network, start the relays that are down, with their data.
 	}
 	addNetworkDirectoryFlag(command, &options.Directory)
 	command.Flags().IntVar(&relayCount, "relays", defaultRelayCount, "number of relays")
+	command.Flags().IntVar(&replicaCount, "replicas", 1, "nodes of each relay: 1 or 3")
 	command.Flags().Float64Var(&options.TimeScale, "time-scale", 0, "run protocol timers `K` times faster than real time")
 	return command
 }

@@ -35,6 +35,9 @@ type File struct {
 	Relays []Node `json:"relays"`
 	// TXTRecords maps a DNS name to its TXT record, for DKIM keys.
 	TXTRecords map[string]string `json:"txt_records,omitempty"`
+	// NodeRoutes replaces the host:port at which a node of a three-node relay
+	// connects to another, so that a proxy can partition them.
+	NodeRoutes map[string]string `json:"node_routes,omitempty"`
 }
 
 // Node is one relay process. A port of 0 means that it lacks the service.

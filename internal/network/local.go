@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -41,12 +42,18 @@ func FromFile(file File) (*Network, error) {
 		static.nodes[node.Domain] = append(static.nodes[node.Domain], node)
 	}
 	return &Network{
-		resolver: static,
-		roots:    roots,
-		clock:    clock.New(clock.Settings{Scale: file.TimeScale, Origin: file.TimeOrigin, Offset: file.ClockOffset, Jumps: file.ClockJumps}),
-		dial:     new(net.Dialer).DialContext,
-		domains:  domains,
+		resolver:   static,
+		roots:      roots,
+		clock:      clock.New(clock.Settings{Scale: file.TimeScale, Origin: file.TimeOrigin, Offset: file.ClockOffset, Jumps: file.ClockJumps}),
+		dial:       new(net.Dialer).DialContext,
+		domains:    domains,
+		nodeRoutes: file.NodeRoutes,
 	}, nil
+}
+
+// DialNode connects to another node of the same relay.
+func (n *Network) DialNode(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, protocol, cmp.Or(n.nodeRoutes[hostPort], hostPort))
 }
 
 type staticResolver struct {

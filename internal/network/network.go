@@ -76,11 +76,12 @@ type resolver interface {
 
 // Network is safe for concurrent use.
 type Network struct {
-	resolver resolver
-	roots    *x509.CertPool // nil: the system's
-	clock    *clock.Clock
-	dial     DialFunc
-	domains  []string
+	resolver   resolver
+	roots      *x509.CertPool // nil: the system's
+	clock      *clock.Clock
+	dial       DialFunc
+	domains    []string
+	nodeRoutes map[string]string
 
 	configureTLS func(*tls.Config)
 }

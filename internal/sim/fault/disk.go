@@ -44,6 +44,25 @@ func (d disk) erase(owner *target) error {
 	return errors.Join(problems...)
 }
 
+// destroyData calls destroy only while the other nodes of a replicated relay
+// have the data, and returns when this one has it again. Three nodes do not
+// promise to survive the loss of two disks.
+func (t *target) destroyData(ctx context.Context, destroy func() (isEffective bool, err error)) (bool, error) {
+	if t.node == nil {
+		return destroy()
+	}
+	t.dataMutex.Lock()
+	defer t.dataMutex.Unlock()
+	if err := t.node.WaitUntilRedundant(ctx); err != nil {
+		return false, err
+	}
+	isEffective, err := destroy()
+	if err != nil {
+		return isEffective, err
+	}
+	return isEffective, t.node.WaitUntilRedundant(ctx)
+}
+
 func (i *Injector) recordDeviceEvent(kind history.Kind, selected disk) {
 	if id := selected.device; id != nil {
 		i.users.Record(history.Event{Kind: kind, At: i.getElapsed(), User: uint32(id.User), Device: uint32(id.Device)})
@@ -103,24 +122,29 @@ func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *t
 	if err := errors.Join(err, i.waitForEnd(ctx, fault)); err != nil {
 		return false, err
 	}
-	return restartWith(func() error {
-		i.recordDeviceEvent(history.DeviceRestored, selected)
-		return selected.erase(chosen)
-	}, func(live, saved string) error { return os.Rename(saved, live) })
+	return chosen.destroyData(ctx, func() (bool, error) {
+		return restartWith(func() error {
+			i.recordDeviceEvent(history.DeviceRestored, selected)
+			return selected.erase(chosen)
+		}, func(live, saved string) error { return os.Rename(saved, live) })
+	})
 }
 
-// copyDirectory makes a copy that only its owner can read, like the original.
+// copyDirectory makes a private copy. It omits named pipes, which hold no data.
 func copyDirectory(source, destination string) error {
-	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
-		return err
-	}
-	return filepath.WalkDir(destination, func(path string, entry fs.DirEntry, err error) error {
+	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.Mkdir(filepath.Join(destination, path), 0o700)
+		case !entry.Type().IsRegular():
+			return nil
+		}
+		content, err := os.ReadFile(filepath.Join(source, path))
 		if err != nil {
 			return err
 		}
-		if entry.IsDir() {
-			return os.Chmod(path, 0o700)
-		}
-		return os.Chmod(path, 0o600)
+		return os.WriteFile(filepath.Join(destination, path), content, 0o600)
 	})
 }

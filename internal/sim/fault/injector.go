@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/sim/machine"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/scenario"
+	"example.org/vostok/relay"
 )
 
 // remoteRecoveryTime is added to a fault on another host, whose real end this
@@ -45,6 +46,8 @@ type target struct {
 	index   int                 // of a client process
 	machine *machine.Controller // nil if no fault needs it
 
+	// dataMutex is shared by the nodes of a relay; see destroyData.
+	dataMutex *sync.Mutex
 	// mutex makes the faults that stop or start the process take turns.
 	mutex  sync.Mutex
 	isGone bool
@@ -74,11 +77,12 @@ func New(settings *scenario.Scenario, network *localnet.Network, directory strin
 		settings: settings, directory: directory, network: network,
 		schedule: drawSchedule(settings), relays: map[int][]*target{},
 	}
-	for relay := 1; relay <= settings.Relays.Count && len(i.schedule) > 0; relay++ {
-		for _, node := range network.ListNodes(population.FormatRelayDomain(relay)) {
-			added := &target{name: node.Name(), process: node, node: node}
-			i.relays[relay] = append(i.relays[relay], added)
-			needsLink, err := i.prepareTarget(added, func(fault instance) bool { return fault.relay == relay })
+	for number := 1; number <= settings.Relays.Count && len(i.schedule) > 0; number++ {
+		dataMutex := new(sync.Mutex)
+		for _, node := range network.ListNodes(population.FormatRelayDomain(number)) {
+			added := &target{name: node.Name(), process: node, node: node, dataMutex: dataMutex}
+			i.relays[number] = append(i.relays[number], added)
+			needsLink, err := i.prepareTarget(added, func(fault instance) bool { return fault.relay == number })
 			if err == nil && needsLink {
 				err = node.ExposeToLinkFaults()
 			}
@@ -203,12 +207,25 @@ func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 	if fault.Kind.IsPermanent() || !i.settings.Relays.IsReplicated(fault.relay) {
 		return nodes
 	}
-	for _, candidate := range nodes {
-		if candidate.node.IsSelected(ctx, fault.Node == scenario.RoleLeader, fault.Node == scenario.RoleFollower, fault.choice) {
-			return []*target{candidate}
+	number := 1 + fault.choice%relay.NodeCount
+	if fault.Node != "" {
+		if number = findLeader(ctx, nodes); number != 0 && fault.Node == scenario.RoleFollower {
+			number = 1 + (number+fault.choice%(relay.NodeCount-1))%relay.NodeCount
 		}
 	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(nodes), func(candidate *target) bool { return candidate.node.Number() != number })
+}
+
+// findLeader waits for an election, and returns 0 if none ends in time.
+func findLeader(ctx context.Context, nodes []*target) int {
+	for deadline := time.Now().Add(effectTimeout); len(nodes) > 0 && time.Now().Before(deadline); time.Sleep(reactionTime) {
+		for _, candidate := range nodes {
+			if number := candidate.node.FindLeader(ctx); number != 0 {
+				return number
+			}
+		}
+	}
+	return 0
 }
 
 func (i *Injector) waitForEnd(ctx context.Context, fault instance) error {

@@ -32,6 +32,10 @@ func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target
 		return i.impairLink(ctx, fault, chosen)
 	case scenario.WrongClock:
 		return i.offsetClock(ctx, fault, chosen)
+	case scenario.EmptyDisk:
+		return chosen.destroyData(ctx, func() (bool, error) {
+			return chosen.useExclusively(func() (bool, error) { return i.eraseDisk(ctx, fault, chosen) })
+		})
 	case scenario.OldDisk:
 		return i.restoreOldDisk(ctx, fault, chosen)
 	}
@@ -50,8 +54,6 @@ func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target
 			return i.impairDisk(ctx, fault, chosen, func(conditions *machine.Conditions) { conditions.SyncDelay = delay })
 		case scenario.FullDisk:
 			return i.fillDisk(ctx, fault, chosen)
-		case scenario.EmptyDisk:
-			return i.eraseDisk(ctx, fault, chosen)
 		case scenario.LostDevice:
 			return i.loseDevice(ctx, fault, chosen)
 		default:

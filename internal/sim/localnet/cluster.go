@@ -1,11 +1,13 @@
 package localnet
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
 
 	"example.org/vostok/internal/sim/peer"
+	"example.org/vostok/relay"
 )
 
 // Cluster spreads a network over several hosts. Each host calls Create with the
@@ -14,28 +16,46 @@ type Cluster struct {
 	// Hosts are the same on every host. A host's relays use the ports after its Port.
 	Hosts []peer.Address
 	Index int
+	// ShareJoinFiles is called on every host for each replicated relay, in order.
+	// It returns the files that the host of the relay's first node passed.
+	ShareJoinFiles func(context.Context, []relay.JoinFile) ([]relay.JoinFile, error)
 }
 
-// allocatePorts returns the ports of count nodes.
-func (n *Network) allocatePorts(count int) ([]portBlock, error) {
-	cluster := n.options.Cluster
-	if len(cluster.Hosts) == 0 {
-		return reservePorts(count)
-	}
-	blocks := make([]portBlock, count)
-	for index := range blocks {
-		hostIndex := index % len(cluster.Hosts)
-		host := cluster.Hosts[hostIndex]
-		base := host.Port + 1 + index/len(cluster.Hosts)*blockSize
-		if base+blockSize > math.MaxUint16 {
-			return nil, fmt.Errorf("the ports after %s do not suffice for its relays", host)
+// placeNodes adds the nodes of all relays, each with its ports.
+func (n *Network) placeNodes() error {
+	hosts := n.options.Cluster.Hosts
+	var reserved []portBlock
+	if len(hosts) == 0 {
+		var err error
+		if reserved, err = reservePorts(len(n.options.Domains) + (relay.NodeCount-1)*len(n.options.Replicated)); err != nil {
+			return err
 		}
-		blocks[index] = portBlock{base: base, host: host.Host, listenHost: host.GetListenHost(), isRemote: hostIndex != cluster.Index}
 	}
-	return blocks, nil
+	nodeCounts := make([]int, len(hosts))
+	for index, domain := range n.options.Domains {
+		for replica := 0; replica == 0 || replica < relay.NodeCount && slices.Contains(n.options.Replicated, domain); replica++ {
+			var block portBlock
+			if len(hosts) == 0 {
+				block, reserved = reserved[0], reserved[1:]
+			} else {
+				// The nodes of one relay are a third of the hosts apart.
+				hostIndex := (index + replica*max(1, len(hosts)/relay.NodeCount)) % len(hosts)
+				host := hosts[hostIndex]
+				block = portBlock{
+					base: host.Port + 1 + nodeCounts[hostIndex]*blockSize,
+					host: host.Host, listenHost: host.GetListenHost(), isRemote: hostIndex != n.options.Cluster.Index,
+				}
+				if nodeCounts[hostIndex]++; block.base+blockSize > math.MaxUint16 {
+					return fmt.Errorf("the ports after %s do not suffice for its relays", host)
+				}
+			}
+			n.addNode(block.describeNode(domain), replica+1, block)
+		}
+	}
+	return nil
 }
 
-// HasRelay reports whether this host runs the relay at domain.
+// HasRelay reports whether this host runs a node of the relay at domain.
 func (n *Network) HasRelay(domain string) bool {
 	return slices.ContainsFunc(n.nodes, func(candidate *Node) bool { return candidate.entry.Domain == domain })
 }

@@ -18,7 +18,8 @@ import (
 // other directly. It returns the path of the network file.
 //
 // If the directory already holds a network, Up starts the relays that are down,
-// with their ports and data. Domains and TimeScale must then be empty or match.
+// with their ports and data. Domains, Replicated and TimeScale must then be empty
+// or match.
 func Up(ctx context.Context, options Options) (networkFile string, err error) {
 	n, err := load(options)
 	if errors.Is(err, os.ErrNotExist) {
@@ -33,6 +34,9 @@ func Up(ctx context.Context, options Options) (networkFile string, err error) {
 		}
 		return n.startNode(ctx, current, nil)
 	})
+	if err == nil {
+		err = n.waitUntilRedundant(ctx)
+	}
 	if err := errors.Join(err, n.writeNetworkFiles()); err != nil {
 		return "", errors.Join(err, n.Stop(ctx))
 	}
@@ -68,14 +72,19 @@ func load(options Options) (*Network, error) {
 	if n.file, err = network.ReadFile(n.NetworkFile()); err != nil {
 		return nil, err
 	}
-	if count := len(options.Domains); count != 0 && count != len(n.file.Relays) {
-		return nil, fmt.Errorf("%s holds a network of %d relays, not %d", options.Directory, len(n.file.Relays), count)
-	}
 	if options.TimeScale != 0 && options.TimeScale != n.file.TimeScale {
 		return nil, fmt.Errorf("%s holds a network with time scale %g, not %g", options.Directory, n.file.TimeScale, options.TimeScale)
 	}
+	nodeCounts := map[string]int{}
 	for _, entry := range n.file.Relays {
-		n.addNode(entry).pid.Store(int64(entry.PID))
+		nodeCounts[entry.Domain]++
+		n.addNode(entry, nodeCounts[entry.Domain], portBlock{}).pid.Store(int64(entry.PID))
+	}
+	if count := len(options.Domains); count != 0 && count != len(nodeCounts) {
+		return nil, fmt.Errorf("%s holds a network of %d relays, not %d", options.Directory, len(nodeCounts), count)
+	}
+	if len(options.Replicated) > 0 && len(n.nodes) == len(nodeCounts) {
+		return nil, fmt.Errorf("%s holds a network without replicas", options.Directory)
 	}
 	return n, nil
 }

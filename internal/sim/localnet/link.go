@@ -59,6 +59,15 @@ func (n *Network) createView(source string, services []network.Service, isUncoun
 			})
 		}
 	}
+	var siblings []*Node
+	if index := slices.IndexFunc(n.nodes, func(candidate *Node) bool { return candidate.name == source }); index >= 0 && n.nodes[index].isReplicated() {
+		siblings = n.listMembers(n.nodes[index].entry.Domain)
+	}
+	for _, sibling := range siblings {
+		request.Routes = append(request.Routes, route{
+			Listen: formatLoopback(0), Target: sibling.formatClusterAddress(), Source: source, Destination: sibling.name, IsUncounted: true,
+		})
+	}
 	n.viewCount++
 	response, err := n.proxies[n.viewCount%len(n.proxies)].call(request)
 	if err != nil {
@@ -67,7 +76,10 @@ func (n *Network) createView(source string, services []network.Service, isUncoun
 	n.fileMutex.Lock()
 	view := n.file
 	n.fileMutex.Unlock()
-	view.Relays = nil
+	view.Relays, view.NodeRoutes = nil, map[string]string{}
+	for index, sibling := range siblings {
+		view.NodeRoutes[sibling.formatClusterAddress()] = formatLoopback(response.Ports[len(nodes)*len(services)+index])
+	}
 	for index, destination := range nodes {
 		ports := map[network.Service]int{}
 		for offset, service := range services {

@@ -7,7 +7,7 @@
 // federation bytes from TCP proxies between the relays; measuring needs Linux.
 //
 // A network directory holds network.json for clients, ca.pem, and one directory
-// for each relay, named after its domain, with the log of the process.
+// for each node, named after its domain, with the log of the process.
 package localnet
 
 import (
@@ -52,6 +52,8 @@ type Options struct {
 	Executable string
 	// Domains has one entry for each relay; see ListDomains.
 	Domains []string
+	// Replicated lists the domains whose relays run as three nodes.
+	Replicated []string
 	// TimeScale is the number of protocol seconds per real second; 0 means 1.
 	TimeScale float64
 	// Environment holds NAME=value entries for every relay process.
@@ -104,16 +106,8 @@ func Create(ctx context.Context, options Options) (*Network, error) {
 	case len(options.Domains) < 1 || len(options.Domains) > MaxRelayCount:
 		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", len(options.Domains), MaxRelayCount)
 	}
-	blocks, err := n.allocatePorts(len(options.Domains))
-	if err != nil {
+	if err := n.placeNodes(); err != nil {
 		return nil, err
-	}
-	for index, domain := range options.Domains {
-		if block := blocks[index]; block.isRemote {
-			n.remoteNodes = append(n.remoteNodes, &Node{name: domain, entry: block.describeNode(domain), ports: block})
-		} else {
-			n.addNode(block.describeNode(domain)).ports = block
-		}
 	}
 	if err := n.initializeRelays(ctx); err != nil {
 		return nil, errors.Join(err, n.Stop(ctx))
@@ -136,10 +130,26 @@ func newNetwork(options Options) (n *Network, err error) {
 	return &Network{options: options}, nil
 }
 
-func (n *Network) addNode(entry network.Node) *Node {
-	added := &Node{network: n, name: entry.Domain, entry: entry, directory: filepath.Join(n.options.Directory, entry.Domain)}
-	n.nodes = append(n.nodes, added)
+func (n *Network) addNode(entry network.Node, number int, ports portBlock) *Node {
+	name := formatNodeName(entry.Domain, number)
+	added := &Node{network: n, name: name, number: number, entry: entry, ports: ports, directory: filepath.Join(n.options.Directory, name)}
+	if ports.isRemote {
+		n.remoteNodes = append(n.remoteNodes, added)
+	} else {
+		n.nodes = append(n.nodes, added)
+	}
 	return added
+}
+
+func (n *Node) describeListeners() relay.ListenConfig {
+	format := n.ports.formatListenAddress
+	listeners := relay.ListenConfig{
+		SMTP: format(n.entry.SMTPPort), Submission: format(n.entry.SubmissionPort), IMAP: format(n.entry.IMAPPort), HTTPS: format(n.entry.HTTPSPort),
+	}
+	if n.isReplicated() {
+		listeners.Cluster = format(n.ports.base + clusterOffset)
+	}
+	return listeners
 }
 
 func (n *Network) initializeRelays(ctx context.Context) (err error) {
@@ -171,13 +181,11 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 		n.file.TXTRecords[name] = value
 	}
 	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
-		format := current.ports.formatListenAddress
+		if current.number > 1 {
+			return nil
+		}
 		options := relay.InitOptions{
-			Domain: current.entry.Domain, DKIMKeyPEM: dkimKey, Configure: n.options.Configure,
-			Listen: relay.ListenConfig{
-				SMTP: format(current.entry.SMTPPort), Submission: format(current.entry.SubmissionPort),
-				IMAP: format(current.entry.IMAPPort), HTTPS: format(current.entry.HTTPSPort),
-			},
+			Domain: current.entry.Domain, DKIMKeyPEM: dkimKey, Configure: n.options.Configure, Listen: current.describeListeners(),
 		}
 		var err error
 		if options.CertificatePEM, options.KeyPEM, err = authority.Issue(options.Domain); err != nil {
@@ -188,7 +196,7 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return n.SetClock(clock.Settings{Scale: n.options.TimeScale})
+	return errors.Join(n.joinReplicas(ctx), n.SetClock(clock.Settings{Scale: n.options.TimeScale}))
 }
 
 func (n *Network) initializeRelay(ctx context.Context, directory string, options relay.InitOptions) error {
@@ -268,7 +276,10 @@ func (n *Network) Start(ctx context.Context) error {
 		return err
 	}
 	err := n.forEachNode(ctx, func(ctx context.Context, current *Node) error { return n.startNode(ctx, current, nil) })
-	return errors.Join(err, n.writeNetworkFiles())
+	if err := errors.Join(err, n.writeNetworkFiles()); err != nil {
+		return err
+	}
+	return n.waitUntilRedundant(ctx)
 }
 
 // Kill ends all processes of a relay with SIGKILL; see Node.Kill.

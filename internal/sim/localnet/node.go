@@ -32,6 +32,7 @@ const (
 type Node struct {
 	network *Network
 	name    string
+	number  int
 	// networkFile replaces the shared network file of the relays, if set.
 	networkFile string
 	environment []string
@@ -62,7 +63,7 @@ func (p *process) hasExited() bool {
 	}
 }
 
-// Name returns the domain, with a suffix for the nodes of a replicated relay.
+// Name returns the domain, with a suffix for nodes 2 and 3 of a replicated relay.
 func (n *Node) Name() string { return n.name }
 
 // Directory returns the directory for `vostok relay --dir`.

@@ -25,6 +25,7 @@ const (
 	httpsOffset
 	proxySMTPOffset
 	proxyHTTPSOffset
+	clusterOffset
 	blockSize
 )
 

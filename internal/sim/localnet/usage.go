@@ -122,7 +122,7 @@ func (n *Network) WaitUntilSettled(ctx context.Context) error {
 	for settledRounds := 0; settledRounds < 2; {
 		var unsettled atomic.Pointer[relay.Status]
 		err := n.VisitStatus(ctx, func(status relay.Status) {
-			if !status.IsSettled() {
+			if !IsSettled(status) {
 				unsettled.Store(&status)
 			}
 		})

@@ -102,10 +102,6 @@ func (p *Population) IsAuditedByClient(user int) bool {
 	return p.source.drawUniform(purposeAudit, user, 0) < p.scenario.Audit.ApplyShare
 }
 
-// GetStopTimes maps the domain of each relay that stops permanently to the time
-// at which it does. The caller must not modify the result.
-func (p *Population) GetStopTimes() map[string]time.Duration { return p.stopTimes }
-
 // IsStopped reports whether the relay at domain is gone at the end of the run.
 func (p *Population) IsStopped(domain string) bool {
 	_, stops := p.stopTimes[domain]

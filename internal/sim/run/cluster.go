@@ -89,7 +89,7 @@ func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool
 	for settledRounds := 0; settledRounds < 2; {
 		var busy atomic.Pointer[relay.Status]
 		err := r.relays.VisitStatus(ctx, func(status relay.Status) {
-			if !status.IsSettled() {
+			if !r.isSettled(status) {
 				busy.Store(&status)
 			}
 		})

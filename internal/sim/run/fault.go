@@ -2,11 +2,41 @@ package run
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 
 	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/relay"
 )
+
+// isSettled ignores mail for relays that are gone, which stays queued for days.
+func (r *runner) isSettled(status relay.Status) bool {
+	for _, destination := range status.Destinations {
+		if r.users.IsStopped(destination.Domain) {
+			status.QueuedDeliveries -= min(destination.QueuedDeliveries, status.QueuedDeliveries)
+			status.ReleasedAnnouncements = 0 // Their other recipients are in the queue.
+		}
+	}
+	return localnet.IsSettled(status)
+}
+
+// shareJoinFiles returns the files of the one host that has any.
+func (r *runner) shareJoinFiles(ctx context.Context, files []relay.JoinFile) (shared []relay.JoinFile, err error) {
+	var proposal []byte
+	if files != nil {
+		if proposal, err = json.Marshal(files); err != nil {
+			return nil, err
+		}
+	}
+	chosen, err := r.peers.ComputeMaximum(ctx, string(proposal))
+	if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal([]byte(chosen), &shared)
+	return shared, err
+}
 
 // runFaults returns when the last fault of the scenario has been undone.
 func (r *runner) runFaults(ctx context.Context) error {

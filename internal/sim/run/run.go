@@ -250,7 +250,7 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 	options := localnet.Options{
 		Directory:  filepath.Join(r.settings.Directory, "network"),
 		Executable: r.options.Executable,
-		Cluster:    localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex},
+		Cluster:    localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex, ShareJoinFiles: r.shareJoinFiles},
 		Authority:  authority,
 		DKIMKeyPEM: seed.DKIMKeyPEM,
 	}
@@ -258,6 +258,9 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 	for number := 1; number <= r.settings.Scenario.Relays.Count; number++ {
 		domain := population.FormatRelayDomain(number)
 		options.Domains, numbers[domain] = append(options.Domains, domain), number
+		if r.settings.Scenario.Relays.IsReplicated(number) {
+			options.Replicated = append(options.Replicated, domain)
+		}
 	}
 	options.Seed = func(ctx context.Context, config relay.Config) error {
 		return relay.Seed(ctx, config, func(yield func(relay.Credentials) bool) {

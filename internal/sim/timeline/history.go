@@ -19,7 +19,6 @@ type Periods struct {
 // AddHistory adds the events in the history directory of one host.
 func (t *Timeline) AddHistory(directory string, periods Periods) error {
 	arrivals := map[[2]uint32]time.Duration{}
-	faults := map[uint64]Fault{}
 	err := history.ReadDirectory(directory, func(event history.Event) {
 		switch event.Kind {
 		case history.UpdateFetched:
@@ -31,20 +30,14 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 			if periods.IsOnline(int(event.User)) {
 				t.addChat(event.Reference, event.At, periods)
 			}
-		case history.FaultStarted:
-			faults[event.Message] = Fault{event.Text, event.At.Seconds(), event.At.Seconds()}
-		case history.FaultEnded:
-			if fault, found := faults[event.Message]; found {
-				fault.EndSeconds = event.At.Seconds()
-				faults[event.Message] = fault
+		case history.FaultFired:
+			if event.Flags&history.Effective != 0 {
+				t.addFaults(Fault{event.Text, event.Reference.Seconds(), event.At.Seconds()})
 			}
 		}
 	})
 	for _, arrival := range arrivals {
 		t.ContactsReached.Add(t.FindIndex(arrival), 1)
-	}
-	for _, fault := range faults {
-		t.addFaults(fault)
 	}
 	return err
 }
