@@ -23,6 +23,7 @@ func newSimCommand(app *application) *cobra.Command {
 		newSimDownCommand(app),
 		newSimRunCommand(app),
 		newSimCheckCommand(app),
+		newSimHistoryCommand(app),
 		newSimClientsCommand(app),
 		newSimProxyCommand(app),
 	)

@@ -226,7 +226,7 @@ func (h *Host) scanSession(session *imapclient.Client, account population.Accoun
 		}
 		visit(fetchedMail{
 			mailbox: account.Address, uid: uint32(message.UID), raw: message.FindBodySection(section),
-			fetchedAt: h.getElapsed(), arrivedAt: message.InternalDate.Sub(h.start),
+			fetchedAt: h.getElapsed(), arrivedAt: h.convertArrival(account.Address.Domain(), message.InternalDate),
 		})
 	}
 	return command.Close()

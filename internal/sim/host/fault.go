@@ -30,6 +30,18 @@ func (h *Host) attachMachine(ctx context.Context) error {
 	return simulated.InstallSQLite()
 }
 
+// convertArrival turns a relay's timestamp into a time of the run. It returns 0,
+// which means unknown, if a fault makes that relay's clock unusable.
+func (h *Host) convertArrival(domain string, arrival time.Time) time.Duration {
+	var relay int
+	_, _ = fmt.Sscanf(domain, "relay%d", &relay) // Every domain comes from FormatRelayDomain.
+	offset, isKnown := h.settings.Scenario.GetClockError(relay)
+	if !isKnown {
+		return 0
+	}
+	return arrival.Sub(h.start) - offset
+}
+
 // Kill is Stop, but returns an error if the process had ended other than by
 // SIGKILL, so that no restart hides a panic.
 func (p *Process) Kill() error {

@@ -150,6 +150,21 @@ func (s *Scenario) FindRemoval(relay int) (at time.Duration, found bool) {
 	return 0, false
 }
 
+// GetClockError returns by how much the clock of a relay is wrong. isKnown is
+// false if the error changes during the run, or differs between its nodes.
+func (s *Scenario) GetClockError(relay int) (offset time.Duration, isKnown bool) {
+	for _, fault := range s.Faults {
+		if !fault.Kind.TargetsRelay() || fault.Kind.GetFailure() != WrongClock || len(fault.Relays) > 0 && !slices.Contains(fault.Relays, relay) {
+			continue
+		}
+		if fault.GetEnd() > 0 || len(fault.Relays) != 1 || s.Relays.IsReplicated(relay) {
+			return 0, false
+		}
+		offset += time.Duration(fault.Count) * fault.Offset.Duration
+	}
+	return offset, true
+}
+
 func (s *Scenario) applyFaultDefaults() {
 	for index := range s.Faults {
 		fault := &s.Faults[index]
