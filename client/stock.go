@@ -130,7 +130,7 @@ func (h *heldAnnouncement) applyStep(ctx context.Context) error {
 	case announce.ActionCancel:
 		h.entry.Cancel(step.Version)
 	}
-	if h.entry.IsDue(api.MaxHold, now) && h.isNeeded() {
+	if h.entry.IsDue(api.MaxHold, now) && h.isNeeded(now) {
 		messages, err := h.buildMessages(ctx, now)
 		if err != nil {
 			return err
@@ -145,10 +145,8 @@ func (h *heldAnnouncement) applyStep(ctx context.Context) error {
 
 // isNeeded is false if the loop is about to amend or cancel the announcement.
 // Unlike a relay, the device knows that, and saves the set.
-func (h *heldAnnouncement) isNeeded() bool {
-	state := h.account.State
-	winner, _ := state.FindWinner()
-	return winner.ID == h.step.Announcement.ID && h.entry.Version >= state.RequiredVersion()
+func (h *heldAnnouncement) isNeeded(now time.Time) bool {
+	return announce.IsWinner(&h.account, h.step.Announcement.ID, h.client.getTimers(), now) && h.entry.Version >= h.account.State.RequiredVersion()
 }
 
 // buildMessages returns whole chunks, because a stock relay cannot slice them and

@@ -98,17 +98,6 @@ func (s *State) FindAnnouncement(id api.ID) (announcement Announcement, found bo
 	return Announcement{}, false
 }
 
-// FindWinner returns the announcement of the highest rank that is not closed. It
-// is the only one that devices upload or amend.
-func (s *State) FindWinner() (announcement Announcement, found bool) {
-	for _, candidate := range slices.Backward(s.Announcements) {
-		if !candidate.Closed {
-			return candidate, true
-		}
-	}
-	return Announcement{}, false
-}
-
 // NextGeneration returns the generation that outranks every known announcement.
 func (s *State) NextGeneration() int {
 	if len(s.Announcements) == 0 {

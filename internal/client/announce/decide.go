@@ -23,36 +23,37 @@ func (p *Pass) decide(a *Account, now time.Time) (Step, error) {
 		return p.cancelOthers(a, released, released.ReleasedVersion, now), nil
 	}
 
-	// active is the announcement that is expected to reach the contacts.
-	active, found := a.State.FindWinner()
-	if !found || !active.IsOpen() {
-		var stage Stage
-		if stage, active = FindCarrier(a.State); stage != StageReleased {
-			return p.open(a, now)
+	for _, entry := range slices.Backward(listWatched(a.State)) {
+		if p.observations[entry.ID].err == nil {
+			return p.advanceWinner(a, entry, now), nil
 		}
-	}
-	observed := p.observations[active.ID]
-	if observed.err != nil {
-		if failoverAt := p.computeFailoverTime(a, active); now.Before(failoverAt) {
+		if failoverAt := p.timers.computeFailoverTime(a, entry); now.Before(failoverAt) {
 			return p.finish(a, failoverAt, now), nil
 		}
-		return p.open(a, now)
 	}
+	return p.open(a, now)
+}
+
+// advanceWinner returns the next step for the highest-ranked open announcement
+// whose relay is reachable. It cancels only announcements of a lower rank, or
+// ones that were never uploaded, so two devices cannot cancel each other's.
+func (p *Pass) advanceWinner(a *Account, winner account.Announcement, now time.Time) Step {
 	a.Progress.NoOutbox = Failure{}
 	if p.digest == nil {
-		return Step{Action: ActionReadRecipients}, nil
+		return Step{Action: ActionReadRecipients}
 	}
+	observed := p.observations[winner.ID]
 	if observed.isAbsent() {
-		if step, found := p.resolveRivals(a.State, active); found {
-			return step, nil
+		if step, found := p.resolveRivals(a.State, winner); found {
+			return step
 		}
-		return p.upload(a, active, now), nil
+		return p.upload(a, winner, now)
 	}
-	if step, needed := p.amend(a, active, now); needed {
-		return step, nil
+	if step, needed := p.amend(a, winner, now); needed {
+		return step
 	}
 	// The winner holds the newest list, so cancelling the others cannot lose it.
-	return p.cancelOthers(a, active, observed.status.Version, now), nil
+	return p.cancelOthers(a, winner, observed.status.Version, now)
 }
 
 // findTrustedRelease returns an announcement that was released with the newest
@@ -103,17 +104,31 @@ func (p *Pass) cancelOthers(a *Account, kept account.Announcement, version uint3
 
 // computeFailoverTime returns when to stop waiting for the failing relay of
 // entry. The zero time means at once.
-func (p *Pass) computeFailoverTime(a *Account, entry account.Announcement) time.Time {
+func (t Timers) computeFailoverTime(a *Account, entry account.Announcement) time.Time {
 	required := a.State.RequiredVersion()
 	if max(entry.OfferedVersion, entry.HeldVersion, entry.ReleasedVersion) < required {
 		// The relay lacks the newest list, so waiting cannot save a set.
 		return time.Time{}
 	}
 	start := a.Progress.Failures[entry.ID].Since
-	if deadline := p.timers.findBurst(a.State).deadline; deadline.After(start) {
+	if deadline := t.findBurst(a.State).deadline; deadline.After(start) {
 		start = deadline
 	}
-	return start.Add(p.timers.FailoverGrace)
+	return start.Add(t.FailoverGrace)
+}
+
+// IsWinner reports whether a pass would leave the open announcement id to
+// carry the newest list, judging by the failures that are recorded in a.
+func IsWinner(a *Account, id api.ID, timers Timers, now time.Time) bool {
+	if stage, _ := FindCarrier(a.State); stage == StageServed {
+		return false
+	}
+	for _, entry := range slices.Backward(listWatched(a.State)) {
+		if _, isFailing := a.Progress.Failures[entry.ID]; entry.ID == id || !isFailing || now.Before(timers.withDefaults().computeFailoverTime(a, entry)) {
+			return entry.ID == id
+		}
+	}
+	return false
 }
 
 // open adds an announcement that outranks all known ones, on the first

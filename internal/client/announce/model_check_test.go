@@ -52,6 +52,7 @@ type offer struct {
 	id    api.ID
 	hosts []string
 	state *account.State
+	at    time.Duration
 }
 
 // modelHistory is what the checker observes. It reads no decision of a device.
@@ -104,7 +105,7 @@ func (h *modelHistory) noteOffer(device *modelDevice, step Step) {
 	if step.Action == ActionUpload {
 		h.uploadCount++
 	}
-	h.offers = append(h.offers, offer{id: step.Announcement.ID, hosts: device.listSyncedHosts(), state: state.Clone()})
+	h.offers = append(h.offers, offer{id: step.Announcement.ID, hosts: device.listSyncedHosts(), state: state.Clone(), at: w.elapsed})
 }
 
 func (h *modelHistory) noteReply(device *modelDevice, id api.ID, isAnswered bool) {
@@ -209,10 +210,13 @@ func (w *world) sharedNoRelay(first, second api.ID) bool {
 }
 
 // couldAmend reports whether a device knew change and was online, with access to
-// the relay of set and to the account record, for reactionTime on end before the release.
+// the relay of set and to the account record, for reactionTime on end
+// between the upload and the release.
 func (w *world) couldAmend(change account.Change, set releasedSet) bool {
+	firstOffer := w.history.offers[slices.IndexFunc(w.history.offers, func(o offer) bool { return o.id == set.id })]
 	for _, device := range w.devices {
 		start, known := w.history.knownAt[deviceChange{device, change.ID}]
+		start = max(start, firstOffer.at)
 		obstacles := []interval{set.relay.outage, device.partitions[set.relay]}
 		for _, absent := range w.history.absences {
 			if absent.device == device {

@@ -48,9 +48,10 @@ type Pass struct {
 	observations map[api.ID]observation
 	// probes maps an address to the first error of its relay in this pass, or
 	// to nil if the relay has answered every request.
-	probes       map[address.Address]error
-	copies       map[string]copyVisit
-	openingCount int
+	probes           map[address.Address]error
+	copies           map[string]copyVisit
+	hasRetriedCopies bool
+	openingCount     int
 	// holders maps a probed address to its Result.Holder.
 	holders map[address.Address]api.ID
 }
@@ -103,6 +104,9 @@ func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
 		p.probes[step.Login.Address], p.holders[step.Login.Address] = result.Err, result.Holder
 	default:
 		p.applyStatus(a, step, result, now)
+	}
+	if step.Login.Address != "" && (result.Err == nil || result.Status.State != "") {
+		p.noteAnswer(step.Login.Address.Domain())
 	}
 }
 

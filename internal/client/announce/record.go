@@ -145,6 +145,20 @@ func (p *Pass) applyRecordSync(a *Account, results []CopyResult, now time.Time) 
 	applyCopies(a, results, now)
 	if a.State.ListAddresses()[0] != newest {
 		// Writes go through an own relay, and there is now another one.
-		maps.DeleteFunc(p.copies, func(_ string, visit copyVisit) bool { return visit.failureCount > 0 })
+		p.retryFailedCopies()
 	}
+}
+
+// noteAnswer gives the copies one more attempt when a relay answers whose copy
+// has failed: the failure was probably the device's connection. Otherwise it
+// could go offline with a change that the outbox has and no sibling can read.
+func (p *Pass) noteAnswer(domain string) {
+	if p.copies[domain].failureCount >= maxAttempts && !p.hasRetriedCopies {
+		p.hasRetriedCopies = true
+		p.retryFailedCopies()
+	}
+}
+
+func (p *Pass) retryFailedCopies() {
+	maps.DeleteFunc(p.copies, func(_ string, visit copyVisit) bool { return visit.failureCount > 0 })
 }
