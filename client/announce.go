@@ -101,7 +101,11 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bo
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
 		}
 		if step.Action == announce.ActionWait {
-			return convertToDeviceTime(&executor.account, step.Until), nil
+			next = convertToDeviceTime(&executor.account, step.Until)
+			if err := c.mailAccountState(ctx, &executor.account); err != nil {
+				return clock.Earliest(next, c.clock.Now().Add(retryBackoff.Max)), c.dropRelayFailure(ctx, "mail account state", err)
+			}
+			return next, nil
 		}
 		if needsClock && (step.Action == announce.ActionObserve || step.Action == announce.ActionProbe) {
 			needsClock = false

@@ -164,6 +164,9 @@ func (c *Client) applyChat(tx *store.Tx, mailbox Address, incoming *incomingMail
 	if isOwn && received.Headers[headerContactSync] != "" {
 		return c.applyContactSync(tx, incoming)
 	}
+	if isOwn && received.Headers[headerAccountSync] != "" {
+		return c.applyAccountSync(tx, incoming)
+	}
 	for _, gossip := range received.Gossip {
 		if _, err := c.mergeCertificate(tx, gossip.Certificate, SourceGossip, nil); err != nil {
 			return err

@@ -121,6 +121,8 @@ type Progress struct {
 	// when the device last looked for replacements.
 	Locators              map[string]Copy `json:"locators,omitempty"`
 	RecordRelaysCheckedAt time.Time       `json:"record_relays_checked_at,omitzero"`
+	// MailedDigest is that of the last state that went to the siblings by mail.
+	MailedDigest string `json:"mailed_digest,omitempty"`
 	// SiblingActiveAt is when a sibling's write to the account record arrived.
 	SiblingActiveAt time.Time `json:"sibling_active_at,omitzero"`
 	// Drains has an entry for each address whose drain this device has handled.

@@ -1,10 +1,12 @@
 package announce
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/clock"
 )
@@ -17,6 +19,8 @@ type Copy struct {
 	// At is the time of the last request, and Failure is set if it failed.
 	At      time.Time `json:"at"`
 	Failure Failure   `json:"failure,omitzero"`
+	// IsUnsupported means that the failure came from a relay without the API.
+	IsUnsupported bool `json:"is_unsupported,omitempty"`
 }
 
 // computeWriteTime returns when to write the content with the given digest to
@@ -76,6 +80,32 @@ func ApplySiblingWrite(a *Account, result CopyResult, now time.Time) bool {
 	return !result.State.Includes(a.State)
 }
 
+// NeedsStateMail reports whether a stock relay keeps the state out of every copy
+// of the account record, and the siblings have not had it by mail either.
+func NeedsStateMail(a *Account) bool {
+	if !a.State.HasSiblings() {
+		return false
+	}
+	digest, isUnsupported := a.State.Digest(), false
+	for _, known := range a.Progress.Copies {
+		if known.Digest == digest {
+			return false
+		}
+		isUnsupported = isUnsupported || known.IsUnsupported
+	}
+	return isUnsupported && a.Progress.MailedDigest != digest
+}
+
+// ApplyStateMail merges a state that a sibling has sent by mail.
+func ApplyStateMail(a *Account, state *account.State, now time.Time) {
+	if a.State.Merge(state) {
+		a.Progress.SiblingActiveAt = now
+	}
+	if state.Includes(a.State) {
+		a.Progress.MailedDigest = a.State.Digest()
+	}
+}
+
 func applyCopies(a *Account, results []CopyResult, now time.Time) {
 	if a.Progress.Copies == nil {
 		a.Progress.Copies = make(map[string]Copy)
@@ -87,6 +117,7 @@ func applyCopies(a *Account, results []CopyResult, now time.Time) {
 		}
 		if result.Err != nil {
 			known.At, known.Failure = now, known.Failure.extend(result.Err, now)
+			known.IsUnsupported = errors.Is(result.Err, api.ErrUnsupported)
 		} else {
 			known = Copy{Sequence: result.Sequence, Digest: result.State.Digest(), At: now}
 		}

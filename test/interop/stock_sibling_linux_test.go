@@ -1,0 +1,45 @@
+package interop
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+)
+
+func TestSiblingLearnsOfAChangeWithOnlyStockRelays(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice := newVostokUserOn(t, n.Network, stockDomain, "Alice")
+	contacts := alice.importStockContacts(1)
+	linkPath := filepath.Join(t.TempDir(), "link")
+	requireNoError(t, alice.ExportDevice(t.Context(), linkPath))
+	link, err := os.ReadFile(linkPath)
+	requireNoError(t, err)
+	sibling, err := client.ImportDevice(t.Context(), filepath.Join(t.TempDir(), "sibling"), bytes.NewReader(link), "", client.Options{Network: n.Network.Network()})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, sibling.Close()) }()
+
+	added, err := alice.AddAddress(t.Context(), stockDomain)
+	requireNoError(t, err)
+	n.WaitUntil("the sibling has the new address", func() bool {
+		requireNoError(t, sibling.Sync(t.Context()))
+		addresses, err := sibling.ListAddresses()
+		return err == nil && slices.Equal(addresses, added.Addresses)
+	})
+
+	n.Clock().Jump(13 * time.Minute)
+	requireNoError(t, alice.Sync(t.Context()))
+	n.WaitUntil("the sibling knows that the change is served", func() bool {
+		requireNoError(t, sibling.Sync(t.Context()))
+		status, err := sibling.GetStatus(t.Context())
+		return err == nil && status.State == client.ChangeStateServed
+	})
+	if messageCount, _ := n.countMessageIDs(contacts, added.Addresses); messageCount != 1 {
+		t.Errorf("the contact got %d updates, expected 1", messageCount)
+	}
+}
