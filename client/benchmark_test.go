@@ -2,9 +2,9 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -84,7 +84,7 @@ func newCommandRunner(b *testing.B) *commandRunner {
 	}
 	r.offlineDevice = seedOfflineDevice(b, r.directory, r.users...)
 	b.Cleanup(func() { requireNoError(b, r.Close()) })
-	r.runCommand("sync")
+	r.runCommand(io.Discard, "sync")
 	return r
 }
 
@@ -92,15 +92,15 @@ func (r *commandRunner) newCommand(arguments ...string) *exec.Cmd {
 	return exec.CommandContext(r.b.Context(), r.executable, append(arguments, "--profile", r.directory, "--network", r.relays.NetworkFile())...)
 }
 
-// runCommand returns the standard output and the CPU time.
-func (r *commandRunner) runCommand(arguments ...string) ([]byte, time.Duration) {
+// runCommand returns the CPU time of the command.
+func (r *commandRunner) runCommand(stdout io.Writer, arguments ...string) time.Duration {
+	var stderr strings.Builder
 	command := r.newCommand(arguments...)
-	output, err := command.Output()
-	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
-		r.b.Fatalf("vostok %v: %s", arguments, exit.Stderr)
+	command.Stdout, command.Stderr = stdout, &stderr
+	if err := command.Run(); err != nil {
+		r.b.Fatalf("vostok %v: %v: %s", arguments, err, &stderr)
 	}
-	requireNoError(r.b, err)
-	return output, command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+	return command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 }
 
 // buildUpdates returns count updates, each with a greater version than the last.
@@ -132,9 +132,10 @@ func BenchmarkReturningDevice(b *testing.B) {
 			requireNoError(b, session.Append(b.Context(), update))
 		}
 		b.StartTimer()
-		output, commandTime := r.runCommand("sync", "--json")
-		if cpuTime += commandTime; !bytes.Contains(output, fmt.Appendf(nil, `"updated_contacts":%d`, updateCount)) {
-			b.Fatalf("sync printed %s", output)
+		var output strings.Builder
+		cpuTime += r.runCommand(&output, "sync", "--json")
+		if !strings.Contains(output.String(), fmt.Sprintf(`"updated_contacts":%d`, updateCount)) {
+			b.Fatalf("sync printed %s", &output)
 		}
 	}
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N*updateCount), "cpu-µs/update")
@@ -191,9 +192,11 @@ func BenchmarkCommands(b *testing.B) {
 	} {
 		arguments := strings.Fields(strings.NewReplacer("CARD", cardPath, "LINK", filepath.Join(b.TempDir(), "link")).Replace(line))
 		b.Run(line, func(b *testing.B) {
+			var cpuTime time.Duration
 			for b.Loop() {
-				r.runCommand(arguments...)
+				cpuTime += r.runCommand(io.Discard, arguments...)
 			}
+			b.ReportMetric(float64(cpuTime.Milliseconds())/float64(b.N), "cpu-ms/op")
 		})
 	}
 }

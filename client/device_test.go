@@ -110,7 +110,8 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 	contacts, err := alice.ListContacts()
 	phoneContacts, phoneErr := phone.ListContacts()
 	requireNoError(t, errors.Join(err, phoneErr))
-	if !reflect.DeepEqual(contacts, phoneContacts) || len(contacts) != 2 || contacts[1].Name != "Robert" || !contacts[1].Blocked {
+	isEdited := func(contact Contact) bool { return contact.Name == "Robert" && contact.Blocked }
+	if !reflect.DeepEqual(contacts, phoneContacts) || len(contacts) != 2 || !slices.ContainsFunc(contacts, isEdited) {
 		t.Errorf("contacts = %+v and %+v", contacts, phoneContacts)
 	}
 	for _, d := range []*testDevice{alice, phone} {

@@ -118,12 +118,19 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 	}
 
 	var unacknowledgedSize atomic.Int64
+	// isScheduled is true while the acknowledger is going to run within
+	// acknowledgementInterval anyway, so that new mail need not wake it.
+	var isScheduled atomic.Bool
 	acknowledger := c.newTask("acknowledge mail", func(ctx context.Context) (time.Time, error) {
-		if unacknowledgedSize.Load() < acknowledgementSize {
-			return c.acknowledgeMail(ctx, mailbox, acknowledgementInterval)
+		interval := acknowledgementInterval
+		if unacknowledgedSize.Load() >= acknowledgementSize {
+			unacknowledgedSize.Store(0)
+			interval = 0
 		}
-		unacknowledgedSize.Store(0)
-		return c.acknowledgeMail(ctx, mailbox, 0)
+		isScheduled.Store(false)
+		next, err := c.acknowledgeMail(ctx, mailbox, interval)
+		isScheduled.Store(err != nil || (!next.IsZero() && next.Sub(c.clock.Now()) <= acknowledgementInterval))
+		return next, err
 	})
 	acknowledger.backoff = backoff
 	var workers sync.WaitGroup
@@ -136,8 +143,9 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 			if fetchCount++; fetchCount == 1 {
 				c.emit(MailboxOnline{Mailbox: mailbox.Address})
 			}
-			unacknowledgedSize.Add(size)
-			acknowledger.wake()
+			if unacknowledgedSize.Add(size) >= acknowledgementSize || !isScheduled.Load() {
+				acknowledger.wake()
+			}
 		})
 		if fetchCount > 0 {
 			failureCount = 0

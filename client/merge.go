@@ -70,8 +70,9 @@ func (c *Client) mergeCertificate(tx *store.Tx, incoming *cert.Certificate, sour
 		return contact, nil
 	}
 	c.emitOnCommit(tx, ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
-	// An undelivered update for the contact may have to be redirected.
-	tx.NotifyWatcher()
+	if err := notifyIfUpdateIsUndelivered(tx); err != nil {
+		return contact, err
+	}
 	if source == SourceLookup {
 		if err := c.queueContactChanges(tx, fingerprint); err != nil {
 			return contact, err
@@ -81,6 +82,20 @@ func (c *Client) mergeCertificate(tx *store.Tx, incoming *cert.Certificate, sour
 		return contact, nil
 	}
 	return contact, c.requeueUndelivered(tx, fingerprint)
+}
+
+// notifyIfUpdateIsUndelivered wakes Run if the user's own update may have to be
+// redirected. Waking it for every contact that moves would cost more than the
+// contact's update does.
+func notifyIfUpdateIsUndelivered(tx *store.Tx) error {
+	if tx.HasNotified(store.AllTopics) {
+		return nil
+	}
+	tracker, err := loadTracker(tx)
+	if err == nil && len(tracker.Targets) > 0 {
+		tx.NotifyWatcher()
+	}
+	return err
 }
 
 // recordSighting advances LastSeen. A contact without a relay list is reached at

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/store"
@@ -82,22 +84,25 @@ type MessageQuery struct {
 	IncomingOnly bool
 	// AfterID selects the messages with a greater ID.
 	AfterID int64
+	// BeforeID, if positive, selects the messages with a smaller ID.
+	BeforeID int64
 	// Limit, if positive, selects only that many of the newest matches.
 	Limit int
 }
 
 // ListMessages returns the messages that query selects, oldest first.
 func (c *Client) ListMessages(query MessageQuery) ([]Message, error) {
-	rows, err := readProfile(c, func(tx *store.Tx) ([]store.Message, error) {
-		return tx.ListMessages(store.MessageFilter(query))
+	messages := []Message{}
+	err := c.store.View(context.Background(), func(tx *store.Tx) error {
+		return tx.ScanMessages(store.MessageFilter(query), func(row store.Message) error {
+			messages = append(messages, newMessage(row))
+			return nil
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	messages := make([]Message, len(rows))
-	for index, row := range rows {
-		messages[index] = newMessage(row)
-	}
+	slices.Reverse(messages)
 	return messages, nil
 }
 

@@ -81,18 +81,21 @@ func (c *Client) Run(ctx context.Context) error {
 	workerContext, stopWorkers := context.WithCancel(ctx)
 	defer stopWorkers()
 
-	tasks := []*task{
-		c.newTask("submit messages", func(ctx context.Context) (time.Time, error) {
-			return time.Time{}, c.submitOutgoing(ctx)
-		}),
-	}
-	tasks = append(tasks, c.newAccountTasks(&workers)...)
+	submitter := c.newTask("submit messages", func(ctx context.Context) (time.Time, error) {
+		return time.Time{}, c.submitOutgoing(ctx)
+	})
+	workers.Go(func() { submitter.run(workerContext) })
+	tasks := c.newAccountTasks(&workers)
 	for _, task := range tasks {
 		workers.Go(func() { task.run(workerContext) })
 	}
 
 	followers := make(map[store.Mailbox]context.CancelFunc)
-	err := c.store.Watch(ctx, func() error {
+	err := c.store.Watch(ctx, func(topics store.Topics) error {
+		submitter.wake()
+		if topics == store.TopicOutgoing {
+			return nil
+		}
 		if err := c.checkDeviceLinked(ctx); err != nil {
 			return err
 		}

@@ -35,9 +35,7 @@ func (app *application) loadNetwork() (*network.Network, error) {
 // Control characters in the text are escaped, whoever supplied them.
 func (app *application) printResult(value any, printText func(w io.Writer)) error {
 	if app.jsonOutput {
-		encoder := json.NewEncoder(app.stdout)
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(value)
+		return encodeJSON(app.stdout, value)
 	}
 	var text strings.Builder
 	printText(&text)
@@ -47,6 +45,12 @@ func (app *application) printResult(value any, printText func(w io.Writer)) erro
 
 func (app *application) printWarning(text string) {
 	fmt.Fprintln(app.stderr, "warning:", terminal.EscapeText(text))
+}
+
+func encodeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
 }
 
 func (app *application) printError(err error) {

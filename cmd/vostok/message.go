@@ -23,8 +23,8 @@ func newInboxCommand(app *application) *cobra.Command {
 		Short:   "List the received messages that sync or run has stored, oldest first",
 		Example: "  vostok sync && vostok inbox --limit 20",
 		Args:    requireArguments(),
-		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, _ []string) error {
-			return app.printMessages(device, query)
+		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, _ []string) error {
+			return app.printMessages(command.Context(), device, query)
 		}),
 	}
 	addQueryFlags(command, &query)
@@ -45,7 +45,7 @@ func newHistoryCommand(app *application) *cobra.Command {
 			return requireArguments("CONTACT")(command, arguments)
 		},
 		ValidArgsFunction: app.completeArguments(listContactNames),
-		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
 			if groupQuery != "" {
 				group, err := findGroup(device, groupQuery)
 				if err != nil {
@@ -59,7 +59,7 @@ func newHistoryCommand(app *application) *cobra.Command {
 				}
 				query.Contact = contact.Fingerprint
 			}
-			return app.printMessages(device, query)
+			return app.printMessages(command.Context(), device, query)
 		}),
 	}
 	addQueryFlags(command, &query)
@@ -70,22 +70,6 @@ func newHistoryCommand(app *application) *cobra.Command {
 func addQueryFlags(command *cobra.Command, query *client.MessageQuery) {
 	command.Flags().IntVar(&query.Limit, "limit", 0, "list only the newest `N` messages")
 	command.Flags().Int64Var(&query.AfterID, "after", 0, "list only the messages stored after the one with this `ID`")
-}
-
-func (app *application) printMessages(device *client.Client, query client.MessageQuery) error {
-	if query.Limit < 0 {
-		return fmt.Errorf("--limit is %d, expected a positive number", query.Limit)
-	}
-	messages, err := device.ListMessages(query)
-	if err != nil {
-		return err
-	}
-	return app.printResult(messages, func(w io.Writer) {
-		printer := newMessagePrinter(device)
-		for _, message := range messages {
-			printer.printMessage(w, message)
-		}
-	})
 }
 
 // messagePrinter prints messages with the names of their contacts and groups.
@@ -117,6 +101,12 @@ func (p messagePrinter) getGroupName(id string) string {
 		p.groupNames[id] = formatGroupName(group)
 	}
 	return p.groupNames[id]
+}
+
+func (p messagePrinter) printMessages(w io.Writer, messages []client.Message) {
+	for _, message := range messages {
+		p.printMessage(w, message)
+	}
 }
 
 // printMessage indents further lines of the text, so that none can pass for

@@ -16,6 +16,7 @@ func EscapeText(text string) string { return escape(text, "\n\t") }
 
 func escape(text, keptCharacters string) string {
 	var escaped strings.Builder
+	escaped.Grow(len(text))
 	for _, character := range text {
 		if isUnsafe(character) && !strings.ContainsRune(keptCharacters, character) {
 			escaped.WriteString(strings.Trim(strconv.QuoteRuneToASCII(character), "'"))
@@ -27,6 +28,9 @@ func escape(text, keptCharacters string) string {
 }
 
 func isUnsafe(character rune) bool {
+	if character >= ' ' && character <= '~' {
+		return false
+	}
 	isOverride := character >= '\u202a' && character <= '\u202e' || character >= '\u2066' && character <= '\u2069'
 	return isOverride || unicode.In(character, unicode.Cc, unicode.Zl, unicode.Zp)
 }

@@ -261,7 +261,9 @@ func (s *Session) WaitForMail(ctx context.Context) error {
 		case <-time.After(idleRefreshInterval):
 		}
 		s.connection.arm()
-		if err := cmp.Or(idle.Close(), idle.Wait()); err != nil {
+		// The next command need not wait for the server to confirm the end of
+		// the IDLE, and fails if the connection has.
+		if err := idle.Close(); err != nil {
 			return fmt.Errorf("IMAP idle: %w", err)
 		}
 		return nil

@@ -78,7 +78,7 @@ func (tx *Tx) RequeueSubmissions(via address.Address, window time.Duration) erro
 		return err
 	}
 	for _, id := range messageIDs {
-		tx.NotifyWatcher()
+		tx.Notify(TopicOutgoing)
 		if _, err := tx.execute("UPDATE messages SET state = 'queued', failure = '' WHERE id = ?", id); err != nil {
 			return err
 		}
@@ -88,7 +88,7 @@ func (tx *Tx) RequeueSubmissions(via address.Address, window time.Duration) erro
 	}
 	changeIDs, err := listRows(tx, decodeColumn[int64], "UPDATE contact_changes SET via = '' WHERE via = ? RETURNING id", via.String())
 	if len(changeIDs) > 0 {
-		tx.NotifyWatcher()
+		tx.Notify(TopicOutgoing)
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/json"
 	"math"
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -74,27 +73,38 @@ type MessageFilter struct {
 	IncomingOnly bool
 	// AfterID selects the messages with a greater ID.
 	AfterID int64
+	// BeforeID, if positive, selects the messages with a smaller ID.
+	BeforeID int64
 	// Limit, if positive, selects only that many of the newest matches.
 	Limit int
 }
 
-func decodeMessage(row rowScanner) (message Message, err error) {
-	var sentAt, storedAt int64
-	var details string
-	err = row.Scan(&message.ID, &message.Contact, &message.Outgoing, &message.MessageID, &message.State,
-		&message.Failure, &message.From, &sentAt, &storedAt, &message.Text, &message.Group, &details)
-	if err == nil && details != "" {
-		err = json.Unmarshal([]byte(details), &message.Details)
+// newMessageDecoder returns a decoder that reuses its destinations for all rows,
+// and gives them the types that database/sql assigns without reflection.
+func newMessageDecoder() func(rowScanner) (Message, error) {
+	var message Message
+	var contact, state, from, details string
+	var outgoing, sentAt, storedAt int64
+	destinations := []any{
+		&message.ID, &contact, &outgoing, &message.MessageID, &state, &message.Failure, &from,
+		&sentAt, &storedAt, &message.Text, &message.Group, &details,
 	}
-	message.SentAt, message.StoredAt = decodeTime(sentAt), decodeTime(storedAt)
-	return message, err
+	return func(row rowScanner) (Message, error) {
+		err := row.Scan(destinations...)
+		message.Contact, message.Outgoing, message.State, message.From = cert.Fingerprint(contact), outgoing != 0, MessageState(state), address.Address(from)
+		message.SentAt, message.StoredAt, message.Details = decodeTime(sentAt), decodeTime(storedAt), MessageDetails{}
+		if err == nil && details != "" {
+			err = json.Unmarshal([]byte(details), &message.Details)
+		}
+		return message, err
+	}
 }
 
 // InsertMessage stores message and returns its ID. If a message with the same
 // deduplication key exists, it changes nothing and returns inserted = false.
 func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error) {
 	if message.State == MessageQueued {
-		tx.NotifyWatcher()
+		tx.Notify(TopicOutgoing)
 	}
 	var details []byte
 	if len(message.Details.Attachments) > 0 || len(message.Details.Headers) > 0 {
@@ -110,12 +120,12 @@ func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error
 
 // GetMessage returns the message with the given ID.
 func (tx *Tx) GetMessage(id int64) (message Message, found bool, err error) {
-	return getRow(tx, decodeMessage, "SELECT id, "+messageColumns+" FROM messages WHERE id = ?", id)
+	return getRow(tx, newMessageDecoder(), "SELECT id, "+messageColumns+" FROM messages WHERE id = ?", id)
 }
 
 // FindOutgoingMessage returns the outgoing message with the given Message-ID.
 func (tx *Tx) FindOutgoingMessage(messageID string) (message Message, found bool, err error) {
-	return getRow(tx, decodeMessage, "SELECT id, "+messageColumns+" FROM messages WHERE message_id = ? AND outgoing", messageID)
+	return getRow(tx, newMessageDecoder(), "SELECT id, "+messageColumns+" FROM messages WHERE message_id = ? AND outgoing", messageID)
 }
 
 // PutAttachmentData stores the content of the attachment with the given index.
@@ -132,7 +142,7 @@ func (tx *Tx) GetAttachmentData(messageID int64, index int) (data []byte, found 
 // SetSubmissionResult stores the State, Failure and From of message.
 func (tx *Tx) SetSubmissionResult(message Message) error {
 	if message.State == MessageQueued {
-		tx.NotifyWatcher()
+		tx.Notify(TopicOutgoing)
 	}
 	_, err := tx.execute("UPDATE messages SET state = ?, failure = ?, from_address = ? WHERE id = ?",
 		string(message.State), message.Failure, message.From.String(), message.ID)
@@ -142,14 +152,20 @@ func (tx *Tx) SetSubmissionResult(message Message) error {
 // GetNextQueuedMessage returns the oldest message in MessageQueued whose ID is
 // greater than afterID.
 func (tx *Tx) GetNextQueuedMessage(afterID int64) (message Message, found bool, err error) {
-	return getRow(tx, decodeMessage, "SELECT id, "+messageColumns+` FROM messages INDEXED BY queued_messages
+	return getRow(tx, newMessageDecoder(), "SELECT id, "+messageColumns+` FROM messages INDEXED BY queued_messages
 		WHERE state = 'queued' AND id > ? ORDER BY id LIMIT 1`, afterID)
 }
 
-// ListMessages returns the messages that filter selects, oldest first.
-func (tx *Tx) ListMessages(filter MessageFilter) ([]Message, error) {
-	query := "SELECT id, " + messageColumns + " FROM messages WHERE id > ?"
-	arguments := []any{filter.AfterID}
+// ScanMessages calls visit for each message that filter selects, newest first.
+func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) error {
+	if filter.BeforeID <= 0 {
+		filter.BeforeID = math.MaxInt64
+	}
+	if filter.Limit <= 0 {
+		filter.Limit = math.MaxInt
+	}
+	query := "SELECT id, " + messageColumns + " FROM messages WHERE id > ? AND id < ?"
+	arguments := []any{filter.AfterID, filter.BeforeID}
 	if filter.Contact != "" {
 		query += " AND contact = ? AND group_id = ''"
 		arguments = append(arguments, filter.Contact.String())
@@ -161,10 +177,5 @@ func (tx *Tx) ListMessages(filter MessageFilter) ([]Message, error) {
 	if filter.IncomingOnly {
 		query += " AND NOT outgoing"
 	}
-	if filter.Limit <= 0 {
-		filter.Limit = math.MaxInt
-	}
-	messages, err := listRows(tx, decodeMessage, query+" ORDER BY id DESC LIMIT ?", append(arguments, filter.Limit)...)
-	slices.Reverse(messages)
-	return messages, err
+	return scanRows(tx, newMessageDecoder(), visit, query+" ORDER BY id DESC LIMIT ?", append(arguments, filter.Limit)...)
 }

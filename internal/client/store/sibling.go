@@ -14,7 +14,7 @@ type ContactChange struct {
 
 // QueueContactChange records a change of contact, and notifies the watcher.
 func (tx *Tx) QueueContactChange(contact cert.Fingerprint) error {
-	tx.NotifyWatcher()
+	tx.Notify(TopicOutgoing)
 	_, err := tx.execute("INSERT OR REPLACE INTO contact_changes (contact, via) VALUES (?, '')", contact.String())
 	return err
 }
@@ -42,7 +42,7 @@ type MailCopy struct {
 
 // QueueMailCopy stores a mail for upload, and notifies the watcher.
 func (tx *Tx) QueueMailCopy(raw []byte) error {
-	tx.NotifyWatcher()
+	tx.Notify(TopicOutgoing)
 	_, err := tx.execute("INSERT INTO mail_copies (raw) VALUES (?)", raw)
 	return err
 }

@@ -57,7 +57,7 @@ func TestProfileFilesArePrivate(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	fileCount := 0
-	err := s.Watch(ctx, func() error {
+	err := s.Watch(ctx, func(Topics) error {
 		cancel()
 		return filepath.Walk(directory, func(path string, info os.FileInfo, err error) error {
 			fileCount++
@@ -195,13 +195,14 @@ func TestMessageDeduplicationAndFilters(t *testing.T) {
 			"first own":              {Contact: "A"},
 			"first other-sender":     {IncomingOnly: true},
 			"other-sender own":       {Limit: 2},
+			"first":                  {BeforeID: 2},
 			"own":                    {AfterID: 2},
 		} {
-			messages, err := tx.ListMessages(filter)
 			var texts []string
-			for _, message := range messages {
-				texts = append(texts, message.Text)
-			}
+			err := tx.ScanMessages(filter, func(message Message) error {
+				texts = slices.Insert(texts, 0, message.Text)
+				return nil
+			})
 			if err != nil || strings.Join(texts, " ") != expected {
 				t.Errorf("%+v: texts = %v, error = %v, expected %q", filter, texts, err, expected)
 			}
@@ -236,7 +237,7 @@ func TestWatcherSeesCommitOfNotifyingTransaction(t *testing.T) {
 	done := make(chan error)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
-		done <- watcher.Watch(ctx, func() error {
+		done <- watcher.Watch(ctx, func(Topics) error {
 			return watcher.View(ctx, func(tx *Tx) error {
 				_, found, err := tx.GetState("name")
 				results <- found

@@ -16,7 +16,7 @@ import (
 type Tx struct {
 	store           *Store
 	commitCallbacks []func()
-	notified        bool
+	notified        Topics
 }
 
 // OnCommit registers a callback that Update calls once the transaction is

@@ -59,33 +59,54 @@ func (s *Store) Lock(ctx context.Context, name string) (unlock func(), err error
 	}
 }
 
-// NotifyWatcher makes Watch, in whichever process it runs, call its callback
-// after this transaction has ended.
+// Topics is a set of reasons for which a watcher is notified. They spare it the
+// work that a frequent change cannot have caused.
+type Topics byte
+
+// The values of Topics.
+const (
+	// TopicOutgoing means that HasOutgoingWork may have become true.
+	TopicOutgoing Topics = 1 << iota
+	// TopicOther is any other change.
+	TopicOther
+
+	// AllTopics is for a change that may concern anything.
+	AllTopics = TopicOutgoing | TopicOther
+)
+
+// NotifyWatcher is Notify for AllTopics.
+func (tx *Tx) NotifyWatcher() { tx.Notify(AllTopics) }
+
+// HasNotified reports whether the transaction has notified for all of topics.
+func (tx *Tx) HasNotified(topics Topics) bool { return tx.notified&topics == topics }
+
+// Notify makes Watch, in whichever process it runs, call its callback after this
+// transaction has ended.
 //
 // The notification is sent now, while the transaction holds the write lock,
 // and the watcher waits for that lock. A process that is killed right after its
 // commit has therefore notified already.
-func (tx *Tx) NotifyWatcher() {
-	if tx.notified {
+func (tx *Tx) Notify(topics Topics) {
+	if tx.HasNotified(topics) {
 		return
 	}
-	tx.notified = true
+	tx.notified |= topics
 	// Without a watcher the open fails, and with a full pipe the write does.
-	// In both cases no notification is needed.
+	// In both cases the watcher is going to handle AllTopics anyway.
 	path := filepath.Join(tx.store.directory, notificationFileName)
 	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return
 	}
-	_, _ = unix.Write(descriptor, []byte{0})
+	_, _ = unix.Write(descriptor, []byte{byte(topics)})
 	_ = unix.Close(descriptor)
 }
 
-// Watch calls onChange once at the start and then after every transaction that
-// called NotifyWatcher, until ctx ends or onChange fails. Notifications may be
+// Watch calls onChange with AllTopics at the start, and then after every transaction that
+// called Notify, until ctx ends or onChange fails. Notifications may be
 // coalesced. It does not poll. A profile has at most one watcher: a second call
 // returns ErrLocked.
-func (s *Store) Watch(ctx context.Context, onChange func() error) error {
+func (s *Store) Watch(ctx context.Context, onChange func(Topics) error) error {
 	unlock, err := s.TryLock(watcherLockName)
 	if err != nil {
 		return err
@@ -110,16 +131,25 @@ func (s *Store) Watch(ctx context.Context, onChange func() error) error {
 	stop := context.AfterFunc(ctx, func() { _, _ = pipe.Write([]byte{0}) })
 	defer stop()
 
-	for buffer := make([]byte, 256); ; {
+	buffer := make([]byte, 256)
+	for topics := AllTopics; ; {
 		// An empty Update waits for the notifying transaction and writes nothing.
 		if err := s.Update(ctx, func(*Tx) error { return nil }); err != nil {
 			return err
 		}
-		if err := onChange(); err != nil {
+		if err := onChange(topics); err != nil {
 			return err
 		}
-		if _, err := pipe.Read(buffer); err != nil {
+		count, err := pipe.Read(buffer)
+		if err != nil {
 			return err
+		}
+		topics = 0
+		for _, notification := range buffer[:count] {
+			topics |= Topics(notification)
+		}
+		if count == len(buffer) {
+			topics = AllTopics // The pipe may have been full.
 		}
 	}
 }
