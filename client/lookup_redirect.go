@@ -30,13 +30,8 @@ func (r *lookupRound) redirectUpdates(ctx context.Context) error {
 	contacts = slices.DeleteFunc(contacts, func(contact store.Contact) bool {
 		return contact.Blocked || !r.tracker.NeedsRedirect(newLookupContact(contact))
 	})
-	// Siblings prefer the same relay, which refuses all but the first upload.
 	carrier, _ := r.account.State.FindAnnouncement(r.tracker.Announcement)
-	mailboxes := r.account.ListTrustedMailboxes()
-	if index := slices.IndexFunc(mailboxes, func(mailbox announce.Mailbox) bool { return mailbox.Address == carrier.Outbox }); index > 0 {
-		mailboxes[0], mailboxes[index] = mailboxes[index], mailboxes[0]
-	}
-	for _, mailbox := range mailboxes {
+	for _, mailbox := range listRedirectMailboxes(r.account, carrier) {
 		if len(contacts) == 0 {
 			break
 		}
@@ -45,18 +40,34 @@ func (r *lookupRound) redirectUpdates(ctx context.Context) error {
 	return err
 }
 
+// listRedirectMailboxes returns the accounts to upload a redirect through. Siblings
+// prefer the same relay, which refuses all but the first upload.
+func listRedirectMailboxes(a *announce.Account, carrier account.Announcement) []announce.Mailbox {
+	mailboxes := a.ListTrustedMailboxes()
+	if index := slices.IndexFunc(mailboxes, func(mailbox announce.Mailbox) bool { return mailbox.Address == carrier.Outbox }); index > 0 {
+		mailboxes[0], mailboxes[index] = mailboxes[index], mailboxes[0]
+	}
+	return mailboxes
+}
+
+// buildRedirectContent returns the current list as the relay of outbox sends it.
+func (c *Client) buildRedirectContent(a *announce.Account, carrier account.Announcement, outbox Address) (api.Content, error) {
+	certificate, err := c.certify(a.State)
+	if err != nil {
+		return api.Content{}, err
+	}
+	carrier.Outbox = outbox
+	content, err := buildContent(carrier, certificate)
+	content.Receipt = nil
+	return content, err
+}
+
 // redirectThrough stops at the first failure, and returns the contacts that are left.
 func (r *lookupRound) redirectThrough(ctx context.Context, carrier account.Announcement, login api.Credentials, contacts []store.Contact) ([]store.Contact, error) {
-	carrier.Outbox = login.Address
-	certificate, err := r.client.certify(r.account.State)
+	content, err := r.client.buildRedirectContent(r.account, carrier, login.Address)
 	if err != nil {
 		return contacts, err
 	}
-	content, err := buildContent(carrier, certificate)
-	if err != nil {
-		return contacts, err
-	}
-	content.Receipt = nil
 
 	isAccepted := make([]bool, len(contacts))
 	uploads, uploadCtx := errgroup.WithContext(ctx)
@@ -66,7 +77,7 @@ func (r *lookupRound) redirectThrough(ctx context.Context, carrier account.Annou
 			if err := uploadCtx.Err(); err != nil {
 				return err
 			}
-			err := r.client.uploadRedirect(uploadCtx, carrier, login, content, contact)
+			err := r.client.uploadRedirect(uploadCtx, "redirect", carrier, login, content, contact)
 			isAccepted[index] = err == nil
 			return err
 		})
@@ -85,14 +96,15 @@ func (r *lookupRound) redirectThrough(ctx context.Context, carrier account.Annou
 }
 
 // uploadRedirect releases the update of carrier for one contact. The identifier
-// is a function of the contact's list, so a repetition, by any device, conflicts.
-func (c *Client) uploadRedirect(ctx context.Context, carrier account.Announcement, login api.Credentials, content api.Content, contact store.Contact) error {
+// is a function of purpose and of the contact's list, so a repetition, by any
+// device, conflicts.
+func (c *Client) uploadRedirect(ctx context.Context, purpose string, carrier account.Announcement, login api.Credentials, content api.Content, contact store.Contact) error {
 	recipients, err := c.buildRecipients(carrier, recipientSet{eligible: []keyupdate.Contact{newCandidate(contact)}})
 	if err != nil {
 		return err
 	}
 	mac := hmac.New(sha256.New, carrier.Secret)
-	fmt.Fprintf(mac, "redirect %s %d", contact.Fingerprint, contact.Version)
+	fmt.Fprintf(mac, "%s %s %d", purpose, contact.Fingerprint, contact.Version)
 	id := api.FormatRedirectID([12]byte(mac.Sum(nil)))
 
 	ctx, cancel := context.WithTimeout(ctx, accountRequestTimeout)

@@ -34,6 +34,8 @@ type incomingMail struct {
 	received *pgpmime.Received
 	// report is set for a delivery status notification.
 	report *dsn.Report
+	// isNotice is set for a shutdown notice, once it is applied.
+	isNotice bool
 	// err says why the mail is unusable. It never depends on the network or the
 	// disk, so reading the mail again would not help.
 	err error
@@ -70,7 +72,7 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity 
 			}
 			if incoming.err != nil {
 				c.logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.err)
-			} else if needsCopies && incoming.report == nil {
+			} else if needsCopies && incoming.report == nil && !incoming.isNotice {
 				if err := tx.QueueMailCopy(incoming.Raw); err != nil {
 					return err
 				}
@@ -108,6 +110,13 @@ func (c *Client) decodeMail(message fetch.Message) incomingMail {
 // applyMail stores the effects of one mail. It returns an error only if the
 // profile fails; what is wrong with the mail goes into incoming.err.
 func (c *Client) applyMail(tx *store.Tx, mailbox Address, incoming *incomingMail) error {
+	if errors.Is(incoming.err, pgpmime.ErrNotEncrypted) {
+		isNotice, err := c.applyNotice(tx, mailbox, incoming.Raw)
+		if isNotice {
+			incoming.err, incoming.isNotice = nil, true
+		}
+		return err
+	}
 	if incoming.err != nil {
 		return nil
 	}
@@ -201,7 +210,7 @@ func (c *Client) applyChat(tx *store.Tx, mailbox Address, incoming *incomingMail
 		return err
 	}
 	c.emitOnCommit(tx, MessageStored{Message: newMessage(row), Mailbox: mailbox})
-	return nil
+	return c.planRepair(tx, contact, received)
 }
 
 // storeReceivedMessage stores a message from a contact or from another of the

@@ -32,7 +32,8 @@ func (c *Client) reconcileAccount(ctx context.Context) error {
 	_, lookupErr := c.reconcileLookups(ctx)
 	// The lookups may have found that the outbox relay lost the announcement.
 	_, repeatErr := c.reconcileAnnouncements(ctx, false)
-	return errors.Join(err, c.dropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr)
+	_, repairErr := c.reconcileRepairs(ctx)
+	return errors.Join(err, c.dropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr, c.dropRelayFailure(ctx, "repair updates", repairErr))
 }
 
 // reconcileChange calls announceChange while it starts the drains and writes the
@@ -79,6 +80,7 @@ func (c *Client) newAccountTasks(workers *sync.WaitGroup) []*task {
 		c.newTask("drain addresses", func(ctx context.Context) (time.Time, error) { return c.reconcileDrains(ctx, false) }),
 		c.newTask("write locator record", func(ctx context.Context) (time.Time, error) { return c.reconcileLocator(ctx, false) }),
 		c.newTask("look up contacts", c.reconcileLookups),
+		c.newTask("repair updates", c.reconcileRepairs),
 		c.newTask("watch account record", watcher.reconcile),
 	}
 }

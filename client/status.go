@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/lookup"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 )
 
@@ -49,6 +50,8 @@ type Status struct {
 	UncancelledRelays []string `json:"uncancelled_relays,omitempty"`
 	// RecordRelays are where contacts look the user up if all addresses fail.
 	RecordRelays []string `json:"record_relays"`
+	// Shutdowns are the notices from the relays of the current addresses.
+	Shutdowns []ShutdownNotice `json:"shutdowns,omitempty"`
 }
 
 // WaitReason says what a change of the relay list is waiting for.
@@ -81,6 +84,10 @@ type ContactProgress struct {
 	// Redirected contacts had moved. A relay has accepted the update for their
 	// new addresses.
 	Redirected int `json:"redirected"`
+	// Repaired contacts were sent the update again, because they wrote to an old
+	// address after their stock relay may have deleted it. They are also counted
+	// in one of the other fields.
+	Repaired int `json:"repaired"`
 	// Pending contacts are not known to have it yet.
 	Pending int `json:"pending"`
 	// Refused contacts have no address left that accepts it.
@@ -118,8 +125,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		Drains:       listDrains(a),
 		RecordRelays: append([]string{}, a.State.ListRecordRelays()...),
 	}
-	if a.State.RequiredVersion() == 0 {
-		return status, nil
+	if status.Shutdowns, err = c.ListShutdownNotices(); err != nil || a.State.RequiredVersion() == 0 {
+		return status, err
 	}
 
 	report, problem := c.refreshReport(ctx, a)
@@ -156,6 +163,11 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	tracker.Follow(carrier.ID, time.Time{})
 	tracker.IsChecked = tracker.IsChecked || (carrier.Complete && stage == announce.StageServed)
 	status.Contacts = countContacts(recipients, report.Status, tracker)
+	repairs, err := readProfile(c, func(tx *store.Tx) (repairState, error) { return loadRepairs(tx, carrier) })
+	if err != nil {
+		return Status{}, err
+	}
+	status.Contacts.Repaired = len(repairs.Repaired)
 	if status.WaitingFor = status.selectWaitReason(); needsDevice(a.State) {
 		status.WaitingFor = WaitDevice
 	}

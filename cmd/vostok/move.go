@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,15 +16,26 @@ func newMoveCommand(app *application) *cobra.Command {
 	var options client.MoveOptions
 	var wait bool
 	command := &cobra.Command{
-		Use:   "move RELAY",
+		Use:   "move [RELAY]",
 		Short: "Replace your addresses with one on another relay, and tell your contacts",
 		Long: `Replace your addresses with one on RELAY. Mail to the old addresses keeps
 arriving for 30 days. The new relay holds the updates for your contacts for 12
 minutes, in case you change your mind, and then delivers them whether or not
-this device is online.`,
-		Example: "  vostok move other.example.net\n  vostok move other.example.net --now --wait",
-		Args:    requireArguments("RELAY"),
+this device is online.
+
+Without RELAY, pick one of the relays that your closing relay suggests, by how
+many accounts each still takes.`,
+		Example: "  vostok move other.example.net\n  vostok move other.example.net --now --wait\n  vostok move",
+		Args: func(command *cobra.Command, arguments []string) error {
+			return requireArguments()(command, arguments[min(len(arguments), 1):])
+		},
 		RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
+			if relay == "" {
+				var err error
+				if relay, err = device.SuggestRelay(ctx); err != nil {
+					return client.ChangeResult{}, addHint(err, "name the new relay: 'vostok move RELAY'")
+				}
+			}
 			result, err := device.Move(ctx, relay, options)
 			if err != nil || !wait {
 				return result, err
@@ -79,7 +91,8 @@ func newAddressCommand(app *application) *cobra.Command {
 // runChange returns the body of a command that changes the relay list.
 func (app *application) runChange(change func(context.Context, *client.Client, string) (client.ChangeResult, error)) func(*cobra.Command, []string) error {
 	return app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
-		result, err := change(command.Context(), device, arguments[0])
+		// There is at most one argument.
+		result, err := change(command.Context(), device, strings.Join(arguments, ""))
 		if err != nil {
 			return err
 		}

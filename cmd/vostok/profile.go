@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +54,19 @@ func (app *application) useProfile(onEvent func(client.Event), use func(*client.
 	if err = use(device); errors.Is(err, client.ErrDeviceRemoved) {
 		err = addHint(err, "link it again: run 'vostok device export FILE' on another device, and import FILE into a new profile")
 	}
-	return errors.Join(err, device.Close())
+	notices, noticesErr := device.ListShutdownNotices()
+	for _, notice := range notices {
+		app.printWarning(describeShutdown(notice))
+	}
+	return errors.Join(err, noticesErr, device.Close())
+}
+
+func describeShutdown(notice client.ShutdownNotice) string {
+	text := fmt.Sprintf("your relay %s shuts down on %s; ", notice.Relay, formatTime(notice.Date))
+	if len(notice.SuggestedRelays) == 0 {
+		return text + "run 'vostok move RELAY'"
+	}
+	return text + "'vostok move' picks one of its suggestions: " + strings.Join(notice.SuggestedRelays, ", ")
 }
 
 // runWithProfile adapts the body of a client command to cobra.Command.RunE.

@@ -40,6 +40,9 @@ func printStatus(w io.Writer, status client.Status) {
 		if contacts.Redirected > 0 {
 			counts += fmt.Sprintf(", %d redirected to a new address", contacts.Redirected)
 		}
+		if contacts.Repaired > 0 {
+			counts += fmt.Sprintf(", %d told again after writing to an old address", contacts.Repaired)
+		}
 		printField("Contacts", "%s", counts)
 	}
 	if status.Problem != "" {

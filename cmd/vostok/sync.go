@@ -75,6 +75,10 @@ func (app *application) printEvent(device *client.Client, event client.Event) er
 		return app.printResult(map[string]any{"event": "failure", "message": event.Message}, func(w io.Writer) {
 			fmt.Fprintf(w, "Message %d was not delivered: %q\n", event.Message.ID, event.Message.Failure)
 		})
+	case client.ShutdownAnnounced:
+		return app.printResult(map[string]any{"event": "shutdown", "notice": event.Notice}, func(w io.Writer) {
+			fmt.Fprintln(w, "Notice:", describeShutdown(event.Notice))
+		})
 	case client.ContactUpdated:
 		return app.printResult(map[string]any{"event": "contact", "contact": event.Contact}, func(w io.Writer) {
 			fmt.Fprintln(w, formatContactName(event.Contact), "is at", address.Join(event.Contact.Addresses, ", "))
