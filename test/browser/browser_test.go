@@ -1,0 +1,129 @@
+// Package browser tests a relay's pages in headless Chromium. Without Chromium
+// and zbarimg on the PATH (see .ci/install-browser), the tests are skipped,
+// except in CI.
+package browser
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+const programTimeout = time.Minute
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// runProgram returns the standard output and the standard error of a program.
+func runProgram(t *testing.T, name string, arguments ...string) (output, log string) {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("%s is not installed: run .ci/install-browser", name)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), programTimeout)
+	defer cancel()
+	var stdout, stderr strings.Builder
+	command := exec.CommandContext(ctx, name, arguments...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); err != nil {
+		t.Fatalf("%s: %v\n%s", name, err, stderr.String())
+	}
+	return stdout.String(), stderr.String()
+}
+
+// page is a rendered page.
+type page struct {
+	t          *testing.T
+	document   string
+	screenshot string
+}
+
+// openPage renders url in a browser that can reach only relay1.test and loopback.
+// With VOSTOK_SCREENSHOTS set to a directory, the screenshot is kept there.
+func openPage(t *testing.T, relays *relaytest.Network, name, url string) page {
+	t.Helper()
+	screenshot := filepath.Join(cmp.Or(os.Getenv("VOSTOK_SCREENSHOTS"), t.TempDir()), name+".png")
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--no-proxy-server", "--user-data-dir=" + t.TempDir(),
+		fmt.Sprintf("--host-resolver-rules=MAP relay1.test %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", relays.Addr(0, network.HTTPS)),
+		"--ignore-certificate-errors", "--enable-logging=stderr", "--window-size=800,900", "--screenshot=" + screenshot, "--dump-dom",
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox") // Chromium refuses to run as root otherwise.
+	}
+	document, log := runProgram(t, "chromium", append(arguments, url)...)
+	if strings.Contains(log, ":CONSOLE") {
+		t.Errorf("%s wrote to the console:\n%s", url, log)
+	}
+	return page{t, document, screenshot}
+}
+
+func (p page) requireTexts(expected ...string) {
+	p.t.Helper()
+	for _, text := range expected {
+		if !strings.Contains(p.document, text) {
+			p.t.Errorf("page lacks %q:\n%s", text, p.document)
+		}
+	}
+}
+
+func announceShutdown(t *testing.T, relays *relaytest.Network) {
+	date := time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC)
+	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{relays.Domain(1)}})
+	requireNoError(t, err)
+}
+
+func TestLandingPageInvitesUntilShutdown(t *testing.T) {
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	open := openPage(t, relays, "landing", "https://relay1.test/")
+	open.requireTexts(`href="dcaccount:relay1.test"`, "vostok init relay1.test", "50 MiB")
+	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", open.screenshot); code != "dcaccount:relay1.test\n" {
+		t.Errorf("the QR code on the screen reads %q, expected the invitation", code)
+	}
+
+	announceShutdown(t, relays)
+	closing := openPage(t, relays, "landing-shutdown", "https://relay1.test/")
+	closing.requireTexts("shuts down on 4 March 2099", `href="https://relay2.test"`)
+	if strings.Contains(closing.document, "dcaccount:") {
+		t.Error("a closing relay still shows the invitation")
+	}
+}
+
+func TestDashboardShowsMovesAndDelays(t *testing.T) {
+	relays := relaytest.Start(t, 2, relaytest.Options{Configure: func(config *relay.Config) { config.Monitoring.Listen = "127.0.0.1:0" }})
+	moved, remaining, target := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(1)
+	announceShutdown(t, relays)
+	relays.Stop(1)
+	_, err := relays.API().PutDrain(t.Context(), moved, api.DrainRequest{ForwardTo: []address.Address{target.Address}})
+	requireNoError(t, err)
+	requireNoError(t, relays.SubmitMail(remaining, relaytest.NewMail(t, remaining.Address), moved.Address))
+	relays.WaitUntil("the destination has failed", func() bool {
+		destinations := relays.GetStatus(0).Destinations
+		return len(destinations) == 1 && !destinations[0].FailingSince.IsZero()
+	})
+
+	dashboard := openPage(t, relays, "dashboard", "http://"+relays.Server(0).MonitoringAddr().String())
+	dashboard.requireTexts("1 of 2 users have moved", "1 in the last 24 hours", "<td>relay2.test</td><td>1</td><td>unreachable since")
+	for _, login := range []api.Credentials{moved, remaining, target} {
+		if strings.Contains(dashboard.document, login.Address.Local()) {
+			t.Errorf("the dashboard names %s", login.Address)
+		}
+	}
+}

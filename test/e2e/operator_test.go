@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// requireOutput runs the binary, and checks its success and that stdout and
+// stderr together contain each expected text.
+func requireOutput(t *testing.T, arguments []string, succeeds bool, expected ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), executable, arguments...).CombinedOutput()
+	for _, text := range expected {
+		if (err == nil) != succeeds || !strings.Contains(string(output), text) {
+			t.Fatalf("vostok %s returned %v, expected success = %t and %q in:\n%s", strings.Join(arguments, " "), err, succeeds, text, output)
+		}
+	}
+}
+
+func TestOperatorClosesARelayAndUserFollowsTheSuggestion(t *testing.T) {
+	directory := t.TempDir()
+	t.Cleanup(func() { _ = exec.Command(executable, "sim", "down", "--dir", directory).Run() })
+	runSimUp(t, directory, "--relays", "2")
+	networkFile := filepath.Join(directory, "network.json")
+	alice, bob := createProfile(t, networkFile, "relay1.test"), createProfile(t, networkFile, "relay1.test")
+	asOperator := func(arguments ...string) []string {
+		return slices.Concat([]string{"relay"}, arguments, []string{"--dir", filepath.Join(directory, "relay1.test"), "--network", networkFile})
+	}
+	asAlice := func(arguments ...string) []string {
+		return append(arguments, "--profile", alice.directory, "--network", networkFile)
+	}
+	requireOutput(t, asOperator("check"), true, "ok       imap", "warning  records")
+	requireOutput(t, asAlice("move"), false, "no relay is suggested", "vostok move RELAY")
+	requireOutput(t, asOperator("shutdown", "--date", "30.6.2099"), false, "expected YYYY-MM-DD")
+	date := time.Now().AddDate(0, 0, 10).Format(time.DateOnly)
+	requireOutput(t, asOperator("shutdown", "--date", date, "--suggest", "relay2.test", "relay9.test"), true,
+		"less than a full drain", "warning: suggested relay relay9.test", "Sign-ups are closed")
+	requireOutput(t, []string{"init", "relay1.test", "--profile", filepath.Join(t.TempDir(), "late"), "--network", networkFile}, false, "shuts down on "+date)
+
+	waitUntil(t, func() error {
+		var status struct{ Shutdowns []struct{ Relay string } }
+		alice.query(new(any), "sync")
+		if alice.query(&status, "status"); len(status.Shutdowns) == 0 {
+			return errors.New("status has no shutdown notice")
+		}
+		return nil
+	})
+	requireOutput(t, asAlice("inbox"), true, "warning: your relay relay1.test shuts down")
+	requireOutput(t, asAlice("move"), true, "@relay2.test")
+	requireOutput(t, asOperator("forward", bob.listOwnAddresses()[0], "bob@relay2.test"), true, "is forwarded to bob@relay2.test")
+	requireOutput(t, asOperator("status"), true, "2 (2 draining, 0 retired)", date+", suggesting relay2.test, relay9.test")
+}
+
+func TestRelayInitPrintsRecordsAndCommandsNeedARunningRelay(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "relay")
+	requireOutput(t, []string{"relay", "init", "--dir", directory, "--domain", "Relay1.test"}, true,
+		"relay1.test. IN MX 10 relay1.test.", "vostok._domainkey.relay1.test. IN TXT", "Let's Encrypt")
+	requireOutput(t, []string{"relay", "init", "--dir", directory, "--domain", "relay1.test"}, false, "already holds a relay")
+	requireOutput(t, []string{"relay", "dns", "--dir", directory}, true, "_dmarc.relay1.test. IN TXT")
+	requireOutput(t, []string{"relay", "shutdown", "--dir", directory, "--withdraw"}, false, "not running", "vostok relay run")
+}
