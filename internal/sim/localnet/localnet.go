@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -200,6 +201,14 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 }
 
 func (n *Network) initializeRelay(ctx context.Context, directory string, options relay.InitOptions) error {
+	configure := options.Configure
+	options.Configure = func(config *relay.Config) {
+		// Thousands of devices share the IP address of their host.
+		config.Limits.ExemptNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+		if configure != nil {
+			configure(config)
+		}
+	}
 	config, err := relay.Init(directory, options)
 	if err != nil || n.options.Seed == nil {
 		return err
