@@ -61,7 +61,7 @@ func TestReachWhenTheOldRelayDiesAndAllItsUsersMove(t *testing.T) {
 		}
 		return true
 	})
-	offline.setIntercept(refusePath(api.PathRecordExchange))
+	offline.refusePath(api.PathRecordExchange)
 	f.syncUntil("the returning user has the redirected updates", users, func() bool {
 		return !slices.ContainsFunc(online, func(other *recordingDevice) bool { return !offline.knowsAddressesOf(other) })
 	})

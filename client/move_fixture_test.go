@@ -68,14 +68,14 @@ func (d *recordingDevice) setIntercept(intercept func(*http.Request, http.RoundT
 	d.intercept = intercept
 }
 
-// refusePath returns an intercept that fails the requests below prefix.
-func refusePath(prefix string) func(*http.Request, http.RoundTripper) (*http.Response, error) {
-	return func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+// refusePath makes the device's requests below prefix fail.
+func (d *recordingDevice) refusePath(prefix string) {
+	d.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
 		if strings.HasPrefix(request.URL.Path, prefix) {
 			return nil, errInjected
 		}
 		return next.RoundTrip(request)
-	}
+	})
 }
 
 // takeRequests returns the requests since the last call, sorted.

@@ -100,7 +100,7 @@ func TestSiblingTakesOverFromALostDevice(t *testing.T) {
 	first := f.createUser(0)
 	contact := f.createContactOf(first, 2)
 	sibling := f.linkSibling(first)
-	first.setIntercept(refusePath(api.PathAnnouncements))
+	first.refusePath(api.PathAnnouncements)
 	moved, err := first.Move(t.Context(), f.Domain(1), client.MoveOptions{})
 	if err != nil || moved.State != client.ChangeStateSaved {
 		t.Fatalf("move returned %+v and error %v, expected the state saved", moved, err)
@@ -116,7 +116,7 @@ func TestSiblingWithAWrongClockKeepsTheHold(t *testing.T) {
 	f.deviceClock = clock.System()
 	sibling := f.linkSibling(first)
 	f.deviceClock.Jump(365 * 24 * time.Hour)
-	first.setIntercept(refusePath(api.PathAnnouncements))
+	first.refusePath(api.PathAnnouncements)
 	_, err := first.Move(t.Context(), f.Domain(1), client.MoveOptions{})
 	f.requireSuccess(err)
 	sibling.requireSync()

@@ -139,7 +139,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	}
 	status.State, status.Problem = ChangeState(stage), problem
 	status.OutboxRelay, status.ChunkCount = carrier.Outbox.Domain(), report.Status.ChunkCount
-	if stage == announce.StageQueued && report.Status.State == api.StateHeld {
+	if stage != announce.StageServed && report.Status.State == api.StateHeld {
 		status.ReleaseAt = convertToDeviceTime(a, report.At.Add(time.Duration(report.Status.ReleaseIn)))
 	}
 	if problem != "" && stage != announce.StageServed {

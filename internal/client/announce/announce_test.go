@@ -69,7 +69,7 @@ func TestFaultyRelayNeitherHangsAPassNorSuppressesTheUpdate(t *testing.T) {
 		"future version": func(a *Account) Result {
 			return Result{Status: api.AnnouncementStatus{State: api.StateDone, Version: a.State.Version() + 1000}}
 		},
-		"always a conflict": func(a *Account) Result {
+		"always a conflict": func(*Account) Result {
 			return Result{Status: api.AnnouncementStatus{State: api.StateHeld, Version: 1}, Err: api.Errorf(api.CodeConflict, "no")}
 		},
 	} {
