@@ -1,0 +1,229 @@
+// Package imapload measures the IMAP server of a real relay process. It has only
+// benchmarks; docs/performance.md has the commands.
+package imapload
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+const (
+	domain      = "relay1.test"
+	password    = "a-generated-benchmark-password"
+	workerCount = 256
+)
+
+var executable string
+
+func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+
+func requireNoError(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func formatAddress(index int) address.Address {
+	return address.Address(fmt.Sprintf("user%d@%s", index, domain))
+}
+
+type testRelay struct {
+	b         *testing.B
+	processes *localnet.Network
+	network   *network.Network
+	pid       int
+}
+
+// startRelay starts a relay with accountCount accounts. The first has
+// updateCount updates waiting.
+func startRelay(b *testing.B, accountCount, updateCount int) *testRelay {
+	processes, err := localnet.Create(b.Context(), localnet.Options{
+		Directory: b.TempDir(), Executable: executable, Domains: []string{domain},
+		Seed: func(ctx context.Context, config relay.Config) error {
+			database, err := store.Open(filepath.Join(config.Directory, "store"), store.Options{})
+			if err != nil {
+				return err
+			}
+			return errors.Join(seedStore(ctx, database, accountCount, updateCount), database.Close())
+		},
+	})
+	requireNoError(b, err)
+	requireNoError(b, processes.Start(b.Context()))
+	b.Cleanup(func() { requireNoError(b, processes.Stop(context.Background())) })
+	file, err := network.ReadFile(processes.NetworkFile())
+	requireNoError(b, err)
+	relays, err := network.Load(processes.NetworkFile())
+	requireNoError(b, err)
+	return &testRelay{b, processes, relays, file.Relays[0].PID}
+}
+
+func seedStore(ctx context.Context, database *store.Store, accountCount, updateCount int) error {
+	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: domain})
+	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
+	return database.Update(ctx, func(tx *store.Tx) (err error) {
+		for index := 0; index < accountCount && err == nil; index++ {
+			err = accounts.Create(tx, formatAddress(index), password)
+		}
+		data := make([]byte, 1100+89)
+		for index := 0; index < updateCount && err == nil; index++ {
+			_, _ = rand.Read(data) // never fails
+			_, err = mailboxes.Deliver(tx, envelope.Envelope{
+				From: address.UpdateSender(domain), Recipients: []address.Address{formatAddress(0)}, Class: envelope.Update,
+				Data: data[:1100], KeyPackets: [][]byte{data[1100:]},
+			})
+		}
+		return err
+	})
+}
+
+// reportCPU reports the relay's CPU time during work, per iteration.
+func (r *testRelay) reportCPU(unit string, work func()) {
+	before, beforeErr := r.processes.MeasureUsage()
+	work()
+	after, afterErr := r.processes.MeasureUsage()
+	requireNoError(r.b, errors.Join(beforeErr, afterErr))
+	r.b.ReportMetric((after.CPUSeconds-before.CPUSeconds)*1e6/float64(r.b.N), unit)
+}
+
+func (r *testRelay) readResidentKiB() (kibibytes float64) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.pid))
+	requireNoError(r.b, err)
+	_, line, _ := strings.Cut(string(status), "VmRSS:")
+	_, err = fmt.Sscan(line, &kibibytes)
+	requireNoError(r.b, err)
+	return kibibytes
+}
+
+// device is a minimal IMAP client.
+type device struct {
+	connection net.Conn
+	reader     *bufio.Reader
+}
+
+func (r *testRelay) connectDevice(index int) (device, error) {
+	connection, err := r.network.DialTLS(r.b.Context(), domain, network.IMAP)
+	if err != nil {
+		return device{}, err
+	}
+	r.b.Cleanup(func() { connection.Close() })
+	d := device{connection, bufio.NewReader(connection)}
+	return d, errors.Join(
+		d.exchange("", "* OK", 0),
+		d.exchange(fmt.Sprintf("tag LOGIN %s %s\r\n", formatAddress(index), password), "tag OK", 0),
+		d.exchange("tag SELECT INBOX\r\n", "tag OK", 0))
+}
+
+// exchange sends request and reads through a line that contains end. It checks
+// the number of messages on the way.
+func (d device) exchange(request, end string, expectedCount int) error {
+	if _, err := fmt.Fprint(d.connection, request); err != nil {
+		return err
+	}
+	messageCount := 0
+	for line := ""; !strings.Contains(line, end); {
+		var err error
+		if line, err = d.reader.ReadString('\n'); err != nil || strings.HasPrefix(line, "tag NO") {
+			return fmt.Errorf("expected %q, got %q and error %w", end, line, err)
+		}
+		if strings.HasPrefix(line, "-----END PGP MESSAGE") {
+			messageCount++
+		}
+	}
+	if messageCount != expectedCount {
+		return fmt.Errorf("fetched %d messages, expected %d", messageCount, expectedCount)
+	}
+	return nil
+}
+
+func (d device) fetchAndIdle(expectedCount int) error {
+	return errors.Join(d.exchange("tag UID FETCH 1:* (UID BODY.PEEK[])\r\n", "tag OK", expectedCount), d.exchange("tag IDLE\r\n", "+ ", 0))
+}
+
+func runWorkers(b *testing.B, work func(index int) error) {
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	for index := range b.N {
+		workers.Go(func() error { return work(index) })
+	}
+	requireNoError(b, workers.Wait())
+}
+
+// BenchmarkIdleDevices connects b.N devices at once, leaves them in IDLE, and
+// then wakes each with one message. Memory is the growth of the relay's resident
+// set right after each phase, so it includes garbage.
+func BenchmarkIdleDevices(b *testing.B) {
+	if b.N == 1 {
+		return // the harness's trial run
+	}
+	r := startRelay(b, b.N, 0)
+	devices, emptyKiB := make([]device, b.N), r.readResidentKiB()
+	b.ResetTimer()
+	r.reportCPU("connect-cpu-µs", func() {
+		runWorkers(b, func(index int) (err error) {
+			if devices[index], err = r.connectDevice(index); err != nil {
+				return err
+			}
+			return devices[index].fetchAndIdle(0)
+		})
+	})
+	b.StopTimer()
+	time.Sleep(time.Second)
+	b.ReportMetric((r.readResidentKiB()-emptyKiB)/float64(b.N), "connected-KiB")
+	r.reportCPU("wake-cpu-µs", func() {
+		owners := make([]address.Address, b.N)
+		for index := range owners {
+			owners[index] = formatAddress(index)
+		}
+		sender := api.Credentials{Address: owners[0], Password: password}
+		for recipients := range slices.Chunk(owners, 1000) {
+			requireNoError(b, relaytest.SubmitMail(b.Context(), r.network, sender, relaytest.NewMail(b, sender.Address), recipients...))
+		}
+		runWorkers(b, func(index int) error {
+			d := devices[index]
+			return errors.Join(d.exchange("", "* 1 EXISTS", 0), d.exchange("DONE\r\n", "tag OK", 0), d.fetchAndIdle(1))
+		})
+	})
+	time.Sleep(time.Second)
+	b.ReportMetric((r.readResidentKiB()-emptyKiB)/float64(b.N), "woken-KiB")
+}
+
+// BenchmarkWaitingUpdates logs in and fetches b.N updates.
+func BenchmarkWaitingUpdates(b *testing.B) {
+	if b.N == 1 {
+		return // the harness's trial run
+	}
+	r := startRelay(b, 1, b.N)
+	b.ResetTimer()
+	r.reportCPU("cpu-µs/op", func() {
+		d, err := r.connectDevice(0)
+		requireNoError(b, err)
+		requireNoError(b, d.fetchAndIdle(b.N))
+	})
+	b.StopTimer()
+}
