@@ -48,7 +48,7 @@ func (o Options) applyDefaults(config Config) Options {
 		o.Network = network.Public(network.PublicOptions{AllowedPrivate: config.Outbound.PrivateNetworks})
 	}
 	o.Clock = cmp.Or(o.Clock, o.Network.Clock())
-	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.Logger = slog.New(interruptionFilter{cmp.Or(o.Logger, slog.New(slog.DiscardHandler)).Handler()})
 	return o
 }
 

@@ -70,7 +70,7 @@ func TestForgetfulNodeElectsNoStaleLeader(t *testing.T) {
 				for range 10 * electionTicks {
 					time.Sleep(testTickInterval)
 					if value, err := c.tryGet("key"); err == nil {
-						t.Fatalf("a leader without the committed write returned %q", value)
+						t.Fatalf("a node without a majority that has the write returned %q", value)
 					}
 				}
 				c.heal()
