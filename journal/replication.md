@@ -1,0 +1,101 @@
+# Replicating a relay
+
+## Problem
+
+A relay that has absorbed 80,000 migrants holds the only copy of their mail and
+of their held announcements. It has to survive a machine, with the same code
+above the store, and with nodes that come back on an empty or an old disk.
+
+## What goes into the log
+
+| Option | Result |
+|---|---|
+| Commands, executed by every node | Not built. Every transaction would need a serialized form and deterministic execution, and transactions read the clock and draw random Message-IDs. All three nodes would pay the full CPU cost. |
+| The change set of each commit group | Chosen. The store needed one interface with two methods, `Commit` and `Confirm`. No service changed. |
+
+With change sets only the leader can execute a transaction. A follower could
+still end TLS and call the leader for each operation, but that needs a remote
+form of every store operation, which is the first option again. So followers pass
+the user's TCP bytes to the leader. The first sketch wrapped those bytes in the
+nodes' mutual TLS. That costs the leader, the busiest node, a second handshake
+and a second cipher pass for data that is encrypted already, so an HMAC over the
+user's address replaced it. The cost of this choice: three nodes add no capacity.
+
+Reads use ReadIndex, one heartbeat round for all waiting reads. A lease would
+save that round, but a paused virtual machine breaks it, and pauses are among the
+faults that must not give a wrong answer.
+
+The services are stopped at the end of a term and rebuilt from the store at the
+start of the next. A handler of the old services could outlive its term and
+write during a later one, with callbacks into a queue that no longer runs. So the
+node reopens the store when it steps down, and old references fail.
+
+## Old disks
+
+Raft assumes that a node remembers its vote and what it acknowledged. Let A lead,
+B acknowledge entry x, and C lag. B comes back on yesterday's image and votes for
+C. Entry x was confirmed, and is gone. Nothing on B's disk shows the rollback.
+
+| Option | Result |
+|---|---|
+| Detect an empty disk, and rejoin under a new ID | Misses old disks. |
+| A restart counter that peers remember | An image taken while the node ran has the current counter. |
+| Abstain until caught up from a leader | Safe, but deadlocks when all three restart, as after a power loss in one rack. |
+| A vote floor | Chosen. |
+
+Every start counts as a possible loss. The node asks both peers for their term
+and last entry. Any entry that it helped to commit is on one of them, and any
+candidate that it voted for has that term on disk. So it refuses votes up to the
+greatest term, refuses candidates behind the most complete log, and does not
+campaign until it has that log. When all three restart, the node with the most
+complete log passes everyone's floor, so there is no deadlock. A peer that answers
+drops the earlier process's stream first, so no forgotten acknowledgement is
+counted afterwards.
+
+The price: a node that restarts while another is down waits for it. That is
+inherent. The two histories, with and without a rollback, look the same to the
+two nodes that are up. A replacement for the missing node ends the wait.
+
+Four things were missing from the first version of this rule:
+
+- The leader remembers what B acknowledged and never resends it. Its next
+  heartbeat makes the library panic with `tocommit(698) is out of range`. The
+  library cannot reset one follower, so B compares the leader's record with its
+  log and, if they differ, joins in a later term. That forces one election.
+- A node that gets no ticks, so that it cannot campaign, never times out its
+  leader, and with CheckQuorum would refuse every candidate. It calls
+  `ForgetLeader` after an election timeout of silence.
+- A sole voter that sends entries before its own fsync can fall behind its
+  learners after a power loss. It is then under its floor, and nobody else can be
+  elected. Only a leader of three voters sends early.
+- If the peer that set the floor loses its disk, the floor names an entry that no
+  longer exists. It is recomputed, downward only, whenever a peer reconnects.
+
+Node numbers never change. A replacement is the same node with an empty disk, and
+a generation number keeps the old machine out. The only Raft configuration change
+is the promotion of both learners when a relay grows.
+
+## Do the tests notice?
+
+Each mechanism was removed in turn, and `internal/relay/replica` was run:
+
+| Removed | Result |
+|---|---|
+| The vote floor | History not linearizable, 3 of 3 seeds |
+| The fsync of the log | History not linearizable, 3 of 3 seeds |
+| The later term after lost entries | The library's panic |
+| The confirmation of reads | An isolated leader answered, 4 of 4 cases |
+
+## On separate machines
+
+Commit 2653dd4, three one-core virtual machines and a fourth for the peer relay
+and the clients, 140 s. Faults: power loss on each node in turn (the leader each
+time), power loss on all three twice, once with node 1 then on a disk image 50 s
+old, an empty disk, two partitions, a one-way partition of the leader, and a
+pause. 1,589 messages and 775 announcements each arrived exactly once in each of
+40 mailboxes, and 7,674 record operations were linearizable. The longest gap
+between two successful record operations was 4.1 s; the whole relay was without
+power for 2 s, twice.
+
+That run also showed a deposed leader logging one error for each request in
+progress. Those records are now dropped.
