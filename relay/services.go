@@ -171,7 +171,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 		network.SMTP:       smtpd.NewInbound(smtpOptions),
 		network.Submission: smtpd.NewSubmission(smtpOptions),
 		network.IMAP: imapd.New(imapd.Dependencies{
-			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Logger: logger,
+			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Clock: s.options.Clock, Logger: logger,
 			MaxMessageBytes: maxMessageBytes, CheckMessage: pgpmime.CheckEncrypted,
 		}),
 		network.HTTPS: newHTTPServer(logger, s.buildHTTPHandler(set)),

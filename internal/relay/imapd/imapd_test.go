@@ -169,10 +169,40 @@ func TestIdleReportsDeliveriesAndDeletions(t *testing.T) {
 	s.deliverMessage(2)
 	c.readThrough("* 2 EXISTS")
 	s.Acknowledge(alice, "phone", 1)
+	s.deliverMessage(3)
 	c.readThrough("* 1 EXPUNGE")
+	c.readThrough("* 2 EXISTS")
 	fmt.Fprint(c.conn, "DONE\r\n")
 	c.readThrough("tag OK")
-	c.expectUntagged("FETCH 1:* UID", "1 FETCH (UID 2)")
+	c.expectUntagged("FETCH 1:* UID", "1 FETCH (UID 2)", "2 FETCH (UID 3)")
+}
+
+func TestIdleReportsEverySliceWithItsExactSize(t *testing.T) {
+	s := startServer(t, 0)
+	c := s.connect(loginCommand, "SELECT INBOX")
+	fmt.Fprint(c.conn, "tag IDLE\r\n")
+	c.readThrough("+")
+	for count := 1; count <= 2; count++ { // The second wake-up is delayed.
+		s.Deliver(envelope.Envelope{
+			From: address.UpdateSender("other.test"), Recipients: []address.Address{alice}, Class: envelope.Update,
+			Data: []byte("payload"), KeyPackets: [][]byte{[]byte("key packet")},
+		})
+		c.readThrough(fmt.Sprintf("* %d EXISTS", count))
+	}
+	fmt.Fprint(c.conn, "DONE\r\n")
+	c.readThrough("tag OK")
+	size := len(s.ReadMessages(alice)[0])
+	c.expectUntagged("FETCH 1 RFC822.SIZE", fmt.Sprintf("1 FETCH (UID 1 RFC822.SIZE %d)", size))
+	c.expectUntagged(fmt.Sprintf("SEARCH NOT SMALLER %d", size), "SEARCH 1 2")
+}
+
+func TestLargeMessageAndLogoutArriveWhole(t *testing.T) {
+	s := startServer(t, 0)
+	raw := formatMessage(1) + strings.Repeat("0123456789abcdef\r\n", 20_000)
+	s.Deliver(envelope.Envelope{Recipients: []address.Address{alice}, Data: []byte(raw)})
+	c := s.connect(loginCommand, "SELECT INBOX")
+	c.expectReply("FETCH 1 BODY.PEEK[]", raw+")")
+	c.expectReply("LOGOUT", "* BYE", "tag OK")
 }
 
 func TestSequenceNumbersStayValidUntilExpungeIsReported(t *testing.T) {

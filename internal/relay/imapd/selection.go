@@ -17,11 +17,8 @@ type selection struct {
 	// sequence number of a message is its index plus 1.
 	uids []uint32
 	// nextUID is the mailbox's next UID when uids was last extended.
-	nextUID uint32
-	// isStale is set while changes remain to be reported.
-	isStale   bool
+	nextUID   uint32
 	readOnly  bool
-	changed   <-chan struct{}
 	stopWatch func()
 }
 
@@ -30,11 +27,12 @@ func (s *session) Select(name string, options *imap.SelectOptions) (*imap.Select
 		return nil, err
 	}
 	selected := &selection{readOnly: options.ReadOnly}
-	selected.changed, selected.stopWatch = s.Mailboxes.Watch(s.owner)
+	selected.stopWatch = s.Mailboxes.Watch(s.owner, s.handleChange)
+	var listing mailbox.Listing
 	var status mailbox.Status
 	err := s.view(func(reader store.Reader) (err error) {
-		if status, err = s.Mailboxes.GetStatus(reader, s.owner); err == nil {
-			selected.uids, err = s.listUIDs(reader, 0)
+		if status, err = s.Mailboxes.GetStatus(reader, s.owner); err == nil && status.MessageCount > 0 {
+			listing, err = s.Mailboxes.ListUIDs(reader, s.owner, 0)
 		}
 		return err
 	})
@@ -42,7 +40,7 @@ func (s *session) Select(name string, options *imap.SelectOptions) (*imap.Select
 		selected.stopWatch()
 		return nil, err
 	}
-	selected.nextUID = status.NextUID
+	selected.uids, selected.nextUID = listing.UIDs, status.NextUID
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.selected = selected
@@ -63,71 +61,29 @@ func (s *session) Unselect() error {
 	return nil
 }
 
-func (s *session) listUIDs(reader store.Reader, firstUID uint32) (uids []uint32, err error) {
-	err = s.Mailboxes.Scan(reader, s.owner, firstUID, func(message mailbox.Message) (bool, error) {
-		uids = append(uids, message.UID)
-		return true, nil
-	})
-	return uids, err
-}
-
 func (s *session) Poll(writer *imapserver.UpdateWriter, allowExpunge bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.reportChanges(writer, allowExpunge)
 }
 
-func (s *session) Idle(writer *imapserver.UpdateWriter, stop <-chan struct{}) error {
-	s.mutex.Lock()
-	selected := s.selected
-	s.mutex.Unlock()
-	if selected == nil {
-		<-stop
-		return nil
-	}
-	for {
-		if err := s.Poll(writer, true); err != nil {
-			return err
-		}
-		select {
-		case <-stop:
-			return nil
-		case <-selected.changed:
-			s.mutex.Lock()
-			selected.isStale = true
-			s.mutex.Unlock()
-		}
-	}
-}
-
 // reportChanges sends EXPUNGE and EXISTS responses for what changed since the
 // last call. The caller holds the mutex.
 func (s *session) reportChanges(writer *imapserver.UpdateWriter, allowExpunge bool) error {
 	selected := s.selected
-	if selected == nil {
+	if selected == nil || !s.changes.swapStale(false) {
 		return nil
 	}
-	select {
-	case <-selected.changed:
-		selected.isStale = true
-	default:
-	}
-	if !selected.isStale {
-		return nil
-	}
-	var status mailbox.Status
-	var added []uint32
+	var listing mailbox.Listing
 	var removedIndexes []int
 	err := s.view(func(reader store.Reader) (err error) {
-		if status, err = s.Mailboxes.GetStatus(reader, s.owner); err != nil {
-			return err
-		}
-		if added, err = s.listUIDs(reader, selected.nextUID); err == nil && allowExpunge {
-			removedIndexes, err = s.findRemoved(reader, len(selected.uids)+len(added)-status.MessageCount)
+		if listing, err = s.Mailboxes.ListUIDs(reader, s.owner, selected.nextUID); err == nil && allowExpunge {
+			removedIndexes, err = s.findRemoved(reader, len(selected.uids)+len(listing.UIDs)-listing.MessageCount)
 		}
 		return err
 	})
 	if err != nil {
+		s.changes.swapStale(true)
 		return err
 	}
 	for _, index := range slices.Backward(removedIndexes) {
@@ -136,10 +92,14 @@ func (s *session) reportChanges(writer *imapserver.UpdateWriter, allowExpunge bo
 		}
 		selected.uids[index] = 0
 	}
-	selected.uids = append(slices.DeleteFunc(selected.uids, func(uid uint32) bool { return uid == 0 }), added...)
-	selected.nextUID = status.NextUID
-	selected.isStale = len(selected.uids) != status.MessageCount
-	if len(added) == 0 {
+	if len(removedIndexes) > 0 {
+		selected.uids = slices.Clone(slices.DeleteFunc(selected.uids, func(uid uint32) bool { return uid == 0 }))
+	}
+	selected.uids, selected.nextUID = append(selected.uids, listing.UIDs...), listing.NextUID
+	if len(selected.uids) != listing.MessageCount {
+		s.changes.swapStale(true)
+	}
+	if len(listing.UIDs) == 0 {
 		return nil
 	}
 	return writer.WriteNumMessages(uint32(len(selected.uids)))
@@ -149,17 +109,16 @@ func (s *session) reportChanges(writer *imapserver.UpdateWriter, allowExpunge bo
 // messages that no longer exist. Mail is mostly deleted oldest first, so the
 // scan usually ends at its first row.
 func (s *session) findRemoved(reader store.Reader, removedCount int) (indexes []int, err error) {
-	if removedCount == 0 {
-		return nil, nil
-	}
 	uids, next := s.selected.uids, 0
-	err = s.Mailboxes.Scan(reader, s.owner, 0, func(message mailbox.Message) (bool, error) {
-		for ; next < len(uids) && uids[next] < message.UID; next++ {
-			indexes = append(indexes, next)
-		}
-		next++
-		return len(indexes) < removedCount && next < len(uids), nil
-	})
+	if 0 < removedCount && removedCount < len(uids) {
+		err = s.Mailboxes.Scan(reader, s.owner, 0, func(message mailbox.Message) (bool, error) {
+			for ; next < len(uids) && uids[next] < message.UID; next++ {
+				indexes = append(indexes, next)
+			}
+			next++
+			return len(indexes) < removedCount && next < len(uids), nil
+		})
+	}
 	for ; len(indexes) < removedCount && next < len(uids); next++ {
 		indexes = append(indexes, next)
 	}

@@ -6,6 +6,7 @@
 package imapd
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -29,7 +31,8 @@ type Dependencies struct {
 	Store     *store.Store
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
-	// Logger is optional.
+	// Clock and Logger are optional.
+	Clock  *clock.Clock
 	Logger *slog.Logger
 	// MaxMessageBytes bounds APPEND. Zero means 50 MiB.
 	MaxMessageBytes int64
@@ -50,6 +53,7 @@ type Server struct {
 // New returns a Server.
 func New(dependencies Dependencies) *Server {
 	dependencies.Logger = cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler))
+	dependencies.Clock = cmp.Or(dependencies.Clock, clock.System())
 	dependencies.MaxMessageBytes = cmp.Or(dependencies.MaxMessageBytes, defaultMaxMessageBytes)
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &Server{dependencies: dependencies, ctx: ctx, cancel: cancel}
@@ -60,8 +64,11 @@ func New(dependencies Dependencies) *Server {
 		// connection.
 		InsecureAuth: true,
 		NewSession: func(conn *imapserver.Conn) (imapserver.Session, *imapserver.GreetingData, error) {
-			stopCloser := context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-			return &session{Dependencies: &server.dependencies, ctx: ctx, stopCloser: stopCloser, remoteAddress: conn.NetConn().RemoteAddr().String()}, nil, nil
+			connection := conn.NetConn().(*bufferedConnection)
+			return &session{
+				Dependencies: &server.dependencies, ctx: ctx, connection: connection, remoteAddress: connection.RemoteAddr().String(),
+				stopCloser: context.AfterFunc(ctx, func() { connection.Conn.Close() }),
+			}, nil, nil
 		},
 	})
 	return server
@@ -75,7 +82,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer s.serving.RUnlock()
 	stopCloser := context.AfterFunc(s.ctx, func() { listener.Close() })
 	defer stopCloser()
-	return s.protocol.Serve(listener)
+	return s.protocol.Serve(bufferingListener{listener, &sync.Pool{New: func() any { return new(bytes.Buffer) }}})
 }
 
 // Close closes all listeners and connections, and waits for Serve to return. It

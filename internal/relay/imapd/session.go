@@ -26,13 +26,16 @@ const (
 )
 
 // session is one connection. The library calls its methods one at a time,
-// except that Idle can outlive its command.
+// but Idle and reportWhileIdle run on other goroutines.
 type session struct {
 	*Dependencies
 	ctx           context.Context
 	remoteAddress string
 	stopCloser    func() bool
 	owner         address.Address
+
+	connection *bufferedConnection
+	changes    changeTracker
 
 	mutex    sync.Mutex // guards selected and its fields
 	selected *selection

@@ -131,8 +131,11 @@ func (d *delivery) finish() error {
 	if err := d.tx.ReleaseBlob(d.blob, len(d.message.Recipients)-len(d.appended)); err != nil {
 		return err
 	}
-	watchers, appended := &d.service.watchers, d.appended
-	d.tx.OnCommit(func() { watchers.notify(appended...) })
+	watchers, appended, change := &d.service.watchers, d.appended, ChangeChat
+	if d.message.Class == envelope.Update {
+		change = ChangeUpdate
+	}
+	d.tx.OnCommit(func() { watchers.notify(change, appended...) })
 	if len(d.drainingIndexes) == 0 {
 		return nil
 	}

@@ -172,12 +172,14 @@ func TestDeviceLimitsAreEnforced(t *testing.T) {
 
 func TestWatchReportsOwnMailboxUntilStopped(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
-	changed, stop := f.Mailboxes.Watch(alice)
-	stopped, stopFirst := f.Mailboxes.Watch(alice)
-	defer stop()
-	stopFirst()
+	var changes []mailbox.Change
+	stop := f.Mailboxes.Watch(alice, func(change mailbox.Change) { changes = append(changes, change) })
+	f.Mailboxes.Watch(alice, func(mailbox.Change) { t.Error("a stopped watcher was called") })()
 	f.Deliver(newChat("text", bob))
-	afterOther := len(changed)
 	f.Deliver(newChat("text", alice))
-	requireElements(t, []int{afterOther, len(changed), len(stopped)}, 0, 1, 0)
+	f.Deliver(newUpdate("text", "other.test"))
+	f.Acknowledge(alice, "phone", 1)
+	stop()
+	f.Deliver(newChat("text", alice))
+	requireElements(t, changes, mailbox.ChangeChat, mailbox.ChangeUpdate, mailbox.ChangeRemoval)
 }

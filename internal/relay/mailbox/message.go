@@ -98,6 +98,34 @@ func (current *state) scanMessages(reader store.Reader, firstUID uint32, visit f
 	})
 }
 
+// Listing is the part of a mailbox's UIDs that ListUIDs returns.
+type Listing struct {
+	UIDs []uint32
+	// NextUID and MessageCount describe the whole mailbox, as in Status.
+	NextUID      uint32
+	MessageCount int
+}
+
+// ListUIDs returns the ascending UIDs of at least firstUID. It takes one lookup
+// and one scan.
+func (s *Service) ListUIDs(reader store.Reader, owner address.Address, firstUID uint32) (Listing, error) {
+	checkpoint, err := loadCheckpoint(reader, owner)
+	if err != nil {
+		return Listing{}, err
+	}
+	listing := Listing{NextUID: checkpoint.nextUID, MessageCount: checkpoint.messageCount}
+	err = checkpoint.scanMessages(reader, min(firstUID, checkpoint.checkpointUID), func(message Message) (bool, error) {
+		if message.UID >= checkpoint.checkpointUID {
+			listing.NextUID, listing.MessageCount = message.UID+1, listing.MessageCount+1
+		}
+		if message.UID >= firstUID {
+			listing.UIDs = append(listing.UIDs, message.UID)
+		}
+		return true, nil
+	})
+	return listing, err
+}
+
 // GetMessage returns the message of owner with the given UID.
 func (s *Service) GetMessage(reader store.Reader, owner address.Address, uid uint32) (message Message, found bool, err error) {
 	key := buildMessageKey(owner, uid)

@@ -127,7 +127,7 @@ func (s *Service) saveState(tx *store.Tx, current *state) {
 	}
 	current.writeCheckpoint(tx)
 	s.states.Put(tx, current.owner.Local(), current) // It may have been evicted and rebuilt.
-	tx.OnCommit(func() { s.watchers.notify(current.owner) })
+	tx.OnCommit(func() { s.watchers.notify(ChangeRemoval, current.owner) })
 }
 
 func (current *state) writeCheckpoint(tx *store.Tx) {

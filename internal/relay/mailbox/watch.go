@@ -7,47 +7,54 @@ import (
 	"example.org/vostok/internal/address"
 )
 
-// Watch returns a channel that becomes ready after messages were durably added
-// to or deleted from owner's mailbox. Notifications coalesce and may be
-// spurious. Call stop to release the channel.
-func (s *Service) Watch(owner address.Address) (changed <-chan struct{}, stop func()) {
-	channel := make(chan struct{}, 1)
-	s.watchers.add(owner, channel)
-	return channel, func() { s.watchers.remove(owner, channel) }
+// Change is what happened to a mailbox.
+type Change int
+
+// The changes that a watcher learns of.
+const (
+	// ChangeRemoval means that messages may have been deleted.
+	ChangeRemoval Change = iota
+	// ChangeChat and ChangeUpdate mean that such a message was added.
+	ChangeChat
+	ChangeUpdate
+)
+
+// Watch calls notify after each durable change of owner's mailbox, until stop is
+// called. notify runs on the store's goroutine, and must not block.
+func (s *Service) Watch(owner address.Address, notify func(Change)) (stop func()) {
+	s.watchers.add(owner, &notify)
+	return func() { s.watchers.remove(owner, &notify) }
 }
 
 type watcherSet struct {
-	mutex    sync.Mutex
-	channels map[address.Address][]chan struct{}
+	mutex     sync.Mutex
+	callbacks map[address.Address][]*func(Change)
 }
 
-func (w *watcherSet) add(owner address.Address, channel chan struct{}) {
+func (w *watcherSet) add(owner address.Address, callback *func(Change)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.channels == nil {
-		w.channels = map[address.Address][]chan struct{}{}
+	if w.callbacks == nil {
+		w.callbacks = map[address.Address][]*func(Change){}
 	}
-	w.channels[owner] = append(w.channels[owner], channel)
+	w.callbacks[owner] = append(w.callbacks[owner], callback)
 }
 
-func (w *watcherSet) remove(owner address.Address, channel chan struct{}) {
+func (w *watcherSet) remove(owner address.Address, callback *func(Change)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.channels[owner] = slices.DeleteFunc(w.channels[owner], func(other chan struct{}) bool { return other == channel })
-	if len(w.channels[owner]) == 0 {
-		delete(w.channels, owner)
+	w.callbacks[owner] = slices.DeleteFunc(w.callbacks[owner], func(other *func(Change)) bool { return other == callback })
+	if len(w.callbacks[owner]) == 0 {
+		delete(w.callbacks, owner)
 	}
 }
 
-func (w *watcherSet) notify(owners ...address.Address) {
+func (w *watcherSet) notify(change Change, owners ...address.Address) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, owner := range owners {
-		for _, channel := range w.channels[owner] {
-			select {
-			case channel <- struct{}{}:
-			default:
-			}
+		for _, callback := range w.callbacks[owner] {
+			(*callback)(change)
 		}
 	}
 }
