@@ -14,8 +14,8 @@ import (
 const (
 	// checkpointInterval is the number of deliveries between writes of a state row.
 	checkpointInterval = 32
-	// The cache holds the states of at least 130,000 mailboxes.
-	stateCacheBytes = 64 << 20
+	// The cache holds the states of at least 400,000 mailboxes.
+	stateCacheBytes = 192 << 20
 	stateBytes      = 160
 )
 

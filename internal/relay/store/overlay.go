@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	overlayDegree = 16
-	rowCacheBytes = 32 << 20
+	overlayDegree       = 16
+	rowCacheBytes       = 32 << 20
+	maxCachedValueBytes = 4 << 10
 )
 
 // row is the state of one key. Its value is immutable.
@@ -72,7 +73,9 @@ func (o *overlay) getRow(key []byte) (row, error) {
 			return row{}, err
 		}
 	}
-	o.cache.put(string(key), result)
+	if len(result.value) <= maxCachedValueBytes {
+		o.cache.put(string(key), result)
+	}
 	return result, nil
 }
 
