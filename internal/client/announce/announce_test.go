@@ -209,3 +209,21 @@ func TestReplacingRecordRelaysNeedsNoAnnouncementButHidesNoMove(t *testing.T) {
 		t.Fatalf("required version is %d, so an announcement at %d would count without the concurrent move", required, replaced)
 	}
 }
+
+func TestDeviceRepairsAHoldThatTheRelaysClockHasStretched(t *testing.T) {
+	a := newAccount(t, "a@old.test")
+	saveChange(t, a, 0, "b@new.test")
+	status := api.AnnouncementStatus{State: api.StateHeld, Version: a.State.Version(), RecipientsDigest: []byte{1}}
+	respond := func(step Step) Result {
+		if step.ReleaseAfter != nil {
+			status.ReleaseIn = *step.ReleaseAfter
+		}
+		return Result{Status: status}
+	}
+	runPassAgainst(t, a, 0, respond)
+	status.ReleaseIn = api.Duration(50 * time.Hour)
+	runPassAgainst(t, a, 13*time.Minute, respond)
+	if releaseIn := time.Duration(status.ReleaseIn); releaseIn != time.Minute {
+		t.Fatalf("the release is in %v, expected 1m", releaseIn)
+	}
+}

@@ -212,7 +212,8 @@ func (p *Pass) amend(a *Account, entry account.Announcement, now time.Time) (ste
 	if status.Version < a.State.RequiredVersion() {
 		step = offerVersion(ActionAmend, a.State, entry)
 		step.ReleaseAfter = releaseAfter
-	} else if *releaseAfter == 0 && status.ReleaseIn > 0 {
+	} else if (*releaseAfter == 0 && status.ReleaseIn > 0) || time.Duration(status.ReleaseIn) > p.timers.MaxHold+DefaultFailoverGrace {
+		// In the second case the relay's clock was set back during the hold.
 		step.ReleaseAfter = releaseAfter
 	}
 	step.IfRevision = status.Revision

@@ -122,7 +122,8 @@ func (s State) Advance(now time.Time, restart Restart) State {
 		return s
 	}
 	graceEnd := restart.At.Add(min(restart.Grace, s.Hold))
-	if s.UpdatedAt.Before(restart.At) && now.Before(graceEnd) {
+	// If now precedes the restart, the clock was set back and the grace is over.
+	if s.UpdatedAt.Before(restart.At) && !now.Before(restart.At) && now.Before(graceEnd) {
 		s.ReleaseAt = graceEnd
 		return s
 	}

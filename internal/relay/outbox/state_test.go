@@ -87,3 +87,13 @@ func TestGraceIsNoLongerThanTheHold(t *testing.T) {
 		t.Fatalf("not released after the hold time: %+v", state)
 	}
 }
+
+func TestClockThatIsSetBackAfterTheStartCausesNoGrace(t *testing.T) {
+	restart := Restart{At: time.Unix(1_800_000_000, 0), Grace: 2 * time.Minute}
+	now := restart.At.Add(-50 * time.Hour)
+	hold := api.Duration(12 * time.Minute)
+	state, err := State{}.Upload(api.Announcement{ReleaseAfter: hold, ReleaseDeadline: hold}, now)
+	if state = state.Advance(now.Add(time.Duration(hold)), restart); err != nil || !state.IsReleased() {
+		t.Fatalf("the release is postponed to %v (error %v)", state.ReleaseAt, err)
+	}
+}
