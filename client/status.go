@@ -199,6 +199,8 @@ func (c *Client) refreshReport(ctx context.Context, a *announce.Account) (report
 	switch {
 	case carrier.ID == "":
 		return stored, describeProblem(a)
+	case carrier.Served && carrier.Holder != "" && carrier.Holder != c.deviceID:
+		return announce.Report{}, ""
 	case stored.ID == carrier.ID && stored.Status.State == api.StateDone && stored.Status.Refused == 0:
 		return stored, ""
 	}

@@ -74,6 +74,9 @@ func loadDeviceOutbox(tx *store.Tx) (map[api.ID]deviceoutbox.Entry, error) {
 // for a relay.
 func (c *Client) getHeldStatus(a *announce.Account, announcement account.Announcement) (api.AnnouncementStatus, error) {
 	if announcement.Holder != c.deviceID {
+		if announcement.Served {
+			return api.AnnouncementStatus{State: api.StateDone, Version: announcement.ReleasedVersion, Served: true}, nil
+		}
 		return api.AnnouncementStatus{}, errHeldBySibling
 	}
 	entries, err := readProfile(c, loadDeviceOutbox)
@@ -114,8 +117,9 @@ func (e *passExecutor) performHeldStep(ctx context.Context, step announce.Step) 
 	// The release is reported even if the relay fails, so that the loop no
 	// longer takes the announcement for one that it can amend.
 	if relayErr != nil && step.Announcement.ReleasedVersion != 0 {
-		return announce.Result{Err: relayErr}, nil
+		return announce.Result{Holder: c.deviceID, Err: relayErr}, nil
 	}
+	result.Holder = c.deviceID
 	result.Status, result.Err = held.entry.GetStatus(api.DetailNone, c.getCorrectedTime(&e.account))
 	return result, nil
 }
@@ -146,7 +150,9 @@ func (h *heldAnnouncement) applyStep(ctx context.Context) error {
 // isNeeded is false if the loop is about to amend or cancel the announcement.
 // Unlike a relay, the device knows that, and saves the set.
 func (h *heldAnnouncement) isNeeded(now time.Time) bool {
-	return announce.IsWinner(&h.account, h.step.Announcement.ID, h.client.getTimers(), now) && h.entry.Version >= h.account.State.RequiredVersion()
+	stage, _ := announce.FindCarrier(h.account.State)
+	return stage == announce.StageSaved && announce.IsWinner(&h.account, h.step.Announcement.ID, h.client.getTimers(), now) &&
+		h.entry.Version >= h.account.State.RequiredVersion()
 }
 
 // buildMessages returns whole chunks, because a stock relay cannot slice them and

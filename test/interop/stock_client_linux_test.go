@@ -6,6 +6,8 @@ import (
 	"net/mail"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -129,6 +131,80 @@ func TestVostokRelayIsPreferredAsOutbox(t *testing.T) {
 	result, err := alice.AddAddress(t.Context(), stockDomain)
 	if status := alice.getStatus(); err != nil || result.State != client.ChangeStateQueued || status.OutboxRelay != n.Domain(0) {
 		t.Errorf("result %+v, status %+v, error %v", result, status, err)
+	}
+}
+
+// linkDevice returns another device of the user.
+func (u vostokUser) linkDevice() vostokUser {
+	u.t.Helper()
+	path := filepath.Join(u.t.TempDir(), "link")
+	requireNoError(u.t, u.ExportDevice(u.t.Context(), path))
+	link, err := os.ReadFile(path)
+	requireNoError(u.t, err)
+	u.directory = u.t.TempDir()
+	u.Client, err = client.ImportDevice(u.t.Context(), u.directory, bytes.NewReader(link), "second", client.Options{Network: u.relays.Network()})
+	requireNoError(u.t, err)
+	u.t.Cleanup(func() { requireNoError(u.t, u.Close()) })
+	return u
+}
+
+func (u vostokUser) waitForOwnAddresses(expected []address.Address) {
+	u.t.Helper()
+	u.relays.WaitUntil("the other device knows the change", func() bool {
+		requireNoError(u.t, u.Sync(u.t.Context()))
+		return slices.Equal(u.getStatus().Addresses, expected)
+	})
+}
+
+func TestSecondDeviceFollowsAMoveOffAStockRelay(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice, bob := newVostokUserOn(t, n.Network, stockDomain, "Alice"), newVostokUser(t, n.Network, 0, "Bob")
+	aliceFingerprint := bob.importCard(alice.exportCard())
+	alice.importCard(bob.exportCard())
+	second := alice.linkDevice()
+	moved := alice.moveNow(1)
+	bob.waitForAddresses(aliceFingerprint, moved.Address)
+	bob.sendText(aliceFingerprint, "to the new address")
+
+	second.waitForOwnAddresses(moved.Addresses)
+	second.waitForTexts("to the new address")
+}
+
+func TestTwoDevicesOnAStockRelaySendOneSet(t *testing.T) {
+	t.Parallel()
+	for name, isHolderLost := range map[string]bool{"holder online": false, "holder lost": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startMixedNetwork(t)
+			first := newVostokUserOn(t, n.Network, stockDomain, "Alice")
+			contacts := first.importStockContacts(3)
+			second := first.linkDevice()
+			added, err := first.AddAddress(t.Context(), stockDomain)
+			requireNoError(t, err)
+			second.waitForOwnAddresses(added.Addresses)
+			n.Clock().Jump(5 * time.Minute)
+			removed, err := second.RemoveAddress(t.Context(), added.Addresses[1].String())
+			requireNoError(t, err)
+
+			devices := []vostokUser{first, second}
+			if isHolderLost {
+				devices = devices[:1]
+			}
+			for range 22 {
+				for _, device := range devices {
+					n.waitUntilAllSettled()
+					requireNoError(t, device.Sync(t.Context()))
+				}
+				n.Clock().Jump(time.Minute)
+			}
+			if status := first.getStatus(); status.State != client.ChangeStateServed || status.Problem != "" {
+				t.Fatalf("27 minutes after the first change the status is %+v", status)
+			}
+			if messageCount, copyCount := n.countMessageIDs(contacts, removed.Addresses); messageCount != 1 || copyCount != 1 {
+				t.Errorf("%d messages with %d copies, expected 1 with 1", messageCount, copyCount)
+			}
+		})
 	}
 }
 

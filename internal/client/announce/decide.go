@@ -80,10 +80,13 @@ func (p *Pass) resolveRivals(state *account.State, winner account.Announcement) 
 		if rival.ID == winner.ID || !rival.IsOpen() || observed.err != nil {
 			continue
 		}
-		if !observed.isAbsent() {
+		// What this device holds is released only as the winner, so yielding to
+		// it gains nothing.
+		if !observed.isAbsent() && rival.Holder == "" {
 			return newStep(ActionCancel, state, winner), true
 		}
 		step, found = newStep(ActionCancel, state, rival), true
+		step.Version = observed.status.Version
 	}
 	return step, found
 }

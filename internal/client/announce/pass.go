@@ -139,7 +139,10 @@ func (p *Pass) applyStatus(a *Account, step Step, result Result, now time.Time) 
 	if observed.isInconclusive {
 		return
 	}
-	p.probes[entry.Outbox] = cmp.Or(p.probes[entry.Outbox], observed.err)
+	// An announcement that a sibling holds says nothing about the relay.
+	if entry.Holder == result.Holder {
+		p.probes[entry.Outbox], p.holders[entry.Outbox] = cmp.Or(p.probes[entry.Outbox], observed.err), result.Holder
+	}
 
 	if observed.err != nil {
 		if a.Progress.Failures == nil {

@@ -74,7 +74,8 @@ type Result struct {
 	Digest []byte
 	// Copies has one entry for each of Step.Hosts.
 	Copies []CopyResult
-	// Holder is this device, if ActionProbe has found a relay without an outbox.
+	// Holder is this device, if ActionProbe has found a relay without an outbox,
+	// or if this device holds the announcement of the step.
 	Holder api.ID
 	// Status and Err are the return values of the [api.Client] method.
 	Status api.AnnouncementStatus
