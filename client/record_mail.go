@@ -16,7 +16,7 @@ import (
 const headerAccountSync = "vostok-account-sync"
 
 // mailAccountState tells the siblings by mail what the account record cannot,
-// because only stock relays are left to write it through.
+// because a stock relay keeps no copy of it.
 func (c *Client) mailAccountState(ctx context.Context, a *announce.Account) error {
 	if !announce.NeedsStateMail(a) {
 		return nil

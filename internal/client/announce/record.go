@@ -80,20 +80,14 @@ func ApplySiblingWrite(a *Account, result CopyResult, now time.Time) bool {
 	return !result.State.Includes(a.State)
 }
 
-// NeedsStateMail reports whether a stock relay keeps the state out of every copy
-// of the account record, and the siblings have not had it by mail either.
+// NeedsStateMail reports whether the account has a mailbox on a stock relay, and
+// the siblings have not had the state by mail. A copy of the record elsewhere is
+// not enough: a sibling may know no relay but the stock one.
 func NeedsStateMail(a *Account) bool {
-	if !a.State.HasSiblings() {
-		return false
-	}
-	digest, isUnsupported := a.State.Digest(), false
-	for _, known := range a.Progress.Copies {
-		if known.Digest == digest {
-			return false
-		}
-		isUnsupported = isUnsupported || known.IsUnsupported
-	}
-	return isUnsupported && a.Progress.MailedDigest != digest
+	hasStockMailbox := a.State.HasSiblings() && slices.ContainsFunc(a.ListMailboxes(), func(mailbox Mailbox) bool {
+		return a.Progress.Copies[mailbox.Address.Domain()].IsUnsupported
+	})
+	return hasStockMailbox && a.Progress.MailedDigest != a.State.Digest()
 }
 
 // ApplyStateMail merges a state that a sibling has sent by mail.
@@ -117,7 +111,8 @@ func applyCopies(a *Account, results []CopyResult, now time.Time) {
 		}
 		if result.Err != nil {
 			known.At, known.Failure = now, known.Failure.extend(result.Err, now)
-			known.IsUnsupported = errors.Is(result.Err, api.ErrUnsupported)
+			// A relay that is asked to reach a stock relay answers with CodeForbidden.
+			known.IsUnsupported = known.IsUnsupported || errors.Is(result.Err, api.ErrUnsupported) || api.HasCode(result.Err, api.CodeForbidden)
 		} else {
 			known = Copy{Sequence: result.Sequence, Digest: result.State.Digest(), At: now}
 		}
