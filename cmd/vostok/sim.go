@@ -22,6 +22,7 @@ func newSimCommand(app *application) *cobra.Command {
 		newSimUpCommand(app),
 		newSimDownCommand(app),
 		newSimRunCommand(app),
+		newSimSoakCommand(app),
 		newSimCheckCommand(app),
 		newSimHistoryCommand(app),
 		newSimClientsCommand(app),

@@ -111,6 +111,15 @@ func (i *Injector) prepareTarget(added *target, isCandidate func(instance) bool)
 	return needsLink, err
 }
 
+// GetMinProcessCount returns how many client processes the faults need: with
+// four, a fault hits at most one device of a user.
+func (i *Injector) GetMinProcessCount() int {
+	if slices.ContainsFunc(i.schedule, func(fault instance) bool { return fault.Kind.TargetsClient() }) {
+		return 4
+	}
+	return 1
+}
+
 // StartClientProcess starts a client process that faults can hit.
 func (i *Injector) StartClientProcess(executable string, settings host.Settings) (*host.Process, error) {
 	added := &target{name: fmt.Sprintf("clients-%d", settings.ProcessIndex), index: settings.ProcessIndex}

@@ -297,7 +297,7 @@ func (r *runner) startProcesses() error {
 	r.clock = localNetwork.Clock()
 	r.settings.SeedTime = r.clock.Now()
 	onlineCount, stayingCount := r.countDevices()
-	r.settings.ProcessCount = max(minProcessCount, 1+(onlineCount+stayingCount)/host.MaxRunningDevices,
+	r.settings.ProcessCount = max(r.faults.GetMinProcessCount(), minProcessCount, 1+(onlineCount+stayingCount)/host.MaxRunningDevices,
 		min(runtime.GOMAXPROCS(0)/coresPerProcess, r.progress.expected.Profiles/profilesPerProcess))
 	for index := range r.settings.ProcessCount {
 		settings := r.settings
