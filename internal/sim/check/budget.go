@@ -134,11 +134,11 @@ func (c *Checker) checkUploadBudget(owner *user) {
 // checkReceivedBudget counts the deliveries to one contact. It catches a second
 // set even if no device saw its upload succeed.
 func (c *Checker) checkReceivedBudget(recipient *user, sender *mover, updates []update) {
-	setCount, versionCount, decryptedCount := 0, 0, 0
+	setCount, listCount, decryptedCount := 0, 0, 0
 	isDecrypted := false
 	for index, current := range updates {
-		if index == 0 || current.version != updates[index-1].version {
-			versionCount++
+		if index == 0 || current.list != updates[index-1].list {
+			listCount++
 		}
 		if index == 0 || current.payload != updates[index-1].payload {
 			setCount++
@@ -154,8 +154,8 @@ func (c *Checker) checkReceivedBudget(recipient *user, sender *mover, updates []
 	c.summary.ContactDeliveries += int64(min(setCount, sender.burstCount))
 	c.summary.Counters[CounterDecryptedDeliveries] += int64(min(decryptedCount, sender.burstCount))
 	if setCount > sender.burstCount && len(c.plan.ListChangeTimes(recipient.index)) > 0 {
-		// A redirection to a contact who moved repeats a version in a new payload.
-		setCount = versionCount
+		// A redirection to a contact who moved repeats a list in a new payload.
+		setCount = listCount
 	}
 	switch index := updates[0].mover; {
 	case c.countSecondSets(sender, setCount):

@@ -21,7 +21,7 @@ const (
 
 	// A power loss waits up to effectTimeout for the process to start a sync, and
 	// then reactionTime for a reply that ignores the sync. Both are real time.
-	effectTimeout, reactionTime = 3 * time.Second, 100 * time.Millisecond
+	effectTimeout, reactionTime = 3 * time.Second, 150 * time.Millisecond
 	effectPollInterval          = 5 * time.Millisecond
 )
 

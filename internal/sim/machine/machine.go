@@ -27,9 +27,9 @@ const EnvironmentVariable = "VOSTOK_SIM_MACHINE"
 const (
 	conditionsFileName = "conditions.json"
 	// effectsFileName grows by one byte for each operation that a condition affected.
-	effectsFileName   = "effects"
-	undoDirectoryName = "undo"
-	pollInterval      = 10 * time.Millisecond
+	effectsFileName = "effects"
+	undoFileName    = "undo"
+	pollInterval    = 40 * time.Millisecond
 )
 
 // Conditions are the faults in force. The zero value is a healthy machine.
@@ -51,17 +51,17 @@ type Controller struct {
 
 // NewController creates directory, with the conditions of a healthy machine.
 func NewController(directory string) (*Controller, error) {
-	if err := os.MkdirAll(filepath.Join(directory, undoDirectoryName), 0o700); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	controller := &Controller{directory: directory}
-	return controller, controller.Update(func(*Conditions) {})
+	return controller, errors.Join(controller.KeepUnsyncedWrites(), controller.Update(func(*Conditions) {}))
 }
 
 // FormatEnvironment returns the NAME=value entry for the controlled process.
 func (c *Controller) FormatEnvironment() string { return EnvironmentVariable + "=" + c.directory }
 
-// Update edits the conditions. A running process follows within about 10 ms.
+// Update edits the conditions. A running process follows within about 40 ms.
 func (c *Controller) Update(edit func(*Conditions)) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -91,7 +91,7 @@ func (c *Controller) CountEffects() int64 {
 // Machine is the process's side of a Controller.
 type Machine struct {
 	directory        string
-	effects          *os.File
+	effects, undoLog *os.File
 	conditions       atomic.Pointer[Conditions]
 	local, reference *clock.Clock
 }
@@ -106,9 +106,10 @@ func Attach(ctx context.Context, local, reference *clock.Clock) (*Machine, error
 	}
 	m := &Machine{directory: directory, local: local, reference: reference}
 	m.conditions.Store(&Conditions{})
-	var err error
-	m.effects, err = os.OpenFile(filepath.Join(directory, effectsFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err := errors.Join(err, m.loadConditions()); err != nil {
+	var effectsErr, undoErr error
+	m.effects, effectsErr = os.OpenFile(filepath.Join(directory, effectsFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	m.undoLog, undoErr = os.OpenFile(filepath.Join(directory, undoFileName), os.O_WRONLY|os.O_APPEND, 0)
+	if err := errors.Join(effectsErr, undoErr, m.loadConditions()); err != nil {
 		return nil, fmt.Errorf("attach to %s=%s: %w", EnvironmentVariable, directory, err)
 	}
 	go func() {

@@ -2,20 +2,19 @@ package machine
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 )
 
-// undoEntry reverts one write. Each file with unsynced writes has an undo log
-// of such entries, one JSON line each, written before the write itself.
+// undoEntry is one JSON line of the undo log. It precedes the write that it
+// reverts, or else says that a file was synced or removed.
 type undoEntry struct {
-	Path string
+	Path     string
+	IsSynced bool `json:",omitempty"`
 	// Size is the file's size before the write.
 	Size int64
 	// Data is what the write replaced at Offset.
@@ -23,55 +22,41 @@ type undoEntry struct {
 	Data   []byte
 }
 
-func (m *Machine) getUndoPath(path string) string {
-	return filepath.Join(m.directory, undoDirectoryName, fmt.Sprintf("%x", sha256.Sum256([]byte(path))))
-}
-
 func (m *Machine) appendUndo(entry undoEntry) error {
 	line, err := json.Marshal(entry)
-	if err != nil {
-		return err
+	if err == nil {
+		// The leading newline ends a line that a killed process left incomplete.
+		_, err = m.undoLog.Write(slices.Concat([]byte{'\n'}, line))
 	}
-	log, err := os.OpenFile(m.getUndoPath(entry.Path), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	// The leading newline ends a line that a killed process left incomplete.
-	_, err = log.Write(slices.Concat([]byte{'\n'}, line))
-	return errors.Join(err, log.Close())
+	return err
 }
 
 // discardUndo follows a sync or the removal of a file.
 func (m *Machine) discardUndo(path string) error {
-	if err := os.Remove(m.getUndoPath(path)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return m.appendUndo(undoEntry{Path: path, IsSynced: true})
 }
 
 // RevertUnsyncedWrites returns every file to its content at its last sync, as a
 // power failure can, and returns the number of reverted writes. The process
 // must have exited. Creations, renames and removals stay.
 func (c *Controller) RevertUnsyncedWrites() (writeCount int, err error) {
-	logs, err := filepath.Glob(filepath.Join(c.directory, undoDirectoryName, "*"))
+	log, err := os.ReadFile(filepath.Join(c.directory, undoFileName))
 	if err != nil {
 		return 0, err
 	}
-	for _, log := range logs {
-		content, err := os.ReadFile(log)
-		if err != nil {
-			return 0, err
+	isSynced := map[string]bool{}
+	for _, line := range slices.Backward(bytes.Split(log, []byte{'\n'})) {
+		var entry undoEntry
+		if json.Unmarshal(line, &entry) != nil {
+			continue // The process was killed before this write.
 		}
-		for _, line := range slices.Backward(bytes.Split(content, []byte{'\n'})) {
-			var entry undoEntry
-			if json.Unmarshal(line, &entry) != nil {
-				continue // The process was killed before this write.
-			}
-			if err := entry.revert(); err == nil {
-				writeCount++
-			} else if !errors.Is(err, fs.ErrNotExist) {
-				return 0, err
-			}
+		if isSynced[entry.Path] = isSynced[entry.Path] || entry.IsSynced; isSynced[entry.Path] {
+			continue
+		}
+		if err := entry.revert(); err == nil {
+			writeCount++
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
 		}
 	}
 	return writeCount, c.KeepUnsyncedWrites()
@@ -80,8 +65,7 @@ func (c *Controller) RevertUnsyncedWrites() (writeCount int, err error) {
 // KeepUnsyncedWrites treats all writes so far as synced. The process must have
 // exited. Call it before replacing the process's files.
 func (c *Controller) KeepUnsyncedWrites() error {
-	directory := filepath.Join(c.directory, undoDirectoryName)
-	return errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+	return os.WriteFile(filepath.Join(c.directory, undoFileName), nil, 0o600)
 }
 
 func (e undoEntry) revert() error {
