@@ -88,6 +88,7 @@ type LimitsConfig struct {
 
 	Accounts             int            `toml:"accounts" comment:"Sign-ups close at this many active accounts. 0 closes them now."`
 	Connections          int            `toml:"connections" comment:"Open connections on all ports. Keep it below the limit of file descriptors."`
+	RecipientsPerHour    int            `toml:"recipients_per_hour" comment:"Recipients of the mail and the updates of one account. More are deferred."`
 	ConnectionsPerClient int            `toml:"connections_per_client" comment:"A client is an IPv4 address or an IPv6 /64 network."`
 	SignUpsPerHour       int            `toml:"sign_ups_per_hour" comment:"New accounts from one client."`
 	FailedLoginsPerHour  int            `toml:"failed_logins_per_hour" comment:"Past this many wrong passwords, a client's logins are deferred."`
@@ -161,7 +162,8 @@ func NewConfig(directory, domain string) Config {
 		DKIM:      DKIMConfig{Selector: mailauth.DefaultSelector, KeyFile: "dkim.key"},
 		Limits: LimitsConfig{
 			MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes,
-			Accounts: 1_000_000, Connections: 500_000, ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000,
+			Accounts: 1_000_000, Connections: 500_000, RecipientsPerHour: 250_000,
+			ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000,
 			ExemptNetworks: listPrivateNetworks(),
 		},
 		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
@@ -238,6 +240,7 @@ func (c *Config) validate() error {
 	}
 	return errors.Join(
 		checkPositive("limits.connections", c.Limits.Connections),
+		checkPositive("limits.recipients_per_hour", c.Limits.RecipientsPerHour),
 		checkPositive("limits.connections_per_client", c.Limits.ConnectionsPerClient),
 		checkPositive("limits.sign_ups_per_hour", c.Limits.SignUpsPerHour),
 		checkPositive("limits.failed_logins_per_hour", c.Limits.FailedLoginsPerHour),

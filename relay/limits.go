@@ -25,7 +25,7 @@ func listPrivateNetworks() (networks []netip.Prefix) {
 
 func (l LimitsConfig) getAdmissionLimits() admission.Limits {
 	return admission.Limits{
-		Accounts: l.Accounts, Connections: l.Connections, ConnectionsPerClient: l.ConnectionsPerClient,
+		Accounts: l.Accounts, Connections: l.Connections, RecipientsPerHour: l.RecipientsPerHour, ConnectionsPerClient: l.ConnectionsPerClient,
 		SignUpsPerHour: l.SignUpsPerHour, FailedLoginsPerHour: l.FailedLoginsPerHour, ExemptNetworks: l.ExemptNetworks,
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/emersion/go-imap/v2/imapclient"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -94,4 +95,19 @@ func TestConnectionLimitsRefuseInEachProtocol(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecipientLimitDefersMailAndAnnouncementsOfOneAccount(t *testing.T) {
+	relays := startLimitedRelay(t, func(limits *relay.LimitsConfig) { limits.RecipientsPerHour = 2 })
+	sender, other := relays.CreateAccount(0), relays.CreateAccount(0)
+	upload := relaytest.NewAnnouncer(t, sender.Address).BuildUpload(certtest.InitialVersion, 0, other.Address, "a@relay1.test", "b@relay1.test")
+	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), sender.Address, other.Address))
+	requireErrorText(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), other.Address), "451")
+	if _, err := relays.API().PutAnnouncement(t.Context(), sender, "announcement", upload); !api.HasCode(err, api.CodeRateLimited) {
+		t.Fatalf("upload returned %v, expected rate_limited", err)
+	}
+	requireNoError(t, relays.SubmitMail(other, relaytest.NewMail(t, other.Address), sender.Address))
+	relays.Clock().Jump(time.Hour)
+	_, err := relays.API().PutAnnouncement(t.Context(), sender, "announcement", upload)
+	requireNoError(t, err)
 }

@@ -166,6 +166,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 		Domain: s.config.Domain, Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue,
 		Clock: timeSource, Logger: logger, TLSConfig: s.tlsConfig, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: maxMessageBytes,
+		AdmitRecipients: set.gate.AdmitRecipients,
 	}
 	return map[network.Service]protocolServer{
 		network.SMTP:       smtpd.NewInbound(smtpOptions),

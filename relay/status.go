@@ -185,8 +185,10 @@ func describeDestination(stats queue.DestinationStats) DestinationStatus {
 	status := DestinationStatus{
 		Domain: stats.Domain, QueuedDeliveries: uint64(stats.PendingDeliveries), FailingSince: stats.FailingSince, Reason: "being sent",
 	}
-	if stats.LastError != "" {
-		status.Reason = fmt.Sprintf("unreachable since %s: %s", stats.FailingSince.UTC().Format(time.DateTime), stats.LastError)
+	if !stats.FailingSince.IsZero() {
+		status.Reason = fmt.Sprintf("unreachable since %s UTC: %s", stats.FailingSince.UTC().Format(time.DateTime), stats.LastError)
+	} else if stats.LastError != "" {
+		status.Reason = "deferred by the destination: " + stats.LastError
 	}
 	return status
 }

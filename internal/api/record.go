@@ -105,7 +105,7 @@ func (c *Client) ExchangeRecords(ctx context.Context, login Credentials, operati
 }
 
 // ForwardRecords is the request that a relay sends to the relay at domain for
-// its part of an exchange. For writes, the transport must authenticate the relay.
+// its part of an exchange. The transport must authenticate the relay.
 func (c *Client) ForwardRecords(ctx context.Context, domain string, operations []RecordOperation) ([]RecordResult, error) {
 	return c.sendExchange(ctx, request{domain: domain, method: http.MethodPost, path: PathPeerRecords}, operations)
 }

@@ -1,5 +1,5 @@
 // Package admission limits what one client can take from a relay: connections,
-// failed logins and new accounts.
+// failed logins, new accounts and recipients.
 //
 // A client is an IPv4 address or an IPv6 /64 network. The counts are in memory,
 // and start again when the relay does.
@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/ratelimit"
@@ -30,6 +31,8 @@ type Limits struct {
 	Accounts int
 	// Connections bounds the open connections of all public services together.
 	Connections int
+	// RecipientsPerHour bounds the mail and the updates that one account sends.
+	RecipientsPerHour int
 
 	// The remaining limits apply to each client outside ExemptNetworks.
 	ConnectionsPerClient int
@@ -43,6 +46,7 @@ type Limits struct {
 type Gate struct {
 	limits       Limits
 	store        *store.Store
+	recipients   *ratelimit.Limiter[address.Address]
 	signUps      *ratelimit.Limiter[netip.Prefix]
 	failedLogins *ratelimit.Limiter[netip.Prefix]
 
@@ -57,6 +61,7 @@ type Gate struct {
 func New(database *store.Store, timeSource *clock.Clock, limits Limits) *Gate {
 	return &Gate{
 		limits: limits, store: database, connectionsByClient: map[netip.Prefix]int{},
+		recipients:   ratelimit.New[address.Address](timeSource, limits.RecipientsPerHour, time.Hour),
 		signUps:      ratelimit.New[netip.Prefix](timeSource, limits.SignUpsPerHour, time.Hour),
 		failedLogins: ratelimit.New[netip.Prefix](timeSource, limits.FailedLoginsPerHour, time.Hour),
 	}
@@ -111,6 +116,16 @@ func (g *Gate) AdmitSignUp(ctx context.Context) error {
 	}
 	g.refusedSignUps.Add(1)
 	return err
+}
+
+// AdmitRecipients refuses, with account.ErrLimited, a request that would take the
+// sender past its rate of recipients. One that exceeds the rate by itself uses up
+// a whole hour, so that it is only delayed too.
+func (g *Gate) AdmitRecipients(sender address.Address, recipientCount int) error {
+	if g.recipients.Allow(sender, min(recipientCount, g.limits.RecipientsPerHour)) {
+		return nil
+	}
+	return fmt.Errorf("your account has exceeded %d recipients per hour; %w", g.limits.RecipientsPerHour, account.ErrLimited)
 }
 
 // Capacity says whether a relay takes new users.

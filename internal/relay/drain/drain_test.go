@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -178,5 +179,77 @@ func TestAddressRetiresAfterThirtyDaysAndKeepsUnfetchedMail(t *testing.T) {
 	}
 	if status := f.GetStatus(0); status.Drains != 0 {
 		t.Fatalf("relay has %d drains, expected 0", status.Drains)
+	}
+}
+
+func TestUpdateLoopsEnd(t *testing.T) {
+	f := newFixture(t)
+	local := f.CreateAccount(0)
+	f.startDrain(f.first, 1, f.second.Address, local.Address)
+	f.startDrain(f.second, 1, f.first.Address, f.third.Address)
+	f.startDrain(local, 1, f.first.Address)
+	for _, mover := range []api.Credentials{f.sender, f.CreateAccount(0)} {
+		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
+		_, err := f.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+		f.requireNoError(err)
+	}
+	f.WaitUntilSettled()
+	if updateCount := len(f.FetchMail(f.third)); updateCount != 2 {
+		t.Fatalf("the mailbox behind the loop has %d updates, expected 2", updateCount)
+	}
+}
+
+func TestNewRelayDiesBeforeAndAfterTheDrainEnds(t *testing.T) {
+	f := newFixture(t)
+	f.sender = f.CreateAccount(0)
+	f.requireNoError(f.API().PutDevice(t.Context(), f.first, "sleeping-device", api.DeviceCursor{}))
+	f.startDrain(f.first, 1, f.second.Address)
+	messages := f.sendMail(f.first, 2)
+	f.requireMail(messages, f.second)
+	f.Stop(1)
+	messages = append(messages, f.sendMail(f.first, 2)...)
+	f.startDrain(f.first, 2, f.third.Address)
+	f.WaitUntil("the third relay has all mail", func() bool { return len(f.FetchMail(f.third)) == len(messages) })
+
+	f.Stop(2)
+	f.Clock().Jump(100 * day)
+	f.WaitUntil("the address is retired", func() bool { return f.GetStatus(0).RetiredAddresses == 1 })
+	if storedCount := len(f.FetchMail(f.first)); storedCount != len(messages) {
+		t.Fatalf("a device that wakes on day 100 finds %d messages, expected %d", storedCount, len(messages))
+	}
+}
+
+func TestFullMailboxesDelayMailAndLoseNone(t *testing.T) {
+	f := newFixture(t)
+	for index := range 3 {
+		f.Reconfigure(index, func(config *relay.Config) {
+			config.Limits.ChatQuotaBytes = int64(len(relaytest.NewMail(t, f.sender.Address))) * 7 / 2
+		})
+	}
+	f.startDrain(f.first, 1, f.third.Address)
+	// The sender is on the old relay, so no signature changes the sizes there.
+	f.sender = f.CreateAccount(0)
+	const messageCount = 12
+	devices := []api.Credentials{f.first, f.third}
+	for _, mailbox := range devices {
+		f.requireNoError(f.API().PutDevice(t.Context(), mailbox, "device-1", api.DeviceCursor{}))
+	}
+	for range messageCount {
+		f.requireNoError(f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), f.first.Address))
+	}
+	if storedCount := len(f.FetchMail(f.first)); storedCount != 3 {
+		t.Fatalf("the old mailbox has %d messages, expected the 3 that fit", storedCount)
+	}
+	f.WaitUntil("the new mailbox has received every message", func() bool {
+		f.Clock().Jump(time.Minute)
+		for _, mailbox := range devices {
+			f.requireNoError(f.API().PutDevice(t.Context(), mailbox, "device-1", f.GetLastCursor(mailbox)))
+		}
+		return f.GetStatus(0).IsSettled()
+	})
+	for _, mailbox := range devices {
+		if lastUID := f.GetLastCursor(mailbox).UID; lastUID != messageCount {
+			t.Errorf("%s has received %d messages, expected %d", mailbox.Address, lastUID, messageCount)
+		}
 	}
 }

@@ -84,6 +84,9 @@ func (h *Handler) deleteDrain(request *http.Request, owner address.Address) (any
 
 func (h *Handler) putAnnouncement(request *http.Request, owner address.Address) (any, error) {
 	id, upload, err := decodeIDAndBody[api.Announcement](request, api.MaxBodySize)
+	if err == nil {
+		err = h.admitRecipients(owner, upload.Recipients)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,10 +95,21 @@ func (h *Handler) putAnnouncement(request *http.Request, owner address.Address) 
 
 func (h *Handler) patchAnnouncement(request *http.Request, owner address.Address) (any, error) {
 	id, amendment, err := decodeIDAndBody[api.Amendment](request, api.MaxBodySize)
+	if err == nil && amendment.Recipients != nil {
+		err = h.admitRecipients(owner, *amendment.Recipients)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return h.options.Outbox.Amend(request.Context(), owner, id, amendment)
+}
+
+func (h *Handler) admitRecipients(owner address.Address, recipients api.Recipients) error {
+	recipientCount := 0
+	for _, chunk := range recipients.Chunks {
+		recipientCount += len(chunk.Recipients)
+	}
+	return h.options.Gate.AdmitRecipients(owner, recipientCount)
 }
 
 func (h *Handler) deleteAnnouncement(request *http.Request, owner address.Address) (any, error) {

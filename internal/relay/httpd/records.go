@@ -2,7 +2,6 @@ package httpd
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 
 	"example.org/vostok/internal/address"
@@ -37,15 +36,13 @@ func (h *Handler) postRecordExchange(request *http.Request, owner address.Addres
 }
 
 func (h *Handler) postPeerRecords(request *http.Request, _ address.Address) (any, error) {
+	voucher, err := h.options.AuthenticatePeer(request)
+	if err != nil {
+		return nil, api.Errorf(api.CodeUnauthorized, "%v", err)
+	}
 	operations, err := decodeOperations(request)
 	if err != nil {
 		return nil, err
-	}
-	var voucher string
-	if slices.ContainsFunc(operations, func(operation api.RecordOperation) bool { return operation.Write != nil }) {
-		if voucher, err = h.options.AuthenticatePeer(request); err != nil {
-			return nil, api.Errorf(api.CodeUnauthorized, "%v", err)
-		}
 	}
 	results, err := h.options.Records.Apply(request.Context(), voucher, operations)
 	return api.RecordResults{Results: results}, err

@@ -110,7 +110,16 @@ func (d *delivery) appendMessage(index int) (envelope.Result, error) {
 		row.keyPacket = message.KeyPackets[index]
 	}
 	row.Size = int64(len(message.Data) + len(row.keyPacket))
-	if result, err = d.service.checkQuota(d.tx, current, &row, message.SourceDomain); err != nil || result.Status != envelope.Delivered {
+	result, err = d.service.checkQuota(d.tx, current, &row, message.SourceDomain)
+	if err == nil && result.Status == envelope.Deferred && current.isDraining && len(current.devices) > 0 {
+		// The copies that every device has must not stop the forwarding.
+		err = current.deleteMessagesThrough(d.tx, current.getLowestDeviceCursor())
+		if d.service.saveState(d.tx, current); err == nil {
+			row.chargedSource = ""
+			result, err = d.service.checkQuota(d.tx, current, &row, message.SourceDomain)
+		}
+	}
+	if err != nil || result.Status != envelope.Delivered {
 		return result, err
 	}
 	if d.blob == 0 {

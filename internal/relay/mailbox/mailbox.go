@@ -116,8 +116,9 @@ func New(dependencies Dependencies) *Service {
 // OnAppend registers hook. Call it before the first delivery.
 func (s *Service) OnAppend(hook AppendHook) { s.hooks = append(s.hooks, hook) }
 
-// SetDraining starts or ends a period in which owner's mailbox deletes nothing
-// and reports each delivery to the hooks.
+// SetDraining starts or ends a period in which owner's mailbox reports each
+// delivery to the hooks and deletes nothing. Only when it is full does it delete
+// the mail that every linked device has.
 func (s *Service) SetDraining(tx *store.Tx, owner address.Address, isDraining bool) error {
 	current, err := s.loadState(tx, owner)
 	if err != nil {

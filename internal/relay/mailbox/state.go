@@ -172,6 +172,10 @@ func (current *state) getLowestCursor() uint32 {
 	if current.isDraining {
 		return 0
 	}
+	return current.getLowestDeviceCursor()
+}
+
+func (current *state) getLowestDeviceCursor() uint32 {
 	lowest := uint32(math.MaxUint32)
 	for _, device := range current.devices {
 		lowest = min(lowest, device.Cursor)

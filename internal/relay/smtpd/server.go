@@ -19,6 +19,7 @@ import (
 
 	"github.com/emersion/go-smtp"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailauth"
@@ -57,6 +58,9 @@ type Options struct {
 	MaxMessageBytes int64
 	// MaxRecipients applies to one transaction.
 	MaxRecipients int
+	// AdmitRecipients, if set, can defer a submission with an error whose text
+	// is safe to show to the sender.
+	AdmitRecipients func(sender address.Address, recipientCount int) error
 }
 
 // Server is one SMTP service. Its methods are safe for concurrent use.

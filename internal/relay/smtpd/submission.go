@@ -100,6 +100,11 @@ func (s *submissionSession) Data(reader io.Reader) error {
 	if header.From != s.login {
 		return newReply(554, 7, 1, "the From field must be the login address")
 	}
+	if admit := s.server.options.AdmitRecipients; admit != nil {
+		if err := admit(s.login, len(s.recipients)); err != nil {
+			return newReply(451, 7, 1, err.Error())
+		}
+	}
 	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}
 	err = s.server.options.Store.Update(s.server.ctx, func(tx *store.Tx) error {
 		return s.server.options.Queue.Enqueue(tx, message, origin)

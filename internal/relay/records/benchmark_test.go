@@ -1,0 +1,73 @@
+//go:build unix
+
+package records_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"syscall"
+	"testing"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/record"
+	"example.org/vostok/relay/relaytest"
+)
+
+func measureCPUMicroseconds(b *testing.B) float64 {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+}
+
+// BenchmarkMove measures the record work of one move: a new locator on three
+// record relays. The CPU time is that of the client and all four relays.
+func BenchmarkMove(b *testing.B) {
+	relays := relaytest.Start(b, 4, relaytest.Options{})
+	login := relays.CreateAccount(0)
+	run := func(name string, send func(operations []api.RecordOperation) error) {
+		b.Run(name, func(b *testing.B) {
+			start := measureCPUMicroseconds(b)
+			for b.Loop() {
+				var seed [32]byte
+				_, _ = rand.Read(seed[:])
+				signer := record.NewSigner(seed)
+				sealed, err := signer.Seal(seed, 1, make([]byte, 700))
+				var operations []api.RecordOperation
+				for index := 1; index <= 3; index++ {
+					operations = append(operations, api.RecordOperation{Relay: relays.Domain(index), Key: signer.Key(), Write: &sealed})
+				}
+				if err := errors.Join(err, send(operations)); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric((measureCPUMicroseconds(b)-start)/float64(b.N), "cpu-µs/op")
+		})
+	}
+	exchange := func(operations []api.RecordOperation) error {
+		results, err := relays.API().ExchangeRecords(b.Context(), login, operations)
+		for _, result := range results {
+			if result.Error != nil {
+				return result.Error
+			}
+		}
+		return err
+	}
+	run("write-through-own-relay", exchange)
+	run("read-through-own-relay", func(operations []api.RecordOperation) error {
+		for index := range operations {
+			operations[index].Write = nil
+		}
+		return exchange(operations)
+	})
+	run("read-directly", func(operations []api.RecordOperation) (err error) {
+		transport := relays.Network().NewHTTPTransport()
+		defer transport.CloseIdleConnections()
+		for _, operation := range operations {
+			_, readErr := api.NewClient(transport).GetRecord(b.Context(), operation.Relay, operation.Key)
+			err = errors.Join(err, readErr)
+		}
+		return err
+	})
+}
