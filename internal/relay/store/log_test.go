@@ -76,3 +76,20 @@ func TestFailedLogLeavesNoCachedWrites(t *testing.T) {
 		t.Fatalf("rows are %v, expected one increment", rows)
 	}
 }
+
+func TestCheckpointHasFlushedAndUnflushedBlobs(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openTestStore(t, fileSystem)
+	for index := range 30 {
+		requireNoError(t, s.Update(t.Context(), putTestBlob))
+		if index == 28 {
+			requireNoError(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		}
+	}
+	requireNoError(t, errors.Join(s.Checkpoint("copy"), s.Close(), fileSystem.RemoveAll("store"), fileSystem.Rename("copy", "store")))
+	restored := openTestStore(t, fileSystem)
+	requireNoError(t, restored.Verify(t.Context()))
+	if rows, fileCount := readRows(t, restored), restored.db.Metrics().BlobFiles.LiveCount; rows[0] != 30 || fileCount == 0 {
+		t.Fatalf("the copy has %d transactions and %d blob files, expected 30 and some", rows[0], fileCount)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -110,7 +111,8 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 		CacheSize:                   defaultCacheBytes,
 		MemTableSize:                defaultMemTableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       24,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       32,
 		LBaseMaxBytes:               512 << 20,
 	}
 	if options.CacheBytes > 0 {
@@ -119,6 +121,15 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 	if options.MemTableBytes > 0 {
 		result.MemTableSize = options.MemTableBytes
 	}
+	// Bodies go to append-only blob files, which compactions do not rewrite; see
+	// journal/payload-storage.md.
+	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.3,
+		}
+	}
+	result.TargetFileSizes[0] = 8 << 20
+	result.Levels[0].BlockSize = 16 << 10
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Nearly all stored bytes are ciphertext, which does not compress.
 	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
