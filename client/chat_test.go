@@ -5,13 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/vcard"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -283,4 +290,57 @@ func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
 			bob.syncAndExpectInbox("1")
 		})
 	}
+}
+
+// The mail lies on a real relay, and the device is used through its exported
+// methods alone.
+func TestNoReplayTieFutureDateGossipOrCardRegressesAList(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	d, login := createTestDevice(t, relays, 0), relays.CreateAccount(0)
+	card, err := d.ExportContact()
+	requireNoError(t, err)
+	cards, _, err := vcard.Parse(bytes.NewReader(card))
+	requireNoError(t, err)
+	gossiper, peerCount := certtest.NewUser(t, login.Address), 0
+
+	rapid.Check(t, func(rt *rapid.T) {
+		peerCount++
+		peer := certtest.NewUser(rt, Address(fmt.Sprintf("peer%d@relay.test", peerCount)))
+		peer.Address = login.Address
+		builder := &offlineDevice{Client: d.Client, t: rt, user: certtest.User{Certificate: cards[0].Certificate, Address: cards[0].Address}}
+		builder.importCards(vcard.Card{Certificate: peer.Certificate})
+		expected := peer.Certificate.RelayList()
+		var history [][]byte
+		for step := range rapid.IntRange(1, 4).Draw(rt, "step_count") {
+			version := rapid.SampledFrom([]uint32{1, certtest.InitialVersion, certtest.InitialVersion + 1, math.MaxUint32}).Draw(rt, "version")
+			certificate := peer.Certify(rt, version, Address(fmt.Sprintf("step%d@relay.test", step)))
+			switch rapid.SampledFrom([]CertificateSource{SourceUpdate, SourceChat, SourceGossip, SourceVCard}).Draw(rt, "source") {
+			case SourceUpdate:
+				history = append(history, builder.buildUpdate(certificate))
+			case SourceChat:
+				history = append(history, builder.buildChat(peer, certificate, pgpmime.Message{Text: "chat"}))
+			case SourceGossip:
+				gossip := []pgpmime.Gossip{{Address: peer.Address, Certificate: certificate}}
+				history = append(history, builder.buildChat(gossiper, gossiper.Certificate, pgpmime.Message{Text: "gossip", Gossip: gossip}))
+			default:
+				builder.importCards(vcard.Card{Certificate: certificate})
+			}
+			if version > expected.Version {
+				expected = certificate.RelayList()
+			}
+			// All mail so far arrives again, newest first. The extra header makes
+			// the relay store it anew.
+			session, err := fetch.Dial(t.Context(), relays.Network(), cards[0].Address, d.getFirstLogin().Password)
+			requireNoError(rt, err)
+			for _, raw := range slices.Backward(history) {
+				requireNoError(rt, session.Append(t.Context(), append(fmt.Appendf(nil, "X-Replay: %d\r\n", step), raw...)))
+			}
+			session.Close()
+			requireNoError(rt, d.Sync(t.Context()))
+			if contact := builder.mustGetContact(peer); contact.Version != expected.Version || !slices.Equal(contact.Addresses, expected.Addresses) {
+				rt.Fatalf("contact = %+v, expected %+v", contact, expected)
+			}
+		}
+	})
 }

@@ -35,11 +35,19 @@ const closingTimeout = 30 * 24 * time.Hour
 // be gone for good.
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 
+// mailboxReader is a connection to a mailbox with its position.
+type mailboxReader struct {
+	*fetch.Session
+	owner Address
+	// lastUID may lag behind the stored cursor, which other processes advance too.
+	lastUID uint32
+}
+
 // openMailbox connects to a mailbox. If its UIDVALIDITY has changed, or if the
 // relay has come back with an old disk and would assign UIDs that the cursor has
 // passed, the mailbox is read from the start. The deduplication keys drop what is
 // stored already.
-func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*fetch.Session, error) {
+func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
 	// The cursor is read first, because another process may advance it later.
 	cursor, err := readProfile(c, func(tx *store.Tx) (store.Cursor, error) {
 		progress, _, err := tx.GetMailboxProgress(mailbox.Address)
@@ -49,26 +57,27 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*fetch
 		return nil, err
 	}
 	session, err := fetch.Dial(ctx, c.network, mailbox.Address, mailbox.Password)
-	if err != nil || cursor == (store.Cursor{}) {
-		return session, err
+	if err != nil {
+		return nil, err
 	}
-	if cursor.UIDValidity == session.UIDValidity() && (session.UIDNext() == 0 || cursor.UID < session.UIDNext()) {
-		return session, nil
+	isValid := cursor.UIDValidity == session.UIDValidity() && (session.UIDNext() == 0 || cursor.UID < session.UIDNext())
+	if isValid || cursor == (store.Cursor{}) {
+		return &mailboxReader{Session: session, owner: mailbox.Address, lastUID: cursor.UID}, nil
 	}
 	// The relay may have lost the links of the devices as well.
 	if err := c.store.Update(ctx, func(tx *store.Tx) error { return tx.ResetMailboxProgress(mailbox.Address) }); err != nil {
 		session.Close()
 		return nil, err
 	}
-	return session, nil
+	return &mailboxReader{Session: session, owner: mailbox.Address}, nil
 }
 
 // syncMailbox stores the new mail of mailbox and acknowledges it.
 func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox) error {
-	session, err := c.openMailbox(ctx, mailbox)
+	reader, err := c.openMailbox(ctx, mailbox)
 	if err == nil {
-		_, err = c.fetchNewMail(ctx, session, mailbox)
-		session.Close()
+		_, err = c.fetchNewMail(ctx, reader)
+		reader.Close()
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
@@ -162,37 +171,34 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 // followSession follows mailbox on one connection until that fails. It calls
 // onFetched with the number of bytes of each completed fetch.
 func (c *Client) followSession(ctx context.Context, mailbox store.Mailbox, onFetched func(size int64)) error {
-	session, err := c.openMailbox(ctx, mailbox)
+	reader, err := c.openMailbox(ctx, mailbox)
 	if err != nil {
 		return err
 	}
-	defer session.Close()
+	defer reader.Close()
 	for {
-		size, err := c.fetchNewMail(ctx, session, mailbox)
+		size, err := c.fetchNewMail(ctx, reader)
 		if err != nil {
 			return err
 		}
 		onFetched(size)
-		if err := session.WaitForMail(ctx); err != nil {
+		if err := reader.WaitForMail(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-// fetchNewMail stores the mail behind the cursor of mailbox, and returns its
-// size in bytes.
-func (c *Client) fetchNewMail(ctx context.Context, session *fetch.Session, mailbox store.Mailbox) (size int64, err error) {
-	lastUID, err := readProfile(c, func(tx *store.Tx) (uint32, error) {
-		return getLastStoredUID(tx, mailbox.Address, session.UIDValidity())
-	})
-	if err != nil {
-		return 0, err
-	}
-	err = session.Fetch(ctx, lastUID, func(batch []fetch.Message) error {
-		for _, message := range batch {
-			size += int64(len(message.Raw))
+// fetchNewMail stores the mail beyond the position of reader, and returns its size
+// in bytes.
+func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size int64, err error) {
+	err = reader.Fetch(ctx, reader.lastUID, func(batch []fetch.Message) error {
+		if err := c.receiveBatch(ctx, reader.owner, reader.UIDValidity(), batch); err != nil {
+			return err
 		}
-		return c.receiveBatch(ctx, mailbox.Address, session.UIDValidity(), batch)
+		for _, message := range batch {
+			size, reader.lastUID = size+int64(len(message.Raw)), message.UID
+		}
+		return nil
 	})
 	return size, err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -238,6 +239,46 @@ func FuzzMalformedMailBlocksNoOther(f *testing.F) {
 		d.receiveMail(raw, d.buildChat(peer, peer.Certificate, pgpmime.Message{Text: "valid"}))
 		if event, _ := d.events[len(d.events)-1].(MessageStored); event.Message.Text != "valid" {
 			t.Errorf("last event = %+v", d.events[len(d.events)-1])
+		}
+	})
+}
+
+func TestContactSyncIsAcceptedOnlyFromOwnKey(t *testing.T) {
+	stranger := certtest.NewUser(t, "stranger@relay.test")
+	peer := certtest.NewUser(t, "peer@relay.test")
+	d := newOfflineDevice(t, peer)
+	encoded, err := json.Marshal([]syncedContact{{Certificate: peer.Certificate.Bytes(), Blocked: true, BlockRevision: 1}})
+	requireNoError(t, err)
+	d.receiveMail(d.buildContactSync(stranger, encoded))
+	if d.mustGetContact(peer).Blocked {
+		t.Error("a stranger blocked a contact")
+	}
+	d.receiveMail(d.buildContactSync(d.user, encoded))
+	if !d.mustGetContact(peer).Blocked {
+		t.Error("the user's own block was ignored")
+	}
+}
+
+func (d *offlineDevice) buildContactSync(sender certtest.User, encoded []byte) []byte {
+	return d.buildChat(sender, sender.Certificate, pgpmime.Message{
+		Headers:     map[string]string{headerContactSync: contactSyncFormat},
+		Attachments: []pgpmime.Attachment{{FileName: "contacts.json", Data: encoded}},
+	})
+}
+
+func FuzzContactSync(f *testing.F) {
+	peer := certtest.NewUser(f, "peer@relay.test")
+	d := newOfflineDevice(f, peer)
+	encoded, err := json.Marshal([]syncedContact{{Certificate: peer.Certify(f, certtest.InitialVersion-1, "old@relay.test").Bytes(), Address: "x@relay.test"}})
+	requireNoError(f, err)
+	for _, seed := range [][]byte{encoded, []byte("[{}]"), []byte("{")} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		d.t, d.events = t, nil
+		d.receiveMail(d.buildContactSync(d.user, encoded))
+		if contact := d.mustGetContact(peer); !slices.Equal(contact.Addresses, []Address{peer.Address}) {
+			t.Errorf("contact = %+v", contact)
 		}
 	})
 }

@@ -99,6 +99,8 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *Group {
 	}
 	view := &Group{ID: headers[headerID], Name: headers[headerName], NamedAt: parseTimestamp(headers[headerNameTimestamp])}
 	fingerprints, timestamps := strings.Fields(headers[headerFingerprints]), strings.Fields(headers[headerTimestamps])
+	// Delta Chat omits the timestamps after 60 days without a message.
+	hasTimestamps := len(timestamps) > 0 && len(timestamps) == len(fingerprints)
 	for index, text := range fingerprints {
 		fingerprint, err := cert.ParseFingerprint(text)
 		if err != nil {
@@ -108,15 +110,14 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *Group {
 		if !member.Removed {
 			member.Address = message.To[index]
 		}
-		// Delta Chat omits the timestamps after 60 days without a message.
-		if len(timestamps) == len(fingerprints) {
+		if hasTimestamps {
 			member.ChangedAt = parseTimestamp(timestamps[index])
 		}
 		view.mergeMember(member)
 	}
 	// Delta Chat does not list the sender.
 	view.mergeMember(Member{Fingerprint: sender, Address: message.From})
-	if len(timestamps) != len(fingerprints) {
+	if !hasTimestamps {
 		sentAt := parseTimestamp(strconv.FormatInt(message.Date.Unix(), 10))
 		for _, name := range []string{headerAdded, headerRemoved} {
 			if fingerprint, err := cert.ParseFingerprint(headers[name+fingerprintSuffix]); err == nil {

@@ -264,3 +264,24 @@ func TestWatcherSeesCommitOfNotifyingTransaction(t *testing.T) {
 		t.Errorf("Watch returned %v", err)
 	}
 }
+
+func TestOpenUpgradesFirstSchemaAndKeepsQueuedMessage(t *testing.T) {
+	directory := t.TempDir()
+	old, err := connect(directory, databaseFileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = old.connection.ExecContext(t.Context(), migrations[0]+`PRAGMA user_version = 1;
+		INSERT INTO messages VALUES (1, 'A', 1, 'id', 'queued', '', '', 1, 1, 'text');`)
+	if err := errors.Join(err, old.Close()); err != nil {
+		t.Fatal(err)
+	}
+	mustUpdate(t, openStore(t, directory), func(tx *Tx) error {
+		message, _, messageErr := tx.GetNextQueuedMessage(0)
+		deliveries, err := tx.ListDeliveries(1)
+		if message.Text != "text" || len(deliveries) != 1 || !deliveries[0].Queued || deliveries[0].Contact != "A" {
+			t.Errorf("message = %+v, deliveries = %+v", message, deliveries)
+		}
+		return errors.Join(messageErr, err)
+	})
+}

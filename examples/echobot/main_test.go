@@ -1,0 +1,76 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.org/vostok/client"
+	"example.org/vostok/relay/relaytest"
+)
+
+func TestBotSurvivesMoveAndRestart(t *testing.T) {
+	relays := relaytest.Start(t, 3, relaytest.Options{})
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	createProfile := func(directory string, relayIndex int) *client.Client {
+		device, err := client.Create(t.Context(), directory, relays.Domain(relayIndex), client.Options{Network: relays.Network()})
+		requireNoError(err)
+		t.Cleanup(func() { requireNoError(device.Close()) })
+		return device
+	}
+	botDirectory := t.TempDir()
+	operator, user := createProfile(botDirectory, 0), createProfile(t.TempDir(), 1)
+	card, err := operator.ExportContact()
+	requireNoError(err)
+	_, err = user.ImportContacts(bytes.NewReader(card))
+	requireNoError(err)
+
+	startBot := func() (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan error)
+		go func() { done <- runBot(ctx, botDirectory, relays.NetworkFile()) }()
+		stop = sync.OnceFunc(func() {
+			cancel()
+			requireNoError(<-done)
+		})
+		t.Cleanup(stop)
+		return stop
+	}
+	var expected []string
+	expectEcho := func(text string) {
+		_, err := user.Send(t.Context(), operator.Fingerprint(), text)
+		requireNoError(err)
+		var answers []string
+		relays.WaitUntil("the bot has answered "+text, func() bool {
+			requireNoError(user.Sync(t.Context()))
+			messages, err := user.ListMessages(client.MessageQuery{IncomingOnly: true})
+			requireNoError(err)
+			answers = nil
+			for _, message := range messages {
+				answers = append(answers, message.Text)
+			}
+			return slices.Contains(answers, text)
+		})
+		if expected = append(expected, text); !slices.Equal(answers, expected) {
+			t.Fatalf("answers = %q, expected %q", answers, expected)
+		}
+	}
+
+	stopBot := startBot()
+	expectEcho("before the move")
+	_, err = operator.Move(t.Context(), relays.Domain(2), client.MoveOptions{})
+	requireNoError(err)
+	expectEcho("to the old address")
+	relays.Stop(0)
+	expectEcho("after the old relay has gone")
+	stopBot()
+	startBot()
+	expectEcho("after a restart")
+}
