@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// deliveryLifetime is how long a submitted message can be sent again. Relays
-	// give up after 30 days.
+	// deliveryLifetime is how long the device waits for a report about a submitted
+	// message. Relays give up after 30 days.
 	deliveryLifetime = 60 * 24 * time.Hour
 	// lostSubmissionWindow is how long before its last submission a relay that has
 	// died may have held messages without the device knowing. Relays report a

@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/vcard"
 )
 
@@ -120,4 +121,15 @@ func TestMailFromRelayThatDoesNotForwardIsCopiedForSiblings(t *testing.T) {
 	bob.syncAndExpectInbox("1")
 	relays.Stop(1)
 	phone.syncAndExpectInbox("1")
+}
+
+func TestClockThatIsAheadForgetsNoUndeliveredMessage(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	relays.Stop(1)
+	alice.sendText(bob, "1", MessageStateSubmitted)
+	ahead := &testDevice{t: t, relays: relays}
+	ahead.adoptClient(Open(alice.directory, Options{Network: relays.Network(), Clock: clock.New(clock.Settings{Offset: 365 * 24 * time.Hour})}))
+	syncDevices(ahead)
+	bob.moveTo(2)
+	bob.syncUntilInbox([]*testDevice{alice}, "1")
 }

@@ -8,6 +8,16 @@ import (
 	"example.org/vostok/internal/clock"
 )
 
+// Counts of messages back up the rules that go by time, because the device's clock
+// may have been wrong at a submission or be wrong now.
+const (
+	// minRequeuedMessages is how many RequeueSubmissions queues at any age.
+	minRequeuedMessages = 20
+	// minTrackedMessages is how many of the newest messages keep their deliveries
+	// at any age.
+	minTrackedMessages = 1000
+)
+
 const deliveryColumns = "message, contact, queued, via, submitted_at, tried, failed, refused, failing_since"
 
 // Delivery is the progress of an outgoing message toward one recipient.
@@ -71,9 +81,13 @@ func (tx *Tx) ListFailingContacts() (map[cert.Fingerprint]time.Time, error) {
 // last one, and the contact changes. Calling it again has no further effect.
 func (tx *Tx) RequeueSubmissions(via address.Address, window time.Duration) error {
 	messageIDs, err := listRows(tx, decodeColumn[int64], `
+		WITH newest AS (
+			SELECT message, max(submitted_at) AS submitted_at FROM deliveries WHERE via = ?1
+			GROUP BY message ORDER BY message DESC LIMIT ?3)
 		UPDATE deliveries SET queued = 1, via = '', tried = '', failed = '', refused = '', failing_since = 0
-		WHERE via = ?1 AND (failed != refused OR submitted_at >= (SELECT max(submitted_at) FROM deliveries WHERE via = ?1) - ?2)
-		RETURNING message`, via.String(), window.Milliseconds())
+		WHERE via = ?1 AND (failed != refused OR message IN (SELECT message FROM newest) OR
+			submitted_at >= (SELECT submitted_at FROM newest ORDER BY message DESC LIMIT 1) - ?2)
+		RETURNING message`, via.String(), window.Milliseconds(), minRequeuedMessages)
 	if err != nil {
 		return err
 	}
@@ -93,11 +107,13 @@ func (tx *Tx) RequeueSubmissions(via address.Address, window time.Duration) erro
 	return err
 }
 
-// DeleteOldDeliveries forgets the deliveries submitted before cutoff, through
-// via or through an address that is no longer fetched. The caller has just read
-// the mailbox of via, so no report about them is waiting there.
+// DeleteOldDeliveries forgets the deliveries that were submitted before cutoff
+// and have not failed, through via or through an address that is no longer
+// fetched. The caller has just read the mailbox of via, so no report about them
+// is waiting there.
 func (tx *Tx) DeleteOldDeliveries(via address.Address, cutoff time.Time) error {
 	_, err := tx.execute(`DELETE FROM deliveries
-		WHERE NOT queued AND submitted_at < ? AND (via = ? OR via NOT IN (SELECT address FROM mailboxes))`, encodeTime(cutoff), via.String())
+		WHERE message <= (SELECT max(id) FROM messages) - ? AND NOT queued AND failing_since = 0 AND submitted_at < ?
+			AND (via = ? OR via NOT IN (SELECT address FROM mailboxes))`, minTrackedMessages, encodeTime(cutoff), via.String())
 	return err
 }
