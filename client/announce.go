@@ -235,7 +235,7 @@ func (c *Client) reconcileDrains(ctx context.Context, force bool) (next time.Tim
 	stepErrors := make([]error, len(steps))
 	var requests sync.WaitGroup
 	for index, step := range steps {
-		requests.Go(func() { stepErrors[index] = c.performDrainStep(ctx, step) })
+		requests.Go(func() { stepErrors[index] = c.performDrainStep(ctx, a, step) })
 	}
 	requests.Wait()
 	if err := errors.Join(stepErrors...); err != nil {
@@ -251,7 +251,12 @@ func (c *Client) reconcileDrains(ctx context.Context, force bool) (next time.Tim
 	return convertToDeviceTime(a, next), nil
 }
 
-func (c *Client) performDrainStep(ctx context.Context, step announce.DrainStep) error {
+func (c *Client) performDrainStep(ctx context.Context, a *announce.Account, step announce.DrainStep) error {
+	if step.MayGiveUp {
+		offsets := make(map[string]time.Duration)
+		c.selectClockOffset(ctx, a, offsets)
+		step.MayGiveUp = len(offsets) > 0
+	}
 	requestCtx, cancel := context.WithTimeout(ctx, accountRequestTimeout)
 	defer cancel()
 	var status api.DrainStatus

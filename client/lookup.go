@@ -86,9 +86,9 @@ func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
 	// Before an announcement is served, its pending addresses may just be
 	// waiting in the relay's queue.
 	if stage, carrier := announce.FindCarrier(r.account.State); stage == announce.StageServed && !carrier.Complete {
-		r.tracker.Follow(carrier.ID, convertToDeviceTime(r.account, announce.EstimateRelease(r.account.State, carrier, c.getTimers())))
+		r.tracker.Follow(carrier.ID, convertToDeviceTime(r.account, announce.EstimateRelease(r.account.State, carrier, c.getTimers())), c.clock.Now())
 	} else {
-		r.tracker.Follow("", time.Time{})
+		r.tracker.Follow("", time.Time{}, c.clock.Now())
 	}
 	if checkAt := r.tracker.ComputeCheckTime(r.delay, c.clock.Now()); !checkAt.IsZero() && !c.clock.Now().Before(checkAt) {
 		if err := r.checkUndelivered(ctx); err != nil {

@@ -109,6 +109,11 @@ func (c *Client) replaceRecordRelays(ctx context.Context, a *announce.Account) e
 	if err != nil {
 		return err
 	}
+	// The change's time becomes a version, so a wrong clock must not set it.
+	offset := a.Progress.ClockOffset
+	if len(suggestions) > 0 {
+		offset = c.selectClockOffset(ctx, a, make(map[string]time.Duration))
+	}
 	// A replacement that is concurrent with a sibling's move would be announced,
 	// so the siblings' changes are merged first.
 	if a.State.HasSiblings() && announce.SelectRecordRelays(a, suggestions, "") != nil {
@@ -116,7 +121,9 @@ func (c *Client) replaceRecordRelays(ctx context.Context, a *announce.Account) e
 			return err
 		}
 	}
-	return c.updateAccount(ctx, func(tx *store.Tx, stored *announce.Account, now time.Time) error {
+	return c.updateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
+		stored.Progress.ClockOffset = offset
+		now := c.getCorrectedTime(stored)
 		stored.Progress.RecordRelaysCheckedAt = now
 		state, relays := stored.State, announce.SelectRecordRelays(stored, suggestions, "")
 		if relays == nil || !state.CanReplaceRecordRelays() {

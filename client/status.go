@@ -160,7 +160,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	tracker.Follow(carrier.ID, time.Time{})
+	tracker.Follow(carrier.ID, time.Time{}, c.clock.Now())
 	tracker.IsChecked = tracker.IsChecked || (carrier.Complete && stage == announce.StageServed)
 	status.Contacts = countContacts(recipients, report.Status, tracker)
 	repairs, err := readProfile(c, func(tx *store.Tx) (repairState, error) { return loadRepairs(tx, carrier) })

@@ -95,16 +95,20 @@ func (c *Clock) Jump(duration time.Duration) {
 	c.jumped = make(chan struct{})
 }
 
-// Sleep waits until the clock has advanced by duration. It returns an error
-// only if ctx ends first.
+// Sleep waits until the clock has advanced by duration or is set back. It returns
+// an error only if ctx ends first.
 func (c *Clock) Sleep(ctx context.Context, duration time.Duration) error {
-	return c.WaitUntil(ctx, c.Now().Add(duration), nil)
+	return c.WaitUntil(ctx, c.Now().Add(duration), make(chan struct{}))
 }
 
 // WaitUntil waits until the clock reaches deadline or wake is ready. A zero
 // deadline and a nil wake never end the wait. It returns an error only if ctx
 // ends first.
+//
+// With a wake channel, the wait also ends when the clock is set back by more than
+// a minute: the caller has computed deadline from a reading that was wrong.
 func (c *Clock) WaitUntil(ctx context.Context, deadline time.Time, wake <-chan struct{}) error {
+	latest := c.Now()
 	for ctx.Err() == nil {
 		var jumped <-chan struct{}
 		var expired <-chan time.Time
@@ -112,10 +116,12 @@ func (c *Clock) WaitUntil(ctx context.Context, deadline time.Time, wake <-chan s
 			c.mutex.Lock()
 			jumped = c.jumped
 			c.mutex.Unlock()
-			remaining := deadline.Sub(c.Now())
-			if remaining <= 0 {
+			now := c.Now()
+			remaining := deadline.Sub(now)
+			if remaining <= 0 || (wake != nil && latest.Sub(now) > time.Minute) {
 				return nil
 			}
+			latest = now
 			expired = time.After(min(max(c.ToRealDuration(remaining), time.Nanosecond), maxTimerDuration))
 		}
 		select {

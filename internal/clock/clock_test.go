@@ -63,3 +63,14 @@ func TestBackoffStaysWithinBounds(t *testing.T) {
 		}
 	}
 }
+
+func TestSleepEndsWhenTheClockIsSetBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := System()
+		start := time.Now()
+		time.AfterFunc(time.Second, func() { c.Jump(-365 * 24 * time.Hour) })
+		if err := c.Sleep(t.Context(), time.Hour); err != nil || time.Since(start) != time.Second {
+			t.Fatalf("Sleep returned after %v with error %v, expected 1s", time.Since(start), err)
+		}
+	})
+}

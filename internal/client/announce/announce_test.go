@@ -147,10 +147,11 @@ func TestDrainFollowsAChainAndEndsOnlyWhenTheRelaySaysSo(t *testing.T) {
 func TestDrainOnADeadRelayIsGivenUpAfter30Days(t *testing.T) {
 	a := newAccount(t, "a@one.test")
 	saveChange(t, a, 0, "b@two.test", "a@one.test")
-	for _, at := range []time.Duration{40 * day, 69 * day, 71 * day} {
+	// The first gap is a clock that jumps, and counts as 8 days.
+	for _, at := range []time.Duration{0, 365 * day, 372 * day, 379 * day, 386 * day, 388 * day} {
 		requireDrainSteps(t, a, at, 0, errUnreachable, "a@one.test stop=false [b@two.test]")
 	}
-	requireDrainSteps(t, a, 72*day, 0, nil)
+	requireDrainSteps(t, a, 390*day, 0, nil)
 }
 
 func TestDrainOfAnAddressThatAMergeBringsBackIsStopped(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 // relay that was restored from a backup.
 const drainRenewal = 7 * 24 * time.Hour
 
+// maxCountedGap keeps a clock that jumps ahead from ending a drain.
+const maxCountedGap = drainRenewal + 24*time.Hour
+
 // Drain is what one device knows about the drain of an address.
 type Drain struct {
 	// Version is the list version of the last request, and At is its time.
@@ -25,6 +28,9 @@ type Drain struct {
 	Forwarding bool `json:"forwarding,omitempty"`
 	// Ended means that the device no longer fetches the address.
 	Ended bool `json:"ended,omitempty"`
+	// Unanswered is how long the relay has failed or has lacked the API. Each gap
+	// between two requests counts for at most maxCountedGap.
+	Unanswered time.Duration `json:"unanswered,omitempty"`
 	// Failure is set if the last request failed.
 	Failure Failure `json:"failure,omitzero"`
 }
@@ -66,6 +72,9 @@ type DrainStep struct {
 	Request api.DrainRequest
 	// Stop asks for DELETE instead of PUT.
 	Stop bool
+	// MayGiveUp lets a failure end the drain. The caller clears it unless it has
+	// just reached another relay, because the device itself may be offline.
+	MayGiveUp bool
 }
 
 // PlanDrains returns the requests that are due, which may run concurrently, and
@@ -100,17 +109,20 @@ func PlanDrains(a *Account, timers Timers, force bool, now time.Time) (steps []D
 		if mailbox.Draining && !a.State.IsUnforwarded(mailbox.Address) {
 			step.Request.ForwardTo = a.State.ListAddresses()
 		}
+		step.MayGiveUp = mailbox.Draining && drain.Unanswered >= giveUpAfter-maxCountedGap
 		steps = append(steps, step)
 	}
 	return steps, next
 }
 
-// ApplyDrain records the outcome of step. Only the relay's answer or a long
-// outage ends a drain, so a clock that is ahead cannot end it early.
+// ApplyDrain records the outcome of step. Only the relay's answer, or 30 days
+// of requests without one, end a drain.
 func ApplyDrain(a *Account, step DrainStep, status api.DrainStatus, err error, now time.Time) {
-	drain := a.Progress.Drains[step.Login.Address]
-	previous := drain.Failure
-	drain.Version, drain.At, drain.Failure = step.Request.Version, now, Failure{}
+	previous := a.Progress.Drains[step.Login.Address]
+	drain := Drain{Version: step.Request.Version, At: now, EndsAt: previous.EndsAt, Forwarding: previous.Forwarding}
+	if err != nil && (previous.Unanswered > 0 || !previous.Failure.Since.IsZero()) {
+		drain.Unanswered = previous.Unanswered + min(max(now.Sub(previous.At), 0), maxCountedGap)
+	}
 	switch {
 	case step.Stop && (err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeRetired)):
 		drain = Drain{Version: drain.Version, At: now}
@@ -122,13 +134,12 @@ func ApplyDrain(a *Account, step DrainStep, status api.DrainStatus, err error, n
 		drain.Ended = true
 	case errors.Is(err, api.ErrUnsupported):
 		// The relay cannot forward, so the device only keeps fetching.
-		if drain.EndsAt.IsZero() {
-			drain.EndsAt = now.Add(giveUpAfter)
-		}
-		drain.Ended = !now.Before(drain.EndsAt)
+		drain.Unanswered = max(drain.Unanswered, time.Nanosecond)
+		drain.EndsAt = now.Add(giveUpAfter - drain.Unanswered)
+		drain.Ended = drain.Unanswered >= giveUpAfter
 	default:
-		drain.Failure = previous.extend(err, now)
-		drain.Ended = !step.Stop && now.Sub(drain.Failure.Since) > giveUpAfter
+		drain.Failure = previous.Failure.extend(err, now)
+		drain.Ended = step.MayGiveUp && drain.Unanswered >= giveUpAfter
 	}
 	if a.Progress.Drains == nil {
 		a.Progress.Drains = make(map[address.Address]Drain)

@@ -59,9 +59,13 @@ type Target struct {
 }
 
 // Follow selects the announcement to follow, or none for an empty id.
-func (t *Tracker) Follow(id api.ID, releasedAt time.Time) {
+// estimatedRelease counts only if it is not after now.
+func (t *Tracker) Follow(id api.ID, estimatedRelease, now time.Time) {
 	if t.Announcement != id {
-		*t = Tracker{Announcement: id, ReleasedAt: releasedAt, LookedUpAt: t.LookedUpAt}
+		*t = Tracker{Announcement: id, LookedUpAt: t.LookedUpAt}
+	}
+	if id != "" && (t.ReleasedAt.IsZero() || t.ReleasedAt.After(now)) {
+		t.ReleasedAt = clock.Earliest(estimatedRelease, now)
 	}
 }
 
@@ -71,6 +75,8 @@ func computeAttemptTime(since, last time.Time, delay time.Duration, now time.Tim
 	switch {
 	case last.After(now): // The clock was set back.
 		return now
+	case since.Sub(now) > delay: // The clock was ahead when the failure began.
+		return last.Add(time.Hour)
 	case last.Before(since):
 		return since.Add(delay)
 	}
@@ -81,13 +87,15 @@ func computeAttemptTime(since, last time.Time, delay time.Duration, now time.Tim
 // addresses, or zero if there is no need.
 func (t *Tracker) ComputeCheckTime(delay time.Duration, now time.Time) time.Time {
 	switch {
-	case t.Announcement == "" || t.CheckedAt.Sub(t.ReleasedAt) > maxAge:
+	case t.Announcement == "" || (t.IsChecked && len(t.ListOpenTargets()) == 0):
+		return time.Time{}
+	case t.CheckedAt.After(now): // The clock was set back.
+		return now
+	case t.IsChecked && t.CheckedAt.Sub(t.ReleasedAt) > maxAge:
 		return time.Time{}
 	case !t.IsChecked && now.Sub(t.ReleasedAt) < maxInterval && t.CheckedAt.After(t.ReleasedAt):
 		// Nothing can be looked up before the first answer.
 		return computeAttemptTime(t.CheckedAt, t.CheckedAt, delay/5, now)
-	case t.IsChecked && len(t.ListOpenTargets()) == 0:
-		return time.Time{}
 	}
 	return computeAttemptTime(t.ReleasedAt, t.CheckedAt, delay, now)
 }
@@ -152,7 +160,7 @@ func (t *Tracker) MarkRedirected(fingerprint cert.Fingerprint) {
 func (t *Tracker) PlanLookups(failingChats map[cert.Fingerprint]time.Time, delay time.Duration, now time.Time) (due []cert.Fingerprint, next time.Time) {
 	attemptTimes := make(map[cert.Fingerprint]time.Time)
 	addCandidate := func(fingerprint cert.Fingerprint, since time.Time) {
-		if last := t.LookedUpAt[fingerprint]; last.Sub(since) <= maxAge {
+		if last := t.LookedUpAt[fingerprint]; last.Sub(since) <= maxAge || last.After(now) {
 			attemptTimes[fingerprint] = clock.Earliest(attemptTimes[fingerprint], computeAttemptTime(since, last, delay, now))
 		}
 	}

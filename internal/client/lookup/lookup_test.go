@@ -24,7 +24,7 @@ func listUndelivered(mailboxes ...address.Address) (recipients []api.Undelivered
 
 func TestTargetsAreTheContactsWithoutADeliveredAddress(t *testing.T) {
 	var tracker Tracker
-	tracker.Follow("announcement", start)
+	tracker.Follow("announcement", start, start)
 	contacts := []Contact{
 		{Fingerprint: "REACHED", Version: 1, Addresses: listAddresses("a@live.test")},
 		{Fingerprint: "HALF", Version: 1, Addresses: listAddresses("b@live.test", "b@dead.test")},
@@ -80,5 +80,17 @@ func TestLookupsBackOffAndEnd(t *testing.T) {
 	}
 	if tracker.PlanLookups(nil, DefaultDelay, later); len(tracker.LookedUpAt) != 0 {
 		t.Error("a contact that no longer fails is still tracked")
+	}
+}
+
+func TestClockThatWasAheadEndsNeitherChecksNorLookups(t *testing.T) {
+	var tracker Tracker
+	tracker.Follow("announcement", start, start)
+	wrong, corrected := start.Add(365*24*time.Hour), start.Add(10*time.Minute)
+	tracker.CheckedAt = wrong
+	tracker.MarkLookedUp("CONTACT", wrong)
+	due, _ := tracker.PlanLookups(map[cert.Fingerprint]time.Time{"CONTACT": start, "LATER": wrong}, DefaultDelay, corrected)
+	if checkAt := tracker.ComputeCheckTime(DefaultDelay, corrected); len(due) != 2 || !checkAt.Equal(corrected) {
+		t.Fatalf("due lookups are %v and the check is at %v, expected both at once", due, checkAt)
 	}
 }
