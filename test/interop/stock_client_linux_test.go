@@ -245,3 +245,20 @@ func TestCrashDuringAMoveToAStockRelayCostsNoSecondSet(t *testing.T) {
 		})
 	}
 }
+
+func TestForwardedMailPassesTheStockRules(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice, bob := newVostokUser(t, n.Network, 0, "Alice"), newVostokUser(t, n.Network, 1, "Bob")
+	aliceFingerprint, bobFingerprint := bob.importCard(alice.exportCard()), alice.importCard(bob.exportCard())
+	moved, err := alice.Move(t.Context(), stockDomain, client.MoveOptions{})
+	requireNoError(t, err)
+	bob.sendText(aliceFingerprint, "to the old address")
+	bobMoved := bob.moveNow(0)
+	n.waitUntilAllSettled()
+	for _, raw := range n.waitForStockMail(moved.Address, 2) {
+		requireNoError(t, checkStockRules(raw))
+	}
+	alice.waitForTexts("to the old address")
+	alice.waitForAddresses(bobFingerprint, bobMoved.Address)
+}
