@@ -108,19 +108,15 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 		FS:                          fileSystem,
 		Logger:                      pebbleLogger{fileSystem.logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   defaultCacheBytes,
-		MemTableSize:                defaultMemTableBytes,
+		MemTableSize:                cmp.Or(options.MemTableBytes, defaultMemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       32,
 		LBaseMaxBytes:               512 << 20,
 	}
-	if options.CacheBytes > 0 {
-		result.CacheSize = options.CacheBytes
-	}
-	if options.MemTableBytes > 0 {
-		result.MemTableSize = options.MemTableBytes
-	}
+	// Pebble subtracts its memtables from the cache, and a busy store has three:
+	// one mutable, one being flushed and one kept for reuse.
+	result.CacheSize = cmp.Or(options.CacheBytes, defaultCacheBytes) + 3*int64(result.MemTableSize)
 	// Bodies go to append-only blob files, which compactions do not rewrite; see
 	// journal/payload-storage.md.
 	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
