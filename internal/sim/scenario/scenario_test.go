@@ -121,3 +121,26 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestOverrides(t *testing.T) {
+	original, _ := Parse([]byte(minimalDocument))
+	changed, err := original.ApplyOverrides([]string{"accounts.count=20", "waves.0.duration=20s", "accounts.device_weights=[1, 2]"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if changed.Accounts.Count != 20 || changed.Waves[0].Duration.Duration != 20*time.Second || len(changed.Accounts.DeviceWeights) != 2 || original.Accounts.Count != 10 {
+		t.Errorf("overrides turned %+v into %+v", original, changed)
+	}
+	for override, expected := range map[string]string{
+		"accounts.count":     "KEY=VALUE",
+		"accounts.size=1":    `no key "accounts.size"`,
+		"waves.1.relay=2":    `no key "waves.1.relay"`,
+		"name.first=a":       `no key "name.first"`,
+		"relays.count=0":     "relays.count is 0",
+		"relays.count=three": "cannot decode",
+	} {
+		if _, err := original.ApplyOverrides([]string{override}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v, expected it to contain %q", override, err, expected)
+		}
+	}
+}

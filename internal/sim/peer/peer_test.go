@@ -1,0 +1,121 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// reserveAddresses returns loopback addresses with distinct free ports.
+func reserveAddresses(t *testing.T, count int) (hosts []Address) {
+	t.Helper()
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		hosts = append(hosts, Address{"127.0.0.1", listener.Addr().(*net.TCPAddr).Port})
+	}
+	return hosts
+}
+
+func joinGroup(t *testing.T, options Options) *Group {
+	t.Helper()
+	group, err := Join(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = group.Close(t.Context()) })
+	return group
+}
+
+func TestEveryHostGetsTheMaximumOfEachRound(t *testing.T) {
+	for hostCount := 1; hostCount <= 9; hostCount++ {
+		hosts := reserveAddresses(t, hostCount)
+		var groups []*Group
+		for index := range hosts {
+			groups = append(groups, joinGroup(t, Options{Hosts: hosts, Index: index, RunID: "run", SilenceTimeout: time.Minute}))
+		}
+		var workers sync.WaitGroup
+		for index, group := range groups {
+			workers.Go(func() {
+				// Each host holds the maximum in one round, and rounds get smaller values.
+				for round := range hostCount {
+					actual, err := group.ComputeMaximum(t.Context(), fmt.Sprint(9-round, (index+round)%hostCount))
+					if expected := fmt.Sprint(9-round, hostCount-1); err != nil || actual != expected {
+						t.Errorf("host %d of %d got %q with error %v, expected %q", index, hostCount, actual, err, expected)
+					}
+				}
+				if err := errors.Join(append(group.ListMissing(), group.Close(t.Context()))...); err != nil {
+					t.Errorf("host %d of %d: %v", index, hostCount, err)
+				}
+			})
+		}
+		workers.Wait()
+	}
+}
+
+func TestRoundWaitsForAHostThatAnswers(t *testing.T) {
+	hosts := reserveAddresses(t, 2)
+	first := joinGroup(t, Options{Hosts: hosts, RunID: "run"})
+	joinGroup(t, Options{Hosts: hosts, Index: 1, RunID: "run"})
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if value, err := first.ComputeMaximum(ctx, "a"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("got %q with error %v, expected the round to wait for host 1", value, err)
+	}
+}
+
+func TestSilentHostIsReportedAsMissing(t *testing.T) {
+	group := joinGroup(t, Options{Hosts: reserveAddresses(t, 2), RunID: "run", SilenceTimeout: time.Millisecond})
+	value, err := group.ComputeMaximum(t.Context(), "a")
+	if missing := group.ListMissing(); err != nil || value != "a" || len(missing) != 1 || !strings.Contains(missing[0].Error(), "host 1") {
+		t.Fatalf("got %q with error %v and missing hosts %v", value, err, missing)
+	}
+}
+
+func TestHostOfAnotherRunIsAnError(t *testing.T) {
+	hosts := reserveAddresses(t, 2)
+	joinGroup(t, Options{Hosts: hosts, Index: 1, RunID: "other"})
+	_, err := joinGroup(t, Options{Hosts: hosts, RunID: "run"}).ComputeMaximum(t.Context(), "a")
+	if !errors.Is(err, ErrMismatch) {
+		t.Fatalf("error is %v, expected %v", err, ErrMismatch)
+	}
+}
+
+func TestParseHosts(t *testing.T) {
+	actual, err := ParseHosts("\ufeff# hosts\r\nAlpha.example\r\n\r\n  192.0.2.1:8000  # large\n[::1]:9000")
+	if expected := []Address{{"alpha.example", DefaultPort}, {"192.0.2.1", 8000}, {"::1", 9000}}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("parsed %v with error %v, expected %v", actual, err, expected)
+	}
+	for text, expected := range map[string]string{
+		"# none\n":  "is empty",
+		"a\na:7000": "line 2: a:7000 is listed twice",
+		"a:http":    `port is "http"`,
+		"a b":       "invalid host name",
+		"::1":       "too many colons",
+	} {
+		if _, err := ParseHosts(text); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: error is %v, expected it to contain %q", text, err, expected)
+		}
+	}
+}
+
+func FuzzParseHosts(f *testing.F) {
+	f.Add("a\n[::1]:9 # comment\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		hosts, _ := ParseHosts(text)
+		for _, host := range hosts {
+			if again, err := ParseHosts(host.String()); err != nil || !slices.Equal(again, []Address{host}) {
+				t.Fatalf("%v parses as %v with error %v", host, again, err)
+			}
+		}
+	})
+}

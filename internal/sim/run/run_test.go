@@ -1,0 +1,138 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/internal/sim/peer"
+	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/internal/sim/scenario"
+	"example.org/vostok/internal/testbinary"
+)
+
+var executable string
+
+func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+
+func loadScenario(t *testing.T, name string, overrides ...string) *scenario.Scenario {
+	t.Helper()
+	settings, err := scenario.Load("../../../scenarios/" + name)
+	if err == nil {
+		settings, err = settings.ApplyOverrides(overrides)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return settings
+}
+
+// requireCompleteReport verifies that the run passed, and that it checked every
+// delivery and every chat message of the scenario.
+func requireCompleteReport(t *testing.T, settings *scenario.Scenario, result *report.Report, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !result.Passed {
+		var text strings.Builder
+		result.Print(&text)
+		t.Fatal(text.String())
+	}
+	users := population.New(settings)
+	var deliveryCount, messageCount int64
+	for user := range users.GetUserCount() {
+		deliveryCount += int64(len(users.ListAnnouncers(user)))
+		messageCount += int64(len(users.ListSentMessages(user)))
+	}
+	if promises := result.Promises; promises.Reach.Checked != deliveryCount || result.ContactDeliveries < deliveryCount || promises.Drain.Checked != messageCount {
+		t.Errorf("found %d deliveries and checked %+v, expected %d deliveries and %d messages", result.ContactDeliveries, promises, deliveryCount, messageCount)
+	}
+	for _, promise := range result.Promises.List() {
+		if promise.Checked == 0 {
+			t.Errorf("the promise %s was never checked", promise.Name)
+		}
+	}
+}
+
+func TestSmokeScenario(t *testing.T) {
+	t.Parallel()
+	settings, directory := loadScenario(t, "smoke"), t.TempDir()
+	var last Progress
+	result, err := Run(t.Context(), settings, Options{
+		Executable: executable, ReportDirectory: directory, CPUProfileDirectory: directory,
+		OnProgress: func(progress Progress) { last = progress },
+	})
+	requireCompleteReport(t, settings, result, err)
+	if last.Phase != PhaseCheck || last.Actual != last.Expected {
+		t.Errorf("the last progress is %+v", last)
+	}
+	if result.Counters[check.CounterChatViaOldAddress] == 0 {
+		t.Error("no chat message went to an old address")
+	}
+	for name, expected := range map[string]string{"report.json": `"contacts_reached"`, "report.html": "<polyline", "relay1.test.pprof": "\x1f\x8b"} {
+		if content, err := os.ReadFile(filepath.Join(directory, name)); err != nil || !strings.Contains(string(content), expected) {
+			t.Errorf("%s lacks %q, error %v", name, expected, err)
+		}
+	}
+}
+
+// listLoopbackHosts gives each host its own loopback address, so that the ports
+// after its first one are free too.
+func listLoopbackHosts(t *testing.T, count int) (hosts []peer.Address) {
+	t.Helper()
+	const port = 9000
+	for index := range count {
+		processID := os.Getpid()
+		candidate := peer.Address{Host: net.IPv4(127, byte(processID>>8)|1, byte(processID), byte(index+1)).String(), Port: port}
+		hosts = append(hosts, candidate)
+	}
+	return hosts
+}
+
+func TestHostsShareARunWithoutACoordinator(t *testing.T) {
+	t.Parallel()
+	settings := loadScenario(t, "mixed")
+	hosts, directory := listLoopbackHosts(t, 3), t.TempDir()
+	var workers sync.WaitGroup
+	for index := range hosts {
+		workers.Go(func() {
+			options := Options{Executable: executable, ReportDirectory: directory, Hosts: hosts, HostIndex: index}
+			if _, err := RunHost(t.Context(), settings, options); err != nil {
+				t.Errorf("host %d: %v", index, err)
+			}
+		})
+	}
+	workers.Wait()
+	result, err := report.Merge(directory)
+	requireCompleteReport(t, settings, result, err)
+}
+
+func TestCancelledRunRemovesItsWorkDirectory(t *testing.T) {
+	temporary := t.TempDir()
+	t.Setenv("TMPDIR", temporary)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := Run(ctx, loadScenario(t, "smoke"), Options{Executable: executable, OnProgress: func(progress Progress) {
+		if progress.Actual != (host.Counts{}) {
+			cancel()
+		}
+	}})
+	if entries, _ := os.ReadDir(temporary); !errors.Is(err, context.Canceled) || len(entries) > 0 {
+		t.Fatalf("error is %v and %v remain, expected a cancellation and no files", err, entries)
+	}
+}
+
+func TestWorkDirectoryMustBeEmpty(t *testing.T) {
+	if _, err := Run(t.Context(), loadScenario(t, "smoke"), Options{WorkDirectory: "."}); err == nil || !strings.Contains(err.Error(), "is not empty") {
+		t.Fatalf("error is %v, expected a refusal of the directory", err)
+	}
+}
