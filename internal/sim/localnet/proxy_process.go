@@ -34,8 +34,8 @@ func (n *Network) startProxies() error {
 		// Neighbours go to different proxies, because the first relays are the largest.
 		request := &requests[index%len(requests)]
 		request.Routes = append(request.Routes,
-			route{Listen: current.ports.formatListenAddress(proxied.SMTPPort), Target: formatLoopback(current.entry.SMTPPort), Destination: current.name},
-			route{Listen: current.ports.formatListenAddress(proxied.HTTPSPort), Target: formatLoopback(current.entry.HTTPSPort), Destination: current.name})
+			route{Listen: current.ports.formatListenAddress(proxied.SMTPPort), Target: current.ports.formatListenAddress(current.entry.SMTPPort), Destination: current.name},
+			route{Listen: current.ports.formatListenAddress(proxied.HTTPSPort), Target: current.ports.formatListenAddress(current.entry.HTTPSPort), Destination: current.name})
 	}
 	for range requests {
 		proxy, err := startProxy(n.options.Executable)
