@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/emersion/go-imap/v2"
@@ -17,6 +18,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/population"
@@ -25,6 +27,8 @@ import (
 const (
 	// userAuditTimeout is the real time in which one user's audit must finish.
 	userAuditTimeout = 10 * time.Minute
+	// maxMailboxAttempts outlasts a change of leader.
+	maxMailboxAttempts = 4
 	// auditsPerCore keeps the cores busy while audits wait for round trips.
 	auditsPerCore = 6
 )
@@ -40,22 +44,33 @@ func (h *Host) Audit(ctx context.Context, start time.Time) error {
 	// In order of index, all hosts would load the same relay at the same time.
 	users := slices.Collect(h.settings.Partition.ScanUsers(h.users))
 	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
-	return processConcurrently(ctx, slices.Values(users), auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
+	var failureCount atomic.Int64
+	var firstFailure error
+	err := processConcurrently(ctx, slices.Values(users), auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
 		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
 		defer cancel()
 		defer h.addCounts(Counts{AuditedUsers: 1})
-		if err := h.auditUser(ctx, user); err != nil {
-			return fmt.Errorf("audit user %d: %w", user, err)
+		if err := h.auditUser(ctx, user); err != nil && failureCount.Add(1) == 1 {
+			firstFailure = fmt.Errorf("user %d: %w", user, err)
 		}
 		return nil
 	})
+	if err != nil || firstFailure == nil {
+		return err
+	}
+	return fmt.Errorf("the audit failed for %d users, first for %w", failureCount.Load(), firstFailure)
 }
 
 func (h *Host) auditUser(ctx context.Context, user int) (err error) {
 	isOnline := h.users.IsOnline(user)
 	if !isOnline {
 		// This comes first, because relays delete what every device has acknowledged.
-		if err := h.auditMailboxes(ctx, user); err != nil || !h.needsClientAudit(user) {
+		err := h.auditMailboxes(ctx, user)
+		for attempt := 1; err != nil && attempt < maxMailboxAttempts && clock.System().Sleep(ctx, retryBackoff.Delay(attempt-1)) == nil; attempt++ {
+			h.logger.Warn("mailboxes will be read again", "user", user, "error", err)
+			err = h.auditMailboxes(ctx, user)
+		}
+		if err != nil || !h.needsClientAudit(user) {
 			return err
 		}
 	}

@@ -26,12 +26,9 @@ func (d *device) handleEvent(event client.Event) {
 		if d.inspectsMail {
 			mail := fetchedMail{mailbox: event.Mailbox, uid: event.UID, raw: event.Raw, fetchedAt: d.host.getElapsed()}
 			recipient := d.host.newRecipient(d.id.User, d.identity, []address.Address{event.Mailbox})
-			d.host.inspections.Go(func() error {
-				if update, isUpdate := d.host.inspectMail(d.id.User, recipient, mail); isUpdate {
-					d.record(update)
-				}
-				return nil
-			})
+			if update, isUpdate := d.host.inspectMail(d.id.User, recipient, mail); isUpdate {
+				d.record(update)
+			}
 		}
 	case client.ContactUpdated:
 		d.recordContactUpdate(event.Contact)

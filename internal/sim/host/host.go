@@ -72,9 +72,6 @@ type Host struct {
 	logger      *slog.Logger
 	history     *history.Writer
 	inspector   *observe.Inspector
-	// inspections keeps the checks of fetched mail off the devices' goroutines,
-	// where they would add to the measured latencies.
-	inspections errgroup.Group
 
 	// start is the origin of the schedule and of the history's times.
 	start time.Time
@@ -87,9 +84,6 @@ type Host struct {
 	countsMutex sync.Mutex
 	counts      Counts
 }
-
-// maxPendingInspections bounds the memory of fetched mail that awaits its check.
-const maxPendingInspections = 1024
 
 // Open returns a Host that appends to a new history file.
 func Open(settings Settings, logger *slog.Logger) (*Host, error) {
@@ -106,13 +100,11 @@ func Open(settings Settings, logger *slog.Logger) (*Host, error) {
 		settings: settings, users: users, keyring: newKeyring(users), network: localNetwork,
 		logger: logger, history: writer, inspector: observe.NewInspector(),
 	}
-	h.inspections.SetLimit(maxPendingInspections)
 	return h, nil
 }
 
 // Close completes the history file.
 func (h *Host) Close() error {
-	_ = h.inspections.Wait() // Inspections record their failures as events.
 	return h.history.Close()
 }
 

@@ -23,6 +23,9 @@ const (
 	maxConcurrentSyncs = 64
 )
 
+// missedMailTimeout is the real time by which recordMissedMail may delay a restart.
+const missedMailTimeout = 10 * time.Second
+
 // action is one entry of a device's schedule.
 type action struct {
 	at time.Duration
@@ -114,6 +117,27 @@ func (h *Host) readFinishedCounts() (map[DeviceID]int, error) {
 	})
 }
 
+// recordMissedMail reads the mailboxes of the devices that were open when the
+// last process was killed. A kill between a commit and its event hides an update
+// from the history, and the relay deletes it once the device runs again.
+func (h *Host) recordMissedMail(ctx context.Context, finishedCounts map[DeviceID]int) {
+	ctx, cancel := context.WithTimeout(ctx, missedMailTimeout)
+	defer cancel()
+	_ = processConcurrently(ctx, h.scanOwnDevices(), maxConcurrentSyncs, func(ctx context.Context, id DeviceID) error {
+		wasOpen := h.users.IsOnline(id.User) || slices.ContainsFunc(h.listVisits(id), func(current visit) bool {
+			return current.actions[0].at <= h.getElapsed() && current.actions[len(current.actions)-1].index >= finishedCounts[id]
+		})
+		if !wasOpen {
+			return nil
+		}
+		// If a relay is down, the checker reports any update that stays hidden.
+		if err := h.auditMailboxes(ctx, id.User); err != nil {
+			h.logger.Warn("mailboxes were not read after the restart", "user", id.User, "error", err)
+		}
+		return nil
+	})
+}
+
 // runSchedule returns when every action is complete. The online devices run
 // until finishDevices, or until ctx ends.
 func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
@@ -122,7 +146,11 @@ func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
 	if err != nil {
 		return err
 	}
-	group, groupContext := errgroup.WithContext(ctx)
+	if h.isResumed() {
+		h.recordMissedMail(ctx, finishedCounts)
+	}
+	// The failure of one device does not stop the others.
+	var group errgroup.Group
 	briefVisits := semaphore.NewWeighted(maxBriefVisits)
 	for id := range h.scanOwnDevices() {
 		if h.isLost(id) {
@@ -133,7 +161,7 @@ func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
 			visits[index].actions = slices.DeleteFunc(visits[index].actions, func(next action) bool { return next.index < finishedCounts[id] })
 		}
 		if !h.users.IsOnline(id.User) {
-			group.Go(func() error { return describeDeviceError(id, h.runVisits(groupContext, id, visits, briefVisits)) })
+			group.Go(func() error { return describeDeviceError(id, h.runVisits(ctx, id, visits, briefVisits)) })
 			continue
 		}
 		d, err := h.openDevice(id, true)
@@ -142,7 +170,7 @@ func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
 		}
 		d.startRunning(ctx)
 		h.onlineDevices = append(h.onlineDevices, d)
-		group.Go(func() error { return describeDeviceError(id, d.performActions(groupContext, visits[0].actions)) })
+		group.Go(func() error { return describeDeviceError(id, d.performActions(ctx, visits[0].actions)) })
 	}
 	return group.Wait()
 }

@@ -239,7 +239,7 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	}
 	r.progress.enterPhase(PhaseAudit)
 	// The relays run until the other hosts have audited their mailboxes here.
-	return errors.Join(r.audit(ctx), r.waitForPeers(ctx))
+	return errors.Join(r.recordFailure(ctx, "audit", r.audit(ctx)), r.waitForPeers(ctx))
 }
 
 func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
@@ -318,13 +318,22 @@ func (r *runner) stopProcesses() {
 	}
 }
 
-// callProcesses calls all client processes at once.
+// callProcesses calls all client processes at once, and waits for each.
 func (r *runner) callProcesses(ctx context.Context, call func(*host.Process, context.Context) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	for _, process := range r.processes {
 		group.Go(func() error { return call(process, ctx) })
 	}
 	return group.Wait()
+}
+
+// recordFailure makes err fail the report, but lets the run continue: the other
+// hosts need this one's relays. It returns an error only if ctx has ended.
+func (r *runner) recordFailure(ctx context.Context, operation string, err error) error {
+	if err != nil {
+		r.result.Errors = append(r.result.Errors, fmt.Sprintf("%s: %v", operation, err))
+	}
+	return ctx.Err()
 }
 
 func (r *runner) audit(ctx context.Context) error {

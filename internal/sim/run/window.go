@@ -65,8 +65,8 @@ func (r *runner) runWindow(ctx context.Context) error {
 	}
 	finishContext, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
-	if err := r.callProcesses(finishContext, (*host.Process).Finish); err != nil {
-		return fmt.Errorf("finish the online devices: %w", err)
+	if err := r.recordFailure(ctx, "finish the online devices", r.callProcesses(finishContext, (*host.Process).Finish)); err != nil {
+		return err
 	}
 	if isSettled {
 		// The devices' acknowledgements start deletions and compactions.
@@ -93,9 +93,13 @@ func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured 
 		})
 	}
 	group.Go(func() error {
-		return r.callProcesses(ctx, func(process *host.Process, ctx context.Context) error {
+		err := r.callProcesses(ctx, func(process *host.Process, ctx context.Context) error {
 			return process.RunSchedule(ctx, r.start)
 		})
+		if ctx.Err() != nil {
+			return err
+		}
+		return r.recordFailure(ctx, "run the schedule", err)
 	})
 	scheduleStep(settings.Waves[0].Start.Duration, func() (err error) {
 		measured, err = r.openWindow(ctx)
