@@ -41,8 +41,7 @@ func TestHistoryBecomesSeries(t *testing.T) {
 		{Kind: history.ChatStored, User: 1, At: 3 * second, Reference: 2 * second},
 		{Kind: history.ChatStored, User: 2, At: 5 * second, Reference: 2 * second},
 		{Kind: history.ChatStored, User: 0, At: 50 * second, Reference: 2 * second},
-		{Kind: history.FaultStarted, Message: 1, At: second, Text: "relay_kill"},
-		{Kind: history.FaultEnded, Message: 1, At: 4 * second},
+		{Kind: history.FaultFired, Reference: second, At: 4 * second, Text: "relay_kill", Flags: history.Effective},
 	})
 	actual := []any{
 		course.ContactsReached, course.ChatCount, course.ChatTotalMilliseconds, course.ChatMaxMilliseconds,
