@@ -65,6 +65,18 @@ type Envelope struct {
 // IsSliced reports whether each recipient gets Data with their own key packet.
 func (e Envelope) IsSliced() bool { return e.KeyPackets != nil }
 
+// CountBytes returns the size of the data, the recipients and the key packets.
+func (e Envelope) CountBytes() int {
+	byteCount := len(e.Data)
+	for _, recipient := range e.Recipients {
+		byteCount += len(recipient)
+	}
+	for _, keyPacket := range e.KeyPackets {
+		byteCount += len(keyPacket)
+	}
+	return byteCount
+}
+
 // SelectRecipients returns the envelope for the recipients at indexes alone.
 func (e Envelope) SelectRecipients(indexes ...int) Envelope {
 	selected := e

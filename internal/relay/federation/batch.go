@@ -37,7 +37,11 @@ type batch struct {
 }
 
 func (b batch) encode() []byte {
-	fields := store.NewEncoder(batchVersion).PutString(b.domain).PutBool(b.hasBacklog).PutUint(uint64(len(b.messages)))
+	byteCount := 0
+	for _, message := range b.messages {
+		byteCount += message.CountBytes() + len(message.From) + len(message.DeduplicationKey) + 8
+	}
+	fields := store.NewEncoder(batchVersion).Grow(byteCount + address.MaxLength).PutString(b.domain).PutBool(b.hasBacklog).PutUint(uint64(len(b.messages)))
 	for _, message := range b.messages {
 		if fields.PutBool(message.IsSliced()); message.IsSliced() {
 			fields.PutBool(message.IsForwarded).PutBytes(message.DeduplicationKey)
@@ -52,7 +56,7 @@ func (b batch) encode() []byte {
 	return fields.Bytes()
 }
 
-// decodeBatch does not validate addresses: a malformed recipient matches no
+// decodeBatch returns slices of body. It does not validate addresses: a malformed recipient matches no
 // account, and the caller checks From.
 func decodeBatch(body []byte) (batch, error) {
 	fields := store.NewDecoder(body, batchVersion)
@@ -65,9 +69,9 @@ func decodeBatch(body []byte) (batch, error) {
 	for messageIndex := range b.messages {
 		isSliced, message := fields.ReadBool(), &b.messages[messageIndex]
 		if isSliced {
-			message.IsForwarded, message.DeduplicationKey = fields.ReadBool(), fields.ReadBytes()
+			message.IsForwarded, message.DeduplicationKey = fields.ReadBool(), fields.ReadSharedBytes()
 		}
-		message.From, message.Data = address.Address(fields.ReadString()), fields.ReadBytes()
+		message.From, message.Data = address.Address(fields.ReadString()), fields.ReadSharedBytes()
 		recipientCount := fields.ReadCount()
 		if recipientTotal += recipientCount; recipientTotal > queue.MaxBatchRecipients {
 			return batch{}, fmt.Errorf("batch has more than %d recipients", queue.MaxBatchRecipients)
@@ -78,7 +82,7 @@ func decodeBatch(body []byte) (batch, error) {
 		}
 		for index := range recipientCount {
 			if message.Recipients[index] = address.Address(fields.ReadString() + "@" + b.domain); isSliced {
-				message.KeyPackets[index] = fields.ReadBytes()
+				message.KeyPackets[index] = fields.ReadSharedBytes()
 			}
 		}
 	}

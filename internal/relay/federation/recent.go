@@ -42,17 +42,20 @@ type recentMessage struct {
 // packets an attacker does not know.
 func computeFingerprints(messages []envelope.Envelope) []uint64 {
 	fingerprints := make([]uint64, len(messages))
-	var input []byte
+	hash := sha256.New()
+	var buffer []byte
 	for messageIndex, message := range messages {
 		if !message.IsSliced() {
 			continue
 		}
-		input = append(input[:0], message.Data...)
+		hash.Reset()
+		hash.Write(message.Data)
 		for index, recipient := range message.Recipients {
-			input = append(append(input, recipient...), message.KeyPackets[index]...)
+			buffer = append(append(buffer[:0], recipient...), message.KeyPackets[index]...)
+			hash.Write(buffer)
 		}
-		digest := sha256.Sum256(input)
-		fingerprints[messageIndex] = binary.BigEndian.Uint64(digest[:])
+		buffer = hash.Sum(buffer[:0])
+		fingerprints[messageIndex] = binary.BigEndian.Uint64(buffer)
 	}
 	return fingerprints
 }

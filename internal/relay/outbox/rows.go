@@ -115,7 +115,8 @@ func loadContent(reader store.Reader, announcement identifier) (api.Content, err
 }
 
 func encodeChunk(chunk api.Chunk) []byte {
-	encoder := store.NewEncoder(rowVersion).PutUint(uint64(chunk.SEIPDVersion)).PutUint(uint64(len(chunk.Recipients)))
+	const typicalRecipientBytes = 128
+	encoder := store.NewEncoder(rowVersion).Grow(typicalRecipientBytes * len(chunk.Recipients)).PutUint(uint64(chunk.SEIPDVersion)).PutUint(uint64(len(chunk.Recipients)))
 	for _, recipient := range chunk.Recipients {
 		encoder.PutString(recipient.Address.String()).PutBytes(recipient.KeyPacket)
 	}
@@ -131,7 +132,7 @@ func loadChunks(reader store.Reader, announcement identifier, chunkCount int) ([
 		}
 		chunk := api.Chunk{SEIPDVersion: int(decoder.ReadUint()), Recipients: make([]api.Recipient, decoder.ReadCount())}
 		for index := range chunk.Recipients {
-			chunk.Recipients[index] = api.Recipient{Address: address.Address(decoder.ReadString()), KeyPacket: decoder.ReadBytes()}
+			chunk.Recipients[index] = api.Recipient{Address: address.Address(decoder.ReadString()), KeyPacket: decoder.ReadSharedBytes()}
 		}
 		if err := decoder.Finish(); err != nil {
 			return nil, err

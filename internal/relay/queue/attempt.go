@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/crashpoint"
@@ -60,6 +61,9 @@ func (q *Queue) buildMessages(entries []*entry) []Message {
 		messages[index] = Message{
 			Envelope: e.Envelope, CreatedAt: e.createdAt, DataID: e.dataID, Size: e.size,
 			LoadData: func(ctx context.Context) (data []byte, err error) {
+				if e.Data != nil {
+					return e.Data, nil
+				}
 				err = q.options.Store.View(ctx, func(reader store.Reader) error {
 					data, err = reader.GetBlob(e.dataID)
 					return err
@@ -100,6 +104,8 @@ func (q *Queue) recordResults(tx *store.Tx, e entry, results []envelope.Result, 
 	case destinationReplied:
 		tx.Delete(e.key)
 		e.scheduleRetry(q.options.Clock.Now())
+		deferral := results[slices.IndexFunc(results, func(result envelope.Result) bool { return result.Status == envelope.Deferred })]
+		tx.OnCommit(func() { q.setLastDeferral(e.domain, deferral.String()) })
 		err = q.insertEntry(tx, &e)
 	case e.reported != reportedBefore:
 		tx.Set(e.key, e.encode())

@@ -36,7 +36,11 @@ type destination struct {
 
 	hasDispatcher bool
 	cursors       [classCount][cursorCount]store.Key
+	buffers       [classCount][]*entry
+	isScanning    bool
+	maxScannedID  uint64
 	pendingCount  int
+	lastDeferral  string
 	lastError     string
 	failingSince  time.Time
 }
@@ -65,7 +69,7 @@ func (q *Queue) removeIfUnused(d *destination) {
 }
 
 func (d *destination) isIdle() bool {
-	return d.cursors[envelope.Chat][cursorSend] == nil && d.cursors[envelope.Update][cursorSend] == nil
+	return !d.hasUnsent(envelope.Chat) && !d.hasUnsent(envelope.Update)
 }
 
 func (q *Queue) addPending(domain string, recipientCount int) {
@@ -76,12 +80,24 @@ func (q *Queue) addPending(domain string, recipientCount int) {
 	q.removeIfUnused(d)
 }
 
+func (q *Queue) setLastDeferral(domain, reason string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if d := q.destinations[domain]; d != nil {
+		d.lastDeferral = reason
+	}
+}
+
 // markReady tells the dispatcher of e's destination that e is in tableReady.
 func (q *Queue) markReady(e *entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	d := q.getDestination(e.domain)
-	for id := range cursorCount {
+	first := cursorSend
+	if q.tryBuffer(d, e) {
+		first++
+	}
+	for id := first; id < cursorCount; id++ {
 		d.rewindCursor(e.Class, id, e.key)
 	}
 	if d.hasDispatcher {
@@ -103,7 +119,8 @@ type Stats struct {
 type DestinationStats struct {
 	Domain            string `json:"domain"`
 	PendingDeliveries int    `json:"pending_deliveries"`
-	// LastError says why the domain is unreachable, or is empty.
+	// LastError says why the domain is unreachable, or else why it last deferred
+	// a recipient. FailingSince is set only in the first case.
 	LastError    string    `json:"last_error,omitempty"`
 	FailingSince time.Time `json:"failing_since,omitzero"`
 }
@@ -116,7 +133,7 @@ func (q *Queue) Stats() Stats {
 		if d.pendingCount > 0 {
 			stats.PendingDeliveries += d.pendingCount
 			stats.Destinations = append(stats.Destinations, DestinationStats{
-				Domain: d.domain, PendingDeliveries: d.pendingCount, LastError: d.lastError, FailingSince: d.failingSince,
+				Domain: d.domain, PendingDeliveries: d.pendingCount, LastError: cmp.Or(d.lastError, d.lastDeferral), FailingSince: d.failingSince,
 			})
 		}
 	}

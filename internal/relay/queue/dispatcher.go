@@ -115,7 +115,7 @@ func (p *dispatcher) startChatBatches(ctx context.Context) {
 func (p *dispatcher) startUpdateBatch(ctx context.Context) {
 	q := p.queue
 	q.mutex.Lock()
-	hasEntries := p.destination.cursors[envelope.Update][cursorSend] != nil
+	hasEntries := p.destination.hasUnsent(envelope.Update)
 	q.mutex.Unlock()
 	if !hasEntries || p.batchCount[envelope.Update] > 0 {
 		return
@@ -168,13 +168,21 @@ func (p *dispatcher) startBatch(ctx context.Context, class envelope.Class, maxMe
 func (p *dispatcher) readEntries(ctx context.Context, class envelope.Class, id cursorID, admit func(*entry) bool) (entries []*entry, hasMore bool, err error) {
 	q, d := p.queue, p.destination
 	q.mutex.Lock()
+	if id == cursorSend && d.cursors[class][id] == nil {
+		defer q.mutex.Unlock()
+		entries = q.takeBuffered(d, class, admit)
+		return entries, d.hasUnsent(class), nil
+	}
+	q.spillBuffer(d, class)
 	lower := d.cursors[class][id]
+	d.isScanning = lower != nil
 	d.cursors[class][id] = nil // A commit during the scan rewinds it again.
 	q.mutex.Unlock()
 	if lower == nil {
 		return nil, false, nil
 	}
 	var next store.Key
+	var maxID uint64
 	err = q.options.Store.View(ctx, func(reader store.Reader) error {
 		return scanEntries(reader, lower, buildReadyPrefix(d.domain, class).End(), func(e *entry) bool {
 			if p.inFlight[string(e.key)] {
@@ -184,14 +192,17 @@ func (p *dispatcher) readEntries(ctx context.Context, class envelope.Class, id c
 				next = e.key
 				return false
 			}
-			entries = append(entries, e)
+			entries, maxID = append(entries, e), max(maxID, e.id)
 			return true
 		})
 	})
 	if err != nil {
 		entries, next = nil, lower
 	}
-	p.rewindCursor(class, id, next)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	d.rewindCursor(class, id, next)
+	d.isScanning, d.maxScannedID = false, max(d.maxScannedID, maxID)
 	return entries, next != nil, err
 }
 
@@ -214,8 +225,10 @@ func (p *dispatcher) finishBatch(ctx context.Context, b *batch) {
 	if ctx.Err() != nil {
 		return
 	}
-	for id := range cursorCount {
-		p.rewindCursor(b.class, id, b.entries[b.recordedCount].key)
+	for _, e := range b.entries[b.recordedCount:] {
+		for id := range cursorCount {
+			p.rewindCursor(b.class, id, e.key)
+		}
 	}
 	if b.recordedCount > 0 {
 		p.failureCount = 0

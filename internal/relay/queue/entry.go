@@ -2,6 +2,7 @@ package queue
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -26,7 +27,10 @@ const entryVersion = 2
 // holds one reference to the blob dataID.
 type entry struct {
 	key store.Key
-	// Envelope has the pending recipients, and no Data.
+	// id is the last field of key. IDs grow in commit order.
+	id uint64
+	// Envelope has the pending recipients. Its Data, which is not part of the
+	// row, may be nil.
 	envelope.Envelope
 
 	domain    string
@@ -55,15 +59,15 @@ func buildReadyPrefix(domain string, class envelope.Class) store.Key {
 
 func (e *entry) isReady() bool { return e.retryAt.IsZero() }
 
-func (e *entry) buildKey(id uint64) store.Key {
+func (e *entry) buildKey() store.Key {
 	if e.isReady() {
-		return buildReadyPrefix(e.domain, e.Class).AppendTime(e.createdAt).AppendUint64(id)
+		return buildReadyPrefix(e.domain, e.Class).AppendTime(e.createdAt).AppendUint64(e.id)
 	}
-	return store.NewKey(tableRetry).AppendTime(e.retryAt).AppendUint64(id)
+	return store.NewKey(tableRetry).AppendTime(e.retryAt).AppendUint64(e.id)
 }
 
 func (e *entry) encode() []byte {
-	row := store.NewEncoder(entryVersion).
+	row := store.NewEncoder(entryVersion).Grow(e.CountBytes() - len(e.Data) + 2*len(e.Recipients) + 192).
 		PutString(e.domain).PutTime(e.createdAt).PutUint(uint64(e.dataID)).PutUint(uint64(e.size)).
 		PutUint(uint64(e.origin.Kind)).PutBytes(e.origin.Reference).
 		PutTime(e.retryAt).PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).
@@ -101,6 +105,9 @@ func decodeEntry(key, value []byte) (*entry, error) {
 	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("decode queue entry: %w", err)
+	}
+	if len(key) >= 8 {
+		e.id = binary.BigEndian.Uint64(key[len(key)-8:])
 	}
 	if e.Class >= classCount {
 		return nil, fmt.Errorf("queue entry has unknown class %d", e.Class)

@@ -11,6 +11,7 @@
 package queue
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -80,7 +81,7 @@ type ResultHandler func(tx *store.Tx, reference []byte, outcomes []Outcome) erro
 
 // Message is a queued message with its pending recipients in one domain.
 type Message struct {
-	// Envelope has no Data.
+	// The Data of Envelope may be nil; use LoadData.
 	envelope.Envelope
 	CreatedAt time.Time
 	// DataID is equal for all destinations and attempts of one Enqueue call.
@@ -136,8 +137,9 @@ type Queue struct {
 	// The pacers apply to update batches that are not full.
 	sendPacer, recordPacer *clock.Pacer
 
-	mutex        sync.Mutex
-	destinations map[string]*destination
+	mutex         sync.Mutex
+	destinations  map[string]*destination
+	bufferedBytes int
 	// startDispatcher is set while Run is running.
 	startDispatcher func(*destination)
 }
@@ -194,7 +196,7 @@ func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) 
 			}
 			e.scheduleRetry(now)
 		}
-		e.Data, entries = nil, append(entries, e)
+		entries = append(entries, e)
 	}
 	if err := q.insertMessage(tx, message.Data, entries); err != nil {
 		return err
@@ -216,8 +218,17 @@ func (q *Queue) insertMessage(tx *store.Tx, data []byte, entries []*entry) error
 			q.addPending(e.domain, len(e.Recipients))
 		}
 	})
+	// Buffered entries keep copies, since a slice would keep its whole array.
+	var bufferedData []byte
+	if len(data) <= maxBufferedDataBytes {
+		bufferedData = bytes.Clone(data)
+	}
 	for _, e := range entries {
-		e.dataID = dataID
+		e.dataID, e.Data = dataID, bufferedData
+		packets := bytes.Join(e.KeyPackets, nil)
+		for index, keyPacket := range e.KeyPackets {
+			e.KeyPackets[index], packets = packets[:len(keyPacket)], packets[len(keyPacket):]
+		}
 		if err := q.insertEntry(tx, e); err != nil {
 			return err
 		}
@@ -258,7 +269,8 @@ func (q *Queue) insertEntry(tx *store.Tx, e *entry) error {
 	if err != nil {
 		return err
 	}
-	e.key = e.buildKey(id)
+	e.id = id
+	e.key = e.buildKey()
 	tx.Set(e.key, e.encode())
 	if e.isReady() {
 		tx.OnCommit(func() { q.markReady(e) })

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -16,6 +17,12 @@ type Encoder struct{ buffer []byte }
 // NewEncoder starts a row of the given version.
 func NewEncoder(version byte) *Encoder {
 	return &Encoder{append(make([]byte, 0, 64), version)}
+}
+
+// Grow makes room for about byteCount more bytes, which spares reallocations.
+func (e *Encoder) Grow(byteCount int) *Encoder {
+	e.buffer = slices.Grow(e.buffer, byteCount)
+	return e
 }
 
 // PutUint appends an unsigned number, or the element count of a list.
@@ -119,6 +126,9 @@ func (d *Decoder) ReadInt() int64 {
 	zigzag := d.ReadUint()
 	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
+
+// ReadSharedBytes is ReadBytes without the copy: the result is part of the row.
+func (d *Decoder) ReadSharedBytes() []byte { return slices.Clip(d.consumeBytes(d.ReadUint())) }
 
 // ReadBool reads a field written by PutBool.
 func (d *Decoder) ReadBool() bool { return d.ReadUint() != 0 }
