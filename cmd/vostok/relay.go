@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/machine"
 	"example.org/vostok/relay"
@@ -69,6 +70,7 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			} else if simulated != nil {
 				options.FS = simulated.NewFS()
 			}
+			go governor.Run(command.Context())
 			server, err := relay.Start(command.Context(), config, options)
 			if err != nil {
 				return err

@@ -1,0 +1,76 @@
+// Package governor fits the Go runtime of a server process to its load.
+//
+// A relay is idle or lightly loaded most of the time. With a scheduler thread for
+// every core and a heap of a few megabytes, it then spends more on waking threads
+// and collecting garbage than on mail; see journal/flood.md.
+package governor
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"time"
+)
+
+const (
+	ballastBytes   = 8 << 20
+	sampleInterval = time.Second
+	// Above growthUtilization the processor count is quadrupled, so a burst has
+	// 16 processors after two samples. It is halved after shrinkSamples samples
+	// below shrinkUtilization.
+	growthUtilization = 0.3
+	shrinkUtilization = 0.1
+	shrinkSamples     = 10
+)
+
+// Run adjusts process-wide settings until ctx ends, so only a main package may
+// call it. The environment variables GOMAXPROCS and GOGC each turn one off.
+func Run(ctx context.Context) {
+	if os.Getenv("GOGC") == "" {
+		// The collector counts the ballast as live, and so lets that much more
+		// garbage accumulate. Its pages are never touched and take no memory.
+		ballast := make([]byte, ballastBytes)
+		defer runtime.KeepAlive(ballast)
+	}
+	previousCPUTime, isSupported := readCPUTime()
+	if os.Getenv("GOMAXPROCS") != "" || !isSupported {
+		<-ctx.Done()
+		return
+	}
+	state := policy{processorCount: 1, maxProcessors: runtime.GOMAXPROCS(0)}
+	defer runtime.SetDefaultGOMAXPROCS()
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for previousTime, usedCores := time.Now(), 0.0; ; {
+		runtime.GOMAXPROCS(state.chooseProcessorCount(usedCores))
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		cpuTime, _ := readCPUTime()
+		now := time.Now()
+		usedCores = float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))
+		previousTime, previousCPUTime = now, cpuTime
+	}
+}
+
+// policy decides the processor count from one sample after another.
+type policy struct {
+	maxProcessors  int
+	processorCount int
+	lowSampleCount int
+}
+
+func (p *policy) chooseProcessorCount(usedCores float64) int {
+	utilization := usedCores / float64(p.processorCount)
+	if p.lowSampleCount++; utilization >= shrinkUtilization {
+		p.lowSampleCount = 0
+	}
+	if utilization > growthUtilization {
+		p.processorCount = min(4*p.processorCount, p.maxProcessors)
+	} else if p.lowSampleCount >= shrinkSamples {
+		p.processorCount, p.lowSampleCount = max(p.processorCount/2, 1), 0
+	}
+	return p.processorCount
+}
