@@ -1,0 +1,101 @@
+# The announcement loop
+
+## Problem
+
+One burst of changes, on up to four devices that crash and lose replies, must cause exactly
+one set of updates. Delta Chat keeps a "sent" flag per device, and sends nothing when two
+devices change at once. Here each device compares the merged state with what the relays
+report and takes one idempotent step. The question was which steps, in which order.
+
+The decisions have no I/O, so a discrete-event model (`internal/client/announce/model_*`)
+runs them against the real outbox state machine. One interleaving takes 2 to 3 ms of CPU.
+All counts below are from that model, with fault rates chosen to find bugs.
+
+## What each rule gains
+
+Each row removes one rule and repeats the same 20,000 seeds.
+
+| Rule | Faults | With it | Without it |
+|---|---|---|---|
+| A relay is unreachable only after two failures | 10% of requests lost | 38 second sets | 363, and 5 more without a permitted cause |
+| A running device leaves the work to a sibling for 30 s | Short crashes | 21,025 uploads | 25,366 |
+| Rivals get their tombstones before the winner is uploaded | Long crashes | 24,224 uploads, 3,424 late changes | 24,252 and 3,429 |
+
+The third rule was expected to matter most, and these seeds do not show a gain. The plan was
+to upload the winner first and to cancel the others afterwards. A crash between the two
+leaves two held announcements, which is none of the cases that the budget excuses. But it
+needs two openings within one record round, the later one with the earlier timestamp, and a
+crash in one particular step. The rule stays, because it removes that window for two more
+requests in a rare case: a cancellation with `max_version=0` hits only what was never
+uploaded, so it cannot lose an update.
+
+## What the model found
+
+20,000 seeds per class passed. At 250,000, the class with all faults had 6 failures:
+
+| Finding | Fix |
+|---|---|
+| An unreachable winner outranked a held rival. Each failover opened a new announcement, which yielded to the rival, and nothing amended the rival. | The winner is the highest-ranked announcement whose relay is reachable |
+| A device lost its connection for two seconds, which failed its record writes but not the amendment after them. It went offline. Its siblings saw a version that they could not explain, and failed over with the older list. | When a relay answers whose copy has just failed, all copies get another attempt. Second sets for lack of a shared relay fell from 65 in 250,000 runs to 4 in 500,000. |
+| The checker blamed a device for not amending an announcement that it could not find, or that did not exist yet | The checker now requires access to the account record, and counts from the upload |
+
+An earlier run found that a device whose only address is on a dead relay never gets a
+receipt, and polled for ever. The status now has `served`, which says the same as the receipt.
+
+## What the model missed
+
+Its clocks were at most 30 s wrong. The simulator's clock faults found three bugs:
+
+- A relay whose clock was set back 50 hours after its start applied the restart grace to every
+  announcement, for 50 hours.
+- A device whose clock was a year ahead for ten minutes recorded its check for undelivered
+  updates at that time, and never checked again.
+- The same device would have given up a drain after one failed request. Time without an answer
+  is now summed in steps of at most 8 days, and another relay has to answer at the end.
+
+The kill tests found that failing over at once is too eager. A relay that restarted within
+0.1 s made a one-shot `move` upload elsewhere and exit before it could cancel. The second
+attempt now waits 2 s.
+
+## Failover at once, or after 24 minutes
+
+Waiting can save a set only if the unreachable relay may have the newest list. So the state
+records `offered_version` before each request. If the relay cannot have the newest list, it
+will release an outdated one or nothing, and the device fails over at once. Otherwise it waits
+until 4 minutes after the release deadline.
+
+## The standby copy
+
+If the outbox relay dies while all devices are offline, reach waits for a device. A copy on a
+second relay of the user, released at 24 minutes unless the first relay cancels it, closes that
+gap. The model has both designs (`model_standby_test.go`). 20,000 seeds, up to four of seven
+relays failing, and every device offline for an hour as soon as its change is queued:
+
+| | Devices fail over (chosen) | With a standby copy |
+|---|---|---|
+| Reach later than 30 minutes after the save | 681 | 75 |
+| Of these, the outbox relay is gone for good | 258 | 16 |
+| Of these, the list still has a live address | 158 | 12 |
+| Second sets | 437 | 1,465 |
+| Uploads | 22,961 | 42,743 |
+
+The standby works. It was not chosen because of what it costs in the main job:
+
+- It nearly doubles the uploads, and with them the bytes that a move stores before its release.
+- It more than triples the second sets. A standby cannot tell a dead relay from a slow one, so
+  any outage of the first relay over the deadline makes both release, and a flood is when relays
+  are slow.
+- After a plain move, the user's only other relay is the one that is shutting down. It would get
+  the address book, and it is the relay most likely to be gone.
+- After a plain move, the list names only the dead relay, so the rescued update is of no use. The
+  158 useful cases come from bursts that leave several addresses, which the model draws far more
+  often than users make them.
+
+An operator closes the same gap for all users by running three nodes.
+
+## Requests per move
+
+A move on one device makes four requests on two connections: sign-up, upload and locator on the
+new relay, and the drain on the old one. A running device makes no further one if the receipt
+says that every address is delivered. Before that flag, it asked once more, five minutes later
+and on a new connection.
