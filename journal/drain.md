@@ -35,9 +35,15 @@ Deduplication also merges the two paths of A to B to C after A is pointed at C.
 
 ## The relay's own copy
 
-The drain links a device that never acknowledges. The mailbox's one retention
-rule, that nothing is deleted while a linked device lacks it, then covers
-acknowledgements, IMAP expunges and expiry without a second mechanism.
+The first version linked a device that never acknowledges, so that the mailbox's
+one retention rule covered acknowledgements, IMAP expunges and expiry. It is now
+a flag in the mailbox's row, which also spares all other mailboxes the lookup of
+a drain.
+
+Keeping every copy had a flaw: mail that all devices had already fetched could
+fill the quota. The old relay then deferred new mail until the address retired,
+although the new mailbox had room, and nothing that the user did freed any. A
+full draining mailbox now deletes what every linked device has.
 
 The address is retired only after its backlog is in the queue. Otherwise a relay
 that was down for the whole 30 days could retire first and forward nothing.
