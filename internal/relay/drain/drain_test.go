@@ -9,6 +9,8 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -252,4 +254,20 @@ func TestFullMailboxesDelayMailAndLoseNone(t *testing.T) {
 			t.Errorf("%s has received %d messages, expected %d", mailbox.Address, lastUID, messageCount)
 		}
 	}
+}
+
+func TestChatIsForwardedToARelayThatNeedsDKIM(t *testing.T) {
+	t.Parallel()
+	// Without its HTTPS port, relay3.test takes mail as a stock relay does.
+	relays := relaytest.Start(t, 3, relaytest.Options{
+		EditNetworkFile: func(file *network.File, _ *testnet.Authority) { file.Relays[2].HTTPSPort = 0 },
+	})
+	f := &fixture{Network: relays, t: t, first: relays.CreateAccount(0), sender: relays.CreateAccount(1)}
+	f.third = api.Credentials{Address: "user@relay3.test", Password: f.first.Password}
+	f.FetchMail(f.third) // The first login creates the account.
+	messages := f.sendMail(f.first, 1)
+	f.startDrain(f.first, 1, f.third.Address)
+	messages = append(messages, f.sendMail(f.first, 1)...)
+	f.sender = relays.CreateAccount(0)
+	f.requireMail(append(messages, f.sendMail(f.first, 1)...), f.third)
 }
