@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/emersion/go-smtp"
 
@@ -41,7 +42,9 @@ func startMixedNetwork(t *testing.T) mixedNetwork {
 	n := mixedNetwork{t: t}
 	n.Network = relaytest.Start(t, 2, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
 		var err error
-		n.stock, err = stock.Start(t.Context(), stock.Options{Domain: stockDomain, Authority: authority, Peers: file.Relays, TXTRecords: file.TXTRecords})
+		n.stock, err = stock.Start(t.Context(), stock.Options{
+			Domain: stockDomain, Authority: authority, Peers: file.Relays, TXTRecords: file.TXTRecords, MaxLifetime: 10 * time.Minute,
+		})
 		requireNoError(t, err)
 		t.Cleanup(func() {
 			if t.Failed() {

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"text/template"
 	"time"
 
@@ -58,6 +59,10 @@ type Options struct {
 	ExtraDomains []string
 	// IsReceiverOnly makes it accept mail without TLS and DKIM.
 	IsReceiverOnly bool
+	// MaxLifetime, unless 0, ends Postfix even if Close is never called. The other
+	// servers end with this process; Postfix loses that setting when it changes
+	// its user ID.
+	MaxLifetime time.Duration
 }
 
 // Relay is a running set of servers.
@@ -119,13 +124,17 @@ func (r *Relay) startServers(ctx context.Context, options Options) (err error) {
 	if output, err := exec.CommandContext(ctx, postfixProgram, "-c", configDirectory, "check").CombinedOutput(); err != nil {
 		return fmt.Errorf("postfix check: %w: %s", err, output)
 	}
+	master := []string{masterProgram, "-c", configDirectory}
+	if options.MaxLifetime > 0 {
+		master = append(master, "-e", strconv.Itoa(int(options.MaxLifetime.Seconds())))
+	}
 	for _, server := range []struct {
 		port    int
 		command []string
 	}{
 		{data.MilterPort, []string{opendkimProgram, "-f", "-x", r.resolvePath("config/opendkim.conf")}},
 		{r.Node.IMAPPort, []string{dovecotProgram, "-F", "-c", r.resolvePath("config/dovecot.conf")}},
-		{r.Node.SMTPPort, []string{masterProgram, "-c", configDirectory}},
+		{r.Node.SMTPPort, master},
 	} {
 		started, err := startProcess(server.command, r.resolvePath("output.log"))
 		if err != nil {
