@@ -113,6 +113,8 @@ func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured 
 			})
 		}
 	}
+	// The devices stay online to the end of the chat, even if none has a message left.
+	scheduleStep(settings.Chat.Start.Duration+settings.Chat.Duration.Duration, func() error { return nil })
 	group.Go(func() error { return r.runFaults(ctx) })
 	err = group.Wait()
 	return measured, err
