@@ -87,7 +87,7 @@ func (s *Service) loadRecipient(tx *store.Tx, recipient address.Address) (*state
 	if cached, found := s.states.Get(tx, recipient.Local()); found && cached.isKnownActive && cached.owner == recipient {
 		return cached, envelope.Result{}, nil
 	}
-	if result, err := s.CheckRecipient(tx, recipient); err != nil || result.Status != envelope.Delivered {
+	if result, err := s.CheckRecipient(tx.BypassCache(), recipient); err != nil || result.Status != envelope.Delivered {
 		return nil, result, err
 	}
 	current, err := s.loadState(tx, recipient)

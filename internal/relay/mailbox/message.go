@@ -55,7 +55,7 @@ func buildMessageKey(owner address.Address, uid uint32) store.Key {
 }
 
 func putMessage(tx *store.Tx, owner address.Address, message Message) {
-	tx.Set(buildMessageKey(owner, message.UID), store.NewEncoder(1).
+	tx.Set(buildMessageKey(owner, message.UID), store.NewEncoder(1).Grow(len(message.From)+len(message.keyPacket)+32).
 		PutString(string(message.From)).PutUint(uint64(message.Class)).PutInt(message.Size).PutTime(message.Received).
 		PutUint(uint64(message.Flags)).PutUint(uint64(message.blob)).PutString(message.chargedSource).PutBytes(message.keyPacket).
 		PutBool(message.IsForwarded).Bytes())

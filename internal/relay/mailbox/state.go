@@ -63,7 +63,7 @@ func (s *Service) loadState(reader store.Reader, owner address.Address) (*state,
 		return cached, nil
 	}
 	// The clone keeps the cache from retaining a buffer that owner is part of.
-	current, err := rebuildState(tx, address.Address(strings.Clone(string(owner))))
+	current, err := rebuildState(tx.BypassCache(), address.Address(strings.Clone(string(owner))))
 	if err == nil {
 		s.states.Put(tx, owner.Local(), current)
 	}

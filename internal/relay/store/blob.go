@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 )
 
@@ -42,11 +41,10 @@ func (tx *Tx) addBlobReferences(id BlobID, delta int64) error {
 		return nil
 	}
 	key := NewKey(tableBlobReferences).AppendUint64(uint64(id))
-	current, err := GetUint(tx, key)
+	current, err := GetUint(tx.BypassCache(), key)
 	if err != nil {
 		return err
 	}
-	tx.overlay.cache.remove(string(key)) // Most counts are not read again for a long time.
 	next := int64(current) + delta
 	if current == 0 || next < 0 {
 		return fmt.Errorf("blob %d has %d references, cannot add %d", id, current, delta)
@@ -58,24 +56,17 @@ func (tx *Tx) addBlobReferences(id BlobID, delta int64) error {
 	return nil
 }
 
-// GetBlob implements Reader. It bypasses the cache.
-func (tx *Tx) GetBlob(id BlobID) ([]byte, error) {
-	if _, written, found := tx.overlay.rows.Get(string(buildBlobKey(id))); found {
-		return written.value, checkBlobExists(id, written.exists)
-	}
-	return pebbleReader{tx.overlay.db}.GetBlob(id)
-}
+// GetBlob implements Reader.
+func (tx *Tx) GetBlob(id BlobID) ([]byte, error) { return getBlob(tx.BypassCache(), id) }
 
-func (r pebbleReader) GetBlob(id BlobID) ([]byte, error) {
-	data, found, err := r.Get(buildBlobKey(id))
-	return data, cmp.Or(err, checkBlobExists(id, found))
-}
+func (r pebbleReader) GetBlob(id BlobID) ([]byte, error) { return getBlob(r, id) }
 
-func checkBlobExists(id BlobID, exists bool) error {
-	if !exists {
-		return fmt.Errorf("blob %d does not exist", id)
+func getBlob(reader Reader, id BlobID) ([]byte, error) {
+	data, found, err := reader.Get(buildBlobKey(id))
+	if err == nil && !found {
+		err = fmt.Errorf("blob %d does not exist", id)
 	}
-	return nil
+	return data, err
 }
 
 func buildBlobKey(id BlobID) Key { return NewKey(tableBlobs).AppendUint64(uint64(id)) }

@@ -10,8 +10,8 @@ const cacheEntryOverhead = 80
 // the young one.
 type boundedMap[V any] struct {
 	maxBytes int
-	// measure returns the bytes of an entry beyond cacheEntryOverhead.
-	measure    func(key string, value V) int
+	// measure returns the bytes of a value.
+	measure    func(value V) int
 	young, old map[string]V
 	youngBytes int
 }
@@ -32,22 +32,20 @@ func (m *boundedMap[V]) put(key string, value V) {
 	}
 	m.remove(key)
 	m.young[strings.Clone(key)] = value
-	m.youngBytes += cacheEntryOverhead + m.measure(key, value)
+	m.youngBytes += cacheEntryOverhead + len(key) + m.measure(value)
 }
 
-// replace updates key only if it is present.
-func (m *boundedMap[V]) replace(key string, value V) {
-	if previous, found := m.young[key]; found {
-		m.young[key] = value
-		m.youngBytes += m.measure(key, value) - m.measure(key, previous)
-	} else {
-		delete(m.old, key)
+func (m *boundedMap[V]) contains(key string) bool {
+	_, found := m.young[key]
+	if !found {
+		_, found = m.old[key]
 	}
+	return found
 }
 
 func (m *boundedMap[V]) remove(key string) {
 	if previous, found := m.young[key]; found {
-		m.youngBytes -= cacheEntryOverhead + m.measure(key, previous)
+		m.youngBytes -= cacheEntryOverhead + len(key) + m.measure(previous)
 		delete(m.young, key)
 	}
 	delete(m.old, key)
@@ -72,7 +70,7 @@ type Cache[V any] struct {
 
 // NewCache returns a Cache of about maxBytes, whose values take valueBytes each.
 func NewCache[V any](maxBytes, valueBytes int) *Cache[V] {
-	return &Cache[V]{entries: boundedMap[V]{maxBytes: maxBytes, measure: func(key string, _ V) int { return len(key) + valueBytes }}}
+	return &Cache[V]{entries: boundedMap[V]{maxBytes: maxBytes, measure: func(V) int { return valueBytes }}}
 }
 
 // Get returns the value of key, if it is cached.

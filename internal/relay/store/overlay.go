@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2"
@@ -15,14 +14,14 @@ const (
 	maxCachedValueBytes = 4 << 10
 )
 
-// row is the state of one key. Its value is immutable.
+// row is the state of one key.
 type row struct {
 	value  []byte
 	exists bool
 }
 
 type keyedRow struct {
-	key string
+	key []byte
 	row
 }
 
@@ -30,8 +29,10 @@ type keyedRow struct {
 // Repeated writes of a key become one, and Pebble receives them sorted, which
 // is the order in which its memtable inserts fastest.
 type overlay struct {
-	db        *pebble.DB
-	rows      *btreemap.BTreeMap[string, row]
+	db   *pebble.DB
+	rows *btreemap.BTreeMap[[]byte, row]
+	// arena holds the keys and values of rows. Each group reuses it.
+	arena     []byte
 	byteCount int // of all writes, also replaced ones
 
 	// cache holds the rows that transactions have read, and the absence of rows.
@@ -52,8 +53,8 @@ type undoRecord struct {
 
 func newOverlay(db *pebble.DB) *overlay {
 	return &overlay{
-		db: db, rows: btreemap.New[string, row](overlayDegree, strings.Compare),
-		cache: boundedMap[row]{maxBytes: rowCacheBytes, measure: func(key string, cached row) int { return len(key) + cap(cached.value) }},
+		db: db, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare),
+		cache: boundedMap[row]{maxBytes: rowCacheBytes, measure: func(cached row) int { return cap(cached.value) }},
 	}
 }
 
@@ -62,28 +63,52 @@ func (o *overlay) invalidateCaches() {
 	o.cacheEpoch++
 }
 
+// getRow returns a row whose value the caller owns.
 func (o *overlay) getRow(key []byte) (row, error) {
 	if cached, found := o.cache.get(string(key)); found {
-		return cached, nil
+		return cached.clone(), nil
 	}
-	_, result, found := o.rows.Get(string(key))
-	if !found {
-		var err error
-		if result.value, result.exists, err = (pebbleReader{o.db}).Get(key); err != nil {
-			return row{}, err
-		}
+	result, err := o.readRow(key)
+	if err == nil && len(result.value) <= maxCachedValueBytes {
+		o.cache.put(string(key), result.clone())
 	}
-	if len(result.value) <= maxCachedValueBytes {
-		o.cache.put(string(key), result)
-	}
-	return result, nil
+	return result, err
 }
 
-func (o *overlay) putRow(key string, next row) {
-	_, previous, wasWritten := o.rows.ReplaceOrInsert(key, next)
-	o.undoLog = append(o.undoLog, undoRecord{keyedRow{key, previous}, wasWritten})
+// readRow is like getRow, but bypasses the cache.
+func (o *overlay) readRow(key []byte) (result row, err error) {
+	if _, written, found := o.rows.Get(key); found {
+		return written.clone(), nil
+	}
+	result.value, result.exists, err = pebbleReader{o.db}.Get(key)
+	return result, err
+}
+
+func (r row) clone() row { return row{bytes.Clone(r.value), r.exists} }
+
+func (o *overlay) copyToArena(data []byte) []byte {
+	if len(data) > cap(o.arena)-len(o.arena) {
+		if len(data) > maxGroupBytes {
+			return bytes.Clone(data)
+		}
+		// Earlier rows keep the previous arena alive until the group ends.
+		o.arena = make([]byte, 0, max(len(data), min(2*cap(o.arena), 2*maxGroupBytes)))
+	}
+	start := len(o.arena)
+	o.arena = append(o.arena, data...)
+	return slices.Clip(o.arena[start:])
+}
+
+// putRow copies its arguments.
+func (o *overlay) putRow(key []byte, next row) {
+	storedKey, stored := o.copyToArena(key), row{o.copyToArena(next.value), next.exists}
+	_, previous, wasWritten := o.rows.ReplaceOrInsert(storedKey, stored)
+	o.undoLog = append(o.undoLog, undoRecord{keyedRow{storedKey, previous}, wasWritten})
 	o.byteCount += len(key) + len(next.value)
-	o.cache.replace(key, next)
+	// Rows that are written and never read take no room in the cache.
+	if o.cache.contains(string(storedKey)) {
+		o.cache.put(string(storedKey), stored.clone())
+	}
 }
 
 // endTransaction keeps or undoes the writes since its last call.
@@ -97,7 +122,7 @@ func (o *overlay) endTransaction(succeeded bool) {
 
 func (o *overlay) rollBack() {
 	for _, record := range slices.Backward(o.undoLog) {
-		if o.cache.remove(record.key); record.wasWritten {
+		if o.cache.remove(string(record.key)); record.wasWritten {
 			o.rows.ReplaceOrInsert(record.key, record.row)
 		} else {
 			o.rows.Delete(record.key)
@@ -110,28 +135,28 @@ func (o *overlay) rollBack() {
 
 // scanRows merges the overlay, as it is now, into a scan of the database.
 func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	stop := btreemap.Max[string]()
+	stop := btreemap.Max[[]byte]()
 	if upper != nil {
 		if bytes.Compare(lower, upper) >= 0 {
 			return nil
 		}
-		stop = btreemap.LT(string(upper))
+		stop = btreemap.LT(upper)
 	}
 	var written []keyedRow
-	for key, value := range o.rows.Ascend(btreemap.GE(string(lower)), stop) {
+	for key, value := range o.rows.Ascend(btreemap.GE(lower), stop) {
 		written = append(written, keyedRow{key, value})
 	}
 	more := true
 	visitFirstWritten := func() (err error) {
 		first := written[0]
 		if written = written[1:]; first.exists {
-			more, err = visit([]byte(first.key), first.value)
+			more, err = visit(first.key, first.value)
 		}
 		return err
 	}
 	err := pebbleReader{o.db}.Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
-		for len(written) > 0 && written[0].key <= string(key) {
-			replacesKey := written[0].key == string(key)
+		for len(written) > 0 && bytes.Compare(written[0].key, key) <= 0 {
+			replacesKey := bytes.Equal(written[0].key, key)
 			if err := visitFirstWritten(); err != nil || !more || replacesKey {
 				return more, err
 			}
@@ -149,20 +174,17 @@ func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (b
 func (o *overlay) extractBatch() (batch *pebble.Batch, err error) {
 	const recordOverhead = 8
 	batch = o.db.NewBatchWithSize(o.byteCount + (o.rows.Len()+2)*recordOverhead)
-	for key, written := range o.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
-		var operation *pebble.DeferredBatchOp
+	for key, written := range o.rows.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
 		if written.exists {
-			operation = batch.SetDeferred(len(key), len(written.value))
-			copy(operation.Value, written.value)
+			err = batch.Set(key, written.value, nil)
 		} else {
-			operation = batch.DeleteDeferred(len(key))
+			err = batch.Delete(key, nil)
 		}
-		copy(operation.Key, key)
-		if err = operation.Finish(); err != nil {
+		if err != nil {
 			break
 		}
 	}
 	o.rows.Clear(true)
-	o.byteCount = 0
+	o.arena, o.byteCount = o.arena[:0], 0
 	return batch, err
 }

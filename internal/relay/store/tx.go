@@ -1,7 +1,5 @@
 package store
 
-import "bytes"
-
 // Tx is a transaction: a [Reader] that sees its own writes. It is valid only
 // inside the function passed to Update. The write methods copy their arguments.
 //
@@ -16,7 +14,18 @@ type Tx struct {
 // Get implements Reader.
 func (tx *Tx) Get(key []byte) (value []byte, found bool, err error) {
 	result, err := tx.overlay.getRow(key)
-	return bytes.Clone(result.value), result.exists, err
+	return result.value, result.exists, err
+}
+
+// BypassCache returns a Reader of the transaction's state for rows that will not
+// be read again soon.
+func (tx *Tx) BypassCache() Reader { return uncachedReader{tx} }
+
+type uncachedReader struct{ *Tx }
+
+func (r uncachedReader) Get(key []byte) (value []byte, found bool, err error) {
+	result, err := r.overlay.readRow(key)
+	return result.value, result.exists, err
 }
 
 // Scan implements Reader.
@@ -26,11 +35,11 @@ func (tx *Tx) Scan(lower, upper []byte, visit func(key, value []byte) (more bool
 
 // Set stores value under key.
 func (tx *Tx) Set(key, value []byte) {
-	tx.overlay.putRow(string(key), row{value: bytes.Clone(value), exists: true})
+	tx.overlay.putRow(key, row{value: value, exists: true})
 }
 
 // Delete removes key if it exists.
-func (tx *Tx) Delete(key []byte) { tx.overlay.putRow(string(key), row{}) }
+func (tx *Tx) Delete(key []byte) { tx.overlay.putRow(key, row{}) }
 
 // OnCommit registers callback to run once the transaction is durable, before
 // Update returns. Callbacks run in commit order on the store's goroutine, so
