@@ -29,8 +29,9 @@ type keyedRow struct {
 // Repeated writes of a key become one, and Pebble receives them sorted, which
 // is the order in which its memtable inserts fastest.
 type overlay struct {
-	db   *pebble.DB
-	rows *btreemap.BTreeMap[[]byte, row]
+	db    *pebble.DB
+	rows  *btreemap.BTreeMap[[]byte, row]
+	blobs *blobFile // nil unless Options.UseBlobFile is set
 	// arena holds the keys and values of rows. Each group reuses it.
 	arena     []byte
 	byteCount int // of all writes, also replaced ones
