@@ -21,9 +21,6 @@ func (tx *Tx) PutBlob(data []byte, referenceCount int) (BlobID, error) {
 	if err != nil {
 		return 0, err
 	}
-	if tx.overlay.blobs != nil {
-		data = tx.overlay.blobs.appendContents(data)
-	}
 	tx.Set(buildBlobKey(BlobID(id)), data)
 	tx.SetUint(NewKey(tableBlobReferences).AppendUint64(id), uint64(referenceCount))
 	return BlobID(id), nil
@@ -60,9 +57,7 @@ func (tx *Tx) addBlobReferences(id BlobID, delta int64) error {
 }
 
 // GetBlob implements Reader.
-func (tx *Tx) GetBlob(id BlobID) ([]byte, error) {
-	return blobFileReader{tx.BypassCache(), tx.overlay.blobs, true}.GetBlob(id)
-}
+func (tx *Tx) GetBlob(id BlobID) ([]byte, error) { return getBlob(tx.BypassCache(), id) }
 
 func (r pebbleReader) GetBlob(id BlobID) ([]byte, error) { return getBlob(r, id) }
 

@@ -164,11 +164,6 @@ func (s *Store) commitOverlay() error {
 
 // commitLocally makes batch durable and only then visible to View.
 func (s *Store) commitLocally(batch *pebble.Batch) error {
-	if blobs := s.overlay.blobs; blobs != nil {
-		if err := blobs.syncContents(); err != nil {
-			return fmt.Errorf("commit: %w", err)
-		}
-	}
 	if err := s.writeDurably(batch); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}

@@ -29,9 +29,8 @@ type keyedRow struct {
 // Repeated writes of a key become one, and Pebble receives them sorted, which
 // is the order in which its memtable inserts fastest.
 type overlay struct {
-	db    *pebble.DB
-	rows  *btreemap.BTreeMap[[]byte, row]
-	blobs *blobFile // nil unless Options.UseBlobFile is set
+	db   *pebble.DB
+	rows *btreemap.BTreeMap[[]byte, row]
 	// arena holds the keys and values of rows. Each group reuses it.
 	arena     []byte
 	byteCount int // of all writes, also replaced ones

@@ -44,11 +44,6 @@ type Options struct {
 	CacheBytes int64
 	// MemTableBytes bounds one memtable. Zero means 32 MiB.
 	MemTableBytes uint64
-	// UseBlobFile keeps blobs in an append-only file outside Pebble. That writes
-	// them once instead of twice, but costs a second fsync per commit and breaks
-	// checkpoints and replication. Set it only to repeat the measurement in
-	// journal/payload-storage.md.
-	UseBlobFile bool
 }
 
 // Store is an open database. Its methods are safe for concurrent use.
@@ -94,11 +89,6 @@ func Open(directory string, options Options) (*Store, error) {
 		stopped:  make(chan struct{}),
 		durable:  newSnapshot(db),
 		overlay:  newOverlay(db),
-	}
-	if options.UseBlobFile {
-		if s.overlay.blobs, err = openBlobFile(fileSystem, directory); err != nil {
-			return nil, errors.Join(err, s.durable.release(), db.Close())
-		}
 	}
 	go s.runCommitLoop()
 	return s, nil
@@ -171,9 +161,6 @@ func (s *Store) Close() error {
 	s.operations.Wait()
 	close(s.requests)
 	<-s.stopped
-	if s.overlay.blobs != nil {
-		s.failure = errors.Join(s.failure, s.overlay.blobs.file.Close())
-	}
 	return errors.Join(s.failure, s.durable.release(), s.db.Close())
 }
 

@@ -52,7 +52,7 @@ func (s *Store) View(ctx context.Context, function func(Reader) error) error {
 			s.logger.Error("cannot close snapshot", "error", err)
 		}
 	}()
-	return function(blobFileReader{pebbleReader{current.state}, s.overlay.blobs, false})
+	return function(pebbleReader{current.state})
 }
 
 // snapshot is a reference-counted Pebble snapshot. Readers need one because
