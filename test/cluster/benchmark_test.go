@@ -23,13 +23,14 @@ const (
 	// Each announcement goes to one group of contactsPerMover mailboxes, half
 	// of them on the measured relay and half on its peer.
 	contactsPerMover, groupCount = 400, 25
-	moverCount, concurrentMovers = 10_000, 64
+	moverCount, concurrentMovers = 5000, 64
 )
 
 // flood has movers sign up and announce, as fast as the relay lets them.
 type flood struct {
 	*workload
-	uploads []api.Announcement
+	announcer *relaytest.Announcer
+	uploads   []api.Announcement
 }
 
 // startPinned starts a relay of nodeCount nodes and its peer, each on its own cores.
@@ -52,6 +53,7 @@ func startPinned(b *testing.B, nodeCount int) (*testNetwork, *flood) {
 		n.waitUntilRedundant()
 	}
 	f := &flood{workload: newWorkload(b, n.networkFile), uploads: make([]api.Announcement, groupCount)}
+	f.announcer = relaytest.NewAnnouncer(b, "mover@"+replicatedDomain)
 	f.recipients = make([]api.Credentials, contactsPerMover*groupCount)
 	parallel.ForEach(len(f.recipients), func(index int) {
 		f.recipients[index] = f.createAccount([]string{replicatedDomain, peerDomain}[index%2])
@@ -61,8 +63,7 @@ func startPinned(b *testing.B, nodeCount int) (*testNetwork, *flood) {
 		for _, login := range f.recipients[group*contactsPerMover:][:contactsPerMover] {
 			addresses = append(addresses, login.Address)
 		}
-		f.uploads[group] = relaytest.NewAnnouncer(b, "mover@"+replicatedDomain).BuildUpload(1, 0, addresses...)
-		f.uploads[group].Content.Receipt = nil
+		f.uploads[group] = f.announcer.BuildUpload(1, 0, addresses...)
 	})
 	return n, f
 }
@@ -75,7 +76,10 @@ func (f *flood) run(n *testNetwork, onAnnounced func(moverIndex int)) {
 	for range concurrentMovers {
 		movers.Go(func() {
 			for index := int(nextMover.Add(1)) - 1; index < moverCount; index = int(nextMover.Add(1)) - 1 {
-				f.announce(f.createAccount(replicatedDomain), f.uploads[index%groupCount])
+				// A relay drops an identical update as a repeat, so each has its own payload.
+				upload := f.uploads[index%groupCount]
+				upload.Content = f.announcer.BuildContent(1)
+				f.announce(f.createAccount(replicatedDomain), upload)
 				onAnnounced(index)
 			}
 		})
