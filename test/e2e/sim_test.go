@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,6 +72,7 @@ func TestSimCommandsNameTheCauseOfAnError(t *testing.T) {
 		"missing flag --dir":       {"up"},
 		"--relays is 0":            {"up", "--dir", empty, "--relays", "0"},
 		"--time-scale is -1":       {"up", "--dir", empty, "--time-scale", "-1"},
+		"--replicas is 2":          {"up", "--dir", empty, "--replicas", "2"},
 		"network.json":             {"down", "--dir", empty},
 		"missing argument DIR":     {"check"},
 		"no file named":            {"check", empty},
@@ -79,5 +81,29 @@ func TestSimCommandsNameTheCauseOfAnError(t *testing.T) {
 		if _, err := runCommand(t, nil, append([]string{"sim"}, arguments...)...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("sim %q: error is %v, expected it to contain %q", arguments, err, expected)
 		}
+	}
+}
+
+func TestSimUpWithReplicasSurvivesTheLossOfAnyNode(t *testing.T) {
+	directory := t.TempDir()
+	t.Cleanup(func() { _ = exec.Command(executable, "sim", "down", "--dir", directory).Run() })
+	file := runSimUp(t, directory, "--relays", "1", "--replicas", "3")
+	if len(file.Relays) != 3 {
+		t.Fatalf("network.json lists %+v, expected three nodes", file.Relays)
+	}
+	networkFile := filepath.Join(directory, "network.json")
+	alice, bob := createProfile(t, networkFile, "relay1.test"), createProfile(t, networkFile, "relay1.test")
+	alice.importCards(bob.exportCard())
+	var expected []string
+	for index, node := range file.Relays {
+		requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		expected = append(expected, fmt.Sprint("without node ", index+1))
+		alice.query(new(any), "send", bob.Fingerprint, expected[index])
+		waitUntil(t, func() error {
+			_, aliceErr := alice.run(nil, "sync")
+			_, bobErr := bob.run(nil, "sync")
+			return errors.Join(aliceErr, bobErr, compareLists("Bob's inbox", bob.listInbox(), expected))
+		})
+		runSimUp(t, directory)
 	}
 }
