@@ -38,8 +38,7 @@ func (c *Client) readRecipients(ctx context.Context, a *announce.Account) (recip
 	if err != nil {
 		return recipientSet{}, err
 	}
-	// The earlier of both clocks, so that a wrong one leaves nobody out.
-	set.eligible = keyupdate.SelectEligible(set.all, c.clock.Now().Add(min(a.Progress.ClockOffset, 0)))
+	set.eligible = keyupdate.SelectEligible(set.all, a.ComputeEligibilityTime(c.clock.Now()))
 	hash := sha256.New()
 	for _, contact := range set.eligible {
 		fmt.Fprintln(hash, contact.Fingerprint, address.Join(contact.Addresses, " "))

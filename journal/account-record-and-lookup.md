@@ -5,8 +5,8 @@
 Two users who lose their relay together cannot reach each other by mail, and a device that
 sleeps through a drain cannot learn the new relay by mail. Signed records on third parties
 solve both. But a move has a budget of about 16 ms of relay CPU (400 deliveries at 25,000 per
-CPU-second), and a TLS handshake alone takes about 0.4 ms. The first plan was two records on
-five relays, each read, written and read back: 30 requests and three more handshakes. The
+CPU-second), and a TLS handshake costs far more than a delivery. The first plan was two records
+on five relays, each read, written and read back: 30 requests and three more handshakes. The
 options below were compared by counting requests, not by timing them.
 
 ## Fewer requests
@@ -36,7 +36,7 @@ cancellation on a dead relay was outstanding. Once the list is served, a retry r
 | One batch of redirects per lookup round | Siblings form different batches, so contacts get duplicates |
 | One small announcement per contact, named by a hash (chosen) | The existing conflict drops a sibling's repetition, and any own relay can take it |
 
-The cost is one request with two payloads per contact, several times that of a delivery. It is
+The cost is one request with two payloads per contact. It is
 paid only when a relay has died. The relay's admission check scanned all states of an account,
 which is quadratic in 5,000 redirects and would have evicted the main tombstone, so redirects
 have a key range and a counter of their own.

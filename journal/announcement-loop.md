@@ -8,7 +8,7 @@ devices change at once. Here each device compares the merged state with what the
 report and takes one idempotent step. The question was which steps, in which order.
 
 The decisions have no I/O, so a discrete-event model (`internal/client/announce/model_*`)
-runs them against the real outbox state machine. One interleaving takes 2 to 3 ms of CPU.
+runs them against the real outbox state machine. One interleaving takes 1 to 3 ms of CPU.
 All counts below are from that model, with fault rates chosen to find bugs.
 
 ## What each rule gains
@@ -36,7 +36,7 @@ uploaded, so it cannot lose an update.
 | Finding | Fix |
 |---|---|
 | An unreachable winner outranked a held rival. Each failover opened a new announcement, which yielded to the rival, and nothing amended the rival. | The winner is the highest-ranked announcement whose relay is reachable |
-| A device lost its connection for two seconds, which failed its record writes but not the amendment after them. It went offline. Its siblings saw a version that they could not explain, and failed over with the older list. | When a relay answers whose copy has just failed, all copies get another attempt. Second sets for lack of a shared relay fell from 65 in 250,000 runs to 4 in 500,000. |
+| A device lost its connection for two seconds, which failed its record writes but not the amendment after them. It went offline. Its siblings saw a version that they could not explain, and failed over with the older list. | When a relay answers whose copy has just failed, all copies get another attempt. With both fixes, second sets for lack of a shared relay fell from 65 in 250,000 runs to 4 in 500,000. |
 | The checker blamed a device for not amending an announcement that it could not find, or that did not exist yet | The checker now requires access to the account record, and counts from the upload |
 
 An earlier run found that a device whose only address is on a dead relay never gets a
@@ -44,7 +44,7 @@ receipt, and polled for ever. The status now has `served`, which says the same a
 
 ## What the model missed
 
-Its clocks were at most 30 s wrong. The simulator's clock faults found three bugs:
+Its clocks were at most 30 s wrong. The simulator's clock faults found four bugs:
 
 - A relay whose clock was set back 50 hours after its start applied the restart grace to every
   announcement, for 50 hours.
@@ -52,6 +52,9 @@ Its clocks were at most 30 s wrong. The simulator's clock faults found three bug
   updates at that time, and never checked again.
 - The same device would have given up a drain after one failed request. Time without an answer
   is now summed in steps of at most 8 days, and another relay has to answer at the end.
+- When that clock was corrected in the middle of a pass, the stored correction of minus one year
+  made contacts eligible who were last seen four years ago. The corrected time now never goes
+  back beyond the newest change.
 
 The kill tests found that failing over at once is too eager. A relay that restarted within
 0.1 s made a one-shot `move` upload elsewhere and exit before it could cancel. The second

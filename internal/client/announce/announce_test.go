@@ -228,3 +228,14 @@ func TestDeviceRepairsAHoldThatTheRelaysClockHasStretched(t *testing.T) {
 		t.Fatalf("the release is in %v, expected 1m", releaseIn)
 	}
 }
+
+func TestEligibilityTimeSurvivesAClockThatIsAheadAndThenCorrected(t *testing.T) {
+	a := newAccount(t, "a@old.test")
+	saveChange(t, a, 0, "b@new.test")
+	a.Progress.ClockOffset = -365 * day
+	for _, deviceTime := range []time.Time{modelStart.Add(365 * day), modelStart.Add(time.Minute)} {
+		if actual := a.ComputeEligibilityTime(deviceTime); !actual.Equal(modelStart) {
+			t.Errorf("at device time %v ages count from %v, expected %v", deviceTime, actual, modelStart)
+		}
+	}
+}

@@ -3,12 +3,26 @@ package announce
 import (
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 )
 
 const contactsPerChunk = api.MaxChunkRecipients / api.MaxAddresses
+
+// ComputeEligibilityTime returns the time from which the contacts' ages count:
+// the earlier of the device's and the corrected clock, so that a wrong one leaves
+// nobody out. A correction that predates a step of the device's clock is wrong
+// too, so it never goes back beyond the newest change.
+func (a *Account) ComputeEligibilityTime(deviceTime time.Time) time.Time {
+	corrected := account.NewTimestamp(deviceTime.Add(a.Progress.ClockOffset))
+	for _, change := range a.State.Changes {
+		corrected = max(corrected, change.Time)
+	}
+	return min(corrected, account.NewTimestamp(deviceTime)).Time()
+}
 
 // MergeRecipients returns own together with the recipients in held that only a
 // sibling knows. contactIndexes maps each address of every contact of this
