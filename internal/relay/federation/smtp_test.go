@@ -108,7 +108,7 @@ func requireNoError(t testing.TB, err error) {
 }
 
 // startTransport returns a transport whose only peer is server.
-func startTransport(t *testing.T, server *scriptedServer) *Transport {
+func startTransport(t testing.TB, server *scriptedServer) *Transport {
 	t.Helper()
 	authority, err := testnet.NewAuthority()
 	requireNoError(t, err)

@@ -29,11 +29,14 @@ type testingT interface {
 // fixture is a Queue on an in-memory store. It is the queue's Transport,
 // Mailboxes and ResultHandler, and records what they see.
 type fixture struct {
-	t     testingT
-	store *store.Store
-	clock *clock.Clock
-	queue *Queue
-	stop  func()
+	t          testingT
+	store      *store.Store
+	clock      *clock.Clock
+	queue      *Queue
+	stop       func()
+	batchDelay time.Duration
+	// account is charged by enqueue.
+	account address.Address
 
 	// beforeDeliver may block or fail a call of the transport.
 	beforeDeliver func(ctx context.Context, domain string, messages []Message) error
@@ -55,7 +58,7 @@ func newFixture(t testingT) *fixture {
 		t.Fatalf("open store: %v", err)
 	}
 	f := &fixture{
-		t: t, store: database, clock: clock.System(), stop: func() {},
+		t: t, store: database, clock: clock.System(), stop: func() {}, batchDelay: 4 * time.Millisecond,
 		replyCodes: map[address.Address]int{}, deadDomains: map[string]bool{},
 		received: map[address.Address][]string{}, outcomes: map[string][]Outcome{},
 	}
@@ -73,7 +76,7 @@ func newFixture(t testingT) *fixture {
 func (f *fixture) restart() {
 	f.stop()
 	ctx, cancel := context.WithCancel(context.Background())
-	q, err := New(ctx, Options{Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, BatchDelay: 4 * time.Millisecond})
+	q, err := New(ctx, Options{Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, BatchDelay: f.batchDelay})
 	if err != nil {
 		f.t.Fatalf("create queue: %v", err)
 	}
@@ -149,7 +152,7 @@ func (f *fixture) enqueue(class envelope.Class, text string, recipients ...addre
 	f.t.Helper()
 	err := f.store.Update(context.Background(), func(tx *store.Tx) error {
 		message := envelope.Envelope{From: "sender@" + localDomain, Recipients: recipients, Class: class, Data: []byte(text)}
-		return f.queue.Enqueue(tx, message, Origin{Kind: KindSubmission, Reference: []byte(text)})
+		return f.queue.Enqueue(tx, message, Origin{Kind: KindSubmission, Reference: []byte(text), Account: f.account})
 	})
 	if err != nil {
 		f.t.Fatalf("enqueue %q: %v", text, err)
@@ -195,7 +198,7 @@ func (f *fixture) waitUntilEmpty(step time.Duration) {
 	f.waitUntil("the queue is empty", step, func() bool {
 		f.queue.mutex.Lock()
 		defer f.queue.mutex.Unlock()
-		return len(f.queue.destinations) == 0
+		return len(f.queue.destinations) == 0 && f.queue.bufferedBytes == 0
 	})
 	err := f.store.Update(context.Background(), func(tx *store.Tx) error {
 		return tx.Scan(store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(_, _ []byte) (bool, error) {

@@ -165,6 +165,49 @@ func TestDataIsDeletedWithItsLastRecipient(t *testing.T) {
 	}
 }
 
+func TestAccountLimitDelaysMailAndDropsNone(t *testing.T) {
+	f := newFixture(t)
+	f.account = "heavy@" + localDomain
+	start := f.clock.Now()
+	// Repeated recipients are charged, and delivered once.
+	f.enqueue(envelope.Chat, "burst", slices.Repeat([]address.Address{"a@remote.test"}, AccountBurstRecipients)...)
+	f.enqueue(envelope.Chat, "excess", slices.Repeat([]address.Address{"a@remote.test", "b@" + localDomain}, AccountBurstRecipients/4)...)
+	f.account = "other@" + localDomain
+	f.enqueue(envelope.Chat, "other", "a@remote.test")
+	f.waitUntil("mail within the limits has arrived", 0, func() bool { return f.queue.Stats().PendingDeliveries == 2 })
+	if received := slices.Sorted(slices.Values(f.getReceived("a@remote.test"))); !slices.Equal(received, []string{"burst", "other"}) {
+		t.Fatalf("received %q, expected only the mail within the limits", received)
+	}
+	f.restart()
+	f.waitUntilEmpty(time.Minute)
+	if age := f.clock.Now().Sub(start); age < AccountRefillTime/2 || len(f.getReceived("b@"+localDomain)) != 1 {
+		t.Errorf("the excess left the queue after %s, expected a delivery after %s", age, AccountRefillTime/2)
+	}
+}
+
+func TestUpdatesOfOneSlotShareABatch(t *testing.T) {
+	f := newFixture(t)
+	f.batchDelay = time.Hour
+	f.restart()
+	var callCount atomic.Int64
+	f.beforeDeliver = func(context.Context, string, []Message) error {
+		callCount.Add(1)
+		return nil
+	}
+	f.enqueue(envelope.Update, "first", "a@one.test")
+	f.waitUntilEmpty(0)
+	f.clock.Jump(f.batchDelay / 2)
+	for index := range 10 {
+		f.enqueue(envelope.Update, fmt.Sprint(index), "a@one.test")
+	}
+	f.enqueue(envelope.Chat, "chat", "b@one.test")
+	f.waitUntil("chat has arrived", 0, func() bool { return len(f.getReceived("b@one.test")) == 1 })
+	f.waitUntilEmpty(f.batchDelay)
+	if callCount.Load() != 3 || len(f.getReceived("a@one.test")) != 11 {
+		t.Errorf("%d calls delivered %q, expected 3 calls and 11 updates", callCount.Load(), f.getReceived("a@one.test"))
+	}
+}
+
 // The model is a set: whatever fails in between, each recipient of each message
 // ends with one copy and one final outcome.
 func TestFaultsLoseAndRepeatNothing(t *testing.T) {
@@ -204,6 +247,11 @@ func TestFaultsLoseAndRepeatNothing(t *testing.T) {
 				t.Fatalf("%s received %q, expected %q", recipient, received, texts)
 			}
 			for _, text := range texts {
+				for index, outcome := range f.outcomes[text+" "+recipient.String()] {
+					if outcome.WasDeferred != (index > 0) {
+						t.Fatalf("outcome %d of message %s for %s has WasDeferred = %t", index, text, recipient, outcome.WasDeferred)
+					}
+				}
 				if count := f.countOutcomes(text, recipient, isFinal); count != 1 {
 					t.Fatalf("message %s has %d final outcomes for %s, expected 1", text, count, recipient)
 				}

@@ -1,0 +1,334 @@
+package federation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/mailbox/mailboxtest"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	alice   address.Address = "alice@" + mailboxtest.Domain
+	bob     address.Address = "bob@" + mailboxtest.Domain
+	unknown address.Address = "unknown@" + mailboxtest.Domain
+)
+
+// roundTripFunc serves requests without a network.
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func serveRequest(handler http.Handler, request *http.Request) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, request)
+	return recorder
+}
+
+// nativeFixture joins a transport for local.test to a Receiver.
+type nativeFixture struct {
+	*mailboxtest.Fixture
+	transport *Transport
+	// deferred recipients have a full mailbox.
+	deferred   map[address.Address]bool
+	losesReply bool
+}
+
+func newNativeFixture(t mailboxtest.T, transport *Transport) *nativeFixture {
+	f := &nativeFixture{Fixture: mailboxtest.New(t, mailbox.Limits{}, alice, bob), transport: transport, deferred: map[address.Address]bool{}}
+	transport.options.Peers = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		recorder := serveRequest(f.buildHandler(), request)
+		if f.losesReply {
+			return nil, io.ErrUnexpectedEOF
+		}
+		return recorder.Result(), nil
+	})
+	return f
+}
+
+// buildHandler returns a new Receiver, which knows only what the store has.
+func (f *nativeFixture) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	NewReceiver(mux, ReceiverOptions{
+		Domain: mailboxtest.Domain, Store: f.Store, Mailboxes: deferringMailboxes{f}, Clock: f.Clock, Logger: slog.New(slog.DiscardHandler),
+		Authenticate: func(*http.Request) (string, error) { return "local.test", nil },
+		LookupTXT: func(context.Context, string) ([]string, error) {
+			_, value := f.transport.options.Signer.GetRecord()
+			return []string{value}, nil
+		},
+		MaxMessageBytes: 8 << 10,
+	})
+	return mux
+}
+
+type deferringMailboxes struct{ *nativeFixture }
+
+func (m deferringMailboxes) Deliver(tx *store.Tx, message envelope.Envelope) (results []envelope.Result, err error) {
+	for index, recipient := range message.Recipients {
+		single := []envelope.Result{envelope.NewResult(452, "4.2.2 mailbox is full")}
+		if !m.deferred[recipient] {
+			if single, err = m.Mailboxes.Deliver(tx, message.SelectRecipients(index)); err != nil {
+				return nil, err
+			}
+		}
+		results = append(results, single...)
+	}
+	return results, nil
+}
+
+func (f *nativeFixture) sendBatch(messages ...queue.Message) ([][]envelope.Result, error) {
+	return f.transport.deliverNatively(context.Background(), mailboxtest.Domain, buildBatch(mailboxtest.Domain, messages...))
+}
+
+// buildPacket returns an OpenPGP packet whose body starts with version.
+func buildPacket(tag, version byte, text string) []byte {
+	return append([]byte{0xc0 | tag, byte(1 + len(text)), version}, text...)
+}
+
+func toQueued(message envelope.Envelope) queue.Message {
+	return queue.Message{Envelope: message, Size: len(message.Data), LoadData: func(context.Context) ([]byte, error) { return message.Data, nil }}
+}
+
+// buildSlices returns an update whose payload has text, and whose key packets
+// have the address of their recipient.
+func buildSlices(text string, recipients ...address.Address) queue.Message {
+	message := envelope.Envelope{From: "keyupdate@local.test", Class: envelope.Update, Recipients: recipients, Data: buildPacket(18, 2, text)}
+	for _, recipient := range recipients {
+		message.KeyPackets = append(message.KeyPackets, buildPacket(1, 6, recipient.String()))
+	}
+	return toQueued(message)
+}
+
+func buildChat(from address.Address, text string, recipients ...address.Address) queue.Message {
+	data := keyupdate.Assemble(from, "id@localhost", queue.Message{}.CreatedAt, [][]byte{buildPacket(1, 6, "key")}, buildPacket(18, 2, text))
+	return toQueued(envelope.Envelope{From: from, Recipients: recipients, Data: data})
+}
+
+// readPayloads returns the text of each payload in owner's mailbox, and checks
+// that a slice has owner's key packet alone.
+func (f *nativeFixture) readPayloads(t mailboxtest.T, owner address.Address) (texts []string) {
+	for _, raw := range f.ReadMessages(owner) {
+		keyPackets, payload, err := pgpmime.SplitPackets([]byte(raw))
+		if err != nil || strings.Contains(raw, "keyupdate@") && !reflect.DeepEqual(keyPackets, [][]byte{buildPacket(1, 6, owner.String())}) {
+			t.Fatalf("%s has a message with the key packets %q and the error %v", owner, keyPackets, err)
+		}
+		texts = append(texts, string(payload[3:]))
+	}
+	return texts
+}
+
+// The sender follows the queue's rules: it retries oldest first and drops a
+// recipient only on a result. It keeps no other state, like one that restarts.
+func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
+	transport := startTransport(t, newScriptedServer())
+	rapid.Check(t, func(t *rapid.T) {
+		f := newNativeFixture(t, transport)
+		var pending []queue.Message
+		var expected []string
+		sendPending := func(count int) {
+			results, err := f.sendBatch(pending[:count]...)
+			if (err != nil) != f.losesReply {
+				t.Fatalf("batch returned %v", err)
+			}
+			var remaining []queue.Message
+			for messageIndex, messageResults := range results {
+				var deferred []int
+				for index, result := range messageResults {
+					if result.Status == envelope.Deferred {
+						deferred = append(deferred, index)
+					}
+				}
+				if len(deferred) > 0 {
+					remaining = append(remaining, toQueued(pending[messageIndex].SelectRecipients(deferred...)))
+				}
+			}
+			pending = append(pending[len(results):], remaining...)
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"enqueue": func(*rapid.T) {
+				expected = append(expected, fmt.Sprintf("%04d", len(expected)))
+				pending = append(pending, buildSlices(expected[len(expected)-1], alice, unknown, bob))
+			},
+			"send": func(t *rapid.T) {
+				if f.losesReply = rapid.Bool().Draw(t, "loses reply"); len(pending) > 0 {
+					sendPending(rapid.IntRange(1, len(pending)).Draw(t, "count"))
+				}
+			},
+			"toggle quota": func(*rapid.T) { f.deferred[bob] = !f.deferred[bob] },
+			"power loss":   func(*rapid.T) { f.SimulatePowerLoss() },
+		})
+		if f.losesReply, f.deferred[bob] = false, false; len(pending) > 0 {
+			sendPending(len(pending))
+		}
+		for _, owner := range []address.Address{alice, bob} {
+			if texts := slices.Sorted(slices.Values(f.readPayloads(t, owner))); !slices.Equal(texts, expected) {
+				t.Fatalf("%s has %q, expected %q", owner, texts, expected)
+			}
+		}
+	})
+}
+
+func TestEachMessageOfABatchIsCheckedOnItsOwn(t *testing.T) {
+	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
+	foreign, forwarded, impersonating := buildSlices("foreign", alice), buildSlices("forwarded", alice), buildSlices("impersonating", alice)
+	foreign.From, forwarded.From, impersonating.From = "keyupdate@other.test", "keyupdate@other.test", "carol@other.test"
+	forwarded.IsForwarded, impersonating.IsForwarded = true, true
+	cleartext, literalPacket := buildSlices("", alice), buildSlices("literal", alice)
+	cleartext.Data, literalPacket.KeyPackets[0] = []byte("cleartext"), buildPacket(11, 6, "cleartext")
+	signed, unsigned := buildChat("carol@local.test", "signed", alice, unknown), buildChat("carol@other.test", "unsigned", alice)
+	oversized := toQueued(envelope.Envelope{From: signed.From, Recipients: signed.Recipients[:1], Data: append(slices.Clone(signed.Data), make([]byte, 8<<10)...)})
+	unsigned.DataID, oversized.DataID = 1, 2
+	results, err := f.sendBatch(foreign, forwarded, impersonating, toQueued(cleartext.Envelope), literalPacket, signed, signed, unsigned, oversized)
+	requireNoError(t, err)
+	if codes, expected := formatCodes(results), "[[554] [250] [554] [554] [554] [250 550] [250 550] [554] [552]]"; codes != expected {
+		t.Errorf("codes are %s, expected %s", codes, expected)
+	}
+	if texts := f.readPayloads(t, alice); !slices.Equal(texts, []string{"forwarded", "signed"}) {
+		t.Errorf("alice has %q, expected only the valid messages", texts)
+	}
+}
+
+func TestMXDelivAcceptsOnlySignedMailForLocalMailboxes(t *testing.T) {
+	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
+	f.deferred[bob] = true
+	results, err := f.transport.deliverByMXDeliv(t.Context(), mailboxtest.Domain, []queue.Message{
+		buildChat("carol@local.test", "text", unknown, alice), buildChat("carol@local.test", "text", alice, bob),
+		buildChat("carol@local.test", "text", unknown), buildChat("carol@local.test", "text", "dave@other.test"),
+		buildChat("carol@other.test", "text", alice),
+	})
+	requireNoError(t, err)
+	if codes, expected := formatCodes(results), "[[250 250] [452 452] [550] [550] [554]]"; codes != expected {
+		t.Errorf("codes are %s, expected %s", codes, expected)
+	}
+	if texts := f.readPayloads(t, alice); len(texts) != 1 {
+		t.Errorf("alice has %q, expected one message", texts)
+	}
+}
+
+func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		nativeStatus, mxdelivStatus int // 0 means that the connection fails
+		expectedPaths               string
+		expectedSMTPCount           int
+	}{
+		{"stock relay", 404, 200, "update mxdeliv mxdeliv", 0},
+		{"web site", 404, 404, "update mxdeliv", 2},
+		{"site that accepts any request", 200, 200, "update", 2},
+		{"closed port", 0, 0, "update update", 2},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			server := newScriptedServer()
+			transport := startTransport(t, server)
+			var paths, sent []string
+			transport.options.Peers = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+				paths = append(paths, request.URL.Path[strings.LastIndex(request.URL.Path, "/")+1:])
+				status := test.nativeStatus
+				if request.URL.Path == PathMXDeliv {
+					status = test.mxdelivStatus
+				}
+				if status == 0 {
+					return nil, errors.New("connection refused")
+				}
+				if body, _ := io.ReadAll(request.Body); request.URL.Path == PathMXDeliv && status == http.StatusOK {
+					sent = append(sent, string(body))
+				}
+				return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+			})
+			for range 2 {
+				results, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test", "b@remote.test")))
+				if codes := formatCodes(results); err != nil || codes != "[[250 250]]" {
+					t.Fatalf("Deliver returned %s, %v", codes, err)
+				}
+			}
+			if smtpCount := len(server.getReceived()); strings.Join(paths, " ") != test.expectedPaths || smtpCount != test.expectedSMTPCount {
+				t.Fatalf("requests were %q and %d by SMTP, expected %q and %d", paths, smtpCount, test.expectedPaths, test.expectedSMTPCount)
+			}
+			sent = append(sent, server.getReceived()...)
+			if keyPackets, _, err := pgpmime.SplitPackets([]byte(sent[0])); err != nil || len(keyPackets) != 2 {
+				t.Errorf("message has %d key packets and the error %v, expected those of both recipients", len(keyPackets), err)
+			}
+			_, first, _ := strings.Cut(sent[0], "\r\nFrom:")
+			if first == "" || !strings.HasSuffix(sent[1], first) {
+				t.Errorf("a retry differs beyond its signature: %q and %q", sent[0], sent[1])
+			}
+		})
+	}
+}
+
+func TestKnownVostokRelayIsNeverSentWholeUpdates(t *testing.T) {
+	server := newScriptedServer()
+	transport := startTransport(t, server)
+	// The first attempt of each call fails, as when the relay is restarting.
+	requestCount := 0
+	transport.options.Peers = roundTripFunc(func(*http.Request) (*http.Response, error) {
+		if requestCount++; requestCount != 2 {
+			return nil, errors.New("connection refused")
+		}
+		body := encodeResults([][]envelope.Result{{envelope.NewResult(250, "")}})
+		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {nativeMediaType}}, Body: io.NopCloser(bytes.NewReader(body))}, nil
+	})
+	_, firstErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
+	_, secondErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
+	if received := server.getReceived(); firstErr != nil || secondErr == nil || len(received) > 0 {
+		t.Errorf("errors are %v and %v, and SMTP carried %d messages; expected a success, a failure and none", firstErr, secondErr, len(received))
+	}
+}
+
+func TestBatchFormatIsStable(t *testing.T) {
+	message := envelope.Envelope{From: "k@a", Recipients: []address.Address{"u@b"}, Data: []byte("P"), KeyPackets: [][]byte{[]byte("K")}}
+	request := batch{domain: "b", hasBacklog: true, messages: []envelope.Envelope{message}}.encode()
+	if expected := "\x01\x01b\x01\x01" + "\x01\x00\x00\x03k@a\x01P\x01" + "\x01u\x01K"; string(request) != expected {
+		t.Errorf("request is %q, expected %q", request, expected)
+	}
+	delivered := envelope.NewResult(250, "")
+	response := encodeResults([][]envelope.Result{{delivered}, {delivered, envelope.NewResult(550, "no")}})
+	if expected := "\x01\x02" + "\x02\xfa\x01\x00" + "\x01\xa6\x04\x02no"; string(response) != expected {
+		t.Errorf("response is %q, expected %q", response, expected)
+	}
+}
+
+func FuzzReceiver(f *testing.F) {
+	f.Add(batch{domain: mailboxtest.Domain, messages: []envelope.Envelope{
+		buildSlices("text", alice, unknown).Envelope, buildChat("carol@local.test", "text", bob).Envelope,
+	}}.encode())
+	fixture := newNativeFixture(f, startTransport(f, newScriptedServer()))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		recorder := serveRequest(fixture.buildHandler(), httptest.NewRequest(http.MethodPost, PathDeliveries+"update", bytes.NewReader(body)))
+		if recorder.Code >= http.StatusInternalServerError {
+			t.Fatalf("status is %d", recorder.Code)
+		}
+		if received, _ := decodeBatch(body); recorder.Code == http.StatusOK {
+			_, err := decodeResults(recorder.Body.Bytes(), received.messages)
+			requireNoError(t, err)
+		}
+	})
+}
+
+func FuzzDecodeResults(f *testing.F) {
+	messages := []envelope.Envelope{buildSlices("", alice, bob).Envelope, buildSlices("", alice).Envelope}
+	f.Add(encodeResults([][]envelope.Result{repeatResult(messages[0], 250, ""), repeatResult(messages[1], 550, "no")}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if results, err := decodeResults(body, messages); err == nil && (len(results) != 2 || len(results[0]) != 2 || len(results[1]) != 1) {
+			t.Fatalf("results are %v, expected one per recipient", results)
+		}
+	})
+}
