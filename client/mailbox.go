@@ -27,9 +27,9 @@ const (
 	presenceInterval = 24 * time.Hour
 )
 
-// closingTimeout is how long the last fetch of a mailbox is retried after the end
-// of its drain.
-const closingTimeout = 30 * 24 * time.Hour
+// maxClosingFailures is how often the last fetch of a mailbox is tried after the
+// end of its drain. It is a count, so that a wrong clock cannot cut it short.
+const maxClosingFailures = 50
 
 // drainingBackoff replaces retryBackoff for a draining mailbox, whose relay may
 // be gone for good.
@@ -100,9 +100,8 @@ func (c *Client) recordFetchFailure(ctx context.Context, mailbox store.Mailbox, 
 		if err := tx.RequeueSubmissions(mailbox.Address, lostSubmissionWindow); err != nil || !mailbox.Closing {
 			return err
 		}
-		now := c.clock.Now()
-		since, err := tx.RecordClosingFailure(mailbox.Address, now)
-		if err != nil || (now.Sub(since) < closingTimeout && !errors.Is(cause, fetch.ErrLoginRefused)) {
+		failureCount, err := tx.RecordClosingFailure(mailbox.Address)
+		if err != nil || (failureCount < maxClosingFailures && !errors.Is(cause, fetch.ErrLoginRefused)) {
 			return err
 		}
 		return tx.DeleteClosingMailbox(mailbox.Address)

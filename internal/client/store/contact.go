@@ -7,9 +7,12 @@ import (
 	"example.org/vostok/internal/cert"
 )
 
-// MaxCachedCertificates bounds the certificate cache. Anyone who holds the
-// user's certificate can add to it.
-const MaxCachedCertificates = 20_000
+// The bounds of the certificate cache, to which anyone who holds the user's
+// certificate can add. The size is in bytes.
+const (
+	MaxCachedCertificates    = 20_000
+	maxCachedCertificateSize = 16 << 10
+)
 
 const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision"
 
@@ -72,8 +75,11 @@ func (tx *Tx) GetCachedCertificate(fingerprint cert.Fingerprint) (certificate []
 
 // PutCachedCertificate keeps the certificate of someone who is not a contact,
 // in case they become one. Beyond MaxCachedCertificates, the entries that were
-// written least recently are evicted.
+// written least recently are evicted, and an oversized certificate is dropped.
 func (tx *Tx) PutCachedCertificate(fingerprint cert.Fingerprint, certificate []byte) error {
+	if len(certificate) > maxCachedCertificateSize {
+		return nil
+	}
 	result, err := tx.execute("INSERT OR REPLACE INTO cached_certificates (fingerprint, certificate) VALUES (?, ?)",
 		fingerprint.String(), certificate)
 	if err != nil {

@@ -126,15 +126,12 @@ func (tx *Tx) SetDeviceLinks(owner address.Address, links []string) error {
 	return err
 }
 
-// RecordClosingFailure records that a closing mailbox could not be read at now,
-// and returns the time of the first such failure.
-func (tx *Tx) RecordClosingFailure(owner address.Address, now time.Time) (since time.Time, err error) {
-	_, err = tx.execute("UPDATE mailboxes SET failing_since = ? WHERE address = ? AND failing_since = 0", encodeTime(now), owner.String())
-	if err != nil {
-		return since, err
-	}
-	milliseconds, _, err := getRow(tx, decodeColumn[int64], "SELECT failing_since FROM mailboxes WHERE address = ?", owner.String())
-	return decodeTime(milliseconds), err
+// RecordClosingFailure records that a closing mailbox could not be read, and
+// returns how often that has happened.
+func (tx *Tx) RecordClosingFailure(owner address.Address) (failureCount int, err error) {
+	failureCount, _, err = getRow(tx, decodeColumn[int],
+		"UPDATE mailboxes SET failure_count = failure_count + 1 WHERE address = ? RETURNING failure_count", owner.String())
+	return failureCount, err
 }
 
 // DeleteClosingMailbox forgets the mailbox of owner if it is closing, and
