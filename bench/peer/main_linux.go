@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -105,9 +104,9 @@ func measureVostok(ctx context.Context, settings *scenario.Scenario, executable 
 	if err != nil {
 		return measurement{}, err
 	}
+	result.Print(os.Stdout)
 	if err := result.Err(); err != nil {
-		result.Print(os.Stderr)
-		return measurement{}, errors.Join(errors.New("the run of Vostok failed its checks"), err)
+		return measurement{}, fmt.Errorf("the run of Vostok failed its checks: %w", err)
 	}
 	return measurement{name: "Vostok, all relays", deliveryCount: result.ContactDeliveries, cpuSeconds: result.RelayCPUSeconds}, nil
 }
