@@ -8,8 +8,8 @@ import (
 
 func TestActionsAreGroupedIntoVisits(t *testing.T) {
 	var actions []action
-	for _, seconds := range [][2]time.Duration{{1, 0}, {1, 0}, {5, 10}, {7, 0}, {14, 3}, {20, 0}} {
-		actions = append(actions, action{at: seconds[0] * time.Second, stayOnline: seconds[1] * time.Second})
+	for _, seconds := range [][2]int{{1, 0}, {1, 0}, {5, 10}, {7, 0}, {14, 3}, {20, 0}} {
+		actions = append(actions, action{at: time.Duration(seconds[0]) * time.Second, stayOnline: time.Duration(seconds[1]) * time.Second})
 	}
 	var actual string
 	for _, current := range groupVisits(actions) {

@@ -136,3 +136,14 @@ func TestWorkDirectoryMustBeEmpty(t *testing.T) {
 		t.Fatalf("error is %v, expected a refusal of the directory", err)
 	}
 }
+
+func TestEveryPairOfMoversChatsAfterSuddenDeath(t *testing.T) {
+	t.Parallel()
+	settings := loadScenario(t, "sudden-death")
+	result, err := Run(t.Context(), settings, Options{Executable: executable})
+	requireCompleteReport(t, settings, result, err)
+	if len(result.Excused) > 0 || result.ChatLatency.Count < result.Promises.Drain.Checked || result.ChatLatency.Max > 30*60 {
+		t.Errorf("chat latency is %+v with the excuses %v, expected every message on an online device within 30 simulated minutes",
+			result.ChatLatency, result.Excused)
+	}
+}
