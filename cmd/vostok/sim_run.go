@@ -109,7 +109,7 @@ func (f simRunFlags) fillOptions(options *run.Options) (err error) {
 
 // runSimHost runs one host's share. Only `sim check` can give the verdict.
 func runSimHost(ctx context.Context, app *application, settings *scenario.Scenario, options run.Options) error {
-	result, err := run.RunHost(ctx, settings, options)
+	result, err := run.ExecuteShare(ctx, settings, options)
 	if err != nil {
 		return err
 	}

@@ -193,7 +193,7 @@ func TestSummarySizeIsBounded(t *testing.T) {
 	// Latencies from 1 ms to 3 years fill every bucket.
 	for latency := firstBucketLimit; latency < 3*365*24*time.Hour; latency += latency / 50 {
 		for _, histogram := range []*Histogram{&summary.SaveToApplied, &summary.ReleaseToApplied, &summary.ChatLatency} {
-			histogram.addInterval(0, latency)
+			histogram.AddInterval(0, latency)
 		}
 	}
 	if encoded, err := json.Marshal(summary); err != nil || len(encoded) > 45_000 {
@@ -207,9 +207,9 @@ func TestQuantileIsATightUpperBound(t *testing.T) {
 		fraction := rapid.Float64Range(0.01, 1).Draw(t, "fraction")
 		var halves [2]Histogram
 		for index, sample := range samples {
-			halves[index%2].addInterval(0, time.Duration(sample))
+			halves[index%2].AddInterval(0, time.Duration(sample))
 		}
-		halves[0].merge(halves[1])
+		halves[0].Merge(halves[1])
 		slices.Sort(samples)
 		expected := time.Duration(samples[int(math.Ceil(fraction*float64(len(samples))))-1]).Seconds()
 		if actual := halves[0].ComputeQuantile(fraction); actual < expected*0.999999 || actual > expected*1.040001 {

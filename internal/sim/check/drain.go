@@ -99,7 +99,7 @@ func (c *Checker) checkChatArrived(sender, recipient *user, message uint64, sent
 		}
 		c.summary.Promises.Drain.addViolation("message %d from user %d, sent at %v, is not on device %d of user %d",
 			message, sender.index, sent, current.index, recipient.index)
-		c.summary.ChatLatency.addInterval(0, forever)
+		c.summary.ChatLatency.AddInterval(0, forever)
 	}
 	if deviceCount == 0 {
 		c.summary.Promises.Drain.addViolation("message %d from user %d: no device of user %d fetched it", message, sender.index, recipient.index)
@@ -118,7 +118,7 @@ func (c *Checker) checkStoredChat(recipient *user) {
 					id, message.sender, current.index, recipient.index, count)
 			}
 			if message.storedCount > 0 && current.isOnlineThroughout(message.scheduled, message.stored) {
-				c.summary.ChatLatency.addInterval(message.scheduled, message.stored)
+				c.summary.ChatLatency.AddInterval(message.scheduled, message.stored)
 			}
 			if !c.plan.IsLocal(message.sender) && c.plan.IsReachable(recipient.index) && c.isChatComparable(message.sender, recipient.index) {
 				fromOtherHosts[id] = message

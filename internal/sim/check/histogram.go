@@ -22,7 +22,8 @@ type Histogram struct {
 	Unfinished int64 `json:"unfinished"`
 }
 
-func (h *Histogram) addInterval(start, end time.Duration) {
+// AddInterval adds the latency from start to end.
+func (h *Histogram) AddInterval(start, end time.Duration) {
 	if end == forever {
 		h.Unfinished++
 		return
@@ -33,7 +34,8 @@ func (h *Histogram) addInterval(start, end time.Duration) {
 	h.Max = max(h.Max, latency)
 }
 
-func (h *Histogram) merge(other Histogram) {
+// Merge adds the samples of other.
+func (h *Histogram) Merge(other Histogram) {
 	for bucket, count := range other.Buckets {
 		h.Buckets = addCount(h.Buckets, bucket, count)
 	}

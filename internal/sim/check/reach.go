@@ -150,9 +150,9 @@ func (r *reachCheck) checkApplied(current *device, stored *storedContact) {
 			}
 		}
 		if !isExcused && current.isOnlineThroughout(owed.saved, applied) {
-			r.summary.SaveToApplied.addInterval(owed.saved, applied)
+			r.summary.SaveToApplied.AddInterval(owed.saved, applied)
 			if applied >= owed.released { // Otherwise a chat message carried the list first.
-				r.summary.ReleaseToApplied.addInterval(owed.released, applied)
+				r.summary.ReleaseToApplied.AddInterval(owed.released, applied)
 			}
 		}
 	}

@@ -153,9 +153,9 @@ func (s *Summary) Merge(other *Summary) {
 	for name, value := range other.Maxima {
 		s.Maxima[name] = max(s.Maxima[name], value)
 	}
-	s.SaveToApplied.merge(other.SaveToApplied)
-	s.ReleaseToApplied.merge(other.ReleaseToApplied)
-	s.ChatLatency.merge(other.ChatLatency)
+	s.SaveToApplied.Merge(other.SaveToApplied)
+	s.ReleaseToApplied.Merge(other.ReleaseToApplied)
+	s.ChatLatency.Merge(other.ChatLatency)
 	s.UpdateLedger.merge(&other.UpdateLedger)
 	s.ChatLedger.merge(&other.ChatLedger)
 }

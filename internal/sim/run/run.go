@@ -56,7 +56,7 @@ type Options struct {
 	// over the measured window.
 	CPUProfileDirectory string
 	// Hosts lists the hosts that share the run, and HostIndex is this one. They
-	// are for RunHost; by default this is the only host.
+	// are for ExecuteShare; by default this is the only host.
 	Hosts     []peer.Address
 	HostIndex int
 	// StartAt, if set, is the earliest real time at which the schedule starts.
@@ -95,7 +95,7 @@ func Run(ctx context.Context, settings *scenario.Scenario, options Options) (res
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(options.ReportDirectory)) }()
 	}
-	if _, err := RunHost(ctx, settings, options); err != nil {
+	if _, err := ExecuteShare(ctx, settings, options); err != nil {
 		return nil, err
 	}
 	if result, err = report.Merge(options.ReportDirectory); err != nil {
@@ -104,10 +104,10 @@ func Run(ctx context.Context, settings *scenario.Scenario, options Options) (res
 	return result, result.Write(options.ReportDirectory)
 }
 
-// RunHost executes this host's share of the scenario, and writes its result to
+// ExecuteShare executes this host's share of the scenario, and writes its result to
 // Options.ReportDirectory for report.Merge. If the host saw a violation, the
 // result's Errors say where the logs are.
-func RunHost(ctx context.Context, settings *scenario.Scenario, options Options) (result report.Host, err error) {
+func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Options) (result report.Host, err error) {
 	if hostCount := max(len(options.Hosts), 1); options.HostIndex < 0 || options.HostIndex >= hostCount {
 		return result, fmt.Errorf("host index is %d, expected 0 to %d", options.HostIndex, hostCount-1)
 	}

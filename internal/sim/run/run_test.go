@@ -106,7 +106,7 @@ func TestHostsShareARunWithoutACoordinator(t *testing.T) {
 	for index := range hosts {
 		workers.Go(func() {
 			options := Options{Executable: executable, ReportDirectory: directory, Hosts: hosts, HostIndex: index}
-			if _, err := RunHost(t.Context(), settings, options); err != nil {
+			if _, err := ExecuteShare(t.Context(), settings, options); err != nil {
 				t.Errorf("host %d: %v", index, err)
 			}
 		})
