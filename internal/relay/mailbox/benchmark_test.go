@@ -29,14 +29,26 @@ const (
 
 // BenchmarkDeliverSlices measures the receiving side of a flood on the real
 // disk, until compactions have settled. One iteration is one delivery; run it
-// with -benchtime 2000000x.
+// with -benchtime 1000000x.
 func BenchmarkDeliverSlices(b *testing.B) {
-	for _, test := range []struct{ accountCount, batchSize int }{{5000, 4}, {5000, 256}, {200_000, 256}} {
-		b.Run(fmt.Sprintf("accounts=%d/batch=%d", test.accountCount, test.batchSize), func(b *testing.B) {
+	for _, test := range []struct {
+		name string
+		// preloadFactor times b.N deliveries precede the measurement.
+		accountCount, batchSize, preloadFactor int
+	}{
+		{"typical", 5000, 256, 0},
+		{"small-batches", 5000, 4, 0},
+		{"many-mailboxes", 200_000, 256, 0},
+		{"hubs", 20, 256, 0},
+		{"tenfold-data", 5000, 256, 10},
+	} {
+		b.Run(test.name, func(b *testing.B) {
 			if b.N == 1 {
 				return // the harness's trial run
 			}
 			relay := openBenchmarkRelay(b, test.accountCount)
+			preloadedCount := relay.deliverSlices(b, test.preloadFactor*b.N, test.batchSize)
+			relay.waitUntilSettled()
 			before, storedBefore := readUsage(b), relay.store.Stats().DiskBytes
 			b.ResetTimer()
 			deliveredCount := relay.deliverSlices(b, b.N, test.batchSize)
@@ -48,8 +60,8 @@ func BenchmarkDeliverSlices(b *testing.B) {
 			b.ReportMetric(float64(after.Oublock-before.Oublock)*512/float64(deliveredCount), "written-B/op")
 			b.ReportMetric(float64(relay.store.Stats().DiskBytes-storedBefore)/float64(deliveredCount), "stored-B/op")
 			b.ReportMetric(float64(after.Maxrss)/1024, "peak-MiB")
-			if storedCount := relay.countMessages(b); storedCount != deliveredCount {
-				b.Fatalf("mailboxes hold %d messages, expected %d", storedCount, deliveredCount)
+			if storedCount := relay.countMessages(b); storedCount != preloadedCount+deliveredCount {
+				b.Fatalf("mailboxes hold %d messages, expected %d", storedCount, preloadedCount+deliveredCount)
 			}
 		})
 	}
@@ -74,7 +86,7 @@ func openBenchmarkRelay(b *testing.B, accountCount int) *benchmarkRelay {
 	relay := &benchmarkRelay{store: database, mailboxes: mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})}
 	for len(relay.owners) < accountCount && err == nil {
 		err = database.Update(b.Context(), func(tx *store.Tx) error {
-			for range 1000 {
+			for range min(1000, accountCount) {
 				owner := address.Address(fmt.Sprintf("%09x@%s", uint32(len(relay.owners))*2654435761, mailboxtest.Domain))
 				if err := accounts.Create(tx, owner, mailboxtest.Password); err != nil {
 					return err

@@ -107,6 +107,7 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 	result := &pebble.Options{
 		FS:                          fileSystem,
 		Logger:                      pebbleLogger{fileSystem.logger},
+		Cleaner:                     nonRecyclingCleaner{},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                cmp.Or(options.MemTableBytes, defaultMemTableBytes),
 		MemTableStopWritesThreshold: 4,
@@ -131,6 +132,17 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	return result
 }
+
+// nonRecyclingCleaner deletes obsolete files, logs included. Pebble would keep
+// five logs for reuse, with the deleted mail and addresses in them. It keeps none
+// for a cleaner that has ArchiveCleaner's marker method, and the deeper embedding
+// provides that without its Clean.
+type nonRecyclingCleaner struct {
+	pebble.DeleteCleaner
+	archiveMarker
+}
+
+type archiveMarker struct{ pebble.ArchiveCleaner }
 
 // checkFormatVersion stamps a new database and refuses one of another version.
 func checkFormatVersion(db *pebble.DB) error {
