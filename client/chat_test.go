@@ -275,8 +275,9 @@ func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
 
 func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
 	for name, corrupt := range map[string]func(*store.Cursor){
-		"other UIDVALIDITY": func(cursor *store.Cursor) { cursor.UIDValidity++ },
-		"old disk":          func(*store.Cursor) {},
+		"other UIDVALIDITY":           func(cursor *store.Cursor) { cursor.UIDValidity++ },
+		"old disk, UID not yet given": func(cursor *store.Cursor) { cursor.UID++ },
+		"old disk, UID given again":   func(*store.Cursor) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 2)
@@ -284,11 +285,25 @@ func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
 			relays.WaitUntilSettled()
 			login := bob.getFirstLogin()
 			cursor := store.Cursor(relays.GetLastCursor(login))
-			cursor.UID += 10
 			corrupt(&cursor)
-			requireNoError(t, bob.store.Update(t.Context(), func(tx *store.Tx) error { return tx.SetStoredCursor(login.Address, cursor) }))
+			requireNoError(t, bob.store.Update(t.Context(), func(tx *store.Tx) error { return tx.SetStoredCursor(login.Address, cursor, "other") }))
 			bob.syncAndExpectInbox("1")
 		})
+	}
+}
+
+func TestMailThatASiblingStillLacksIsNotFetchedAgain(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	bob.importDevice(alice)
+	alice.linkSibling()
+	bob.sendText(alice, "1", MessageStateSubmitted)
+	alice.syncAndExpectInbox("1")
+	syncDevices(alice)
+	bob.moveTo(2)
+	relays.WaitUntilSettled()
+	syncDevices(alice, alice)
+	if count := len(listEvents[MessageFetched](alice)); count != 2 {
+		t.Errorf("%d mails were fetched, expected the message and the update", count)
 	}
 }
 

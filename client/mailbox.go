@@ -43,15 +43,14 @@ type mailboxReader struct {
 	lastUID uint32
 }
 
-// openMailbox connects to a mailbox. If its UIDVALIDITY has changed, or if the
-// relay has come back with an old disk and would assign UIDs that the cursor has
-// passed, the mailbox is read from the start. The deduplication keys drop what is
-// stored already.
+// openMailbox connects to a mailbox. If the relay has lost the history that the
+// cursor refers to, the mailbox is read from the start, and the deduplication
+// keys drop what is stored already.
 func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
 	// The cursor is read first, because another process may advance it later.
-	cursor, err := readProfile(c, func(tx *store.Tx) (store.Cursor, error) {
+	progress, err := readProfile(c, func(tx *store.Tx) (store.MailboxProgress, error) {
 		progress, _, err := tx.GetMailboxProgress(mailbox.Address)
-		return progress.Stored, err
+		return progress, err
 	})
 	if err != nil {
 		return nil, err
@@ -60,16 +59,21 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if err != nil {
 		return nil, err
 	}
-	isValid := cursor.UIDValidity == session.UIDValidity() && (session.UIDNext() == 0 || cursor.UID < session.UIDNext())
-	if isValid || cursor == (store.Cursor{}) {
-		return &mailboxReader{Session: session, owner: mailbox.Address, lastUID: cursor.UID}, nil
+	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
+	if reader.lastUID == 0 {
+		return reader, nil
 	}
-	// The relay may have lost the links of the devices as well.
-	if err := c.store.Update(ctx, func(tx *store.Tx) error { return tx.ResetMailboxProgress(mailbox.Address) }); err != nil {
+	isValid, err := session.CheckCursor(ctx, progress.Stored.UIDValidity, progress.Stored.UID, progress.StoredDigest)
+	if err == nil && !isValid {
+		// The relay may have lost the links of the devices as well.
+		reader.lastUID = 0
+		err = c.store.Update(ctx, func(tx *store.Tx) error { return tx.ResetMailboxProgress(mailbox.Address) })
+	}
+	if err != nil {
 		session.Close()
 		return nil, err
 	}
-	return &mailboxReader{Session: session, owner: mailbox.Address}, nil
+	return reader, nil
 }
 
 // syncMailbox stores the new mail of mailbox and acknowledges it.
@@ -129,13 +133,17 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 	// isScheduled is true while the acknowledger is going to run within
 	// acknowledgementInterval anyway, so that new mail need not wake it.
 	var isScheduled atomic.Bool
+	// isOnline is true while the connection that has checked the cursor lasts.
+	var isOnline atomic.Bool
 	acknowledger := c.newTask("acknowledge mail", func(ctx context.Context) (time.Time, error) {
+		if isScheduled.Store(false); !isOnline.Load() {
+			return time.Time{}, nil
+		}
 		interval := acknowledgementInterval
 		if unacknowledgedSize.Load() >= acknowledgementSize {
 			unacknowledgedSize.Store(0)
 			interval = 0
 		}
-		isScheduled.Store(false)
 		next, err := c.acknowledgeMail(ctx, mailbox, interval)
 		isScheduled.Store(err != nil || (!next.IsZero() && next.Sub(c.clock.Now()) <= acknowledgementInterval))
 		return next, err
@@ -149,12 +157,15 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 		fetchCount := 0
 		err := c.followSession(ctx, mailbox, func(size int64) {
 			if fetchCount++; fetchCount == 1 {
+				isOnline.Store(true)
+				acknowledger.wake()
 				c.emit(MailboxOnline{Mailbox: mailbox.Address})
 			}
 			if unacknowledgedSize.Add(size) >= acknowledgementSize || !isScheduled.Load() {
 				acknowledger.wake()
 			}
 		})
+		isOnline.Store(false)
 		if fetchCount > 0 {
 			failureCount = 0
 		} else {

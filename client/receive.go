@@ -42,7 +42,7 @@ type incomingMail struct {
 }
 
 // receiveBatch decrypts batch in parallel, and then stores its effects and the
-// new cursor in one transaction.
+// new cursor in one transaction. batch is not empty, and is sorted by UID.
 func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity uint32, batch []fetch.Message) error {
 	mails := make([]incomingMail, len(batch))
 	parallel.ForEach(len(batch), func(index int) { mails[index] = c.decodeMail(batch[index]) })
@@ -63,7 +63,6 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity 
 			if incoming.UID <= lastUID {
 				continue
 			}
-			lastUID = incoming.UID
 			tx.OnCommit(func() {
 				c.emit(MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.err})
 			})
@@ -78,7 +77,10 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity 
 				}
 			}
 		}
-		return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: lastUID})
+		if last := batch[len(batch)-1]; last.UID > lastUID {
+			return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: last.UID}, last.ComputeDigest())
+		}
+		return nil
 	})
 	if err != nil {
 		return err

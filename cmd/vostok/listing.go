@@ -20,7 +20,7 @@ import (
 const (
 	// pageSize is the number of message IDs that a page spans.
 	pageSize       = 1024
-	maxPageWorkers = 16
+	maxPageWorkers = 8
 	// listingGCPercent lets the heap reach about 32 MiB between collections.
 	listingGCPercent = 800
 )

@@ -8,6 +8,8 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +33,9 @@ const (
 	// A batch ends at whichever of these limits it reaches first.
 	maxBatchMessages = 512
 	maxBatchSize     = 4 << 20
+
+	// digestPrefixSize covers the Message-ID or the DKIM signature of a message.
+	digestPrefixSize = 1024
 
 	// appendPieceSize is how much of an upload must pass per responseTimeout.
 	appendPieceSize = 64 << 10
@@ -57,13 +62,24 @@ type Message struct {
 	Raw []byte
 }
 
+// ComputeDigest identifies a message by its first bytes. The result is empty if
+// Raw is nil.
+func (m Message) ComputeDigest() string {
+	if m.Raw == nil {
+		return ""
+	}
+	digest := sha256.Sum256(m.Raw[:min(len(m.Raw), digestPrefixSize)])
+	return hex.EncodeToString(digest[:16])
+}
+
 // Session is a connection with the INBOX selected. Its methods must not be
 // called concurrently. After an error, only Close is valid.
 type Session struct {
 	client      *imapclient.Client
 	connection  *watchedConnection
 	uidValidity uint32
-	uidNext     uint32
+	// uidNext is 0 if the server did not report it.
+	uidNext uint32
 	// newMail holds a value if the server announced mail since the last Fetch
 	// began.
 	newMail chan struct{}
@@ -120,9 +136,30 @@ func (s *Session) handleMailboxData(data *imapclient.UnilateralDataMailbox) {
 // under another value mean nothing in this session.
 func (s *Session) UIDValidity() uint32 { return s.uidValidity }
 
-// UIDNext is greater than every UID that the mailbox had assigned when the session
-// began. It is 0 if the server did not say.
-func (s *Session) UIDNext() uint32 { return s.uidNext }
+// CheckCursor reports whether the mailbox continues the history in which the
+// message with the given UID had the given digest. It does not if UIDVALIDITY has
+// changed, or if the server has come back with an old disk and assigns that UID
+// again. An empty digest matches any message.
+func (s *Session) CheckCursor(ctx context.Context, uidValidity, uid uint32, digest string) (isValid bool, err error) {
+	if uidValidity != s.uidValidity || (s.uidNext != 0 && uid >= s.uidNext) {
+		return false, nil
+	}
+	if digest == "" {
+		return true, nil
+	}
+	section := &imap.FetchItemBodySection{Peek: true, Partial: &imap.SectionPartial{Size: digestPrefixSize}}
+	err = s.runExchange(ctx, func() error {
+		command := s.client.Fetch(imap.UIDSetNum(imap.UID(uid)), &imap.FetchOptions{UID: true, BodySection: []*imap.FetchItemBodySection{section}})
+		// The message is missing if it was acknowledged and deleted. One that has
+		// taken its UID cannot have been.
+		isValid = true
+		return s.consumeBatches(command, uid-1, func(batch []Message) error {
+			isValid = batch[0].ComputeDigest() == digest
+			return nil
+		})
+	})
+	return isValid, err
+}
 
 // Close drops the connection.
 func (s *Session) Close() {

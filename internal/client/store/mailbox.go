@@ -37,6 +37,8 @@ type Cursor struct {
 type MailboxProgress struct {
 	// Stored is the position up to which messages are durable on this device.
 	Stored Cursor
+	// StoredDigest identifies the message at Stored, or is empty.
+	StoredDigest string
 	// Acknowledged is the last position that the relay confirmed, at
 	// AcknowledgedAt. That time is zero before the first confirmation.
 	Acknowledged   Cursor
@@ -98,18 +100,19 @@ func (tx *Tx) GetMailboxProgress(owner address.Address) (progress MailboxProgres
 	return getRow(tx, func(row rowScanner) (progress MailboxProgress, err error) {
 		var acknowledgedAt int64
 		var deviceLinks string
-		err = row.Scan(&progress.Stored.UIDValidity, &progress.Stored.UID,
+		err = row.Scan(&progress.Stored.UIDValidity, &progress.Stored.UID, &progress.StoredDigest,
 			&progress.Acknowledged.UIDValidity, &progress.Acknowledged.UID, &acknowledgedAt, &deviceLinks)
 		progress.AcknowledgedAt, progress.DeviceLinks = decodeTime(acknowledgedAt), strings.Fields(deviceLinks)
 		return progress, err
-	}, `SELECT uid_validity, uid, acknowledged_uid_validity, acknowledged_uid, acknowledged_at, device_links
+	}, `SELECT uid_validity, uid, digest, acknowledged_uid_validity, acknowledged_uid, acknowledged_at, device_links
 		FROM mailboxes WHERE address = ?`, owner.String())
 }
 
-// SetStoredCursor records that the mailbox of owner is stored up to cursor.
-func (tx *Tx) SetStoredCursor(owner address.Address, cursor Cursor) error {
-	_, err := tx.execute("UPDATE mailboxes SET uid_validity = ?, uid = ? WHERE address = ?",
-		cursor.UIDValidity, cursor.UID, owner.String())
+// SetStoredCursor records that the mailbox of owner is stored up to cursor, whose
+// message has the given digest.
+func (tx *Tx) SetStoredCursor(owner address.Address, cursor Cursor, digest string) error {
+	_, err := tx.execute("UPDATE mailboxes SET uid_validity = ?, uid = ?, digest = ? WHERE address = ?",
+		cursor.UIDValidity, cursor.UID, digest, owner.String())
 	return err
 }
 
@@ -151,5 +154,5 @@ func (tx *Tx) ResetAcknowledgements() error {
 // ResetMailboxProgress returns the mailbox of owner to its state before the first
 // fetch.
 func (tx *Tx) ResetMailboxProgress(owner address.Address) error {
-	return errors.Join(tx.SetStoredCursor(owner, Cursor{}), tx.SetAcknowledgedCursor(owner, Cursor{}, time.Time{}), tx.SetDeviceLinks(owner, nil))
+	return errors.Join(tx.SetStoredCursor(owner, Cursor{}, ""), tx.SetAcknowledgedCursor(owner, Cursor{}, time.Time{}), tx.SetDeviceLinks(owner, nil))
 }

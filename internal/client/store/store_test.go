@@ -167,7 +167,7 @@ func TestPublishAccountKeepsCursorsOfRemainingMailboxes(t *testing.T) {
 	mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
 		err := errors.Join(
 			tx.PublishAccount([]byte{1}, []Mailbox{first, {Address: "a@gone.test"}}),
-			tx.SetStoredCursor(first.Address, cursor),
+			tx.SetStoredCursor(first.Address, cursor, ""),
 			tx.PublishAccount([]byte{2}, []Mailbox{second, draining}))
 		mailboxes, listErr := tx.ListMailboxes()
 		progress, _, progressErr := tx.GetMailboxProgress(first.Address)
