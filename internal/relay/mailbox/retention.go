@@ -123,7 +123,8 @@ func (s *Service) sweepAccount(tx *store.Tx, holder account.Account, now time.Ti
 	if holder.State == account.Deleted {
 		return nil
 	}
-	current, err := s.loadState(tx, holder.Address)
+	// Only a mailbox that the sweep changes enters the cache.
+	current, err := rebuildState(tx.BypassCache(), holder.Address)
 	if err != nil {
 		return err
 	}
@@ -180,7 +181,8 @@ func (s *Service) expireMessages(tx *store.Tx, current *state, holder account.Ac
 		if isExpiredChat || age > s.limits.MaxRetention {
 			return true, current.deleteMessage(tx, message)
 		}
-		return age > min(s.limits.ChatRetention, s.limits.MaxRetention), nil
+		// Later messages are younger, so only chat among them can have expired.
+		return expiresChat && current.chatBytes > 0 && age > s.limits.ChatRetention, nil
 	})
 }
 
