@@ -14,13 +14,13 @@ import (
 
 const (
 	ballastBytes   = 8 << 20
-	sampleInterval = time.Second
+	sampleInterval = 500 * time.Millisecond
 	// Above growthUtilization the processor count is quadrupled, so a burst has
 	// 16 processors after two samples. It is halved after shrinkSamples samples
 	// below shrinkUtilization.
 	growthUtilization = 0.3
 	shrinkUtilization = 0.1
-	shrinkSamples     = 10
+	shrinkSamples     = 20
 )
 
 // Run adjusts process-wide settings until ctx ends, so only a main package may
@@ -39,20 +39,38 @@ func Run(ctx context.Context) {
 	}
 	state := policy{processorCount: 1, maxProcessors: runtime.GOMAXPROCS(0)}
 	defer runtime.SetDefaultGOMAXPROCS()
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
 	for previousTime, usedCores := time.Now(), 0.0; ; {
 		runtime.GOMAXPROCS(state.chooseProcessorCount(usedCores))
-		select {
-		case <-ctx.Done():
+		// On one processor only load matters, and load causes collections. So an
+		// idle process is never woken.
+		if state.processorCount == 1 && !waitForSignal(ctx, notifyAfterCollection()) {
 			return
-		case <-ticker.C:
+		}
+		if remaining := sampleInterval - time.Since(previousTime); remaining > 0 && !waitForSignal(ctx, time.After(remaining)) {
+			return
 		}
 		cpuTime, _ := readCPUTime()
 		now := time.Now()
 		usedCores = float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))
 		previousTime, previousCPUTime = now, cpuTime
 	}
+}
+
+// waitForSignal returns false if ctx ends first.
+func waitForSignal[Value any](ctx context.Context, signal <-chan Value) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-signal:
+		return true
+	}
+}
+
+// notifyAfterCollection returns a channel that a garbage collection closes.
+func notifyAfterCollection() <-chan struct{} {
+	collected := make(chan struct{})
+	runtime.AddCleanup(new([64]byte), func(signal chan struct{}) { close(signal) }, collected)
+	return collected
 }
 
 // policy decides the processor count from one sample after another.
