@@ -169,7 +169,7 @@ func NewConfig(directory, domain string) Config {
 		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
 		Records:    RecordsConfig{QuotaBytes: 2 << 30},
 		Outbox:     OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
-		Federation: FederationConfig{BatchDelay: Duration(2 * time.Second)},
+		Federation: FederationConfig{BatchDelay: Duration(3 * time.Second)},
 		Retention: RetentionConfig{
 			Drain:       Duration(30 * day),
 			Chat:        Duration(defaults.ChatRetention),
