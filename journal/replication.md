@@ -75,6 +75,14 @@ Node numbers never change. A replacement is the same node with an empty disk, an
 a generation number keeps the old machine out. The only Raft configuration change
 is the promotion of both learners when a relay grows.
 
+## A disk that hangs
+
+The Raft loop writes the log and the store itself, so a hung or full disk blocks
+it. The peers elect another leader, but the blocked node never learned of that:
+it kept its users' connections and reported itself healthy. A watchdog now
+withdraws it after 3 s. It counts its own ticks and not the wall clock, so that a
+paused process does not trip it on waking.
+
 ## Do the tests notice?
 
 Each mechanism was removed in turn, and `internal/relay/replica` was run:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 )
 
@@ -79,6 +80,37 @@ func (l *leadership) waitUntilClosed(ctx context.Context, done <-chan struct{}) 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// startLeading runs the relay's services for the rest of the term.
+func (n *Node) startLeading(current *leadership) {
+	database := n.GetStore()
+	database.SetLog(current)
+	n.goroutines.Go(func() {
+		n.leadMutex.Lock()
+		defer n.leadMutex.Unlock()
+		if err := n.options.Lead(current.ctx, database); err != nil && current.ctx.Err() == nil {
+			n.logger.Error("the leader's services failed", "error", err)
+			sleep(current.ctx, n.getElectionTimeout())
+		}
+		_ = n.enqueue(n.ctx, func(l *loop) error { return l.resign(current) }) // It fails only if the node has stopped.
+	})
+}
+
+// resign ends a term whose services have stopped. Raft has no call for that, so
+// the node starts Raft again from its disk, as a follower.
+func (l *loop) resign(stopped *leadership) error {
+	if err := l.processReady(); err != nil || l.leadership != stopped {
+		return err
+	}
+	if err := l.startRaft(); err != nil {
+		return err
+	}
+	return l.updateLeadership()
+}
+
+func (l *leadership) encodeReadRound() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readRound)
 }
 
 // followerLog is the store.Log of a node that is not the leader.

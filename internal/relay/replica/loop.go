@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -243,10 +242,6 @@ func (l *loop) startReadRound(first chan<- struct{}) {
 	l.raft.ReadIndex(current.encodeReadRound())
 }
 
-func (l *leadership) encodeReadRound() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readRound)
-}
-
 // transferLeadership asks the peer with the longest log to take over.
 func (l *loop) transferLeadership() error {
 	if l.leadership == nil || l.isGrowing() {
@@ -364,6 +359,9 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 	case current == nil || current.term != entry.GetTerm():
 	case !current.isServing:
 		current.isServing = true
+		// The term's services also end when watchLoop withdraws the node.
+		l.publishState()
+		context.AfterFunc(l.node.state.Load().leaderContext, current.cancel)
 		l.node.startLeading(current)
 	case len(changes) > 0:
 		crashpoint.Reach("replica.after-commit")
@@ -371,33 +369,6 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 		current.pendingWrites = current.pendingWrites[1:]
 	}
 	return nil
-}
-
-// startLeading runs the relay's services for the rest of the term.
-func (n *Node) startLeading(current *leadership) {
-	database := n.GetStore()
-	database.SetLog(current)
-	n.goroutines.Go(func() {
-		n.leadMutex.Lock()
-		defer n.leadMutex.Unlock()
-		if err := n.options.Lead(current.ctx, database); err != nil && current.ctx.Err() == nil {
-			n.logger.Error("the leader's services failed", "error", err)
-			sleep(current.ctx, n.getElectionTimeout())
-		}
-		_ = n.enqueue(n.ctx, func(l *loop) error { return l.resign(current) }) // It fails only if the node has stopped.
-	})
-}
-
-// resign ends a term whose services have stopped. Raft has no call for that, so
-// the node starts Raft again from its disk, as a follower.
-func (l *loop) resign(stopped *leadership) error {
-	if err := l.processReady(); err != nil || l.leadership != stopped {
-		return err
-	}
-	if err := l.startRaft(); err != nil {
-		return err
-	}
-	return l.updateLeadership()
 }
 
 func (l *loop) publishState() {
@@ -415,7 +386,6 @@ func (l *loop) publishState() {
 	case !slices.Contains(l.log.applied.GetConfState().GetVoters(), l.node.id):
 		report.Role = RoleLearner
 	}
-	if previous := l.node.state.Load(); previous == nil || previous.Report != report {
-		l.node.publishState(report)
-	}
+	l.node.blockedTicks.Store(0)
+	l.node.publishState(report)
 }

@@ -32,6 +32,8 @@ const (
 	defaultTickInterval = 100 * time.Millisecond
 	// electionTicks is the least silence after which a follower campaigns.
 	electionTicks = 10
+	// stallTicks is longer than any election timeout.
+	stallTicks = 3 * electionTicks
 	// inboxCapacity bounds the received messages that wait for the Raft loop.
 	inboxCapacity = 64
 )
@@ -85,6 +87,10 @@ type Node struct {
 
 	database atomic.Pointer[store.Store]
 	state    atomic.Pointer[publishedState]
+	// publishMutex serializes the writers of state.
+	publishMutex sync.Mutex
+	// blockedTicks counts the ticks since the Raft loop last published its state.
+	blockedTicks atomic.Int32
 	// leadMutex serializes the calls of Options.Lead.
 	leadMutex sync.Mutex
 	// stagingMutex is held while the staging directory holds a snapshot.
@@ -124,6 +130,7 @@ func Start(options Options) (*Node, error) {
 		n.closeErr = errors.Join(err, raftLoop.close())
 	})
 	n.goroutines.Go(n.acceptPeers)
+	n.goroutines.Go(n.watchLoop)
 	for _, remote := range n.peers {
 		n.goroutines.Go(func() { n.maintainStream(remote) })
 	}

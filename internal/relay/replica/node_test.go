@@ -42,6 +42,28 @@ func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 	c.requireValue("key", "new")
 }
 
+func TestStalledLeaderReleasesItsUsers(t *testing.T) {
+	c := startCluster(t, nil)
+	c.put("key", "old")
+	leader, _, _ := c.waitUntilRedundant()
+	blocked, resume := make(chan struct{}), make(chan struct{})
+	requireNoError(t, c.getNode(leader).enqueue(t.Context(), func(*loop) error {
+		close(blocked)
+		<-resume
+		return nil
+	}))
+	<-blocked
+	_, err := getValue(t.Context(), c.getLeaderStore(leader), "key")
+	c.waitUntil("the node reports the stall", func() bool { return c.getReport(leader).Role == RoleStalled })
+	c.put("key", "new")
+	close(resume)
+	if err == nil {
+		t.Error("the stalled leader answered a read")
+	}
+	c.waitUntilRedundant()
+	c.requireValue("key", "new")
+}
+
 // This is the history in which plain Raft loses a write: the leader and one
 // follower commit it, that follower forgets it, and then votes for the third
 // node, which never had it.

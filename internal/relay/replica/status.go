@@ -16,6 +16,8 @@ const (
 	RoleLearner  Role = "learner"
 	RoleFollower Role = "follower"
 	RoleLeader   Role = "leader"
+	// RoleStalled has been waiting for its disk for longer than its peers wait for it.
+	RoleStalled Role = "stalled"
 	// RoleUnreachable is a peer from which this node has no current report.
 	RoleUnreachable Role = "unreachable"
 )
@@ -77,9 +79,13 @@ type publishedState struct {
 	cancelLeader  context.CancelFunc
 }
 
-// publishState is called by the Raft loop only.
 func (n *Node) publishState(report Report) {
+	n.publishMutex.Lock()
+	defer n.publishMutex.Unlock()
 	previous := n.state.Load()
+	if previous != nil && previous.Report == report {
+		return
+	}
 	next := &publishedState{Report: report}
 	if previous != nil && previous.Leader == report.Leader {
 		next.leaderContext, next.cancelLeader = previous.leaderContext, previous.cancelLeader
@@ -92,6 +98,18 @@ func (n *Node) publishState(report Report) {
 	n.state.Store(next)
 	if previous == nil || previous.Role != report.Role || previous.Leader != report.Leader {
 		n.logger.Info("replication state changed", "node", n.id, "role", report.Role, "leader", report.Leader, "term", report.Term)
+	}
+}
+
+// watchLoop withdraws the node while the Raft loop is blocked. The peers elect
+// another leader by themselves, but the users' connections would hang here.
+func (n *Node) watchLoop() {
+	for ; n.ctx.Err() == nil; sleep(n.ctx, n.options.TickInterval) {
+		if n.blockedTicks.Add(1) == stallTicks {
+			report := n.state.Load().Report
+			report.Role, report.Leader = RoleStalled, 0
+			n.publishState(report)
+		}
 	}
 }
 
