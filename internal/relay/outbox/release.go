@@ -92,7 +92,7 @@ func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCoun
 		return err
 	}
 	deleteChunkRows(tx, tableChunks, announcement, 0, chunkCount)
-	origin := queue.Origin{Kind: queue.KindAnnouncement, Reference: announcement.encodeReference(), Account: announcement.owner}
+	origin := queue.Origin{Kind: queue.KindAnnouncement, Reference: announcement.encodeReference()}
 	for _, seipdVersion := range []int{1, 2} {
 		message := s.buildEnvelope(keyupdate.Payloads(content.Payloads).Select(seipdVersion))
 		for _, chunk := range chunks {

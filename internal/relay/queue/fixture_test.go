@@ -35,8 +35,6 @@ type fixture struct {
 	queue      *Queue
 	stop       func()
 	batchDelay time.Duration
-	// account is charged by enqueue.
-	account address.Address
 
 	// beforeDeliver may block or fail a call of the transport.
 	beforeDeliver func(ctx context.Context, domain string, messages []Message) error
@@ -152,7 +150,7 @@ func (f *fixture) enqueue(class envelope.Class, text string, recipients ...addre
 	f.t.Helper()
 	err := f.store.Update(context.Background(), func(tx *store.Tx) error {
 		message := envelope.Envelope{From: "sender@" + localDomain, Recipients: recipients, Class: class, Data: []byte(text)}
-		return f.queue.Enqueue(tx, message, Origin{Kind: KindSubmission, Reference: []byte(text), Account: f.account})
+		return f.queue.Enqueue(tx, message, Origin{Kind: KindSubmission, Reference: []byte(text)})
 	})
 	if err != nil {
 		f.t.Fatalf("enqueue %q: %v", text, err)

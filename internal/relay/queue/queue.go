@@ -62,9 +62,6 @@ type Origin struct {
 	// Reference is passed to the handler unchanged. It is stored once per
 	// destination, so it should be short.
 	Reference []byte
-	// Account, unless empty, is charged for the recipients. Mail above its limit
-	// waits in the queue.
-	Account address.Address
 }
 
 // Outcome is the result of an attempt for one recipient.
@@ -137,7 +134,6 @@ type Queue struct {
 	options   Options
 	handlers  map[Kind]ResultHandler
 	wakeRetry chan struct{}
-	throttle  throttle
 	// The pacers apply to update batches that are not full.
 	sendPacer, recordPacer *clock.Pacer
 
@@ -157,7 +153,6 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		handlers:     map[Kind]ResultHandler{},
 		wakeRetry:    make(chan struct{}, 1),
 		destinations: map[string]*destination{},
-		throttle:     throttle{refilledAt: map[address.Address]time.Time{}},
 		sendPacer:    clock.NewPacer(options.Clock, options.BatchDelay),
 		recordPacer:  clock.NewPacer(options.Clock, options.BatchDelay/4),
 	}
@@ -188,12 +183,9 @@ func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) 
 	var entries []*entry
 	var localOutcomes []Outcome
 	now := q.options.Clock.Now()
-	startAt := q.throttle.reserveRecipients(origin.Account, len(message.Recipients), now)
 	for _, indexes := range groupByDomain(message) {
-		e := &entry{Envelope: message.SelectRecipients(indexes...), createdAt: startAt, size: len(message.Data), origin: origin}
-		if e.domain = e.Recipients[0].Domain(); startAt.After(now) {
-			e.retryAt = startAt
-		} else if e.domain == q.options.Domain {
+		e := &entry{Envelope: message.SelectRecipients(indexes...), createdAt: now, size: len(message.Data), origin: origin}
+		if e.domain = e.Recipients[0].Domain(); e.domain == q.options.Domain {
 			results, err := q.options.Mailboxes.Deliver(tx, e.Envelope)
 			if err != nil {
 				return err

@@ -165,26 +165,6 @@ func TestDataIsDeletedWithItsLastRecipient(t *testing.T) {
 	}
 }
 
-func TestAccountLimitDelaysMailAndDropsNone(t *testing.T) {
-	f := newFixture(t)
-	f.account = "heavy@" + localDomain
-	start := f.clock.Now()
-	// Repeated recipients are charged, and delivered once.
-	f.enqueue(envelope.Chat, "burst", slices.Repeat([]address.Address{"a@remote.test"}, AccountBurstRecipients)...)
-	f.enqueue(envelope.Chat, "excess", slices.Repeat([]address.Address{"a@remote.test", "b@" + localDomain}, AccountBurstRecipients/4)...)
-	f.account = "other@" + localDomain
-	f.enqueue(envelope.Chat, "other", "a@remote.test")
-	f.waitUntil("mail within the limits has arrived", 0, func() bool { return f.queue.Stats().PendingDeliveries == 2 })
-	if received := slices.Sorted(slices.Values(f.getReceived("a@remote.test"))); !slices.Equal(received, []string{"burst", "other"}) {
-		t.Fatalf("received %q, expected only the mail within the limits", received)
-	}
-	f.restart()
-	f.waitUntilEmpty(time.Minute)
-	if age := f.clock.Now().Sub(start); age < AccountRefillTime/2 || len(f.getReceived("b@"+localDomain)) != 1 {
-		t.Errorf("the excess left the queue after %s, expected a delivery after %s", age, AccountRefillTime/2)
-	}
-}
-
 func TestUpdatesOfOneSlotShareABatch(t *testing.T) {
 	f := newFixture(t)
 	f.batchDelay = time.Hour

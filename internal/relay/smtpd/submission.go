@@ -105,7 +105,7 @@ func (s *submissionSession) Data(reader io.Reader) error {
 			return newReply(451, 7, 1, err.Error())
 		}
 	}
-	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID), Account: s.login}
+	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}
 	err = s.server.options.Store.Update(s.server.ctx, func(tx *store.Tx) error {
 		return s.server.options.Queue.Enqueue(tx, message, origin)
 	})
