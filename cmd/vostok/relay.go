@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -71,14 +70,7 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			} else if simulated != nil {
 				options.FS = simulated.NewFS()
 			}
-			if os.Getenv("VOSTOK_TRY_NO_GOVERNOR") == "" {
-				go governor.Run(command.Context())
-			}
-			if text := os.Getenv("VOSTOK_TRY_BATCH_DELAY"); text != "" {
-				if err := config.Federation.BatchDelay.UnmarshalText([]byte(text)); err != nil {
-					return err
-				}
-			}
+			go governor.Run(command.Context())
 			server, err := relay.Start(command.Context(), config, options)
 			if err != nil {
 				return err

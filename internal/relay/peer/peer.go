@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -91,9 +90,6 @@ func (s *Service) BuildServerConfig() *tls.Config {
 
 func (s *Service) configureClient(config *tls.Config) {
 	config.NextProtos = []string{protocolMarker, "http/1.1"}
-	if os.Getenv("VOSTOK_TRY_P256") != "" {
-		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
-	}
 	config.DynamicRecordSizingDisabled = true
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		if server := s.options.TLSConfig; server.GetCertificate != nil {

@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"os"
 	"slices"
 
 	"example.org/vostok/internal/relay/envelope"
@@ -28,7 +27,7 @@ func (e *entry) estimateMemory() int {
 
 // tryBuffer reports whether it added e, which has just been committed.
 func (q *Queue) tryBuffer(d *destination, e *entry) bool {
-	if os.Getenv("VOSTOK_TRY_NO_BUFFER") != "" || d.cursors[e.Class][cursorSend] != nil || d.isScanning || e.id <= d.maxScannedID ||
+	if d.cursors[e.Class][cursorSend] != nil || d.isScanning || e.id <= d.maxScannedID ||
 		len(d.buffers[e.Class]) >= 2*MaxBatchMessages || q.bufferedBytes+e.estimateMemory() > maxBufferedBytes {
 		return false
 	}

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -130,9 +129,7 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 	result.Levels[0].BlockSize = 16 << 10
 	// The default scheduler polls every 100 ms for a raised concurrency limit,
 	// which was most of an idle relay's CPU time. The limit here is constant.
-	if os.Getenv("VOSTOK_TRY_POLLING") == "" {
-		result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	}
+	result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Nearly all stored bytes are ciphertext, which does not compress.
 	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
