@@ -35,6 +35,10 @@ the store. Chat and updates have separate slots instead of a priority order: a
 priority needs preemption to help when every slot holds a slow update, and an
 ageing rule against starvation.
 
+Entries that a destination can take at once are also kept in a bounded buffer.
+Before that, reading back rows and payloads that the process had just written was
+4.5% of the relays' CPU profile in a reduced flood.
+
 ## Mistakes caught in design
 
 - An entry that returned from the retry table under its old key could be taken
