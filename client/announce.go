@@ -90,7 +90,14 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bo
 	executor := passExecutor{client: c, proxy: c.newRecordProxy()}
 	var step announce.Step
 	var result announce.Result
-	for {
+	for measured := c.clock.Mark(); ; {
+		// A clock that is set during a request would decide the timers and the
+		// eligible contacts of the following steps.
+		if executor.account.State != nil && c.hasClockStepped(&measured) {
+			if err := c.correctClock(ctx, &executor.account); err != nil {
+				return time.Time{}, err
+			}
+		}
 		err := c.updateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) (err error) {
 			pass.Apply(a, step, result, now)
 			step, err = pass.Next(a, now)

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 )
 
 const (
@@ -35,6 +36,16 @@ func (c *Client) correctClock(ctx context.Context, a *announce.Account) error {
 		stored.Progress.ClockOffset = offset
 		return nil
 	})
+}
+
+// hasClockStepped reports whether a measurement since mark is out of date, and
+// then moves mark to the present.
+func (c *Client) hasClockStepped(mark *clock.Mark) bool {
+	if c.clock.MeasureStep(*mark).Abs() < clockTolerance {
+		return false
+	}
+	*mark = c.clock.Mark()
+	return true
 }
 
 // selectClockOffset returns the correction from the median of all clocks, or the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -201,7 +202,7 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		return ChangeResult{}, err
 	}
 	result := ChangeResult{Address: edit.subject}
-	offsets := make(map[string]time.Duration)
+	offsets, measured := make(map[string]time.Duration), c.clock.Mark()
 	if edit.addedDomain != "" {
 		// The address must exist before any contact can learn it.
 		login := generateCredentials(edit.addedDomain)
@@ -220,6 +221,12 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		change.Added, result.Address, offsets[edit.addedDomain] = []api.Credentials{login}, login.Address, offset
 	}
 	offset := c.selectClockOffset(ctx, a, offsets)
+	if c.hasClockStepped(&measured) {
+		domains := slices.Collect(maps.Keys(offsets))
+		clear(offsets)
+		c.measureClockOffsets(ctx, domains, offsets)
+		offset = c.selectClockOffset(ctx, a, offsets)
+	}
 
 	err = c.updateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		a.Progress.ClockOffset = offset

@@ -95,6 +95,18 @@ func (c *Clock) Jump(duration time.Duration) {
 	c.jumped = make(chan struct{})
 }
 
+// Mark is a reading of a Clock together with one of the monotonic clock.
+type Mark struct{ reading, monotonic time.Time }
+
+// Mark returns the present, for MeasureStep.
+func (c *Clock) Mark() Mark { return Mark{c.Now(), time.Now()} }
+
+// MeasureStep returns by how much the clock was set forward since mark, or the
+// device was suspended. It is negative if the clock was set back.
+func (c *Clock) MeasureStep(mark Mark) time.Duration {
+	return c.Now().Sub(mark.reading) - time.Duration(float64(time.Since(mark.monotonic))*c.scale)
+}
+
 // Sleep waits until the clock has advanced by duration or is set back. It returns
 // an error only if ctx ends first.
 func (c *Clock) Sleep(ctx context.Context, duration time.Duration) error {

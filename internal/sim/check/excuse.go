@@ -16,6 +16,9 @@ const (
 	// ExcuseSenderOffline: the recipient's relay or the outbox relay was removed
 	// or lost its data, and the sender has no online device to send again.
 	ExcuseSenderOffline = "sender_offline_after_relay_loss"
+	// ExcuseRecipientOffline: the recipient left a removed relay during a fault and
+	// went offline, and the sender has not learned the new address.
+	ExcuseRecipientOffline = "recipient_offline_after_relay_loss"
 	// ExcuseDeviceRestored: the device came back with an old or empty disk,
 	// after the relay may have deleted the mail.
 	ExcuseDeviceRestored = "lost_with_device_disk"
@@ -135,9 +138,30 @@ func (c *Checker) findExcuse(failed failure) string {
 			return ExcuseLostWithRelay // The account itself may be lost until its next login.
 		case (isPermanent || !isRecipientRelay) && c.plan.IsLocal(failed.sender.index) && !failed.sender.hasOnlineDevice():
 			return ExcuseSenderOffline
+		case isPermanent && isRecipientRelay && c.isMoveUnpublished(failed.recipient, failed.sender):
+			return ExcuseRecipientOffline
 		}
 	}
 	return ""
+}
+
+// isMoveUnpublished reports whether a fault may have kept the last change of an
+// offline user from the locator record, so that a sender had no way to learn it.
+func (c *Checker) isMoveUnpublished(moved, sender *user) bool {
+	if moved.mover == nil || len(moved.mover.saves) == 0 || moved.hasOnlineDevice() {
+		return false
+	}
+	last := slices.MaxFunc(moved.mover.saves, func(a, b history.Event) int { return cmp.Compare(a.Version, b.Version) })
+	for _, current := range sender.devices {
+		if stored := current.contacts[moved.index]; stored != nil && stored.getFinalList().version >= last.Version {
+			return false
+		}
+	}
+	// The record relays are not in the history, so any transient fault counts.
+	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
+		return candidate.Flags&history.Outage == 0 || candidate.Flags&history.Permanent != 0
+	})
+	return hasFaultDuring(faults, interval{last.At, last.At + recoveryTime}) && !canReachRelay(moved.findDevice(last.Device), faults, interval{last.At, forever})
 }
 
 // isComparableAcrossHosts reports whether no loss of data can excuse the final

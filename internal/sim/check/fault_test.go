@@ -54,6 +54,19 @@ func TestOnlyDataLossExcusesMissingUpdate(t *testing.T) {
 	})
 }
 
+func TestUnpublishedMoveExcusesOnlyAnUninformedSender(t *testing.T) {
+	outage := makeRelayFault(blockedUser, time.Minute, 3*time.Minute, 0)
+	runExcuseCases(t, func(f *fixture) {
+		f.removeLast(history.UpdateFetched, offlineUser)
+		f.add(makeRelayFault(offlineUser, 1, 1, history.LosesData|history.Permanent),
+			history.Event{Kind: history.ChangeSaved, At: 2 * time.Minute, User: offlineUser, Version: 5, List: 5})
+	}, []excuseCase{
+		{"no fault during the move", "", nil},
+		{"fault during the move", ExcuseRecipientOffline, []history.Event{outage}},
+		{"sender learned the new list", "", []history.Event{outage, {Kind: history.ContactUpdated, Peer: offlineUser, Version: 5, List: 5}}},
+	})
+}
+
 func TestOnlyDataLossExcusesMissingChat(t *testing.T) {
 	runExcuseCases(t, func(f *fixture) {
 		f.removeLast(history.ChatStored, moverUser)

@@ -41,8 +41,13 @@ type testPlan struct {
 	unreachable          []uint32
 }
 
-func (p testPlan) IsLocal(user uint32) bool     { return user%p.hostCount == p.hostIndex }
-func (p testPlan) ListEligible(uint32) []uint32 { return p.eligible }
+func (p testPlan) IsLocal(user uint32) bool { return user%p.hostCount == p.hostIndex }
+func (p testPlan) ListEligible(user uint32) []uint32 {
+	if user != moverUser {
+		return nil
+	}
+	return p.eligible
+}
 func (p testPlan) IsEligible(_, contact uint32) bool {
 	_, found := slices.BinarySearch(p.eligible, contact)
 	return found
