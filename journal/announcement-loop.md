@@ -53,8 +53,10 @@ Its clocks were at most 30 s wrong. The simulator's clock faults found four bugs
 - The same device would have given up a drain after one failed request. Time without an answer
   is now summed in steps of at most 8 days, and another relay has to answer at the end.
 - When that clock was corrected in the middle of a pass, the stored correction of minus one year
-  made contacts eligible who were last seen four years ago. The corrected time now never goes
-  back beyond the newest change.
+  made contacts eligible who were last seen four years ago. A lower bound on the corrected time
+  fixed that, and the next seeds showed the reverse: a clock that stepped ahead after the
+  measurement left out contacts who were last seen two years ago. Eligibility now reads no
+  correction at all. Ages count from the newest change, which is the same on every device.
 
 The kill tests found that failing over at once is too eager. A relay that restarted within
 0.1 s made a one-shot `move` upload elsewhere and exit before it could cancel. The second

@@ -229,11 +229,11 @@ func TestDeviceRepairsAHoldThatTheRelaysClockHasStretched(t *testing.T) {
 	}
 }
 
-func TestEligibilityTimeSurvivesAClockThatIsAheadAndThenCorrected(t *testing.T) {
+func TestEligibilityIgnoresAClockThatIsAheadAndAStaleCorrection(t *testing.T) {
 	a := newAccount(t, "a@old.test")
 	saveChange(t, a, 0, "b@new.test")
-	a.Progress.ClockOffset = -365 * day
-	for _, deviceTime := range []time.Time{modelStart.Add(365 * day), modelStart.Add(time.Minute)} {
+	for _, a.Progress.ClockOffset = range []time.Duration{0, -365 * day} {
+		deviceTime := modelStart.Add(365*day + a.Progress.ClockOffset)
 		if actual := a.ComputeEligibilityTime(deviceTime); !actual.Equal(modelStart) {
 			t.Errorf("at device time %v ages count from %v, expected %v", deviceTime, actual, modelStart)
 		}

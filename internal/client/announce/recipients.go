@@ -13,15 +13,15 @@ import (
 const contactsPerChunk = api.MaxChunkRecipients / api.MaxAddresses
 
 // ComputeEligibilityTime returns the time from which the contacts' ages count:
-// the earlier of the device's and the corrected clock, so that a wrong one leaves
-// nobody out. A correction that predates a step of the device's clock is wrong
-// too, so it never goes back beyond the newest change.
+// that of the newest change, on which all devices agree whatever their clocks do
+// later. A device whose clock is behind it has dated its contacts by that clock,
+// and uses it instead.
 func (a *Account) ComputeEligibilityTime(deviceTime time.Time) time.Time {
-	corrected := account.NewTimestamp(deviceTime.Add(a.Progress.ClockOffset))
+	var newest account.Timestamp
 	for _, change := range a.State.Changes {
-		corrected = max(corrected, change.Time)
+		newest = max(newest, change.Time)
 	}
-	return min(corrected, account.NewTimestamp(deviceTime)).Time()
+	return min(newest, account.NewTimestamp(deviceTime)).Time()
 }
 
 // MergeRecipients returns own together with the recipients in held that only a
