@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"math"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -74,8 +76,19 @@ func (s *session) translateError(err error) error {
 	return newRefusal(imap.ResponseCodeUnavailable, "temporary failure, try again later")
 }
 
+// view reads on another goroutine, because Pebble's call depth would double the
+// stack that the connection keeps while it is idle.
 func (s *session) view(function func(store.Reader) error) error {
-	return s.translateError(s.Dependencies.Store.View(s.ctx, function))
+	result := make(chan error, 1)
+	go func() {
+		defer func() {
+			if value := recover(); value != nil {
+				result <- fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+			}
+		}()
+		result <- s.Dependencies.Store.View(s.ctx, function)
+	}()
+	return s.translateError(<-result)
 }
 
 func (s *session) update(function func(*store.Tx) error) error {
