@@ -5,8 +5,7 @@
 In the baseline a chunk goes to each destination as a 27 kB SMTP transaction with a
 signature check and an fsync, for two or three recipients. A reduced flood (60
 relays, 424,000 deliveries, shared machine) made 420 deliveries per relay CPU-second
-and stored 20 kB per delivery. With slices and batches, and nothing else in this
-entry changed, it made 3,970 and stored 824 bytes. The store's own changes of the
+and stored 20 kB per delivery. With slices and batches it made 3,970 and stored 824 bytes. The store's own changes of the
 same period are in that figure too; see [commit-path.md](commit-path.md).
 
 ## Recognizing retries
@@ -20,6 +19,9 @@ same period are in that figure too; see [commit-path.md](commit-path.md).
 A sender has one update batch in flight and retries oldest first, so only recent
 batches can come again. One row per sender holds their content hashes. It needs no
 state on the sender, and its only failure is a repeated update, which is harmless.
+A property test broke the first version: a batch that was retried in small pieces,
+as probes are, pushed its own rest out of the window. Only a batch with new mail
+advances the window now.
 Whole messages keep their deduplication row, since chat must not repeat.
 
 ## Authenticating the sender

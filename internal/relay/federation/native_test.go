@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -290,6 +291,18 @@ func TestKnownVostokRelayIsNeverSentWholeUpdates(t *testing.T) {
 	_, secondErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
 	if received := server.getReceived(); firstErr != nil || secondErr == nil || len(received) > 0 {
 		t.Errorf("errors are %v and %v, and SMTP carried %d messages; expected a success, a failure and none", firstErr, secondErr, len(received))
+	}
+}
+
+func TestMissingCachedMXHostRefusesNoMail(t *testing.T) {
+	transport := startTransport(t, newScriptedServer())
+	transport.setRoute(remoteDomain, route{host: "gone.test", protocol: protocolNative, expiresAt: time.Now().Add(time.Hour)})
+	request := buildBatch(remoteDomain, buildSlices("text", "a@remote.test"))
+	if results, err := transport.Deliver(t.Context(), request); err == nil {
+		t.Errorf("Deliver returned %v, expected a temporary error", results)
+	}
+	if results, err := transport.Deliver(t.Context(), request); formatCodes(results) != "[[250]]" {
+		t.Errorf("the retry returned %v, %v, expected a delivery by the new route", results, err)
 	}
 }
 

@@ -27,6 +27,7 @@ import (
 const (
 	// The bodies being handled share one budget per class, and those above
 	// maxBatchBytes a third. Small chat, bounded by connections, needs none.
+	// /mxdeliv has its own, because anyone can hold it with a slow upload.
 	classBudgetBytes = 32 << 20
 	smallChatBytes   = 64 << 10
 	// A sending operator may have this many requests of one class in progress.
@@ -60,6 +61,7 @@ type Receiver struct {
 	commitPacer    *clock.Pacer
 	classBudgets   [envelope.Update + 1]*semaphore.Weighted
 	largeBudget    *semaphore.Weighted
+	mxdelivBudget  *semaphore.Weighted
 	backlogCommits *semaphore.Weighted
 
 	mutex         sync.Mutex
@@ -76,7 +78,7 @@ func NewReceiver(mux *http.ServeMux, options ReceiverOptions) *Receiver {
 	r := &Receiver{
 		options: options, commitPacer: clock.NewPacer(options.Clock, options.BatchDelay/2),
 		largeBudget: semaphore.NewWeighted(largeMessageBudget), backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
-		requestCounts: map[senderLane]int{},
+		mxdelivBudget: semaphore.NewWeighted(largeMessageBudget), requestCounts: map[senderLane]int{},
 	}
 	for class := range envelope.Update + 1 {
 		r.classBudgets[class] = semaphore.NewWeighted(classBudgetBytes)
@@ -134,7 +136,11 @@ func (r *Receiver) handleBatch(request *http.Request, class envelope.Class) ([]b
 	if limit := [...]int{envelope.Chat: maxChatRequests, envelope.Update: maxUpdateRequests}[class]; r.addRequestCount(lane, 1) > limit {
 		return nil, &requestError{http.StatusTooManyRequests, fmt.Sprintf("more than %d concurrent requests", limit)}
 	}
-	body, release, err := r.readBody(request, class)
+	budget := r.classBudgets[class]
+	if request.ContentLength > maxBatchBytes {
+		budget = r.largeBudget
+	}
+	body, release, err := r.readBody(request, class, budget)
 	if err != nil {
 		return nil, err
 	}
@@ -178,15 +184,13 @@ func (r *Receiver) addRequestCount(lane senderLane, delta int) int {
 }
 
 // readBody waits for memory before it reads, so that TCP slows the sender.
-func (r *Receiver) readBody(request *http.Request, class envelope.Class) (body []byte, release func(), err error) {
-	length, budget := request.ContentLength, r.classBudgets[class]
+func (r *Receiver) readBody(request *http.Request, class envelope.Class, budget *semaphore.Weighted) (body []byte, release func(), err error) {
+	length := request.ContentLength
 	switch {
 	case length < 0:
 		return nil, nil, &requestError{http.StatusLengthRequired, "request has no Content-Length"}
 	case length > r.options.MaxMessageBytes+maxBatchBytes:
 		return nil, nil, &requestError{http.StatusRequestEntityTooLarge, "552 " + reasonTooLarge}
-	case length > maxBatchBytes:
-		budget = r.largeBudget
 	}
 	release = func() {}
 	if class != envelope.Chat || length > smallChatBytes {

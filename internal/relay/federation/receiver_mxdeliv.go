@@ -40,7 +40,7 @@ func (r *Receiver) handleMXDeliv(request *http.Request) (envelope.Result, error)
 		}
 		message.Recipients = append(message.Recipients, recipient)
 	}
-	data, release, err := r.readBody(request, envelope.Chat)
+	data, release, err := r.readBody(request, envelope.Chat, r.mxdelivBudget)
 	if err != nil {
 		return envelope.Result{}, err
 	}

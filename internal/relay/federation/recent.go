@@ -29,6 +29,8 @@ type recentBatches struct {
 	key store.Key
 	// batches is ordered newest first. Its first element is the current batch.
 	batches [][]recentMessage
+	// hasNewMessage is true if the current batch is more than a retry.
+	hasNewMessage bool
 }
 
 type recentMessage struct {
@@ -84,6 +86,10 @@ func loadRecentBatches(reader store.Reader, sender string) (*recentBatches, erro
 }
 
 func (r *recentBatches) save(tx *store.Tx) {
+	if !r.hasNewMessage && len(r.batches) > 1 {
+		// A retry can come in many small batches, which must not displace its rest.
+		r.batches[0], r.batches[1] = nil, append(r.batches[1], r.batches[0]...)
+	}
 	batches := slices.DeleteFunc(r.batches, func(messages []recentMessage) bool { return len(messages) == 0 })
 	batches = batches[:min(len(batches), recentBatchCount)]
 	row := store.NewEncoder(recentVersion).PutUint(uint64(len(batches)))
@@ -125,8 +131,11 @@ func (r *recentBatches) deliverOnce(tx *store.Tx, mailboxes queue.Mailboxes, mes
 				results[index] = single[0]
 			}
 		}
-	} else if results, err = mailboxes.Deliver(tx, message); err != nil {
-		return nil, err
+	} else {
+		r.hasNewMessage = true
+		if results, err = mailboxes.Deliver(tx, message); err != nil {
+			return nil, err
+		}
 	}
 	record := recentMessage{fingerprint: fingerprint}
 	for index, result := range results {

@@ -98,6 +98,10 @@ func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (re
 		results, current.protocol, err = t.discoverProtocol(ctx, current.host, request)
 	} else if current.protocol == protocolNative {
 		results, err = t.deliverNatively(ctx, current.host, request)
+		if errors.Is(err, network.ErrUnknownDomain) {
+			// Only the cached MX host is gone, which refuses no mail.
+			current, err = route{}, errors.New("the MX host no longer exists")
+		}
 	}
 	if current.protocol == protocolMXDeliv {
 		if results, err = t.deliverByMXDeliv(ctx, current.host, request.Messages); err != nil && ctx.Err() == nil {
