@@ -41,7 +41,7 @@ func (p *recordProxy) exchange(ctx context.Context, a *announce.Account, operati
 		if p.failureCounts[mailbox.Address] >= maxFailures {
 			continue
 		}
-		requestCtx, cancel := context.WithTimeout(ctx, accountRequestTimeout)
+		requestCtx, cancel := context.WithTimeout(ctx, p.client.clock.ShortenTimeout(accountRequestTimeout))
 		results, err := p.client.api.ExchangeRecords(requestCtx, mailbox.Credentials, operations)
 		cancel()
 		if err == nil {
@@ -171,7 +171,7 @@ func (p *recordProxy) attachWrites(operations []api.RecordOperation, keys accoun
 // readDirectly is for a device whose own relays are all gone. It cannot write,
 // but a sibling may have left the new relay in the record.
 func (p *recordProxy) readDirectly(ctx context.Context, keys accountRecord, state *account.State, operations []api.RecordOperation, proxyErr error) []announce.CopyResult {
-	ctx, cancel := context.WithTimeout(ctx, directReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.client.clock.ShortenTimeout(directReadTimeout))
 	defer cancel()
 	results := make([]announce.CopyResult, len(operations))
 	var requests sync.WaitGroup

@@ -86,6 +86,13 @@ func (c *Clock) ToRealDuration(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) / c.scale)
 }
 
+// ShortenTimeout returns the real timeout for a request that a protocol deadline
+// is waiting for and that may fail without harm. It follows the time scale, but
+// keeps a fifth of timeout, because sockets and disks do not get faster.
+func (c *Clock) ShortenTimeout(timeout time.Duration) time.Duration {
+	return max(c.ToRealDuration(timeout), timeout/5)
+}
+
 // Jump steps the clock by duration, and ends the waits whose deadline it passes.
 func (c *Clock) Jump(duration time.Duration) {
 	c.mutex.Lock()

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// forwardTimeout bounds what a silent relay adds to an exchange, in real time.
+	// forwardTimeout bounds what a silent relay adds to an exchange.
 	forwardTimeout = 5 * time.Second
 	// probeInterval is how often an exchange waits for a silent relay again.
 	probeInterval = 15 * time.Second
@@ -73,7 +73,7 @@ func (s *Service) applyOnRelay(ctx context.Context, domain string, operations []
 	if !s.shouldAttempt(domain) {
 		return nil, context.DeadlineExceeded
 	}
-	forwardCtx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	forwardCtx, cancel := context.WithTimeout(ctx, s.options.Clock.ShortenTimeout(forwardTimeout))
 	defer cancel()
 	results, err := s.options.Peers.ForwardRecords(forwardCtx, domain, operations)
 	if ctx.Err() == nil {
