@@ -1,0 +1,227 @@
+// Package backlog measures real relay processes under overload. It has only a
+// benchmark; docs/performance.md has the command.
+package backlog
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/emersion/go-imap/v2/imapclient"
+	"github.com/emersion/go-sasl"
+	"github.com/emersion/go-smtp"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+const (
+	destinationCount = 10
+	mailboxCount     = 4000
+	ownerCount       = 2000
+	uploaderCount    = 16
+	// announcementSize is the number of recipients of each announcement.
+	announcementSize = 2 * keyupdate.ChunkSize
+	chatInterval     = 20 * time.Millisecond
+)
+
+var executable string
+
+func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+
+func requireNoError(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// buildLogin returns an account of the relay at index. The first is the sender.
+func buildLogin(relayIndex, accountIndex int) api.Credentials {
+	return api.Credentials{
+		Address:  address.Address(fmt.Sprintf("user%d@relay%d.test", accountIndex, relayIndex+1)),
+		Password: "a-generated-benchmark-password",
+	}
+}
+
+func buildMailboxLogin(index int) api.Credentials {
+	return buildLogin(1+index%destinationCount, index/destinationCount)
+}
+
+func startRelays(b *testing.B) (*localnet.Network, *network.Network) {
+	options := localnet.Options{Directory: b.TempDir(), Executable: executable}
+	for index := range 1 + destinationCount {
+		options.Domains = append(options.Domains, buildLogin(index, 0).Address.Domain())
+	}
+	options.Seed = func(ctx context.Context, config relay.Config) error {
+		return relay.Seed(ctx, config, func(yield func(relay.Credentials) bool) {
+			for index := 0; index <= ownerCount; index++ {
+				login := buildLogin(slices.Index(options.Domains, config.Domain), index)
+				if !yield(relay.Credentials{Address: login.Address.String(), Password: login.Password}) {
+					return
+				}
+			}
+		})
+	}
+	processes, err := localnet.Create(b.Context(), options)
+	requireNoError(b, err)
+	requireNoError(b, processes.Start(b.Context()))
+	b.Cleanup(func() { requireNoError(b, processes.Stop(context.Background())) })
+	relays, err := network.Load(processes.NetworkFile())
+	requireNoError(b, err)
+	return processes, relays
+}
+
+// BenchmarkBacklog is the worst overload: one relay takes uploads as fast as it
+// can while all its destinations are down, and then they return to the whole
+// backlog, with chat on one of the busy links. One iteration is one delivery.
+func BenchmarkBacklog(b *testing.B) {
+	if b.N == 1 {
+		return // the harness's trial run
+	}
+	processes, relays := startRelays(b)
+	measureUsage := func() localnet.Usage {
+		usage, err := processes.MeasureUsage()
+		requireNoError(b, err)
+		return usage
+	}
+	quietEnd := time.Now().Add(5 * time.Second)
+	reportChatLatency(b, relays, "quiet", func() bool { return time.Now().After(quietEnd) })
+	for _, domain := range relays.Domains()[1:] {
+		requireNoError(b, processes.Kill(domain))
+	}
+
+	before, start := measureUsage(), time.Now()
+	deliveryCount := b.N / announcementSize * announcementSize
+	uploadAnnouncements(b, relays, deliveryCount/announcementSize)
+	b.ReportMetric(float64(deliveryCount)/time.Since(start).Seconds(), "queued/s")
+	if queuedCount := countQueued(b, processes); queuedCount != deliveryCount {
+		b.Fatalf("%d deliveries are queued, expected %d", queuedCount, deliveryCount)
+	}
+	queued := measureUsage()
+	b.ReportMetric(float64(queued.PeakMemoryBytes>>20), "queued-MiB")
+
+	for _, domain := range relays.Domains()[1:] {
+		requireNoError(b, processes.ListNodes(domain)[0].Start(b.Context()))
+	}
+	// A destination that has been down is probed every 30 seconds at most.
+	for countQueued(b, processes) == deliveryCount {
+		time.Sleep(100 * time.Millisecond)
+	}
+	start = time.Now()
+	nextPoll := start
+	reportChatLatency(b, relays, "busy", func() bool {
+		if time.Now().Before(nextPoll) {
+			return false
+		}
+		nextPoll = time.Now().Add(500 * time.Millisecond)
+		return countQueued(b, processes) <= 1 // The last chat message may still count.
+	})
+	b.ReportMetric(float64(deliveryCount)/time.Since(start).Seconds(), "drained/s")
+	requireNoError(b, processes.WaitUntilSettled(b.Context()))
+	drained := measureUsage()
+	b.ReportMetric(float64(deliveryCount)/(drained.CPUSeconds-before.CPUSeconds), "deliveries/cpu-s")
+	b.ReportMetric(float64(drained.PeakMemoryBytes>>20), "peak-MiB")
+
+	storedCount := 0
+	for index := range mailboxCount {
+		count, err := relaytest.CountMail(b.Context(), relays, buildMailboxLogin(index))
+		requireNoError(b, err)
+		storedCount += count
+	}
+	if storedCount != deliveryCount {
+		b.Fatalf("mailboxes hold %d updates, expected %d", storedCount, deliveryCount)
+	}
+}
+
+func countQueued(b *testing.B, processes *localnet.Network) int {
+	var total atomic.Int64
+	requireNoError(b, processes.VisitStatus(b.Context(), func(status relay.Status) { total.Add(int64(status.QueuedDeliveries)) }))
+	return int(total.Load())
+}
+
+// reportChatLatency sends one message after another from the first relay to the
+// second, and measures from the start of each submission to the IDLE notification.
+// It omits the first, which waits for a connection or for the backoff to end.
+func reportChatLatency(b *testing.B, relays *network.Network, phase string, isDone func() bool) {
+	sender, recipient := buildLogin(0, ownerCount), buildLogin(1, ownerCount)
+	arrivals := make(chan struct{}, 1)
+	connection, err := relays.DialTLS(b.Context(), recipient.Address.Domain(), network.IMAP)
+	requireNoError(b, err)
+	defer connection.Close()
+	reader := imapclient.New(connection, &imapclient.Options{UnilateralDataHandler: &imapclient.UnilateralDataHandler{
+		Mailbox: func(*imapclient.UnilateralDataMailbox) { arrivals <- struct{}{} },
+	}})
+	requireNoError(b, reader.Login(recipient.Address.String(), recipient.Password).Wait())
+	_, err = reader.Select("INBOX", nil).Wait()
+	requireNoError(b, err)
+	_, err = reader.Idle()
+	requireNoError(b, err)
+	submission, err := relays.DialTLS(b.Context(), sender.Address.Domain(), network.Submission)
+	requireNoError(b, err)
+	defer submission.Close()
+	writer := smtp.NewClient(submission)
+	requireNoError(b, writer.Auth(sasl.NewPlainClient("", sender.Address.String(), sender.Password)))
+	var latencies []time.Duration
+	for len(latencies) < 2 || !isDone() {
+		time.Sleep(chatInterval)
+		message := relaytest.NewMail(b, sender.Address)
+		start := time.Now()
+		requireNoError(b, writer.SendMail(sender.Address.String(), []string{recipient.Address.String()}, bytes.NewReader(message)))
+		<-arrivals
+		latencies = append(latencies, time.Since(start))
+	}
+	latencies = slices.Sorted(slices.Values(latencies[1:]))
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, phase+"-chat-p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, phase+"-chat-p99-ms")
+}
+
+// uploadAnnouncements releases announcements whose packets have real framing and
+// random ciphertext.
+func uploadAnnouncements(b *testing.B, relays *network.Network, count int) {
+	template := relaytest.NewAnnouncer(b, buildLogin(0, 0).Address).BuildUpload(certtest.InitialVersion+1, 0, buildMailboxLogin(0).Address)
+	randomizeTail := func(packet []byte) []byte {
+		packet = slices.Clone(packet)
+		_, _ = rand.Read(packet[len(packet)/4:]) // never fails
+		return packet
+	}
+	var startedCount atomic.Int64
+	var uploaders errgroup.Group
+	for range uploaderCount {
+		uploaders.Go(func() error {
+			client := api.NewClient(relays.NewHTTPTransport())
+			for number := int(startedCount.Add(1)); number <= count; number = int(startedCount.Add(1)) {
+				chunk := api.Chunk{SEIPDVersion: 2}
+				for range announcementSize {
+					position := mathrand.Float64() // Squaring gives 1% of the mailboxes 10% of the mail.
+					chunk.Recipients = append(chunk.Recipients, api.Recipient{
+						Address:   buildMailboxLogin(int(position * position * mailboxCount)).Address,
+						KeyPacket: randomizeTail(template.Content.Receipt.KeyPacket),
+					})
+				}
+				upload := api.Announcement{Content: template.Content, Recipients: api.Recipients{Chunks: []api.Chunk{chunk}}}
+				upload.Content.Receipt, upload.Content.Payloads.V2 = nil, randomizeTail(template.Content.Payloads.V2)
+				id := api.ID(fmt.Sprintf("announcement-%d", number))
+				if _, err := client.PutAnnouncement(b.Context(), buildLogin(0, number%ownerCount), id, upload); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	requireNoError(b, uploaders.Wait())
+}
