@@ -41,7 +41,7 @@ func main() {
 		return nil
 	})
 	flag.StringVar(&parsed.executable, "vostok", "bin/vostok", "`path` of the vostok command")
-	flag.IntVar(&parsed.peerDeliveryCount, "peer-deliveries", 50_000, "give the peer a random sample of the movers with about `N` deliveries; 0 means all")
+	flag.IntVar(&parsed.peerDeliveryCount, "peer-deliveries", 15_000, "give the peer a random sample of the movers with about `N` deliveries; 0 means all")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -57,7 +57,8 @@ type Options struct {
 	TXTRecords map[string]string
 	// ExtraDomains are further domains whose mail it stores.
 	ExtraDomains []string
-	// IsReceiverOnly makes it accept mail without TLS and DKIM.
+	// IsReceiverOnly makes it accept mail without TLS and DKIM, and store it
+	// without logging and caching.
 	IsReceiverOnly bool
 	// MaxLifetime, unless 0, ends Postfix even if Close is never called. The other
 	// servers end with this process; Postfix loses that setting when it changes
