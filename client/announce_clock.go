@@ -48,6 +48,16 @@ func (c *Client) hasClockStepped(mark *clock.Mark) bool {
 	return true
 }
 
+// computeOffsetSince returns how far a relay's clock, which showed relayTime at
+// mark, is ahead of the device's now, or 0 if that is within clockTolerance.
+func (c *Client) computeOffsetSince(relayTime time.Time, mark clock.Mark) time.Duration {
+	offset := relayTime.Add(c.clock.MeasureElapsed(mark)).Sub(c.clock.Now())
+	if offset.Abs() < clockTolerance {
+		return 0
+	}
+	return offset
+}
+
 // selectClockOffset returns the correction from the median of all clocks, or the
 // previous one if no relay answers. offsets has the measurements so far, by
 // domain. One relay that agrees with the device makes the others unnecessary.

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +12,7 @@ import (
 )
 
 func TestClockThatIsSetDuringAMoveShiftsNeitherVersionNorRelease(t *testing.T) {
-	for name, path := range map[string]string{"sign-up": api.PathAccount, "failing upload": api.PathAnnouncements} {
+	for name, isClockReadable := range map[string]bool{"relays tell the time": true, "only the sign-up does": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startMoveFixture(t, 2)
 			deviceClock := clock.System()
@@ -23,10 +22,11 @@ func TestClockThatIsSetDuringAMoveShiftsNeitherVersionNorRelease(t *testing.T) {
 			contact := f.createContactOf(mover, 0)
 			var hasStepped atomic.Bool
 			mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-				if strings.HasPrefix(request.URL.Path, path) && !hasStepped.Swap(true) {
-					if deviceClock.Jump(10 * 365 * 24 * time.Hour); path == api.PathAnnouncements {
-						return nil, errInjected
-					}
+				if request.URL.Path == api.PathInfo && !isClockReadable {
+					return nil, errInjected
+				}
+				if request.URL.Path == api.PathAccount && !hasStepped.Swap(true) {
+					deviceClock.Jump(10 * 365 * 24 * time.Hour)
 				}
 				return next.RoundTrip(request)
 			})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 )
 
@@ -203,11 +203,14 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 	}
 	result := ChangeResult{Address: edit.subject}
 	offsets, measured := make(map[string]time.Duration), c.clock.Mark()
+	var signUpTime time.Time
+	var signUpMark clock.Mark
 	if edit.addedDomain != "" {
 		// The address must exist before any contact can learn it.
 		login := generateCredentials(edit.addedDomain)
 		offset, err := c.measureClockOffset(ctx, accountRequestTimeout, func(ctx context.Context) (api.Info, error) {
 			info, isStock, err := c.ensureAccount(ctx, login, a.State.ListLinkedDevices()...)
+			signUpTime, signUpMark = info.Time, c.clock.Mark()
 			if err == nil && !isStock {
 				pass.AssumeReachable(login.Address)
 			}
@@ -222,9 +225,10 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 	}
 	offset := c.selectClockOffset(ctx, a, offsets)
 	if c.hasClockStepped(&measured) {
-		domains := slices.Collect(maps.Keys(offsets))
-		clear(offsets)
-		c.measureClockOffsets(ctx, domains, offsets)
+		// The new relay's answer stays usable even if no relay answers now.
+		if clear(offsets); !signUpTime.IsZero() {
+			offsets[edit.addedDomain] = c.computeOffsetSince(signUpTime, signUpMark)
+		}
 		offset = c.selectClockOffset(ctx, a, offsets)
 	}
 

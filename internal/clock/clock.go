@@ -105,13 +105,18 @@ func (c *Clock) Jump(duration time.Duration) {
 // Mark is a reading of a Clock together with one of the monotonic clock.
 type Mark struct{ reading, monotonic time.Time }
 
-// Mark returns the present, for MeasureStep.
+// Mark returns the present, for MeasureElapsed and MeasureStep.
 func (c *Clock) Mark() Mark { return Mark{c.Now(), time.Now()} }
+
+// MeasureElapsed returns how far the clock has run since mark, without its steps.
+func (c *Clock) MeasureElapsed(mark Mark) time.Duration {
+	return time.Duration(float64(time.Since(mark.monotonic)) * c.scale)
+}
 
 // MeasureStep returns by how much the clock was set forward since mark, or the
 // device was suspended. It is negative if the clock was set back.
 func (c *Clock) MeasureStep(mark Mark) time.Duration {
-	return c.Now().Sub(mark.reading) - time.Duration(float64(time.Since(mark.monotonic))*c.scale)
+	return c.Now().Sub(mark.reading) - c.MeasureElapsed(mark)
 }
 
 // Sleep waits until the clock has advanced by duration or is set back. It returns

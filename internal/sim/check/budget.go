@@ -44,16 +44,18 @@ func (c *Checker) explainSecondSets(owner *user) {
 func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) string {
 	release := cmp.Or(first.releaseDue, first.offered+c.options.Hold)
 	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
-		return candidate.Flags&history.Outage == 0 || candidate.Mailbox != first.relay &&
+		return candidate.Flags&history.Outage == 0 || candidate.Mailbox != first.relay && candidate.Mailbox != second.relay &&
 			!c.touchesDevice(candidate, owner.index, first.device) && !c.touchesDevice(candidate, owner.index, second.device)
 	})
 	if slices.ContainsFunc(faults, func(loss fault) bool {
-		return loss.Flags&history.LosesData != 0 && loss.getInterval().overlaps(interval{first.offered, second.offered})
+		return loss.Flags&history.LosesData != 0 && loss.Mailbox == first.relay && loss.getInterval().overlaps(interval{first.offered, second.offered})
 	}) {
 		return CauseOutboxLostData
 	}
 	isDuringFault := func(at time.Duration) bool {
-		return slices.ContainsFunc(faults, func(candidate fault) bool { return candidate.getInterval().overlaps(interval{at - recoveryTime, at}) })
+		return slices.ContainsFunc(faults, func(candidate fault) bool {
+			return candidate.Mailbox != second.relay && candidate.getInterval().overlaps(interval{at - recoveryTime, at})
+		})
 	}
 	replacer := owner.findDevice(second.device)
 	if slices.ContainsFunc(first.failures, func(at time.Duration) bool { return at <= second.offered && isDuringFault(at) }) &&
