@@ -210,9 +210,18 @@ func BenchmarkBuild5000Contacts(b *testing.B) {
 	for index := range MaxContacts {
 		contacts = append(contacts, newContacts(certtest.NewUser(b, newAddress(index)).Certificate, index, 1)...)
 	}
-	for b.Loop() {
-		buildChunks(b, contacts)
-		buildPayloads(b, alice.Certificate)
+	for addressCount := 1; addressCount <= 3; addressCount += 2 {
+		b.Run(fmt.Sprintf("addresses=%d", addressCount), func(b *testing.B) {
+			for index := range contacts {
+				for len(contacts[index].Addresses) < addressCount {
+					contacts[index].Addresses = append(contacts[index].Addresses, newAddress(len(contacts[index].Addresses)*MaxContacts+index))
+				}
+			}
+			for b.Loop() {
+				buildChunks(b, contacts)
+				buildPayloads(b, alice.Certificate)
+			}
+		})
 	}
 }
 

@@ -94,9 +94,10 @@ func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (re
 		return nil, err
 	}
 	known := current.protocol
-	if current.protocol == protocolUnknown {
+	switch known {
+	case protocolUnknown:
 		results, current.protocol, err = t.discoverProtocol(ctx, current.host, request)
-	} else if current.protocol == protocolNative {
+	case protocolNative:
 		results, err = t.deliverNatively(ctx, current.host, request)
 		if errors.Is(err, network.ErrUnknownDomain) {
 			// Only the cached MX host is gone, which refuses no mail.

@@ -1,0 +1,67 @@
+# Following the bottleneck of the flood
+
+## Method
+
+A reduced flood takes a minute: `scenarios/flood` with 100 relays, 9,000 accounts, a
+20-second wave and 623,000 deliveries.
+
+```
+vostok sim run scenarios/flood --report out --set accounts.count=9000 --set relays.count=100 \
+  --set waves.0.start=4s --set waves.0.duration=20s --set chat.duration=26s \
+  --set chat.late_write_at=28s --set audit.apply_share=0
+```
+
+Profiles came from a shared machine, where the same work takes up to twice the CPU time.
+The tables are from an otherwise idle one.
+
+## The runtime
+
+After [native federation](federation.md) the profile was flat. I had expected Pebble and
+the queue. Transactions were 9% of it; garbage collection, sweeping and the scheduler were
+28%. Each of a hundred mostly idle processes had 32 scheduler threads and a small heap.
+
+One run each, in this order:
+
+| Setting | Relay CPU | Per CPU-second | Chat p99 at peak |
+|---|---|---|---|
+| Go's defaults | 132.0 s | 4,722 | 158 ms |
+| 32 MiB of ballast | 123.1 s | 5,061 | 140 ms |
+| The same, starting on 2 processors | 96.4 s | 6,461 | 72 ms |
+| The same, starting on 1 processor | 84.5 s | 7,377 | 135 ms |
+| 8 MiB of ballast, 1 processor | 82.9 s | 7,516 | 140 ms |
+
+The first two runs also waited longest for the host's cores, so the ballast's gain is
+uncertain. A fixed low `GOMAXPROCS` would cap a busy relay, so `internal/governor` starts on
+one processor and quadruples the count under load.
+
+## Idle relays
+
+An idle relay used 2.5 ms of CPU per second, in 41 context switches: for 300 relays and
+92 seconds that is 70 s, the whole budget of 25,000 deliveries per CPU-second. Ten of the
+wake-ups per second were Pebble's compaction scheduler, which polls for a changed
+concurrency limit, and one was the governor's own timer. The governor now waits for a
+garbage collection instead. An idle relay made no context switch in 20 seconds.
+
+## What is left
+
+Counted in one reduced flood: 8,532 connections between relays, 27,008 update requests with
+5.3 messages each, 4,683 record requests, and 12,083 commits. A relay that receives five
+movers opens a connection to most other relays, to deliver a handful of updates on each.
+Handshakes are 19% of the profile, and their share grows with the number of relays.
+
+Not done, with the reason:
+
+- Sending through the big relays would remove most pairs, but shows them everybody's
+  recipients.
+- Opening connections before the measured window would move the cost, not remove it.
+- Using one connection in both directions could save up to half of the handshakes, but
+  needs a protocol other than plain HTTP requests.
+
+## One key packet per address or per contact
+
+Relays do the same work either way: each address gets a packet. Building for 5,000 contacts
+on one core takes 0.58 to 0.65 s with one packet each, and 1.28 to 1.32 s with three
+(`go test -bench Build5000 -cpu 1 ./internal/keyupdate`, shared machine). The work is
+parallel, and equal packets would tell the outbox relay which addresses are one person. So
+it stays one per address. The variant with a shared packet was not built; the first figure is
+its cost.
