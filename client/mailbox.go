@@ -171,7 +171,11 @@ func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
 		} else {
 			err = errors.Join(err, c.recordFetchFailure(ctx, mailbox, err))
 		}
-		c.logFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", mailbox.Address.Domain(), err))
+		// An outage can last for the whole drain, so only its start is logged: the
+		// lost connection, and the first attempt to restore it.
+		if failureCount < 2 {
+			c.logFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", mailbox.Address.Domain(), err))
+		}
 		if c.clock.Sleep(ctx, backoff.Delay(failureCount)) != nil {
 			return
 		}

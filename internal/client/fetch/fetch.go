@@ -53,6 +53,8 @@ var (
 	ErrLoginRefused = errors.New("login refused")
 	// ErrMessageRefused means that the server will never accept the message.
 	ErrMessageRefused = errors.New("message refused")
+
+	errTruncatedBody = errors.New("message is truncated")
 )
 
 // Message is one message of the mailbox.
@@ -202,17 +204,22 @@ func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Mes
 	options := &imap.FetchOptions{UID: true, BodySection: []*imap.FetchItemBodySection{{Peek: true}}}
 	return s.runExchange(ctx, func() error {
 		command := s.client.Fetch(uids, options)
-		if err := s.consumeBatches(command, afterUID, consume); err != nil {
-			// The library's reader blocks until the command is drained.
-			s.connection.Close()
-			_ = command.Close()
-			return err
-		}
-		return nil
+		return s.consumeBatches(command, afterUID, consume)
 	})
 }
 
-func (s *Session) consumeBatches(command *imapclient.FetchCommand, afterUID uint32, consume func([]Message) error) error {
+func (s *Session) consumeBatches(command *imapclient.FetchCommand, afterUID uint32, consume func([]Message) error) (err error) {
+	defer func() {
+		if err == nil {
+			return
+		}
+		s.connection.Close()
+		// The library's reader blocks until the command is drained. A failed read
+		// of a body has released it already, and draining would race with it.
+		if !errors.Is(err, errTruncatedBody) {
+			_ = command.Close()
+		}
+	}()
 	for {
 		batch, isLast, err := readBatch(command)
 		if err != nil {
@@ -273,7 +280,7 @@ func readMessage(data *imapclient.FetchMessageData) (message Message, hasBody bo
 			}
 			message.Raw = make([]byte, item.Literal.Size())
 			if _, err := io.ReadFull(item.Literal, message.Raw); err != nil {
-				return message, false, err
+				return message, false, fmt.Errorf("%w: %w", errTruncatedBody, err)
 			}
 		}
 	}
