@@ -85,9 +85,10 @@ func newContactImportCommand(app *application) *cobra.Command {
 
 func newContactListCommand(app *application) *cobra.Command {
 	return &cobra.Command{
-		Use:   "list",
-		Short: "List contacts with their current addresses",
-		Args:  requireArguments(),
+		Use:     "list",
+		Short:   "List contacts with their current addresses",
+		Example: "  vostok contact list\n  vostok contact list --json",
+		Args:    requireArguments(),
 		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, _ []string) error {
 			contacts, err := device.ListContacts()
 			if err != nil {

@@ -51,26 +51,21 @@ func newDeviceImportCommand(app *application) *cobra.Command {
 		Example: "  vostok device import laptop.link --name laptop",
 		Args:    requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := app.getProfileDirectory()
-			if err != nil {
-				return err
-			}
-			options, err := app.buildClientOptions()
-			if err != nil {
-				return err
-			}
 			var linkFile io.ReadCloser
-			if linkFile, err = os.Open(arguments[0]); err != nil {
+			linkFile, err := os.Open(arguments[0])
+			if err != nil {
 				return err
 			}
 			defer linkFile.Close()
-			device, err := client.ImportDevice(command.Context(), directory, linkFile, name, options)
-			if errors.Is(err, client.ErrProfileExists) {
-				return addHint(err, "import into a new profile, with --profile DIR")
-			} else if err != nil {
-				return addHint(fmt.Errorf("import %s: %w", arguments[0], err), "write the file with 'vostok device export FILE' on a linked device")
-			}
-			return errors.Join(app.printIdentity(device), device.Close())
+			return app.createProfile(func(directory string, options client.Options) (*client.Client, error) {
+				device, err := client.ImportDevice(command.Context(), directory, linkFile, name, options)
+				if errors.Is(err, client.ErrProfileExists) {
+					err = addHint(err, "import into a new profile, with --profile DIR")
+				} else if err != nil {
+					err = addHint(fmt.Errorf("import %s: %w", arguments[0], err), "write the file with 'vostok device export FILE' on a linked device")
+				}
+				return device, err
+			})
 		},
 	}
 	command.Flags().StringVar(&name, "name", "", "the `NAME` of this device in 'device list'")

@@ -84,26 +84,33 @@ func newInitCommand(app *application) *cobra.Command {
 		Example: "  vostok init relay.example.org --name Alice",
 		Args:    requireArguments("RELAY"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := app.getProfileDirectory()
-			if err != nil {
-				return err
-			}
-			options, err := app.buildClientOptions()
-			if err != nil {
-				return err
-			}
-			options.Name = name
-			device, err := client.Create(command.Context(), directory, arguments[0], options)
-			if errors.Is(err, client.ErrProfileExists) {
-				return addHint(err, "change relays with 'vostok move RELAY', or create another profile with --profile DIR")
-			} else if err != nil {
-				return err
-			}
-			return errors.Join(app.printIdentity(device), device.Close())
+			return app.createProfile(func(directory string, options client.Options) (*client.Client, error) {
+				options.Name = name
+				device, err := client.Create(command.Context(), directory, arguments[0], options)
+				if errors.Is(err, client.ErrProfileExists) {
+					err = addHint(err, "change relays with 'vostok move RELAY', or create another profile with --profile DIR")
+				}
+				return device, err
+			})
 		},
 	}
 	command.Flags().StringVar(&name, "name", "", "the `NAME` that your contacts see")
 	return command
+}
+
+// createProfile calls create with the directory and the options that the global
+// flags select, and prints the identity of the new profile.
+func (app *application) createProfile(create func(directory string, options client.Options) (*client.Client, error)) error {
+	directory, directoryErr := app.getProfileDirectory()
+	options, optionsErr := app.buildClientOptions()
+	if err := errors.Join(directoryErr, optionsErr); err != nil {
+		return err
+	}
+	device, err := create(directory, options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(app.printIdentity(device), device.Close())
 }
 
 // printIdentity prints the newest address and the fingerprint of a profile.

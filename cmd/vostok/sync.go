@@ -13,9 +13,10 @@ import (
 
 func newSyncCommand(app *application) *cobra.Command {
 	return &cobra.Command{
-		Use:   "sync",
-		Short: "Fetch mail and do all other pending work once",
-		Args:  requireArguments(),
+		Use:     "sync",
+		Short:   "Fetch mail and do all other pending work once",
+		Example: "  vostok sync && vostok inbox",
+		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			var result struct {
 				NewMessages     int `json:"new_messages"`
@@ -41,10 +42,11 @@ func newSyncCommand(app *application) *cobra.Command {
 
 func newRunCommand(app *application) *cobra.Command {
 	return &cobra.Command{
-		Use:   "run",
-		Short: "Stay online and print messages and relay changes as they arrive",
-		Long:  "Stay online until interrupted. With --json, print one object per line and event.\nOther commands work on the profile meanwhile.",
-		Args:  requireArguments(),
+		Use:     "run",
+		Short:   "Stay online and print messages and relay changes as they arrive",
+		Long:    "Stay online until interrupted. With --json, print one object per line and event.\nOther commands work on the profile meanwhile.",
+		Example: "  vostok run\n  vostok run --json",
+		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			var running *client.Client
 			onEvent := func(event client.Event) {
