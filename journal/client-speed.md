@@ -14,15 +14,15 @@ That benchmark hid a cost. Measuring the whole `vostok run` process, with each u
 3.4 ms (3.3–3.6). Every change of a contact's list woke all six tasks of `Run`, and each took a lock and
 loaded the account to find nothing to do. The changes below brought it to 2.0 ms (1.7–2.1).
 
-To see what each gains by itself, each was reverted alone. These are four alternating runs on 4 cores of a
+To see what each gains by itself, each was reverted alone. These are five alternating runs on 4 cores of a
 busy machine, which doubles all figures.
 
 | Variant | CPU per update, ms |
 |---|---|
-| All changes | 3.97 (3.60–4.18) |
-| Without: wake the tasks only if the user's own update is undelivered somewhere | 5.91 (5.49–6.97) |
-| Without: do not wake the acknowledger when it is already scheduled | 4.58 (4.56–4.67) |
-| Without: send the next `FETCH` without waiting for the end of `IDLE` | 4.20 (3.87–4.59) |
+| All changes | 4.04 (3.60–4.18) |
+| Without: wake the tasks only if the user's own update is undelivered somewhere | 6.08 (5.49–6.97) |
+| Without: do not wake the acknowledger when it is already scheduled | 4.56 (4.39–4.67) |
+| Without: send the next `FETCH` without waiting for the end of `IDLE` | 4.11 (3.87–4.59) |
 
 The last is within the noise; it stays because it saves a round trip. Keeping the cursor in the connection,
 instead of reading it before each fetch, was not measured alone: that read was 6% of a profile.
