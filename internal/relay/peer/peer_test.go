@@ -14,7 +14,7 @@ import (
 )
 
 // postMalformedBatch returns the status, which is 400 for an authenticated relay.
-func postMalformedBatch(t *testing.T, transport http.RoundTripper) int {
+func postMalformedBatch(t testing.TB, transport http.RoundTripper) int {
 	t.Helper()
 	response, err := (&http.Client{Transport: transport}).Post("https://relay1.test"+federation.PathDeliveries+"chat", "", strings.NewReader("x"))
 	if err != nil {
@@ -68,4 +68,21 @@ func TestRequestIsRepeatedWhenAnIdleConnectionIsDead(t *testing.T) {
 		relays.Stop(0)
 		relays.Restart(0)
 	}
+}
+
+// BenchmarkRequest measures both ends of an empty request; run it with -cpu 1.
+func BenchmarkRequest(b *testing.B) {
+	relays := relaytest.Start(b, 2, relaytest.Options{})
+	client := relays.NewPeer(1, "relay2.test")
+	b.Run("reused connection", func(b *testing.B) {
+		for b.Loop() {
+			postMalformedBatch(b, client)
+		}
+	})
+	client.Close() // It keeps no connection from now on.
+	b.Run("new connection", func(b *testing.B) {
+		for b.Loop() {
+			postMalformedBatch(b, client)
+		}
+	})
 }
