@@ -104,3 +104,12 @@ A move on one device makes four requests on two connections: sign-up, upload and
 new relay, and the drain on the old one. A running device makes no further one if the receipt
 says that every address is delivered. Before that flag, it asked once more, five minutes later
 and on a new connection.
+
+## Merging the recipients of two devices
+
+The first version counted each address that only a sibling knew as a further contact, and opened
+a chunk when the others had 200. A black-box test showed that this breaks the budget in the
+normal case: both devices have the same 200 contacts, one contact has moved, and only one device
+has fetched that. The model could not find it, because it has no chunks. A tag per contact in the
+upload would identify the address exactly, but would add bytes to every delivery for a rare merge.
+The merge now overfills a chunk instead, which no recipient sees, because mail is sliced.

@@ -174,21 +174,35 @@ func newChunk(first, count int) api.Chunk {
 
 func TestMergeRecipientsKeepsUnknownAndDropsIneligibleContacts(t *testing.T) {
 	// The device knows contacts 0 to 159 and selects 0 to 149. A sibling has
-	// uploaded 100 to 299.
+	// uploaded 100 to 399.
 	contactIndexes := make(map[address.Address]int)
 	for index, recipient := range newChunk(0, 160).Recipients {
 		contactIndexes[recipient.Address] = index
 	}
 	own := api.Recipients{Chunks: []api.Chunk{newChunk(0, 150)}, Digest: []byte("own")}
-	merged := MergeRecipients(own, api.Recipients{Chunks: []api.Chunk{newChunk(100, 200)}, Digest: []byte("held")}, contactIndexes)
+	merged := MergeRecipients(own, api.Recipients{Chunks: []api.Chunk{newChunk(100, 200), newChunk(300, 100)}, Digest: []byte("held")}, contactIndexes)
 
 	if len(merged.Chunks) != 2 || len(merged.Chunks[0].Recipients) != contactsPerChunk || string(merged.Digest) == "own" {
 		t.Fatalf("result has %d chunks and the digest %q, expected 2, the first of them full, and a new digest", len(merged.Chunks), merged.Digest)
 	}
 	actual := slices.Concat(merged.Chunks[0].Recipients, merged.Chunks[1].Recipients)
-	expected := slices.Concat(newChunk(0, 150).Recipients, newChunk(160, 140).Recipients)
+	expected := slices.Concat(newChunk(0, 150).Recipients, newChunk(160, 240).Recipients)
 	if !slices.EqualFunc(actual, expected, func(a, b api.Recipient) bool { return a.Address == b.Address }) {
 		t.Errorf("recipients are %v", actual)
+	}
+}
+
+func TestBudgetHoldsWhenOnlyASiblingKnowsThatAContactMoved(t *testing.T) {
+	own := api.Recipients{Chunks: []api.Chunk{newChunk(0, contactsPerChunk)}}
+	contactIndexes := make(map[address.Address]int)
+	for index, recipient := range own.Chunks[0].Recipients {
+		contactIndexes[recipient.Address] = index
+	}
+	held := api.Recipients{Chunks: []api.Chunk{newChunk(0, contactsPerChunk)}}
+	held.Chunks[0].Recipients[0].Address = "0@new.test"
+	merged := MergeRecipients(own, held, contactIndexes)
+	if len(merged.Chunks) != 1 || merged.Chunks[0].Recipients[contactsPerChunk].Address != "0@new.test" {
+		t.Fatalf("result has %d chunks, expected one that includes the new address", len(merged.Chunks))
 	}
 }
 

@@ -46,15 +46,11 @@ func MergeRecipients(own, held api.Recipients, contactIndexes map[address.Addres
 
 	combinedDigest := sha256.Sum256(slices.Concat(own.Digest, held.Digest))
 	for _, chunk := range held.Chunks {
-		index := 0
 		for _, recipient := range chunk.Recipients {
 			if _, known := contactIndexes[recipient.Address]; known {
 				continue
 			}
-			for index < len(merged.Chunks) &&
-				(merged.Chunks[index].SEIPDVersion != chunk.SEIPDVersion || contactCounts[index] >= contactsPerChunk) {
-				index++
-			}
+			index := selectChunk(merged.Chunks, contactCounts, chunk.SEIPDVersion, len(held.Chunks))
 			if index == api.MaxChunks {
 				break
 			}
@@ -68,4 +64,24 @@ func MergeRecipients(own, held api.Recipients, contactIndexes map[address.Addres
 		}
 	}
 	return merged
+}
+
+// selectChunk returns the index of the chunk for one more address, or
+// len(chunks) for a new one.
+//
+// An unknown address may be the new address of a contact who is counted already.
+// So a chunk is overfilled rather than the result having more chunks than both
+// devices needed for their own contacts.
+func selectChunk(chunks []api.Chunk, contactCounts []int, seipdVersion, heldChunkCount int) int {
+	selected := len(chunks)
+	for index, chunk := range chunks {
+		isCandidate := chunk.SEIPDVersion == seipdVersion && len(chunk.Recipients) < api.MaxChunkRecipients
+		if isCandidate && (selected == len(chunks) || contactCounts[index] < contactCounts[selected]) {
+			selected = index
+		}
+	}
+	if selected < len(chunks) && contactCounts[selected] >= contactsPerChunk && len(chunks) < heldChunkCount {
+		return len(chunks)
+	}
+	return selected
 }
