@@ -1,0 +1,25 @@
+# What a fault may excuse
+
+## Problem
+
+Some faults make a promise impossible: a one-node relay that loses its disk loses mail, and a device that cannot reach its outbox relay must send a second set. The checker has to tolerate exactly these, or it hides defects behind them.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Excuse anything that overlaps any fault | In `scenarios/faults` some fault is in force almost throughout the first 35 minutes, so this excuses everything. Rejected. |
+| Let the client report why it sent a second set | The product would judge itself. Rejected. |
+| Derive the cause from the requests on the wire and from the faults on the relays and processes involved | Chosen. |
+
+For each cause, a test has a history that gets the excuse and near misses that do not: the fault on another relay, no failed request, an online device that had time to cancel, a third set.
+
+Deadlines are the exception. Any fault that can delay work restarts the 30 minutes for all users, because a delivery can depend on the record relays and on a chain of drains, which the history does not show. Under continuous faults, the deadline therefore tests recovery after the last one.
+
+## Keeping the excuses small
+
+In the scenario only one small one-node relay gets an old disk. Empty disks go to the three-node relay, which has no excuse. The largest count is `sender_offline_after_relay_loss`: an offline mover's update to a contact whose relay is dead waits until a device of the mover returns. That is a limit of the design, not of the checker.
+
+## Statistical test
+
+Chunk membership and order must not depend on activity. Uploads in the fault scenario have about 14 recipients, too few for a verdict on one. Chi-squared statistics add up over uploads and over hosts, so each host reports two numbers per test. Squaring also keeps an order that ascends in one upload and descends in the next from cancelling.
