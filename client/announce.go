@@ -137,8 +137,12 @@ func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (res
 		return e.performHeldStep(ctx, step)
 	}
 	timeout := accountRequestTimeout
-	if step.Action == announce.ActionUpload || step.Recipients != announce.RecipientsKeep {
+	switch {
+	case step.Action == announce.ActionUpload || step.Recipients != announce.RecipientsKeep:
 		timeout = chunksRequestTimeout
+	case step.Action == announce.ActionObserve || step.Action == announce.ActionProbe:
+		// A relay that hangs must not hold up the steps on the other relays.
+		timeout = e.client.clock.ShortenTimeout(timeout)
 	}
 	if step.Action == announce.ActionSyncRecord {
 		result.Copies, err = e.proxy.syncAccountRecord(ctx, &e.account, step.Hosts)

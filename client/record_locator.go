@@ -122,7 +122,10 @@ func (c *Client) replaceRecordRelays(ctx context.Context, a *announce.Account) e
 		}
 	}
 	return c.updateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
-		stored.Progress.ClockOffset = offset
+		isClockStable := (offset - stored.Progress.ClockOffset).Abs() < clockTolerance
+		if stored.Progress.ClockOffset = offset; !isClockStable {
+			return nil // The length of the outage was measured across a step.
+		}
 		now := c.getCorrectedTime(stored)
 		stored.Progress.RecordRelaysCheckedAt = now
 		state, relays := stored.State, announce.SelectRecordRelays(stored, suggestions, "")
