@@ -33,6 +33,8 @@ One wait remained. A lookup through a silent record relay could take 5 real seco
 - The first run reported 121 violations of reach. The examples were arrival times from a relay whose clock was 3 hours ahead: the checker had trusted `INTERNALDATE`. It now subtracts the known error.
 - A redirect was taken to repeat a version. After a record relay is replaced it carries a newer version of the same list, so the checker compares lists.
 - Second sets were excused only by faults on the first outbox relay. A device reads the account record through its newest relay, so a fault there also keeps a change from the first release.
+- A cancelled announcement was taken as never sent. An old disk on its relay brought it back, which now counts as a second set from lost data.
+- A burst was counted from both the request and the save of each change, so one slow change made two bursts and would have hidden a second set.
 - A user who leaves a dead relay during a fault can go offline before the locator is written. Nobody can find that user, which is now a counted excuse.
 
 ## Defects that the scenario found

@@ -126,6 +126,10 @@ func TestBudgetViolationsAreCaught(t *testing.T) {
 		"sibling uploads a second set": func(f *fixture) {
 			f.add(history.Event{Kind: history.AnnouncementUploaded, Device: 1, Message: 2, Version: finalVersion, Count: 1})
 		},
+		"save that is recorded again is no second burst": func(f *fixture) {
+			f.add(history.Event{Kind: history.ChangeSaved, At: 20 * time.Minute, Version: finalVersion, List: finalList},
+				history.Event{Kind: history.AnnouncementUploaded, At: 20 * time.Minute, Message: 2, Version: finalVersion, Count: 1})
+		},
 		"same set is on two relays": func(f *fixture) {
 			f.add(history.Event{Kind: history.AnnouncementReleased, At: time.Hour, Message: 1, Mailbox: 5, Version: finalVersion, Count: 1})
 		},

@@ -118,6 +118,19 @@ func TestSecondSetNeedsANamedCause(t *testing.T) {
 	})
 }
 
+func TestOldDiskExplainsOnlyAnUndoneCancellation(t *testing.T) {
+	runExcuseCases(t, func(f *fixture) {
+		splitBurst(f, 0, lastChangeTime)
+		stale := makeUpdate(offlineUser)
+		stale.Version, stale.List, stale.Message, stale.UID = firstVersion, firstList, 10, 2
+		f.add(stale, history.Event{Kind: history.AnnouncementCancelled, At: 6 * time.Minute, Message: 1, Mailbox: digestRelay(moverUser)})
+	}, []excuseCase{
+		{"copy precedes the cancellation", CauseOutboxLostData, []history.Event{makeRelayFault(moverUser, 4*time.Minute, 8*time.Minute, history.LosesData)}},
+		{"copy includes the cancellation", "", []history.Event{makeRelayFault(moverUser, 7*time.Minute, 8*time.Minute, history.LosesData)}},
+		{"relay is only killed", "", []history.Event{makeRelayFault(moverUser, 4*time.Minute, 8*time.Minute, 0)}},
+	})
+}
+
 func TestIneffectiveFaultIsNotCounted(t *testing.T) {
 	f := newFixture()
 	f.add(makeRelayFault(moverUser, 1, 2, 0), history.Event{Kind: history.FaultFired, Text: "fault", Flags: history.Outage})

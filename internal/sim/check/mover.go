@@ -28,8 +28,10 @@ type announcementKey struct{ id, relay uint64 }
 type announcement struct {
 	relay uint64
 	// offered is the time of the first event, which device recorded.
-	offered                 time.Duration
-	device                  uint32
+	offered time.Duration
+	device  uint32
+	// edited is when it was cancelled or last amended, or 0.
+	edited                  time.Duration
 	failures                []time.Duration
 	recipients              []listedRecipient
 	isRedirection           bool
@@ -70,6 +72,9 @@ func (a *announcement) add(event history.Event) {
 	if event.At < a.offered && event.Kind != history.AnnouncementFailed {
 		a.offered, a.device = event.At, event.Device
 	}
+	if event.Kind == history.AnnouncementCancelled && !a.isCancelled || a.version != 0 && event.Version > a.version {
+		a.edited = event.At
+	}
 	switch event.Kind {
 	case history.AnnouncementOffered:
 		a.recipients = nil // A repeated upload lists them again.
@@ -99,7 +104,9 @@ func (a *announcement) isSent() bool { return a.isReleased || !a.isCancelled && 
 // may have hidden, each with the least version that it can have saved.
 func (m *mover) listUnconfirmedRequests() (requests []history.Event) {
 	for _, request := range m.requests {
-		if !slices.ContainsFunc(m.saves, func(save history.Event) bool { return save.Device == request.Device && save.Version > request.Version }) {
+		if !slices.ContainsFunc(m.saves, func(save history.Event) bool {
+			return save.Device == request.Device && save.At >= request.At && save.Version >= request.Version
+		}) {
 			request.Version++
 			requests = append(requests, request)
 		}
@@ -126,7 +133,7 @@ func (c *Checker) resolveChanges(owner *user) {
 		}
 	}
 	slices.Sort(times)
-	m.burstCount = c.countBursts(times)
+	m.burstCount = c.countSavedBursts(m)
 	m.finalList = known.digest
 	if len(times) > 0 && owner.audited.version >= known.version && owner.audited.digest != known.digest && owner.audited.digest != 0 {
 		// A crash hid a ChangeSaved event, or devices merged concurrent changes.
@@ -165,6 +172,36 @@ func (m *mover) findRelease(carried change, hold time.Duration) time.Duration {
 		return carried.saved + hold
 	}
 	return release
+}
+
+// countSavedBursts counts each change once, however long its call took and
+// however often a restarted device recorded it. A crash can delay the event, so
+// the commit is known only to lie between the request and the event: the result
+// is the greater of the counts for those two times.
+func (c *Checker) countSavedBursts(m *mover) int {
+	type changeKey struct {
+		version uint32
+		list    uint64
+	}
+	periods := map[changeKey]interval{}
+	for _, save := range slices.Concat(m.saves, m.listUnconfirmedRequests()) {
+		period := interval{save.At, save.At}
+		for _, request := range m.requests {
+			if request.Device == save.Device && request.Version < save.Version && request.At <= save.At {
+				period.start = request.At
+			}
+		}
+		if known, found := periods[changeKey{save.Version, save.List}]; !found || period.end < known.end {
+			periods[changeKey{save.Version, save.List}] = period
+		}
+	}
+	var starts, ends []time.Duration
+	for _, period := range periods {
+		starts, ends = append(starts, period.start), append(ends, period.end)
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	return max(c.countBursts(starts), c.countBursts(ends))
 }
 
 // countBursts groups ascending times into bursts.

@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/internal/sim/scenario"
 )
 
 // disk is the state that a disk fault replaces: all data of a relay node, or
@@ -16,6 +18,22 @@ import (
 type disk struct {
 	directories []string
 	device      *host.DeviceID
+}
+
+// selectClient returns the client process that a fault hits. A fault that takes
+// a profile passes over the processes that have none left.
+func (i *Injector) selectClient(fault instance) *target {
+	takesProfile := fault.failure == scenario.EmptyDisk || fault.failure == scenario.OldDisk || fault.failure == scenario.LostDevice
+	isUnused := func(id host.DeviceID) bool {
+		_, isUsed := i.usedUsers.Load(id.User)
+		return !isUsed
+	}
+	for offset := 0; ; offset++ {
+		chosen := i.clients[(fault.choice+offset)%len(i.clients)]
+		if !takesProfile || offset == len(i.clients) || slices.ContainsFunc(i.users.ListIdleDevices(chosen.index), isUnused) {
+			return chosen
+		}
+	}
 }
 
 // selectDisk reports false if a client process has no device left to use.

@@ -166,7 +166,7 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 	var isEffective bool
 	switch {
 	case fault.Kind.TargetsClient():
-		chosen := i.clients[fault.choice%len(i.clients)]
+		chosen := i.selectClient(fault)
 		event.Peer, event.Flags = uint32(chosen.index), event.Flags|history.OnClient
 		isEffective, err = i.hitTarget(ctx, fault, chosen)
 	case fault.Kind.TargetsRelay():
