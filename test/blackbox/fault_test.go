@@ -1,0 +1,196 @@
+//go:build linux
+
+package blackbox
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+var (
+	oneNodeFaults    = []string{"kill", "pause", "stall", "reset", "lose replies", "crash point", "terminate"}
+	replicatedFaults = append([]string{"empty disk", "old disk", "kill all", "old disk in a minority", "stall peers"}, oneNodeFaults...)
+	relayCrashPoints = []string{
+		"relay.inbound.after-commit", "relay.outbox.after-release", "relay.outbox.before-release", "relay.outbox.after-upload",
+		"relay.outbox.after-amend", "relay.queue.after-send", "relay.queue.after-record", "relay.submission.after-commit",
+		"relay.records.after-write", "relay.store.after-sync",
+	}
+)
+
+func pickOne[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
+
+func pickDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
+}
+
+// sleepUnlessDone reports whether ctx is still active after duration.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// injectRelayFaults injects one fault after another into domain, until ctx ends.
+// Each starts from a healthy relay, so at most one disk is ever outdated.
+func (n *localNetwork) injectRelayFaults(ctx context.Context, random *rand.Rand, domain string) error {
+	members, kinds := n.listNodes(domain), oneNodeFaults
+	if len(members) > 1 {
+		kinds = replicatedFaults
+	}
+	leader, err := n.waitUntilRedundant(domain)
+	for err == nil && sleepUnlessDone(ctx, pickDuration(random, 3*time.Second)/time.Duration(len(members))) {
+		target, role := leader, "leader"
+		if offset := max(0, random.IntN(5)-2) % len(members); offset > 0 {
+			target, role = members[(slices.Index(members, leader)+offset)%len(members)], "follower"
+		}
+		if len(members) == 1 {
+			role = "one node"
+		}
+		kind, start := pickOne(random, kinds), time.Now()
+		n.injectFault(kind, target, random)
+		leader, err = n.waitUntilRedundant(domain)
+		n.history.addFault(kind+", "+role, domain, start)
+	}
+	return err
+}
+
+func (n *localNetwork) injectFault(kind string, target *node, random *rand.Rand) {
+	duration := 500*time.Millisecond + pickDuration(random, 3*time.Second)
+	members := n.listNodes(target.domain)
+	peers := slices.DeleteFunc(slices.Clone(members), func(member *node) bool { return member == target })
+	switch kind {
+	case "kill":
+		target.kill()
+		time.Sleep(duration / 2)
+	case "terminate":
+		<-target.sendSignal(syscall.SIGTERM)
+	case "pause":
+		target.sendSignal(syscall.SIGSTOP)
+		time.Sleep(duration)
+		target.sendSignal(syscall.SIGCONT)
+	case "stall", "reset":
+		n.setLinks(target, n.listParties(), map[string]linkState{"stall": linkStalled, "reset": linkReset}[kind])
+		time.Sleep(duration)
+	case "stall peers": // Clients still reach a leader that has lost its majority.
+		n.setLinks(target, []string{peers[0].name, peers[1].name}, linkStalled)
+		time.Sleep(duration + time.Second)
+	case "lose replies":
+		for range 8 {
+			n.setLinks(target, n.listParties(), linkLosingReplies)
+			time.Sleep(duration / 16)
+			n.setLinks(target, n.listParties(), linkUp)
+			time.Sleep(duration / 16)
+		}
+	case "crash point":
+		target.crashAt(fmt.Sprintf("%s:%d", pickOne(random, relayCrashPoints), 1+random.IntN(4)), duration)
+	case "kill all":
+		forEachParallel(members, (*node).kill)
+	case "empty disk":
+		target.kill()
+		target.replaceDisk("")
+	case "old disk":
+		image := target.copyDisk()
+		time.Sleep(duration / 2)
+		target.kill()
+		target.replaceDisk(image)
+	case "old disk in a minority":
+		// Only target and peers[0] get the latest writes. Then target forgets them,
+		// and meets peers[1] while peers[0] is down.
+		image := target.copyDisk()
+		n.setLinks(peers[1], n.listParties(), linkReset)
+		time.Sleep(duration)
+		forEachParallel([]*node{target, peers[0]}, (*node).kill)
+		target.replaceDisk(image)
+		n.setLinks(peers[1], n.listParties(), linkUp)
+		target.start("")
+		time.Sleep(3 * time.Second)
+	}
+	n.setLinks(target, n.listParties(), linkUp)
+	for _, member := range members {
+		member.start("")
+	}
+}
+
+// setLinks sets the links between target and parties, in both directions. It leaves
+// out the links that lead from target to another relay's node, unless that relay is
+// fault-free, because that relay's own faults control them.
+func (n *localNetwork) setLinks(target *node, parties []string, state linkState) {
+	for _, party := range parties {
+		n.proxies.setState(link{party, target.name}, state)
+		isPeer := slices.ContainsFunc(n.listNodes(target.domain), func(member *node) bool { return member.name == party })
+		if isPeer || slices.Contains(faultFreeDomains, party) {
+			n.proxies.setState(link{target.name, party}, state)
+		}
+	}
+}
+
+var diskDirectories = []string{"store", "raft"}
+
+// copyDisk returns an image of the node's data, taken while the process is stopped.
+func (m *node) copyDisk() (image string) {
+	m.sendSignal(syscall.SIGSTOP)
+	defer m.sendSignal(syscall.SIGCONT)
+	for {
+		time.Sleep(50 * time.Millisecond) // System calls that were in progress finish.
+		image = must(os.MkdirTemp(filepath.Dir(m.directory), "image-"))
+		var err error
+		for _, name := range diskDirectories {
+			if err == nil {
+				err = os.CopyFS(filepath.Join(image, name), os.DirFS(filepath.Join(m.directory, name)))
+			}
+		}
+		if err == nil {
+			return image
+		}
+	}
+}
+
+// replaceDisk replaces the data of a stopped node with image, or with nothing.
+func (m *node) replaceDisk(image string) {
+	for _, name := range diskDirectories {
+		mustSucceed(os.RemoveAll(filepath.Join(m.directory, name)))
+		if image != "" {
+			mustSucceed(os.Rename(filepath.Join(image, name), filepath.Join(m.directory, name)))
+		}
+	}
+}
+
+// killForGood makes deadDomain refuse connections, or accept them and stay silent.
+func (n *localNetwork) killForGood(isSilent bool) {
+	target, start := n.listNodes(deadDomain)[0], time.Now()
+	if isSilent {
+		n.setLinks(target, n.listParties(), linkStalled)
+	}
+	target.kill()
+	n.history.addFault(fmt.Sprint("dead for good, silent=", isSilent), deadDomain, start)
+}
+
+// loseDisk restarts diskLossDomain after delay, empty or from a backup taken before the delay.
+func (n *localNetwork) loseDisk(hasBackup bool, delay time.Duration) error {
+	target, start := n.listNodes(diskLossDomain)[0], time.Now()
+	backupPath := filepath.Join(n.directory, "backup.tar")
+	if err := runCommand(n.ctx, "", nil, "relay", "backup", "--dir", target.directory, backupPath); err != nil {
+		return err
+	}
+	time.Sleep(delay)
+	target.kill()
+	target.replaceDisk("")
+	if hasBackup {
+		mustSucceed(os.RemoveAll(target.directory))
+		if err := runCommand(n.ctx, "", nil, "relay", "restore", "--dir", target.directory, backupPath); err != nil {
+			return err
+		}
+	}
+	target.start("")
+	_, err := n.waitUntilRedundant(diskLossDomain)
+	n.history.addFault(fmt.Sprint("disk lost, backup=", hasBackup), diskLossDomain, start)
+	return err
+}
