@@ -197,7 +197,7 @@ func (h *history) groupUpdates() map[[2]string][]observedUpdate {
 	return groups
 }
 
-func (u *userHistory) isAnnouncing() bool { return u.HasContacts && len(u.Changes) > 0 }
+func (u *userHistory) isAnnouncing() bool { return u.HasContacts && u.getSavedVersion() > 0 }
 
 func checkReach(h *history, v *verdict) {
 	updates := h.groupUpdates()

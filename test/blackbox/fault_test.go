@@ -15,7 +15,7 @@ import (
 
 var (
 	oneNodeFaults    = []string{"kill", "pause", "stall", "reset", "lose replies", "crash point", "terminate"}
-	replicatedFaults = append([]string{"empty disk", "old disk", "kill all", "old disk in a minority", "stall peers"}, oneNodeFaults...)
+	replicatedFaults = append([]string{"empty disk", "old disk", "kill all", "old disk in a minority", "stall peers", "late requests"}, oneNodeFaults...)
 	relayCrashPoints = []string{
 		"relay.inbound.after-commit", "relay.outbox.after-release", "relay.outbox.before-release", "relay.outbox.after-upload",
 		"relay.outbox.after-amend", "relay.queue.after-send", "relay.queue.after-record", "relay.submission.after-commit",
@@ -44,6 +44,9 @@ func (n *localNetwork) injectRelayFaults(ctx context.Context, random *rand.Rand,
 	members, kinds := n.listNodes(domain), oneNodeFaults
 	if len(members) > 1 {
 		kinds = replicatedFaults
+	}
+	if slices.Contains(kinds, *onlyFault) {
+		kinds = []string{*onlyFault}
 	}
 	leader, err := n.waitUntilRedundant(domain)
 	for err == nil && sleepUnlessDone(ctx, pickDuration(random, 3*time.Second)/time.Duration(len(members))) {
@@ -82,6 +85,14 @@ func (n *localNetwork) injectFault(kind string, target *node, random *rand.Rand)
 	case "stall peers": // Clients still reach a leader that has lost its majority.
 		n.setLinks(target, []string{peers[0].name, peers[1].name}, linkStalled)
 		time.Sleep(duration + time.Second)
+	case "late requests": // They arrive after the next leader has repeated them.
+		n.setLinks(target, faultFreeDomains, linkStalled)
+		time.Sleep(300 * time.Millisecond)
+		target.sendSignal(syscall.SIGSTOP)
+		time.Sleep(4 * time.Second)
+		n.setLinks(target, faultFreeDomains, linkUp)
+		time.Sleep(200 * time.Millisecond)
+		target.sendSignal(syscall.SIGCONT)
 	case "lose replies":
 		for range 8 {
 			n.setLinks(target, n.listParties(), linkLosingReplies)

@@ -28,6 +28,7 @@ var (
 	// The product's socket timeouts are in real time. Without stallTimeout, one attempt
 	// to reach a silent relay would take hours of protocol time.
 	stallTimeout  = flag.Duration("stall-timeout", 5*time.Second, "real time after which a stalled connection is closed")
+	onlyFault     = flag.String("fault", "", "the only kind of fault for the relays that can have it, such as \"old disk\"")
 	keepDirectory = flag.String("keep", "", "directory that keeps the profiles, logs and history of failed seeds")
 )
 

@@ -183,7 +183,7 @@ func (n *localNetwork) changeRelays(random *rand.Rand, u *user) error {
 	var failures failureList
 	for _, target := range u.targets {
 		d, arguments := u.devices[random.IntN(u.deviceCount)], []string{"move", target}
-		if u.onlyAdds || u.home != deadDomain && random.IntN(4) == 0 {
+		if u.onlyAdds || random.IntN(4) == 0 && u.home != deadDomain && u.home != target {
 			arguments = []string{"address", "add", target}
 		}
 		crashPoint := ""
@@ -204,7 +204,8 @@ func (n *localNetwork) changeRelays(random *rand.Rand, u *user) error {
 }
 
 // makeChange repeats a change until it is saved, and then syncs until it is queued.
-// After a crash it only syncs, if the status shows that the change was saved.
+// After a crash it only syncs, if the status shows that the change was saved. It gives
+// up on a relay that may have died.
 func (n *localNetwork) makeChange(u *user, d *device, crashPoint string, arguments []string) error {
 	entry := change{Device: d.name, Command: strings.Join(arguments, " ") + " " + crashPoint, interval: interval{Start: time.Now()}}
 	target := arguments[len(arguments)-1]
@@ -217,18 +218,21 @@ func (n *localNetwork) makeChange(u *user, d *device, crashPoint string, argumen
 		if err == nil {
 			return nil
 		}
-		if strings.Contains(err.Error(), "killed") {
+		hasCrashed := strings.Contains(err.Error(), "killed")
+		if hasCrashed {
 			n.history.addFault("device: crash during a change", "", time.Now())
 		}
 		crashPoint, entry.Error = "", err.Error()
 		isOnTarget := func(address string) bool { return getDomain(address) == target }
 		if d.runCommand(n.ctx, "", &result, "status") == nil && result.State != "unchanged" && slices.ContainsFunc(result.Addresses, isOnTarget) ||
-			!slices.Contains(durableDomains, target) || target == u.home {
+			!hasCrashed && !slices.Contains(durableDomains, target) {
 			return nil
 		}
 		return err
 	})
-	entry.Saved = relayList{slices.Clone(result.Addresses), result.Version}
+	if result.State != "unchanged" {
+		entry.Saved = relayList{slices.Clone(result.Addresses), result.Version}
+	}
 	if err == nil {
 		err = waitUntil(func() error {
 			if result.State != "saved" {
