@@ -19,6 +19,8 @@ const (
 	// nativeMediaType marks requests, and every response of a Vostok relay.
 	nativeMediaType = "application/vnd.vostok.deliveries"
 	batchVersion    = 1
+	// fieldReadAt has queue.Batch.ReadAt of an update batch, in Unix milliseconds.
+	fieldReadAt = "Vostok-Read-At"
 
 	// maxBatchBytes limits a request that has more than one message.
 	maxBatchBytes = 4 << 20

@@ -55,7 +55,11 @@ func (t *Transport) deliverNatively(ctx context.Context, host string, request qu
 		}
 	}
 	path := PathDeliveries + request.Messages[0].Class.String()
-	reply, err := t.postRequest(ctx, host, path, http.Header{"Content-Type": {nativeMediaType}}, body.encode())
+	header := http.Header{"Content-Type": {nativeMediaType}}
+	if request.Messages[0].Class == envelope.Update && !request.ReadAt.IsZero() {
+		header[fieldReadAt] = []string{strconv.FormatInt(request.ReadAt.UnixMilli(), 10)}
+	}
+	reply, err := t.postRequest(ctx, host, path, header, body.encode())
 	switch {
 	case err != nil:
 		return nil, err

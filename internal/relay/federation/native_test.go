@@ -187,6 +187,33 @@ func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
 	})
 }
 
+func TestLateBatchOfAReplacedLeaderRepeatsNothing(t *testing.T) {
+	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
+	sendReadAt := func(second int, text string) error {
+		request := buildBatch(mailboxtest.Domain, buildSlices(text, alice))
+		request.ReadAt = time.Unix(int64(second), 0)
+		_, err := f.transport.deliverNatively(t.Context(), mailboxtest.Domain, request)
+		return err
+	}
+	var expected []string
+	for index := range recentBatchCount + 1 {
+		expected = append(expected, fmt.Sprintf("%04d", index))
+		if err := sendReadAt(10+index, expected[index]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := sendReadAt(5, expected[0]); !errors.Is(err, errNativeRefusal) {
+		t.Errorf("the late batch returned %v, expected a refusal", err)
+	}
+	// This is the retry of a sender whose clock was set back.
+	if err := sendReadAt(6, "next"); err != nil {
+		t.Error(err)
+	}
+	if texts := f.readPayloads(t, alice); !slices.Equal(texts, append(expected, "next")) {
+		t.Errorf("alice has %q, expected each update once", texts)
+	}
+}
+
 func TestEachMessageOfABatchIsCheckedOnItsOwn(t *testing.T) {
 	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
 	foreign, forwarded, impersonating := buildSlices("foreign", alice), buildSlices("forwarded", alice), buildSlices("impersonating", alice)

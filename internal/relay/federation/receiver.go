@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -163,11 +164,17 @@ func (r *Receiver) handleBatch(request *http.Request, class envelope.Class) ([]b
 		delay = r.commitPacer.ReserveDelay()
 	}
 	fingerprints := computeFingerprints(received.messages)
-	err = r.options.Store.UpdateWithin(ctx, delay, func(tx *store.Tx) error {
-		return r.storeMessages(tx, sender, received.messages, fingerprints, results)
+	readAt, _ := strconv.ParseUint(request.Header.Get(fieldReadAt), 10, 64) // A batch without it is never late.
+	var isLate bool
+	err = r.options.Store.UpdateWithin(ctx, delay, func(tx *store.Tx) (err error) {
+		isLate, err = r.storeMessages(tx, sender, readAt, received.messages, fingerprints, results)
+		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if isLate {
+		return nil, &requestError{http.StatusConflict, "a batch that was read later has overtaken this one"}
 	}
 	crashpoint.Reach("relay.inbound.after-commit")
 	return encodeResults(results), nil
@@ -271,28 +278,30 @@ func checkSlices(message *envelope.Envelope, sender string, class envelope.Class
 	return nil
 }
 
-// storeMessages delivers each message whose results are nil, and sets them.
-func (r *Receiver) storeMessages(tx *store.Tx, sender string, messages []envelope.Envelope, fingerprints []uint64, results [][]envelope.Result) (err error) {
+// storeMessages delivers each message whose results are nil, and sets them. It
+// delivers nothing if the batch is late.
+func (r *Receiver) storeMessages(tx *store.Tx, sender string, readAt uint64, messages []envelope.Envelope, fingerprints []uint64, results [][]envelope.Result) (isLate bool, err error) {
 	var recent *recentBatches
+	if slices.ContainsFunc(messages, envelope.Envelope.IsSliced) {
+		if recent, err = loadRecentBatches(tx, sender); err != nil {
+			return false, err
+		}
+		defer recent.save(tx)
+		if recent.recordReadTime(readAt) {
+			return true, nil
+		}
+	}
 	for index, message := range messages {
 		switch {
 		case results[index] != nil:
-		case !message.IsSliced(): // The mailboxes recognize a whole message.
-			results[index], err = r.options.Mailboxes.Deliver(tx, message)
-		default:
-			if recent == nil {
-				if recent, err = loadRecentBatches(tx, sender); err != nil {
-					return err
-				}
-			}
+		case message.IsSliced():
 			results[index], err = recent.deliverOnce(tx, r.options.Mailboxes, message, fingerprints[index])
+		default: // The mailboxes recognize a whole message.
+			results[index], err = r.options.Mailboxes.Deliver(tx, message)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	if recent != nil {
-		recent.save(tx)
-	}
-	return nil
+	return false, nil
 }

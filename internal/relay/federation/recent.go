@@ -14,7 +14,7 @@ import (
 const (
 	// tableRecentBatches has one recentBatches row per sending relay.
 	tableRecentBatches = store.TableFederation
-	recentVersion      = 1
+	recentVersion      = 2
 	// recentBatchCount leaves room for other mail to overtake a retry.
 	recentBatchCount = 4
 )
@@ -31,6 +31,8 @@ type recentBatches struct {
 	batches [][]recentMessage
 	// hasNewMessage is true if the current batch is more than a retry.
 	hasNewMessage bool
+	// readAt is fieldReadAt of the latest batch.
+	readAt uint64
 }
 
 type recentMessage struct {
@@ -69,6 +71,7 @@ func loadRecentBatches(reader store.Reader, sender string) (*recentBatches, erro
 		return recent, err
 	}
 	row := store.NewDecoder(value, recentVersion)
+	recent.readAt = row.ReadUint()
 	for range row.ReadCount() {
 		messages := make([]recentMessage, row.ReadCount())
 		for index := range messages {
@@ -92,7 +95,7 @@ func (r *recentBatches) save(tx *store.Tx) {
 	}
 	batches := slices.DeleteFunc(r.batches, func(messages []recentMessage) bool { return len(messages) == 0 })
 	batches = batches[:min(len(batches), recentBatchCount)]
-	row := store.NewEncoder(recentVersion).PutUint(uint64(len(batches)))
+	row := store.NewEncoder(recentVersion).PutUint(r.readAt).PutUint(uint64(len(batches)))
 	for _, messages := range batches {
 		row.PutUint(uint64(len(messages)))
 		for _, message := range messages {
@@ -103,6 +106,17 @@ func (r *recentBatches) save(tx *store.Tx) {
 		}
 	}
 	tx.Set(r.key, row.Bytes())
+}
+
+// recordReadTime reports whether a batch is late: the sender read it before the
+// previous one. Such a request was delayed, or comes from a replaced leader, and
+// may repeat batches that are forgotten. Nobody retries it. A sender whose clock
+// was set back does retry, and then succeeds.
+func (r *recentBatches) recordReadTime(readAt uint64) (isLate bool) {
+	if readAt != 0 {
+		isLate, r.readAt = readAt < r.readAt, readAt
+	}
+	return isLate
 }
 
 // takeMessage removes and returns the record of an earlier attempt.

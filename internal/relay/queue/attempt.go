@@ -19,7 +19,7 @@ func (q *Queue) sendBatch(ctx context.Context, b *batch) {
 	isLocal := b.entries[0].domain == q.options.Domain
 	var results [][]envelope.Result
 	if !isLocal {
-		results, b.err = q.options.Transport.Deliver(ctx, Batch{b.entries[0].domain, q.buildMessages(b.entries), b.hasBacklog})
+		results, b.err = q.options.Transport.Deliver(ctx, Batch{b.entries[0].domain, q.buildMessages(b.entries), b.hasBacklog, b.entries[0].readAt})
 		if len(results) == len(b.entries) {
 			b.err = nil
 		}

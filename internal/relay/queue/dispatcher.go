@@ -183,6 +183,7 @@ func (p *dispatcher) readEntries(ctx context.Context, class envelope.Class, id c
 	}
 	var next store.Key
 	var maxID uint64
+	readAt := q.options.Clock.Now()
 	err = q.options.Store.View(ctx, func(reader store.Reader) error {
 		return scanEntries(reader, lower, buildReadyPrefix(d.domain, class).End(), func(e *entry) bool {
 			if p.inFlight[string(e.key)] {
@@ -192,6 +193,7 @@ func (p *dispatcher) readEntries(ctx context.Context, class envelope.Class, id c
 				next = e.key
 				return false
 			}
+			e.readAt = readAt
 			entries, maxID = append(entries, e), max(maxID, e.id)
 			return true
 		})

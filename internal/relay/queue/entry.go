@@ -42,6 +42,8 @@ type entry struct {
 	retryAt    time.Time
 	retryCount int
 	reported   progress
+	// readAt is Batch.ReadAt, and is not stored.
+	readAt time.Time
 }
 
 // progress is the worst news that the origin has had of an entry's recipients.

@@ -98,6 +98,9 @@ type Batch struct {
 	Messages []Message
 	// HasBacklog is true if more messages are waiting behind these.
 	HasBacklog bool
+	// ReadAt is when the store last showed the first message as pending. It does
+	// not decrease from one update batch to the next, unless the clock does.
+	ReadAt time.Time
 }
 
 // Transport carries messages to other relays.
