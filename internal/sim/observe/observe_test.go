@@ -70,7 +70,7 @@ func makeRecipient(user certtest.User) Recipient {
 func TestUpdateIsDecryptedOnceUnlessRequested(t *testing.T) {
 	for _, seipdVersion := range []int{1, 2} {
 		d, inspector := newDraft(t, seipdVersion), NewInspector()
-		d.outerHeader = "Delivered-To: bob@b.test\r\n"
+		d.outerHeader = "Delivered-To: bob@b.test\r\nReturn-Path: <keyupdate@forwarder.test>\r\n"
 		raw := d.encode()
 		for _, step := range []struct {
 			decrypt bool

@@ -67,7 +67,7 @@ func (i *Inspector) InspectUpdate(raw []byte, recipient Recipient, decrypt bool)
 		return history.Event{}, false
 	}
 	from, err := mail.ParseAddress(message.Header.Get("From"))
-	if err != nil || !strings.HasPrefix(strings.ToLower(from.Address), "keyupdate@") {
+	if err != nil || !isUpdateSender(from.Address) {
 		return history.Event{}, false
 	}
 	event = history.Event{Kind: history.UpdateFetched, Size: uint32(len(raw))}
@@ -95,7 +95,7 @@ func (i *Inspector) InspectUpdate(raw []byte, recipient Recipient, decrypt bool)
 		return event, true
 	}
 	event.Version, event.List = content.version, content.list
-	allowed := []string{from.Address, strings.Trim(message.Header.Get("Message-ID"), "<> ")}
+	allowed := []string{strings.Trim(message.Header.Get("Message-ID"), "<> ")}
 	for _, own := range recipient.Addresses {
 		allowed = append(allowed, own.String())
 	}
@@ -103,6 +103,10 @@ func (i *Inspector) InspectUpdate(raw []byte, recipient Recipient, decrypt bool)
 		event.Flags |= history.RevealsRecipient
 	}
 	return event, true
+}
+
+func isUpdateSender(mailbox string) bool {
+	return strings.HasPrefix(strings.ToLower(mailbox), "keyupdate@")
 }
 
 // updateParts is an update, split without decrypting it.
@@ -178,7 +182,8 @@ func findLeak(parts updateParts, content *payload, allowed []string) string {
 		return content.leak
 	}
 	isForeign := func(found string) bool {
-		return !slices.ContainsFunc(allowed, func(own string) bool { return strings.EqualFold(own, found) })
+		// The reserved sender is no recipient. A forwarded update names two relays' senders.
+		return !isUpdateSender(found) && !slices.ContainsFunc(allowed, func(own string) bool { return strings.EqualFold(own, found) })
 	}
 	found := slices.Concat(findAddresses(parts.cleartext), content.addresses)
 	if index := slices.IndexFunc(found, isForeign); index >= 0 {
