@@ -23,7 +23,7 @@ const (
 	// Each announcement goes to one group of contactsPerMover mailboxes, half
 	// of them on the measured relay and half on its peer.
 	contactsPerMover, groupCount = 400, 25
-	moverCount, concurrentMovers = 5000, 64
+	moverCount, concurrentMovers = 10_000, 64
 )
 
 // flood has movers sign up and announce, as fast as the relay lets them.
