@@ -73,7 +73,7 @@ func (c *Client) ListDevices() ([]Device, error) {
 
 // ExportDevice writes a link file, from which ImportDevice creates another device.
 // The file holds the secret key, the passwords and all messages, unencrypted, and
-// only the user can read it.
+// only the user can read it. It replaces only an empty file or an earlier link file.
 //
 // The relays keep all later mail for the new device, until it is imported or its
 // reservation is removed with RemoveDevice.

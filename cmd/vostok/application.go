@@ -90,6 +90,15 @@ func requireArguments(names ...string) cobra.PositionalArgs {
 	}
 }
 
+// requireOutputFile accepts one argument FILE. It refuses "-", with which a
+// pipeline would receive the command's summary instead of the file.
+func requireOutputFile(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 1 && arguments[0] == "-" {
+		return addUsageHint(command, errors.New(`FILE is "-", but this command cannot write to standard output`))
+	}
+	return requireArguments("FILE")(command, arguments)
+}
+
 // newParentCommand returns a command that only holds subcommands, and fails
 // when the subcommand is missing or unknown.
 func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {

@@ -31,7 +31,7 @@ func newDeviceExportCommand(app *application) *cobra.Command {
 and your messages, unencrypted: copy it over a channel that you trust, and delete
 it after the import.`,
 		Example: "  vostok device export laptop.link",
-		Args:    requireArguments("FILE"),
+		Args:    requireOutputFile,
 		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
 			if err := device.ExportDevice(command.Context(), arguments[0]); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"archive/tar"
 	"errors"
 	"fmt"
 	"io"
@@ -21,8 +22,11 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 		Use:     "backup FILE",
 		Short:   "Write the configuration, the keys and the store to FILE, while the relay keeps running",
 		Example: "  vostok relay backup --dir /var/lib/vostok /mnt/backup/vostok.tar",
-		Args:    requireArguments("FILE"),
+		Args:    requireOutputFile,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := atomicfile.CheckReplaceable(arguments[0], "relay backup", isBackup); err != nil {
+				return err
+			}
 			var summary relay.BackupSummary
 			err := atomicfile.WriteStream(arguments[0], 0o600, func(output io.Writer) (err error) {
 				summary, err = relay.Backup(command.Context(), c.directory, output)
@@ -37,6 +41,13 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 			})
 		},
 	}
+}
+
+// isBackup reports whether content starts like a backup: a tar archive whose
+// first entry is the configuration file.
+func isBackup(content io.Reader) bool {
+	header, err := tar.NewReader(content).Next()
+	return err == nil && header.Name == relay.ConfigFileName
 }
 
 func (c *relayCommands) newRestoreCommand() *cobra.Command {

@@ -36,6 +36,31 @@ func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) e
 	return SyncDirectory(directory)
 }
 
+// CheckReplaceable protects a user's unrelated file from a mistyped output path.
+// It returns nil if path is absent, an empty file, or a regular file for whose
+// content hasFormat returns true. formatName names that format in the error.
+func CheckReplaceable(path, formatName string, hasFormat func(io.Reader) bool) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s exists and is not a regular file; name another file", path)
+	case info.Size() == 0:
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	if !hasFormat(file) {
+		err = fmt.Errorf("%s exists and is not a %s; name another file, or delete it first", path, formatName)
+	}
+	return errors.Join(err, file.Close())
+}
+
 // SyncDirectory makes the entries of a directory durable.
 func SyncDirectory(path string) error {
 	directory, err := os.Open(path)

@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,22 +17,49 @@ import (
 	"example.org/vostok/internal/atomicfile"
 )
 
-// databaseHeader starts every SQLite file.
-const databaseHeader = "SQLite format 3\x00"
+const (
+	// databaseHeader starts every SQLite file.
+	databaseHeader = "SQLite format 3\x00"
+	// applicationIDOffset is the position of "PRAGMA application_id" in the file.
+	applicationIDOffset = 68
+	// exportApplicationID, "VLNK", distinguishes an export from a profile, which has 0.
+	exportApplicationID = 0x564c4e4b
+)
 
 // ErrNotExport means that the input of Import is not the output of Export.
 var ErrNotExport = errors.New("it is not a Vostok link file")
 
 // Export writes a consistent copy of the profile to a private file at path,
-// after edit has changed the copy. The file appears complete or not at all.
+// after edit has changed the copy. The file appears complete or not at all. It
+// replaces only an empty file or an earlier export.
 func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error) error {
-	if target, err := os.Lstat(path); err == nil {
-		own, err := os.Stat(filepath.Join(s.directory, databaseFileName))
-		if !target.Mode().IsRegular() || (err == nil && os.SameFile(target, own)) {
-			return fmt.Errorf("%s exists and is not a file that an export may replace", path)
+	// The profile's own files must not even be opened: closing one would release
+	// this process's POSIX locks on it.
+	if _, err := os.Lstat(path); err == nil {
+		parent, parentErr := os.Stat(filepath.Dir(path))
+		own, ownErr := os.Stat(s.directory)
+		if parentErr == nil && ownErr == nil && os.SameFile(parent, own) {
+			return fmt.Errorf("%s exists in the profile's directory; name another file", path)
 		}
 	}
-	return installCopy(ctx, path, s.copyDatabase, edit, os.Rename)
+	if err := atomicfile.CheckReplaceable(path, "link file", isExport); err != nil {
+		return err
+	}
+	return installCopy(ctx, path, s.copyDatabase, func(tx *Tx) error {
+		return errors.Join(tx.setApplicationID(exportApplicationID), edit(tx))
+	}, os.Rename)
+}
+
+func isExport(content io.Reader) bool {
+	var header [applicationIDOffset + 4]byte
+	_, err := io.ReadFull(content, header[:])
+	return err == nil && string(header[:len(databaseHeader)]) == databaseHeader &&
+		binary.BigEndian.Uint32(header[applicationIDOffset:]) == exportApplicationID
+}
+
+func (tx *Tx) setApplicationID(id uint32) error {
+	_, err := tx.execute(fmt.Sprintf("PRAGMA application_id = %d", id))
+	return err
 }
 
 func (s *Store) copyDatabase(target *os.File) error {
@@ -84,7 +112,7 @@ func Import(ctx context.Context, directory string, source io.Reader, edit func(*
 		if result, _, err := getRow(tx, decodeColumn[string], "PRAGMA quick_check(1)"); err != nil || result != "ok" {
 			return errors.Join(fmt.Errorf("database is damaged: %s", result), err)
 		}
-		return edit(tx)
+		return errors.Join(tx.setApplicationID(0), edit(tx))
 	}, os.Link)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,60 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.org/vostok/relay/relaytest"
+)
+
+// buildArguments adds the flags that select p.
+func (p *profile) buildArguments(arguments ...string) []string {
+	return slices.Concat([]string{"--profile", p.directory, "--network", p.networkFile}, arguments)
+}
+
+// requireFileKept checks that the command, with path as its last argument, fails
+// and leaves that file unchanged.
+func requireFileKept(t *testing.T, arguments []string, path, expectedError string) {
+	t.Helper()
+	before, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireOutput(t, append(slices.Clone(arguments), path), false, expectedError)
+	if after, err := os.ReadFile(path); err != nil || !bytes.Equal(after, before) {
+		t.Errorf("%v changed %s (read error: %v)", arguments, path, err)
+	}
+}
+
+func TestDeviceExportReplacesOnlyALinkFile(t *testing.T) {
+	t.Parallel()
+	networkFile := relaytest.Start(t, 1, relaytest.Options{}).NetworkFile()
+	alice := createProfile(t, networkFile, "relay1.test")
+	directory := t.TempDir()
+	linkFile, document := filepath.Join(directory, "link"), filepath.Join(directory, "notes.txt")
+	requireNoError(t, os.WriteFile(document, []byte("notes"), 0o600))
+	alice.query(new(any), "device", "export", linkFile)
+	alice.query(new(any), "device", "export", linkFile)
+	phone := &profile{t: t, directory: filepath.Join(directory, "phone"), networkFile: networkFile}
+	phone.query(new(any), "device", "import", linkFile)
+
+	export := alice.buildArguments("device", "export")
+	requireFileKept(t, export, document, "is not a link file")
+	requireFileKept(t, export, filepath.Join(phone.directory, "profile.db"), "is not a link file")
+	requireOutput(t, alice.buildArguments("device", "export", "-"), false, "cannot write to standard output")
+}
+
+func TestRelayBackupReplacesOnlyABackup(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	relayDirectory, backupFile := filepath.Join(directory, "relay"), filepath.Join(directory, "backup.tar")
+	requireOutput(t, []string{"relay", "init", "--dir", relayDirectory, "--domain", "relay1.test"}, true, "Wrote")
+	backup := []string{"relay", "backup", "--dir", relayDirectory}
+	for range 2 {
+		requireOutput(t, append(backup, backupFile), true, "Backed up")
+	}
+	requireFileKept(t, backup, filepath.Join(relayDirectory, "dkim.key"), "is not a relay backup")
+	requireOutput(t, append(backup, directory), false, "is not a regular file")
+	requireOutput(t, append(backup, "-"), false, "cannot write to standard output")
+}
