@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/mail"
 	"net/url"
 	"os"
 	"time"
@@ -32,6 +33,9 @@ func (c TLSConfig) validate() error {
 	}
 	if parsed, err := url.Parse(c.ACMEDirectory); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
 		return fmt.Errorf("tls.acme_directory is %q, expected an https URL", c.ACMEDirectory)
+	}
+	if _, err := mail.ParseAddress(c.ACMEEmail); err != nil && c.ACMEEmail != "" {
+		return fmt.Errorf("tls.acme_email is %q, expected a mail address", c.ACMEEmail)
 	}
 	return nil
 }

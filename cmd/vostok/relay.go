@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -42,10 +44,13 @@ func (c *relayCommands) loadNetwork() (*network.Network, error) {
 
 // addStartHint says how to start the relay if err means that it is not running.
 func (c *relayCommands) addStartHint(err error) error {
-	if errors.Is(err, relay.ErrNotRunning) {
-		return addHint(err, "start it with 'vostok relay run --dir %s'", c.directory)
+	if !errors.Is(err, relay.ErrNotRunning) {
+		return err
 	}
-	return err
+	if _, statErr := os.Stat(filepath.Join(c.directory, relay.ConfigFileName)); errors.Is(statErr, os.ErrNotExist) {
+		return addHint(fmt.Errorf("no relay in %s", c.directory), "name the relay's directory with --dir DIR")
+	}
+	return addHint(err, "start it with 'vostok relay run --dir %s'", c.directory)
 }
 
 func (c *relayCommands) newRunCommand() *cobra.Command {

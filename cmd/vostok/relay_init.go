@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/relay"
 )
 
@@ -28,6 +30,11 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 			}
 			if (certificateFile == "") != (keyFile == "") {
 				return addUsageHint(command, errors.New("--certificate and --key need each other"))
+			}
+			if certificateFile != "" {
+				if err := checkCertificate(certificateFile, keyFile, domain); err != nil {
+					return err
+				}
 			}
 			// The configuration's file names are relative to the relay's directory.
 			certificatePath, certificateErr := filepath.Abs(certificateFile)
@@ -55,6 +62,23 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 	flags.StringVar(&certificateFile, "certificate", "", "PEM `FILE` with the certificate chain, instead of Let's Encrypt")
 	flags.StringVar(&keyFile, "key", "", "PEM `FILE` with the key of --certificate")
 	return command
+}
+
+// checkCertificate verifies that the two files are a key pair for the relay that
+// domainFlag names. Init refuses to run twice, so it must not record wrong files.
+func checkCertificate(certificateFile, keyFile, domainFlag string) error {
+	domain, err := address.ParseRelay(domainFlag)
+	if err != nil {
+		return fmt.Errorf("--domain: %w", err)
+	}
+	pair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	if err != nil {
+		return fmt.Errorf("load --certificate and --key: %w", err)
+	}
+	if err := pair.Leaf.VerifyHostname(domain); err != nil {
+		return fmt.Errorf("--certificate %s: %w", certificateFile, err)
+	}
+	return nil
 }
 
 func (c *relayCommands) printSetup(config relay.Config) error {

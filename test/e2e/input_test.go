@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -57,4 +58,28 @@ func TestRelayBackupReplacesOnlyABackup(t *testing.T) {
 	requireFileKept(t, backup, filepath.Join(relayDirectory, "dkim.key"), "is not a relay backup")
 	requireOutput(t, append(backup, directory), false, "is not a regular file")
 	requireOutput(t, append(backup, "-"), false, "cannot write to standard output")
+}
+
+func TestRelayInitRefusesUnusableCertificateSettings(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	authority, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	for _, domain := range []string{"relay1.test", "relay2.test"} {
+		certificatePEM, keyPEM, err := authority.Issue(domain)
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(filepath.Join(directory, domain+".crt"), certificatePEM, 0o600))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, domain+".key"), keyPEM, 0o600))
+	}
+	relayDirectory := filepath.Join(directory, "relay")
+	initRelay := []string{"relay", "init", "--dir", relayDirectory, "--domain", "https://Relay1.test/"}
+	initWithFiles := func(certificate, key string) []string {
+		return append(initRelay, "--certificate", filepath.Join(directory, certificate), "--key", filepath.Join(directory, key))
+	}
+	requireOutput(t, initWithFiles("missing.crt", "relay1.test.key"), false, "missing.crt: no such file")
+	requireOutput(t, initWithFiles("relay1.test.key", "relay1.test.crt"), false, "load --certificate and --key")
+	requireOutput(t, initWithFiles("relay2.test.crt", "relay2.test.key"), false, "not relay1.test")
+	requireOutput(t, append(initRelay, "--email", "operator"), false, "expected a mail address")
+	requireOutput(t, []string{"relay", "status", "--dir", relayDirectory}, false, "no relay in", "--dir DIR")
+	requireOutput(t, initWithFiles("relay1.test.crt", "relay1.test.key"), true, "Wrote")
 }
