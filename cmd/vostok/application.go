@@ -102,16 +102,15 @@ func requireOutputFile(command *cobra.Command, arguments []string) error {
 // newParentCommand returns a command that only holds subcommands, and fails
 // when the subcommand is missing or unknown.
 func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	parent := &cobra.Command{
-		Use:   name,
-		Short: summary,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) == 0 {
-				return addUsageHint(command, errors.New("missing subcommand"))
-			}
-			return addUsageHint(command, fmt.Errorf("unknown subcommand %q", arguments[0]))
-		},
-	}
+	parent := &cobra.Command{Use: name, Short: summary, RunE: requireSubcommand}
 	parent.AddCommand(subcommands...)
 	return parent
+}
+
+// requireSubcommand is the body of a command that only holds subcommands.
+func requireSubcommand(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 0 {
+		return addUsageHint(command, errors.New("missing subcommand"))
+	}
+	return addUsageHint(command, fmt.Errorf("unknown subcommand %q", arguments[0]))
 }

@@ -50,6 +50,14 @@ func listGroupNames(device *client.Client) (names []string, err error) {
 	return names, err
 }
 
+func listOwnAddresses(device *client.Client) (texts []string, err error) {
+	addresses, err := device.ListAddresses()
+	for _, own := range addresses {
+		texts = append(texts, own.String())
+	}
+	return texts, err
+}
+
 func listOtherDeviceIDs(device *client.Client) (ids []string, err error) {
 	devices, err := device.ListDevices()
 	for _, other := range devices {

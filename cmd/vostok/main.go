@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -82,6 +83,15 @@ func newRootCommand(app *application) *cobra.Command {
 			command.GroupID = group.title
 			root.AddCommand(command)
 		}
+	}
+	// By default, a mistyped shell name prints the help and succeeds, so the
+	// user would install the help text as a script.
+	root.InitDefaultCompletionCmd()
+	if completion, _, err := root.Find([]string{"completion"}); err == nil {
+		completion.Args, completion.RunE = nil, requireSubcommand
+	}
+	if build, found := debug.ReadBuildInfo(); found {
+		root.Version = build.Main.Version
 	}
 	return root
 }

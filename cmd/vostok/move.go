@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -27,6 +28,10 @@ Without RELAY, pick one of the relays that your closing relay suggests, by how
 many accounts each still takes.`,
 		Example: "  vostok move other.example.net\n  vostok move other.example.net --now --wait\n  vostok move",
 		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 1 && arguments[0] == "" {
+				// An unset shell variable must not select a suggested relay.
+				return addUsageHint(command, errors.New("RELAY is empty"))
+			}
 			return requireArguments()(command, arguments[min(len(arguments), 1):])
 		},
 		RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
@@ -77,10 +82,11 @@ func newAddressCommand(app *application) *cobra.Command {
 			}),
 		},
 		&cobra.Command{
-			Use:     "remove ADDRESS",
-			Short:   "Remove an address and start its 30-day drain",
-			Example: "  vostok address remove k3v9x2m1q@relay.example.org",
-			Args:    requireArguments("ADDRESS"),
+			Use:               "remove ADDRESS",
+			Short:             "Remove an address and start its 30-day drain",
+			Example:           "  vostok address remove k3v9x2m1q@relay.example.org",
+			Args:              requireArguments("ADDRESS"),
+			ValidArgsFunction: app.completeArguments(listOwnAddresses),
 			RunE: app.runChange(func(ctx context.Context, device *client.Client, removed string) (client.ChangeResult, error) {
 				return device.RemoveAddress(ctx, removed)
 			}),

@@ -29,8 +29,7 @@ func (app *application) getProfileDirectory() (string, error) {
 // buildClientOptions returns the options that the global flags select.
 func (app *application) buildClientOptions() (client.Options, error) {
 	network, err := app.loadNetwork()
-	logger := slog.New(slog.NewTextHandler(app.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	return client.Options{Network: network, Logger: logger}, err
+	return client.Options{Network: network, Logger: slog.New(warningHandler{app: app})}, err
 }
 
 // useProfile opens the profile, calls use and closes the profile. onEvent may

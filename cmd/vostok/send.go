@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,6 +33,9 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 			if filePath != "" && len(arguments) == 1 {
 				return nil
 			}
+			if len(arguments) > 2 {
+				return addHint(fmt.Errorf("unexpected argument %q", arguments[2]), "put quotes around a TEXT or a name that has spaces")
+			}
 			return requireArguments(chatArgument, "TEXT")(command, arguments)
 		},
 		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
@@ -48,7 +52,9 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 				}
 			}
 			message, err := device.SendDraft(command.Context(), draft)
-			if err != nil {
+			if errors.Is(err, client.ErrContactBlocked) {
+				return addHint(err, "run 'vostok contact unblock %s' first", draft.Contact)
+			} else if err != nil {
 				return err
 			}
 			if message.State == client.MessageStateFailed {
@@ -63,6 +69,9 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 			})
 		}),
 	}
+	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return addHint(err, "put -- before a TEXT that starts with a hyphen, or run '%s --help'", command.CommandPath())
+	})
 	command.Flags().StringVar(&filePath, "file", "", fmt.Sprintf("attach `FILE`, of at most %d MiB; TEXT is then optional", client.MaxFileSize>>20))
 	return command
 }

@@ -56,7 +56,10 @@ func printStatus(w io.Writer, status client.Status) {
 		if !drain.EndsAt.IsZero() {
 			description += " until " + formatTime(drain.EndsAt)
 		}
-		if !drain.Forwarding {
+		if !drain.Forwarding && drain.EndsAt.IsZero() {
+			// The relay has not answered this device, but may have answered another.
+			description += ", forwarding not confirmed"
+		} else if !drain.Forwarding {
 			description += ", not forwarded"
 		}
 		if drain.Problem != "" {

@@ -22,12 +22,14 @@ func newSyncCommand(app *application) *cobra.Command {
 				NewMessages     int `json:"new_messages"`
 				UpdatedContacts int `json:"updated_contacts"`
 			}
+			updatedContacts := make(map[client.Fingerprint]bool)
 			countEvent := func(event client.Event) {
-				switch event.(type) {
+				switch event := event.(type) {
 				case client.MessageStored:
 					result.NewMessages++
 				case client.ContactUpdated:
-					result.UpdatedContacts++
+					updatedContacts[event.Contact.Fingerprint] = true
+					result.UpdatedContacts = len(updatedContacts)
 				}
 			}
 			if err := app.useProfile(countEvent, func(device *client.Client) error { return device.Sync(command.Context()) }); err != nil {

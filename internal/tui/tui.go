@@ -98,11 +98,7 @@ func (s *Session) OnEvent(event client.Event) {
 // Write shows a log record in the notice line, where it cannot damage the
 // screen. It never blocks.
 func (s *Session) Write(record []byte) (int, error) {
-	text := strings.TrimSpace(string(record))
-	if _, message, found := strings.Cut(text, " msg="); found {
-		text = message
-	}
-	sendIfReady(s.notices, text)
+	sendIfReady(s.notices, strings.TrimSpace(string(record)))
 	return len(record), nil
 }
 

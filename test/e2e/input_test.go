@@ -83,3 +83,46 @@ func TestRelayInitRefusesUnusableCertificateSettings(t *testing.T) {
 	requireOutput(t, []string{"relay", "status", "--dir", relayDirectory}, false, "no relay in", "--dir DIR")
 	requireOutput(t, initWithFiles("relay1.test.crt", "relay1.test.key"), true, "Wrote")
 }
+
+func TestClientCommandsNameTheNextStepAfterATypo(t *testing.T) {
+	t.Parallel()
+	networkFile := relaytest.Start(t, 1, relaytest.Options{}).NetworkFile()
+	content, err := os.ReadFile(networkFile)
+	requireNoError(t, err)
+	editedNetworkFile := networkFile + ".edited"
+	requireNoError(t, os.WriteFile(editedNetworkFile, append([]byte("\ufeff"), content...), 0o600))
+	alice, bob := createProfile(t, editedNetworkFile, "relay1.test"), createProfile(t, networkFile, "relay1.test")
+	alice.importCards(bob.exportCard())
+
+	requireOutput(t, alice.buildArguments("send", bob.Fingerprint, "two", "words"), false, "put quotes around")
+	requireOutput(t, alice.buildArguments("send", bob.Fingerprint, "-5 degrees"), false, "put -- before")
+	requireOutput(t, alice.buildArguments("send", bob.Fingerprint, "--", "-5 degrees"), true, "Sent")
+	alice.query(new(any), "contact", "block", bob.Fingerprint)
+	requireOutput(t, alice.buildArguments("send", bob.Fingerprint, "text"), false, "contact unblock "+bob.Fingerprint)
+	requireOutput(t, alice.buildArguments("move", ""), false, "RELAY is empty")
+	requireOutput(t, append([]string{"__complete"}, alice.buildArguments("address", "remove", "")...), true, alice.listOwnAddresses()[0])
+	requireOutput(t, []string{"completion", "bsh"}, false, `unknown subcommand "bsh"`)
+	requireOutput(t, []string{"completion", "bash"}, true, "__start_vostok")
+	requireOutput(t, []string{"--version"}, true, "vostok version")
+}
+
+func TestSyncAndStatusDescribeMovesOffAStoppedRelay(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 3, relaytest.Options{})
+	alice, bob := createProfile(t, relays.NetworkFile(), "relay1.test"), createProfile(t, relays.NetworkFile(), "relay2.test")
+	alice.importCards(bob.exportCard())
+	bob.importCards(alice.exportCard())
+	relays.Stop(0)
+	for _, relay := range []string{"relay2.test", "relay3.test"} {
+		alice.query(new(any), "move", relay, "--now", "--wait")
+	}
+	requireOutput(t, alice.buildArguments("sync"), true, "warning: operation failed and will be retried (operation: fetch draining mailbox): ")
+	requireOutput(t, alice.buildArguments("status"), true, "@relay1.test, forwarding not confirmed")
+
+	var result struct {
+		UpdatedContacts int `json:"updated_contacts"`
+	}
+	if bob.query(&result, "sync"); result.UpdatedContacts != 1 {
+		t.Errorf("updated_contacts is %d after two updates from one contact, expected 1", result.UpdatedContacts)
+	}
+}
