@@ -73,13 +73,20 @@ func (s *Service) applyOnRelay(ctx context.Context, domain string, operations []
 	if !s.shouldAttempt(domain) {
 		return nil, context.DeadlineExceeded
 	}
-	forwardCtx, cancel := context.WithTimeout(ctx, s.options.Clock.ShortenTimeout(forwardTimeout))
+	timeout, start := s.options.Clock.ShortenTimeout(forwardTimeout), time.Now()
+	forwardCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results, err := s.options.Peers.ForwardRecords(forwardCtx, domain, operations)
 	if ctx.Err() == nil {
-		s.setSilent(domain, err != nil && forwardCtx.Err() != nil)
+		// A slow failure, such as an unreachable host, delays exchanges like silence.
+		s.setSilent(domain, err != nil && time.Since(start) >= timeout/4)
 	}
 	return results, err
+}
+
+// getProbeInterval keeps the ratio to forwardTimeout when time is scaled.
+func (s *Service) getProbeInterval() time.Duration {
+	return time.Duration(float64(s.options.Clock.ShortenTimeout(probeInterval)) * s.options.Clock.Scale())
 }
 
 // shouldAttempt lets one exchange per probeInterval wait for a silent relay.
@@ -92,7 +99,7 @@ func (s *Service) shouldAttempt(domain string) bool {
 		return false
 	}
 	if isSilent {
-		s.silentUntil[domain] = now.Add(probeInterval)
+		s.silentUntil[domain] = now.Add(s.getProbeInterval())
 	}
 	return true
 }
@@ -107,5 +114,5 @@ func (s *Service) setSilent(domain string, isSilent bool) {
 	if len(s.silentUntil) >= maxSilentRelays {
 		clear(s.silentUntil)
 	}
-	s.silentUntil[domain] = s.options.Clock.Now().Add(probeInterval)
+	s.silentUntil[domain] = s.options.Clock.Now().Add(s.getProbeInterval())
 }

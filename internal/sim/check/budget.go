@@ -53,9 +53,15 @@ func (c *Checker) explainSecondSets(owner *user) {
 
 func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) string {
 	release := cmp.Or(first.releaseDue, first.offered+c.options.Hold)
+	devices := []uint32{first.device, second.device}
+	for _, save := range owner.mover.saves {
+		if save.Version > first.version && save.At <= release {
+			devices = append(devices, save.Device)
+		}
+	}
 	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
 		return candidate.Flags&history.Outage == 0 || candidate.Mailbox != first.relay && candidate.Mailbox != second.relay &&
-			!c.touchesDevice(candidate, owner.index, first.device) && !c.touchesDevice(candidate, owner.index, second.device)
+			!slices.ContainsFunc(devices, func(device uint32) bool { return c.touchesDevice(candidate, owner.index, device) })
 	})
 	if slices.ContainsFunc(faults, func(loss fault) bool {
 		return loss.Flags&history.LosesData != 0 && loss.Mailbox == first.relay && loss.getInterval().overlaps(interval{first.offered, second.offered})
