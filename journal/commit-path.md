@@ -22,6 +22,6 @@ Per-mailbox locks over Pebble's own group commit were not built. One envelope to
 
 - **Pebble publishes a batch before its fsync ends**, also for a synchronous `Apply` (see the comment on `ApplyNoSyncWait`). A reader of the live database could serve a message, and its UID, that a power loss then takes back. `TestWriteIsInvisibleAndUnconfirmedBeforeSync` blocks the fsync and shows the row in Pebble but not in `View`. Readers share one snapshot that is replaced after each fsync. A read-write lock would also work, but makes every read wait for the disk.
 - **A failed or read-only transaction also waits for the group's fsync.** "Already delivered" may rest on an earlier member of the same group that is not durable yet.
-- **Batches have no rollback.** A transaction that fails after writing is undone by copying the earlier records to a new batch. This is linear in the group, but rare: refusals are results, and conflicts are found before the first write.
+- **Batches have no rollback.** At first, a transaction that failed after writing was undone by copying the earlier records to a new batch. The overlay that later replaced the indexed batch has an undo log; see [delivery-cost.md](delivery-cost.md).
 - **`Apply` exits the process on an fsync error.** `ApplyNoSyncWait` with `SyncWait` returns it. The store then refuses all writes, since the state of the log is unknown.
 - **Pebble preallocates 1.1 memtables for each log.** With 32 MiB memtables, 300 empty relays took 11 GB of disk. The store turns preallocation off.

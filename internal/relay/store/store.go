@@ -113,7 +113,7 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       32,
-		LBaseMaxBytes:               512 << 20,
+		LBaseMaxBytes:               48 << 20,
 	}
 	// Pebble subtracts its memtables from the cache, and a busy store has three:
 	// one mutable, one being flushed and one kept for reuse.
