@@ -16,7 +16,7 @@ Medians and ranges of three alternating runs, on 10 cores of a 32-core AMD EPYC 
 | One goroutine, buffered replies (`a51e640`) | 38.9 (37.9–42.1) | 46.1 (43.8–47.2) | 998 (965–1,056) | 329 (292–330) | 259 (248–325) |
 | Earlier collection, reads on another goroutine (`7009d1e`) | 33.7 (32.9–35.0) | 34.6 (34.5–35.3) | 1,034 (981–1,058) | 304 (290–327) | 249 (197–263) |
 
-All 19,000 devices were logged in and idle again within 5.3 to 5.6 s.
+All 19,000 devices were logged in and idle again within 5.2 to 5.6 s.
 
 ## What was found
 
