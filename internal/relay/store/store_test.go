@@ -221,6 +221,10 @@ func TestSyncErrorFailsThisAndLaterUpdates(t *testing.T) {
 	if rows := readRows(t, s); len(rows) != 0 {
 		t.Fatalf("rows are %v, expected none", rows)
 	}
+	<-s.Failed()
+	if err := s.Close(); !errors.Is(err, errorfs.ErrInjected) {
+		t.Fatalf("Close returned %v, expected the injected error", err)
+	}
 }
 
 func TestPowerLossKeepsConfirmedAndObservedWrites(t *testing.T) {
