@@ -1,16 +1,19 @@
 package localnet
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 	"strconv"
 
 	"example.org/vostok/internal/network"
 )
 
-// Ports stay below Linux's ephemeral range. Otherwise an outgoing connection
-// could take the port of a killed relay before its restart.
+// Ports stay below the ephemeral range. Otherwise an outgoing connection could
+// take the port of a relay before its start or restart.
 const (
 	firstPort = 10240
 	portLimit = 28000
@@ -43,7 +46,10 @@ type portBlock struct {
 
 func reservePorts(count int) ([]portBlock, error) {
 	var blocks []portBlock
-	for _, index := range rand.Perm((portLimit - firstPort) / blockSize) {
+	// Where the ephemeral range starts early, the blocks inside it are the last resort.
+	indexes, safeCount := rand.Perm((portLimit-firstPort)/blockSize), (readFirstEphemeralPort()-firstPort)/blockSize
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(max(a+1, safeCount), max(b+1, safeCount)) })
+	for _, index := range indexes {
 		if block, isFree := reserveBlock(firstPort + index*blockSize); isFree {
 			if blocks = append(blocks, block); len(blocks) == count {
 				return blocks, nil
@@ -54,6 +60,15 @@ func reservePorts(count int) ([]portBlock, error) {
 		block.release()
 	}
 	return nil, fmt.Errorf("the free ports from %d to %d suffice for %d relays, not %d", firstPort, portLimit-1, len(blocks), count)
+}
+
+// readFirstEphemeralPort returns portLimit on a system other than Linux.
+func readFirstEphemeralPort() int {
+	port := portLimit
+	if setting, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(setting), &port) // A failure leaves port as it is.
+	}
+	return port
 }
 
 func reserveBlock(base int) (block portBlock, isFree bool) {
