@@ -42,12 +42,48 @@ wake-ups per second were Pebble's compaction scheduler, which polls for a change
 concurrency limit, and one was the governor's own timer. The governor now waits for a
 garbage collection instead. An idle relay made no context switch in 20 seconds.
 
+## Each change by itself
+
+Commit `d0cdb4a` has a switch for each alternative; they were applied to `83f317d`. There was
+time for one run each, so differences under about 5% mean nothing. Every run had no
+violations. The first run of the defaults waited 269 s for the host's cores, against at most
+7 s for the others.
+
+| Variant | Relay CPU | Per CPU-second | Federation bytes | Release to applied, p99 |
+|---|---|---|---|---|
+| Defaults, disturbed | 103.2 s | 6,037 | 454 | 8.6 s |
+| **Defaults** | 69.8 s | 8,930 | 455 | 4.1 s |
+| No governor | 105.7 s | 5,895 | 455 | 4.1 s |
+| Pebble's polling scheduler | 81.8 s | 7,616 | 455 | 4.1 s |
+| Batch delay 100 ms | 120.5 s | 5,173 | 491 | 1.1 s |
+| Batch delay 1 s | 83.3 s | 7,478 | 467 | 1.9 s |
+| Shuffled chunks, each sent apart | 77.8 s | 8,005 | 619 | 4.1 s |
+| No queue buffer | 72.9 s | 8,551 | 455 | 4.1 s |
+| P-256 instead of X25519MLKEM768 between relays | 73.7 s | 8,453 | 426 | 4.1 s |
+
+- **Batch delay.** 3 seconds is the most that keeps the worst case, one and a half delays,
+  under the 5-second target.
+- **Chunk grouping.** Grouping chunks by destination on the client would send each payload
+  once per destination, but makes chunk membership depend on the address. Merging the
+  shuffled chunks on the relay gives the same bytes, so the client-side variant was not built.
+- **The queue buffer's** gain is within the noise here.
+- **P-256** looked 6% cheaper in an earlier pair of runs (79.4 against 84.5 s) and not at all
+  in this one. It would give up post-quantum key exchange, so it stays off.
+
+Chat p99 at the peak was 53 to 81 ms in the undisturbed runs with a delay of 1 s or more,
+against 18 to 23 ms when quiet. None of these settings brings it within twice the quiet value,
+and I did not find how much of it is the simulated clients sharing the cores.
+
+With warm connections and full batches the same code makes 53,400 deliveries per CPU-second
+(`BenchmarkBacklog`). The gap to the flood is its fixed costs.
+
 ## What is left
 
 Counted in one reduced flood: 8,532 connections between relays, 27,008 update requests with
 5.3 messages each, 4,683 record requests, and 12,083 commits. A relay that receives five
 movers opens a connection to most other relays, to deliver a handful of updates on each.
-Handshakes are 19% of the profile, and their share grows with the number of relays.
+A request costs 76 µs on a reused connection and 2.2 ms on a new one (`BenchmarkRequest`,
+shared machine). Handshakes are 19% of the profile, and their share grows with the number of relays.
 
 Not done, with the reason:
 
