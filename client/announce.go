@@ -123,6 +123,10 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bo
 		if result, err = executor.performStep(ctx, step); err != nil {
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
 		}
+		if result.Err == nil || result.Status.State != "" {
+			// A relay that answers again can also carry the account record.
+			delete(executor.proxy.failureCounts, step.Login.Address)
+		}
 	}
 }
 
