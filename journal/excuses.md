@@ -20,6 +20,10 @@ Deadlines are the exception. Any fault that can delay work restarts the 30 minut
 
 In the scenario only one small one-node relay gets an old disk. Empty disks go to the three-node relay, which has no excuse. The largest count is `sender_offline_after_relay_loss`: an offline mover's update to a contact whose relay is dead waits until a device of the mover returns. That is a limit of the design, not of the checker.
 
+## A save that is recorded twice
+
+A restarted device that finds its change already made records its current version as saved. In seed 1203891049 that version came from a change of record relays, which is not announced, so the checker reported 23 contacts who had the right list. Such a save now owes the lowest version since which the history shows the same list. Asking the client for its required version would let the product judge itself.
+
 ## Statistical test
 
 Chunk membership and order must not depend on activity. Uploads in the fault scenario have about 14 recipients, too few for a verdict on one. Chi-squared statistics add up over uploads and over hosts, so each host reports two numbers per test. Squaring also keeps an order that ascends in one upload and descends in the next from cancelling.

@@ -42,6 +42,10 @@ func TestCorrectHistoriesPass(t *testing.T) {
 		"crash hid ChangeSaved":       func(f *fixture) { f.removeAll(history.ChangeSaved) },
 		"crash hid the last save":     func(f *fixture) { f.removeLast(history.ChangeSaved, moverUser) },
 		"crash hid the device events": func(f *fixture) { f.removeAll(history.ContactUpdated, history.ChatStored) },
+		"restart repeats the save after a replacement of record relays": func(f *fixture) {
+			f.add(history.Event{Kind: history.ChangeRequested, At: 9 * time.Minute, Version: finalVersion + 9, List: finalList},
+				history.Event{Kind: history.ChangeSaved, At: 9 * time.Minute, Version: finalVersion + 9, List: finalList})
+		},
 		"second upload was cancelled": func(f *fixture) {
 			f.add(history.Event{Kind: history.AnnouncementUploaded, Message: 2, Version: finalVersion, Count: 1},
 				history.Event{Kind: history.AnnouncementCancelled, Message: 2})
@@ -89,6 +93,16 @@ func TestReachViolationsAreCaught(t *testing.T) {
 			f.add(makeRelayFault(blockedUser, 50*time.Minute, 70*time.Minute, 0))
 		},
 	})
+}
+
+func TestRepeatedSaveThatRestoresAnAnnouncedListIsOwed(t *testing.T) {
+	f := newFixture()
+	f.add(history.Event{Kind: history.ChangeRequested, At: 8 * time.Minute, Version: finalVersion + 1, List: firstList},
+		history.Event{Kind: history.ChangeRequested, At: 9 * time.Minute, Version: finalVersion + 9, List: finalList},
+		history.Event{Kind: history.ChangeSaved, At: 9 * time.Minute, Version: finalVersion + 9, List: finalList})
+	if reach := f.checkHosts(t, 1).Promises.Reach; reach.Violations != 2 {
+		t.Errorf("reach is %+v, expected a violation for each of the 2 contacts", reach)
+	}
 }
 
 func TestRegressionsAreCaught(t *testing.T) {

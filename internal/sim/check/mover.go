@@ -126,7 +126,7 @@ func (c *Checker) resolveChanges(owner *user) {
 				c.summary.Counters[CounterChangesLostWithDevice]++
 				continue
 			}
-			m.changes = append(m.changes, change{saved: event.At, version: event.Version})
+			m.changes = append(m.changes, change{saved: event.At, version: m.findOwedVersion(event)})
 		}
 		if event.Version >= known.version {
 			known = makeSignedList(event)
@@ -144,6 +144,36 @@ func (c *Checker) resolveChanges(owner *user) {
 		m.changes[index].released = m.findRelease(m.changes[index], c.options.Hold)
 	}
 	c.summary.Counters[CounterChangesSaved] += int64(len(m.changes))
+}
+
+// findOwedVersion returns the least version that tells the contacts about save.
+//
+// A restarted device that finds its change already made records its current
+// version. That may stem from a later replacement of record relays, which is not
+// announced. Such a save owes the version since which the list is unchanged.
+func (m *mover) findOwedVersion(save history.Event) uint32 {
+	lastRequest := history.Event{At: -forever}
+	for _, request := range m.requests {
+		if request.Device == save.Device && request.At <= save.At && request.At >= lastRequest.At {
+			lastRequest = request
+		}
+	}
+	if lastRequest.List != save.List {
+		return save.Version
+	}
+	events := slices.Concat(m.requests, m.saves)
+	slices.SortFunc(events, func(a, b history.Event) int { return cmp.Compare(b.Version, a.Version) })
+	owed := save.Version
+	for _, event := range events {
+		if event.Version >= save.Version {
+			continue
+		}
+		if event.List != save.List {
+			break
+		}
+		owed = event.Version
+	}
+	return owed
 }
 
 // isLostWithDevice reports whether a saved change vanished with its device,
