@@ -33,7 +33,7 @@ func (c *Client) correctClock(ctx context.Context, a *announce.Account) error {
 		return nil
 	}
 	return c.updateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
-		stored.Progress.ClockOffset = offset
+		stored.Progress.SetClockOffset(offset)
 		return nil
 	})
 }

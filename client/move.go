@@ -233,7 +233,7 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 	}
 
 	err = c.updateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
-		a.Progress.ClockOffset = offset
+		a.Progress.SetClockOffset(offset)
 		change.Time = account.NewTimestamp(c.getCorrectedTime(a))
 		if err := a.State.AddChange(change); err != nil {
 			return err

@@ -123,7 +123,7 @@ func (c *Client) replaceRecordRelays(ctx context.Context, a *announce.Account) e
 	}
 	return c.updateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
 		isClockStable := (offset - stored.Progress.ClockOffset).Abs() < clockTolerance
-		if stored.Progress.ClockOffset = offset; !isClockStable {
+		if stored.Progress.SetClockOffset(offset); !isClockStable {
 			return nil // The length of the outage was measured across a step.
 		}
 		now := c.getCorrectedTime(stored)

@@ -52,3 +52,7 @@ relay could try the fingerprint on every record. The notation carries 16 random 
 
 Retiring is not automatic when a user has blocked someone. It would take the protection against
 a common relay failure from everyone who has ever blocked a spammer.
+
+## Outages across a clock step
+
+In seed 1203891049 of `scenarios/faults`, a device with a wrong clock changed its record relays 23 minutes into the run. Replacement needs a week of failures, and the guard against a clock step compared the new offset with the stored one, which the announcement pass just before it had already corrected. Now every correction of a day or more discards the recorded failures, whichever loop makes it.

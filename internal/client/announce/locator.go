@@ -66,6 +66,16 @@ func ApplyLocatorWrite(a *Account, host string, version uint32, err error, now t
 	})
 }
 
+// SetClockOffset stores a new correction of the clock. A step of a day or more
+// discards the failures of record relays, because their duration may have been
+// measured across it.
+func (p *Progress) SetClockOffset(offset time.Duration) {
+	if (offset - p.ClockOffset).Abs() >= longOutage {
+		maps.DeleteFunc(p.Locators, func(_ string, known Copy) bool { return !known.Failure.Since.IsZero() })
+	}
+	p.ClockOffset = offset
+}
+
 func (a *Account) listLiveRecordRelays() []string {
 	return slices.DeleteFunc(slices.Clone(a.State.ListRecordRelays()), func(host string) bool {
 		known := a.Progress.Locators[host]

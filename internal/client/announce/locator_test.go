@@ -1,0 +1,34 @@
+package announce
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+)
+
+func TestOutageMeasuredAcrossClockStepReplacesNoRecordRelay(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	start := time.Unix(1_800_000_000, 0)
+	for correction, expected := range map[time.Duration][]string{
+		-year:           nil,
+		year:            nil,
+		5 * time.Minute: {"b.test", "c.test", "d.test"},
+	} {
+		state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, []string{"a.test", "b.test", "c.test"}, start)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := &Account{State: state}
+		for _, at := range []time.Time{start, start.Add(year)} {
+			ApplyLocatorWrite(a, "a.test", state.Version(), errors.New("connection refused"), at)
+		}
+		a.Progress.SetClockOffset(correction)
+		if actual := SelectRecordRelays(a, []string{"d.test"}, ""); !slices.Equal(actual, expected) {
+			t.Errorf("after a correction by %v the record relays become %q, expected %q", correction, actual, expected)
+		}
+	}
+}
