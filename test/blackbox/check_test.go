@@ -257,7 +257,11 @@ func checkNoRegression(h *history, v *verdict) {
 // has refused it because the account was missing.
 func (h *history) mayBeLost(chat sentChat) bool {
 	return slices.ContainsFunc(h.Faults, func(loss fault) bool {
-		isUsed := slices.Contains(h.Users[chat.From].Domains, loss.Domain) || slices.Contains(h.Users[chat.To].Domains, loss.Domain)
+		sender, recipient := h.Users[chat.From], h.Users[chat.To]
+		hasOtherMailbox := slices.ContainsFunc(h.getFinalList(chat.To).Addresses, func(address string) bool {
+			return getDomain(address) == recipient.Domains[0] && getDomain(address) != loss.Domain
+		})
+		isUsed := slices.Contains(sender.Domains, loss.Domain) || slices.Contains(recipient.Domains, loss.Domain) && !hasOtherMailbox
 		return isUsed && (loss.Domain == deadDomain || loss.Domain == diskLossDomain) &&
 			(chat.StartedAt.Before(loss.End) || loss.Domain == diskLossDomain && chat.IsReportedFailed)
 	})

@@ -143,7 +143,12 @@ func (n *localNetwork) setLinks(target *node, parties []string, state linkState)
 	}
 }
 
-var diskDirectories = []string{"store", "raft"}
+func (m *node) listDiskDirectories() []string {
+	if slices.Contains(replicatedDomains, m.domain) {
+		return []string{"store", "raft"}
+	}
+	return []string{"store"}
+}
 
 // copyDisk returns an image of the node's data, taken while the process is stopped.
 func (m *node) copyDisk() (image string) {
@@ -153,7 +158,7 @@ func (m *node) copyDisk() (image string) {
 		time.Sleep(50 * time.Millisecond) // System calls that were in progress finish.
 		image = must(os.MkdirTemp(filepath.Dir(m.directory), "image-"))
 		var err error
-		for _, name := range diskDirectories {
+		for _, name := range m.listDiskDirectories() {
 			if err == nil {
 				err = os.CopyFS(filepath.Join(image, name), os.DirFS(filepath.Join(m.directory, name)))
 			}
@@ -166,7 +171,7 @@ func (m *node) copyDisk() (image string) {
 
 // replaceDisk replaces the data of a stopped node with image, or with nothing.
 func (m *node) replaceDisk(image string) {
-	for _, name := range diskDirectories {
+	for _, name := range m.listDiskDirectories() {
 		mustSucceed(os.RemoveAll(filepath.Join(m.directory, name)))
 		if image != "" {
 			mustSucceed(os.Rename(filepath.Join(image, name), filepath.Join(m.directory, name)))
@@ -184,17 +189,21 @@ func (n *localNetwork) killForGood(isSilent bool) {
 	n.history.addFault(fmt.Sprint("dead for good, silent=", isSilent), deadDomain, start)
 }
 
-// loseDisk restarts diskLossDomain after delay, empty or from a backup taken before the delay.
-func (n *localNetwork) loseDisk(hasBackup bool, delay time.Duration) error {
+// loseDisk restarts diskLossDomain after delay: with an "empty" disk, or from a
+// "backup" or a disk "image" taken before the delay.
+func (n *localNetwork) loseDisk(replacement string, delay time.Duration) error {
 	target, start := n.listNodes(diskLossDomain)[0], time.Now()
-	backupPath := filepath.Join(n.directory, "backup.tar")
+	backupPath, image := filepath.Join(n.directory, "backup.tar"), ""
 	if err := runCommand(n.ctx, "", nil, "relay", "backup", "--dir", target.directory, backupPath); err != nil {
 		return err
 	}
+	if replacement == "image" {
+		image = target.copyDisk()
+	}
 	time.Sleep(delay)
 	target.kill()
-	target.replaceDisk("")
-	if hasBackup {
+	target.replaceDisk(image)
+	if replacement == "backup" {
 		mustSucceed(os.RemoveAll(target.directory))
 		if err := runCommand(n.ctx, "", nil, "relay", "restore", "--dir", target.directory, backupPath); err != nil {
 			return err
@@ -202,6 +211,6 @@ func (n *localNetwork) loseDisk(hasBackup bool, delay time.Duration) error {
 	}
 	target.start("")
 	_, err := n.waitUntilRedundant(diskLossDomain)
-	n.history.addFault(fmt.Sprint("disk lost, backup=", hasBackup), diskLossDomain, start)
+	n.history.addFault("disk lost, then "+replacement, diskLossDomain, start)
 	return err
 }

@@ -36,7 +36,7 @@ var (
 const (
 	// deadDomain dies for good.
 	deadDomain = "relay8.test"
-	// diskLossDomain returns with an empty disk, or from a backup.
+	// diskLossDomain returns with an empty or an old disk, or from a backup.
 	diskLossDomain = "relay9.test"
 	// clientParty is the source of all clients' links.
 	clientParty = "clients"

@@ -154,6 +154,7 @@ func planUsers(random *rand.Rand) []userPlan {
 	addPlan("deadoutbox", userPlan{home: pickOne(random, durableDomains), deviceCount: 1, onlyAdds: true}, []string{deadDomain}, 1)
 	addPlan("lostoutbox", userPlan{home: pickOne(random, durableDomains), deviceCount: 2, delay: 2 * time.Second}, []string{diskLossDomain}, 1)
 	addPlan("lostmailbox", userPlan{home: diskLossDomain, deviceCount: 2}, durableDomains, random.IntN(2))
+	addPlan("remover", userPlan{deviceCount: 2, onlyAdds: true, removesAll: true}, durableDomains, 1)
 	addPlan("stationary", userPlan{deviceCount: 1}, replicatedDomains, 0)
 	addPlan("unannounced", userPlan{deviceCount: 1, hasSleepingDevice: true, hasNoContacts: true}, faultFreeDomains, 1)
 	return plans
@@ -223,7 +224,9 @@ func (r *run) applyLoad() error {
 		r.killForGood(random.IntN(3) == 0)
 		return nil
 	})
-	startTask(func(random *rand.Rand) error { return r.loseDisk(random.IntN(2) == 0, diskLossDelay) })
+	startTask(func(random *rand.Rand) error {
+		return r.loseDisk(pickOne(random, []string{"empty", "backup", "image"}), diskLossDelay)
+	})
 	chatUsers := slices.DeleteFunc(slices.Clone(r.users), func(u *user) bool { return u.hasNoContacts })
 	for _, u := range r.users {
 		startTask(func(random *rand.Rand) error { return r.changeRelays(random, u) })

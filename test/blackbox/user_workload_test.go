@@ -38,6 +38,8 @@ type userPlan struct {
 	delay time.Duration
 	// onlyAdds keeps the first address.
 	onlyAdds bool
+	// removesAll ends the burst with each device removing another address, at the same instant.
+	removesAll bool
 	// goesOffline turns all devices off once the last change is queued.
 	goesOffline bool
 	// hasSleepingDevice adds a device that stays off until the faults have ended.
@@ -183,6 +185,9 @@ func (n *localNetwork) changeRelays(random *rand.Rand, u *user) error {
 	var failures failureList
 	for _, target := range u.targets {
 		d, arguments := u.devices[random.IntN(u.deviceCount)], []string{"move", target}
+		if random.IntN(5) == 0 {
+			arguments = []string{"move", "--no-forward", target}
+		}
 		if u.onlyAdds || random.IntN(4) == 0 && u.home != deadDomain && u.home != target {
 			arguments = []string{"address", "add", target}
 		}
@@ -197,6 +202,9 @@ func (n *localNetwork) changeRelays(random *rand.Rand, u *user) error {
 		}
 	}
 	changes.Wait()
+	if u.removesAll {
+		failures.add(n.removeAllAddresses(u))
+	}
 	if u.goesOffline {
 		forEachParallel(u.devices, (*device).kill)
 	}
@@ -245,6 +253,31 @@ func (n *localNetwork) makeChange(u *user, d *device, crashPoint string, argumen
 	entry.End = time.Now()
 	n.history.update(func(h *history) { h.Users[u.fingerprint].Changes = append(h.Users[u.fingerprint].Changes, entry) })
 	return err
+}
+
+// removeAllAddresses needs two devices and two addresses. A device that has seen its
+// sibling's removal refuses its own. Otherwise the merge has to keep one address.
+func (n *localNetwork) removeAllAddresses(u *user) error {
+	var list relayList
+	for _, d := range u.devices {
+		if err := waitUntil(func() error {
+			if err := d.runCommand(n.ctx, "", &list, "status"); err != nil || len(list.Addresses) < 2 {
+				return errors.Join(fmt.Errorf("%s has only %v", d.name, list), err)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	forEachParallel([]int{0, 1}, func(index int) {
+		d := u.devices[index]
+		entry := change{Device: d.name, Command: "address remove", interval: interval{Start: time.Now()}}
+		if d.runCommand(n.ctx, "", &entry.Saved, "address", "remove", list.Addresses[index]) == nil {
+			entry.End = time.Now()
+			n.history.update(func(h *history) { h.Users[u.fingerprint].Changes = append(h.Users[u.fingerprint].Changes, entry) })
+		}
+	})
+	return nil
 }
 
 func (u *user) exportCard(ctx context.Context) {
