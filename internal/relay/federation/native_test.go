@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/keyupdate"
 	"example.org/vostok/internal/pgpmime"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/queue"
@@ -318,6 +319,24 @@ func TestKnownVostokRelayIsNeverSentWholeUpdates(t *testing.T) {
 	_, secondErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
 	if received := server.getReceived(); firstErr != nil || secondErr == nil || len(received) > 0 {
 		t.Errorf("errors are %v and %v, and SMTP carried %d messages; expected a success, a failure and none", firstErr, secondErr, len(received))
+	}
+}
+
+func TestUpdatesWaitForTheHTTPSPortOfAVostokRelay(t *testing.T) {
+	server := newScriptedServer()
+	server.greetingSuffix = intake.GreetingMarker
+	transport := startTransport(t, server) // The destination has no HTTPS port.
+	fresh, old := buildSlices("fresh", "a@remote.test", "b@remote.test"), buildSlices("old", "a@remote.test")
+	fresh.CreatedAt, old.CreatedAt = time.Now(), time.Now().Add(-updateFallbackAge)
+	for index, test := range []struct {
+		message queue.Message
+		isSent  bool
+	}{{fresh, false}, {buildMessage("a"), true}, {fresh, false}, {old, true}} {
+		countBefore := len(server.getReceived())
+		_, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, test.message))
+		if isSent := len(server.getReceived()) > countBefore; isSent != test.isSent || (err == nil) != test.isSent {
+			t.Errorf("message %d: sent by SMTP is %t with the error %v, expected %t", index, isSent, err, test.isSent)
+		}
 	}
 }
 

@@ -31,13 +31,17 @@ func newSMTPTransport(localDomain string, relays *network.Network, messages *mes
 	return &smtpTransport{localDomain, relays, messages, pool.New(smtpIdleTimeout, func(c *smtpConnection) { go c.quit() })}
 }
 
-// connect adds a new connection to the pool.
-func (s *smtpTransport) connect(ctx context.Context, domain string) error {
+// connect adds a new connection to the pool, and returns the kind of its server.
+func (s *smtpTransport) connect(ctx context.Context, domain string) (protocol, error) {
 	connection, err := dialSMTP(ctx, s.network, s.localDomain, domain)
-	if err == nil {
-		s.idle.Put(domain, connection)
+	if err != nil {
+		return protocolUnknown, err
 	}
-	return err
+	s.idle.Put(domain, connection)
+	if connection.isVostok {
+		return protocolVostokSMTP, nil
+	}
+	return protocolSMTP, nil
 }
 
 // deliver runs one SMTP transaction per message.

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/dsn"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/intake"
 )
 
 const (
@@ -34,6 +35,7 @@ type smtpConnection struct {
 	reader     *textproto.Reader
 	writer     *bufio.Writer
 	extensions map[string]bool
+	isVostok   bool
 }
 
 type smtpReply struct {
@@ -74,9 +76,11 @@ func dialSMTP(ctx context.Context, relays *network.Network, localDomain, domain 
 
 func (c *smtpConnection) startTLS(localDomain string, config *tls.Config) error {
 	c.setStream(c.socket)
-	if _, err := c.expectReply(220); err != nil {
+	greeting, err := c.expectReply(220)
+	if err != nil {
 		return err
 	}
+	c.isVostok = strings.Contains(greeting.text, intake.GreetingMarker)
 	if err := c.sendHello(localDomain); err != nil {
 		return err
 	}

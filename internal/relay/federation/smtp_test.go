@@ -36,6 +36,7 @@ const (
 type scriptedServer struct {
 	extensions        []string
 	certificateDomain string
+	greetingSuffix    string
 	// closesAfterMessage imitates a server that times out idle connections.
 	closesAfterMessage bool
 
@@ -49,7 +50,7 @@ func (s *scriptedServer) serveConnection(socket net.Conn, config *tls.Config) {
 	s.connectionCount.Add(1)
 	stream := textproto.NewConn(socket)
 	var recipients []string
-	for reply := "220 ready"; stream.PrintfLine("%s", reply) == nil; {
+	for reply := "220 " + remoteDomain + s.greetingSuffix; stream.PrintfLine("%s", reply) == nil; {
 		if reply == "220 start TLS" {
 			stream = textproto.NewConn(tls.Server(socket, config))
 		}

@@ -23,6 +23,10 @@ const (
 	// routeLifetime is how long the MX host and protocol of a domain are reused.
 	routeLifetime = 30 * time.Minute
 	maxRoutes     = 16384
+	// updateFallbackAge is how long an update waits for the HTTPS port of a Vostok
+	// relay. Over SMTP, recipients get each other's key packets, and the receiver
+	// cannot recognize an update that it already got as a slice.
+	updateFallbackAge = 10 * time.Minute
 )
 
 // protocol is a way to reach a destination.
@@ -33,6 +37,8 @@ const (
 	protocolNative
 	protocolMXDeliv
 	protocolSMTP
+	// protocolVostokSMTP is SMTP to a Vostok relay whose HTTPS port did not answer.
+	protocolVostokSMTP
 )
 
 type route struct {
@@ -94,10 +100,12 @@ func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (re
 		return nil, err
 	}
 	known := current.protocol
-	switch known {
-	case protocolUnknown:
+	first := request.Messages[0]
+	needsNative := first.IsSliced() && t.options.Network.Clock().Now().Sub(first.CreatedAt) < updateFallbackAge
+	switch {
+	case known == protocolUnknown || known == protocolVostokSMTP && needsNative:
 		results, current.protocol, err = t.discoverProtocol(ctx, current.host, request)
-	case protocolNative:
+	case known == protocolNative:
 		results, err = t.deliverNatively(ctx, current.host, request)
 		if errors.Is(err, network.ErrUnknownDomain) {
 			// Only the cached MX host is gone, which refuses no mail.
@@ -109,7 +117,9 @@ func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (re
 			current.protocol = protocolSMTP
 		}
 	}
-	if current.protocol == protocolSMTP {
+	if current.protocol == protocolVostokSMTP && needsNative {
+		err = errors.New("the relay answers SMTP, but not HTTPS")
+	} else if current.protocol == protocolSMTP || current.protocol == protocolVostokSMTP {
 		var more [][]envelope.Result
 		more, err = t.smtp.deliver(ctx, request.Domain, request.Messages[len(results):])
 		if results = append(results, more...); err != nil {
@@ -125,7 +135,7 @@ func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (re
 // discoverProtocol tries the native protocol. It returns the results if that is
 // the protocol, and an error if the destination is unreachable by any.
 func (t *Transport) discoverProtocol(ctx context.Context, host string, request queue.Batch) ([][]envelope.Result, protocol, error) {
-	for hasSMTP := false; ; hasSMTP = true {
+	for fallback := protocolUnknown; ; {
 		results, err := t.deliverNatively(ctx, host, request)
 		foreign, isForeign := errors.AsType[*foreignResponseError](err)
 		switch {
@@ -133,13 +143,15 @@ func (t *Transport) discoverProtocol(ctx context.Context, host string, request q
 			return results, protocolNative, err
 		case isForeign && foreign.status/100 == 4:
 			return nil, protocolMXDeliv, nil
-		case isForeign || hasSMTP:
+		case isForeign:
 			// A site that answers 200 to any path would do so for /mxdeliv too.
 			return nil, protocolSMTP, nil
+		case fallback != protocolUnknown:
+			return nil, fallback, nil
 		}
 		// A Vostok relay that was down may have returned since the request. So
 		// SMTP is chosen only if HTTPS fails again after SMTP has answered.
-		if err := t.smtp.connect(ctx, request.Domain); err != nil {
+		if fallback, err = t.smtp.connect(ctx, request.Domain); err != nil {
 			return nil, protocolUnknown, err
 		}
 	}

@@ -14,6 +14,10 @@ import (
 	"example.org/vostok/internal/relay/mailauth"
 )
 
+// GreetingMarker follows the domain in a relay's SMTP greeting. It tells a sender
+// that the relay also has the native protocol.
+const GreetingMarker = " Vostok"
+
 // KeyLookupTimeout limits the DKIM key lookups for one request.
 const KeyLookupTimeout = 20 * time.Second
 

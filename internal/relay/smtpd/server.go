@@ -22,6 +22,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
@@ -83,7 +84,7 @@ func newServer(options Options, newSession func(*Server, *smtp.Conn) smtp.Sessio
 	s.protocol = smtp.NewServer(smtp.BackendFunc(func(connection *smtp.Conn) (smtp.Session, error) {
 		return newSession(s, connection), nil
 	}))
-	s.protocol.Domain = options.Domain
+	s.protocol.Domain = options.Domain + intake.GreetingMarker // Only the greeting uses it.
 	s.protocol.TLSConfig = options.TLSConfig
 	s.protocol.MaxMessageBytes = cmp.Or(options.MaxMessageBytes, DefaultMaxMessageBytes)
 	s.protocol.MaxRecipients = cmp.Or(options.MaxRecipients, DefaultMaxRecipients)
