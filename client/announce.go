@@ -71,7 +71,7 @@ func (c *Client) reconcileAnnouncements(ctx context.Context, force bool) (next t
 		return time.Time{}, err
 	}
 	defer unlock()
-	return c.runPass(ctx, c.newPass(force), true)
+	return c.runPass(ctx, c.newPass(force), true, c.clock.Mark())
 }
 
 // passExecutor performs the steps of one announce.Pass.
@@ -85,12 +85,13 @@ type passExecutor struct {
 
 // runPass runs pass to its end. The caller holds announcementLockName, which
 // only saves duplicate work: concurrent passes are as safe as sibling devices.
-// With needsClock it corrects the clock before any timer can decide a step.
-func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bool) (next time.Time, err error) {
+// With needsClock it corrects the clock before any timer can decide a step. It
+// also does so if the clock has been set since measured.
+func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bool, measured clock.Mark) (next time.Time, err error) {
 	executor := passExecutor{client: c, proxy: c.newRecordProxy()}
 	var step announce.Step
 	var result announce.Result
-	for measured := c.clock.Mark(); ; {
+	for {
 		// A clock that is set during a request would decide the timers and the
 		// eligible contacts of the following steps.
 		if executor.account.State != nil && c.hasClockStepped(&measured) {

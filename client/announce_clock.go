@@ -48,6 +48,15 @@ func (c *Client) hasClockStepped(mark *clock.Mark) bool {
 	return true
 }
 
+// adjustOffsetForStep returns the correction that gives the same corrected time
+// as offset did at mark, if the clock has been set since.
+func (c *Client) adjustOffsetForStep(offset time.Duration, mark clock.Mark) time.Duration {
+	if step := c.clock.MeasureStep(mark); step.Abs() >= clockTolerance {
+		return offset - step
+	}
+	return offset
+}
+
 // computeOffsetSince returns how far a relay's clock, which showed relayTime at
 // mark, is ahead of the device's now, or 0 if that is within clockTolerance.
 func (c *Client) computeOffsetSince(relayTime time.Time, mark clock.Mark) time.Duration {

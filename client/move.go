@@ -140,7 +140,7 @@ func (c *Client) changeList(ctx context.Context, options MoveOptions, plan func(
 	unlock = sync.OnceFunc(unlock)
 	defer unlock()
 
-	pass := c.newPass(true)
+	pass, measured := c.newPass(true), c.clock.Mark()
 	if options.Now {
 		pass.ReleaseNow()
 	}
@@ -150,7 +150,7 @@ func (c *Client) changeList(ctx context.Context, options MoveOptions, plan func(
 	}
 	reconcileErr := c.reconcileChange(ctx, false, func() error {
 		defer unlock()
-		_, err := c.runPass(ctx, pass, false)
+		_, err := c.runPass(ctx, pass, false, measured)
 		return err
 	})
 
@@ -224,7 +224,7 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		change.Added, result.Address, offsets[edit.addedDomain] = []api.Credentials{login}, login.Address, offset
 	}
 	offset := c.selectClockOffset(ctx, a, offsets)
-	if c.hasClockStepped(&measured) {
+	for c.hasClockStepped(&measured) {
 		// The new relay's answer stays usable even if no relay answers now.
 		if clear(offsets); !signUpTime.IsZero() {
 			offsets[edit.addedDomain] = c.computeOffsetSince(signUpTime, signUpMark)
@@ -232,19 +232,28 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		offset = c.selectClockOffset(ctx, a, offsets)
 	}
 
-	err = c.updateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
-		a.Progress.SetClockOffset(offset)
-		change.Time = account.NewTimestamp(c.getCorrectedTime(a))
-		if err := a.State.AddChange(change); err != nil {
-			return err
-		}
-		result.Addresses, result.Version = a.State.ListAddresses(), a.State.Version()
-		c.emitOnCommit(tx, ChangeSaved{Addresses: a.State.ListAddresses(), Version: result.Version})
-		return nil
-	})
+	saved, err := c.commitChange(ctx, change, offset, measured)
 	if err != nil {
 		return ChangeResult{}, fmt.Errorf("save change: %w", err)
 	}
 	crashpoint.Reach("client.move.after-save")
+	result.Addresses, result.Version = saved.Addresses, saved.Version
 	return result, nil
+}
+
+// commitChange dates change and stores it. offset is the clock correction that
+// was valid at measured.
+func (c *Client) commitChange(ctx context.Context, change account.Change, offset time.Duration, measured clock.Mark) (saved ChangeSaved, err error) {
+	err = c.updateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+		// The clock can also be set while the transaction waits for its lock.
+		a.Progress.SetClockOffset(c.adjustOffsetForStep(offset, measured))
+		change.Time = account.NewTimestamp(c.getCorrectedTime(a))
+		if err := a.State.AddChange(change); err != nil {
+			return err
+		}
+		saved = ChangeSaved{Addresses: a.State.ListAddresses(), Version: a.State.Version()}
+		c.emitOnCommit(tx, ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version})
+		return nil
+	})
+	return saved, err
 }

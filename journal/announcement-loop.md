@@ -58,6 +58,12 @@ Its clocks were at most 30 s wrong. The simulator's clock faults found four bugs
   measurement left out contacts who were last seen two years ago. Eligibility now reads no
   correction at all. Ages count from the newest change, which is the same on every device.
 
+Seed 344893780 found two more, which together cost a second set. The clock was corrected between
+the last check for a step and the commit of a change, which was then dated in the past. The
+transaction now subtracts such a step from the correction. Sorted by time, that change came before
+one that was already released, so the released one counted as the start of the new burst and cut
+its hold to one minute. A change now sorts after those that its device must have known.
+
 The kill tests found that failing over at once is too eager. A relay that restarted within
 0.1 s made a one-shot `move` upload elsewhere and exit before it could cancel. The second
 attempt now waits 2 s.

@@ -222,29 +222,53 @@ func (s *State) HasConcurrentChanges() bool {
 }
 
 // ListChangesAfter returns the changes of the list that raised the version
-// above the given one, assuming that they became known in the order of their
-// times. The result is sorted by time, never includes the creation of the
-// account, and is empty only if version is at least RequiredVersion.
+// above the given one, assuming that concurrent changes became known in the
+// order of their times. The result is sorted by time, never includes the
+// creation of the account, and is empty only if version is at least RequiredVersion.
 func (s *State) ListChangesAfter(version uint32) []Change {
 	if version >= s.RequiredVersion() {
 		return nil
 	}
-	changes := slices.Clone(s.Changes[1:])
-	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.Time, b.Time) })
 	var before, after []Change
-	for index, change := range changes {
+	for index, change := range s.sortChangesByCausalTime()[1:] {
 		switch {
 		case !change.editsList():
-		case computeVersion(max(s.Changes[0].Time, change.Time), index+2) > version:
-			after = append(after, change)
+		case computeVersion(change.causalTime, index+2) > version:
+			after = append(after, change.Change)
 		default:
-			before = append(before, change)
+			before = append(before, change.Change)
 		}
 	}
 	if len(after) == 0 {
 		return before[len(before)-1:]
 	}
+	slices.SortStableFunc(after, func(a, b Change) int { return cmp.Compare(a.Time, b.Time) })
 	return after
+}
+
+// orderedChange is a change with its causal time: its Time, raised to that of
+// the changes that the saving device must have known.
+type orderedChange struct {
+	Change
+	causalTime Timestamp
+}
+
+// sortChangesByCausalTime returns all changes, so that one that a wrong clock
+// dated in the past still follows the changes that it was based on.
+func (s *State) sortChangesByCausalTime() []orderedChange {
+	sorted := make([]orderedChange, 0, len(s.Changes))
+	for _, change := range s.Changes {
+		ordered, index := orderedChange{change, change.Time}, len(sorted)
+		if index > 0 {
+			knownCount := min(max(change.Sequence, 1), index)
+			ordered.causalTime = max(change.Time, sorted[knownCount-1].causalTime)
+		}
+		for index > 0 && sorted[index-1].causalTime > ordered.causalTime {
+			index--
+		}
+		sorted = slices.Insert(sorted, index, ordered)
+	}
+	return sorted
 }
 
 // SelectClockOffset returns the correction of the device's clock, given how far

@@ -253,3 +253,15 @@ func TestEligibilityIgnoresAClockThatIsAheadAndAStaleCorrection(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeDatedInThePastDoesNotShortenTheNextHold(t *testing.T) {
+	a := newAccount(t, "a@old.test")
+	saveChange(t, a, 0, "b@new.test")
+	a.State.PutAnnouncement(account.Announcement{ID: "first", Generation: 1, ReleasedVersion: a.State.Version()})
+	saveChange(t, a, -72*time.Hour, "c@new.test")
+	saveChange(t, a, 21*time.Minute, "d@new.test")
+	release := Timers{}.withDefaults().findBurst(a.State).release.Sub(modelStart)
+	if expected := 21*time.Minute + DefaultHold; release != expected {
+		t.Errorf("the release is at %v, expected %v", release, expected)
+	}
+}
