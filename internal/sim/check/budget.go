@@ -102,6 +102,7 @@ func canReachRelay(current *device, faults []fault, period interval) bool {
 	if current == nil {
 		return false
 	}
+	faults = extendUntilRestarts(faults, current.restarts)
 	starts := []time.Duration{period.start}
 	for _, candidate := range faults {
 		starts = append(starts, candidate.At+1)
@@ -114,6 +115,25 @@ func canReachRelay(current *device, faults []fault, period interval) bool {
 		return period.start <= quiet.start && quiet.end <= period.end &&
 			current.isOnlineThroughout(quiet.start, quiet.end) && !hasFaultDuring(faults, quiet)
 	})
+}
+
+// extendUntilRestarts returns faults in which the last client fault before each
+// of restarts lasts until that restart. A fault ends when the process starts,
+// but the simulator reads the mailboxes before it runs any device.
+func extendUntilRestarts(faults []fault, restarts []time.Duration) []fault {
+	extended := slices.Clone(faults)
+	for _, restart := range restarts {
+		last := -1
+		for index, candidate := range faults {
+			if candidate.Flags&history.OnClient != 0 && candidate.Reference < restart && (last < 0 || candidate.At > faults[last].At) {
+				last = index
+			}
+		}
+		if last >= 0 {
+			extended[last].At = max(extended[last].At, restart)
+		}
+	}
+	return extended
 }
 
 // countSecondSets records that a mover sent setCount sets, and reports whether

@@ -111,6 +111,11 @@ func TestSecondSetNeedsANamedCause(t *testing.T) {
 	runExcuseCases(t, func(f *fixture) { splitBurst(f, 0, firstRelease+time.Second) }, []excuseCase{
 		{"device was cut off until the release", CauseMissedRelease, makeClientFault(firstRelease)},
 		{"device had time to amend", "", makeClientFault(6 * time.Minute)},
+		{"device was restarted just before the release", CauseMissedRelease,
+			append(makeClientFault(6*time.Minute), history.Event{Kind: history.DeviceOnline, At: firstRelease - time.Minute})},
+		{"restarted device had time to amend", "",
+			append(makeClientFault(6*time.Minute), history.Event{Kind: history.DeviceOnline, At: firstRelease - recoveryTime - time.Second})},
+		{"device was restarted without a fault", "", []history.Event{{Kind: history.DeviceOnline, At: firstRelease - time.Minute}}},
 	})
 	runExcuseCases(t, func(f *fixture) { splitBurst(f, 1, lastChangeTime) }, []excuseCase{
 		{"siblings were cut off until the release", CauseNoSharedRelay, []history.Event{longOutage}},

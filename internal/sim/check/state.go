@@ -51,8 +51,10 @@ type device struct {
 	// restoredAt is when the profile was replaced, or 0.
 	restoredAt time.Duration
 	online     []interval
-	contacts   map[uint32]*storedContact
-	chat       map[uint64]*storedChat
+	// restarts are the times at which it ran again after a crash.
+	restarts []time.Duration
+	contacts map[uint32]*storedContact
+	chat     map[uint64]*storedChat
 }
 
 // getUser returns the state of a user, which it creates if necessary.
@@ -149,6 +151,8 @@ func (d *device) addPresence(event history.Event) {
 		d.restoredAt = event.At
 	case event.Kind == history.DeviceOnline && !isOnline:
 		d.online = append(d.online, interval{event.At, forever})
+	case event.Kind == history.DeviceOnline:
+		d.restarts = append(d.restarts, event.At)
 	case event.Kind == history.DeviceOffline && isOnline:
 		d.online[len(d.online)-1].end = event.At
 	}
