@@ -51,3 +51,18 @@ restarts between the two attempts would then get unsliced updates for 30 minutes
 HTTPS must fail again after SMTP has answered. A web site that answers 200 to every
 path would take mail at `/mxdeliv` and lose it, so that protocol is tried only if
 the native path got a 4xx.
+
+## Batches of a drain
+
+In the first run with 2 million accounts, the queue from the draining relay to the
+popular ones grew by 7,000 deliveries a second and passed 1.7 million. A forwarded
+update has one recipient, a batch had 128 messages, and a destination has one
+batch in flight. So a link carried 128 deliveries for each pair of commits, one on
+each relay. The smaller scenarios never built that backlog.
+
+A limit of 1,024 for every destination would let a relay that returns to 300
+backlogs hold 300 MiB in flight, twice over with the encoded copy. So only 16
+destinations with a backlog get it at a time. The gain is not measured yet: it
+needs the full-size run again. The same run showed a second limit, left as it is:
+the draining relay's commit loop was 75% busy, half of it reading the backlog of
+each new drain from disk inside the transaction.

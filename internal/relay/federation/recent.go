@@ -42,7 +42,7 @@ type recentMessage struct {
 }
 
 // computeFingerprints hashes each sliced update. 64 bits suffice, because a
-// fingerprint is compared with a few hundred others, whose recipients and key
+// fingerprint is compared with a few thousand others, whose recipients and key
 // packets an attacker does not know.
 func computeFingerprints(messages []envelope.Envelope) []uint64 {
 	fingerprints := make([]uint64, len(messages))

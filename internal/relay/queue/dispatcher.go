@@ -19,6 +19,10 @@ const (
 	maxChatBatches = 4
 	// maxChatMessages keeps a batch short, since each message needs a signature.
 	maxChatMessages = 16
+	// maxUpdateMessages bounds the memory of a relay that sends to all its
+	// destinations at once. It would cap a drain, whose updates have one
+	// recipient each, so maxLargeBatches destinations with a backlog may exceed it.
+	maxUpdateMessages, maxLargeBatches = 128, 16
 	// maxPageEntries is the number of entries per housekeeping transaction.
 	maxPageEntries = 256
 )
@@ -44,6 +48,8 @@ type dispatcher struct {
 	// reserved while hasUpdateBacklog.
 	updateSlot       time.Time
 	hasUpdateBacklog bool
+	// hasLargeBatch is true while the update batch holds an element of largeBatches.
+	hasLargeBatch bool
 }
 
 // batch is one call of the transport.
@@ -129,8 +135,26 @@ func (p *dispatcher) startUpdateBatch(ctx context.Context) {
 			return
 		}
 	}
-	b := p.startBatch(ctx, envelope.Update, MaxBatchMessages)
+	maxMessages := maxUpdateMessages
+	if p.hasUpdateBacklog {
+		select {
+		case q.largeBatches <- struct{}{}:
+			maxMessages, p.hasLargeBatch = MaxBatchMessages, true
+		default:
+		}
+	}
+	b := p.startBatch(ctx, envelope.Update, maxMessages)
+	if b == nil {
+		p.releaseLargeBatch()
+	}
 	p.updateSlot, p.hasUpdateBacklog = time.Time{}, b != nil && b.hasBacklog
+}
+
+func (p *dispatcher) releaseLargeBatch() {
+	if p.hasLargeBatch {
+		<-p.queue.largeBatches
+		p.hasLargeBatch = false
+	}
 }
 
 // startBatch returns nil if there is nothing to send.
@@ -216,6 +240,9 @@ func (p *dispatcher) rewindCursor(class envelope.Class, id cursorID, key store.K
 
 func (p *dispatcher) finishBatch(ctx context.Context, b *batch) {
 	p.batchCount[b.class]--
+	if b.class == envelope.Update {
+		p.releaseLargeBatch()
+	}
 	for _, e := range b.entries {
 		delete(p.inFlight, string(e.key))
 	}

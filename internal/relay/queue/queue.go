@@ -39,7 +39,7 @@ const (
 
 // Limits of a Batch. A message above MaxBatchBytes is alone in its batch.
 const (
-	MaxBatchMessages   = 128
+	MaxBatchMessages   = MaxBatchRecipients
 	MaxBatchRecipients = 1024
 	MaxBatchBytes      = 1 << 20
 )
@@ -137,6 +137,9 @@ type Queue struct {
 	options   Options
 	handlers  map[Kind]ResultHandler
 	wakeRetry chan struct{}
+	// largeBatches has one element for each batch in flight that may exceed
+	// maxUpdateMessages.
+	largeBatches chan struct{}
 	// The pacers apply to update batches that are not full.
 	sendPacer, recordPacer *clock.Pacer
 
@@ -155,6 +158,7 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		options:      options,
 		handlers:     map[Kind]ResultHandler{},
 		wakeRetry:    make(chan struct{}, 1),
+		largeBatches: make(chan struct{}, maxLargeBatches),
 		destinations: map[string]*destination{},
 		sendPacer:    clock.NewPacer(options.Clock, options.BatchDelay),
 		recordPacer:  clock.NewPacer(options.Clock, options.BatchDelay/4),

@@ -74,9 +74,34 @@ func TestBlockedUpdatesAndDestinationsDelayNoChat(t *testing.T) {
 		f.enqueue(envelope.Chat, fmt.Sprint("chat", index), "a@busy.test", "a@silent.test")
 	}
 	f.waitUntil("all chat has arrived", 0, func() bool { return len(f.getReceived("a@busy.test")) == 300 })
-	if limit := int64(2*MaxBatchMessages + maxChatBatches*maxChatMessages); loadedCount.Load() > limit {
+	if limit := int64(2*maxUpdateMessages + maxChatBatches*maxChatMessages); loadedCount.Load() > limit {
 		t.Errorf("%d blocked entries are in memory, expected at most %d", loadedCount.Load(), limit)
 	}
+}
+
+func TestBacklogIsSentInLargeBatches(t *testing.T) {
+	const updateCount = maxUpdateMessages + MaxBatchMessages
+	f := newFixture(t)
+	var largestBatch atomic.Int64
+	f.beforeDeliver = func(_ context.Context, _ string, messages []Message) error {
+		largestBatch.Store(max(largestBatch.Load(), int64(len(messages)))) // One update batch is in flight.
+		return nil
+	}
+	err := f.store.Update(t.Context(), func(tx *store.Tx) (err error) {
+		for index := range 2 * updateCount {
+			message := envelope.Envelope{Class: envelope.Update, Recipients: []address.Address{"a@remote.test"}, Data: fmt.Append(nil, index)}
+			err = errors.Join(err, f.queue.Enqueue(tx, message, Origin{}))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.waitUntilEmpty(0)
+	if receivedCount := len(f.getReceived("a@remote.test")); receivedCount != 2*updateCount || largestBatch.Load() != MaxBatchMessages {
+		t.Errorf("received %d updates in batches of up to %d, expected %d and %d", receivedCount, largestBatch.Load(), 2*updateCount, MaxBatchMessages)
+	}
+	f.waitUntil("the large batches are released", 0, func() bool { return len(f.queue.largeBatches) == 0 })
 }
 
 func TestDeferredMailIsReportedDelayedOnceAndThenExpires(t *testing.T) {
