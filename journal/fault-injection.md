@@ -50,5 +50,6 @@ Most came from wrong clocks, above all from a clock that is set while a process 
 | An online device fetched nothing for the rest of the run. | It began a retry delay while its clock was a year ahead. | Waits end when the clock is set back. |
 | A version a year ahead, a hold of one minute, and contacts left out. | The clock was set between its measurement and the next decision. | Steps are detected against the monotonic clock, and ages count from the change. |
 | A change needed 8 simulated minutes to reach its relay, and missed the release. | A record relay that failed just before the timeout was never marked silent, and in scaled time the mark expired at once. | A slow failure counts as silence, and the mark scales with the timeout. |
+| Two devices of one user changed the list 17 minutes apart, and the second never saw the first change. | Probably a relay that was paused itself had marked healthy record relays silent, and sent them nothing until the first device was offline. | Operations always go to a silent relay. The exchange waits 0.5 s for it instead of 5 s, and the request continues. |
 | Two devices sent the same list from the same relay. | After one timeout, a pass never used that relay for the account record again, so its upload stayed unknown to the sibling. | A relay that answers is used again. |
 | After a full disk, a relay stayed up and refused every write. | The first failed commit was permanent. | Writes wait for space. |

@@ -13,7 +13,9 @@ import (
 const (
 	// forwardTimeout bounds what a silent relay adds to an exchange.
 	forwardTimeout = 5 * time.Second
-	// probeInterval is how often an exchange waits for a silent relay again.
+	// silentRelayWait replaces it once a request to the relay has timed out.
+	silentRelayWait = 500 * time.Millisecond
+	// probeInterval is how often an exchange waits forwardTimeout for a silent relay again.
 	probeInterval = 15 * time.Second
 	// maxSilentRelays bounds the memory of relays that timed out.
 	maxSilentRelays = 4096
@@ -70,9 +72,30 @@ func (s *Service) applyOnRelay(ctx context.Context, domain string, operations []
 	if domain == s.options.Domain {
 		return s.Apply(ctx, domain, operations)
 	}
-	if !s.shouldAttempt(domain) {
+	if s.shouldWait(domain) {
+		return s.forwardOperations(ctx, domain, operations)
+	}
+	// The silence may have been a fault of this relay, and the device may go
+	// offline before a retry. So the request is sent, and only the wait is short.
+	type response struct {
+		results []api.RecordResult
+		err     error
+	}
+	responses := make(chan response, 1)
+	go func() {
+		results, err := s.forwardOperations(context.WithoutCancel(ctx), domain, operations)
+		responses <- response{results, err}
+	}()
+	select {
+	case received := <-responses:
+		return received.results, received.err
+	case <-time.After(s.options.Clock.ShortenTimeout(silentRelayWait)):
 		return nil, context.DeadlineExceeded
 	}
+}
+
+// forwardOperations sends operations to domain, and records whether it is silent.
+func (s *Service) forwardOperations(ctx context.Context, domain string, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	timeout, start := s.options.Clock.ShortenTimeout(forwardTimeout), time.Now()
 	forwardCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -89,8 +112,8 @@ func (s *Service) getProbeInterval() time.Duration {
 	return time.Duration(float64(s.options.Clock.ShortenTimeout(probeInterval)) * s.options.Clock.Scale())
 }
 
-// shouldAttempt lets one exchange per probeInterval wait for a silent relay.
-func (s *Service) shouldAttempt(domain string) bool {
+// shouldWait lets one exchange per probeInterval wait forwardTimeout for a silent relay.
+func (s *Service) shouldWait(domain string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	until, isSilent := s.silentUntil[domain]
