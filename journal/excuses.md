@@ -26,6 +26,10 @@ In the scenario only one small one-node relay gets an old disk. Empty disks go t
 
 A restarted device that finds its change already made records its current version as saved. In seed 1203891049 that version came from a change of record relays, which is not announced, so the checker reported 23 contacts who had the right list. Such a save now owes the lowest version since which the history shows the same list. Asking the client for its required version would let the product judge itself.
 
+## Lists that are merged in the audit
+
+In six of about 300 seeds, two devices of an offline user changed the list and went offline without having met in the account record. In one of them, two of the three record relays were removed and the third was partitioned. The audit then ran both devices, which merged and announced a third list, and the checker demanded it from mailboxes that it had already read. It now requires each saved change in time, and the upload of the merged list. The history does not show the record relays, so any transient fault counts; the excuse can therefore hide a skipped write of the account record, which the model test and the tests of the record store have to catch.
+
 ## Statistical test
 
 Chunk membership and order must not depend on activity. Uploads in the fault scenario have about 14 recipients, too few for a verdict on one. Chi-squared statistics add up over uploads and over hosts, so each host reports two numbers per test. Squaring also keeps an order that ascends in one upload and descends in the next from cancelling.

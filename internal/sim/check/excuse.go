@@ -19,6 +19,9 @@ const (
 	// ExcuseRecipientOffline: the recipient left a removed relay during a fault and
 	// went offline, and the sender has not learned the new address.
 	ExcuseRecipientOffline = "recipient_offline_after_relay_loss"
+	// ExcuseMergedAfterRun: the sender's devices made concurrent changes during
+	// faults and went offline, so the merged list did not exist before the audit.
+	ExcuseMergedAfterRun = "merged_after_run"
 	// ExcuseDeviceRestored: the device came back with an old or empty disk,
 	// after the relay may have deleted the mail.
 	ExcuseDeviceRestored = "lost_with_device_disk"

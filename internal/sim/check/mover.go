@@ -17,6 +17,9 @@ type mover struct {
 	changes    []change
 	finalList  uint64
 	burstCount int
+	// unmergedVersion is the version of finalList if the devices merged their
+	// changes only in the audit, and otherwise 0.
+	unmergedVersion uint32
 
 	// secondSetCauses has one entry for each further set that a fault explains.
 	secondSetCauses   []string
@@ -136,9 +139,14 @@ func (c *Checker) resolveChanges(owner *user) {
 	m.burstCount = c.countSavedBursts(m)
 	m.finalList = known.digest
 	if len(times) > 0 && owner.audited.version >= known.version && owner.audited.digest != known.digest && owner.audited.digest != 0 {
-		// A crash hid a ChangeSaved event, or devices merged concurrent changes.
-		m.finalList = owner.audited.digest
-		m.changes = append(m.changes, change{saved: times[len(times)-1], version: min(known.version+1, owner.audited.version)})
+		if c.isMergedInAudit(owner, known.version, times[len(times)-1]) {
+			m.unmergedVersion = known.version
+			m.secondSetCauses = append(m.secondSetCauses, CauseNoSharedRelay)
+		} else {
+			// A crash hid a ChangeSaved event, or devices merged concurrent changes.
+			m.finalList = owner.audited.digest
+			m.changes = append(m.changes, change{saved: times[len(times)-1], version: min(known.version+1, owner.audited.version)})
+		}
 	}
 	for index := range m.changes {
 		m.changes[index].released = m.findRelease(m.changes[index], c.options.Hold)
@@ -152,13 +160,7 @@ func (c *Checker) resolveChanges(owner *user) {
 // version. That may stem from a later replacement of record relays, which is not
 // announced. Such a save owes the version since which the list is unchanged.
 func (m *mover) findOwedVersion(save history.Event) uint32 {
-	lastRequest := history.Event{At: -forever}
-	for _, request := range m.requests {
-		if request.Device == save.Device && request.At <= save.At && request.At >= lastRequest.At {
-			lastRequest = request
-		}
-	}
-	if lastRequest.List != save.List {
+	if m.findRequest(save).List != save.List {
 		return save.Version
 	}
 	events := slices.Concat(m.requests, m.saves)

@@ -71,6 +71,9 @@ func (c *Checker) checkContactReached(index uint32, sender *mover, recipient *us
 		return
 	}
 	r := reachCheck{Checker: c, owner: c.findUser(index), recipient: recipient, sender: sender, reachable: c.computeReachableTime(recipient.index)}
+	if sender.unmergedVersion != 0 {
+		r.excuse = ExcuseMergedAfterRun
+	}
 	r.checkMailbox(recipient.findUpdates(index))
 	if c.plan.HasContact(recipient.index, index) {
 		for _, current := range recipient.devices {
@@ -113,7 +116,7 @@ func (r *reachCheck) checkMailbox(updates []update) {
 		r.addFailure(nil, r.getLastChange(), forever, "no update is in the mailbox")
 		return
 	}
-	if newest := updates[len(updates)-1]; newest.list != r.sender.finalList {
+	if newest := updates[len(updates)-1]; !r.sender.isFinalList(newest.version, newest.list) {
 		r.addFailure(nil, r.getLastChange(), forever, "the newest update, version %d, does not carry the final list", newest.version)
 	}
 	for _, owed := range r.sender.changes {
@@ -156,7 +159,7 @@ func (r *reachCheck) checkApplied(current *device, stored *storedContact) {
 			}
 		}
 	}
-	if final := stored.getFinalList(); final.digest == r.sender.finalList {
+	if final := stored.getFinalList(); r.sender.isFinalList(final.version, final.digest) {
 		r.summary.Counters[CounterAppliedByDevices]++
 	} else if current.isAudited {
 		r.addFailure(current, r.getLastChange(), forever, "device %d ended with version %d, which is not the final list", current.index, final.version)

@@ -1,0 +1,40 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+func TestListMergedInAuditNeedsFaultAndUpload(t *testing.T) {
+	const mergedVersion, mergedList = finalVersion + 1, 0xD
+	saveConcurrently := func(f *fixture) {
+		request := f.find(history.ChangeRequested, moverUser)
+		request.Device, request.Version, request.List = 1, initialVersion, initialList
+		f.find(history.ChangeSaved, moverUser).Device = 1
+		f.add(history.Event{Kind: history.AccountAudited, Version: mergedVersion, List: mergedList},
+			history.Event{Kind: history.DeviceOffline, At: 2 * time.Minute})
+	}
+	makeUpload := func(at time.Duration) history.Event {
+		return history.Event{Kind: history.AnnouncementUploaded, At: at, Message: 2, Version: mergedVersion, Count: 1}
+	}
+	makeOffline := func(at time.Duration) history.Event {
+		return history.Event{Kind: history.DeviceOffline, At: at, Device: 1}
+	}
+	outage := makeRelayFault(blockedUser, 0, 6*time.Minute, 0)
+	offline, upload := makeOffline(7*time.Minute), makeUpload(2*time.Hour)
+	runExcuseCases(t, saveConcurrently, []excuseCase{
+		{"fault and offline devices", ExcuseMergedAfterRun, []history.Event{outage, offline, upload}},
+		{"no fault", "", []history.Event{offline, upload}},
+		{"merged list is never uploaded", "", []history.Event{outage, offline}},
+		{"merged list is uploaded during the run", "", []history.Event{outage, offline, makeUpload(6 * time.Minute)}},
+		{"device stays online", "", []history.Event{outage, upload}},
+		{"device had time to merge", "", []history.Event{outage, makeOffline(10 * time.Minute), upload}},
+	})
+	runExcuseCases(t, func(f *fixture) {
+		saveConcurrently(f)
+		stale := f.find(history.UpdateFetched, offlineUser)
+		stale.Version, stale.List = firstVersion, firstList
+	}, []excuseCase{{"saved change is missing", "", []history.Event{outage, offline, upload}}})
+}
