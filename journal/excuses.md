@@ -30,6 +30,11 @@ A restarted device that finds its change already made records its current versio
 
 In six of about 300 seeds, two devices of an offline user changed the list and went offline without having met in the account record. In one of them, two of the three record relays were removed and the third was partitioned. The audit then ran both devices, which merged and announced a third list, and the checker demanded it from mailboxes that it had already read. It now requires each saved change in time, and the upload of the merged list. The history does not show the record relays, so any transient fault counts; the excuse can therefore hide a skipped write of the account record, which the model test and the tests of the record store have to catch.
 
+## Two errors of order
+
+- Seed 3451851167: sends to a silent relay delayed a user's scheduled move by almost an hour, and the deadline for their incoming updates counted from the schedule. It now counts from no earlier than their first request.
+- Seed 1617486578: the audit recorded a device before it ran the sibling that alone knew the newest address. Devices that made changes now sync first.
+
 ## Statistical test
 
 Chunk membership and order must not depend on activity. Uploads in the fault scenario have about 14 recipients, too few for a verdict on one. Chi-squared statistics add up over uploads and over hosts, so each host reports two numbers per test. Squaring also keeps an order that ascends in one upload and descends in the next from cancelling.

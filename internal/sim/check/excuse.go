@@ -101,7 +101,13 @@ func (c *Checker) computeReachableTime(user uint32) time.Duration {
 	if !isRemoved {
 		return 0
 	}
-	return slices.Max(append(c.plan.ListChangeTimes(user), 0))
+	reachable := slices.Max(append(c.plan.ListChangeTimes(user), 0))
+	if moved := c.findUser(user).mover; moved != nil && len(moved.requests) > 0 {
+		// A user's actions run in order, so slow sends can delay the first request.
+		first := slices.MinFunc(moved.requests, func(a, b history.Event) int { return cmp.Compare(a.At, b.At) })
+		reachable = max(reachable, first.At)
+	}
+	return reachable
 }
 
 // hasOnlineDevice reports whether a device of the user runs at the end.

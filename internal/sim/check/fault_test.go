@@ -179,3 +179,15 @@ func TestShuffleTestsCatchDependenceOnActivity(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadlineAfterRelayRemovalCountsFromTheRequestedMove(t *testing.T) {
+	for requestTime, expected := range map[time.Duration]int64{time.Minute: 1, time.Hour: 0} {
+		f := newFixture()
+		f.find(history.UpdateFetched, offlineUser).Reference = 80 * time.Minute
+		f.add(makeRelayFault(offlineUser, 1, 1, history.LosesData|history.Permanent),
+			history.Event{Kind: history.ChangeRequested, At: requestTime, User: offlineUser})
+		if reach := f.checkHosts(t, 1).Promises.Reach; reach.Violations != expected {
+			t.Errorf("with the move requested at %v reach is %+v, expected %d violations", requestTime, reach, expected)
+		}
+	}
+}

@@ -92,6 +92,15 @@ func (h *Host) auditUser(ctx context.Context, user int) (err error) {
 		defer func() { err = errors.Join(err, d.close()) }()
 		devices = append(devices, d)
 	}
+	for index, d := range devices {
+		// A fault may have kept this device's change from the account record, and
+		// the devices before it need that address to fetch their mail.
+		if index > 0 && slices.ContainsFunc(h.users.ListChanges(user), func(change population.Change) bool { return change.Device == d.id.Device }) {
+			if err := d.catchUp(ctx); err != nil {
+				return describeDeviceError(d.id, err)
+			}
+		}
+	}
 	for _, d := range devices {
 		if err := errors.Join(d.catchUp(ctx), d.recordFinalState()); err != nil {
 			return describeDeviceError(d.id, err)
