@@ -92,21 +92,25 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bo
 	var step announce.Step
 	var result announce.Result
 	for {
-		// A clock that is set during a request would decide the timers and the
-		// eligible contacts of the following steps.
-		if executor.account.State != nil && c.hasClockStepped(&measured) {
-			if err := c.correctClock(ctx, &executor.account); err != nil {
-				return time.Time{}, err
-			}
-		}
+		var hasStepped bool
 		err := c.updateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) (err error) {
-			pass.Apply(a, step, result, now)
-			step, err = pass.Next(a, now)
+			// A clock that is set during a request, or while this transaction waits
+			// for its lock, would decide the timers of the following steps.
+			if hasStepped = c.hasClockStepped(&measured); !hasStepped {
+				pass.Apply(a, step, result, now)
+				step, err = pass.Next(a, now)
+			}
 			executor.account = *a
 			return err
 		})
 		if err != nil {
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
+		}
+		if hasStepped {
+			if err := c.correctClock(ctx, &executor.account); err != nil {
+				return time.Time{}, err
+			}
+			continue
 		}
 		if step.Action == announce.ActionWait {
 			next = convertToDeviceTime(&executor.account, step.Until)

@@ -63,6 +63,12 @@ the last check for a step and the commit of a change, which was then dated in th
 transaction now subtracts such a step from the correction. Sorted by time, that change came before
 one that was already released, so the released one counted as the start of the new burst and cut
 its hold to one minute. A change now sorts after those that its device must have known.
+The loop's own check for a step had the same gap, and is now inside its transaction.
+
+In several seeds a device saw an outdated list held 1 to 4 minutes before its release, and missed
+that release. Between the status and the amendment it wrote its offer to every copy of the account
+record, and one slow copy is enough to miss it. Within 6 minutes of the release the amendment now goes first.
+The cost: if the device and the relay both fail before the write, a sibling fails over at once.
 
 The kill tests found that failing over at once is too eager. A relay that restarted within
 0.1 s made a one-shot `move` upload elsewhere and exit before it could cancel. The second

@@ -265,3 +265,31 @@ func TestChangeDatedInThePastDoesNotShortenTheNextHold(t *testing.T) {
 		t.Errorf("the release is at %v, expected %v", release, expected)
 	}
 }
+
+func TestOnlyAnUrgentAmendmentPrecedesTheWriteOfItsOffer(t *testing.T) {
+	for releaseIn, expected := range map[time.Duration]Action{2 * time.Minute: ActionAmend, 10 * time.Minute: ActionSyncRecord} {
+		a := newAccount(t, "a@old.test")
+		a.State.PutDevice(account.Device{ID: "first"})
+		a.State.PutDevice(account.Device{ID: "second"})
+		saveChange(t, a, 0, "b@new.test")
+		status := api.AnnouncementStatus{State: api.StateHeld, Version: a.State.Version(), ReleaseIn: api.Duration(releaseIn), RecipientsDigest: []byte{1}}
+		a.State.PutAnnouncement(account.Announcement{ID: "held", Generation: 1, Outbox: "b@new.test", OfferedVersion: status.Version})
+		saveChange(t, a, time.Minute, "c@new.test")
+		steps := runPassAgainst(t, a, 2*time.Minute, func(step Step) (result Result) {
+			for _, host := range step.Hosts {
+				result.Copies = append(result.Copies, CopyResult{Host: host, State: a.State.Clone()})
+			}
+			status.Version = max(status.Version, step.Version)
+			result.Status = status
+			return result
+		})
+		var actions []Action
+		for _, step := range steps {
+			actions = append(actions, step.Action)
+		}
+		prefix := []Action{ActionSyncRecord, ActionObserve, ActionReadRecipients, expected}
+		if len(actions) < len(prefix) || !slices.Equal(actions[:len(prefix)], prefix) || !slices.Contains(actions[1:], ActionSyncRecord) {
+			t.Errorf("release in %v: the actions are %v, expected the prefix %v and a second record sync", releaseIn, actions, prefix)
+		}
+	}
+}

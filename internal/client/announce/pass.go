@@ -220,12 +220,16 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 		p.started = !skip
 	}
 	hosts, nextSync := p.planRecordSync(a, now)
-	if p.started && len(hosts) == 0 {
+	isUrgent := p.hasUrgentAmendment(a.State, now)
+	if p.started && (len(hosts) == 0 || isUrgent) {
 		var err error
 		if step, err = p.observeOrDecide(a, now); err != nil {
 			return Step{}, err
 		}
-		// No request is sent before the siblings can know that it may be.
+		if isUrgent && (step.Action == ActionReadRecipients || step.Action == ActionAmend) {
+			return step, nil
+		}
+		// No other request is sent before the siblings can know that it may be.
 		hosts, nextSync = p.planRecordSync(a, now)
 	}
 	if len(hosts) > 0 {
@@ -235,6 +239,18 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 		step.Until = clock.Earliest(step.Until, nextSync)
 	}
 	return step, nil
+}
+
+// hasUrgentAmendment reports whether a relay is about to release an outdated
+// list. A slow copy of the account record must not delay that amendment, and the
+// pass has already offered the change itself to every copy.
+func (p *Pass) hasUrgentAmendment(state *account.State, now time.Time) bool {
+	return slices.ContainsFunc(listWatched(state), func(entry account.Announcement) bool {
+		observed := p.observations[entry.ID]
+		release := observed.at.Add(time.Duration(observed.status.ReleaseIn))
+		return observed.err == nil && observed.status.State == api.StateHeld &&
+			observed.status.Version < state.RequiredVersion() && release.Sub(now) < p.timers.Hold/2
+	})
 }
 
 func (p *Pass) observeOrDecide(a *Account, now time.Time) (Step, error) {
