@@ -16,6 +16,8 @@ For each cause, a test has a history that gets the excuse and near misses that d
 
 A fault on a client ends when its process starts, but the simulator then reads the mailboxes before it runs any device. In seed 2234492274 that took 2.6 simulated minutes, and left a device 49 s before the release. The checker counted the whole time as online and reported a violation. The 3 minutes now start at the device's own restart event.
 
+The checker took a change to be missing from a set only if its version was greater. Of two concurrent changes, the missing one can have the lower version (seed 969896898). The versions at the two requests now show that case.
+
 Deadlines are the exception. Any fault that can delay work restarts the 30 minutes for all users, because a delivery can depend on the record relays and on a chain of drains, which the history does not show. Under continuous faults, the deadline therefore tests recovery after the last one.
 
 ## Keeping the excuses small

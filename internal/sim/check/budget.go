@@ -27,6 +27,10 @@ const (
 // before the checker expects it to have reached a relay.
 const recoveryTime = 3 * time.Minute
 
+// maxFaultEventDelay is how much later than the restart of a device the end of
+// the fault that caused it may be recorded.
+const maxFaultEventDelay = 10 * time.Second
+
 // explainSecondSets finds the announcements of a local mover that another one
 // had to replace.
 func (c *Checker) explainSecondSets(owner *user) {
@@ -55,7 +59,7 @@ func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) s
 	release := cmp.Or(first.releaseDue, first.offered+c.options.Hold)
 	devices := []uint32{first.device, second.device}
 	for _, save := range owner.mover.saves {
-		if save.Version > first.version && save.At <= release {
+		if owner.mover.isMissingFrom(save, first, second) && save.At <= release {
 			devices = append(devices, save.Device)
 		}
 	}
@@ -80,7 +84,7 @@ func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) s
 	}
 	for _, save := range slices.Concat(owner.mover.saves, owner.mover.listUnconfirmedRequests()) {
 		pending := interval{save.At, release}
-		if save.Version > first.version && save.At <= release && release <= second.offered &&
+		if owner.mover.isMissingFrom(save, first, second) && save.At <= release && release <= second.offered &&
 			hasFaultDuring(faults, pending) && !canReachRelay(owner.findDevice(save.Device), faults, pending) {
 			return CauseMissedRelease
 		}
@@ -102,7 +106,7 @@ func canReachRelay(current *device, faults []fault, period interval) bool {
 	if current == nil {
 		return false
 	}
-	faults = extendUntilRestarts(faults, current.restarts)
+	faults = slices.Concat(faults, current.downtimes)
 	starts := []time.Duration{period.start}
 	for _, candidate := range faults {
 		starts = append(starts, candidate.At+1)
@@ -117,23 +121,46 @@ func canReachRelay(current *device, faults []fault, period interval) bool {
 	})
 }
 
-// extendUntilRestarts returns faults in which the last client fault before each
-// of restarts lasts until that restart. A fault ends when the process starts,
-// but the simulator reads the mailboxes before it runs any device.
-func extendUntilRestarts(faults []fault, restarts []time.Duration) []fault {
-	extended := slices.Clone(faults)
-	for _, restart := range restarts {
-		last := -1
-		for index, candidate := range faults {
-			if candidate.Flags&history.OnClient != 0 && candidate.Reference < restart && (last < 0 || candidate.At > faults[last].At) {
-				last = index
+// resolveDowntimes finds when the devices of owner waited for their restart. A
+// fault ends when the process starts, but the simulator reads the mailboxes
+// before it runs any device, and the next fault can kill the process meanwhile.
+func (c *Checker) resolveDowntimes(owner *user) {
+	for _, current := range owner.devices {
+		for _, candidate := range c.faults {
+			if candidate.Flags&history.Restarts == 0 || !c.touchesDevice(candidate, owner.index, current.index) {
+				continue
+			}
+			earliest := max(candidate.Reference, candidate.At-maxFaultEventDelay)
+			if index := slices.IndexFunc(current.restarts, func(at time.Duration) bool { return at >= earliest }); index >= 0 && current.restarts[index] > candidate.At {
+				current.downtimes = append(current.downtimes, fault{Reference: candidate.At, At: current.restarts[index]})
 			}
 		}
-		if last >= 0 {
-			extended[last].At = max(extended[last].At, restart)
+	}
+}
+
+// isMissingFrom reports whether first, which second replaced, lacks save. A
+// concurrent change can have the lower version. It is missing if first carries
+// the list of a device that did not know it, and second only merges the two.
+func (m *mover) isMissingFrom(save history.Event, first, second *announcement) bool {
+	if save.Version > first.version {
+		return true
+	}
+	return second.version > first.version && slices.ContainsFunc(m.saves, func(carried history.Event) bool {
+		return carried.Version == first.version && carried.Device != save.Device && carried.List != save.List &&
+			m.findBaseVersion(carried) < save.Version && m.findBaseVersion(save) < carried.Version
+	}) && !slices.ContainsFunc(m.saves, func(later history.Event) bool {
+		return first.version < later.Version && later.Version <= second.version && m.findBaseVersion(later) < later.Version
+	})
+}
+
+// findBaseVersion returns the version that the device of save had at the request.
+func (m *mover) findBaseVersion(save history.Event) (version uint32) {
+	for _, request := range m.requests {
+		if request.Device == save.Device && request.At <= save.At {
+			version = request.Version
 		}
 	}
-	return extended
+	return version
 }
 
 // countSecondSets records that a mover sent setCount sets, and reports whether

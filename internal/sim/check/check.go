@@ -137,6 +137,7 @@ func (c *Checker) Finish() *Summary {
 		current.sortUpdates()
 		if current.mover != nil {
 			c.resolveChanges(current)
+			c.resolveDowntimes(current)
 			c.explainSecondSets(current)
 		}
 	}

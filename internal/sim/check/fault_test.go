@@ -106,7 +106,7 @@ func TestSecondSetNeedsANamedCause(t *testing.T) {
 			{Kind: history.AnnouncementUploaded, At: 6 * time.Minute, Message: 3, Version: finalVersion, Count: 1}}},
 	})
 	makeClientFault := func(end time.Duration) []history.Event {
-		return []history.Event{{Kind: history.FaultFired, Reference: 4 * time.Minute, At: end, Flags: history.Outage | history.OnClient}}
+		return []history.Event{{Kind: history.FaultFired, Reference: 4 * time.Minute, At: end, Flags: history.Outage | history.OnClient | history.Restarts}}
 	}
 	runExcuseCases(t, func(f *fixture) { splitBurst(f, 0, firstRelease+time.Second) }, []excuseCase{
 		{"device was cut off until the release", CauseMissedRelease, makeClientFault(firstRelease)},
@@ -115,12 +115,38 @@ func TestSecondSetNeedsANamedCause(t *testing.T) {
 			append(makeClientFault(6*time.Minute), history.Event{Kind: history.DeviceOnline, At: firstRelease - time.Minute})},
 		{"restarted device had time to amend", "",
 			append(makeClientFault(6*time.Minute), history.Event{Kind: history.DeviceOnline, At: firstRelease - recoveryTime - time.Second})},
+		{"process was killed again before the device ran", CauseMissedRelease, append(makeClientFault(6*time.Minute),
+			history.Event{Kind: history.FaultFired, Reference: firstRelease, At: firstRelease, Flags: history.Outage | history.OnClient | history.Restarts},
+			history.Event{Kind: history.DeviceOnline, At: firstRelease + time.Second})},
+		{"device ran between two restarts", "", append(makeClientFault(6*time.Minute),
+			history.Event{Kind: history.DeviceOnline, At: 6*time.Minute - time.Second}, history.Event{Kind: history.DeviceOnline, At: firstRelease})},
 		{"device was restarted without a fault", "", []history.Event{{Kind: history.DeviceOnline, At: firstRelease - time.Minute}}},
 	})
 	runExcuseCases(t, func(f *fixture) { splitBurst(f, 1, lastChangeTime) }, []excuseCase{
 		{"siblings were cut off until the release", CauseNoSharedRelay, []history.Event{longOutage}},
 		{"siblings had time to agree", "", []history.Event{shortOutage}},
 	})
+}
+
+func TestConcurrentChangeIsMissingDespiteItsLowerVersion(t *testing.T) {
+	save, first := history.Event{At: 2, Device: 1, Version: 10, List: 1}, &announcement{version: 20}
+	for name, test := range map[string]struct {
+		baseVersion, secondVersion uint32
+		expected                   bool
+	}{
+		"concurrent change":         {1, 21, true},
+		"sibling knew the change":   {10, 21, false},
+		"second repeats the list":   {1, 20, false},
+		"second has a later change": {1, 30, false},
+	} {
+		m := mover{
+			requests: []history.Event{{At: 1, Device: 1, Version: 1}, {At: 3, Version: test.baseVersion}, {At: 5, Version: 20}},
+			saves:    []history.Event{save, {At: 4, Version: 20, List: 2}, {At: 6, Version: 30, List: 3}},
+		}
+		if actual := m.isMissingFrom(save, first, &announcement{version: test.secondVersion}); actual != test.expected {
+			t.Errorf("%s: isMissingFrom = %v, expected %v", name, actual, test.expected)
+		}
+	}
 }
 
 func TestOldDiskExplainsOnlyAnUndoneCancellation(t *testing.T) {

@@ -51,10 +51,12 @@ type device struct {
 	// restoredAt is when the profile was replaced, or 0.
 	restoredAt time.Duration
 	online     []interval
-	// restarts are the times at which it ran again after a crash.
-	restarts []time.Duration
-	contacts map[uint32]*storedContact
-	chat     map[uint64]*storedChat
+	// restarts are the times at which it ran again after a crash, and
+	// downtimes the periods from the end of a fault until such a restart.
+	restarts  []time.Duration
+	downtimes []fault
+	contacts  map[uint32]*storedContact
+	chat      map[uint64]*storedChat
 }
 
 // getUser returns the state of a user, which it creates if necessary.

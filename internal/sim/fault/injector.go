@@ -168,6 +168,10 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 	case fault.Kind.TargetsClient():
 		chosen := i.selectClient(fault)
 		event.Peer, event.Flags = uint32(chosen.index), event.Flags|history.OnClient
+		switch fault.failure {
+		case scenario.Kill, scenario.CrashPoint, scenario.PowerLoss, scenario.EmptyDisk, scenario.OldDisk, scenario.LostDevice:
+			event.Flags |= history.Restarts
+		}
 		isEffective, err = i.hitTarget(ctx, fault, chosen)
 	case fault.Kind.TargetsRelay():
 		event.Mailbox = history.Digest(population.FormatRelayDomain(fault.relay))

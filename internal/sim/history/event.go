@@ -124,6 +124,8 @@ const (
 	SkipsTime
 	// OnClient marks a fault whose target is a client process.
 	OnClient
+	// Restarts marks a fault that ends with a restart of its client process.
+	Restarts
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take

@@ -18,7 +18,7 @@ var kindNames = [kindLimit]string{
 
 // flagNames follows the order of the bits.
 var flagNames = strings.Fields(`audited decrypted unreadable reveals-recipient injected via-old-address
-	redirection effective outage loses-data permanent skips-time on-client`)
+	redirection effective outage loses-data permanent skips-time on-client restarts`)
 
 // String describes the event on one line, without the fields that are zero.
 func (e Event) String() string {
