@@ -43,12 +43,12 @@ func (c *Checker) explainSecondSets(owner *user) {
 			owner.mover.secondSetCauses = append(owner.mover.secondSetCauses, cause)
 		}
 	}
-	// An old disk brings back an announcement as it was before its cancellation
-	// or its last amendment, and no device need learn of that.
+	// An old disk brings back an announcement as it was before its cancellation,
+	// its last amendment or its release, and no device need learn of that.
 	for _, set := range owner.mover.announcements {
 		if !set.isRedirection && slices.ContainsFunc(c.losses, func(loss fault) bool {
-			return loss.Mailbox == set.relay && loss.Flags&history.Permanent == 0 && set.offered < set.edited &&
-				loss.getInterval().overlaps(interval{set.edited, set.edited})
+			return loss.Mailbox == set.relay && loss.Flags&history.Permanent == 0 &&
+				(set.offered < set.edited && loss.getInterval().overlaps(interval{set.edited, set.edited}) || set.isReleaseUndone(loss.getInterval()))
 		}) {
 			owner.mover.secondSetCauses = append(owner.mover.secondSetCauses, CauseOutboxLostData)
 		}

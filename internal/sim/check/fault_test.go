@@ -162,6 +162,28 @@ func TestOldDiskExplainsOnlyAnUndoneCancellation(t *testing.T) {
 	})
 }
 
+func TestOldDiskExplainsOnlyAnUndoneRelease(t *testing.T) {
+	const firstRelease = firstChangeTime + defaultHold
+	runExcuseCases(t, func(f *fixture) {
+		// The last change amends the announcement after the relay has released it.
+		amendment := f.find(history.AnnouncementUploaded, moverUser)
+		amendment.At, amendment.Reference = firstRelease+2*time.Minute, firstRelease+3*time.Minute
+		for index := range f.events {
+			if f.events[index].Kind == history.AnnouncementUploaded {
+				f.events[index].Mailbox = digestRelay(moverUser)
+			}
+		}
+		stale := makeUpdate(offlineUser)
+		stale.Version, stale.List, stale.Message, stale.UID = firstVersion, firstList, 10, 2
+		f.add(stale)
+	}, []excuseCase{
+		{"copy precedes the release", CauseOutboxLostData, []history.Event{makeRelayFault(moverUser, 7*time.Minute, firstRelease+time.Minute, history.LosesData)}},
+		{"restore precedes the release", "", []history.Event{makeRelayFault(moverUser, 7*time.Minute, firstRelease-time.Minute, history.LosesData)}},
+		{"copy includes the release", "", []history.Event{makeRelayFault(moverUser, firstRelease+time.Second, firstRelease+time.Minute, history.LosesData)}},
+		{"relay is only killed", "", []history.Event{makeRelayFault(moverUser, 7*time.Minute, firstRelease+time.Minute, 0)}},
+	})
+}
+
 func TestIneffectiveFaultIsNotCounted(t *testing.T) {
 	f := newFixture()
 	f.add(makeRelayFault(moverUser, 1, 2, 0), history.Event{Kind: history.FaultFired, Text: "fault", Flags: history.Outage})

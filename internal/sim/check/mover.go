@@ -36,6 +36,7 @@ type announcement struct {
 	// edited is when it was cancelled or last amended, or 0.
 	edited                  time.Duration
 	failures                []time.Duration
+	heldReports             []history.Event
 	recipients              []listedRecipient
 	isRedirection           bool
 	version, chunkCount     uint32
@@ -94,10 +95,26 @@ func (a *announcement) add(event history.Event) {
 			a.releaseDue = event.At
 		}
 	default:
+		a.heldReports = append(a.heldReports, event)
 		if !a.isReleased && event.Version >= a.version {
 			a.version, a.chunkCount, a.releaseDue = event.Version, event.Count, event.Reference
 		}
 	}
+}
+
+// isReleaseUndone reports whether the announcement was due between the copy and
+// the restore of an old disk, and was held again afterwards.
+func (a *announcement) isReleaseUndone(loss interval) bool {
+	var before history.Event
+	isHeldAfter := false
+	for _, report := range a.heldReports {
+		if report.At > loss.end {
+			isHeldAfter = true
+		} else if report.At >= before.At {
+			before = report
+		}
+	}
+	return isHeldAfter && before.Reference != 0 && loss.overlaps(interval{before.Reference, before.Reference})
 }
 
 // isSent reports whether the relay released the announcement, or may do so.
