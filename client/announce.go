@@ -89,6 +89,8 @@ type passExecutor struct {
 // also does so if the clock has been set since measured.
 func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bool, measured clock.Mark) (next time.Time, err error) {
 	executor := passExecutor{client: c, proxy: c.newRecordProxy()}
+	// A relay that hangs must not make an amendment miss the release.
+	executor.proxy.hedgeDelay = c.clock.ShortenTimeout(recordHedgeDelay)
 	var step announce.Step
 	var result announce.Result
 	for {

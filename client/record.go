@@ -16,8 +16,15 @@ import (
 	"example.org/vostok/internal/record"
 )
 
-// maxSwapAttempts bounds the compare-and-swap loop on one copy.
-const maxSwapAttempts = 8
+const (
+	// maxSwapAttempts bounds the compare-and-swap loop on one copy.
+	maxSwapAttempts = 8
+	// maxProxyFailures is the number of failures after which a recordProxy skips a relay.
+	maxProxyFailures = 2
+	// recordHedgeDelay is how long, in real time, a request about the account
+	// record runs before the next relay is asked too.
+	recordHedgeDelay = 2 * time.Second
+)
 
 var errRecordContended = fmt.Errorf("account record changed during each of %d writes", maxSwapAttempts)
 
@@ -28,32 +35,103 @@ type recordProxy struct {
 	client        *Client
 	failureCounts map[Address]int
 	lastFailure   error
+	// hedgeDelay, unless 0, is how long a request runs before the next relay is
+	// asked too. The operations must then be safe to repeat.
+	hedgeDelay time.Duration
+	// preferred is the mailbox whose relay gave the last useful answer.
+	preferred Address
 }
 
 func (c *Client) newRecordProxy() *recordProxy {
 	return &recordProxy{client: c, failureCounts: make(map[Address]int)}
 }
 
+// proxyResponse is the outcome of one exchange through relay.
+type proxyResponse struct {
+	relay   Address
+	results []api.RecordResult
+	err     error
+}
+
 // exchange returns one result per operation, or an error if no relay of a works.
 func (p *recordProxy) exchange(ctx context.Context, a *announce.Account, operations []api.RecordOperation) ([]api.RecordResult, error) {
-	const maxFailures = 2
-	for _, mailbox := range a.ListTrustedMailboxes() {
-		if p.failureCounts[mailbox.Address] >= maxFailures {
-			continue
+	ctx, cancel := context.WithCancel(ctx)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+
+	waiting := p.listCandidates(a)
+	responses := make(chan proxyResponse, len(waiting))
+	var partial []api.RecordResult
+	for runningCount := 0; runningCount > 0 || len(waiting) > 0 && partial == nil; {
+		var hedge <-chan time.Time
+		if len(waiting) > 0 && partial == nil {
+			login := waiting[0].Credentials
+			waiting, runningCount = waiting[1:], runningCount+1
+			requests.Go(func() { responses <- p.sendOperations(ctx, login, operations) })
+			if p.hedgeDelay > 0 {
+				hedge = time.After(p.hedgeDelay)
+			}
 		}
-		requestCtx, cancel := context.WithTimeout(ctx, p.client.clock.ShortenTimeout(accountRequestTimeout))
-		results, err := p.client.api.ExchangeRecords(requestCtx, mailbox.Credentials, operations)
-		cancel()
-		if err == nil {
-			return results, nil
+		select {
+		case <-hedge:
+		case response := <-responses:
+			runningCount--
+			switch {
+			case response.err != nil:
+				p.recordFailure(response)
+			case isMostlyUnavailable(response.results):
+				// This relay may be cut off, so a request that still runs may do better.
+				partial = response.results
+			default:
+				p.preferred = response.relay
+				return response.results, nil
+			}
 		}
-		p.failureCounts[mailbox.Address]++
-		if errors.Is(err, context.DeadlineExceeded) {
-			p.failureCounts[mailbox.Address] = maxFailures
-		}
-		p.lastFailure = err
+	}
+	if partial != nil {
+		return partial, nil
 	}
 	return nil, p.lastFailure
+}
+
+// listCandidates returns the mailboxes whose relays exchange asks, in order.
+func (p *recordProxy) listCandidates(a *announce.Account) (candidates []announce.Mailbox) {
+	for _, mailbox := range a.ListTrustedMailboxes() {
+		switch {
+		case p.failureCounts[mailbox.Address] >= maxProxyFailures:
+		case mailbox.Address == p.preferred:
+			candidates = slices.Insert(candidates, 0, mailbox)
+		default:
+			candidates = append(candidates, mailbox)
+		}
+	}
+	return candidates
+}
+
+func (p *recordProxy) sendOperations(ctx context.Context, login api.Credentials, operations []api.RecordOperation) proxyResponse {
+	ctx, cancel := context.WithTimeout(ctx, p.client.clock.ShortenTimeout(accountRequestTimeout))
+	defer cancel()
+	results, err := p.client.api.ExchangeRecords(ctx, login, operations)
+	return proxyResponse{login.Address, results, err}
+}
+
+func (p *recordProxy) recordFailure(response proxyResponse) {
+	p.failureCounts[response.relay]++
+	if errors.Is(response.err, context.DeadlineExceeded) {
+		p.failureCounts[response.relay] = maxProxyFailures
+	}
+	p.lastFailure = response.err
+}
+
+func isMostlyUnavailable(results []api.RecordResult) bool {
+	count := 0
+	for _, result := range results {
+		if result.Error != nil && result.Error.Code == api.CodeUnavailable {
+			count++
+		}
+	}
+	return 2*count > len(results)
 }
 
 // accountRecord seals and opens the account record, which only the user's

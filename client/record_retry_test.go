@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,4 +36,42 @@ func TestAccountRecordIsWrittenOnceTheRelayAnswersAgain(t *testing.T) {
 	if !isWritten.Load() {
 		t.Error("the move ended without writing the account record")
 	}
+}
+
+// Waiting for the timeout of each relay in turn made amendments miss the release.
+func TestAccountRecordIsWrittenWhileTheFirstRelayHangs(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	mover := f.createUser(0)
+	f.linkSibling(mover)
+	f.createContactOf(mover, 0)
+	var hangingCount, timeoutCount atomic.Int32
+	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if request.URL.Path != api.PathRecordExchange || request.URL.Hostname() != f.Domain(1) || !isAccountRecordExchange(request, f.Domain(0), f.Domain(1)) {
+			return next.RoundTrip(request)
+		}
+		hangingCount.Add(1)
+		<-request.Context().Done()
+		if errors.Is(request.Context().Err(), context.DeadlineExceeded) {
+			timeoutCount.Add(1)
+		}
+		return nil, request.Context().Err()
+	})
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	if hangingCount.Load() == 0 || timeoutCount.Load() != 0 {
+		t.Errorf("%d of %d requests to the hanging relay ran until their timeout, expected 0 of at least 1", timeoutCount.Load(), hangingCount.Load())
+	}
+}
+
+// isAccountRecordExchange reports whether request has an operation on each of
+// ownDomains, which the exchanges of the locator record do not.
+func isAccountRecordExchange(request *http.Request, ownDomains ...string) bool {
+	body, err := request.GetBody()
+	var exchange api.RecordExchange
+	if err != nil || json.NewDecoder(body).Decode(&exchange) != nil {
+		return false
+	}
+	for _, operation := range exchange.Operations {
+		ownDomains = slices.DeleteFunc(ownDomains, func(domain string) bool { return domain == operation.Relay })
+	}
+	return len(ownDomains) == 0
 }

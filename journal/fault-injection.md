@@ -34,6 +34,7 @@ One wait remained. A lookup through a silent record relay could take 5 real seco
 - A redirect was taken to repeat a version. After a record relay is replaced it carries a newer version of the same list, so the checker compares lists.
 - Second sets were excused only by faults on the first outbox relay. A device reads the account record through its newest relay, so a fault there also keeps a change from the first release.
 - A cancelled announcement was taken as never sent. An old disk on its relay brought it back, which now counts as a second set from lost data.
+- An old disk can also undo a release. The relay then holds the announcement again and accepts an amendment, so contacts get two lists from one upload. That counts as lost data only if a device saw it held after the restore.
 - A burst was counted from both the request and the save of each change, so one slow change made two bursts and would have hidden a second set.
 - A forwarded update that falls back to SMTP names the reserved sender of two relays. The second was reported as a leaked recipient.
 - A user who leaves a dead relay during a fault can go offline before the locator is written. Nobody can find that user, which is now a counted excuse.
@@ -52,4 +53,5 @@ Most came from wrong clocks, above all from a clock that is set while a process 
 | A change needed 8 simulated minutes to reach its relay, and missed the release. | A record relay that failed just before the timeout was never marked silent, and in scaled time the mark expired at once. | A slow failure counts as silence, and the mark scales with the timeout. |
 | Two devices of one user changed the list 17 minutes apart, and the second never saw the first change. | Probably a relay that was paused itself had marked healthy record relays silent, and sent them nothing until the first device was offline. | Operations always go to a silent relay. The exchange waits 0.5 s for it instead of 5 s, and the request continues. |
 | Two devices sent the same list from the same relay. | After one timeout, a pass never used that relay for the account record again, so its upload stayed unknown to the sibling. | A relay that answers is used again. |
+| A device that was online for 5 to 7 simulated minutes did not ask its outbox relay before the release. | The account record comes first, and a hanging relay of the user delayed it by a whole timeout, which is 6 minutes in scaled time. | After 2 seconds the next relay is asked too. Compare-and-swap makes the duplicate harmless. |
 | After a full disk, a relay stayed up and refused every write. | The first failed commit was permanent. | Writes wait for space. |
