@@ -85,7 +85,7 @@ func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
 	c := r.client
 	// Before an announcement is served, its pending addresses may just be
 	// waiting in the relay's queue.
-	if stage, carrier := announce.FindCarrier(r.account.State); stage == announce.StageServed && !carrier.Complete {
+	if carrier := announce.FindLastServed(r.account.State); carrier.ID != "" && !carrier.Complete {
 		r.tracker.Follow(carrier.ID, convertToDeviceTime(r.account, announce.EstimateRelease(r.account.State, carrier, c.getTimers())), c.clock.Now())
 	} else {
 		r.tracker.Follow("", time.Time{}, c.clock.Now())
@@ -114,7 +114,7 @@ func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
 // checkUndelivered asks the outbox relay whom the announcement has not reached.
 func (r *lookupRound) checkUndelivered(ctx context.Context) error {
 	c := r.client
-	r.tracker.CheckedAt = c.clock.Now()
+	r.tracker.MarkChecked(r.delay, c.clock.Now())
 	carrier, _ := r.account.State.FindAnnouncement(r.tracker.Announcement)
 	report, err := c.requestReport(ctx, r.account, carrier, accountRequestTimeout)
 	if api.HasCode(err, api.CodeNotFound) {

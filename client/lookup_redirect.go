@@ -21,8 +21,12 @@ import (
 const maxConcurrentRedirects = 2
 
 // redirectUpdates sends the update to each contact that lacks it and whose
-// newer list the device now knows.
+// newer list the device now knows. While a newer change is pending it sends
+// nothing, because the announcement of that change takes the new addresses.
 func (r *lookupRound) redirectUpdates(ctx context.Context) error {
+	if stage, _ := announce.FindCarrier(r.account.State); stage != announce.StageServed {
+		return nil
+	}
 	contacts, err := r.client.readContacts(r.tracker.ListOpenTargets())
 	if err != nil {
 		return err

@@ -116,6 +116,32 @@ func TestLookupsWaitForTheDelayAndGoThroughTheOwnRelay(t *testing.T) {
 	}
 }
 
+func TestLookupsContinueWhileTheNextChangeIsHeld(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 0)
+	f.Stop(0)
+	f.requireQueued(contact.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
+	f.WaitUntil("the update is served", func() bool { return mover.requireStatus().State == client.ChangeStateServed })
+	mover.requireSync()
+
+	second := f.requireQueued(mover.Move(t.Context(), f.Domain(3), client.MoveOptions{}))
+	f.Clock().Jump(6 * time.Minute)
+	mover.requireSync()
+	if !mover.knowsAddressesOf(contact) {
+		t.Fatal("the contact was not looked up during the hold of the second change")
+	}
+
+	// The held announcement gets the new address, so no redirect is needed.
+	f.Clock().Jump(5*time.Minute + 15*time.Second)
+	mover.requireSync()
+	f.Clock().Jump(10 * time.Minute)
+	contact.refusePath(api.PathRecordExchange)
+	f.syncUntil("the contact has the update", []*recordingDevice{contact}, func() bool { return contact.knowsAddressesOf(mover) })
+	contact.requireList(mover, second, 1)
+}
+
 func TestRetiredLocatorHidesTheNewAddress(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	hiding := f.createUser(0)

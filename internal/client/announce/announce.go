@@ -201,3 +201,17 @@ func FindCarrier(state *account.State) (Stage, account.Announcement) {
 	}
 	return stage, carrier
 }
+
+// FindLastServed returns the served announcement with the newest list, which
+// need not be the current one. Its ID is empty if there is none.
+func FindLastServed(state *account.State) (last account.Announcement) {
+	if stage, carrier := FindCarrier(state); stage == StageServed {
+		return carrier
+	}
+	for _, entry := range state.Announcements {
+		if entry.IsServed() && entry.ReleasedVersion > last.ReleasedVersion {
+			last = entry
+		}
+	}
+	return last
+}

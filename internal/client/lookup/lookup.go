@@ -23,6 +23,8 @@ const (
 	maxInterval = 24 * time.Hour
 	// maxAge is how long a relay keeps trying to deliver an update.
 	maxAge = 30 * 24 * time.Hour
+	// maxCheckLateness is how overdue a check can be without restarting the backoff.
+	maxCheckLateness = time.Hour
 )
 
 // Contact is what the decisions need to know of a contact.
@@ -41,6 +43,8 @@ type Tracker struct {
 	ReleasedAt   time.Time `json:"released_at,omitzero"`
 	// CheckedAt is when the device last asked for the undelivered addresses.
 	CheckedAt time.Time `json:"checked_at,omitzero"`
+	// RestartedAt replaces ReleasedAt as the start of the backoff, unless it is zero.
+	RestartedAt time.Time `json:"restarted_at,omitzero"`
 	// IsChecked is true once the outbox relay has answered.
 	IsChecked bool `json:"is_checked,omitempty"`
 	// Targets are the contacts whom the announcement itself has not reached.
@@ -69,6 +73,23 @@ func (t *Tracker) Follow(id api.ID, estimatedRelease, now time.Time) {
 	}
 }
 
+// MarkChecked records a request for the undelivered addresses, answered or not.
+// A late one restarts the backoff: the clock may have been set forward, which
+// would make a failure of minutes count as one of days.
+func (t *Tracker) MarkChecked(delay time.Duration, now time.Time) {
+	if now.Sub(t.ComputeCheckTime(delay, now)) > maxCheckLateness {
+		t.RestartedAt = now.Add(-delay)
+	}
+	t.CheckedAt = now
+}
+
+func (t *Tracker) getBackoffStart(now time.Time) time.Time {
+	if t.RestartedAt.IsZero() || t.RestartedAt.After(now) {
+		return t.ReleasedAt
+	}
+	return t.RestartedAt
+}
+
 // computeAttemptTime doubles the time since the first failure with each
 // attempt. last is the previous attempt, or zero.
 func computeAttemptTime(since, last time.Time, delay time.Duration, now time.Time) time.Time {
@@ -86,6 +107,7 @@ func computeAttemptTime(since, last time.Time, delay time.Duration, now time.Tim
 // ComputeCheckTime returns when to ask the outbox relay for the undelivered
 // addresses, or zero if there is no need.
 func (t *Tracker) ComputeCheckTime(delay time.Duration, now time.Time) time.Time {
+	start := t.getBackoffStart(now)
 	switch {
 	case t.Announcement == "" || (t.IsChecked && len(t.ListOpenTargets()) == 0):
 		return time.Time{}
@@ -93,11 +115,11 @@ func (t *Tracker) ComputeCheckTime(delay time.Duration, now time.Time) time.Time
 		return now
 	case t.IsChecked && t.CheckedAt.Sub(t.ReleasedAt) > maxAge:
 		return time.Time{}
-	case !t.IsChecked && now.Sub(t.ReleasedAt) < maxInterval && t.CheckedAt.After(t.ReleasedAt):
+	case !t.IsChecked && now.Sub(start) < maxInterval && t.CheckedAt.After(start):
 		// Nothing can be looked up before the first answer.
 		return computeAttemptTime(t.CheckedAt, t.CheckedAt, delay/5, now)
 	}
-	return computeAttemptTime(t.ReleasedAt, t.CheckedAt, delay, now)
+	return computeAttemptTime(start, t.CheckedAt, delay, now)
 }
 
 // ApplyUndelivered updates Targets from the addresses that the outbox relay has
@@ -159,16 +181,16 @@ func (t *Tracker) MarkRedirected(fingerprint cert.Fingerprint) {
 // which chat to all its addresses has been failing.
 func (t *Tracker) PlanLookups(failingChats map[cert.Fingerprint]time.Time, delay time.Duration, now time.Time) (due []cert.Fingerprint, next time.Time) {
 	attemptTimes := make(map[cert.Fingerprint]time.Time)
-	addCandidate := func(fingerprint cert.Fingerprint, since time.Time) {
+	addCandidate := func(fingerprint cert.Fingerprint, since, backoffStart time.Time) {
 		if last := t.LookedUpAt[fingerprint]; last.Sub(since) <= maxAge || last.After(now) {
-			attemptTimes[fingerprint] = clock.Earliest(attemptTimes[fingerprint], computeAttemptTime(since, last, delay, now))
+			attemptTimes[fingerprint] = clock.Earliest(attemptTimes[fingerprint], computeAttemptTime(backoffStart, last, delay, now))
 		}
 	}
 	for fingerprint, since := range failingChats {
-		addCandidate(fingerprint, since)
+		addCandidate(fingerprint, since, since)
 	}
 	for _, fingerprint := range t.ListOpenTargets() {
-		addCandidate(fingerprint, t.ReleasedAt)
+		addCandidate(fingerprint, t.ReleasedAt, t.getBackoffStart(now))
 	}
 	maps.DeleteFunc(t.LookedUpAt, func(fingerprint cert.Fingerprint, _ time.Time) bool {
 		_, isFailing := failingChats[fingerprint]

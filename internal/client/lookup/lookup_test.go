@@ -94,3 +94,21 @@ func TestClockThatWasAheadEndsNeitherChecksNorLookups(t *testing.T) {
 		t.Fatalf("due lookups are %v and the check is at %v, expected both at once", due, checkAt)
 	}
 }
+
+func TestBackoffRestartsAfterTheClockWasSetForward(t *testing.T) {
+	var tracker Tracker
+	wrongTime := start.Add(-72 * time.Hour)
+	tracker.Follow("announcement", wrongTime, wrongTime)
+	tracker.MarkChecked(DefaultDelay, start)
+	now := start.Add(DefaultDelay / 5)
+	if retry := tracker.ComputeCheckTime(DefaultDelay, start); !retry.Equal(now) {
+		t.Fatalf("the failed check is repeated after %v, expected %v", retry.Sub(start), now.Sub(start))
+	}
+
+	tracker.MarkChecked(DefaultDelay, now)
+	tracker.ApplyUndelivered(listUndelivered("a@dead.test"), []Contact{{Fingerprint: "A", Version: 1, Addresses: listAddresses("a@dead.test")}})
+	tracker.MarkLookedUp("A", now)
+	if _, next := tracker.PlanLookups(nil, DefaultDelay, now); next.IsZero() || next.Sub(now) > 2*DefaultDelay {
+		t.Errorf("the next lookup is at %v, expected it within %v of %v", next, 2*DefaultDelay, now)
+	}
+}
