@@ -359,3 +359,17 @@ func TestNoReplayTieFutureDateGossipOrCardRegressesAList(t *testing.T) {
 		}
 	})
 }
+
+func TestMailIsReportedBeforeItIsStored(t *testing.T) {
+	relays, _, bob := startChat(t, 2)
+	relays.WaitUntilSettled()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	batch := []fetch.Message{{UID: 1000, Raw: []byte("Subject: test\r\n\r\n")}}
+	if err := bob.receiveBatch(ctx, "bob@relay.test", 1, batch); err == nil {
+		t.Fatal("receiveBatch committed with a cancelled context")
+	}
+	if events := listEvents[MessageDownloaded](bob); len(events) == 0 || events[len(events)-1].UID != 1000 {
+		t.Errorf("download events are %v, expected the last to have the UID 1000", events)
+	}
+}

@@ -7,6 +7,18 @@ import "example.org/vostok/internal/client/store"
 // between the change and the call loses the event, but not the change.
 type Event interface{ isEvent() }
 
+// MessageDownloaded is the event for a mail that the device is about to store.
+// Unlike the other events it precedes the change, so a crash cannot lose it, and
+// it is repeated if the mail has to be read again.
+type MessageDownloaded struct {
+	Mailbox Address
+	UID     uint32
+	// Raw is the mail as the relay served it.
+	Raw []byte
+}
+
+func (MessageDownloaded) isEvent() {}
+
 // MessageFetched is the event for every mail that the device has read from a
 // mailbox, whatever it held. It precedes the events that the mail caused.
 type MessageFetched struct {

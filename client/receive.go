@@ -47,6 +47,9 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox Address, uidValidity 
 	mails := make([]incomingMail, len(batch))
 	parallel.ForEach(len(batch), func(index int) { mails[index] = c.decodeMail(batch[index]) })
 
+	for _, message := range batch {
+		c.emit(MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw})
+	}
 	crashpoint.Reach("client.fetch.before-store")
 	err := c.store.Update(ctx, func(tx *store.Tx) error {
 		// Another process may have stored some of the batch meanwhile.

@@ -186,11 +186,11 @@ func TestUpdateChangesOnlyTheRelayList(t *testing.T) {
 	if !slices.Equal(after.Addresses, []Address{"peer@new.test"}) || !after.LastSeen.Equal(before.LastSeen) || d.joinTexts() != "" {
 		t.Errorf("contact = %+v, messages = %q", after, d.joinTexts())
 	}
-	if len(d.events) != 3 {
-		t.Fatalf("%d events, expected 2 fetches and 1 update", len(d.events))
+	if len(d.events) != 5 {
+		t.Fatalf("%d events, expected 2 downloads, 2 fetches and 1 update", len(d.events))
 	}
-	if event, _ := d.events[1].(ContactUpdated); event.Source != SourceUpdate || event.PreviousVersion != before.Version {
-		t.Errorf("event = %+v", d.events[1])
+	if event, _ := d.events[3].(ContactUpdated); event.Source != SourceUpdate || event.PreviousVersion != before.Version {
+		t.Errorf("event = %+v", d.events[3])
 	}
 }
 

@@ -56,3 +56,18 @@ a common relay failure from everyone who has ever blocked a spammer.
 ## Outages across a clock step
 
 In seed 1203891049 of `scenarios/faults`, a device with a wrong clock changed its record relays 23 minutes into the run. Replacement needs a week of failures, and the guard against a clock step compared the new offset with the stored one, which the announcement pass just before it had already corrected. Now every correction of a day or more discards the recorded failures, whichever loop makes it.
+
+## Lookups that stopped
+
+Fresh seeds of `scenarios/faults` showed two ways in which a contact who had also moved got
+the update late.
+
+- A second change, 5 minutes after a release, suspended all lookups until its own
+  announcement was served. The contact was found after the deadline. The tracker now follows
+  the last served announcement, and the held one takes the addresses that are found. A
+  redirect during the hold would be faster, but it carries a list from the middle of the
+  burst, and could be a third update for two bursts.
+- In seed 545765716 a device whose clock was wrong for 10 minutes made one failed request for
+  the undelivered addresses, and no other until the calendar jump. A release time from a clock
+  72 hours behind does that: the backoff starts at its limit of 24 hours. A request that is
+  more than an hour late now restarts the backoff.

@@ -40,3 +40,14 @@ In six of about 300 seeds, two devices of an offline user changed the list and w
 ## Statistical test
 
 Chunk membership and order must not depend on activity. Uploads in the fault scenario have about 14 recipients, too few for a verdict on one. Chi-squared statistics add up over uploads and over hosts, so each host reports two numbers per test. Squaring also keeps an order that ascends in one upload and descends in the next from cancelling.
+
+## Missing updates that the history caused
+
+- Seed 1877949798: a kill between the commit of a fetch and its event hid two updates, and the
+  relay was down when the restarted process tried to read the mailbox. An excuse would have
+  covered real losses too. The history now records an update before the commit, from the event
+  `MessageDownloaded`.
+- Seeds 34920546 and 1580947590: a contact went offline during faults of their record relays.
+  The audit read the mailbox and then ran the contact's device, which told the mover the new
+  address. That cancelled the excuse `recipient_offline_after_relay_loss`. Only what the mover
+  learned before that device ran counts now.

@@ -113,6 +113,10 @@ func (c *Checker) Add(event history.Event) {
 	case history.ChangeRequested, history.ChangeSaved, history.RecipientListed, history.AnnouncementOffered, history.AnnouncementFailed,
 		history.AnnouncementUploaded, history.AnnouncementReleased, history.AnnouncementCancelled:
 		c.getUser(event.User).getMover().add(event)
+		if event.Kind == history.AnnouncementReleased {
+			current := c.getDevice(event)
+			current.releaseReports = append(current.releaseReports, event.At)
+		}
 	case history.AccountAudited:
 		c.getDevice(event).isAudited = true
 		if owner := c.getUser(event.User); event.Version >= owner.audited.version {

@@ -154,6 +154,20 @@ func (c *Checker) findExcuse(failed failure) string {
 	return ""
 }
 
+// findAuditTime returns the first time at which a device of an offline user is
+// known to have run in the audit, or forever.
+func (u *user) findAuditTime() time.Duration {
+	var offlineAt time.Duration
+	var reports []time.Duration
+	for _, current := range u.devices {
+		reports = append(reports, current.releaseReports...)
+		if count := len(current.online); count > 0 && !current.isLost {
+			offlineAt = max(offlineAt, current.online[count-1].end)
+		}
+	}
+	return slices.Min(append(slices.DeleteFunc(reports, func(at time.Duration) bool { return at <= offlineAt }), forever))
+}
+
 // isMoveUnpublished reports whether a fault may have kept the last change of an
 // offline user from the locator record, so that a sender had no way to learn it.
 func (c *Checker) isMoveUnpublished(moved, sender *user) bool {
@@ -161,8 +175,16 @@ func (c *Checker) isMoveUnpublished(moved, sender *user) bool {
 		return false
 	}
 	last := slices.MaxFunc(moved.mover.saves, func(a, b history.Event) int { return cmp.Compare(a.Version, b.Version) })
+	auditedAt := moved.findAuditTime()
 	for _, current := range sender.devices {
-		if stored := current.contacts[moved.index]; stored != nil && stored.getFinalList().version >= last.Version {
+		stored := current.contacts[moved.index]
+		if stored == nil || stored.getFinalList().version < last.Version {
+			continue
+		}
+		// The audit reads the mailboxes and then runs the devices, which publish
+		// the list. What the sender learns from that comes too late.
+		index := slices.IndexFunc(stored.applied, func(list signedList) bool { return list.version >= last.Version })
+		if index < 0 || stored.applied[index].at < auditedAt {
 			return false
 		}
 	}

@@ -56,6 +56,10 @@ func TestOnlyDataLossExcusesMissingUpdate(t *testing.T) {
 
 func TestUnpublishedMoveExcusesOnlyAnUninformedSender(t *testing.T) {
 	outage := makeRelayFault(blockedUser, time.Minute, 3*time.Minute, 0)
+	auditReport := history.Event{Kind: history.AnnouncementReleased, At: 2 * time.Hour, User: offlineUser, Version: 5}
+	learnAt := func(at time.Duration) history.Event {
+		return history.Event{Kind: history.ContactUpdated, At: at, Peer: offlineUser, Version: 5, List: 5}
+	}
 	runExcuseCases(t, func(f *fixture) {
 		f.removeLast(history.UpdateFetched, offlineUser)
 		f.add(makeRelayFault(offlineUser, 1, 1, history.LosesData|history.Permanent),
@@ -63,6 +67,8 @@ func TestUnpublishedMoveExcusesOnlyAnUninformedSender(t *testing.T) {
 	}, []excuseCase{
 		{"no fault during the move", "", nil},
 		{"fault during the move", ExcuseRecipientOffline, []history.Event{outage}},
+		{"sender learned the new list before the audit", "", []history.Event{outage, auditReport, learnAt(time.Hour)}},
+		{"sender learned the new list from the audit", ExcuseRecipientOffline, []history.Event{outage, auditReport, learnAt(3 * time.Hour)}},
 		{"sender learned the new list", "", []history.Event{outage, {Kind: history.ContactUpdated, Peer: offlineUser, Version: 5, List: 5}}},
 	})
 }

@@ -55,8 +55,10 @@ type device struct {
 	// downtimes the periods from the end of a fault until such a restart.
 	restarts  []time.Duration
 	downtimes []fault
-	contacts  map[uint32]*storedContact
-	chat      map[uint64]*storedChat
+	// releaseReports are the times at which it saw the release of an announcement.
+	releaseReports []time.Duration
+	contacts       map[uint32]*storedContact
+	chat           map[uint64]*storedChat
 }
 
 // getUser returns the state of a user, which it creates if necessary.

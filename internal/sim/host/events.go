@@ -22,7 +22,7 @@ func (d *device) handleEvent(event client.Event) {
 		d.ownList = list
 		d.mutex.Unlock()
 		d.record(newListEvent(history.ChangeSaved, 0, list))
-	case client.MessageFetched:
+	case client.MessageDownloaded:
 		if d.inspectsMail {
 			mail := fetchedMail{mailbox: event.Mailbox, uid: event.UID, raw: event.Raw, fetchedAt: d.host.getElapsed()}
 			recipient := d.host.newRecipient(d.id.User, d.identity, []address.Address{event.Mailbox})
