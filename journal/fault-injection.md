@@ -54,4 +54,5 @@ Most came from wrong clocks, above all from a clock that is set while a process 
 | Two devices of one user changed the list 17 minutes apart, and the second never saw the first change. | Probably a relay that was paused itself had marked healthy record relays silent, and sent them nothing until the first device was offline. | Operations always go to a silent relay. The exchange waits 0.5 s for it instead of 5 s, and the request continues. |
 | Two devices sent the same list from the same relay. | After one timeout, a pass never used that relay for the account record again, so its upload stayed unknown to the sibling. | A relay that answers is used again. |
 | A device that was online for 5 to 7 simulated minutes did not ask its outbox relay before the release. | The account record comes first, and a hanging relay of the user delayed it by a whole timeout, which is 6 minutes in scaled time. | After 2 seconds the next relay is asked too. Compare-and-swap makes the duplicate harmless. |
+| A device learned of its sibling's announcement, and still missed the release. | Each merge named further copies of the account record, and all rounds preceded the first status request. | The status is requested after the first round. |
 | After a full disk, a relay stayed up and refused every write. | The first failed commit was permanent. | Writes wait for space. |

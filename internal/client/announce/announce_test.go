@@ -293,3 +293,31 @@ func TestOnlyAnUrgentAmendmentPrecedesTheWriteOfItsOffer(t *testing.T) {
 		}
 	}
 }
+
+func TestSiblingAnnouncementIsAmendedAfterOneRoundOfMerging(t *testing.T) {
+	a := newAccount(t, "a@old.test")
+	a.State.PutDevice(account.Device{ID: "first"})
+	a.State.PutDevice(account.Device{ID: "second"})
+	sibling := &Account{State: a.State.Clone()}
+	saveChange(t, sibling, 0, "b@sibling.test")
+	status := api.AnnouncementStatus{State: api.StateHeld, Version: sibling.State.Version(), ReleaseIn: api.Duration(2 * time.Minute), RecipientsDigest: []byte{1}}
+	sibling.State.PutAnnouncement(account.Announcement{ID: "held", Generation: 1, Outbox: "b@sibling.test", OfferedVersion: status.Version})
+	saveChange(t, a, time.Minute, "c@new.test")
+	var actions []Action
+	runPassAgainst(t, a, 10*time.Minute, func(step Step) (result Result) {
+		actions = append(actions, step.Action)
+		for _, host := range step.Hosts {
+			merged := a.State.Clone()
+			merged.Merge(sibling.State)
+			result.Copies = append(result.Copies, CopyResult{Host: host, State: merged})
+		}
+		status.Version = max(status.Version, step.Version)
+		result.Status = status
+		return result
+	})
+	// The first round names a further host, the sibling's relay.
+	if expected := []Action{ActionSyncRecord, ActionObserve, ActionAmend, ActionSyncRecord}; !slices.Equal(
+		slices.DeleteFunc(actions, func(action Action) bool { return action == ActionReadRecipients }), expected) {
+		t.Errorf("the actions are %v, expected %v", actions, expected)
+	}
+}

@@ -220,6 +220,10 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 		p.started = !skip
 	}
 	hosts, nextSync := p.planRecordSync(a, now)
+	if entry, found := p.findUnobservedOutdated(a.State); found && len(p.copies) > 0 && p.started {
+		// Its release may be near, and further rounds of merging can be slow.
+		return newStep(ActionObserve, a.State, entry), nil
+	}
 	isUrgent := p.hasUrgentAmendment(a.State, now)
 	if p.started && (len(hosts) == 0 || isUrgent) {
 		var err error
@@ -239,6 +243,18 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 		step.Until = clock.Earliest(step.Until, nextSync)
 	}
 	return step, nil
+}
+
+// findUnobservedOutdated returns an open announcement that was offered an
+// outdated list, and whose status the pass has not requested yet.
+func (p *Pass) findUnobservedOutdated(state *account.State) (account.Announcement, bool) {
+	for _, entry := range slices.Backward(listWatched(state)) {
+		_, isObserved := p.observations[entry.ID]
+		if !isObserved && entry.IsOpen() && entry.OfferedVersion != 0 && entry.OfferedVersion < state.RequiredVersion() {
+			return entry, true
+		}
+	}
+	return account.Announcement{}, false
 }
 
 // hasUrgentAmendment reports whether a relay is about to release an outdated
