@@ -30,6 +30,8 @@ The figures are in docs/scale.md. What the run showed beyond them:
 
 - **Backlogs grew between the old relay and the three popular ones**, from the faults until the last move. Around minute 30 the old relay had 1.77 million forwards queued, growing by about 7,000 per second, and one popular relay had 0.9 million updates for it. Every other destination had at most a few thousand. A 15 s profile showed the old relay's single commit loop busy for 11.4 s, half of that in reading drain backlogs from Pebble inside transactions: a user who moves late already has most of their updates waiting. When the moves ended the queue to one popular relay still stayed at 1.13 million for at least 20 s, so the limit of one batch of 128 messages in flight per destination probably binds too. That is not verified. By minute 37 the largest queue was under 100,000. `flood` does not show this: its mailboxes are in the cache, and its backlogs are seconds old.
 - The killed leader of a three-node relay came back after one minute, needed a snapshot of 4.2 GB, and was a follower again 137 s later. The relay kept serving meanwhile.
+- At the end, 3,790 of the old relay's 350,000 accounts were not draining. That is about the number who moved during the 20 s in which that relay was down, so the likely cause is that `move` returned once the announcement was queued and the device went offline before it could start the drain. Their mail waits in the old mailbox, which the device still fetches, but is not forwarded until the device runs again.
+- **The audit was bound by the two largest relays**, at about 1,400 users per second, while the auditing hosts were more than half idle. On the old relay 39% of the CPU time went into reading each slice's payload from Pebble, one random read per message. Slices make a delivery cheap and move that read to the fetch.
 - **Seeding took 11 minutes**, set by the slowest machine, while 254 cores waited. It is bound by deriving and signing 1.6 million contact certificates per host (`BenchmarkSeedProfile`). Seeding each mover just before its move would hide it inside the window, at the price of load on the measured machines.
 
 ## Not done
