@@ -49,10 +49,11 @@ type deviceChange struct {
 
 // offer is an upload or amendment, with the copies that announced it.
 type offer struct {
-	id    api.ID
-	hosts []string
-	state *account.State
-	at    time.Duration
+	id     api.ID
+	hosts  []string
+	state  *account.State
+	at     time.Duration
+	device *modelDevice
 }
 
 // modelHistory is what the checker observes. It reads no decision of a device.
@@ -105,7 +106,7 @@ func (h *modelHistory) noteOffer(device *modelDevice, step Step) {
 	if step.Action == ActionUpload {
 		h.uploadCount++
 	}
-	h.offers = append(h.offers, offer{id: step.Announcement.ID, hosts: device.listSyncedHosts(), state: state.Clone(), at: w.elapsed})
+	h.offers = append(h.offers, offer{id: step.Announcement.ID, hosts: device.listSyncedHosts(), state: state.Clone(), at: w.elapsed, device: device})
 }
 
 func (h *modelHistory) noteReply(device *modelDevice, id api.ID, isAnswered bool) {
@@ -210,8 +211,8 @@ func (w *world) sharedNoRelay(first, second api.ID) bool {
 }
 
 // couldAmend reports whether a device knew change and was online, with access to
-// the relay of set and to the account record, for reactionTime on end
-// between the upload and the release.
+// the relay of set, for reactionTime on end between the upload and the release.
+// A sibling of the uploader also needs access to the account record.
 func (w *world) couldAmend(change account.Change, set releasedSet) bool {
 	firstOffer := w.history.offers[slices.IndexFunc(w.history.offers, func(o offer) bool { return o.id == set.id })]
 	for _, device := range w.devices {
@@ -226,7 +227,8 @@ func (w *world) couldAmend(change account.Change, set releasedSet) bool {
 		slices.SortFunc(obstacles, func(a, b interval) int { return int(a.start - b.start) })
 		start = skipObstacles(obstacles, start)
 		for known && start+reactionTime <= set.releasedAt {
-			if w.reachesRecord(device, start) && w.reachesRecord(device, start+reactionTime/2) && w.reachesRecord(device, start+reactionTime) {
+			if device == firstOffer.device ||
+				w.reachesRecord(device, start) && w.reachesRecord(device, start+reactionTime/2) && w.reachesRecord(device, start+reactionTime) {
 				return true
 			}
 			start = skipObstacles(obstacles, start+10*time.Second)
