@@ -78,14 +78,19 @@ func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) s
 		})
 	}
 	replacer := owner.findDevice(second.device)
-	if slices.ContainsFunc(first.failures, func(at time.Duration) bool { return at <= second.offered && isDuringFault(at) }) &&
-		!canReachRelay(replacer, faults, interval{second.offered, release}) {
+	if slices.ContainsFunc(first.failures, func(failed history.Event) bool {
+		return failed.At <= second.offered && isDuringFault(failed.At) && !first.isConfirmedAfter(failed, second)
+	}) && !canReachRelay(replacer, faults, interval{second.offered, release}) {
 		return CauseOutboxCutOff
 	}
 	for _, save := range slices.Concat(owner.mover.saves, owner.mover.listUnconfirmedRequests()) {
 		pending := interval{save.At, release}
+		// A sibling's crash does not keep this device from amending.
+		ownFaults := slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool {
+			return candidate.Flags&history.OnClient != 0 && !c.touchesDevice(candidate, owner.index, save.Device)
+		})
 		if owner.mover.isMissingFrom(save, first, second) && save.At <= release && release <= second.offered &&
-			hasFaultDuring(faults, pending) && !canReachRelay(owner.findDevice(save.Device), faults, pending) {
+			hasFaultDuring(ownFaults, pending) && !canReachRelay(owner.findDevice(save.Device), ownFaults, pending) {
 			return CauseMissedRelease
 		}
 	}
@@ -131,7 +136,9 @@ func (c *Checker) resolveDowntimes(owner *user) {
 				continue
 			}
 			earliest := max(candidate.Reference, candidate.At-maxFaultEventDelay)
-			if index := slices.IndexFunc(current.restarts, func(at time.Duration) bool { return at >= earliest }); index >= 0 && current.restarts[index] > candidate.At {
+			index := slices.IndexFunc(current.restarts, func(at time.Duration) bool { return at >= earliest })
+			// A device that came online after the fault has run, so a later fault caused its restart.
+			if index >= 0 && current.restarts[index] > candidate.At && current.isOnlineThroughout(candidate.At, current.restarts[index]) {
 				current.downtimes = append(current.downtimes, fault{Reference: candidate.At, At: current.restarts[index]})
 			}
 		}
@@ -219,7 +226,11 @@ func (c *Checker) checkReceivedBudget(recipient *user, sender *mover, updates []
 	c.summary.ContactDeliveries += int64(min(setCount, sender.burstCount))
 	c.summary.Counters[CounterDecryptedDeliveries] += int64(min(decryptedCount, sender.burstCount))
 	if setCount > sender.burstCount && len(c.plan.ListChangeTimes(recipient.index)) > 0 {
-		// A redirection to a contact who moved repeats a list in a new payload.
+		// Each redirection to a contact who moved can repeat a list in a new payload.
+		// Those of a mover on another host are unknown.
+		if c.plan.IsLocal(updates[0].mover) {
+			listCount = max(listCount, setCount-sender.countRedirections())
+		}
 		setCount = listCount
 	}
 	switch index := updates[0].mover; {

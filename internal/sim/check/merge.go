@@ -30,9 +30,13 @@ func (c *Checker) isMergedInAudit(owner *user, version uint32, lastChange time.D
 	if announced == forever || announced <= lastChange+c.options.ReachDeadline {
 		return false
 	}
-	// The record relays are not in the history, so any transient fault counts.
+	// A device reaches the account record through the user's own relays. Faults
+	// elsewhere do not count: one of three record relays is enough.
+	relays := c.plan.ListRelays(owner.index)
 	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
-		return candidate.Flags&history.Outage == 0 || candidate.Flags&(history.Permanent|history.SkipsTime) != 0
+		return candidate.Flags&history.Outage == 0 || candidate.Flags&(history.Permanent|history.SkipsTime) != 0 ||
+			!slices.ContainsFunc(relays, func(domain string) bool { return history.Digest(domain) == candidate.Mailbox }) &&
+				!slices.ContainsFunc(owner.mover.saves, func(save history.Event) bool { return c.touchesDevice(candidate, owner.index, save.Device) })
 	})
 	if slices.ContainsFunc(owner.devices, func(current *device) bool {
 		return canReachRelay(current, faults, interval{lastChange, forever})

@@ -22,10 +22,11 @@ func TestListMergedInAuditNeedsFaultAndUpload(t *testing.T) {
 	makeOffline := func(at time.Duration) history.Event {
 		return history.Event{Kind: history.DeviceOffline, At: at, Device: 1}
 	}
-	outage := makeRelayFault(blockedUser, 0, 6*time.Minute, 0)
+	outage := makeRelayFault(moverUser, 0, 6*time.Minute, 0)
 	offline, upload := makeOffline(7*time.Minute), makeUpload(2*time.Hour)
 	runExcuseCases(t, saveConcurrently, []excuseCase{
 		{"fault and offline devices", ExcuseMergedAfterRun, []history.Event{outage, offline, upload}},
+		{"fault on an unrelated relay", "", []history.Event{makeRelayFault(blockedUser, 0, 6*time.Minute, 0), offline, upload}},
 		{"no fault", "", []history.Event{offline, upload}},
 		{"merged list is never uploaded", "", []history.Event{outage, offline}},
 		{"merged list is uploaded during the run", "", []history.Event{outage, offline, makeUpload(6 * time.Minute)}},

@@ -35,7 +35,7 @@ type announcement struct {
 	device  uint32
 	// edited is when it was cancelled or last amended, or 0.
 	edited                  time.Duration
-	failures                []time.Duration
+	failures, answers       []history.Event
 	heldReports             []history.Event
 	recipients              []listedRecipient
 	isRedirection           bool
@@ -79,13 +79,16 @@ func (a *announcement) add(event history.Event) {
 	if event.Kind == history.AnnouncementCancelled && !a.isCancelled || a.version != 0 && event.Version > a.version {
 		a.edited = event.At
 	}
+	if event.Kind == history.AnnouncementUploaded || event.Kind == history.AnnouncementReleased {
+		a.answers = append(a.answers, event)
+	}
 	switch event.Kind {
 	case history.AnnouncementOffered:
 		a.recipients = nil // A repeated upload lists them again.
 	case history.RecipientListed:
 		a.recipients = append(a.recipients, listedRecipient{event.List, event.Count})
 	case history.AnnouncementFailed:
-		a.failures = append(a.failures, event.At)
+		a.failures = append(a.failures, event)
 	case history.AnnouncementCancelled:
 		a.isCancelled = true
 	case history.AnnouncementReleased:
@@ -115,6 +118,23 @@ func (a *announcement) isReleaseUndone(loss interval) bool {
 		}
 	}
 	return isHeldAfter && before.Reference != 0 && loss.overlaps(interval{before.Reference, before.Reference})
+}
+
+// isConfirmedAfter reports whether the device of a failed request learned,
+// before second was uploaded, that the relay has the version of second.
+func (a *announcement) isConfirmedAfter(failed history.Event, second *announcement) bool {
+	return second.version != 0 && slices.ContainsFunc(a.answers, func(answer history.Event) bool {
+		return answer.Device == failed.Device && failed.At < answer.At && answer.At < second.offered && answer.Version >= second.version
+	})
+}
+
+func (m *mover) countRedirections() (count int) {
+	for _, uploaded := range m.announcements {
+		if uploaded.isRedirection {
+			count++
+		}
+	}
+	return count
 }
 
 // isSent reports whether the relay released the announcement, or may do so.
@@ -240,8 +260,12 @@ func (c *Checker) countSavedBursts(m *mover) int {
 				period.start = request.At
 			}
 		}
-		if known, found := periods[changeKey{save.Version, save.List}]; !found || period.end < known.end {
-			periods[changeKey{save.Version, save.List}] = period
+		key := changeKey{save.Version, save.List}
+		if save.Kind == history.ChangeSaved {
+			key.version = m.findOwedVersion(save)
+		}
+		if known, found := periods[key]; !found || period.end < known.end {
+			periods[key] = period
 		}
 	}
 	var starts, ends []time.Duration
