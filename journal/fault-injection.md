@@ -35,6 +35,7 @@ One wait remained. A lookup through a silent record relay could take 5 real seco
 - Second sets were excused only by faults on the first outbox relay. A device reads the account record through its newest relay, so a fault there also keeps a change from the first release.
 - A cancelled announcement was taken as never sent. An old disk on its relay brought it back, which now counts as a second set from lost data.
 - An old disk can also undo a release. The relay then holds the announcement again and accepts an amendment, so contacts get two lists from one upload. That counts as lost data only if a device saw it held after the restore.
+- A set that merged a concurrent change was judged by its final version. When the next burst amended it, its cause was not recognized. It is now judged by its first upload.
 - A burst was counted from both the request and the save of each change, so one slow change made two bursts and would have hidden a second set.
 - A forwarded update that falls back to SMTP names the reserved sender of two relays. The second was reported as a leaked recipient.
 - A user who leaves a dead relay during a fault can go offline before the locator is written. Nobody can find that user, which is now a counted excuse.

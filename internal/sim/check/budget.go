@@ -147,16 +147,21 @@ func (c *Checker) resolveDowntimes(owner *user) {
 
 // isMissingFrom reports whether first, which second replaced, lacks save. A
 // concurrent change can have the lower version. It is missing if first carries
-// the list of a device that did not know it, and second only merges the two.
+// the list of a device that did not know it, and the first upload of second only
+// merges the two.
 func (m *mover) isMissingFrom(save history.Event, first, second *announcement) bool {
 	if save.Version > first.version {
 		return true
 	}
-	return second.version > first.version && slices.ContainsFunc(m.saves, func(carried history.Event) bool {
+	uploadedVersion := second.version
+	for _, report := range second.heldReports {
+		uploadedVersion = min(uploadedVersion, report.Version)
+	}
+	return uploadedVersion > first.version && slices.ContainsFunc(m.saves, func(carried history.Event) bool {
 		return carried.Version == first.version && carried.Device != save.Device && carried.List != save.List &&
 			m.findBaseVersion(carried) < save.Version && m.findBaseVersion(save) < carried.Version
 	}) && !slices.ContainsFunc(m.saves, func(later history.Event) bool {
-		return first.version < later.Version && later.Version <= second.version && m.findBaseVersion(later) < later.Version
+		return first.version < later.Version && later.Version <= uploadedVersion && m.findBaseVersion(later) < later.Version
 	})
 }
 

@@ -137,19 +137,21 @@ func TestSecondSetNeedsANamedCause(t *testing.T) {
 func TestConcurrentChangeIsMissingDespiteItsLowerVersion(t *testing.T) {
 	save, first := history.Event{At: 2, Device: 1, Version: 10, List: 1}, &announcement{version: 20}
 	for name, test := range map[string]struct {
-		baseVersion, secondVersion uint32
-		expected                   bool
+		baseVersion, uploadedVersion, secondVersion uint32
+		expected                                    bool
 	}{
-		"concurrent change":         {1, 21, true},
-		"sibling knew the change":   {10, 21, false},
-		"second repeats the list":   {1, 20, false},
-		"second has a later change": {1, 30, false},
+		"concurrent change":            {1, 21, 21, true},
+		"a later change amends second": {1, 21, 30, true},
+		"sibling knew the change":      {10, 21, 21, false},
+		"second repeats the list":      {1, 20, 20, false},
+		"second has a later change":    {1, 30, 30, false},
 	} {
 		m := mover{
 			requests: []history.Event{{At: 1, Device: 1, Version: 1}, {At: 3, Version: test.baseVersion}, {At: 5, Version: 20}},
 			saves:    []history.Event{save, {At: 4, Version: 20, List: 2}, {At: 6, Version: 30, List: 3}},
 		}
-		if actual := m.isMissingFrom(save, first, &announcement{version: test.secondVersion}); actual != test.expected {
+		second := &announcement{version: test.secondVersion, heldReports: []history.Event{{Version: test.uploadedVersion}}}
+		if actual := m.isMissingFrom(save, first, second); actual != test.expected {
 			t.Errorf("%s: isMissingFrom = %v, expected %v", name, actual, test.expected)
 		}
 	}
