@@ -11,9 +11,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/pgpmime"
-	"example.org/vostok/internal/testnet"
 	"example.org/vostok/internal/vcard"
 	"example.org/vostok/relay/relaytest"
 )
@@ -41,9 +39,8 @@ func (f *moveFixture) writeToFirstAddress(sender staleContact, recipient *cert.C
 func TestLateWriterOnStockRelayGetsOneMoreUpdate(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
-	// Without its HTTPS API, relay3.test is a stock relay to the others.
 	f := &moveFixture{t: t, Network: relaytest.Start(t, 3, relaytest.Options{
-		EditNetworkFile: func(file *network.File, _ *testnet.Authority) { file.Relays[2].HTTPSPort = 0 },
+		StockIndexes: []int{2},
 	})}
 	user := f.createUser(0)
 	card, err := user.ExportContact()

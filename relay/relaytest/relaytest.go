@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -44,6 +45,9 @@ type Options struct {
 	ConfigureOptions func(index int, options *relay.Options)
 	// EditNetworkFile, if set, can add other servers to the network.
 	EditNetworkFile func(file *network.File, authority *testnet.Authority)
+	// StockIndexes lists the relays that others take for stock relays: they have
+	// no HTTPS port, and their SMTP greeting does not name Vostok.
+	StockIndexes []int
 	// Logger receives the relays' logs. By default warnings go to the test's output.
 	Logger *slog.Logger
 }
@@ -83,6 +87,9 @@ func Start(t testing.TB, relayCount int, options Options) *Network {
 	for index := range relayCount {
 		domain := fmt.Sprintf("relay%d.test", index+1)
 		n.addNode(filepath.Join(directory, domain), domain, authority, &file)
+	}
+	for _, index := range options.StockIndexes {
+		file.Relays[index].HTTPSPort = 0
 	}
 	if options.EditNetworkFile != nil {
 		options.EditNetworkFile(&file, authority)
@@ -198,6 +205,9 @@ func (n *Network) Restart(index int) {
 	}
 	for service, socket := range member.sockets {
 		options.Listeners[service] = socket.Attach()
+	}
+	if slices.Contains(n.options.StockIndexes, index) {
+		options.Listeners[network.SMTP] = stockListener{options.Listeners[network.SMTP]}
 	}
 	if n.options.ConfigureOptions != nil {
 		n.options.ConfigureOptions(index, &options)

@@ -9,8 +9,6 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -260,7 +258,7 @@ func TestChatIsForwardedToARelayThatNeedsDKIM(t *testing.T) {
 	t.Parallel()
 	// Without its HTTPS port, relay3.test takes mail as a stock relay does.
 	relays := relaytest.Start(t, 3, relaytest.Options{
-		EditNetworkFile: func(file *network.File, _ *testnet.Authority) { file.Relays[2].HTTPSPort = 0 },
+		StockIndexes: []int{2},
 	})
 	f := &fixture{Network: relays, t: t, first: relays.CreateAccount(0), sender: relays.CreateAccount(1)}
 	f.third = api.Credentials{Address: "user@relay3.test", Password: f.first.Password}
