@@ -218,7 +218,7 @@ func (c *Client) linkDevicesOnAllMailboxes(ctx context.Context) {
 	defer requests.Wait()
 	for _, mailbox := range mailboxes {
 		requests.Go(func() {
-			_, err := c.applyDeviceLinks(ctx, mailbox)
+			_, _, err := c.applyDeviceLinks(ctx, mailbox)
 			c.logFailure(ctx, "link devices", err)
 		})
 	}
@@ -243,7 +243,8 @@ func (c *Client) checkDeviceLinked(ctx context.Context) error {
 // new device is known to the one that exported it. So no mail is deleted before
 // the new device is linked, even in a mailbox that a third device has created
 // without knowing of it.
-func (c *Client) applyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (*store.MailboxProgress, error) {
+// The second result lists the other linked devices.
+func (c *Client) applyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (*store.MailboxProgress, []DeviceID, error) {
 	var progress store.MailboxProgress
 	var found bool
 	stored, err := readProfile(c, func(tx *store.Tx) (stored *storedAccount, err error) {
@@ -253,7 +254,7 @@ func (c *Client) applyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (*
 		return loadAccount(tx)
 	})
 	if err != nil || !found {
-		return nil, err
+		return nil, nil, err
 	}
 	linked := stored.State.ListLinkedDevices()
 	// Links go first, so that a reservation ends only after its device is linked.
@@ -271,13 +272,13 @@ func (c *Client) applyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (*
 	}
 	if !slices.Equal(entries, progress.DeviceLinks) {
 		if err := c.sendDeviceLinks(ctx, mailbox, entries, progress.DeviceLinks); err != nil {
-			return nil, fmt.Errorf("link devices on %s: %w", mailbox.Address.Domain(), err)
+			return nil, nil, fmt.Errorf("link devices on %s: %w", mailbox.Address.Domain(), err)
 		}
 	}
 	if !slices.Contains(linked, c.deviceID) {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return &progress, nil
+	return &progress, slices.DeleteFunc(linked, func(id DeviceID) bool { return id == c.deviceID }), nil
 }
 
 func (c *Client) sendDeviceLinks(ctx context.Context, mailbox store.Mailbox, entries, confirmed []string) error {

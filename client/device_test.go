@@ -132,6 +132,17 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 	}
 }
 
+func TestSiblingGetsMailAfterTheRelayForgetsItsLink(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	phone := bob.linkSibling()
+	syncDevices(phone, bob)
+	// A relay that returns with an older disk has the same effect.
+	requireNoError(t, relays.API().DeleteDevice(t.Context(), bob.getFirstLogin(), phone.deviceID))
+	alice.sendText(bob, "1", MessageStateSubmitted)
+	bob.syncAndExpectInbox("1")
+	phone.syncAndExpectInbox("1")
+}
+
 func TestRemovedDeviceStopsAndHoldsNoMail(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	phone := bob.linkSibling()

@@ -232,7 +232,7 @@ func getLastStoredUID(tx *store.Tx, owner Address, uidValidity uint32) (uint32, 
 // presenceInterval old. It returns when the next report is due. The caller has
 // read the mailbox to its end.
 func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, interval time.Duration) (time.Time, error) {
-	progress, err := c.applyDeviceLinks(ctx, mailbox)
+	progress, siblings, err := c.applyDeviceLinks(ctx, mailbox)
 	if err != nil || progress == nil {
 		return time.Time{}, err
 	}
@@ -245,7 +245,7 @@ func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, int
 		return progress.AcknowledgedAt.Add(interval), nil
 	}
 	err = callDeviceAPI(ctx, func(ctx context.Context) error {
-		return c.api.PutDevice(ctx, getCredentials(mailbox), c.deviceID, api.DeviceCursor(progress.Stored))
+		return c.api.PutDevice(ctx, getCredentials(mailbox), c.deviceID, api.DeviceCursor(progress.Stored), siblings...)
 	})
 	if err != nil {
 		return time.Time{}, fmt.Errorf("acknowledge mail on %s: %w", mailbox.Address.Domain(), err)

@@ -53,3 +53,16 @@ too. `run` acknowledges only while the connection that made this check lasts.
 The end of a drain had a similar gap. A device that slept through it learned in one step that the address
 was removed and that its drain was over, and could drop the mailbox unread. That loses mail if the relay
 it was forwarded to has died since. An ended mailbox now stays until it has been read once more.
+
+## A relay that forgets a link
+
+Fault seed 2942866523 lost seven messages on one device. Its relay went back to a
+disk from before the account existed, and the sibling's login created the account
+again. The sibling remembered that it had linked both devices there. It repeats
+the links when its cursor turns out invalid, but it had fetched nothing yet. So it
+acknowledged as the only device, and the relay deleted the mail.
+
+Each acknowledgement now names the siblings, and the relay links them in the same
+transaction, before it deletes anything. The client remembers nothing for it.
+The relay remembers which devices it unlinked for being idle, or a sibling would
+link a lost device again every 180 days.

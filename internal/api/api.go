@@ -122,8 +122,15 @@ func (r AccountRequest) Validate() error {
 	return nil
 }
 
-// DeviceCursor is the body of PUT PathDevices. It states that the device has
-// stored every message up to UID. The zero value only links the device.
+// DeviceRequest is the body of PUT PathDevices. Its Devices are linked before the
+// cursor deletes any mail, in case the relay has lost their links.
+type DeviceRequest struct {
+	DeviceCursor
+	AccountRequest
+}
+
+// DeviceCursor states that a device has stored every message up to UID. The zero
+// value acknowledges nothing.
 type DeviceCursor struct {
 	UIDValidity uint32 `json:"uid_validity"`
 	UID         uint32 `json:"uid"`

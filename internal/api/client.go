@@ -47,8 +47,10 @@ func (c *Client) CreateAccount(ctx context.Context, login Credentials, devices .
 }
 
 // PutDevice links a device to the mailbox and acknowledges mail up to cursor.
-func (c *Client) PutDevice(ctx context.Context, login Credentials, device ID, cursor DeviceCursor) error {
-	return c.send(ctx, newRequest(login, http.MethodPut, PathDevices+string(device), cursor), nil)
+// It links siblings first.
+func (c *Client) PutDevice(ctx context.Context, login Credentials, device ID, cursor DeviceCursor, siblings ...ID) error {
+	body := DeviceRequest{cursor, AccountRequest{Devices: siblings}}
+	return c.send(ctx, newRequest(login, http.MethodPut, PathDevices+string(device), body), nil)
 }
 
 // DeleteDevice unlinks a device, so that the mailbox keeps no mail for it.

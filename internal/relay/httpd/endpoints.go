@@ -25,27 +25,35 @@ func (h *Handler) putAccount(request *http.Request, owner address.Address) (any,
 	if err := body.Validate(); err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
-	err = h.options.Store.Update(request.Context(), func(tx *store.Tx) error {
-		for _, device := range body.Devices {
-			if err := h.options.Mailboxes.SetDeviceCursor(tx, owner, string(device), 0, 0); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	err = h.options.Store.Update(request.Context(), func(tx *store.Tx) error { return h.linkDevices(tx, owner, body.Devices) })
 	if err != nil {
 		return nil, err
 	}
 	return h.getInfo(request, owner)
 }
 
+func (h *Handler) linkDevices(tx *store.Tx, owner address.Address, devices []api.ID) error {
+	for _, device := range devices {
+		if err := h.options.Mailboxes.LinkDevice(tx, owner, string(device)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (h *Handler) putDevice(request *http.Request, owner address.Address) (any, error) {
-	id, cursor, err := decodeIDAndBody[api.DeviceCursor](request, maxSmallBodySize)
+	id, body, err := decodeIDAndBody[api.DeviceRequest](request, maxSmallBodySize)
 	if err != nil {
 		return nil, err
 	}
+	if err := body.Validate(); err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
 	return nil, h.options.Store.Update(request.Context(), func(tx *store.Tx) error {
-		return h.options.Mailboxes.SetDeviceCursor(tx, owner, string(id), cursor.UIDValidity, cursor.UID)
+		if err := h.linkDevices(tx, owner, body.Devices); err != nil {
+			return err
+		}
+		return h.options.Mailboxes.SetDeviceCursor(tx, owner, string(id), body.UIDValidity, body.UID)
 	})
 }
 

@@ -44,6 +44,7 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 			return fmt.Errorf("%w: the account already has %d devices, which is the limit", ErrInvalidDevice, MaxDevices)
 		}
 		current.devices = append(current.devices, Device{ID: deviceID})
+		current.expiredDevices = slices.DeleteFunc(current.expiredDevices, func(id string) bool { return id == deviceID })
 	}
 	device := &current.devices[index]
 	device.LastSeen = s.clock.Now()
@@ -51,6 +52,17 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 		device.Cursor = max(device.Cursor, uid)
 	}
 	return s.saveDevices(tx, current)
+}
+
+// LinkDevice links a device on behalf of its sibling. That is no sign of life: it
+// changes nothing for a device that is linked, or was unlinked for being idle.
+func (s *Service) LinkDevice(tx *store.Tx, owner address.Address, deviceID string) error {
+	current, err := s.loadState(tx, owner)
+	if err != nil || slices.Contains(current.expiredDevices, deviceID) ||
+		slices.ContainsFunc(current.devices, func(device Device) bool { return device.ID == deviceID }) {
+		return err
+	}
+	return s.SetDeviceCursor(tx, owner, deviceID, 0, 0)
 }
 
 // RemoveDevice unlinks a device, and deletes the mail that only it lacked.

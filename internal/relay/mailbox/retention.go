@@ -161,8 +161,12 @@ func (s *Service) unlinkIdleDevices(tx *store.Tx, current *state, now time.Time)
 			isIdle = now.Sub(oldestLacked.Received) > s.limits.DeviceIdleLimit
 			return false, nil
 		})
+		if isIdle {
+			current.expiredDevices = append(current.expiredDevices, device.ID)
+		}
 		return isIdle
 	})
+	current.expiredDevices = current.expiredDevices[max(0, len(current.expiredDevices)-MaxDevices):]
 	return scanErr
 }
 

@@ -34,7 +34,9 @@ type state struct {
 	chatBytes     int64
 	updateBytes   int64
 	devices       []Device
-	isDraining    bool
+	// expiredDevices are the latest MaxDevices that were unlinked for being idle.
+	expiredDevices []string
+	isDraining     bool
 	// isKnownActive spares deliveries the lookup of the account. It is not stored.
 	isKnownActive bool
 }
@@ -104,6 +106,9 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	for range row.ReadCount() {
 		result.devices = append(result.devices, Device{ID: row.ReadString(), Cursor: uint32(row.ReadUint()), LastSeen: row.ReadTime()})
 	}
+	for range row.ReadCount() {
+		result.expiredDevices = append(result.expiredDevices, row.ReadString())
+	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("read mailbox state: %w", err)
 	}
@@ -116,6 +121,10 @@ func (current *state) encode() []byte {
 		PutUint(uint64(len(current.devices)))
 	for _, device := range current.devices {
 		row.PutString(device.ID).PutUint(uint64(device.Cursor)).PutTime(device.LastSeen)
+	}
+	row.PutUint(uint64(len(current.expiredDevices)))
+	for _, deviceID := range current.expiredDevices {
+		row.PutString(deviceID)
 	}
 	return row.Bytes()
 }
