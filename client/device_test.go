@@ -134,10 +134,17 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 
 func TestSiblingGetsMailAfterTheRelayForgetsItsLink(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
+	const bobRelayIndex = 1
+	oldDisk, storeDirectory := t.TempDir(), filepath.Join(relays.Config(bobRelayIndex).Directory, "store")
+	relays.Stop(bobRelayIndex)
+	requireNoError(t, os.CopyFS(oldDisk, os.DirFS(storeDirectory)))
+	relays.Restart(bobRelayIndex)
 	phone := bob.linkSibling()
 	syncDevices(phone, bob)
-	// A relay that returns with an older disk has the same effect.
-	requireNoError(t, relays.API().DeleteDevice(t.Context(), bob.getFirstLogin(), phone.deviceID))
+	relays.Stop(bobRelayIndex)
+	requireNoError(t, os.RemoveAll(storeDirectory))
+	requireNoError(t, os.CopyFS(storeDirectory, os.DirFS(oldDisk)))
+	relays.Restart(bobRelayIndex)
 	alice.sendText(bob, "1", MessageStateSubmitted)
 	bob.syncAndExpectInbox("1")
 	phone.syncAndExpectInbox("1")

@@ -64,5 +64,5 @@ acknowledged as the only device, and the relay deleted the mail.
 
 Each acknowledgement now names the siblings, and the relay links them in the same
 transaction, before it deletes anything. The client remembers nothing for it.
-The relay remembers which devices it unlinked for being idle, or a sibling would
-link a lost device again every 180 days.
+The relay remembers which devices it unlinked. Without that, my first version let a
+sibling with an outdated list link an ended reservation again, which held mail back.

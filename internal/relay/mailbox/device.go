@@ -44,7 +44,7 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 			return fmt.Errorf("%w: the account already has %d devices, which is the limit", ErrInvalidDevice, MaxDevices)
 		}
 		current.devices = append(current.devices, Device{ID: deviceID})
-		current.expiredDevices = slices.DeleteFunc(current.expiredDevices, func(id string) bool { return id == deviceID })
+		current.unlinkedDevices = slices.DeleteFunc(current.unlinkedDevices, func(id string) bool { return id == deviceID })
 	}
 	device := &current.devices[index]
 	device.LastSeen = s.clock.Now()
@@ -55,10 +55,10 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 }
 
 // LinkDevice links a device on behalf of its sibling. That is no sign of life: it
-// changes nothing for a device that is linked, or was unlinked for being idle.
+// changes nothing for a device that is linked, or was unlinked.
 func (s *Service) LinkDevice(tx *store.Tx, owner address.Address, deviceID string) error {
 	current, err := s.loadState(tx, owner)
-	if err != nil || slices.Contains(current.expiredDevices, deviceID) ||
+	if err != nil || slices.Contains(current.unlinkedDevices, deviceID) ||
 		slices.ContainsFunc(current.devices, func(device Device) bool { return device.ID == deviceID }) {
 		return err
 	}
@@ -73,7 +73,15 @@ func (s *Service) RemoveDevice(tx *store.Tx, owner address.Address, deviceID str
 		return err
 	}
 	current.devices = slices.DeleteFunc(current.devices, func(device Device) bool { return device.ID == deviceID })
+	current.recordUnlink(deviceID)
 	return s.saveDevices(tx, current)
+}
+
+// recordUnlink keeps a sibling with an outdated device list from linking deviceID again.
+func (current *state) recordUnlink(deviceID string) {
+	if len(deviceID) <= MaxDeviceIDLength && !slices.Contains(current.unlinkedDevices, deviceID) {
+		current.unlinkedDevices = append(current.unlinkedDevices[max(0, len(current.unlinkedDevices)+1-MaxDevices):], deviceID)
+	}
 }
 
 // ListDevices returns the devices linked to owner's mailbox.

@@ -162,11 +162,10 @@ func (s *Service) unlinkIdleDevices(tx *store.Tx, current *state, now time.Time)
 			return false, nil
 		})
 		if isIdle {
-			current.expiredDevices = append(current.expiredDevices, device.ID)
+			current.recordUnlink(device.ID)
 		}
 		return isIdle
 	})
-	current.expiredDevices = current.expiredDevices[max(0, len(current.expiredDevices)-MaxDevices):]
 	return scanErr
 }
 

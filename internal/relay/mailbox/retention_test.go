@@ -47,18 +47,6 @@ func TestUpdatesWaitThreeYearsAndChatSixtyDaysOfUse(t *testing.T) {
 	requireElements(t, f.ReadMessages(alice), "update")
 	advanceDays(t, f, 2, alice)
 	requireElements(t, f.ReadMessages(alice))
-
-	// A sibling cannot link it again, but the device itself can.
-	if err := f.Store.Update(t.Context(), func(tx *store.Tx) error { return f.Mailboxes.LinkDevice(tx, alice, "laptop") }); err != nil {
-		t.Fatal(err)
-	}
-	f.Deliver(newChat("second", alice))
-	f.Acknowledge(alice, "phone", 2)
-	requireElements(t, f.ReadMessages(alice))
-	f.Acknowledge(alice, "laptop", 2)
-	f.Deliver(newChat("third", alice))
-	f.Acknowledge(alice, "phone", 3)
-	requireElements(t, f.ReadMessages(alice), "third")
 }
 
 func TestUserWhoReturnsAfterTwoYearsFindsAllMail(t *testing.T) {
@@ -82,6 +70,18 @@ func TestIdleDeviceHoldsMailUntilItsLimit(t *testing.T) {
 	requireElements(t, f.ReadMessages(alice), "chat")
 	advanceDays(t, f, 2, alice)
 	requireElements(t, f.ReadMessages(alice))
+
+	// A sibling cannot link it again, but the device itself can.
+	if err := f.Store.Update(t.Context(), func(tx *store.Tx) error { return f.Mailboxes.LinkDevice(tx, alice, "laptop") }); err != nil {
+		t.Fatal(err)
+	}
+	f.Deliver(newChat("second", alice))
+	f.Acknowledge(alice, "phone", 2)
+	requireElements(t, f.ReadMessages(alice))
+	f.Acknowledge(alice, "laptop", 2)
+	f.Deliver(newChat("third", alice))
+	f.Acknowledge(alice, "phone", 3)
+	requireElements(t, f.ReadMessages(alice), "third")
 }
 
 func TestMailDoesNotExpireWhileReportingDeviceLacksIt(t *testing.T) {

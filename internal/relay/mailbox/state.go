@@ -34,9 +34,9 @@ type state struct {
 	chatBytes     int64
 	updateBytes   int64
 	devices       []Device
-	// expiredDevices are the latest MaxDevices that were unlinked for being idle.
-	expiredDevices []string
-	isDraining     bool
+	// unlinkedDevices are the latest MaxDevices that were removed or idle.
+	unlinkedDevices []string
+	isDraining      bool
 	// isKnownActive spares deliveries the lookup of the account. It is not stored.
 	isKnownActive bool
 }
@@ -107,7 +107,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 		result.devices = append(result.devices, Device{ID: row.ReadString(), Cursor: uint32(row.ReadUint()), LastSeen: row.ReadTime()})
 	}
 	for range row.ReadCount() {
-		result.expiredDevices = append(result.expiredDevices, row.ReadString())
+		result.unlinkedDevices = append(result.unlinkedDevices, row.ReadString())
 	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("read mailbox state: %w", err)
@@ -122,8 +122,8 @@ func (current *state) encode() []byte {
 	for _, device := range current.devices {
 		row.PutString(device.ID).PutUint(uint64(device.Cursor)).PutTime(device.LastSeen)
 	}
-	row.PutUint(uint64(len(current.expiredDevices)))
-	for _, deviceID := range current.expiredDevices {
+	row.PutUint(uint64(len(current.unlinkedDevices)))
+	for _, deviceID := range current.unlinkedDevices {
 		row.PutString(deviceID)
 	}
 	return row.Bytes()
