@@ -166,7 +166,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 		Domain: s.config.Domain, Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue,
 		Clock: timeSource, Logger: logger, TLSConfig: s.tlsConfig, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: maxMessageBytes,
-		AdmitRecipients: set.gate.AdmitRecipients,
+		AdmitRecipients: set.gate.AdmitRecipients, HandlePostmasterMail: set.shutdown.HandleMail,
 	}
 	return map[network.Service]protocolServer{
 		network.SMTP:       smtpd.NewInbound(smtpOptions),
@@ -188,13 +188,13 @@ func (s *Server) buildHTTPHandler(set *services) http.Handler {
 		RecordRelays: s.config.listRecordRelays(s.options.Network), Gate: set.gate,
 	}))
 	mux.Handle("/", website.New(website.Options{
-		Domain: s.config.Domain, Gate: set.gate, Logger: s.options.Logger,
+		Domain: s.config.Domain, Gate: set.gate, Logger: s.options.Logger, GetSubscriptionLink: set.shutdown.GetInvitation,
 		IMAPPort: s.getPublicPort(network.IMAP), SubmissionPort: s.getPublicPort(network.Submission),
 		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
 		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
 	}))
 	federation.NewReceiver(mux, federation.ReceiverOptions{
-		Domain: s.config.Domain, Store: s.store, Mailboxes: set.mailboxes, Clock: s.options.Clock, Logger: s.options.Logger,
+		Domain: s.config.Domain, Store: s.store, Mailboxes: set.drains.RequireSignedUpdates(set.mailboxes), Clock: s.options.Clock, Logger: s.options.Logger,
 		Authenticate: set.peers.Authenticate, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, BatchDelay: time.Duration(s.config.Federation.BatchDelay),
 	})

@@ -1,16 +1,25 @@
 package relay_test
 
 import (
+	"bytes"
+	"encoding/base64"
+	"errors"
 	"fmt"
+	"net/mail"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/internal/notice"
+	"example.org/vostok/internal/pgpmime"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -117,4 +126,67 @@ func TestOperatorForwardDrainsAnAddress(t *testing.T) {
 	if oldCount, currentCount := len(relays.FetchMail(old)), len(relays.FetchMail(current)); oldCount != 3 || currentCount != 2 {
 		t.Fatalf("mailboxes have %d and %d messages, expected 3 and 2", oldCount, currentCount)
 	}
+}
+
+// The subscribers fill several transactions of the mailing.
+func TestEverySubscriberGetsOneEncryptedNotice(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	logins, postmaster := seedAccounts(t, relays, 40), notice.Sender("relay1.test")
+	subscriber := certtest.NewUser(t, logins[0].Address)
+	buildStep := func(login api.Credentials, step string) pgpmime.Message {
+		return pgpmime.Message{From: login.Address, MessageID: pgpmime.NewMessageID(), Date: time.Now(), Headers: map[string]string{"Secure-Join": step}}
+	}
+	request, err := pgpmime.EncryptWithPassword(subscriber.Identity, subscriber.Certificate, []byte("any"), buildStep(logins[0], "vc-request-pubkey"))
+	requireNoError(t, err)
+	requireNoError(t, relays.SubmitMail(logins[0], request, postmaster))
+	relays.WaitUntilSettled()
+	relayCertificate := readRelayCertificate(t, relays, relays.FetchMail(logins[0])[0])
+	for _, login := range logins {
+		for _, step := range []string{"unknown", "vc-request-with-auth"} {
+			request, err := pgpmime.Encrypt(subscriber.Identity, subscriber.Certificate, []*cert.Certificate{relayCertificate}, buildStep(login, step))
+			requireNoError(t, err)
+			requireNoError(t, relays.SubmitMail(login, request, postmaster))
+		}
+	}
+	shutdown := &relay.ShutdownNotice{Date: relays.Clock().Now().Add(40 * day)}
+	_, err = relays.Server(0).SetShutdown(t.Context(), shutdown)
+	requireNoError(t, err)
+	relays.WaitUntilSettled()
+	for _, login := range logins {
+		var texts []string
+		cleartextCount := 0
+		for _, raw := range relays.FetchMail(login) {
+			if received, err := pgpmime.Decrypt(subscriber.Identity, raw, nil); err == nil {
+				texts = append(texts, received.Text)
+			} else if errors.Is(err, pgpmime.ErrNotEncrypted) {
+				cleartextCount++
+			}
+		}
+		if len(texts) != 3 || texts[2] != notice.FormatText("relay1.test", shutdown) || cleartextCount != 1 {
+			t.Fatalf("%s has %q and %d cleartext mails, expected the confirmation, the welcome and the notice in both forms", login.Address, texts, cleartextCount)
+		}
+	}
+}
+
+// readRelayCertificate opens the relay's first answer with the password that
+// follows from the invitation on the landing page.
+func readRelayCertificate(t *testing.T, relays *relaytest.Network, answer []byte) *cert.Certificate {
+	t.Helper()
+	fingerprint := strings.TrimPrefix(relays.FetchSubscriptionLink(0), "openpgp4fpr:")[:40]
+	keyPackets, payload, err := pgpmime.SplitPackets(answer)
+	requireNoError(t, err)
+	getPassword := func([]openpgp.Key, bool) ([]byte, error) {
+		return []byte("securejoin/" + fingerprint + "/relay-notices"), nil
+	}
+	message, err := openpgp.ReadMessage(bytes.NewReader(append(keyPackets[0], payload...)), openpgp.EntityList{}, getPassword, nil)
+	requireNoError(t, err)
+	content, err := mail.ReadMessage(message.UnverifiedBody)
+	requireNoError(t, err)
+	_, keyData, _ := strings.Cut(content.Header.Get("Autocrypt"), "keydata=")
+	encoded, err := base64.StdEncoding.DecodeString(strings.ReplaceAll(keyData, " ", ""))
+	requireNoError(t, err)
+	certificate, err := cert.Parse(encoded)
+	requireNoError(t, err)
+	return certificate
 }

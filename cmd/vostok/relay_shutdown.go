@@ -75,7 +75,7 @@ func printShutdownResult(w io.Writer, notice *relay.ShutdownNotice) {
 		return
 	}
 	fmt.Fprintf(w, "Announced the shutdown for %s. Sign-ups are closed, and every account gets a mail.\n", notice.Date.Format(time.DateOnly))
-	fmt.Fprintln(w, "Delta Chat shows that mail only if its user allows unencrypted mail, so tell those users another way too.")
+	fmt.Fprintln(w, "Delta Chat shows it only to users who have subscribed on the landing page, so tell the others another way.")
 	fmt.Fprintln(w, "Follow the moves with 'vostok relay status'.")
 }
 

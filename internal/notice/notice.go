@@ -1,7 +1,7 @@
 // Package notice writes and reads the mail in which a relay tells its users that
 // it is going to shut down.
 //
-// The mail is cleartext, because a relay has no key of its users. Only the relay
+// The mail is cleartext, because a relay has no key of most users. Only the relay
 // itself can put cleartext mail from [Sender] into one of its mailboxes.
 package notice
 
@@ -21,6 +21,8 @@ const (
 	// MaxSuggestions limits the suggested relays of a notice.
 	MaxSuggestions = 20
 
+	dateLayout = "2 January 2006"
+
 	// shutdownField holds the date in RFC 3339 form, or withdrawnValue.
 	shutdownField  = "Vostok-Shutdown"
 	withdrawnValue = "withdrawn"
@@ -31,37 +33,45 @@ const (
 // Sender returns the address that the relay at domain sends notices from.
 func Sender(domain string) address.Address { return address.Address("postmaster@" + domain) }
 
-// Format returns the mail that announces a shutdown of the relay at domain, or
-// withdraws the announcement if shutdown is nil.
+// FormatText returns the text, with LF line ends, that announces a shutdown of
+// the relay at domain, or withdraws the announcement if shutdown is nil.
+func FormatText(domain string, shutdown *api.ShutdownNotice) string {
+	if shutdown == nil {
+		return "The shutdown of " + domain + " has been withdrawn. You can keep your address."
+	}
+	lines := []string{
+		"The relay " + domain + " shuts down on " + shutdown.Date.UTC().Format(dateLayout) + " (UTC).",
+		"After that, your address there receives no mail.",
+		"",
+		"Move to another relay soon, so that your contacts learn your new address.",
+		"In Delta Chat, add a relay in the advanced settings, and keep this one until it closes.",
+		"In Vostok, run: vostok move",
+	}
+	if len(shutdown.SuggestedRelays) > 0 {
+		lines = append(lines, "", "Suggested relays:")
+	}
+	for _, suggested := range shutdown.SuggestedRelays {
+		lines = append(lines, "https://"+suggested)
+	}
+	return strings.Join(lines, "\n")
+}
+
+// Format returns the mail with the text of [FormatText].
 func Format(domain string, shutdown *api.ShutdownNotice, now time.Time) []byte {
 	subject := domain + " stays open"
 	fields := []string{shutdownField + ": " + withdrawnValue}
-	body := []string{"The shutdown of " + domain + " has been withdrawn. You can keep your address."}
 	if shutdown != nil {
-		date := shutdown.Date.UTC().Format("2 January 2006")
-		subject = domain + " shuts down on " + date
+		subject = domain + " shuts down on " + shutdown.Date.UTC().Format(dateLayout)
 		fields = []string{shutdownField + ": " + shutdown.Date.UTC().Format(time.RFC3339)}
-		body = []string{
-			"The relay " + domain + " shuts down on " + date + " (UTC).",
-			"After that, your address there receives no mail.",
-			"",
-			"Move to another relay soon, so that your contacts learn your new address.",
-			"In Delta Chat, add a relay in the advanced settings, and keep this one until it closes.",
-			"In Vostok, run: vostok move",
-		}
-		if len(shutdown.SuggestedRelays) > 0 {
-			body = append(body, "", "Suggested relays:")
-		}
 		for _, suggested := range shutdown.SuggestedRelays {
 			fields = append(fields, suggestionField+": "+suggested)
-			body = append(body, "https://"+suggested)
 		}
 	}
 	var output bytes.Buffer
 	fmt.Fprintf(&output, "From: \"%s\" <%s>\r\nTo: \"hidden-recipients\": ;\r\nSubject: %s\r\n", domain, Sender(domain), subject)
 	fmt.Fprintf(&output, "Date: %s\r\nMessage-ID: <%s@%s>\r\n", now.UTC().Format(time.RFC1123Z), rand.Text(), domain)
 	fmt.Fprintf(&output, "%s\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=us-ascii\r\n\r\n", strings.Join(fields, "\r\n"))
-	fmt.Fprintf(&output, "%s\r\n", strings.Join(body, "\r\n"))
+	fmt.Fprintf(&output, "%s\r\n", strings.ReplaceAll(FormatText(domain, shutdown), "\n", "\r\n"))
 	return output.Bytes()
 }
 

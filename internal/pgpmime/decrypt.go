@@ -62,7 +62,17 @@ type LookupFunc func(cert.Fingerprint) *cert.Certificate
 // may be nil, only for a signed message whose own Autocrypt header does not hold
 // the signing key. Every error is permanent: it depends on the arguments alone.
 func Decrypt(identity *cert.Identity, raw []byte, lookup LookupFunc) (*Received, error) {
-	envelope, plaintext, err := decryptEnvelope(identity, raw)
+	return decryptMessage(identity, raw, lookup, MaxMessageSize)
+}
+
+// DecryptSmall is Decrypt without a lookup, and fails if the content decompresses
+// to more than maxSize bytes.
+func DecryptSmall(identity *cert.Identity, raw []byte, maxSize int) (*Received, error) {
+	return decryptMessage(identity, raw, nil, maxSize)
+}
+
+func decryptMessage(identity *cert.Identity, raw []byte, lookup LookupFunc, maxSize int) (*Received, error) {
+	envelope, plaintext, err := decryptEnvelope(identity, raw, maxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +121,7 @@ func Decrypt(identity *cert.Identity, raw []byte, lookup LookupFunc) (*Received,
 // DecryptContent returns the decrypted MIME entity of raw without interpreting
 // or verifying it, for audits of what a recipient can see.
 func DecryptContent(identity *cert.Identity, raw []byte) ([]byte, error) {
-	_, plaintext, err := decryptEnvelope(identity, raw)
+	_, plaintext, err := decryptEnvelope(identity, raw, MaxMessageSize)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +139,7 @@ func readGossip(header gomessage.Header) []Gossip {
 	return result
 }
 
-func decryptEnvelope(identity *cert.Identity, raw []byte) (*parsedEnvelope, *signedContent, error) {
+func decryptEnvelope(identity *cert.Identity, raw []byte, maxSize int) (*parsedEnvelope, *signedContent, error) {
 	envelope, err := parseEnvelope(raw)
 	if err != nil {
 		return nil, nil, err
@@ -142,7 +152,7 @@ func decryptEnvelope(identity *cert.Identity, raw []byte) (*parsedEnvelope, *sig
 	if err != nil {
 		return nil, nil, fmt.Errorf("decrypt payload: %w", err)
 	}
-	plaintext := new(signedContent)
+	plaintext := &signedContent{maxSize: maxSize}
 	if err := plaintext.readPackets(packets, true); err != nil {
 		return nil, nil, fmt.Errorf("decrypted message: %w", err)
 	}
@@ -195,6 +205,8 @@ func decryptPayload(payload pgppacket.Packet, sessionKey *packet.EncryptedKey) (
 type signedContent struct {
 	content    []byte
 	signatures []*packet.Signature
+	// maxSize limits the decompressed packets, in bytes.
+	maxSize int
 }
 
 func (s *signedContent) readPackets(data []byte, allowCompression bool) error {
@@ -235,12 +247,12 @@ func (s *signedContent) readCompressed(encoded pgppacket.Packet) error {
 	if err != nil {
 		return err
 	}
-	packets, err := io.ReadAll(io.LimitReader(decoded.(*packet.Compressed).Body, MaxMessageSize+1))
+	packets, err := io.ReadAll(io.LimitReader(decoded.(*packet.Compressed).Body, int64(s.maxSize)+1))
 	if err != nil {
 		return fmt.Errorf("decompress: %w", err)
 	}
-	if len(packets) > MaxMessageSize {
-		return fmt.Errorf("decompressed size exceeds %d bytes", MaxMessageSize)
+	if len(packets) > s.maxSize {
+		return fmt.Errorf("decompressed size exceeds %d bytes", s.maxSize)
 	}
 	return s.readPackets(packets, false)
 }

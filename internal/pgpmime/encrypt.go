@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
+	"github.com/ProtonMail/go-crypto/openpgp/s2k"
 
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/pgppacket"
@@ -35,30 +36,54 @@ func Encrypt(identity *cert.Identity, certificate *cert.Certificate, recipients 
 	if len(recipients) == 0 || len(recipients) > MaxKeyPackets {
 		return nil, fmt.Errorf("message has %d recipients, expected 1 to %d", len(recipients), MaxKeyPackets)
 	}
-	content, err := message.encode(certificate)
-	if err != nil {
-		return nil, err
-	}
-	signed, err := signContent(identity, recipients, content, message)
-	if err != nil {
-		return nil, err
-	}
 	version := 2
 	if slices.ContainsFunc(recipients, func(recipient *cert.Certificate) bool { return !recipient.SupportsSEIPDv2() }) {
 		version = 1
 	}
-	sessionKey := make([]byte, SessionKeySize)
-	if _, err := rand.Read(sessionKey); err != nil {
-		return nil, fmt.Errorf("generate session key: %w", err)
-	}
-	envelope := Envelope{From: message.From, MessageID: message.MessageID, Date: message.Date, IsChat: true}
+	sessionKey := generateSessionKey()
+	var keyPackets [][]byte
 	for _, recipient := range recipients {
 		keyPacket, err := EncryptSessionKey(sessionKey, version, recipient, rand.Reader)
 		if err != nil {
 			return nil, err
 		}
-		envelope.KeyPackets = append(envelope.KeyPackets, keyPacket)
+		keyPackets = append(keyPackets, keyPacket)
 	}
+	signed, err := signMessage(identity, certificate, recipients, message)
+	if err != nil {
+		return nil, err
+	}
+	return sealMessage(message, signed, sessionKey, version, keyPackets...)
+}
+
+// EncryptWithPassword is Encrypt for whoever knows password. The password is
+// salted but not stretched, which is the only form that Delta Chat accepts.
+func EncryptWithPassword(identity *cert.Identity, certificate *cert.Certificate, password []byte, message Message) ([]byte, error) {
+	sessionKey := generateSessionKey()
+	var keyPacket bytes.Buffer
+	err := packet.SerializeSymmetricKeyEncryptedAEADReuseKey(&keyPacket, sessionKey, password, true, &packet.Config{
+		DefaultCipher: packet.CipherAES128, AEADConfig: &packet.AEADConfig{DefaultMode: packet.AEADModeOCB},
+		S2KConfig: &s2k.Config{S2KMode: s2k.SaltedS2K, PassphraseIsHighEntropy: true},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("encrypt with password: %w", err)
+	}
+	signed, err := signMessage(identity, certificate, nil, message)
+	if err != nil {
+		return nil, err
+	}
+	return sealMessage(message, signed, sessionKey, 2, keyPacket.Bytes())
+}
+
+func generateSessionKey() []byte {
+	sessionKey := make([]byte, SessionKeySize)
+	_, _ = rand.Read(sessionKey) // It never fails.
+	return sessionKey
+}
+
+// sealMessage encrypts signed, and returns it under the outer header of message.
+func sealMessage(message Message, signed, sessionKey []byte, version int, keyPackets ...[]byte) (_ []byte, err error) {
+	envelope := Envelope{From: message.From, MessageID: message.MessageID, Date: message.Date, IsChat: true, KeyPackets: keyPackets}
 	if envelope.Payload, err = EncryptPayload(sessionKey, version, signed, rand.Reader); err != nil {
 		return nil, err
 	}
@@ -67,6 +92,14 @@ func Encrypt(identity *cert.Identity, certificate *cert.Certificate, recipients 
 		return nil, fmt.Errorf("encrypted message has %d bytes, the limit is %d", len(raw), MaxMessageSize)
 	}
 	return raw, nil
+}
+
+func signMessage(identity *cert.Identity, certificate *cert.Certificate, recipients []*cert.Certificate, message Message) ([]byte, error) {
+	content, err := message.encode(certificate)
+	if err != nil {
+		return nil, err
+	}
+	return signContent(identity, recipients, content, message)
 }
 
 // signContent returns a one-pass signed message (RFC 9580, section 10.3).

@@ -88,6 +88,13 @@ func CheckEncrypted(raw []byte) error {
 	return err
 }
 
+// IsPasswordEncrypted reports whether the first key packet of raw is for a
+// password.
+func IsPasswordEncrypted(raw []byte) bool {
+	parsed, err := parseEnvelope(raw)
+	return err == nil && parsed.keyPackets[0].Tag == pgppacket.TagSymmetricEncryptedKey
+}
+
 // SplitPackets returns the key packets and the encrypted data packet of a
 // message. It fails as [CheckEncrypted] does.
 func SplitPackets(raw []byte) (keyPackets [][]byte, payload []byte, err error) {

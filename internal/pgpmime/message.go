@@ -60,8 +60,8 @@ type Message struct {
 	Date      time.Time
 	// Text has LF line ends.
 	Text string
-	// Headers holds the fields whose names start with "Chat-" or "Vostok-",
-	// except Chat-Version. Decrypt returns the names in lower case.
+	// Headers holds the fields whose names start with "Chat-", "Vostok-" or
+	// "Secure-Join", except Chat-Version. Decrypt returns the names in lower case.
 	Headers map[string]string
 	// Gossip holds the certificates of third parties.
 	Gossip      []Gossip
@@ -82,7 +82,8 @@ func NewMessageID() string {
 }
 
 func isExtensionHeader(lowerCaseName string) bool {
-	return lowerCaseName != "chat-version" && (strings.HasPrefix(lowerCaseName, "chat-") || strings.HasPrefix(lowerCaseName, "vostok-"))
+	return lowerCaseName != "chat-version" && slices.ContainsFunc([]string{"chat-", "vostok-", "secure-join"},
+		func(prefix string) bool { return strings.HasPrefix(lowerCaseName, prefix) })
 }
 
 // encode returns the MIME entity that is signed and encrypted.
@@ -122,7 +123,7 @@ func (m Message) buildHeader() (gomessage.Header, error) {
 	header.Set("Chat-Version", "1.0")
 	for _, name := range slices.Sorted(maps.Keys(m.Headers)) {
 		if !isExtensionHeader(strings.ToLower(name)) {
-			return header.Header, fmt.Errorf("header name %q does not start with Chat- or Vostok-", name)
+			return header.Header, fmt.Errorf("header name %q does not start with Chat-, Vostok- or Secure-Join", name)
 		}
 		header.SetText(name, m.Headers[name])
 	}

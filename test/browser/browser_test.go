@@ -63,7 +63,7 @@ func openPage(t *testing.T, relays *relaytest.Network, name, url string) page {
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--no-proxy-server", "--user-data-dir=" + t.TempDir(),
 		fmt.Sprintf("--host-resolver-rules=MAP relay1.test %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", relays.Addr(0, network.HTTPS)),
-		"--ignore-certificate-errors", "--enable-logging=stderr", "--window-size=800,900", "--screenshot=" + screenshot, "--dump-dom",
+		"--ignore-certificate-errors", "--enable-logging=stderr", "--window-size=800,1300", "--screenshot=" + screenshot, "--dump-dom",
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox") // Chromium refuses to run as root otherwise.
@@ -94,8 +94,8 @@ func TestLandingPageInvitesUntilShutdown(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	open := openPage(t, relays, "landing", "https://relay1.test/")
 	open.requireTexts(`href="dcaccount:relay1.test"`, "vostok init relay1.test", "50 MiB")
-	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", open.screenshot); code != "dcaccount:relay1.test\n" {
-		t.Errorf("the QR code on the screen reads %q, expected the invitation", code)
+	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", open.screenshot); !strings.Contains(code, "dcaccount:relay1.test\n") || !strings.Contains(code, "a=postmaster%40relay1.test") {
+		t.Errorf("the QR codes on the screen read %q, expected both invitations", code)
 	}
 
 	announceShutdown(t, relays)

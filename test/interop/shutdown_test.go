@@ -5,12 +5,47 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/notice"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
-// With force_encryption, which is its default, the core downloads no cleartext
-// mail, and a relay has no key to encrypt the notice to.
+// subscribeToNotices accepts the invitation on the landing page of the first
+// relay, and returns the ID of the chat.
+func (u *deltaChatUser) subscribeToNotices() (chatID int) {
+	u.t.Helper()
+	u.callMethod(&chatID, "secure_join", u.relays.FetchSubscriptionLink(0))
+	return chatID
+}
+
+func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) {
+	t.Parallel()
+	const welcome = "If relay1.test is going to shut down, it will tell you in this chat. Nobody reads your replies."
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	early, late := newDeltaChatUser(t, relays, 0, "Early"), newDeltaChatUser(t, relays, 0, "Late")
+	earlyChatID := early.subscribeToNotices()
+	early.waitForTexts(earlyChatID, welcome)
+	early.sendText(earlyChatID, "This gets no answer")
+
+	relays.Stop(0)
+	relays.Restart(0)
+	shutdown := &relay.ShutdownNotice{Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)}}
+	announcement, withdrawal := notice.FormatText("relay1.test", shutdown), notice.FormatText("relay1.test", nil)
+	_, err := relays.Server(0).SetShutdown(t.Context(), shutdown)
+	requireNoError(t, err)
+	early.callMethod(nil, "stop_io") // Skips the delay before it reconnects.
+	early.callMethod(nil, "start_io")
+	early.waitForTexts(earlyChatID, welcome, announcement)
+	lateChatID := late.subscribeToNotices()
+	late.waitForTexts(lateChatID, announcement)
+
+	_, err = relays.Server(0).SetShutdown(t.Context(), nil)
+	requireNoError(t, err)
+	early.waitForTexts(earlyChatID, welcome, announcement, withdrawal)
+	late.waitForTexts(lateChatID, announcement, withdrawal)
+}
+
+// With force_encryption, which is its default, the core downloads no cleartext mail.
 func TestDeltaChatShowsShutdownNoticeIfItAcceptsCleartext(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/emersion/go-smtp"
 
+	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/internal/network"
@@ -22,6 +23,7 @@ import (
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/internal/testnet/stock"
 	"example.org/vostok/internal/vcard"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -201,9 +203,9 @@ func TestStockRelayRefusesAnInvalidSignature(t *testing.T) {
 		connection, err := n.Network.Network().Dial(t.Context(), stockDomain, network.SMTP)
 		requireNoError(t, err)
 		defer connection.Close()
-		client, err := smtp.NewClientStartTLS(connection, n.Network.Network().TLSConfig(stockDomain))
+		session, err := smtp.NewClientStartTLS(connection, n.Network.Network().TLSConfig(stockDomain))
 		requireNoError(t, err)
-		err = client.SendMail(sender.Address.String(), []string{recipient.String()}, bytes.NewReader(bytes.Replace(signed, []byte("Subject: [...]"), []byte(subject), 1)))
+		err = session.SendMail(sender.Address.String(), []string{recipient.String()}, bytes.NewReader(bytes.Replace(signed, []byte("Subject: [...]"), []byte(subject), 1)))
 		if (err == nil) != isValid {
 			t.Errorf("%s: the error is %v", subject, err)
 		}
@@ -218,5 +220,39 @@ func TestVostokRefusesCleartextFromPostfix(t *testing.T) {
 	bounces := n.waitForStockMail(sender.Address, 1)
 	if !slices.ContainsFunc(bounces, func(raw []byte) bool { return bytes.Contains(raw, []byte("523")) }) || len(n.FetchMail(recipient)) > 0 {
 		t.Errorf("expected a bounce with code 523 and no delivery:\n%s", bounces[0])
+	}
+}
+
+// Delta Chat ignores an update whose From is not the one that its payload names.
+func TestDeltaChatAppliesAnUpdateThatIsForwardedToAStockRelay(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice, bob := newVostokUser(t, n.Network, 0, "Alice"), newDeltaChatUser(t, n.Network, 0, "Bob")
+	contactID, _ := bob.importCard(alice.exportCard())
+	alice.importCard(bob.exportCard())
+	// Bob has never written to Alice, so he does not tell her of his move.
+	newLogin := bob.addTransport(n.stock.Node)
+	bob.callMethod(nil, "delete_transport", bob.login.Address)
+	_, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: bob.login.Address.String(), ForwardTo: []string{newLogin.Address.String()}})
+	requireNoError(t, err)
+
+	bob.waitForAddresses(contactID, alice.moveNow(1).Address)
+}
+
+func TestBounceFromPostfixFailsTheMessage(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice := newVostokUser(t, n.Network, 0, "Alice")
+	alice.sendText(alice.importCard(newOfflineContact(t, "unknown@"+stockDomain).card), "hello")
+	var messages []client.Message
+	n.WaitUntil("the message has failed", func() bool {
+		requireNoError(t, alice.Sync(t.Context()))
+		var err error
+		messages, err = alice.ListMessages(client.MessageQuery{})
+		requireNoError(t, err)
+		return messages[0].State == client.MessageStateFailed
+	})
+	if !strings.Contains(messages[0].Failure, "unknown user") {
+		t.Errorf("failure is %q, expected the diagnostic of Postfix", messages[0].Failure)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -50,6 +51,9 @@ type Service struct {
 	options  Options
 	timers   *schedule.Schedule
 	arrivals arrivalCounter
+	// lacksOverrides spares deliveries a read once tableOverrideCount was seen
+	// to be zero. Only transactions change it.
+	lacksOverrides atomic.Bool
 }
 
 // New returns the service, and registers it for the new mail of
@@ -73,7 +77,7 @@ func (s *Service) Start(ctx context.Context, owner address.Address, request api.
 	}
 	err = s.update(ctx, owner, func(tx *store.Tx, current *state) error {
 		if request.Version >= current.version {
-			current.version = request.Version
+			current.version, current.isOverride = request.Version, false
 			if err := s.startForwarding(tx, current, request.ForwardTo); err != nil {
 				return err
 			}

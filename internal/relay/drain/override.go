@@ -5,6 +5,8 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -19,10 +21,55 @@ func (s *Service) Override(ctx context.Context, owner address.Address, forwardTo
 		if len(forwardTo) == 0 {
 			err = s.stopForwarding(tx, current)
 		} else {
+			current.isOverride = true
+			s.lacksOverrides.Store(false)
 			err = s.startForwarding(tx, current, forwardTo)
 		}
 		status = current.getStatus(s.options.Clock.Now())
 		return err
 	})
 	return status, err
+}
+
+// RequireSignedUpdates wraps the mailboxes that other relays deliver to. An
+// address with an operator's forward belongs to Delta Chat, which ignores an
+// update whose From has changed, and only a message that its origin has signed
+// keeps its From through a stock relay. Such an address therefore defers a slice
+// with [envelope.CodeSendWhole], unless the sender is not the origin.
+func (s *Service) RequireSignedUpdates(mailboxes queue.Mailboxes) queue.Mailboxes {
+	return sliceFilter{s, mailboxes}
+}
+
+type sliceFilter struct {
+	drains    *Service
+	mailboxes queue.Mailboxes
+}
+
+func (f sliceFilter) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
+	if f.drains.lacksOverrides.Load() || !message.IsSliced() || message.From.Domain() != message.SourceDomain {
+		return f.mailboxes.Deliver(tx, message)
+	}
+	overrideCount, err := store.GetUint(tx, store.NewKey(tableOverrideCount))
+	if err != nil {
+		return nil, err
+	}
+	f.drains.lacksOverrides.Store(overrideCount == 0)
+	results := make([]envelope.Result, len(message.Recipients))
+	var acceptedIndexes []int
+	for index, owner := range message.Recipients {
+		current, err := loadState(tx, owner)
+		if err != nil {
+			return nil, err
+		}
+		if current.isOverride {
+			results[index] = envelope.NewResult(envelope.CodeSendWhole, "4.6.0 mailbox takes updates only as signed messages")
+		} else {
+			acceptedIndexes = append(acceptedIndexes, index)
+		}
+	}
+	accepted, err := f.mailboxes.Deliver(tx, message.SelectRecipients(acceptedIndexes...))
+	for position, result := range accepted {
+		results[acceptedIndexes[position]] = result
+	}
+	return results, err
 }

@@ -16,9 +16,10 @@ const (
 	tableTimers
 	tableActiveCount
 	tableBacklogCount
+	tableOverrideCount
 )
 
-const rowVersion = 1
+const rowVersion = 2
 
 // state is the drain of one address. After the drain only version remains.
 type state struct {
@@ -30,6 +31,8 @@ type state struct {
 	targets []target
 	// hasBacklog is true while a timer is due to continue the backlog.
 	hasBacklog bool
+	// isOverride is true while the targets are those that the operator has set.
+	isOverride bool
 }
 
 // target is one forwarding address. The messages with a UID in
@@ -83,7 +86,7 @@ func loadState(reader store.Reader, owner address.Address) (state, error) {
 		return state{owner: owner}, err
 	}
 	row := store.NewDecoder(value, rowVersion)
-	result := state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), hasBacklog: row.ReadBool()}
+	result := state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), hasBacklog: row.ReadBool(), isOverride: row.ReadBool()}
 	for range row.ReadCount() {
 		result.targets = append(result.targets, target{address.Address(row.ReadString()), uint32(row.ReadUint()), uint32(row.ReadUint())})
 	}
@@ -97,18 +100,19 @@ func modifyState(tx *store.Tx, owner address.Address, modify func(*state) error)
 	if err != nil {
 		return err
 	}
-	wasActive, hadBacklog := current.isActive(), current.hasBacklog
+	wasActive, hadBacklog, wasOverride := current.isActive(), current.hasBacklog, current.isOverride
 	if err := modify(&current); err != nil {
 		return err
 	}
 	row := store.NewEncoder(rowVersion).PutUint(uint64(current.version)).PutTime(current.endsAt).
-		PutBool(current.hasBacklog).PutUint(uint64(len(current.targets)))
+		PutBool(current.hasBacklog).PutBool(current.isOverride).PutUint(uint64(len(current.targets)))
 	for _, entry := range current.targets {
 		row.PutString(entry.address.String()).PutUint(uint64(entry.backlogNext)).PutUint(uint64(entry.backlogEnd))
 	}
 	tx.Set(buildKey(owner), row.Bytes())
 	return errors.Join(
 		updateCount(tx, tableActiveCount, wasActive, current.isActive()),
+		updateCount(tx, tableOverrideCount, wasOverride, current.isOverride),
 		updateCount(tx, tableBacklogCount, hadBacklog, current.hasBacklog))
 }
 

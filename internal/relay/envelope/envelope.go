@@ -119,6 +119,10 @@ func (s Status) String() string {
 	}
 }
 
+// CodeSendWhole defers a slice, and asks its origin to send the update as a
+// signed message instead.
+const CodeSendWhole = 455
+
 // Result is the outcome for one recipient.
 type Result struct {
 	Status Status

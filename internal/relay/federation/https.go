@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,10 @@ const (
 	fieldMailTo   = "X-Mail-To"
 )
 
+// maxRepeatedMessages bounds the signatures that one reply can ask for. The other
+// recipients stay deferred.
+const maxRepeatedMessages = 16
+
 // errNativeRefusal is wrapped by the error for a request that a Vostok relay
 // cannot take now.
 var errNativeRefusal = errors.New("relay refused the batch")
@@ -35,8 +40,38 @@ func (e *foreignResponseError) Error() string {
 	return fmt.Sprintf("HTTP status %d from a server without native federation", e.status)
 }
 
-// deliverNatively sends the whole batch in one request.
+// deliverNatively sends the batch, and then as signed messages the slices for
+// which the receiver asks for that.
 func (t *Transport) deliverNatively(ctx context.Context, host string, request queue.Batch) ([][]envelope.Result, error) {
+	results, err := t.postBatch(ctx, host, request, false)
+	repeated := queue.Batch{Domain: request.Domain}
+	var pendingResults []*envelope.Result
+	for messageIndex := range results {
+		var indexes []int
+		message := request.Messages[messageIndex]
+		for index := range results[messageIndex] {
+			if result := &results[messageIndex][index]; result.Code == envelope.CodeSendWhole && message.IsSliced() {
+				indexes, pendingResults = append(indexes, index), append(pendingResults, result)
+			}
+		}
+		if len(indexes) > 0 && len(repeated.Messages) < maxRepeatedMessages {
+			message.Envelope = message.SelectRecipients(indexes...)
+			repeated.Messages = append(repeated.Messages, message)
+		}
+	}
+	if len(repeated.Messages) > 0 {
+		// After an error the recipients stay deferred.
+		repeatedResults, _ := t.postBatch(ctx, host, repeated, true)
+		for index, result := range slices.Concat(repeatedResults...) {
+			*pendingResults[index] = result
+		}
+	}
+	return results, err
+}
+
+// postBatch sends the whole batch in one request. With joinSlices, the slices of
+// each update become one signed message.
+func (t *Transport) postBatch(ctx context.Context, host string, request queue.Batch, joinSlices bool) ([][]envelope.Result, error) {
 	release, err := t.messages.reserveMemory(ctx, request.Messages)
 	if err != nil {
 		return nil, err
@@ -45,7 +80,7 @@ func (t *Transport) deliverNatively(ctx context.Context, host string, request qu
 	body := batch{domain: request.Domain, hasBacklog: request.HasBacklog, messages: make([]envelope.Envelope, len(request.Messages))}
 	for index, message := range request.Messages {
 		// A whole message is signed here too, so that it can be forwarded.
-		if body.messages[index] = message.Envelope; message.IsSliced() {
+		if body.messages[index] = message.Envelope; message.IsSliced() && !joinSlices {
 			body.messages[index].Data, err = message.LoadData(ctx)
 		} else {
 			body.messages[index], err = t.messages.buildSignedMessage(ctx, message)

@@ -244,9 +244,8 @@ func (r *Receiver) checkWholeMessage(ctx context.Context, deadline time.Time, me
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	checked, refusal := intake.CheckInbound(ctx, from, message.Data, r.options.LookupTXT)
-	checked.Recipients = message.Recipients
-	return checked, refusal
+	message.From = from
+	return intake.CheckInbound(ctx, message, r.options.LookupTXT)
 }
 
 // checkSlices requires that the packets can only form encrypted messages. The

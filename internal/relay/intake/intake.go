@@ -5,6 +5,7 @@ package intake
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -20,6 +21,9 @@ const GreetingMarker = " Vostok"
 
 // KeyLookupTimeout limits the DKIM key lookups for one request.
 const KeyLookupTimeout = 20 * time.Second
+
+// maxBounceRecipients is the most recipients that one submission can have.
+const maxBounceRecipients = 1000
 
 // Check requires that data is encrypted mail with one author. It returns the
 // envelope without its recipients, or the reply that refuses it.
@@ -45,20 +49,47 @@ func Check(from address.Address, data []byte) (envelope.Envelope, mailauth.Heade
 }
 
 // CheckInbound is Check for mail from another relay, which must also have the
-// DKIM signature of its author's domain. The reverse path from is not
-// authenticated, and differs from the author in forwarded mail.
-func CheckInbound(ctx context.Context, from address.Address, data []byte, lookupTXT mailauth.LookupTXT) (envelope.Envelope, *envelope.Result) {
-	message, _, refusal := Check(from, data)
+// DKIM signature of its author's domain. It reads the From, Recipients and Data
+// of received. That From is not authenticated, and differs from the author in
+// forwarded mail. The only cleartext that passes is a bounce; see convertBounce.
+func CheckInbound(ctx context.Context, received envelope.Envelope, lookupTXT mailauth.LookupTXT) (envelope.Envelope, *envelope.Result) {
+	message, header, refusal := Check(received.From, received.Data)
 	if refusal != nil {
-		return message, refusal
+		var isBounce bool
+		if message, isBounce = convertBounce(received, header); !isBounce {
+			return received, refusal
+		}
 	}
-	switch err := mailauth.Verify(ctx, data, message.SourceDomain, lookupTXT); {
+	message.Recipients = received.Recipients
+	switch err := mailauth.Verify(ctx, received.Data, message.SourceDomain, lookupTXT); {
 	case errors.Is(err, mailauth.ErrKeyUnavailable):
 		return message, newRefusal(451, "4.7.5 ", err)
 	case err != nil:
 		return message, newRefusal(554, "5.7.1 ", err)
 	}
 	return message, nil
+}
+
+// convertBounce replaces another relay's delivery status notification by one of
+// this relay. It keeps only what concerns addresses in the author's domain, so
+// that no relay can report for another, or put a header or a part in a mailbox.
+func convertBounce(received envelope.Envelope, header mailauth.Header) (message envelope.Envelope, isBounce bool) {
+	if received.From != "" || len(received.Recipients) != 1 || header.From == "" || header.From.Local() != dsn.SenderLocalPart {
+		return message, false
+	}
+	report, err := dsn.Parse(received.Data)
+	report.Recipients = slices.DeleteFunc(report.Recipients, func(recipient dsn.Recipient) bool {
+		return recipient.Address.Domain() != header.From.Domain() || recipient.Action != dsn.Failed && recipient.Action != dsn.Delayed
+	})
+	if err != nil || report.MessageID == "" || len(report.Recipients) == 0 {
+		return message, false
+	}
+	report.Recipients = report.Recipients[:min(len(report.Recipients), maxBounceRecipients)]
+	return envelope.Envelope{
+		Data:             dsn.Format(report, received.Recipients[0], time.Now()),
+		SourceDomain:     header.From.Domain(),
+		DeduplicationKey: header.ComputeDeduplicationKey(),
+	}, true
 }
 
 func newRefusal(code int, prefix string, cause error) *envelope.Result {

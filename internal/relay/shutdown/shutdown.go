@@ -1,11 +1,13 @@
 // Package shutdown keeps a relay's shutdown notice, and mails each change of it
-// to every active account exactly once.
+// to every active account exactly once: in cleartext, and also encrypted to the
+// accounts that have subscribed.
 package shutdown
 
 import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -22,10 +24,16 @@ import (
 const (
 	tableState = store.TableShutdown + iota
 	tableTimers
+	tableSenderKey
+	tableSubscribers // local part -> certificate
 )
 
-// pageSize is the number of accounts per transaction of a mailing.
-const pageSize = 256
+// A transaction of a mailing ends at either limit. Each subscriber costs a
+// signature and a key packet.
+const (
+	maxPageAccounts    = 256
+	maxPageSubscribers = 16
+)
 
 // Queue is the part of [queue.Queue] that the service uses.
 type Queue interface {
@@ -43,14 +51,16 @@ type Options struct {
 
 // Service is safe for concurrent use.
 type Service struct {
-	options Options
-	timers  *schedule.Schedule
+	options   Options
+	timers    *schedule.Schedule
+	senderKey atomic.Pointer[senderKey]
 }
 
-// New returns the service.
+// New returns the service. Call it before the first transaction.
 func New(options Options) *Service {
 	s := &Service{options: options}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.mailNextPage)
+	options.Accounts.OnStateChange(func(tx *store.Tx, owner address.Address) { tx.Delete(buildSubscriberKey(owner)) })
 	return s
 }
 
@@ -124,23 +134,36 @@ func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
 	if err != nil || !state.IsMailing {
 		return err
 	}
-	// The null sender keeps a drain from forwarding the mail.
 	domain := s.options.Accounts.Domain()
-	message := envelope.Envelope{Data: notice.Format(domain, state.Notice, s.options.Clock.Now()), SourceDomain: domain}
+	var recipients []address.Address
 	visitedCount := 0
 	err = s.options.Accounts.Scan(tx, state.mailedThrough, func(holder account.Account) (bool, error) {
 		if holder.State == account.Active {
-			message.Recipients = append(message.Recipients, holder.Address)
+			recipients = append(recipients, holder.Address)
 		}
 		state.mailedThrough = holder.Address
 		visitedCount++
-		return visitedCount < pageSize, nil
+		return visitedCount < maxPageAccounts, nil
 	})
 	if err != nil {
 		return err
 	}
-	state.IsMailing = visitedCount == pageSize
+	state.IsMailing = visitedCount == maxPageAccounts
+	text, subscriberCount := notice.FormatText(domain, state.Notice), 0
+	for index, owner := range recipients {
+		isSubscriber, err := s.notifySubscriber(tx, owner, text)
+		if err != nil {
+			return err
+		}
+		if isSubscriber {
+			subscriberCount++
+		}
+		if subscriberCount == maxPageSubscribers {
+			recipients, state.mailedThrough, state.IsMailing = recipients[:index+1], owner, true
+			break
+		}
+	}
 	s.save(tx, state)
 	tx.OnCommit(func() { crashpoint.Reach("relay.shutdown.after-page") })
-	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
+	return s.enqueueMail(tx, notice.Format(domain, state.Notice, s.options.Clock.Now()), recipients...)
 }

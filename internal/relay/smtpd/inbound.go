@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/notice"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/store"
@@ -50,6 +51,11 @@ func (s *inboundSession) Rcpt(text string, _ *smtp.RcptOptions) error {
 	if recipient.Domain() != options.Domain {
 		return newReply(550, 7, 1, "this relay accepts mail only for "+options.Domain)
 	}
+	if recipient == notice.Sender(options.Domain) {
+		// It is a contact of subscribers, so their updates name it. A stock relay
+		// would abandon the whole transaction at a refusal here.
+		return nil
+	}
 	var result envelope.Result
 	err = options.Store.View(s.server.ctx, func(reader store.Reader) error {
 		result, err = options.Mailboxes.CheckRecipient(reader, recipient)
@@ -71,14 +77,16 @@ func (s *inboundSession) Data(reader io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if len(s.recipients) == 0 {
+		return newReply(550, 1, 1, "no such mailbox")
+	}
 	options := &s.server.options
 	ctx, cancel := context.WithTimeout(s.server.ctx, intake.KeyLookupTimeout)
 	defer cancel()
-	message, refusal := intake.CheckInbound(ctx, s.from, data, options.LookupTXT)
+	message, refusal := intake.CheckInbound(ctx, envelope.Envelope{From: s.from, Recipients: s.recipients, Data: data}, options.LookupTXT)
 	if refusal != nil {
 		return convertResult(*refusal)
 	}
-	message.Recipients = s.recipients
 	var results []envelope.Result
 	err = options.Store.Update(s.server.ctx, func(tx *store.Tx) error {
 		results, err = options.Mailboxes.Deliver(tx, message)

@@ -2,8 +2,8 @@
 //
 // NewSubmission takes mail from the relay's own users (RFC 6409) and queues
 // it. NewInbound takes mail from other relays (RFC 5321) for local mailboxes
-// only. Both require TLS, accept only encrypted mail, and reply with success
-// only once the message is durable.
+// only. Both require TLS, accept only what package intake admits, and reply with
+// success only once the message is durable.
 package smtpd
 
 import (
@@ -62,6 +62,9 @@ type Options struct {
 	// AdmitRecipients, if set, can defer a submission with an error whose text
 	// is safe to show to the sender.
 	AdmitRecipients func(sender address.Address, recipientCount int) error
+	// HandlePostmasterMail, if set, gets the submissions to [notice.Sender], which
+	// has no mailbox. An error defers the submission.
+	HandlePostmasterMail func(ctx context.Context, sender address.Address, data []byte) error
 }
 
 // Server is one SMTP service. Its methods are safe for concurrent use.

@@ -195,3 +195,50 @@ func FuzzInboundSession(f *testing.F) {
 		}
 	})
 }
+
+func TestInboundRewritesABounceAndKeepsOnlyTheSendersDomain(t *testing.T) {
+	f := newFixture(t)
+	buildBounce := func(failed ...address.Address) string {
+		report := dsn.Report{MessageID: "original@localhost"}
+		for _, recipient := range failed {
+			report.Recipients = append(report.Recipients, dsn.Recipient{Address: recipient, Action: dsn.Failed, Status: "5.1.1"})
+		}
+		return "Vostok-Shutdown: withdrawn\r\n" + string(dsn.Format(report, bob, f.clock.Now()))
+	}
+	valid := f.signMessage("two.test", buildBounce(bob, carol))
+	for _, attempt := range []struct {
+		name         string
+		from         address.Address
+		data         string
+		expectedCode int
+	}{
+		{"unsigned", "", buildBounce(bob), 554},
+		{"about another domain", "", f.signMessage("two.test", buildBounce(carol)), 523},
+		{"with a reverse path", bob, valid, 523},
+		{"valid", "", valid, 250},
+		{"repeated", "", valid, 250},
+	} {
+		if code := f.sendMail(f.dialInbound("one.test"), attempt.from, attempt.data, alice); code != attempt.expectedCode {
+			t.Errorf("%s: reply code is %d, expected %d", attempt.name, code, attempt.expectedCode)
+		}
+	}
+	stored := f.readMailbox(alice)
+	if len(stored) != 1 || strings.Contains(string(stored[0].Data), "Vostok-Shutdown") {
+		t.Fatalf("mailbox has %v, expected one rewritten report", stored)
+	}
+	report, err := dsn.Parse(stored[0].Data)
+	if err != nil || report.MessageID != "original@localhost" || len(report.Recipients) != 1 || report.Recipients[0].Address != bob {
+		t.Errorf("report is %+v, %v; expected the failure of %s alone", report, err, bob)
+	}
+}
+
+func TestInboundPostmasterFailsNoOtherRecipient(t *testing.T) {
+	f := newFixture(t)
+	data := f.signMessage("two.test", buildMessage(bob, "first", 10))
+	if code := f.sendMail(f.dialInbound("one.test"), bob, data, "postmaster@one.test", alice); code != 250 || len(f.readMailbox(alice)) != 1 {
+		t.Errorf("with another recipient: reply code is %d, expected 250 and a delivery", code)
+	}
+	if code := f.sendMail(f.dialInbound("one.test"), bob, data, "postmaster@one.test"); code != 550 {
+		t.Errorf("alone: reply code is %d, expected 550", code)
+	}
+}

@@ -3,12 +3,14 @@ package smtpd
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/emersion/go-sasl"
 	"github.com/emersion/go-smtp"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/notice"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/queue"
@@ -103,6 +105,16 @@ func (s *submissionSession) Data(reader io.Reader) error {
 	if admit := s.server.options.AdmitRecipients; admit != nil {
 		if err := admit(s.login, len(s.recipients)); err != nil {
 			return newReply(451, 7, 1, err.Error())
+		}
+	}
+	postmaster := notice.Sender(s.login.Domain())
+	if handle := s.server.options.HandlePostmasterMail; handle != nil && slices.Contains(s.recipients, postmaster) {
+		if err := handle(s.server.ctx, s.login, data); err != nil {
+			return s.server.reportInternalError(err)
+		}
+		message.Recipients = slices.DeleteFunc(s.recipients, func(recipient address.Address) bool { return recipient == postmaster })
+		if len(message.Recipients) == 0 {
+			return nil
 		}
 	}
 	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}

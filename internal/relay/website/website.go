@@ -4,12 +4,14 @@ package website
 
 import (
 	"bytes"
+	"context"
 	_ "embed"
 	"encoding/xml"
 	"html/template"
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/skip2/go-qrcode"
@@ -32,6 +34,8 @@ type Options struct {
 	Domain string
 	Gate   *admission.Gate
 	Logger *slog.Logger
+	// GetSubscriptionLink returns the invitation to the relay's notices.
+	GetSubscriptionLink func(context.Context) (string, error)
 
 	IMAPPort, SubmissionPort int
 	// The limits that the landing page states.
@@ -53,16 +57,35 @@ func New(options Options) http.Handler {
 			http.Error(writer, "temporary failure; try again later", http.StatusServiceUnavailable)
 			return
 		}
+		// Without the link, as on a full disk, the rest of the page is still of use.
+		subscriptionLink, _ := options.GetSubscriptionLink(request.Context())
 		const day = 24 * time.Hour
 		WritePage(writer, options.Logger, getLandingPage(), landingData{
 			Domain: options.Domain, Link: template.URL(link), Shutdown: capacity.Shutdown.Notice, IsOpen: capacity.FreeAccounts > 0,
-			MessageMiB: options.MessageBytes >> 20, MailboxMiB: options.MailboxBytes >> 20,
+			SubscriptionLink: template.URL(subscriptionLink),
+			MessageMiB:       options.MessageBytes >> 20, MailboxMiB: options.MailboxBytes >> 20,
 			DrainDays: int64(options.Drain / day), IdleAccountDays: int64(options.IdleAccount / day),
 		})
 	})
 	mux.HandleFunc("GET /qr.png", func(writer http.ResponseWriter, _ *http.Request) {
 		image, err := getQRCode()
 		writeContent(writer, options.Logger, "image/png", image, err)
+	})
+	var subscriptionImage atomic.Pointer[[]byte]
+	mux.HandleFunc("GET /notices.png", func(writer http.ResponseWriter, request *http.Request) {
+		if subscriptionImage.Load() == nil {
+			var image []byte
+			subscriptionLink, err := options.GetSubscriptionLink(request.Context())
+			if err == nil {
+				image, err = qrcode.Encode(subscriptionLink, qrcode.Medium, qrCodePixels)
+			}
+			if err != nil {
+				writeContent(writer, options.Logger, "", nil, err)
+				return
+			}
+			subscriptionImage.Store(&image)
+		}
+		writeContent(writer, options.Logger, "image/png", *subscriptionImage.Load(), nil)
 	})
 	serveAutoconfig := func(writer http.ResponseWriter, _ *http.Request) {
 		document, err := xml.MarshalIndent(buildClientConfig(options), "", "  ")
@@ -74,8 +97,8 @@ func New(options Options) http.Handler {
 
 type landingData struct {
 	Domain string
-	// Link is trusted because it consists of a fixed scheme and a parsed domain.
-	Link                       template.URL
+	// The links are trusted because the relay builds them from its parsed domain.
+	Link, SubscriptionLink     template.URL
 	Shutdown                   *api.ShutdownNotice
 	IsOpen                     bool
 	MessageMiB, MailboxMiB     int64
