@@ -71,6 +71,15 @@ Four things were missing from the first version of this rule:
 - If the peer that set the floor loses its disk, the floor names an entry that no
   longer exists. It is recomputed, downward only, whenever a peer reconnects.
 
+The fault soak found a fifth, in 2 of 200 seeds, as the same panic. The leader had
+stepped down for lack of a quorum, so its answer reported no acknowledgement, and B
+joined in the same term. A heartbeat was still in the leader's send queue. Limiting
+its commit index to B's last entry would stop the panic, but could commit a
+conflicting entry of the old disk. Joining in a later term whenever no peer leads
+would disturb elections in progress. B now closes its inbound streams at the end of
+the recovery, and a new stream discards the queue, so B sees only messages that were
+created after both answers.
+
 Node numbers never change. A replacement is the same node with an empty disk, and
 a generation number keeps the old machine out. The only Raft configuration change
 is the promotion of both learners when a relay grows.

@@ -134,6 +134,9 @@ func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
 	if term > floor.term {
 		l.node.logger.Warn("the disk lacks entries that this node had acknowledged; it will copy them from the leader")
 	}
+	for _, remote := range l.node.peers {
+		remote.inbound.replace(nil) // It may hold messages from before the answers.
+	}
 	l.floor = floor
 	l.log.raiseTerm(term)
 	if err := l.log.save(nil, nil, true); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/store"
@@ -101,6 +102,37 @@ func TestForgetfulNodeElectsNoStaleLeader(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A leader that has stepped down no longer reports what a node acknowledged,
+// but its last heartbeats, which rely on that, can still be in its send queue.
+func TestForgetfulNodeGetsNoHeartbeatFromBeforeItsStart(t *testing.T) {
+	c := startCluster(t, nil)
+	oldDisks := map[uint64]*vfs.MemFS{}
+	for id := range c.machines {
+		oldDisks[id] = c.copyDisk(id)
+	}
+	c.put("key", "committed")
+	leader, forgetful, other := c.waitUntilRedundant()
+	report := c.getReport(leader)
+	c.cutPower(forgetful)
+	c.machines[forgetful].files = oldDisks[forgetful]
+	c.isolate(leader)
+	c.isolate(other)
+	remote := c.getNode(leader).peers[forgetful]
+	c.waitUntil("the leader steps down", func() bool {
+		return c.getReport(leader).Role == RoleFollower && remote.report.Load().Role == RoleUnreachable
+	})
+	remote.sendQueue <- &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leader, To: &forgetful, Term: &report.Term, Commit: &report.AppliedIndex}
+
+	c.mutex.Lock()
+	c.blocked[[2]uint64{forgetful, leader}], c.blocked[[2]uint64{forgetful, other}] = false, false
+	c.mutex.Unlock()
+	c.start(forgetful)
+	c.waitUntil("the node is catching up", func() bool { return c.getReport(forgetful).Role == RoleCatchingUp })
+	c.heal()
+	c.waitUntilRedundant()
+	c.requireValue("key", "committed")
 }
 
 func TestLogStaysBoundedAndSnapshotRestoresNode(t *testing.T) {

@@ -105,6 +105,9 @@ func (n *Node) runStream(remote *peer) error {
 	if err := n.greetPeer(stream, remote.id); err != nil {
 		return err
 	}
+	for len(remote.sendQueue) > 0 {
+		<-remote.sendQueue // The message may be for an earlier process of remote.
+	}
 	group.Go(func() error {
 		for {
 			var report Report

@@ -10,6 +10,12 @@ import "go.etcd.io/raft/v3/raftpb"
 //
 // A peer that answers has stopped accepting messages from the earlier process,
 // so the bounds stay valid.
+//
+// Raft also sees no message that a peer created before its answer. A heartbeat
+// commits entries without comparing logs, on the strength of acknowledgements
+// that a leader no longer reports once it has stepped down. So the node closes
+// its inbound streams when the recovery ends, and a new stream starts with an
+// empty send queue.
 
 // peerLog is a peer's answer to a greeting.
 type peerLog struct {
