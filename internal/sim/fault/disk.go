@@ -144,12 +144,27 @@ func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *t
 		return restartWith(func() error {
 			i.recordDeviceEvent(history.DeviceRestored, selected)
 			return selected.erase(chosen)
-		}, func(live, saved string) error { return os.Rename(saved, live) })
+		}, func(live, saved string) error {
+			if isMissing(saved) {
+				return nil
+			}
+			return os.Rename(saved, live)
+		})
 	})
 }
 
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // copyDirectory makes a private copy. It omits named pipes, which hold no data.
+// A missing source has no copy: a node that was killed while it installed a
+// snapshot has no store directory.
 func copyDirectory(source, destination string) error {
+	if isMissing(source) {
+		return nil
+	}
 	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
