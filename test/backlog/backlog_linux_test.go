@@ -1,5 +1,5 @@
-// Package backlog measures real relay processes under overload. It has only a
-// benchmark; docs/performance.md has the command.
+// Package backlog measures real relay processes under overload. It has only
+// benchmarks; docs/performance.md has the commands.
 package backlog
 
 import (
@@ -62,9 +62,10 @@ func buildMailboxLogin(index int) api.Credentials {
 	return buildLogin(1+index%destinationCount, index/destinationCount)
 }
 
-func startRelays(b *testing.B) (*localnet.Network, *network.Network) {
-	options := localnet.Options{Directory: b.TempDir(), Executable: executable}
-	for index := range 1 + destinationCount {
+// createRelays returns relays that have accounts and are not yet started.
+func createRelays(b *testing.B, count int, replicated ...string) *localnet.Network {
+	options := localnet.Options{Directory: b.TempDir(), Executable: executable, Replicated: replicated}
+	for index := range count {
 		options.Domains = append(options.Domains, buildLogin(index, 0).Address.Domain())
 	}
 	options.Seed = func(ctx context.Context, config relay.Config) error {
@@ -79,11 +80,15 @@ func startRelays(b *testing.B) (*localnet.Network, *network.Network) {
 	}
 	processes, err := localnet.Create(b.Context(), options)
 	requireNoError(b, err)
-	requireNoError(b, processes.Start(b.Context()))
 	b.Cleanup(func() { requireNoError(b, processes.Stop(context.Background())) })
+	return processes
+}
+
+func startRelays(b *testing.B, processes *localnet.Network) *network.Network {
+	requireNoError(b, processes.Start(b.Context()))
 	relays, err := network.Load(processes.NetworkFile())
 	requireNoError(b, err)
-	return processes, relays
+	return relays
 }
 
 // BenchmarkBacklog is the worst overload: one relay takes uploads as fast as it
@@ -93,7 +98,8 @@ func BenchmarkBacklog(b *testing.B) {
 	if b.N == 1 {
 		return // the harness's trial run
 	}
-	processes, relays := startRelays(b)
+	processes := createRelays(b, 1+destinationCount)
+	relays := startRelays(b, processes)
 	measureUsage := func() localnet.Usage {
 		usage, err := processes.MeasureUsage()
 		requireNoError(b, err)
@@ -107,7 +113,10 @@ func BenchmarkBacklog(b *testing.B) {
 
 	before, start := measureUsage(), time.Now()
 	deliveryCount := b.N / announcementSize * announcementSize
-	uploadAnnouncements(b, relays, deliveryCount/announcementSize)
+	uploadAnnouncements(b, relays, deliveryCount/announcementSize, func() address.Address {
+		position := mathrand.Float64() // Squaring gives 1% of the mailboxes 10% of the mail.
+		return buildMailboxLogin(int(position * position * mailboxCount)).Address
+	})
 	b.ReportMetric(float64(deliveryCount)/time.Since(start).Seconds(), "queued/s")
 	if queuedCount := countQueued(b, processes); queuedCount != deliveryCount {
 		b.Fatalf("%d deliveries are queued, expected %d", queuedCount, deliveryCount)
@@ -192,7 +201,7 @@ func reportChatLatency(b *testing.B, relays *network.Network, phase string, isDo
 
 // uploadAnnouncements releases announcements whose packets have real framing and
 // random ciphertext.
-func uploadAnnouncements(b *testing.B, relays *network.Network, count int) {
+func uploadAnnouncements(b *testing.B, relays *network.Network, count int, drawRecipient func() address.Address) {
 	template := relaytest.NewAnnouncer(b, buildLogin(0, 0).Address).BuildUpload(certtest.InitialVersion+1, 0, buildMailboxLogin(0).Address)
 	randomizeTail := func(packet []byte) []byte {
 		packet = slices.Clone(packet)
@@ -207,9 +216,8 @@ func uploadAnnouncements(b *testing.B, relays *network.Network, count int) {
 			for number := int(startedCount.Add(1)); number <= count; number = int(startedCount.Add(1)) {
 				chunk := api.Chunk{SEIPDVersion: 2}
 				for range announcementSize {
-					position := mathrand.Float64() // Squaring gives 1% of the mailboxes 10% of the mail.
 					chunk.Recipients = append(chunk.Recipients, api.Recipient{
-						Address:   buildMailboxLogin(int(position * position * mailboxCount)).Address,
+						Address:   drawRecipient(),
 						KeyPacket: randomizeTail(template.Content.Receipt.KeyPacket),
 					})
 				}

@@ -29,6 +29,9 @@ type LinkFault struct {
 	ReplyLoss float64
 	// Latency delays each segment, in both directions.
 	Latency time.Duration
+	// PropagationDelay does so too, but without holding up the next segment, so it
+	// does not limit the bandwidth. Of several faults, the greatest applies.
+	PropagationDelay time.Duration
 }
 
 // CreateView returns a network file for the client process named source. Its
@@ -180,4 +183,50 @@ func (t *linkTable) apply(served route, isReply bool) error {
 		}
 	}
 	return nil
+}
+
+// getPropagationDelay returns the current delay of a route.
+func (t *linkTable) getPropagationDelay(served route) (delay time.Duration) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, link := range t.links {
+		if link.Name == served.Source || link.Name == served.Destination {
+			delay = max(delay, link.PropagationDelay)
+		}
+	}
+	return delay
+}
+
+// maxDelayedSegments bounds the memory of a delayLine.
+const maxDelayedSegments = 256
+
+// delayLine writes segments in order, each when it is due.
+type delayLine struct {
+	segments chan delayedSegment
+	writer   sync.WaitGroup
+}
+
+type delayedSegment struct {
+	data  []byte
+	dueAt time.Time
+}
+
+// startDelayLine closes destination if a write fails.
+func startDelayLine(destination net.Conn) *delayLine {
+	line := &delayLine{segments: make(chan delayedSegment, maxDelayedSegments)}
+	line.writer.Go(func() {
+		for segment := range line.segments {
+			time.Sleep(time.Until(segment.dueAt))
+			if _, err := destination.Write(segment.data); err != nil {
+				destination.Close()
+			}
+		}
+	})
+	return line
+}
+
+// close returns once all segments are written.
+func (l *delayLine) close() {
+	close(l.segments)
+	l.writer.Wait()
 }

@@ -1,6 +1,7 @@
 package localnet
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 const proxyBufferSize = 64 << 10
@@ -110,6 +112,7 @@ func (p *proxy) forward(source *net.TCPConn, served route) {
 // by closing both connections.
 func (p *proxy) copyStream(destination, source *net.TCPConn, served route, isReply bool) {
 	raw, err := source.SyscallConn()
+	var line *delayLine
 	for err == nil {
 		var buffer *[proxyBufferSize]byte
 		var length int
@@ -121,9 +124,20 @@ func (p *proxy) copyStream(destination, source *net.TCPConn, served route, isRep
 			if !served.IsUncounted {
 				p.forwardedBytes.Add(int64(length))
 			}
-			_, err = destination.Write(buffer[:length])
+			delay := p.links.getPropagationDelay(served)
+			if delay > 0 && line == nil {
+				line = startDelayLine(destination)
+			}
+			if line != nil {
+				line.segments <- delayedSegment{bytes.Clone(buffer[:length]), time.Now().Add(delay)}
+			} else {
+				_, err = destination.Write(buffer[:length])
+			}
 			p.buffers.Put(buffer)
 		}
+	}
+	if line != nil {
+		line.close()
 	}
 	if !errors.Is(err, io.EOF) || destination.CloseWrite() != nil {
 		_, _ = source.Close(), destination.Close()
