@@ -18,9 +18,7 @@ const (
 	PathDeliveries = api.PathPrefix + "/deliveries/"
 	// nativeMediaType marks requests, and every response of a Vostok relay.
 	nativeMediaType = "application/vnd.vostok.deliveries"
-	batchVersion    = 1
-	// fieldReadAt has queue.Batch.ReadAt of an update batch, in Unix milliseconds.
-	fieldReadAt = "Vostok-Read-At"
+	batchVersion    = 2
 
 	// maxBatchBytes limits a request that has more than one message.
 	maxBatchBytes = 4 << 20
@@ -35,7 +33,11 @@ type batch struct {
 	domain string
 	// hasBacklog says that the sender is waiting to send more.
 	hasBacklog bool
-	messages   []envelope.Envelope
+	// isRetry and readAt, in Unix nanoseconds, are as in queue.Batch. A batch
+	// whose readAt is 0 is never late.
+	isRetry  bool
+	readAt   uint64
+	messages []envelope.Envelope
 }
 
 func (b batch) encode() []byte {
@@ -43,7 +45,8 @@ func (b batch) encode() []byte {
 	for _, message := range b.messages {
 		byteCount += message.CountBytes() + len(message.From) + len(message.DeduplicationKey) + 8
 	}
-	fields := store.NewEncoder(batchVersion).Grow(byteCount + address.MaxLength).PutString(b.domain).PutBool(b.hasBacklog).PutUint(uint64(len(b.messages)))
+	fields := store.NewEncoder(batchVersion).Grow(byteCount + address.MaxLength).PutString(b.domain).
+		PutBool(b.hasBacklog).PutBool(b.isRetry).PutUint(b.readAt).PutUint(uint64(len(b.messages)))
 	for _, message := range b.messages {
 		if fields.PutBool(message.IsSliced()); message.IsSliced() {
 			fields.PutBool(message.IsForwarded).PutBytes(message.DeduplicationKey)
@@ -62,7 +65,7 @@ func (b batch) encode() []byte {
 // account, and the caller checks From.
 func decodeBatch(body []byte) (batch, error) {
 	fields := store.NewDecoder(body, batchVersion)
-	b := batch{domain: fields.ReadString(), hasBacklog: fields.ReadBool()}
+	b := batch{domain: fields.ReadString(), hasBacklog: fields.ReadBool(), isRetry: fields.ReadBool(), readAt: fields.ReadUint()}
 	messageCount, recipientTotal := fields.ReadCount(), 0
 	if messageCount > queue.MaxBatchMessages || len(b.domain) > address.MaxLength {
 		return batch{}, fmt.Errorf("batch has more than %d messages, or its domain is too long", queue.MaxBatchMessages)

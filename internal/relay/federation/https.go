@@ -77,7 +77,7 @@ func (t *Transport) postBatch(ctx context.Context, host string, request queue.Ba
 		return nil, err
 	}
 	defer release()
-	body := batch{domain: request.Domain, hasBacklog: request.HasBacklog, messages: make([]envelope.Envelope, len(request.Messages))}
+	body := batch{domain: request.Domain, hasBacklog: request.HasBacklog, isRetry: request.IsRetry, messages: make([]envelope.Envelope, len(request.Messages))}
 	for index, message := range request.Messages {
 		// A whole message is signed here too, so that it can be forwarded.
 		if body.messages[index] = message.Envelope; message.IsSliced() && !joinSlices {
@@ -92,7 +92,7 @@ func (t *Transport) postBatch(ctx context.Context, host string, request queue.Ba
 	path := PathDeliveries + request.Messages[0].Class.String()
 	header := http.Header{"Content-Type": {nativeMediaType}}
 	if request.Messages[0].Class == envelope.Update && !request.ReadAt.IsZero() {
-		header[fieldReadAt] = []string{strconv.FormatInt(request.ReadAt.UnixMilli(), 10)}
+		body.readAt = uint64(request.ReadAt.UnixNano())
 	}
 	reply, err := t.postRequest(ctx, host, path, header, body.encode())
 	switch {

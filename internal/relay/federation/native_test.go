@@ -146,7 +146,9 @@ func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
 		var pending []queue.Message
 		var expected []string
 		sendPending := func(count int) {
-			results, err := f.sendBatch(pending[:count]...)
+			request := buildBatch(mailboxtest.Domain, pending[:count]...)
+			request.HasBacklog = count < len(pending)
+			results, err := f.transport.deliverNatively(context.Background(), mailboxtest.Domain, request)
 			if (err != nil) != f.losesReply {
 				t.Fatalf("batch returned %v", err)
 			}
@@ -190,28 +192,49 @@ func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
 
 func TestLateBatchOfAReplacedLeaderRepeatsNothing(t *testing.T) {
 	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
-	sendReadAt := func(second int, text string) error {
+	sendReadAt := func(second int, isRetry bool, text string) error {
 		request := buildBatch(mailboxtest.Domain, buildSlices(text, alice))
-		request.ReadAt = time.Unix(int64(second), 0)
+		request.ReadAt, request.IsRetry = time.Unix(int64(second), 0), isRetry
 		_, err := f.transport.deliverNatively(t.Context(), mailboxtest.Domain, request)
 		return err
 	}
 	var expected []string
-	for index := range recentBatchCount + 1 {
+	for index := range recentBatchCount + 2 {
 		expected = append(expected, fmt.Sprintf("%04d", index))
-		if err := sendReadAt(10+index, expected[index]); err != nil {
-			t.Fatal(err)
+		// Batches in flight overtake each other.
+		requireNoError(t, sendReadAt(10+index^1, false, expected[index]))
+	}
+	for index := range 2 {
+		if err := sendReadAt(5+index, false, expected[index]); !errors.Is(err, errNativeRefusal) {
+			t.Errorf("late batch %d returned %v, expected a refusal", index, err)
 		}
 	}
-	if err := sendReadAt(5, expected[0]); !errors.Is(err, errNativeRefusal) {
-		t.Errorf("the late batch returned %v, expected a refusal", err)
-	}
-	// This is the retry of a sender whose clock was set back.
-	if err := sendReadAt(6, "next"); err != nil {
-		t.Error(err)
+	// These are the retries of a sender whose clock was set back.
+	if firstErr, secondErr := sendReadAt(7, true, "next"), sendReadAt(8, true, "next"); firstErr == nil || secondErr != nil {
+		t.Errorf("the retries returned %v and %v, expected a refusal and a success", firstErr, secondErr)
 	}
 	if texts := f.readPayloads(t, alice); !slices.Equal(texts, append(expected, "next")) {
 		t.Errorf("alice has %q, expected each update once", texts)
+	}
+}
+
+func TestBatchesInFlightSurviveARetryInSmallPieces(t *testing.T) {
+	const batchSize = 20
+	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
+	var messages []queue.Message
+	for index := range queue.MaxUpdateBatches * batchSize {
+		messages = append(messages, buildSlices(fmt.Sprintf("%04d", index), alice))
+	}
+	// Only the last batch arrives at first, and its reply is lost.
+	pieces := append([][]queue.Message{messages[len(messages)-batchSize:]}, slices.Collect(slices.Chunk(messages, 1))...)
+	for index, piece := range pieces {
+		request := buildBatch(mailboxtest.Domain, piece...)
+		request.HasBacklog = index < len(pieces)-1
+		_, err := f.transport.deliverNatively(t.Context(), mailboxtest.Domain, request)
+		requireNoError(t, err)
+	}
+	if texts := f.readPayloads(t, alice); len(texts) != len(messages) {
+		t.Errorf("alice has %d updates, expected %d", len(texts), len(messages))
 	}
 }
 
@@ -354,13 +377,13 @@ func TestMissingCachedMXHostRefusesNoMail(t *testing.T) {
 
 func TestBatchFormatIsStable(t *testing.T) {
 	message := envelope.Envelope{From: "k@a", Recipients: []address.Address{"u@b"}, Data: []byte("P"), KeyPackets: [][]byte{[]byte("K")}}
-	request := batch{domain: "b", hasBacklog: true, messages: []envelope.Envelope{message}}.encode()
-	if expected := "\x01\x01b\x01\x01" + "\x01\x00\x00\x03k@a\x01P\x01" + "\x01u\x01K"; string(request) != expected {
+	request := batch{domain: "b", hasBacklog: true, readAt: 7, messages: []envelope.Envelope{message}}.encode()
+	if expected := "\x02\x01b\x01\x00\x07\x01" + "\x01\x00\x00\x03k@a\x01P\x01" + "\x01u\x01K"; string(request) != expected {
 		t.Errorf("request is %q, expected %q", request, expected)
 	}
 	delivered := envelope.NewResult(250, "")
 	response := encodeResults([][]envelope.Result{{delivered}, {delivered, envelope.NewResult(550, "no")}})
-	if expected := "\x01\x02" + "\x02\xfa\x01\x00" + "\x01\xa6\x04\x02no"; string(response) != expected {
+	if expected := "\x02\x02" + "\x02\xfa\x01\x00" + "\x01\xa6\x04\x02no"; string(response) != expected {
 		t.Errorf("response is %q, expected %q", response, expected)
 	}
 }

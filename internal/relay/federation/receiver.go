@@ -33,9 +33,9 @@ const (
 	smallChatBytes   = 64 << 10
 	// A sending operator may have this many requests of one class in progress.
 	maxChatRequests   = 16
-	maxUpdateRequests = 4
+	maxUpdateRequests = 4 * queue.MaxUpdateBatches
 	// maxBacklogCommits bounds the full update batches that are ahead of chat in
-	// the store. The others wait in arrival order, one per sender.
+	// the store. The others wait in arrival order.
 	maxBacklogCommits = 2
 )
 
@@ -164,10 +164,9 @@ func (r *Receiver) handleBatch(request *http.Request, class envelope.Class) ([]b
 		delay = r.commitPacer.ReserveDelay()
 	}
 	fingerprints := computeFingerprints(received.messages)
-	readAt, _ := strconv.ParseUint(request.Header.Get(fieldReadAt), 10, 64) // A batch without it is never late.
 	var isLate bool
 	err = r.options.Store.UpdateWithin(ctx, delay, func(tx *store.Tx) (err error) {
-		isLate, err = r.storeMessages(tx, sender, readAt, received.messages, fingerprints, results)
+		isLate, err = r.storeMessages(tx, sender, received, fingerprints, results)
 		return err
 	})
 	if err != nil {
@@ -279,18 +278,20 @@ func checkSlices(message *envelope.Envelope, sender string, class envelope.Class
 
 // storeMessages delivers each message whose results are nil, and sets them. It
 // delivers nothing if the batch is late.
-func (r *Receiver) storeMessages(tx *store.Tx, sender string, readAt uint64, messages []envelope.Envelope, fingerprints []uint64, results [][]envelope.Result) (isLate bool, err error) {
+func (r *Receiver) storeMessages(tx *store.Tx, sender string, received batch, fingerprints []uint64, results [][]envelope.Result) (isLate bool, err error) {
 	var recent *recentBatches
-	if slices.ContainsFunc(messages, envelope.Envelope.IsSliced) {
+	if slices.ContainsFunc(received.messages, envelope.Envelope.IsSliced) {
 		if recent, err = loadRecentBatches(tx, sender); err != nil {
 			return false, err
 		}
 		defer recent.save(tx)
-		if recent.recordReadTime(readAt) {
+		if recent.checkLate(received) {
 			return true, nil
 		}
+		recent.takeEarlierAttempts(fingerprints)
+		defer recent.addBatch(received)
 	}
-	for index, message := range messages {
+	for index, message := range received.messages {
 		switch {
 		case results[index] != nil:
 		case message.IsSliced():

@@ -14,30 +14,40 @@ import (
 const (
 	// tableRecentBatches has one recentBatches row per sending relay.
 	tableRecentBatches = store.TableFederation
-	recentVersion      = 2
-	// recentBatchCount leaves room for other mail to overtake a retry.
-	recentBatchCount = 4
+	recentVersion      = 3
+	// recentBatchCount leaves room for the batches in flight, and for as many
+	// again to overtake a retry.
+	recentBatchCount = 2 * queue.MaxUpdateBatches
+	// undeliveredPerMessage indexes count as a message, which bounds the row.
+	undeliveredPerMessage = 8
 )
 
 // recentBatches recognizes the retries of one sender's sliced updates.
 //
-// A sender has one update batch in flight, and retries oldest first, so only its
+// A sender has few update batches in flight, and retries oldest first, so only its
 // latest batches can come again. They are recognized by content, not by a
 // sequence number: a relay that is restored from an old disk reuses numbers, but
 // new mail never has the content of old mail.
 type recentBatches struct {
 	key store.Key
-	// batches is ordered newest first. Its first element is the current batch.
-	batches [][]recentMessage
-	// hasNewMessage is true if the current batch is more than a retry.
-	hasNewMessage bool
-	// readAt is fieldReadAt of the latest batch.
+	// batches is ordered newest first, and does not have the current batch.
+	batches []recentBatch
+	// forgottenReadAt is the greatest readAt of the batches that were dropped.
+	forgottenReadAt uint64
+	// undelivered has the messages of the current batch that were seen before, by
+	// fingerprint, with the indexes of the recipients that lack them.
+	undelivered map[uint64][]int
+}
+
+type recentBatch struct {
 	readAt uint64
+	// initialCount includes the messages that a retry has moved to a newer batch.
+	initialCount int
+	messages     []recentMessage
 }
 
 type recentMessage struct {
 	fingerprint uint64
-	// undelivered has the indexes of the recipients that lack the message.
 	undelivered []int
 }
 
@@ -65,22 +75,23 @@ func computeFingerprints(messages []envelope.Envelope) []uint64 {
 }
 
 func loadRecentBatches(reader store.Reader, sender string) (*recentBatches, error) {
-	recent := &recentBatches{key: store.NewKey(tableRecentBatches).AppendString(sender), batches: make([][]recentMessage, 1, recentBatchCount+1)}
+	recent := &recentBatches{key: store.NewKey(tableRecentBatches).AppendString(sender)}
 	value, found, err := reader.Get(recent.key)
 	if err != nil || !found {
 		return recent, err
 	}
 	row := store.NewDecoder(value, recentVersion)
-	recent.readAt = row.ReadUint()
-	for range row.ReadCount() {
-		messages := make([]recentMessage, row.ReadCount())
-		for index := range messages {
-			messages[index].fingerprint = row.ReadUint()
+	recent.forgottenReadAt = row.ReadUint()
+	recent.batches = make([]recentBatch, row.ReadCount())
+	for batchIndex := range recent.batches {
+		stored := recentBatch{readAt: row.ReadUint(), initialCount: int(row.ReadUint()), messages: make([]recentMessage, row.ReadCount())}
+		for index := range stored.messages {
+			stored.messages[index].fingerprint = row.ReadUint()
 			for range row.ReadCount() {
-				messages[index].undelivered = append(messages[index].undelivered, int(row.ReadUint()))
+				stored.messages[index].undelivered = append(stored.messages[index].undelivered, int(row.ReadUint()))
 			}
 		}
-		recent.batches = append(recent.batches, messages)
+		recent.batches[batchIndex] = stored
 	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("read recent batches: %w", err)
@@ -89,16 +100,15 @@ func loadRecentBatches(reader store.Reader, sender string) (*recentBatches, erro
 }
 
 func (r *recentBatches) save(tx *store.Tx) {
-	if !r.hasNewMessage && len(r.batches) > 1 {
-		// A retry can come in many small batches, which must not displace its rest.
-		r.batches[0], r.batches[1] = nil, append(r.batches[1], r.batches[0]...)
+	const bytesPerBatch, bytesPerMessage = 16, 11
+	byteCount := bytesPerBatch
+	for _, stored := range r.batches {
+		byteCount += bytesPerBatch + bytesPerMessage*len(stored.messages)
 	}
-	batches := slices.DeleteFunc(r.batches, func(messages []recentMessage) bool { return len(messages) == 0 })
-	batches = batches[:min(len(batches), recentBatchCount)]
-	row := store.NewEncoder(recentVersion).PutUint(r.readAt).PutUint(uint64(len(batches)))
-	for _, messages := range batches {
-		row.PutUint(uint64(len(messages)))
-		for _, message := range messages {
+	row := store.NewEncoder(recentVersion).Grow(byteCount).PutUint(r.forgottenReadAt).PutUint(uint64(len(r.batches)))
+	for _, stored := range r.batches {
+		row.PutUint(stored.readAt).PutUint(uint64(stored.initialCount)).PutUint(uint64(len(stored.messages)))
+		for _, message := range stored.messages {
 			row.PutUint(message.fingerprint).PutUint(uint64(len(message.undelivered)))
 			for _, index := range message.undelivered {
 				row.PutUint(uint64(index))
@@ -108,36 +118,47 @@ func (r *recentBatches) save(tx *store.Tx) {
 	tx.Set(r.key, row.Bytes())
 }
 
-// recordReadTime reports whether a batch is late: the sender read it before the
-// previous one. Such a request was delayed, or comes from a replaced leader, and
-// may repeat batches that are forgotten. Nobody retries it. A sender whose clock
-// was set back does retry, and then succeeds.
-func (r *recentBatches) recordReadTime(readAt uint64) (isLate bool) {
-	if readAt != 0 {
-		isLate, r.readAt = readAt < r.readAt, readAt
+// checkLate reports whether the sender read received before a batch that is
+// forgotten. Such a request was delayed, or comes from a replaced leader, and may
+// repeat that batch. Nobody retries it. A sender whose clock was set back does
+// retry, so a late retry clears the times, and the next one succeeds.
+func (r *recentBatches) checkLate(received batch) (isLate bool) {
+	isLate = received.readAt != 0 && received.readAt <= r.forgottenReadAt
+	if isLate && received.isRetry {
+		r.forgottenReadAt = 0
+		for index := range r.batches {
+			r.batches[index].readAt = 0
+		}
 	}
 	return isLate
 }
 
-// takeMessage removes and returns the record of an earlier attempt.
-func (r *recentBatches) takeMessage(fingerprint uint64) (recentMessage, bool) {
-	for batchIndex, messages := range r.batches {
-		for index := range messages {
-			if found := messages[index]; found.fingerprint == fingerprint {
-				r.batches[batchIndex] = slices.Delete(messages, index, index+1)
-				return found, true
-			}
-		}
+// takeEarlierAttempts moves the messages that have one of fingerprints to
+// r.undelivered.
+func (r *recentBatches) takeEarlierAttempts(fingerprints []uint64) {
+	r.undelivered = make(map[uint64][]int, len(fingerprints))
+	isCurrent := make(map[uint64]bool, len(fingerprints))
+	for _, fingerprint := range fingerprints {
+		isCurrent[fingerprint] = true
 	}
-	return recentMessage{}, false
+	for index := range r.batches {
+		r.batches[index].messages = slices.DeleteFunc(r.batches[index].messages, func(message recentMessage) bool {
+			if !isCurrent[message.fingerprint] {
+				return false
+			}
+			r.undelivered[message.fingerprint] = message.undelivered
+			return true
+		})
+	}
+	r.batches = slices.DeleteFunc(r.batches, func(stored recentBatch) bool { return len(stored.messages) == 0 })
 }
 
 // deliverOnce delivers message to the recipients that no earlier attempt reached.
 func (r *recentBatches) deliverOnce(tx *store.Tx, mailboxes queue.Mailboxes, message envelope.Envelope, fingerprint uint64) (results []envelope.Result, err error) {
-	if earlier, isRetry := r.takeMessage(fingerprint); isRetry {
+	if lacking, isRetry := r.undelivered[fingerprint]; isRetry {
 		results = repeatResult(message, 250, "2.0.0 delivered earlier")
 		for index := range results {
-			if slices.Contains(earlier.undelivered, index) {
+			if slices.Contains(lacking, index) {
 				single, err := mailboxes.Deliver(tx, message.SelectRecipients(index))
 				if err != nil {
 					return nil, err
@@ -145,18 +166,42 @@ func (r *recentBatches) deliverOnce(tx *store.Tx, mailboxes queue.Mailboxes, mes
 				results[index] = single[0]
 			}
 		}
-	} else {
-		r.hasNewMessage = true
-		if results, err = mailboxes.Deliver(tx, message); err != nil {
-			return nil, err
-		}
+	} else if results, err = mailboxes.Deliver(tx, message); err != nil {
+		return nil, err
 	}
-	record := recentMessage{fingerprint: fingerprint}
+	var lacking []int
 	for index, result := range results {
 		if result.Status != envelope.Delivered {
-			record.undelivered = append(record.undelivered, index)
+			lacking = append(lacking, index)
 		}
 	}
-	r.batches[0] = append(r.batches[0], record)
+	r.undelivered[fingerprint] = lacking
 	return results, nil
+}
+
+// addBatch records the messages that deliverOnce has seen, and drops the batches
+// that cannot come again.
+func (r *recentBatches) addBatch(received batch) {
+	current := recentBatch{received.readAt, len(r.undelivered), make([]recentMessage, 0, len(r.undelivered))}
+	for fingerprint, lacking := range r.undelivered {
+		current.messages = append(current.messages, recentMessage{fingerprint, lacking})
+	}
+	r.batches = slices.Insert(r.batches, 0, current)
+	// A retry can come in many small batches, which must not displace its rest. So
+	// while the sender has more to send, the window is a number of messages.
+	var windowSize, keptSize, keptCount int
+	if received.hasBacklog {
+		for _, stored := range r.batches {
+			windowSize = max(windowSize, recentBatchCount*stored.initialCount)
+		}
+	}
+	for ; keptCount < len(r.batches) && (keptCount < recentBatchCount || keptSize < windowSize); keptCount++ {
+		for _, message := range r.batches[keptCount].messages {
+			keptSize += 1 + len(message.undelivered)/undeliveredPerMessage
+		}
+	}
+	for _, dropped := range r.batches[keptCount:] {
+		r.forgottenReadAt = max(r.forgottenReadAt, dropped.readAt)
+	}
+	r.batches = r.batches[:keptCount]
 }

@@ -19,7 +19,14 @@ func (q *Queue) sendBatch(ctx context.Context, b *batch) {
 	isLocal := b.entries[0].domain == q.options.Domain
 	var results [][]envelope.Result
 	if !isLocal {
-		results, b.err = q.options.Transport.Deliver(ctx, Batch{b.entries[0].domain, q.buildMessages(b.entries), b.hasBacklog, b.entries[0].readAt})
+		if err := q.loadPayloads(ctx, b.entries); err != nil {
+			q.logStoreError(ctx, err)
+			b.err = errNotRecorded
+			return
+		}
+		results, b.err = q.options.Transport.Deliver(ctx, Batch{
+			Domain: b.entries[0].domain, Messages: q.buildMessages(b.entries), HasBacklog: b.hasBacklog, IsRetry: b.isRetry, ReadAt: b.entries[0].readAt,
+		})
 		if len(results) == len(b.entries) {
 			b.err = nil
 		}
@@ -55,13 +62,29 @@ func (q *Queue) sendBatch(ctx context.Context, b *batch) {
 	crashpoint.Reach("relay.queue.after-record")
 }
 
+// loadPayloads reads the data of a batch of several messages in one view, because
+// each view of a replicated store waits for the other nodes.
+func (q *Queue) loadPayloads(ctx context.Context, entries []*entry) error {
+	if len(entries) == 1 || !slices.ContainsFunc(entries, (*entry).lacksData) {
+		return nil
+	}
+	return q.options.Store.View(ctx, func(reader store.Reader) (err error) {
+		for _, e := range entries {
+			if e.lacksData() && err == nil {
+				e.Data, err = reader.GetBlob(e.dataID)
+			}
+		}
+		return err
+	})
+}
+
 func (q *Queue) buildMessages(entries []*entry) []Message {
 	messages := make([]Message, len(entries))
 	for index, e := range entries {
 		messages[index] = Message{
 			Envelope: e.Envelope, CreatedAt: e.createdAt, DataID: e.dataID, Size: e.size,
 			LoadData: func(ctx context.Context) (data []byte, err error) {
-				if e.Data != nil {
+				if !e.lacksData() {
 					return e.Data, nil
 				}
 				err = q.options.Store.View(ctx, func(reader store.Reader) error {
@@ -80,8 +103,10 @@ func (q *Queue) deliverLocally(tx *store.Tx, entries []*entry) ([][]envelope.Res
 	for index, e := range entries {
 		message := e.Envelope
 		var err error
-		if message.Data, err = tx.GetBlob(e.dataID); err != nil {
-			return nil, err
+		if e.lacksData() {
+			if message.Data, err = tx.GetBlob(e.dataID); err != nil {
+				return nil, err
+			}
 		}
 		if results[index], err = q.options.Mailboxes.Deliver(tx, message); err != nil {
 			return nil, err
@@ -100,7 +125,9 @@ func (q *Queue) recordResults(tx *store.Tx, e entry, results []envelope.Result, 
 	switch {
 	case len(e.Recipients) == 0:
 		tx.Delete(e.key)
-		err = tx.ReleaseBlob(e.dataID, 1)
+		if e.dataID != 0 {
+			err = tx.ReleaseBlob(e.dataID, 1)
+		}
 	case destinationReplied:
 		tx.Delete(e.key)
 		e.scheduleRetry(q.options.Clock.Now())

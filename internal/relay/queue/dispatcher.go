@@ -14,14 +14,14 @@ import (
 
 const (
 	// maxChatBatches may be in flight to one destination. Updates have their own
-	// slot, so chat never waits behind them and they never starve. They have
-	// only one, so that a receiver's reply sets their pace.
+	// slots, so chat never waits behind them and they never starve.
 	maxChatBatches = 4
 	// maxChatMessages keeps a batch short, since each message needs a signature.
 	maxChatMessages = 16
 	// maxUpdateMessages bounds the memory of a relay that sends to all its
 	// destinations at once. It would cap a drain, whose updates have one
-	// recipient each, so maxLargeBatches destinations with a backlog may exceed it.
+	// recipient each, so maxLargeBatches batches of a backlog may exceed it. Only
+	// such a batch may start while another is in flight.
 	maxUpdateMessages, maxLargeBatches = 128, 16
 	// maxPageEntries is the number of entries per housekeeping transaction.
 	maxPageEntries = 256
@@ -48,8 +48,10 @@ type dispatcher struct {
 	// reserved while hasUpdateBacklog.
 	updateSlot       time.Time
 	hasUpdateBacklog bool
-	// hasLargeBatch is true while the update batch holds an element of largeBatches.
-	hasLargeBatch bool
+	// updateWindow has the update batches from the oldest in flight to the newest.
+	updateWindow []*batch
+	// hasUpdateFailed is true from a failed update batch until a retry succeeds.
+	hasUpdateFailed bool
 }
 
 // batch is one call of the transport.
@@ -58,6 +60,10 @@ type batch struct {
 	entries    []*entry
 	startedAt  time.Time
 	hasBacklog bool
+	isRetry    bool
+	// isLarge is true if the batch holds an element of largeBatches.
+	isLarge    bool
+	isFinished bool
 	// recordedCount entries have their results recorded. The others remain
 	// in tableReady because of err.
 	recordedCount int
@@ -67,7 +73,7 @@ type batch struct {
 func (q *Queue) runDispatcher(ctx context.Context, d *destination) {
 	p := &dispatcher{
 		queue: q, destination: d, inFlight: map[string]bool{},
-		finished: make(chan *batch, maxChatBatches+1),
+		finished: make(chan *batch, maxChatBatches+MaxUpdateBatches),
 	}
 	for {
 		for len(p.finished) > 0 {
@@ -123,7 +129,8 @@ func (p *dispatcher) startUpdateBatch(ctx context.Context) {
 	q.mutex.Lock()
 	hasEntries := p.destination.hasUnsent(envelope.Update)
 	q.mutex.Unlock()
-	if !hasEntries || p.batchCount[envelope.Update] > 0 {
+	isPipelined := len(p.updateWindow) > 0
+	if !hasEntries || isPipelined && (!p.hasUpdateBacklog || p.hasUpdateFailed || !p.isReachable || len(p.updateWindow) == MaxUpdateBatches) {
 		return
 	}
 	if !p.hasUpdateBacklog && p.failureCount == 0 {
@@ -135,26 +142,37 @@ func (p *dispatcher) startUpdateBatch(ctx context.Context) {
 			return
 		}
 	}
-	maxMessages := maxUpdateMessages
+	maxMessages, isLarge := maxUpdateMessages, false
 	if p.hasUpdateBacklog {
 		select {
 		case q.largeBatches <- struct{}{}:
-			maxMessages, p.hasLargeBatch = MaxBatchMessages, true
+			maxMessages, isLarge = MaxBatchMessages, true
 		default:
+			if isPipelined {
+				return
+			}
 		}
 	}
 	b := p.startBatch(ctx, envelope.Update, maxMessages)
-	if b == nil {
-		p.releaseLargeBatch()
-	}
 	p.updateSlot, p.hasUpdateBacklog = time.Time{}, b != nil && b.hasBacklog
+	if b != nil {
+		b.isLarge, p.updateWindow = isLarge, append(p.updateWindow, b)
+	} else if isLarge {
+		<-q.largeBatches
+	}
+	if p.hasUpdateBacklog {
+		signalWake(p.destination.wake) // Chat goes before the next batch.
+	}
 }
 
-func (p *dispatcher) releaseLargeBatch() {
-	if p.hasLargeBatch {
+func (p *dispatcher) finishUpdateBatch(b *batch) {
+	if b.isFinished = true; b.isLarge {
 		<-p.queue.largeBatches
-		p.hasLargeBatch = false
 	}
+	for len(p.updateWindow) > 0 && p.updateWindow[0].isFinished {
+		p.updateWindow = slices.Delete(p.updateWindow, 0, 1)
+	}
+	p.hasUpdateFailed = b.err != nil || p.hasUpdateFailed && !b.isRetry
 }
 
 // startBatch returns nil if there is nothing to send.
@@ -179,6 +197,7 @@ func (p *dispatcher) startBatch(ctx context.Context, class envelope.Class, maxMe
 	}
 	p.batchCount[class]++
 	b := &batch{class: class, entries: entries, hasBacklog: hasBacklog, startedAt: p.queue.options.Clock.Now()}
+	b.isRetry = class == envelope.Update && p.hasUpdateFailed
 	go func() {
 		p.queue.sendBatch(ctx, b)
 		p.finished <- b
@@ -241,7 +260,7 @@ func (p *dispatcher) rewindCursor(class envelope.Class, id cursorID, key store.K
 func (p *dispatcher) finishBatch(ctx context.Context, b *batch) {
 	p.batchCount[b.class]--
 	if b.class == envelope.Update {
-		p.releaseLargeBatch()
+		p.finishUpdateBatch(b)
 	}
 	for _, e := range b.entries {
 		delete(p.inFlight, string(e.key))

@@ -21,16 +21,15 @@ const (
 	tableRetry
 )
 
-const entryVersion = 2
+const entryVersion = 3
 
 // entry is one row: a message and its pending recipients in one domain. It
-// holds one reference to the blob dataID.
+// holds one reference to the blob dataID, or else the data itself.
 type entry struct {
 	key store.Key
 	// id is the last field of key. IDs grow in commit order.
 	id uint64
-	// Envelope has the pending recipients. Its Data, which is not part of the
-	// row, may be nil.
+	// Envelope has the pending recipients. Its Data may be nil unless dataID is 0.
 	envelope.Envelope
 
 	domain    string
@@ -61,6 +60,8 @@ func buildReadyPrefix(domain string, class envelope.Class) store.Key {
 
 func (e *entry) isReady() bool { return e.retryAt.IsZero() }
 
+func (e *entry) lacksData() bool { return e.Data == nil && e.dataID != 0 }
+
 func (e *entry) buildKey() store.Key {
 	if e.isReady() {
 		return buildReadyPrefix(e.domain, e.Class).AppendTime(e.createdAt).AppendUint64(e.id)
@@ -69,12 +70,16 @@ func (e *entry) buildKey() store.Key {
 }
 
 func (e *entry) encode() []byte {
-	row := store.NewEncoder(entryVersion).Grow(e.CountBytes() - len(e.Data) + 2*len(e.Recipients) + 192).
+	var inlineData []byte
+	if e.dataID == 0 {
+		inlineData = e.Data
+	}
+	row := store.NewEncoder(entryVersion).Grow(e.CountBytes() - len(e.Data) + len(inlineData) + 2*len(e.Recipients) + 192).
 		PutString(e.domain).PutTime(e.createdAt).PutUint(uint64(e.dataID)).PutUint(uint64(e.size)).
 		PutUint(uint64(e.origin.Kind)).PutBytes(e.origin.Reference).
 		PutTime(e.retryAt).PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).
 		PutString(e.From.String()).PutUint(uint64(e.Class)).PutBool(e.IsForwarded).
-		PutString(e.SourceDomain).PutBytes(e.DeduplicationKey).
+		PutString(e.SourceDomain).PutBytes(e.DeduplicationKey).PutBytes(inlineData).
 		PutBool(e.IsSliced()).PutUint(uint64(len(e.Recipients)))
 	for index, recipient := range e.Recipients {
 		if row.PutString(recipient.String()); e.IsSliced() {
@@ -93,7 +98,7 @@ func decodeEntry(key, value []byte) (*entry, error) {
 		retryAt: row.ReadTime(), retryCount: int(row.ReadUint()), reported: progress(row.ReadUint()),
 		Envelope: envelope.Envelope{
 			From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), IsForwarded: row.ReadBool(),
-			SourceDomain: row.ReadString(), DeduplicationKey: row.ReadBytes(),
+			SourceDomain: row.ReadString(), DeduplicationKey: row.ReadBytes(), Data: row.ReadBytes(),
 		},
 	}
 	isSliced := row.ReadBool()

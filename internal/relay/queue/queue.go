@@ -35,6 +35,9 @@ const (
 	maxEntryRecipients = 1000
 	// maxEntrySlices bounds the key packets in a message to a stock relay.
 	maxEntrySlices = 200
+	// A sliced update with up to maxInlineEntries entries, such as a forward, has
+	// its payload in each of them. A blob would cost two more rows and two reads.
+	maxInlineEntries = 2
 )
 
 // Limits of a Batch. A message above MaxBatchBytes is alone in its batch.
@@ -43,6 +46,10 @@ const (
 	MaxBatchRecipients = 1024
 	MaxBatchBytes      = 1 << 20
 )
+
+// MaxUpdateBatches bounds the update batches to one destination from the oldest
+// whose results are not recorded to the newest. Only these can be sent again.
+const MaxUpdateBatches = 4
 
 // Kind selects the ResultHandler of a message. Its values are stored on disk.
 type Kind byte
@@ -84,7 +91,8 @@ type Message struct {
 	// The Data of Envelope may be nil; use LoadData.
 	envelope.Envelope
 	CreatedAt time.Time
-	// DataID is equal for all destinations and attempts of one Enqueue call.
+	// DataID is equal for all destinations and attempts of one Enqueue call. It
+	// may be 0 for a sliced update.
 	DataID store.BlobID
 	// Size is the length of the data in bytes.
 	Size int
@@ -98,6 +106,9 @@ type Batch struct {
 	Messages []Message
 	// HasBacklog is true if more messages are waiting behind these.
 	HasBacklog bool
+	// IsRetry is true for an update batch that follows a failed one. It was read
+	// after all earlier ones had ended, and no other starts before it ends.
+	IsRetry bool
 	// ReadAt is when the store last showed the first message as pending. It does
 	// not decrease from one update batch to the next, unless the clock does.
 	ReadAt time.Time
@@ -211,12 +222,16 @@ func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) 
 	return q.reportOutcomes(tx, origin, localOutcomes)
 }
 
-// insertMessage stores data once, and the entries that refer to it.
+// insertMessage stores data and its entries.
 func (q *Queue) insertMessage(tx *store.Tx, data []byte, entries []*entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	dataID, err := tx.PutBlob(data, len(entries))
+	var dataID store.BlobID
+	err := tx.CheckSpace()
+	if err == nil && (len(entries) > maxInlineEntries || len(data) > maxBufferedDataBytes || !entries[0].IsSliced()) {
+		dataID, err = tx.PutBlob(data, len(entries))
+	}
 	if err != nil {
 		return err
 	}

@@ -84,7 +84,7 @@ func TestBacklogIsSentInLargeBatches(t *testing.T) {
 	f := newFixture(t)
 	var largestBatch atomic.Int64
 	f.beforeDeliver = func(_ context.Context, _ string, messages []Message) error {
-		largestBatch.Store(max(largestBatch.Load(), int64(len(messages)))) // One update batch is in flight.
+		f.modify(func() { largestBatch.Store(max(largestBatch.Load(), int64(len(messages)))) })
 		return nil
 	}
 	err := f.store.Update(t.Context(), func(tx *store.Tx) (err error) {
@@ -102,6 +102,46 @@ func TestBacklogIsSentInLargeBatches(t *testing.T) {
 		t.Errorf("received %d updates in batches of up to %d, expected %d and %d", receivedCount, largestBatch.Load(), 2*updateCount, MaxBatchMessages)
 	}
 	f.waitUntil("the large batches are released", 0, func() bool { return len(f.queue.largeBatches) == 0 })
+}
+
+func TestStalledBatchHoldsBackTheBatchesBeyondItsWindow(t *testing.T) {
+	const updateCount = maxUpdateMessages + (MaxUpdateBatches+2)*MaxBatchMessages
+	f := newFixture(t)
+	var isStalled atomic.Bool
+	resume := make(chan struct{})
+	f.beforeDeliver = func(ctx context.Context, _ string, messages []Message) error {
+		if data, _ := messages[0].LoadData(ctx); string(data) == fmt.Sprint(maxUpdateMessages) && isStalled.CompareAndSwap(false, true) {
+			<-resume
+			return errConnectionRefused
+		}
+		return nil
+	}
+	f.stop()
+	err := f.store.Update(t.Context(), func(tx *store.Tx) (err error) {
+		for index := range updateCount {
+			message := envelope.Envelope{
+				Class: envelope.Update, Recipients: []address.Address{"a@remote.test"}, KeyPackets: [][]byte{{1}}, Data: fmt.Append(nil, index),
+			}
+			err = errors.Join(err, f.queue.Enqueue(tx, message, Origin{}))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.restart()
+	const expectedCount = maxUpdateMessages + (MaxUpdateBatches-1)*MaxBatchMessages
+	f.waitUntil("the rest of the window is recorded", 0, func() bool { return f.queue.Stats().PendingDeliveries <= updateCount-expectedCount })
+	f.enqueue(envelope.Chat, "chat", "b@remote.test")
+	f.waitUntil("chat has arrived", 0, func() bool { return len(f.getReceived("b@remote.test")) == 1 })
+	if receivedCount := len(f.getReceived("a@remote.test")); receivedCount != expectedCount {
+		t.Errorf("received %d updates while one batch is stalled, expected %d", receivedCount, expectedCount)
+	}
+	close(resume)
+	f.waitUntilEmpty(time.Second)
+	if received := f.getReceived("a@remote.test"); len(received) != updateCount || len(slices.Compact(slices.Sorted(slices.Values(received)))) != updateCount {
+		t.Errorf("received %d updates, expected %d different ones", len(received), updateCount)
+	}
 }
 
 func TestDeferredMailIsReportedDelayedOnceAndThenExpires(t *testing.T) {
