@@ -103,10 +103,8 @@ func (q *Queue) deliverLocally(tx *store.Tx, entries []*entry) ([][]envelope.Res
 	for index, e := range entries {
 		message := e.Envelope
 		var err error
-		if e.lacksData() {
-			if message.Data, err = tx.GetBlob(e.dataID); err != nil {
-				return nil, err
-			}
+		if message.Data, err = tx.GetBlob(e.dataID); err != nil {
+			return nil, err
 		}
 		if results[index], err = q.options.Mailboxes.Deliver(tx, message); err != nil {
 			return nil, err
@@ -125,9 +123,7 @@ func (q *Queue) recordResults(tx *store.Tx, e entry, results []envelope.Result, 
 	switch {
 	case len(e.Recipients) == 0:
 		tx.Delete(e.key)
-		if e.dataID != 0 {
-			err = tx.ReleaseBlob(e.dataID, 1)
-		}
+		err = tx.ReleaseBlob(e.dataID, 1)
 	case destinationReplied:
 		tx.Delete(e.key)
 		e.scheduleRetry(q.options.Clock.Now())

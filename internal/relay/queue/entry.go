@@ -21,15 +21,16 @@ const (
 	tableRetry
 )
 
-const entryVersion = 3
+const entryVersion = 2
 
 // entry is one row: a message and its pending recipients in one domain. It
-// holds one reference to the blob dataID, or else the data itself.
+// holds one reference to the blob dataID.
 type entry struct {
 	key store.Key
 	// id is the last field of key. IDs grow in commit order.
 	id uint64
-	// Envelope has the pending recipients. Its Data may be nil unless dataID is 0.
+	// Envelope has the pending recipients. Its Data, which is not part of the
+	// row, may be nil.
 	envelope.Envelope
 
 	domain    string
@@ -60,7 +61,7 @@ func buildReadyPrefix(domain string, class envelope.Class) store.Key {
 
 func (e *entry) isReady() bool { return e.retryAt.IsZero() }
 
-func (e *entry) lacksData() bool { return e.Data == nil && e.dataID != 0 }
+func (e *entry) lacksData() bool { return e.Data == nil }
 
 func (e *entry) buildKey() store.Key {
 	if e.isReady() {
@@ -70,16 +71,12 @@ func (e *entry) buildKey() store.Key {
 }
 
 func (e *entry) encode() []byte {
-	var inlineData []byte
-	if e.dataID == 0 {
-		inlineData = e.Data
-	}
-	row := store.NewEncoder(entryVersion).Grow(e.CountBytes() - len(e.Data) + len(inlineData) + 2*len(e.Recipients) + 192).
+	row := store.NewEncoder(entryVersion).Grow(e.CountBytes() - len(e.Data) + 2*len(e.Recipients) + 192).
 		PutString(e.domain).PutTime(e.createdAt).PutUint(uint64(e.dataID)).PutUint(uint64(e.size)).
 		PutUint(uint64(e.origin.Kind)).PutBytes(e.origin.Reference).
 		PutTime(e.retryAt).PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).
 		PutString(e.From.String()).PutUint(uint64(e.Class)).PutBool(e.IsForwarded).
-		PutString(e.SourceDomain).PutBytes(e.DeduplicationKey).PutBytes(inlineData).
+		PutString(e.SourceDomain).PutBytes(e.DeduplicationKey).
 		PutBool(e.IsSliced()).PutUint(uint64(len(e.Recipients)))
 	for index, recipient := range e.Recipients {
 		if row.PutString(recipient.String()); e.IsSliced() {
@@ -98,7 +95,7 @@ func decodeEntry(key, value []byte) (*entry, error) {
 		retryAt: row.ReadTime(), retryCount: int(row.ReadUint()), reported: progress(row.ReadUint()),
 		Envelope: envelope.Envelope{
 			From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), IsForwarded: row.ReadBool(),
-			SourceDomain: row.ReadString(), DeduplicationKey: row.ReadBytes(), Data: row.ReadBytes(),
+			SourceDomain: row.ReadString(), DeduplicationKey: row.ReadBytes(),
 		},
 	}
 	isSliced := row.ReadBool()

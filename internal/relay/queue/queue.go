@@ -35,9 +35,6 @@ const (
 	maxEntryRecipients = 1000
 	// maxEntrySlices bounds the key packets in a message to a stock relay.
 	maxEntrySlices = 200
-	// A sliced update with up to maxInlineEntries entries, such as a forward, has
-	// its payload in each of them. A blob would cost two more rows and two reads.
-	maxInlineEntries = 2
 )
 
 // Limits of a Batch. A message above MaxBatchBytes is alone in its batch.
@@ -91,8 +88,7 @@ type Message struct {
 	// The Data of Envelope may be nil; use LoadData.
 	envelope.Envelope
 	CreatedAt time.Time
-	// DataID is equal for all destinations and attempts of one Enqueue call. It
-	// may be 0 for a sliced update.
+	// DataID is equal for all destinations and attempts of one Enqueue call.
 	DataID store.BlobID
 	// Size is the length of the data in bytes.
 	Size int
@@ -222,16 +218,12 @@ func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) 
 	return q.reportOutcomes(tx, origin, localOutcomes)
 }
 
-// insertMessage stores data and its entries.
+// insertMessage stores data once, and the entries that refer to it.
 func (q *Queue) insertMessage(tx *store.Tx, data []byte, entries []*entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	var dataID store.BlobID
-	err := tx.CheckSpace()
-	if err == nil && (len(entries) > maxInlineEntries || len(data) > maxBufferedDataBytes || !entries[0].IsSliced()) {
-		dataID, err = tx.PutBlob(data, len(entries))
-	}
+	dataID, err := tx.PutBlob(data, len(entries))
 	if err != nil {
 		return err
 	}
