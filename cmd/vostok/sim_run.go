@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +24,16 @@ import (
 
 // progressLineInterval is the time between two progress lines of one phase.
 const progressLineInterval = 5 * time.Second
+
+// Simulated clients allocate much and keep little, and a large machine runs many
+// client processes; see journal/many-hosts.md.
+const simulationGCPercent, maxClientProcessors = 300, 8
+
+// raiseGCPercent trades memory for CPU time until restore is called.
+func raiseGCPercent() (restore func()) {
+	previous := debug.SetGCPercent(simulationGCPercent)
+	return func() { debug.SetGCPercent(previous) }
+}
 
 // simRunFlags are the flags of `sim run` that are no field of run.Options.
 type simRunFlags struct {
@@ -51,6 +63,7 @@ func newSimRunCommand(app *application) *cobra.Command {
 			if err := errors.Join(err, parsed.fillOptions(&options)); err != nil {
 				return err
 			}
+			defer raiseGCPercent()()
 			options.OnProgress = newProgressPrinter(app.stderr)
 			if len(options.Hosts) > 1 {
 				return runSimHost(command.Context(), app, settings, options)
@@ -67,7 +80,7 @@ func newSimRunCommand(app *application) *cobra.Command {
 	flags.StringVar(&options.WorkDirectory, "dir", "", "empty `DIR` that keeps the stores, profiles, history and logs (default: temporary)")
 	flags.StringVar(&parsed.seed, "seed", "", "replace the scenario's seed with `N`")
 	flags.StringArrayVar(&parsed.overrides, "set", nil, "replace a value of the scenario, as `KEY=VALUE` (repeatable)")
-	flags.StringVar(&options.CPUProfileDirectory, "cpu-profiles", "", "write each relay's CPU profile of the measured window to `DIR`")
+	flags.StringVar(&options.CPUProfileDirectory, "cpu-profiles", "", "write the CPU profiles of relays and clients to `DIR`")
 	flags.StringVar(&parsed.hostsFile, "hosts", "", "`FILE` that lists the hosts of the run, one HOST or HOST:PORT per line")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "position `N` of this host in --hosts, from 0")
 	flags.StringVar(&parsed.startAt, "start-at", "", "start the schedule no earlier than `TIME`, such as 2030-01-31T12:00:00Z")
@@ -141,6 +154,8 @@ func newSimClientsCommand(app *application) *cobra.Command {
 		Hidden: true,
 		Args:   requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
+			defer raiseGCPercent()()
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxClientProcessors))
 			return host.Serve(command.Context(), app.stdin, app.stdout, slog.New(slog.NewTextHandler(app.stderr, nil)))
 		},
 	}

@@ -63,6 +63,8 @@ type reachCheck struct {
 	reachable time.Duration
 	// problem is the first failure without an excuse, and excuse that of another.
 	problem, excuse string
+	// isApplied is true once a device has stored the final list.
+	isApplied bool
 }
 
 // checkContactReached counts at most one violation for a mover and a contact.
@@ -81,6 +83,9 @@ func (c *Checker) checkContactReached(index uint32, sender *mover, recipient *us
 				r.checkApplied(current, cmp.Or(current.contacts[index], &storedContact{}))
 			}
 		}
+	}
+	if r.isApplied {
+		c.summary.Counters[CounterAppliedDeliveries]++
 	}
 	if r.problem != "" {
 		c.summary.Promises.Reach.addViolation("mover %d, contact %d: %s", index, recipient.index, r.problem)
@@ -161,6 +166,7 @@ func (r *reachCheck) checkApplied(current *device, stored *storedContact) {
 	}
 	if final := stored.getFinalList(); r.sender.isFinalList(final.version, final.digest) {
 		r.summary.Counters[CounterAppliedByDevices]++
+		r.isApplied = true
 	} else if current.isAudited {
 		r.addFailure(current, r.getLastChange(), forever, "device %d ended with version %d, which is not the final list", current.index, final.version)
 	}

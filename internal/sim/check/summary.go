@@ -20,6 +20,9 @@ const (
 	// CounterDecryptedDeliveries counts deliveries that were decrypted with the
 	// recipient's own key. The others were matched to a decrypted payload.
 	CounterDecryptedDeliveries = "deliveries_decrypted_by_recipient"
+	// CounterAppliedDeliveries counts pairs of a contact and a mover where a
+	// device of the contact stored the final list.
+	CounterAppliedDeliveries = "deliveries_applied_by_client"
 	// CounterAppliedByDevices counts pairs of a device and a mover where the
 	// device stored the final list.
 	CounterAppliedByDevices = "final_lists_applied_by_devices"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -38,19 +39,42 @@ const (
 //
 // It reads every mailbox of every offline user over IMAP. Online users,
 // recipients of chat and the share that the scenario names then run a real
-// client, whose contacts and inbox are recorded.
+// client, whose contacts and inbox are recorded. So do further users, until
+// audit.apply_time has passed.
 func (h *Host) Audit(ctx context.Context, start time.Time) error {
 	h.start = start
+	return h.profileCPU("audit", func() error { return h.auditUsers(ctx) })
+}
+
+func (h *Host) auditUsers(ctx context.Context) error {
+	applyDeadline := time.Now().Add(h.settings.Scenario.Audit.ApplyTime.Duration)
 	// In order of index, all hosts would load the same relay at the same time.
 	users := slices.Collect(h.settings.Partition.ScanUsers(h.users))
 	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
+	err := auditConcurrently(ctx, slices.Values(users), func(ctx context.Context, user int) error {
+		defer h.addCounts(Counts{AuditedUsers: 1})
+		return h.auditUser(ctx, user)
+	})
+	if err != nil {
+		return err
+	}
+	return auditConcurrently(ctx, func(yield func(int) bool) {
+		for _, user := range users {
+			if time.Now().After(applyDeadline) || !h.needsClientAudit(user) && !yield(user) {
+				return
+			}
+		}
+	}, h.auditDevices)
+}
+
+// auditConcurrently calls audit for every user, even if it fails for some.
+func auditConcurrently(ctx context.Context, users iter.Seq[int], audit func(ctx context.Context, user int) error) error {
 	var failureCount atomic.Int64
 	var firstFailure error
-	err := processConcurrently(ctx, slices.Values(users), auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
+	err := processConcurrently(ctx, users, auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
 		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
 		defer cancel()
-		defer h.addCounts(Counts{AuditedUsers: 1})
-		if err := h.auditUser(ctx, user); err != nil && failureCount.Add(1) == 1 {
+		if err := audit(ctx, user); err != nil && failureCount.Add(1) == 1 {
 			firstFailure = fmt.Errorf("user %d: %w", user, err)
 		}
 		return nil
@@ -61,9 +85,8 @@ func (h *Host) Audit(ctx context.Context, start time.Time) error {
 	return fmt.Errorf("the audit failed for %d users, first for %w", failureCount.Load(), firstFailure)
 }
 
-func (h *Host) auditUser(ctx context.Context, user int) (err error) {
-	isOnline := h.users.IsOnline(user)
-	if !isOnline {
+func (h *Host) auditUser(ctx context.Context, user int) error {
+	if !h.users.IsOnline(user) {
 		// This comes first, because relays delete what every device has acknowledged.
 		err := h.auditMailboxes(ctx, user)
 		for attempt := 1; err != nil && attempt < maxMailboxAttempts && clock.System().Sleep(ctx, retryBackoff.Delay(attempt-1)) == nil; attempt++ {
@@ -74,6 +97,11 @@ func (h *Host) auditUser(ctx context.Context, user int) (err error) {
 			return err
 		}
 	}
+	return h.auditDevices(ctx, user)
+}
+
+// auditDevices runs a real client on each of the user's devices, and records the result.
+func (h *Host) auditDevices(ctx context.Context, user int) (err error) {
 	var devices []*device
 	for index := range h.users.GetDeviceCount(user) {
 		id := DeviceID{user, index}
@@ -85,7 +113,7 @@ func (h *Host) auditUser(ctx context.Context, user int) (err error) {
 		} else if h.isLost(id) {
 			continue
 		}
-		d, openErr := h.openDevice(id, isOnline)
+		d, openErr := h.openDevice(id, h.users.IsOnline(user))
 		if openErr != nil {
 			return openErr
 		}
@@ -109,11 +137,11 @@ func (h *Host) auditUser(ctx context.Context, user int) (err error) {
 	return nil
 }
 
-// needsClientAudit reports whether an offline user's devices run in the audit.
+// needsClientAudit reports whether a user's devices must run in the audit.
 // After changes on several devices, only they can tell the merged list.
 func (h *Host) needsClientAudit(user int) bool {
 	changes := h.users.ListChanges(user)
-	return h.users.IsAuditedByClient(user) || len(h.users.ListReceivedMessages(user)) > 0 ||
+	return h.users.IsOnline(user) || h.users.IsAuditedByClient(user) || len(h.users.ListReceivedMessages(user)) > 0 ||
 		slices.ContainsFunc(changes, func(change population.Change) bool { return change.Device != changes[0].Device })
 }
 

@@ -69,7 +69,7 @@ func (h *Host) GetProfileDirectory(id DeviceID) string { return h.settings.GetPr
 // sibling and no scheduled action, so that a fault can take their profile.
 func (h *Host) ListIdleDevices(processIndex int) (devices []DeviceID) {
 	for id := range h.settings.Partition.ScanActiveDevices(h.users) {
-		if h.settings.FindProcess(id) == processIndex && h.users.IsOnline(id.User) && h.users.GetDeviceCount(id.User) > 1 &&
+		if h.settings.FindProcess(h.users, id) == processIndex && h.users.IsOnline(id.User) && h.users.GetDeviceCount(id.User) > 1 &&
 			len(h.listActions(id)) == 0 && !h.users.HasUsedStoppedRelay(id.User) {
 			devices = append(devices, id)
 		}

@@ -39,6 +39,8 @@ type Settings struct {
 	NetworkFile string
 	// Environment holds NAME=value entries for every start of a client process.
 	Environment []string
+	// CPUProfileDirectory, if set, receives a CPU profile of each phase.
+	CPUProfileDirectory string
 	// SeedTime is the time that the ages of contacts count back from.
 	SeedTime time.Time
 	// ResumedStart is the origin of the schedule if this process continues the
@@ -56,9 +58,17 @@ func (s Settings) GetProfileDirectory(id DeviceID) string {
 }
 
 // FindProcess returns the index of the client process that runs a device. A
-// user's devices are in different processes, so that they fail separately.
-func (s Settings) FindProcess(id DeviceID) int {
-	return (id.User/s.Partition.Count + id.Device) % s.ProcessCount
+// user's devices are in different processes, so that they fail separately. With
+// hosts.offline_niceness, ProcessCount is even, and offline users get the odd indexes.
+func (s Settings) FindProcess(users *population.Population, id DeviceID) int {
+	position := id.User/s.Partition.Count + id.Device
+	switch {
+	case s.Scenario.Hosts.OfflineNiceness == 0:
+		return position % s.ProcessCount
+	case users.IsOnline(id.User):
+		return 2 * position % s.ProcessCount
+	}
+	return (2*position + 1) % s.ProcessCount
 }
 
 // Host runs the users of one partition in this process.
@@ -78,6 +88,8 @@ type Host struct {
 	// scheduleOnce starts the schedule, and keeps scheduleErr for later requests.
 	scheduleOnce sync.Once
 	scheduleErr  error
+	// deferredSeeds maps a DeviceID to the function that seeds it once.
+	deferredSeeds sync.Map
 	// onlineDevices stay open from runSchedule to finishDevices.
 	onlineDevices []*device
 

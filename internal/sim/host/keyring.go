@@ -52,7 +52,12 @@ func (k *keyring) getInitialCertificate(user int) (*cert.Certificate, error) {
 	if cached, found := k.certificates.Load(user); found {
 		return cert.ParseTrusted(cached.([]byte))
 	}
-	identity, err := k.deriveIdentity(user)
+	// Other users rarely send anything, and their fingerprints would fill the memory.
+	derive := k.users.DeriveIdentity
+	if k.users.IsMover(user) || k.users.IsOnline(user) {
+		derive = k.deriveIdentity
+	}
+	identity, err := derive(user)
 	if err != nil {
 		return nil, err
 	}

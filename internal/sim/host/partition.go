@@ -42,7 +42,7 @@ func (p Partition) ScanActiveDevices(users *population.Population) iter.Seq[Devi
 func (h *Host) scanOwnDevices() iter.Seq[DeviceID] {
 	return func(yield func(DeviceID) bool) {
 		for id := range h.settings.Partition.ScanActiveDevices(h.users) {
-			if h.settings.FindProcess(id) == h.settings.ProcessIndex && !yield(id) {
+			if h.settings.FindProcess(h.users, id) == h.settings.ProcessIndex && !yield(id) {
 				return
 			}
 		}

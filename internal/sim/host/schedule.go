@@ -151,6 +151,7 @@ func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
 	}
 	// The failure of one device does not stop the others.
 	var group errgroup.Group
+	group.Go(func() error { return h.seedDeferredProfiles(ctx) })
 	briefVisits := semaphore.NewWeighted(maxBriefVisits)
 	for id := range h.scanOwnDevices() {
 		if h.isLost(id) {
@@ -208,6 +209,9 @@ func (h *Host) runVisits(ctx context.Context, id DeviceID, visits []visit, brief
 }
 
 func (h *Host) runVisit(ctx context.Context, id DeviceID, current visit, briefVisits *semaphore.Weighted) error {
+	if err := h.ensureSeeded(id); err != nil {
+		return err
+	}
 	if !current.isRunning {
 		if err := briefVisits.Acquire(ctx, 1); err != nil {
 			return err

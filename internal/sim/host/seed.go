@@ -1,23 +1,73 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
+	"time"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/sim/population"
 )
 
-// seedProfiles creates the profiles of this process's active devices.
+// seedProfiles creates the profiles of this process's active devices. A deferred
+// one gets only its directory, which tells it from a lost device.
 func (h *Host) seedProfiles(ctx context.Context) error {
 	return processConcurrently(ctx, h.scanOwnDevices(), runtime.GOMAXPROCS(0), func(_ context.Context, id DeviceID) error {
 		defer h.addCounts(Counts{Profiles: 1})
+		if h.isDeferred(id) {
+			return os.MkdirAll(h.settings.GetProfileDirectory(id), 0o700)
+		}
 		return describeDeviceError(id, h.seedProfile(id))
 	})
+}
+
+// isDeferred reports whether an active device is seeded while the schedule runs.
+func (h *Host) isDeferred(id DeviceID) bool {
+	horizon := h.settings.Scenario.Hosts.SeedHorizon.Duration
+	return horizon > 0 && !h.users.IsOnline(id.User) && h.listActions(id)[0].at > horizon
+}
+
+// seedDeferredProfiles seeds the deferred devices, in order of their first action.
+func (h *Host) seedDeferredProfiles(ctx context.Context) error {
+	firstActions := map[DeviceID]time.Duration{}
+	for id := range h.scanOwnDevices() {
+		if h.isDeferred(id) && !h.isLost(id) {
+			firstActions[id] = h.listActions(id)[0].at
+		}
+	}
+	devices := slices.SortedFunc(maps.Keys(firstActions), func(a, b DeviceID) int { return cmp.Compare(firstActions[a], firstActions[b]) })
+	workerCount := max(1, 2*runtime.GOMAXPROCS(0)/h.settings.ProcessCount)
+	return processConcurrently(ctx, slices.Values(devices), workerCount, func(_ context.Context, id DeviceID) error {
+		return describeDeviceError(id, h.ensureSeeded(id))
+	})
+}
+
+// ensureSeeded returns once an active device has a profile, which an earlier
+// instance of this process may have made.
+func (h *Host) ensureSeeded(id DeviceID) error {
+	if !h.isDeferred(id) {
+		return nil
+	}
+	seed, _ := h.deferredSeeds.LoadOrStore(id, sync.OnceValue(func() error {
+		err := store.CheckNoProfile(h.settings.GetProfileDirectory(id))
+		if errors.Is(err, store.ErrProfileExists) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return h.seedProfile(id)
+	}))
+	return seed.(func() error)()
 }
 
 // listSeededContacts returns the contacts in the user's profiles. An offline

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"time"
+
+	"example.org/vostok/internal/sim/cpulimit"
 )
 
 const reportInterval = 200 * time.Millisecond
@@ -41,6 +44,11 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.
 	var settings Settings
 	if err := decoder.Decode(&settings); err != nil {
 		return fmt.Errorf("read client process settings: %w", err)
+	}
+	if niceness := settings.Scenario.Hosts.OfflineNiceness; niceness > 0 && settings.ProcessIndex%2 == 1 {
+		if err := cpulimit.SetNiceness(os.Getpid(), niceness); err != nil {
+			return err
+		}
 	}
 	host, err := Open(settings, logger)
 	if err != nil {
@@ -76,7 +84,9 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.
 		case <-ctx.Done():
 			return errors.New("the simulator that started this client process has stopped")
 		case received := <-requests:
-			go func() { results <- host.execute(ctx, received) }()
+			go func() {
+				results <- host.profileCPU(string(received.Operation), func() error { return host.execute(ctx, received) })
+			}()
 			continue
 		case err := <-results:
 			next.Finished = true

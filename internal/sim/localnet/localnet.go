@@ -22,6 +22,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -87,6 +88,8 @@ type Network struct {
 	proxies []*proxyProcess
 	// viewCount is the number of calls of CreateView.
 	viewCount int
+	// coreLimit is the argument of LimitCores.
+	coreLimit atomic.Int64
 	// remoteNodes run on other hosts. They appear only in the network files.
 	remoteNodes []*Node
 

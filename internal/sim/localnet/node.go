@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/sim/cpulimit"
 	"example.org/vostok/relay"
 )
 
@@ -130,7 +131,33 @@ func (n *Network) startNode(ctx context.Context, current *Node, environment []st
 		_ = command.Wait() // ProcessState holds the result.
 		close(started.exited)
 	}()
-	return current.waitUntilServing(ctx, started)
+	// A relay that started on fewer cores would not use more after LimitCores(0).
+	if err := current.waitUntilServing(ctx, started); err != nil || n.coreLimit.Load() == 0 {
+		return err
+	}
+	return current.applyCoreLimit()
+}
+
+// LimitCores confines each relay process, also after a restart, to coreCount
+// cores. 0 removes the limit.
+func (n *Network) LimitCores(coreCount int) error {
+	if n.coreLimit.Swap(int64(coreCount)) == int64(coreCount) {
+		return nil
+	}
+	for _, current := range n.nodes {
+		if err := current.applyCoreLimit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) applyCoreLimit() error {
+	latest := n.process.Load()
+	if latest == nil || latest.hasExited() {
+		return nil
+	}
+	return cpulimit.RestrictCores(latest.command.Process.Pid, int(n.network.coreLimit.Load()), slices.Index(n.network.nodes, n))
 }
 
 func (n *Node) waitUntilServing(ctx context.Context, started *process) error {

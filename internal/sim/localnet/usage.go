@@ -28,23 +28,37 @@ type Usage struct {
 	FederationBytes int64
 	// StoredBytes is the size of the files in the relays' directories.
 	StoredBytes int64
+	// Nodes has the same order in every reading.
+	Nodes []NodeUsage
+}
+
+// NodeUsage is one node's part of a Usage.
+type NodeUsage struct {
+	Name, Domain                 string
+	CPUSeconds                   float64
+	PeakMemoryBytes, StoredBytes int64
 }
 
 // MeasureUsage returns the current totals.
 func (n *Network) MeasureUsage() (Usage, error) {
-	var usage Usage
-	for _, current := range n.nodes {
+	usage := Usage{Nodes: make([]NodeUsage, len(n.nodes))}
+	for index, current := range n.nodes {
+		node := &usage.Nodes[index]
+		node.Name, node.Domain = current.name, current.entry.Domain
 		for run := current.process.Load(); run != nil; run = run.previous {
 			cpuTime, err := run.measureCPUTime()
 			if err != nil {
 				return Usage{}, fmt.Errorf("measure relay %s: %w", current.entry.Domain, err)
 			}
-			usage.CPUSeconds += cpuTime.Seconds()
-			usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, run.samplePeakMemory())
+			node.CPUSeconds += cpuTime.Seconds()
+			node.PeakMemoryBytes = max(node.PeakMemoryBytes, run.samplePeakMemory())
 		}
+		usage.CPUSeconds += node.CPUSeconds
+		usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, node.PeakMemoryBytes)
 	}
-	for _, current := range n.nodes {
-		usage.StoredBytes += measureDirectory(current.directory)
+	for index, current := range n.nodes {
+		usage.Nodes[index].StoredBytes = measureDirectory(current.directory)
+		usage.StoredBytes += usage.Nodes[index].StoredBytes
 	}
 	for _, proxy := range n.proxies {
 		response, err := proxy.call(proxyRequest{})

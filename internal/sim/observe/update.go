@@ -8,6 +8,7 @@ package observe
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +17,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/ProtonMail/go-crypto/openpgp/armor"
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 
 	"example.org/vostok/internal/address"
@@ -121,15 +121,16 @@ func splitUpdate(raw []byte) (updateParts, error) {
 	if start < 0 || end < start {
 		return updateParts{}, errors.New("it has no armored OpenPGP message")
 	}
-	block, err := armor.Decode(bytes.NewReader(raw[start:]))
+	// The armor package of go-crypto is slow, and every delivery passes here.
+	const lineEnd = "\r\n"
+	headers, body, _ := bytes.Cut(raw[start:end], []byte(lineEnd+lineEnd))
+	body, checksum, _ := bytes.Cut(body, []byte(lineEnd+"="))
+	packets, err := base64.StdEncoding.AppendDecode(nil, body)
 	if err != nil {
 		return updateParts{}, fmt.Errorf("decode armor: %w", err)
 	}
-	parts := updateParts{cleartext: slices.Concat(raw[:start], raw[end:])}
-	for name, value := range block.Header {
-		parts.cleartext = fmt.Appendf(parts.cleartext, "\n%s: %s", name, value)
-	}
-	for reader := packet.NewOpaqueReader(block.Body); ; {
+	parts := updateParts{cleartext: slices.Concat(raw[:start], headers, []byte(lineEnd), checksum, raw[end:])}
+	for reader := packet.NewOpaqueReader(bytes.NewReader(packets)); ; {
 		next, err := reader.Next()
 		switch {
 		case errors.Is(err, io.EOF) && parts.payload != nil:
@@ -208,10 +209,16 @@ func findAddresses(text []byte) []string {
 		return !isAlphanumeric && !strings.ContainsRune("@.-_+", r)
 	}
 	var found []string
-	for word := range bytes.FieldsFuncSeq(text, isDelimiter) {
-		if at := bytes.IndexByte(word, '@'); at > 0 && at < len(word)-1 {
-			found = append(found, string(word))
+	for at := bytes.IndexByte(text, '@'); at >= 0; at = bytes.IndexByte(text, '@') {
+		start := len(bytes.TrimRightFunc(text[:at], func(r rune) bool { return !isDelimiter(r) }))
+		end := len(text)
+		if length := bytes.IndexFunc(text[at:], isDelimiter); length >= 0 {
+			end = at + length
 		}
+		if start < at && at < end-1 {
+			found = append(found, string(text[start:end]))
+		}
+		text = text[end:]
 	}
 	return found
 }

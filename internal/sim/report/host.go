@@ -7,12 +7,14 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/sim/check"
@@ -46,6 +48,19 @@ type Usage struct {
 	FederationBytes int64 `json:"federation_bytes"`
 	// RelayStoredBytes is the growth of the relays' directories.
 	RelayStoredBytes int64 `json:"relay_stored_bytes"`
+	// RelayNodes describes a sample of the relay processes, busiest first.
+	RelayNodes []NodeUsage `json:"relay_nodes,omitempty"`
+}
+
+// NodeUsage is what one relay process consumed in the measured window.
+type NodeUsage struct {
+	Name string `json:"name"`
+	// AccountCount is the number of accounts at the start.
+	AccountCount    int     `json:"initial_accounts"`
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
+	// DiskBytes is the size of its directory at the end.
+	DiskBytes int64 `json:"disk_bytes"`
 }
 
 func (u *Usage) merge(other Usage) {
@@ -54,6 +69,10 @@ func (u *Usage) merge(other Usage) {
 	u.RelayPeakMemoryBytes = max(u.RelayPeakMemoryBytes, other.RelayPeakMemoryBytes)
 	u.FederationBytes += other.FederationBytes
 	u.RelayStoredBytes += other.RelayStoredBytes
+	u.RelayNodes = append(u.RelayNodes, other.RelayNodes...)
+	slices.SortFunc(u.RelayNodes, func(a, b NodeUsage) int {
+		return cmp.Or(cmp.Compare(b.CPUSeconds, a.CPUSeconds), cmp.Compare(a.Name, b.Name))
+	})
 }
 
 // Host is the result of one host.

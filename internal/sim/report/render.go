@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"example.org/vostok/internal/sim/check"
 )
 
 //go:embed report.html.tmpl
@@ -54,6 +56,7 @@ func (r *Report) buildMainTables() []table {
 	addLatency("chat, at peak", r.PeakChatLatency)
 	costs := table{Header: []string{"Measurement", "Value"}}
 	costs.addRow("contact deliveries", r.ContactDeliveries)
+	costs.addRow("applied by a real client", r.Counters[check.CounterAppliedDeliveries])
 	costs.addRow("measured window", fmt.Sprintf("%.1f s", r.WindowSeconds))
 	costs.addRow("sustained deliveries per second", fmt.Sprintf("%.0f", r.SustainedDeliveriesPerSecond))
 	costs.addRow("peak cores of the busiest relay", r.RelayPeakCores)
@@ -66,6 +69,14 @@ func (r *Report) buildMainTables() []table {
 		promises, latencies, costs, buildCountTable("Fault", "Fired", r.FaultsFired),
 		buildCountTable("Cause of a second set", "Sets", r.SecondSets), buildCountTable("Cause of an excused loss", "Deliveries", r.Excused),
 	}, func(section table) bool { return len(section.Rows) == 0 })
+}
+
+func (r *Report) buildNodeTable() table {
+	nodes := table{Header: []string{"Relay node", "Initial accounts", "CPU-seconds", "Peak memory, MiB", "Disk, MiB"}}
+	for _, node := range r.RelayNodes {
+		nodes.addRow(node.Name, node.AccountCount, node.CPUSeconds, node.PeakMemoryBytes>>20, node.DiskBytes>>20)
+	}
+	return nodes
 }
 
 // listProblems returns the host errors and the examples of violations.
@@ -117,7 +128,7 @@ func (r *Report) renderHTML() ([]byte, error) {
 		"Plots":    buildPlots(&r.Timeline),
 		"Verdict":  r.describeVerdict(),
 		"Problems": r.listProblems(),
-		"Tables": append(r.buildMainTables(),
+		"Tables": append(r.buildMainTables(), r.buildNodeTable(),
 			buildCountTable("Counter", "Value", r.Counters), buildCountTable("Maximum", "Value", r.Maxima)),
 	})
 	return output.Bytes(), err

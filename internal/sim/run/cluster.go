@@ -93,11 +93,13 @@ func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool
 				busy.Store(&status)
 			}
 		})
-		if err != nil {
+		if err := r.tolerateFailure(ctx, "wait until the relays have settled", err); err != nil {
 			return false, err
 		}
 		state := stateSettled
-		if status := busy.Load(); status != nil && time.Now().After(deadline) {
+		if status := busy.Load(); err != nil {
+			state = stateTimedOut
+		} else if status != nil && time.Now().After(deadline) {
 			state = stateTimedOut
 			r.result.Errors = append(r.result.Errors, fmt.Sprintf("settle_timeout has passed, and a relay still reports %+v", *status))
 		} else if status != nil {

@@ -25,7 +25,7 @@ func (p plan) IsEligible(mover, contact uint32) bool {
 }
 
 func (p plan) FindProcess(user, device uint32) uint32 {
-	return uint32(p.settings.FindProcess(host.DeviceID{User: int(user), Device: int(device)}))
+	return uint32(p.settings.FindProcess(p.users, host.DeviceID{User: int(user), Device: int(device)}))
 }
 
 func (p plan) ListRelays(user uint32) []string { return p.users.ListUsedDomains(int(user)) }

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/sim/cpulimit"
 	"example.org/vostok/internal/sim/fault"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
@@ -53,7 +54,7 @@ type Options struct {
 	// By default they are not kept.
 	ReportDirectory string
 	// CPUProfileDirectory, if set, receives a CPU profile of each relay, taken
-	// over the measured window.
+	// over the measured window, and in subdirectories those of the clients.
 	CPUProfileDirectory string
 	// Hosts lists the hosts that share the run, and HostIndex is this one. They
 	// are for ExecuteShare; by default this is the only host.
@@ -83,6 +84,8 @@ type runner struct {
 	start time.Time
 	// result collects what goes into the report.
 	result report.Host
+	// failureMutex serializes recordFailure.
+	failureMutex sync.Mutex
 }
 
 // Run executes the scenario on this machine alone and writes the report. It
@@ -160,7 +163,7 @@ func createWorkDirectory(path string) (string, error) {
 func newRunner(settings *scenario.Scenario, directory string, options Options) *runner {
 	partition := host.Partition{Index: options.HostIndex, Count: max(len(options.Hosts), 1)}
 	r := &runner{
-		settings: host.Settings{Scenario: settings, Partition: partition, Directory: directory},
+		settings: host.Settings{Scenario: settings, Partition: partition, Directory: directory, CPUProfileDirectory: options.CPUProfileDirectory},
 		options:  options,
 		users:    population.New(settings),
 		progress: &progressTracker{onProgress: options.OnProgress, started: time.Now()},
@@ -208,7 +211,7 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	}
 	defer func() {
 		r.stopProcesses()
-		err = errors.Join(err, r.relays.Stop(context.WithoutCancel(ctx)))
+		err = errors.Join(err, r.tolerateFailure(ctx, "stop the relays", r.relays.Stop(context.WithoutCancel(ctx))))
 	}()
 	if err := r.relays.SetClock(clock.Settings{Scale: r.settings.Scenario.TimeScale, Origin: seed.ClockOrigin}); err != nil {
 		return err
@@ -297,8 +300,12 @@ func (r *runner) startProcesses() error {
 	r.clock = localNetwork.Clock()
 	r.settings.SeedTime = r.clock.Now()
 	onlineCount, stayingCount := r.countDevices()
-	r.settings.ProcessCount = max(r.faults.GetMinProcessCount(), minProcessCount, 1+(onlineCount+stayingCount)/host.MaxRunningDevices,
+	loadCount := max(1+(onlineCount+stayingCount)/host.MaxRunningDevices,
 		min(runtime.GOMAXPROCS(0)/coresPerProcess, r.progress.expected.Profiles/profilesPerProcess))
+	if r.settings.Scenario.Hosts.OfflineNiceness > 0 {
+		loadCount *= 2 // Online and offline users each get as many.
+	}
+	r.settings.ProcessCount = max(r.faults.GetMinProcessCount(), minProcessCount, loadCount)
 	for index := range r.settings.ProcessCount {
 		settings := r.settings
 		settings.ProcessIndex = index
@@ -331,12 +338,28 @@ func (r *runner) callProcesses(ctx context.Context, call func(*host.Process, con
 // hosts need this one's relays. It returns an error only if ctx has ended.
 func (r *runner) recordFailure(ctx context.Context, operation string, err error) error {
 	if err != nil {
+		r.failureMutex.Lock()
+		defer r.failureMutex.Unlock()
 		r.result.Errors = append(r.result.Errors, fmt.Sprintf("%s: %v", operation, err))
 	}
 	return ctx.Err()
 }
 
+// tolerateFailure is recordFailure on one of several hosts. A host that runs
+// alone gets err back, and stops at once.
+func (r *runner) tolerateFailure(ctx context.Context, operation string, err error) error {
+	if err == nil || r.settings.Partition.Count == 1 {
+		return err
+	}
+	return r.recordFailure(ctx, operation, err)
+}
+
 func (r *runner) audit(ctx context.Context) error {
+	if niceness := r.settings.Scenario.Hosts.OfflineNiceness; niceness > 0 {
+		if err := cpulimit.SetNiceness(os.Getpid(), niceness); err != nil {
+			return err
+		}
+	}
 	log, err := os.Create(filepath.Join(r.settings.Directory, "audit.log"))
 	if err != nil {
 		return err
@@ -348,30 +371,4 @@ func (r *runner) audit(ctx context.Context) error {
 	auditor.FollowClock(r.clock, r.start)
 	r.progress.addSource(auditor.GetCounts)
 	return errors.Join(auditor.Audit(ctx, r.start), auditor.Close(), log.Close())
-}
-
-// listNotes states how the run differs from the product's defaults and from a
-// complete check.
-func listNotes(settings *scenario.Scenario) []string {
-	notes := []string{"Accounts, keys and contacts were seeded before the run."}
-	if len(settings.Overrides) > 0 {
-		notes = append(notes, "The scenario file was overridden with "+strings.Join(settings.Overrides, ", ")+".")
-	}
-	if hold := settings.Timers.Hold; hold.Duration > 0 {
-		notes = append(notes, fmt.Sprintf("The hold of announcements was set to %v.", hold))
-	}
-	if maxHold := settings.Timers.MaxHold; maxHold.Duration > 0 {
-		notes = append(notes, fmt.Sprintf("The maximum hold of announcements was set to %v.", maxHold))
-	}
-	if len(settings.Faults) > 0 {
-		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
-	}
-	if settings.TimeScale != 1 {
-		notes = append(notes, "Time was scaled, so the latencies and rates are not performance figures.")
-	}
-	if share := settings.Audit.ApplyShare; share < 1 {
-		notes = append(notes, fmt.Sprintf("Every offline user's mailboxes were read over IMAP after the window. "+
-			"%.4g%% of these users, and all who were sent chat, then applied their updates with a real client.", 100*share))
-	}
-	return notes
 }

@@ -100,7 +100,7 @@ func listLoopbackHosts(t *testing.T, count int) (hosts []peer.Address) {
 
 func TestHostsShareARunWithoutACoordinator(t *testing.T) {
 	t.Parallel()
-	settings := loadScenario(t, "mixed")
+	settings := loadScenario(t, "mixed", "hosts.relay_cores=1", "hosts.seed_horizon=1s", "audit.apply_share=0", "audit.apply_time=1h")
 	hosts, directory := listLoopbackHosts(t, 3), t.TempDir()
 	var workers sync.WaitGroup
 	for index := range hosts {
@@ -114,6 +114,12 @@ func TestHostsShareARunWithoutACoordinator(t *testing.T) {
 	workers.Wait()
 	result, err := report.Merge(directory)
 	requireCompleteReport(t, settings, result, err)
+	if count := result.Counters[check.CounterAppliedDeliveries]; count != result.Promises.Reach.Checked {
+		t.Errorf("clients applied %d deliveries, expected all %d within audit.apply_time", count, result.Promises.Reach.Checked)
+	}
+	if len(result.RelayNodes) == 0 || result.RelayNodes[0].AccountCount == 0 || result.RelayNodes[0].DiskBytes == 0 {
+		t.Errorf("relay nodes are %+v, expected their accounts and disk use", result.RelayNodes)
+	}
 }
 
 func TestCancelledRunRemovesItsWorkDirectory(t *testing.T) {

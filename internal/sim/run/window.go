@@ -3,6 +3,8 @@ package run
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/bits"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -74,7 +76,7 @@ func (r *runner) runWindow(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.closeWindow(ctx, measured)
+	return r.tolerateFailure(ctx, "close the window", r.closeWindow(ctx, measured))
 }
 
 // runSchedule returns when this host's part of the schedule is complete.
@@ -115,12 +117,15 @@ func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured 
 	}
 	// The devices stay online to the end of the chat, even if none has a message left.
 	scheduleStep(settings.Chat.Start.Duration+settings.Chat.Duration.Duration, func() error { return nil })
-	group.Go(func() error { return r.runFaults(ctx) })
+	group.Go(func() error { return r.tolerateFailure(ctx, "run the faults", r.runFaults(ctx)) })
 	err = group.Wait()
 	return measured, err
 }
 
 func (r *runner) openWindow(ctx context.Context) (measured window, err error) {
+	if err := r.relays.LimitCores(r.settings.Scenario.Hosts.RelayCores); err != nil {
+		return measured, err
+	}
 	measured.start = time.Now()
 	if measured.usage, err = r.relays.MeasureUsage(); err != nil || r.options.CPUProfileDirectory == "" {
 		return measured, err
@@ -131,15 +136,42 @@ func (r *runner) openWindow(ctx context.Context) (measured window, err error) {
 func (r *runner) closeWindow(ctx context.Context, measured window) error {
 	before := measured.usage
 	after, err := r.relays.MeasureUsage()
+	if err != nil {
+		return err
+	}
 	r.result.Usage = report.Usage{
 		WindowSeconds:        time.Since(measured.start).Seconds(),
 		RelayCPUSeconds:      after.CPUSeconds - before.CPUSeconds,
 		RelayPeakMemoryBytes: after.PeakMemoryBytes,
 		FederationBytes:      after.FederationBytes - before.FederationBytes,
 		RelayStoredBytes:     after.StoredBytes - before.StoredBytes,
+		RelayNodes:           r.sampleNodes(before.Nodes, after.Nodes),
 	}
-	if err != nil || r.options.CPUProfileDirectory == "" {
+	if err := r.relays.LimitCores(0); err != nil || r.options.CPUProfileDirectory == "" {
 		return err
 	}
 	return r.relays.SaveCPUProfiles(ctx, r.options.CPUProfileDirectory)
+}
+
+// sampleNodes describes the nodes of relays 1 to 4, 8, 16 and so on.
+func (r *runner) sampleNodes(before, after []localnet.NodeUsage) (nodes []report.NodeUsage) {
+	for number := 1; number <= r.settings.Scenario.Relays.Count; number++ {
+		if number != 3 && bits.OnesCount(uint(number)) != 1 {
+			continue
+		}
+		for index, node := range after {
+			if node.Domain != population.FormatRelayDomain(number) {
+				continue
+			}
+			sample := report.NodeUsage{
+				Name: node.Name, CPUSeconds: math.Round(10*(node.CPUSeconds-before[index].CPUSeconds)) / 10,
+				PeakMemoryBytes: node.PeakMemoryBytes, DiskBytes: node.StoredBytes,
+			}
+			for range r.users.ScanRelayAccounts(number) {
+				sample.AccountCount++
+			}
+			nodes = append(nodes, sample)
+		}
+	}
+	return nodes
 }

@@ -33,6 +33,7 @@ type Scenario struct {
 	Waves    []Wave   `toml:"waves"`
 	Chat     Chat     `toml:"chat"`
 	Audit    Audit    `toml:"audit"`
+	Hosts    Hosts    `toml:"hosts"`
 	Faults   []Fault  `toml:"faults"`
 
 	// Overrides are those that ApplyOverrides applied.
@@ -219,6 +220,22 @@ type Audit struct {
 	// which decrypts and applies their updates. The mailboxes of the others
 	// are read directly.
 	ApplyShare float64 `toml:"apply_share"`
+	// ApplyTime is a real time from the start of the audit. Until then, a host
+	// that has audited all its users runs a real client for further ones.
+	ApplyTime Duration `toml:"apply_time"`
+}
+
+// Hosts describes how the processes of a run share a machine.
+type Hosts struct {
+	// RelayCores, if positive, confines each relay process to this many cores
+	// during the measured window.
+	RelayCores int `toml:"relay_cores"`
+	// OfflineNiceness, if positive, gives the devices of offline users client
+	// processes of their own. Those and the audit run at this nice value.
+	OfflineNiceness int `toml:"offline_niceness"`
+	// SeedHorizon, if positive, lets the schedule start before the devices are
+	// seeded whose first action is later than this.
+	SeedHorizon Duration `toml:"seed_horizon"`
 }
 
 // Duration is a time.Duration that is written as a string such as "1m30s".

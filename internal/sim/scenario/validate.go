@@ -15,6 +15,8 @@ const (
 	maxRelayCount    = 10_000
 	maxAccountCount  = 100_000_000
 	maxDeviceCount   = 10
+	maxCoreCount     = 1024
+	maxNiceness      = 19
 	maxHubCount      = 1000
 	maxCommunitySize = 10_000
 	maxContactCount  = 100_000
@@ -88,6 +90,10 @@ func (s *Scenario) validate() error {
 	v.requireDuration("timers.hold", s.Timers.Hold)
 	v.requireDuration("timers.max_hold", s.Timers.MaxHold)
 	v.requireShare("audit.apply_share", s.Audit.ApplyShare)
+	v.requireDuration("audit.apply_time", s.Audit.ApplyTime)
+	requireRange(v, "hosts.relay_cores", s.Hosts.RelayCores, 0, maxCoreCount)
+	requireRange(v, "hosts.offline_niceness", s.Hosts.OfflineNiceness, 0, maxNiceness)
+	v.requireDuration("hosts.seed_horizon", s.Hosts.SeedHorizon)
 
 	s.validateContacts(v)
 	s.validateChat(v)

@@ -1,0 +1,46 @@
+package run
+
+import (
+	"fmt"
+	"strings"
+
+	"example.org/vostok/internal/sim/scenario"
+)
+
+// listNotes states how the run differs from the product's defaults and from a
+// complete check.
+func listNotes(settings *scenario.Scenario) []string {
+	notes := []string{"Accounts, keys and contacts were seeded before the run."}
+	if len(settings.Overrides) > 0 {
+		notes = append(notes, "The scenario file was overridden with "+strings.Join(settings.Overrides, ", ")+".")
+	}
+	if hold := settings.Timers.Hold; hold.Duration > 0 {
+		notes = append(notes, fmt.Sprintf("The hold of announcements was set to %v.", hold))
+	}
+	if maxHold := settings.Timers.MaxHold; maxHold.Duration > 0 {
+		notes = append(notes, fmt.Sprintf("The maximum hold of announcements was set to %v.", maxHold))
+	}
+	if len(settings.Faults) > 0 {
+		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
+	}
+	if settings.TimeScale != 1 {
+		notes = append(notes, "Time was scaled, so the latencies and rates are not performance figures.")
+	}
+	if share := settings.Audit.ApplyShare; share < 1 {
+		notes = append(notes, fmt.Sprintf("Every offline user's mailboxes were read over IMAP after the window. "+
+			"%.4g%% of these users, and all who were sent chat, then applied their updates with a real client.", 100*share))
+	}
+	if limit := settings.Audit.ApplyTime; limit.Duration > 0 {
+		notes = append(notes, fmt.Sprintf("Further offline users, chosen at random, ran a real client until %v after the start of the audit.", limit))
+	}
+	if horizon := settings.Hosts.SeedHorizon; horizon.Duration > 0 {
+		notes = append(notes, fmt.Sprintf("Offline devices that first act later than %v were seeded while the schedule ran.", horizon))
+	}
+	if count := settings.Hosts.RelayCores; count > 0 {
+		notes = append(notes, fmt.Sprintf("In the measured window, each relay process was confined to %d cores.", count))
+	}
+	if niceness := settings.Hosts.OfflineNiceness; niceness > 0 {
+		notes = append(notes, fmt.Sprintf("The devices of offline users ran at nice value %d, and relays and online devices at 0.", niceness))
+	}
+	return notes
+}
