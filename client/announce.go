@@ -89,8 +89,6 @@ type passExecutor struct {
 // also does so if the clock has been set since measured.
 func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bool, measured clock.Mark) (next time.Time, err error) {
 	executor := passExecutor{client: c, proxy: c.newRecordProxy()}
-	// A relay that hangs must not make an amendment miss the release.
-	executor.proxy.hedgeDelay = c.clock.ShortenTimeout(recordHedgeDelay)
 	var step announce.Step
 	var result announce.Result
 	for {
@@ -156,7 +154,7 @@ func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (res
 		timeout = e.client.clock.ShortenTimeout(timeout)
 	}
 	if step.Action == announce.ActionSyncRecord {
-		result.Copies, err = e.proxy.syncAccountRecord(ctx, &e.account, step.Hosts)
+		result.Copies, err = e.proxy.syncAccountRecord(ctx, &e.account, step)
 		return result, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

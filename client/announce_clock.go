@@ -28,7 +28,10 @@ func (c *Client) correctClock(ctx context.Context, a *announce.Account) error {
 	if stage, _ := announce.FindCarrier(a.State); stage == announce.StageServed {
 		return nil
 	}
-	offset := c.selectClockOffset(ctx, a, make(map[string]time.Duration))
+	// An amendment may be waiting.
+	measureCtx, cancel := context.WithTimeout(ctx, c.clock.ShortenTimeout(clockRequestTimeout))
+	defer cancel()
+	offset := c.selectClockOffset(measureCtx, a, make(map[string]time.Duration))
 	if (offset - a.Progress.ClockOffset).Abs() < clockTolerance {
 		return nil
 	}
@@ -75,26 +78,36 @@ func (c *Client) selectClockOffset(ctx context.Context, a *announce.Account, off
 	for _, mailbox := range a.State.ListAddresses() {
 		domains = append(domains, mailbox.Domain())
 	}
-	domains = append(domains, a.State.ListRecordRelays()...)
-	if len(offsets) == 0 {
-		c.measureClockOffsets(ctx, domains[:1], offsets)
-		domains = domains[1:]
-	}
-	if slices.Contains(slices.Collect(maps.Values(offsets)), 0) {
-		return 0
-	}
-	if c.measureClockOffsets(ctx, domains, offsets); len(offsets) == 0 {
+	c.measureClockOffsets(ctx, append(domains, a.State.ListRecordRelays()...), offsets)
+	switch {
+	case len(offsets) == 0:
 		return a.Progress.ClockOffset
+	case hasZeroOffset(offsets):
+		return 0
 	}
 	return account.SelectClockOffset(slices.Collect(maps.Values(offsets)))
 }
 
-// measureClockOffsets adds to offsets each of domains that answers.
+func hasZeroOffset(offsets map[string]time.Duration) bool {
+	return slices.Contains(slices.Collect(maps.Values(offsets)), 0)
+}
+
+// measureClockOffsets adds to offsets each of domains that answers, until one
+// agrees with the device. If offsets is empty, it asks the first domain alone
+// for the hedge delay.
 func (c *Client) measureClockOffsets(ctx context.Context, domains []string, offsets map[string]time.Duration) {
+	if hasZeroOffset(offsets) {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
-	for _, domain := range domains {
+	isHedged := len(offsets) == 0
+	for index, domain := range domains {
+		finished := make(chan struct{})
 		requests.Go(func() {
+			defer close(finished)
 			offset, err := c.measureClockOffset(ctx, clockRequestTimeout, func(ctx context.Context) (api.Info, error) {
 				return c.api.GetInfo(ctx, domain)
 			})
@@ -103,7 +116,19 @@ func (c *Client) measureClockOffsets(ctx context.Context, domains []string, offs
 			if err == nil {
 				offsets[domain] = offset
 			}
+			if hasZeroOffset(offsets) {
+				cancel()
+			}
 		})
+		if index == 0 && isHedged {
+			select {
+			case <-finished:
+			case <-time.After(c.getHedgeDelay()):
+			}
+		}
+		if ctx.Err() != nil {
+			break
+		}
 	}
 	requests.Wait()
 }

@@ -12,21 +12,23 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/record"
 )
 
 const (
-	// maxSwapAttempts bounds the compare-and-swap loop on one copy.
-	maxSwapAttempts = 8
 	// maxProxyFailures is the number of failures after which a recordProxy skips a relay.
 	maxProxyFailures = 2
-	// recordHedgeDelay is how long, in real time, a request about the account
-	// record runs before the next relay is asked too.
-	recordHedgeDelay = 2 * time.Second
+	// hedgeDelay is how long, in protocol time, a request runs before another
+	// relay is asked too. minHedgeDelay is its lower bound in real time.
+	hedgeDelay    = 2 * time.Second
+	minHedgeDelay = 100 * time.Millisecond
 )
 
-var errRecordContended = fmt.Errorf("account record changed during each of %d writes", maxSwapAttempts)
+// getHedgeDelay returns hedgeDelay in real time. A hedge abandons no request, so
+// it can follow the time scale further than a timeout can.
+func (c *Client) getHedgeDelay() time.Duration {
+	return max(c.clock.ToRealDuration(hedgeDelay), minHedgeDelay)
+}
 
 // recordProxy sends record operations through the first of the user's relays
 // that answers, so that the other relays do not learn who asks. It does not ask
@@ -35,15 +37,15 @@ type recordProxy struct {
 	client        *Client
 	failureCounts map[Address]int
 	lastFailure   error
-	// hedgeDelay, unless 0, is how long a request runs before the next relay is
-	// asked too. The operations must then be safe to repeat.
-	hedgeDelay time.Duration
 	// preferred is the mailbox whose relay gave the last useful answer.
 	preferred Address
+	// connected has the mailboxes whose relays have reached another relay's copy
+	// of the account record.
+	connected map[Address]bool
 }
 
 func (c *Client) newRecordProxy() *recordProxy {
-	return &recordProxy{client: c, failureCounts: make(map[Address]int)}
+	return &recordProxy{client: c, failureCounts: make(map[Address]int), connected: make(map[Address]bool)}
 }
 
 // proxyResponse is the outcome of one exchange through relay.
@@ -54,6 +56,7 @@ type proxyResponse struct {
 }
 
 // exchange returns one result per operation, or an error if no relay of a works.
+// The next relay is asked too when one is slow, so the operations must be safe to repeat.
 func (p *recordProxy) exchange(ctx context.Context, a *announce.Account, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
@@ -69,9 +72,7 @@ func (p *recordProxy) exchange(ctx context.Context, a *announce.Account, operati
 			login := waiting[0].Credentials
 			waiting, runningCount = waiting[1:], runningCount+1
 			requests.Go(func() { responses <- p.sendOperations(ctx, login, operations) })
-			if p.hedgeDelay > 0 {
-				hedge = time.After(p.hedgeDelay)
-			}
+			hedge = time.After(p.client.getHedgeDelay())
 		}
 		select {
 		case <-hedge:
@@ -171,102 +172,6 @@ func (r accountRecord) open(host string, sealed *record.Record) announce.CopyRes
 	}
 	result.Sequence = sealed.Sequence
 	return result
-}
-
-// syncAccountRecord merges the state of a with the copy on each host. A copy
-// whose last known content differs gets a compare-and-swap at once, whose
-// conflict serves as the read, so that one request usually suffices.
-func (p *recordProxy) syncAccountRecord(ctx context.Context, a *announce.Account, hosts []string) ([]announce.CopyResult, error) {
-	keys, state := p.client.deriveAccountRecord(), a.State.Clone()
-	var operations []api.RecordOperation
-	for _, host := range hosts {
-		operation := api.RecordOperation{Relay: host, Key: keys.signer.Key()}
-		if known := a.Progress.Copies[host]; known.Digest != state.Digest() {
-			operation.IfSequence = &known.Sequence
-		}
-		operations = append(operations, operation)
-	}
-
-	var finished []announce.CopyResult
-	for attempt := 0; attempt < maxSwapAttempts && len(operations) > 0; attempt++ {
-		written := state.Clone()
-		if err := p.attachWrites(operations, keys, written); err != nil {
-			return nil, err
-		}
-		results, err := p.exchange(ctx, a, operations)
-		crashpoint.Reach("client.record.after-exchange")
-		if err != nil {
-			return append(finished, p.readDirectly(ctx, keys, state, operations, err)...), nil
-		}
-		var repeated []api.RecordOperation
-		for index, result := range results {
-			operation := operations[index]
-			outcome := announce.CopyResult{Host: operation.Relay}
-			switch {
-			case result.Error != nil && result.Error.Code != api.CodeConflict:
-				outcome.Err = fmt.Errorf("relay %s: %w", operation.Relay, result.Error)
-			case result.Error == nil && operation.Write != nil:
-				outcome.State, outcome.Sequence = written, operation.Write.Sequence
-			default:
-				if outcome = keys.open(operation.Relay, result.Record); outcome.Err == nil && !outcome.State.Includes(written) {
-					state.Merge(outcome.State)
-					repeated = append(repeated, api.RecordOperation{Relay: operation.Relay, Key: operation.Key, IfSequence: &outcome.Sequence})
-					continue
-				}
-			}
-			finished = append(finished, outcome)
-		}
-		operations = repeated
-	}
-	for _, operation := range operations {
-		finished = append(finished, announce.CopyResult{Host: operation.Relay, State: state, Err: errRecordContended})
-	}
-	return finished, nil
-}
-
-// attachWrites seals state once for all operations that have a condition.
-func (p *recordProxy) attachWrites(operations []api.RecordOperation, keys accountRecord, state *account.State) error {
-	// Starting from the time keeps a relay that was restored from a backup from
-	// reusing a sequence number for other content.
-	sequence := uint64(max(p.client.clock.Now().UnixMilli(), 1))
-	var writes []*api.RecordOperation
-	for index := range operations {
-		if operation := &operations[index]; operation.IfSequence != nil {
-			sequence = max(sequence, *operation.IfSequence+1)
-			writes = append(writes, operation)
-		}
-	}
-	if len(writes) == 0 {
-		return nil
-	}
-	sealed, err := keys.seal(state, sequence)
-	for _, operation := range writes {
-		operation.Write = &sealed
-	}
-	return err
-}
-
-// readDirectly is for a device whose own relays are all gone. It cannot write,
-// but a sibling may have left the new relay in the record.
-func (p *recordProxy) readDirectly(ctx context.Context, keys accountRecord, state *account.State, operations []api.RecordOperation, proxyErr error) []announce.CopyResult {
-	ctx, cancel := context.WithTimeout(ctx, p.client.clock.ShortenTimeout(directReadTimeout))
-	defer cancel()
-	results := make([]announce.CopyResult, len(operations))
-	var requests sync.WaitGroup
-	for index, operation := range operations {
-		requests.Go(func() {
-			sealed, err := p.client.api.GetRecord(ctx, operation.Relay, operation.Key)
-			if err != nil {
-				results[index] = announce.CopyResult{Host: operation.Relay, Err: err}
-				return
-			}
-			if results[index] = keys.open(operation.Relay, sealed); results[index].Err == nil && !results[index].State.Includes(state) {
-				results[index].Err = proxyErr
-			}
-		})
-	}
-	requests.Wait()
-	return results
 }
 
 // recordWatcher keeps two long polls on the account record, one from each end

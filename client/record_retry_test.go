@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -74,4 +75,38 @@ func isAccountRecordExchange(request *http.Request, ownDomains ...string) bool {
 		ownDomains = slices.DeleteFunc(ownDomains, func(domain string) bool { return domain == operation.Relay })
 	}
 	return len(ownDomains) == 0
+}
+
+// A record relay that hangs holds up every request that names it.
+func TestAmendmentDoesNotWaitForAHangingCopy(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	mover := f.createUser(0)
+	sibling := f.linkSibling(mover)
+	f.createContactOf(mover, 0)
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	amended := make(chan struct{})
+	markAmended := sync.OnceFunc(func() { close(amended) })
+	var hangingCount, timeoutCount atomic.Int32
+	sibling.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if request.Method == http.MethodPatch {
+			markAmended()
+		}
+		if request.URL.Path != api.PathRecordExchange || !isAccountRecordExchange(request, f.Domain(0)) {
+			return next.RoundTrip(request)
+		}
+		hangingCount.Add(1)
+		select {
+		case <-amended:
+			return next.RoundTrip(request)
+		case <-request.Context().Done():
+			if errors.Is(request.Context().Err(), context.DeadlineExceeded) {
+				timeoutCount.Add(1)
+			}
+			return nil, request.Context().Err()
+		}
+	})
+	f.requireQueued(sibling.AddAddress(t.Context(), f.Domain(1)))
+	if hangingCount.Load() == 0 || timeoutCount.Load() != 0 {
+		t.Errorf("%d of %d requests for the hanging copy ran until their timeout, expected 0 of at least 1", timeoutCount.Load(), hangingCount.Load())
+	}
 }

@@ -114,10 +114,9 @@ func (t Timers) computeFailoverTime(a *Account, entry account.Announcement) time
 		return time.Time{}
 	}
 	start := a.Progress.Failures[entry.ID].Since
-	if deadline := t.findBurst(a.State).deadline; deadline.After(start) {
-		start = deadline
-	}
-	return start.Add(t.FailoverGrace)
+	// The upper bound is for a change that a wrong clock has dated in the future.
+	remaining := min(max(t.findBurst(a.State).deadline.Sub(start), 0), t.MaxHold)
+	return start.Add(remaining + t.FailoverGrace)
 }
 
 // IsWinner reports whether a pass would leave the open announcement id to
@@ -200,24 +199,28 @@ func (p *Pass) newAnnouncement(state *account.State, outbox address.Address, now
 
 func (p *Pass) upload(a *Account, entry account.Announcement, now time.Time) Step {
 	step := offerVersion(ActionUpload, a.State, entry)
-	current := p.timers.findBurst(a.State)
-	step.ReleaseAfter = p.computeReleaseAfter(a.State, entry, current, now)
-	step.ReleaseDeadline = max(api.Duration(min(current.deadline.Sub(now), p.timers.MaxHold)), *step.ReleaseAfter)
+	remaining := p.timers.computeRemainingHold(p.timers.findBurst(a.State), now)
+	step.ReleaseAfter = p.computeReleaseAfter(a.State, entry, remaining)
+	step.ReleaseDeadline = max(api.Duration(remaining), *step.ReleaseAfter)
 	return step
 }
 
 // amend returns the amendment that brings the held entry up to date.
 func (p *Pass) amend(a *Account, entry account.Announcement, now time.Time) (step Step, needed bool) {
 	status := p.observations[entry.ID].status
-	releaseAfter := p.computeReleaseAfter(a.State, entry, p.timers.findBurst(a.State), now)
+	// The relay enforces the deadline of the upload, so no device clock is needed.
+	releaseAfter := p.computeReleaseAfter(a.State, entry, p.timers.Hold)
 
 	step = newStep(ActionAmend, a.State, entry)
-	if status.Version < a.State.RequiredVersion() {
+	switch {
+	case status.Version < a.State.RequiredVersion():
 		step = offerVersion(ActionAmend, a.State, entry)
 		step.ReleaseAfter = releaseAfter
-	} else if (*releaseAfter == 0 && status.ReleaseIn > 0) || time.Duration(status.ReleaseIn) > p.timers.MaxHold+DefaultFailoverGrace {
-		// In the second case the relay's clock was set back during the hold.
+	case *releaseAfter == 0 && status.ReleaseIn > 0:
 		step.ReleaseAfter = releaseAfter
+	case time.Duration(status.ReleaseIn) > p.timers.MaxHold+DefaultFailoverGrace:
+		// The relay's clock was set back during the hold.
+		step.ReleaseAfter = p.computeReleaseAfter(a.State, entry, p.timers.findBurst(a.State).release.Sub(now))
 	}
 	step.IfRevision = status.Revision
 
@@ -245,16 +248,36 @@ func offerVersion(action Action, state *account.State, entry account.Announcemen
 	return step
 }
 
-// computeReleaseAfter returns 0 only for an immediate change, and only when no
-// other announcement has to be cancelled first.
-func (p *Pass) computeReleaseAfter(state *account.State, entry account.Announcement, current burst, now time.Time) *api.Duration {
+// computeReleaseAfter limits hold to the range from minHold to Hold. It returns 0
+// only for an immediate change, and only when no other announcement has to be
+// cancelled first.
+func (p *Pass) computeReleaseAfter(state *account.State, entry account.Announcement, hold time.Duration) *api.Duration {
 	hasRival := slices.ContainsFunc(state.Announcements, func(other account.Announcement) bool {
 		return other.ID != entry.ID && other.IsOpen() && p.observations[other.ID].err == nil
 	})
-	if (current.immediate || p.releaseNow) && !hasRival {
+	isImmediate := p.timers.findBurst(state).immediate
+	switch {
+	case (isImmediate || p.releaseNow) && !hasRival:
 		return new(api.Duration(0))
+	case isImmediate:
+		hold = 0
 	}
-	return new(api.Duration(min(max(current.release.Sub(now), p.timers.minHold()), p.timers.Hold)))
+	return new(api.Duration(min(max(hold, p.timers.minHold()), p.timers.Hold)))
+}
+
+// computeRemainingHold returns how long an upload of current may be held at most.
+// A burst that is overdue by half of MaxHold has missed the deadline for reach,
+// or only seems overdue because of a wrong clock. A short hold gains little then
+// and can cost a second set, so the burst counts from the upload.
+func (t Timers) computeRemainingHold(current burst, now time.Time) time.Duration {
+	remaining := current.deadline.Sub(now)
+	switch {
+	case current.immediate:
+		return 0
+	case remaining < -t.MaxHold/2:
+		return t.MaxHold
+	}
+	return min(remaining, t.MaxHold)
 }
 
 // burst is the schedule of the changes that no earlier announcement carried.

@@ -219,54 +219,63 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 		step, skip = p.consultCheckpoint(a, now)
 		p.started = !skip
 	}
-	hosts, nextSync := p.planRecordSync(a, now)
-	if entry, found := p.findUnobservedOutdated(a.State); found && len(p.copies) > 0 && p.started {
-		// Its release may be near, and further rounds of merging can be slow.
-		return newStep(ActionObserve, a.State, entry), nil
+	plan := p.planRecordSync(a, now)
+	if p.started && (len(p.copies) > 0 || len(plan.hosts) == 0) {
+		if step, found := p.planAmendment(a, now); found {
+			return step, nil
+		}
 	}
-	isUrgent := p.hasUrgentAmendment(a.State, now)
-	if p.started && (len(hosts) == 0 || isUrgent) {
+	if p.started && len(plan.hosts) == 0 && (len(plan.slowHosts) == 0 || mayBeHeld(a.State)) {
 		var err error
 		if step, err = p.observeOrDecide(a, now); err != nil {
 			return Step{}, err
 		}
-		if isUrgent && (step.Action == ActionReadRecipients || step.Action == ActionAmend) {
-			return step, nil
-		}
 		// No other request is sent before the siblings can know that it may be.
-		hosts, nextSync = p.planRecordSync(a, now)
+		plan = p.planRecordSync(a, now)
 	}
-	if len(hosts) > 0 {
-		return Step{Action: ActionSyncRecord, Hosts: hosts}, nil
+	// A slow copy may have a sibling's announcement, which only an upload and the
+	// end of the pass have to wait for.
+	needsSlowCopies := step.Action == ActionWait || step.Action == ActionProbe || step.Action == ActionUpload
+	if len(plan.hosts) > 0 || len(plan.slowHosts) > 0 && needsSlowCopies {
+		return newSyncStep(a.State, plan), nil
 	}
 	if step.Action == ActionWait {
-		step.Until = clock.Earliest(step.Until, nextSync)
+		step.Until = clock.Earliest(step.Until, plan.next)
 	}
 	return step, nil
 }
 
-// findUnobservedOutdated returns an open announcement that was offered an
-// outdated list, and whose status the pass has not requested yet.
-func (p *Pass) findUnobservedOutdated(state *account.State) (account.Announcement, bool) {
-	for _, entry := range slices.Backward(listWatched(state)) {
-		_, isObserved := p.observations[entry.ID]
-		if !isObserved && entry.IsOpen() && entry.OfferedVersion != 0 && entry.OfferedVersion < state.RequiredVersion() {
-			return entry, true
-		}
+// planAmendment returns the next step toward the amendment of an announcement
+// that a relay may hold with an outdated list. It races with the release, so it
+// waits neither for slow copies nor for announcements of a lower rank. The pass
+// has already offered the change itself to every copy.
+func (p *Pass) planAmendment(a *Account, now time.Time) (step Step, found bool) {
+	if stage, _ := FindCarrier(a.State); stage == StageReleased || stage == StageServed {
+		return Step{}, false
 	}
-	return account.Announcement{}, false
-}
-
-// hasUrgentAmendment reports whether a relay is about to release an outdated
-// list. A slow copy of the account record must not delay that amendment, and the
-// pass has already offered the change itself to every copy.
-func (p *Pass) hasUrgentAmendment(state *account.State, now time.Time) bool {
-	return slices.ContainsFunc(listWatched(state), func(entry account.Announcement) bool {
-		observed := p.observations[entry.ID]
+	for _, entry := range slices.Backward(listWatched(a.State)) {
+		observed, isObserved := p.observations[entry.ID]
+		switch {
+		case entry.OfferedVersion == 0 || entry.Holder != "":
+			continue
+		case observed.isInconclusive || observed.err == nil && entry.HeldVersion >= a.State.RequiredVersion():
+			return Step{}, false
+		case !isObserved:
+			return newStep(ActionObserve, a.State, entry), true
+		case observed.err != nil || observed.isAbsent():
+			continue
+		case p.digest == nil:
+			return Step{Action: ActionReadRecipients}, true
+		}
+		step, _ = p.amend(a, entry, now)
 		release := observed.at.Add(time.Duration(observed.status.ReleaseIn))
-		return observed.err == nil && observed.status.State == api.StateHeld &&
-			observed.status.Version < state.RequiredVersion() && release.Sub(now) < p.timers.Hold/2
-	})
+		if plan := p.planRecordSync(a, now); len(plan.hosts) > 0 && release.Sub(now) >= p.timers.Hold/2 {
+			// There is time to tell the siblings of the offer first.
+			return newSyncStep(a.State, plan), true
+		}
+		return step, true
+	}
+	return Step{}, false
 }
 
 func (p *Pass) observeOrDecide(a *Account, now time.Time) (Step, error) {

@@ -45,6 +45,9 @@ type CopyResult struct {
 	State    *account.State
 	Sequence uint64
 	Err      error
+	// IsPending means that the step ended before the request did. It is no
+	// failure, and State is as with Err.
+	IsPending bool
 }
 
 // ListRecordHosts returns the domains that keep the account record: the user's
@@ -109,6 +112,9 @@ func applyCopies(a *Account, results []CopyResult, now time.Time) {
 		if result.State != nil {
 			a.State.Merge(result.State)
 		}
+		if result.IsPending {
+			continue
+		}
 		if result.Err != nil {
 			known.At, known.Failure = now, known.Failure.extend(result.Err, now)
 			// A relay that is asked to reach a stock relay answers with CodeForbidden.
@@ -122,57 +128,97 @@ func applyCopies(a *Account, results []CopyResult, now time.Time) {
 	maps.DeleteFunc(a.Progress.Copies, func(host string, _ Copy) bool { return !slices.Contains(hosts, host) })
 }
 
-// planRecordSync returns the copies to merge with before any other step, and
-// when the next of the remaining ones is due, or zero.
+// syncPlan is the work that is left on the copies of the account record.
+type syncPlan struct {
+	// hosts are due now. So are slowHosts, whose last result was pending.
+	hosts, slowHosts []string
+	// next is when the first of the others is due, or zero.
+	next time.Time
+}
+
+// planRecordSync returns the copies to merge with.
 //
 // A started pass tries every copy, whatever its backoff. A merge is atomic per
 // copy, so of two devices that share one copy, the later sees the announcement
 // of the earlier before it uploads its own.
-func (p *Pass) planRecordSync(a *Account, now time.Time) (hosts []string, next time.Time) {
+func (p *Pass) planRecordSync(a *Account, now time.Time) (plan syncPlan) {
 	if !a.State.HasSiblings() {
-		return nil, time.Time{}
+		return plan
 	}
 	// Once the list is served, the only steps left are conditional cancellations.
 	stage, _ := FindCarrier(a.State)
 	triesAll := p.force || (p.started && stage != StageServed)
 	digest := a.State.Digest()
+	// A sibling with a concurrent change may share no other copy with this device.
+	isUnshared := stage == StageQueued && !slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool {
+		return a.Progress.Copies[host].Digest == digest
+	})
 	for _, host := range a.ListRecordHosts() {
-		writeAt := a.Progress.Copies[host].computeWriteTime(digest, p.timers, now)
-		visit := p.copies[host]
+		known, visit := a.Progress.Copies[host], p.copies[host]
+		writeAt := known.computeWriteTime(digest, p.timers, now)
+		if limit := known.At.Add(maxRetryDelay); isUnshared && !known.IsUnsupported && writeAt.After(limit) {
+			writeAt = limit
+		}
+		isNeeded := triesAll && (!visit.isRead || !writeAt.IsZero()) || isDue(writeAt, now)
 		switch {
-		case visit.failureCount >= maxAttempts:
-			next = clock.Earliest(next, writeAt)
-		case triesAll && (!visit.isRead || !writeAt.IsZero()), isDue(writeAt, now):
-			hosts = append(hosts, host)
+		case !isNeeded || visit.failureCount >= maxAttempts:
+			plan.next = clock.Earliest(plan.next, writeAt)
+		case visit.isSlow:
+			plan.slowHosts = append(plan.slowHosts, host)
 		default:
-			next = clock.Earliest(next, writeAt)
+			plan.hosts = append(plan.hosts, host)
 		}
 	}
-	return hosts, next
+	return plan
+}
+
+// newSyncStep returns the step for a plan with hosts or slow hosts. While a relay
+// may hold an announcement, the slow ones wait until no other is left.
+func newSyncStep(state *account.State, plan syncPlan) Step {
+	if len(plan.hosts) > 0 && mayBeHeld(state) {
+		return Step{Action: ActionSyncRecord, Hosts: plan.hosts, SkipsSlowCopies: true}
+	}
+	return Step{Action: ActionSyncRecord, Hosts: slices.Concat(plan.hosts, plan.slowHosts)}
+}
+
+// mayBeHeld reports whether the release time of an announcement may be running.
+func mayBeHeld(state *account.State) bool {
+	return slices.ContainsFunc(state.Announcements, func(entry account.Announcement) bool {
+		return entry.IsOpen() && entry.OfferedVersion != 0
+	})
 }
 
 // copyVisit is the history of one copy within a pass.
 type copyVisit struct {
-	isRead       bool
-	failureCount int
+	isRead, isSlow bool
+	failureCount   int
 }
 
 func (p *Pass) applyRecordSync(a *Account, results []CopyResult, now time.Time) {
 	for _, result := range results {
 		visit := p.copies[result.Host]
-		if result.Err == nil {
+		switch visit.isSlow = result.IsPending; {
+		case result.IsPending:
+		case result.Err == nil:
 			visit.isRead = true
-		} else if visit.failureCount++; isTimeout(result.Err) || !a.Progress.Copies[result.Host].Failure.Since.IsZero() {
+		case isTimeout(result.Err) || !a.Progress.Copies[result.Host].Failure.Since.IsZero():
 			visit.failureCount = maxAttempts
+		default:
+			visit.failureCount++
 		}
 		p.copies[result.Host] = visit
 	}
-	newest := a.State.ListAddresses()[0]
+	mailboxCount := len(a.ListMailboxes())
 	applyCopies(a, results, now)
-	if a.State.ListAddresses()[0] != newest {
+	if len(a.ListMailboxes()) > mailboxCount {
 		// Writes go through an own relay, and there is now another one.
 		p.retryFailedCopies()
 	}
+	// A reported version that was unknown is no failure once a copy has its change.
+	maps.DeleteFunc(p.observations, func(id api.ID, observed observation) bool {
+		entry, _ := a.State.FindAnnouncement(id)
+		return observed.err != nil && validateStatus(observed.status, a.State, entry) == nil
+	})
 }
 
 // noteAnswer gives the copies one more attempt when a relay answers whose copy
@@ -186,5 +232,7 @@ func (p *Pass) noteAnswer(domain string) {
 }
 
 func (p *Pass) retryFailedCopies() {
-	maps.DeleteFunc(p.copies, func(_ string, visit copyVisit) bool { return visit.failureCount > 0 })
+	for host, visit := range p.copies {
+		p.copies[host] = copyVisit{isRead: visit.isRead && visit.failureCount == 0}
+	}
 }

@@ -65,8 +65,17 @@ type Step struct {
 	// IsRetry asks for a short pause first, in which a relay can restart.
 	IsRetry bool
 	Hosts   []string
+	// SkipsSlowCopies is set while a relay may hold an announcement; see MayEndAfter.
+	SkipsSlowCopies bool
 	// Until is zero if nothing is left to do.
 	Until time.Time
+}
+
+// MayEndAfter reports whether ActionSyncRecord, once it has result, should wait
+// only briefly for the other copies and return them as pending. state is the
+// one that the step merges.
+func (s Step) MayEndAfter(result CopyResult, state *account.State) bool {
+	return s.SkipsSlowCopies && result.Err == nil || result.State != nil && !state.Includes(result.State)
 }
 
 // Result is the outcome of a [Step].

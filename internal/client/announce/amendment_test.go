@@ -1,0 +1,60 @@
+package announce
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+)
+
+func TestUploadIsHeldBrieflyOnlyWhileThatServesTheDeadline(t *testing.T) {
+	for age, expected := range map[time.Duration]time.Duration{
+		-72 * time.Hour: DefaultHold, 0: DefaultHold, 5 * time.Minute: DefaultHold, 15 * time.Minute: 5 * time.Minute,
+		24 * time.Minute: time.Minute, time.Hour: DefaultHold, 365 * day: DefaultHold,
+	} {
+		a := newAccount(t, "a@old.test")
+		saveChange(t, a, 0, "b@new.test")
+		var actual time.Duration
+		runPassAgainst(t, a, age, func(step Step) Result {
+			actual = time.Duration(*step.ReleaseAfter)
+			return Result{Status: api.AnnouncementStatus{State: api.StateHeld, Version: step.Version, RecipientsDigest: []byte{1}}}
+		})
+		if actual != expected {
+			t.Errorf("a change of age %v is held for %v, expected %v", age, actual, expected)
+		}
+	}
+}
+
+func TestAmendmentPrecedesSlowCopiesAndLowerRanks(t *testing.T) {
+	a := newAccount(t, "a@old.test")
+	a.State.PutDevice(account.Device{ID: "first"})
+	a.State.PutDevice(account.Device{ID: "second"})
+	saveChange(t, a, 0, "b@new.test")
+	status := api.AnnouncementStatus{State: api.StateHeld, Version: a.State.Version(), ReleaseIn: api.Duration(10 * time.Minute), RecipientsDigest: []byte{1}}
+	a.State.PutAnnouncement(account.Announcement{ID: "replaced", Generation: 1, Outbox: "a@old.test", OfferedVersion: status.Version})
+	a.State.PutAnnouncement(account.Announcement{ID: "held", Generation: 2, Outbox: "b@new.test", OfferedVersion: status.Version})
+	saveChange(t, a, time.Minute, "c@new.test")
+	// The device's clock is a year ahead.
+	steps := runPassAgainst(t, a, 365*day, func(step Step) (result Result) {
+		for _, host := range step.Hosts {
+			result.Copies = append(result.Copies, CopyResult{Host: host, State: a.State.Clone(), IsPending: host == "old.test" && step.SkipsSlowCopies})
+		}
+		if step.Announcement.ID == "replaced" {
+			return Result{Err: errUnreachable}
+		}
+		status.Version = max(status.Version, step.Version)
+		result.Status = status
+		return result
+	})
+	amendment := slices.IndexFunc(steps, func(step Step) bool { return step.Action == ActionAmend })
+	fullSync := slices.IndexFunc(steps, func(step Step) bool { return step.Action == ActionSyncRecord && !step.SkipsSlowCopies })
+	lowerRank := slices.IndexFunc(steps, func(step Step) bool { return step.Announcement.ID == "replaced" })
+	if amendment < 0 || fullSync < amendment || lowerRank < amendment {
+		t.Fatalf("the amendment is step %d, the wait for the slow copy %d, the lower rank %d; expected all, the amendment first", amendment, fullSync, lowerRank)
+	}
+	if hold := time.Duration(*steps[amendment].ReleaseAfter); hold != DefaultHold {
+		t.Errorf("the amendment asks for a hold of %v, expected %v", hold, DefaultHold)
+	}
+}
