@@ -43,6 +43,9 @@ func newSimHistoryCommand(app *application) *cobra.Command {
 					if domain, found := domains[event.Mailbox]; found {
 						line = strings.Replace(line, fmt.Sprintf("mailbox=%016x", event.Mailbox), "relay="+domain, 1)
 					}
+					if domain, found := domains[event.List]; found {
+						line = strings.Replace(line, fmt.Sprintf("list=%016x", event.List), "via="+domain, 1)
+					}
 					fmt.Fprintln(w, line)
 				}
 			})

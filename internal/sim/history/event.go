@@ -89,6 +89,16 @@ const (
 	// RecipientListed: one address of an upload, in the upload's order. Message,
 	// Mailbox, List (digest of the address), Count (index of the chunk).
 	RecipientListed
+	// RecordWritten: a relay confirmed the write of a record. Mailbox (digest of
+	// the domain that has the copy), List (digest of the domain that forwarded the
+	// request), Reference (when the request was sent), Flags (Locator).
+	RecordWritten
+	// RecordConflicted: the relay answered a write with another record. The fields
+	// are those of RecordWritten.
+	RecordConflicted
+	// RecordFailed: a write failed, or had no answer when the device ended the
+	// request. The fields are those of RecordWritten.
+	RecordFailed
 
 	kindLimit
 )
@@ -126,6 +136,8 @@ const (
 	OnClient
 	// Restarts marks a fault that ends with a restart of its client process.
 	Restarts
+	// Locator marks a write of the locator record, rather than the account record.
+	Locator
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take

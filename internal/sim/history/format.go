@@ -13,12 +13,13 @@ var kindNames = [kindLimit]string{
 	AnnouncementReleased: "announcement-released", AnnouncementCancelled: "announcement-cancelled", RecipientListed: "recipient-listed",
 	UpdateFetched: "update-fetched", ContactUpdated: "contact-updated", ChatSent: "chat-sent", ChatStored: "chat-stored",
 	AccountAudited: "account-audited", ContactAudited: "contact-audited", ChatAudited: "chat-audited",
+	RecordWritten: "record-written", RecordConflicted: "record-conflicted", RecordFailed: "record-failed",
 	FaultFired: "fault", ActionFinished: "action-finished",
 }
 
 // flagNames follows the order of the bits.
 var flagNames = strings.Fields(`audited decrypted unreadable reveals-recipient injected via-old-address
-	redirection effective outage loses-data permanent skips-time on-client restarts`)
+	redirection effective outage loses-data permanent skips-time on-client restarts locator`)
 
 // String describes the event on one line, without the fields that are zero.
 func (e Event) String() string {

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/record"
 	"example.org/vostok/internal/sim/history"
 )
 
@@ -164,6 +165,29 @@ func TestTransportRecordsAnnouncementStates(t *testing.T) {
 		_, err := api.NewClient(wrapped).GetAnnouncement(t.Context(), api.Credentials{Address: "alice@a.test"}, "id", api.DetailNone)
 		if err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("body %s: recorded %v, expected %v; error %v", body, actual, expected, err)
+		}
+	}
+}
+
+func TestTransportRecordsTheOutcomeOfEachRecordWrite(t *testing.T) {
+	write := &record.Record{}
+	operations := []api.RecordOperation{
+		{Relay: "b.test"}, {Relay: "b.test", Write: write, IfSequence: new(uint64(1))}, {Relay: "b.test", Write: write},
+	}
+	for body, expected := range map[fixedResponse][]history.Kind{
+		`{"results":[{},{},{}]}`: {history.RecordWritten, history.RecordWritten},
+		`{"results":[{},{"error":{"code":"conflict"}},{"error":{"code":"unavailable"}}]}`: {history.RecordConflicted, history.RecordFailed},
+		`{"code":"unavailable"}`: {history.RecordFailed, history.RecordFailed},
+	} {
+		var actual []history.Kind
+		wrapped := WrapTransport(body, func() time.Duration { return time.Minute }, func(event history.Event) {
+			if event.Mailbox == history.Digest("b.test") && event.List == history.Digest("a.test") && (event.Flags == history.Locator) == (len(actual) == 1) {
+				actual = append(actual, event.Kind)
+			}
+		})
+		_, _ = api.NewClient(wrapped).ExchangeRecords(t.Context(), api.Credentials{Address: "alice@a.test"}, operations)
+		if !slices.Equal(actual, expected) {
+			t.Errorf("body %s: recorded %v, expected %v", body, actual, expected)
 		}
 	}
 }

@@ -19,7 +19,8 @@ import (
 const largeUploadSampling = 8
 
 // WrapTransport returns a transport that calls record with the state of an
-// announcement from each API response, before the client sees the response.
+// announcement, or the outcome of a record write, from each API response, before
+// the client sees the response.
 // record sets User and Device. now returns the time for history.Event.At.
 func WrapTransport(next http.RoundTripper, now func() time.Duration, record func(history.Event)) http.RoundTripper {
 	return &transport{next, now, record}
@@ -32,6 +33,9 @@ type transport struct {
 }
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == api.PathRecordExchange {
+		return t.exchangeRecords(request)
+	}
 	id, isAnnouncement := strings.CutPrefix(request.URL.Path, api.PathAnnouncements)
 	if !isAnnouncement {
 		return t.next.RoundTrip(request)
@@ -85,17 +89,12 @@ func (t *transport) fetchResponse(request *http.Request) (*http.Response, []byte
 
 // recordUpload records an upload before it is sent, since its reply may be lost.
 func (t *transport) recordUpload(request *http.Request, event history.Event) error {
-	body, err := request.GetBody()
-	if err != nil {
-		return err
-	}
-	defer body.Close()
 	var upload struct {
 		Recipients struct {
 			Chunks []struct{ Recipients []struct{ Address string } }
 		}
 	}
-	if err := json.NewDecoder(body).Decode(&upload); err != nil {
+	if err := decodeRequest(request, &upload); err != nil {
 		return fmt.Errorf("inspect upload: %w", err)
 	}
 	event.Kind = history.AnnouncementOffered
