@@ -115,8 +115,9 @@ func (i *Injector) loseDevice(ctx context.Context, fault instance, chosen *targe
 }
 
 // restoreOldDisk copies the data at the start of the fault, and puts the copy
-// back at its end. The process is killed for each step.
-func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
+// back at its end. The process is killed for each step. For a client process, it
+// moves the start of event to the second step.
+func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *target, event *history.Event) (isEffective bool, err error) {
 	selected, found := i.selectDisk(fault, chosen)
 	if !found {
 		return false, nil
@@ -137,8 +138,17 @@ func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *t
 		})
 	}
 	_, err = restartWith(func() error { return nil }, copyDirectory)
+	if chosen.node == nil {
+		// The process runs between the two restarts, so each is an outage of its own.
+		copying := *event
+		copying.At = i.getElapsed()
+		i.users.Record(copying)
+	}
 	if err := errors.Join(err, i.waitForEnd(ctx, fault)); err != nil {
 		return false, err
+	}
+	if chosen.node == nil {
+		event.Reference = i.getElapsed()
 	}
 	return chosen.destroyData(ctx, func() (bool, error) {
 		return restartWith(func() error {

@@ -172,7 +172,7 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 		case scenario.Kill, scenario.CrashPoint, scenario.PowerLoss, scenario.EmptyDisk, scenario.OldDisk, scenario.LostDevice:
 			event.Flags |= history.Restarts
 		}
-		isEffective, err = i.hitTarget(ctx, fault, chosen)
+		isEffective, err = i.hitTarget(ctx, fault, chosen, &event)
 	case fault.Kind.TargetsRelay():
 		event.Mailbox = history.Digest(population.FormatRelayDomain(fault.relay))
 		targets := i.selectNodes(ctx, fault)
@@ -180,7 +180,7 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 			event.At = fault.start + fault.Duration.Duration + remoteRecoveryTime
 		}
 		for _, chosen := range targets {
-			wasEffective, hitErr := i.hitTarget(ctx, fault, chosen)
+			wasEffective, hitErr := i.hitTarget(ctx, fault, chosen, &event)
 			isEffective, err = isEffective || wasEffective, errors.Join(err, hitErr)
 		}
 	case fault.failure == scenario.CalendarJump:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/machine"
 	"example.org/vostok/internal/sim/scenario"
@@ -25,8 +26,8 @@ const (
 	effectPollInterval          = 5 * time.Millisecond
 )
 
-// hitTarget applies a fault and undoes it.
-func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
+// hitTarget applies a fault and undoes it. The caller records event afterwards.
+func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target, event *history.Event) (isEffective bool, err error) {
 	switch fault.failure {
 	case scenario.Partition, scenario.OneWayPartition, scenario.LostReplies, scenario.Latency:
 		return i.impairLink(ctx, fault, chosen)
@@ -37,7 +38,7 @@ func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target
 			return chosen.useExclusively(func() (bool, error) { return i.eraseDisk(ctx, fault, chosen) })
 		})
 	case scenario.OldDisk:
-		return i.restoreOldDisk(ctx, fault, chosen)
+		return i.restoreOldDisk(ctx, fault, chosen, event)
 	}
 	return chosen.useExclusively(func() (bool, error) {
 		switch fault.failure {
