@@ -98,7 +98,31 @@ func (c *Checker) findSecondSetCause(owner *user, first, second *announcement) s
 		!canReachRelay(replacer, faults, interval{second.offered, release}) && second.offered <= release {
 		return CauseNoSharedRelay
 	}
+	if c.wasUnknownToSibling(owner, first, second, release) {
+		return CauseNoSharedRelay
+	}
 	return ""
+}
+
+// wasUnknownToSibling reports whether a device saved a change that first lacks,
+// and until the release neither knew of first nor could meet its uploader in the
+// account record.
+func (c *Checker) wasUnknownToSibling(owner *user, first, second *announcement, release time.Duration) bool {
+	m := owner.mover
+	// The uploader writes the announcement to the record between its save and the upload.
+	uploader := recordWriter{device: first.device, since: -forever}
+	for _, save := range m.saves {
+		if save.Device == first.device && save.At <= first.offered {
+			uploader.since = max(uploader.since, m.makeWriter(save).since)
+		}
+	}
+	return slices.ContainsFunc(m.saves, func(save history.Event) bool {
+		hasAskedRelay := slices.ContainsFunc(first.answers, func(answer history.Event) bool {
+			return answer.Device == save.Device && answer.At < release-reactionTime
+		})
+		return save.At <= release && m.isMissingFrom(save, first, second) && !hasAskedRelay &&
+			c.wereSeparated(owner, uploader, m.makeWriter(save), release)
+	})
 }
 
 func hasFaultDuring(faults []fault, period interval) bool {

@@ -117,6 +117,11 @@ func (c *Checker) Add(event history.Event) {
 			current := c.getDevice(event)
 			current.releaseReports = append(current.releaseReports, event.At)
 		}
+	case history.RecordWritten, history.RecordConflicted, history.RecordFailed:
+		if event.Flags&history.Locator == 0 {
+			current := c.getDevice(event)
+			current.recordWrites = append(current.recordWrites, event)
+		}
 	case history.AccountAudited:
 		c.getDevice(event).isAudited = true
 		if owner := c.getUser(event.User); event.Version >= owner.audited.version {

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/sim/history"
@@ -30,28 +29,28 @@ func (c *Checker) isMergedInAudit(owner *user, version uint32, lastChange time.D
 	if announced == forever || announced <= lastChange+c.options.ReachDeadline {
 		return false
 	}
-	// A device reaches the account record through the user's own relays. Faults
-	// elsewhere do not count: one of three record relays is enough.
-	relays := c.plan.ListRelays(owner.index)
-	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
-		return candidate.Flags&history.Outage == 0 || candidate.Flags&(history.Permanent|history.SkipsTime) != 0 ||
-			!slices.ContainsFunc(relays, func(domain string) bool { return history.Digest(domain) == candidate.Mailbox }) &&
-				!slices.ContainsFunc(owner.mover.saves, func(save history.Event) bool { return c.touchesDevice(candidate, owner.index, save.Device) })
-	})
-	if slices.ContainsFunc(owner.devices, func(current *device) bool {
-		return canReachRelay(current, faults, interval{lastChange, forever})
-	}) {
-		return false
-	}
+	// The audit, which follows the deadline, runs the devices without a fault.
+	end := lastChange + c.options.ReachDeadline
 	for _, first := range owner.mover.saves {
 		for _, second := range owner.mover.saves {
-			if owner.mover.isSavedWithout(second, first) && (hasFaultDuring(faults, interval{first.At, first.At + recoveryTime}) ||
-				hasFaultDuring(faults, interval{second.At, second.At + recoveryTime})) {
+			if owner.mover.isSavedWithout(second, first) && c.wereSeparated(owner, owner.mover.makeWriter(first), owner.mover.makeWriter(second), end) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// makeWriter returns the device of save, since it first recorded that version. A
+// restarted device repeats the event.
+func (m *mover) makeWriter(save history.Event) recordWriter {
+	writer := recordWriter{device: save.Device, since: save.At}
+	for _, other := range m.saves {
+		if other.Device == save.Device && other.Version == save.Version {
+			writer.since = min(writer.since, other.At)
+		}
+	}
+	return writer
 }
 
 // isSavedWithout reports whether the device of second requested it without

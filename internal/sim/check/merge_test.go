@@ -24,18 +24,22 @@ func TestListMergedInAuditNeedsFaultAndUpload(t *testing.T) {
 	}
 	outage := makeRelayFault(moverUser, 0, 6*time.Minute, 0)
 	offline, upload := makeOffline(7*time.Minute), makeUpload(2*time.Hour)
+	written, failed := makeRecordWrite(history.RecordWritten, 0, firstChangeTime), makeRecordWrite(history.RecordFailed, 1, lastChangeTime)
 	runExcuseCases(t, saveConcurrently, []excuseCase{
-		{"fault and offline devices", ExcuseMergedAfterRun, []history.Event{outage, offline, upload}},
-		{"fault on an unrelated relay", "", []history.Event{makeRelayFault(blockedUser, 0, 6*time.Minute, 0), offline, upload}},
-		{"no fault", "", []history.Event{offline, upload}},
-		{"merged list is never uploaded", "", []history.Event{outage, offline}},
-		{"merged list is uploaded during the run", "", []history.Event{outage, offline, makeUpload(6 * time.Minute)}},
-		{"device stays online", "", []history.Event{outage, upload}},
-		{"device had time to merge", "", []history.Event{outage, makeOffline(10 * time.Minute), upload}},
+		{"fault on the forwarding relay", ExcuseMergedAfterRun, []history.Event{written, failed, outage, offline, upload}},
+		{"fault on the record relay", ExcuseMergedAfterRun, []history.Event{written, failed, makeRelayFault(recordRelay, 0, 6*time.Minute, 0), offline, upload}},
+		{"write is skipped", "", []history.Event{written, outage, offline, upload}},
+		{"retry succeeds", "", []history.Event{written, failed, makeRecordWrite(history.RecordWritten, 1, 6*time.Minute), outage, offline, upload}},
+		{"fault on an unrelated relay", "", []history.Event{written, failed, makeRelayFault(blockedUser, 0, 6*time.Minute, 0), offline, upload}},
+		{"no fault", "", []history.Event{written, failed, offline, upload}},
+		{"merged list is never uploaded", "", []history.Event{written, failed, outage, offline}},
+		{"merged list is uploaded during the run", "", []history.Event{written, failed, outage, offline, makeUpload(6 * time.Minute)}},
+		{"device stays online", "", []history.Event{written, failed, outage, upload}},
+		{"device had time to merge", "", []history.Event{written, failed, outage, makeOffline(10 * time.Minute), upload}},
 	})
 	runExcuseCases(t, func(f *fixture) {
 		saveConcurrently(f)
 		stale := f.find(history.UpdateFetched, offlineUser)
 		stale.Version, stale.List = firstVersion, firstList
-	}, []excuseCase{{"saved change is missing", "", []history.Event{outage, offline, upload}}})
+	}, []excuseCase{{"saved change is missing", "", []history.Event{written, failed, outage, offline, upload}}})
 }

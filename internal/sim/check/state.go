@@ -57,8 +57,10 @@ type device struct {
 	downtimes []fault
 	// releaseReports are the times at which it saw the release of an announcement.
 	releaseReports []time.Duration
-	contacts       map[uint32]*storedContact
-	chat           map[uint64]*storedChat
+	// recordWrites are its attempts to write the account record, in order.
+	recordWrites []history.Event
+	contacts     map[uint32]*storedContact
+	chat         map[uint64]*storedChat
 }
 
 // getUser returns the state of a user, which it creates if necessary.
