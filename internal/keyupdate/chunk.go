@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/cert"
@@ -81,9 +79,6 @@ func BuildChunks(sessionKey SessionKey, contacts []Contact, random io.Reader) ([
 		member := members[index]
 		member.certificate, member.err = cert.ParseTrusted(member.contact.Certificate)
 	})
-	if os.Getenv("VOSTOK_GROUPED_CHUNKS") != "" {
-		sortByDestination(members)
-	}
 	members, version1ChunkCount := moveVersion1First(members)
 	selectVersion := func(chunkIndex int) int {
 		if chunkIndex < version1ChunkCount {
@@ -115,18 +110,6 @@ func BuildChunks(sessionKey SessionKey, contacts []Contact, random io.Reader) ([
 	return chunks, skipped, nil
 }
 
-// sortByDestination orders members stably by the domain of their first address,
-// so that a destination appears in as few chunks as possible.
-func sortByDestination(members []*chunkMember) {
-	getDomain := func(member *chunkMember) string {
-		if len(member.contact.Addresses) == 0 {
-			return ""
-		}
-		return member.contact.Addresses[0].Domain()
-	}
-	slices.SortStableFunc(members, func(left, right *chunkMember) int { return strings.Compare(getDomain(left), getDomain(right)) })
-}
-
 // moveVersion1First partitions members stably, and returns the number of
 // leading chunks that must use SEIPD version 1.
 func moveVersion1First(members []*chunkMember) (ordered []*chunkMember, version1ChunkCount int) {
@@ -146,9 +129,7 @@ func (m *chunkMember) encryptKey(key []byte, seipdVersion int) {
 	addresses := m.contact.Addresses[:min(len(m.contact.Addresses), cert.MaxAddresses)]
 	for index := 0; index < len(addresses) && m.err == nil; index++ {
 		recipient := Recipient{Address: addresses[index]}
-		if index > 0 && os.Getenv("VOSTOK_SHARED_KEY_PACKET") != "" {
-			recipient.KeyPacket = m.recipients[0].KeyPacket
-		} else if recipient.KeyPacket, m.err = pgpmime.EncryptSessionKey(key, seipdVersion, m.certificate, random); m.err == nil {
+		if recipient.KeyPacket, m.err = pgpmime.EncryptSessionKey(key, seipdVersion, m.certificate, random); m.err == nil {
 			// One oversized packet would make the relay refuse the whole upload.
 			m.err = CheckKeyPacket(recipient.KeyPacket, seipdVersion)
 		}

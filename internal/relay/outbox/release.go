@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"errors"
-	"os"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -103,12 +102,6 @@ func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCoun
 			for _, recipient := range chunk.Recipients {
 				message.Recipients = append(message.Recipients, recipient.Address)
 				message.KeyPackets = append(message.KeyPackets, recipient.KeyPacket)
-			}
-			if os.Getenv("VOSTOK_CHUNKS_APART") != "" {
-				if err := s.options.Queue.Enqueue(tx, message, origin); err != nil {
-					return err
-				}
-				message.Recipients, message.KeyPackets = nil, nil
 			}
 		}
 		if err := s.options.Queue.Enqueue(tx, message, origin); err != nil {
