@@ -1,0 +1,210 @@
+package drain_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/mailbox/mailboxtest"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// The proportions of the largest relays in scenarios/vostok.
+const (
+	recipientsPerMover = 70
+	forwardsPerMover   = 16
+	workerCount        = 16
+)
+
+// BenchmarkLargeRelay measures the store of the two kinds of large relay in a
+// mass move, without the network. One iteration is one mover and one account;
+// run it with -benchtime 100000x.
+func BenchmarkLargeRelay(b *testing.B) {
+	b.Run("closing", func(b *testing.B) {
+		relay := openLargeRelay(b)
+		deliveryCount := b.N * recipientsPerMover
+		relay.measurePhase("event", deliveryCount, func(mover int) error {
+			if err := relay.deliverUpdates(relay.buildUpdate(mover, recipientsPerMover)); err != nil {
+				return err
+			}
+			_, err := relay.drains.Start(b.Context(), buildOwner(mover), api.DrainRequest{
+				Version: 1, ForwardTo: []address.Address{address.Address(fmt.Sprintf("%09x@new%d.test", mover, mover%4))},
+			})
+			return err
+		})
+		if forwardedCount := int(relay.forwardedCount.Load()); forwardedCount != deliveryCount {
+			b.Fatalf("%d updates were forwarded, expected %d", forwardedCount, deliveryCount)
+		}
+		relay.fetchAllMail(deliveryCount)
+	})
+	b.Run("destination", func(b *testing.B) {
+		relay := openLargeRelay(b)
+		deliveryCount := b.N * (recipientsPerMover + forwardsPerMover)
+		relay.measurePhase("event", deliveryCount, func(mover int) error {
+			updates := []envelope.Envelope{relay.buildUpdate(mover, recipientsPerMover)}
+			for range forwardsPerMover {
+				forward := relay.buildUpdate(rand.IntN(mover+1), 1)
+				forward.Recipients[0], forward.IsForwarded = buildOwner(mover), true
+				updates = append(updates, forward)
+			}
+			return relay.deliverUpdates(updates...)
+		})
+		relay.fetchAllMail(deliveryCount)
+	})
+}
+
+type largeRelay struct {
+	b              *testing.B
+	store          *store.Store
+	mailboxes      *mailbox.Service
+	queue          *queue.Queue
+	drains         *drain.Service
+	forwardedCount atomic.Int64
+}
+
+func buildOwner(index int) address.Address {
+	return address.Address(fmt.Sprintf("%09x@%s", uint32(index)*2654435761, mailboxtest.Domain))
+}
+
+func (r *largeRelay) requireNoError(err error) {
+	if err != nil {
+		r.b.Fatal(err)
+	}
+}
+
+func openLargeRelay(b *testing.B) *largeRelay {
+	r, timeSource, logger := &largeRelay{b: b}, clock.System(), slog.Default()
+	var err error
+	r.store, err = store.Open(b.TempDir(), store.Options{})
+	r.requireNoError(err)
+	accounts := account.New(account.Dependencies{Store: r.store, Clock: timeSource, Domain: mailboxtest.Domain})
+	r.mailboxes = mailbox.New(mailbox.Dependencies{Store: r.store, Accounts: accounts, Clock: timeSource})
+	r.queue, err = queue.New(b.Context(), queue.Options{Domain: mailboxtest.Domain, Store: r.store, Mailboxes: r.mailboxes, Transport: r, Clock: timeSource})
+	r.requireNoError(err)
+	r.drains = drain.New(drain.Options{
+		Store: r.store, Accounts: accounts, Mailboxes: r.mailboxes, Queue: r.queue, Clock: timeSource, Logger: logger, Duration: day,
+	})
+	var services errgroup.Group
+	services.Go(func() error { return r.queue.Run(b.Context()) })
+	services.Go(func() error { return r.drains.Run(b.Context()) })
+	b.Cleanup(func() {
+		r.requireNoError(services.Wait())
+		r.requireNoError(r.store.Close())
+	})
+	r.runForEachMover(func(mover int) error {
+		return r.store.Update(b.Context(), func(tx *store.Tx) error { return accounts.Create(tx, buildOwner(mover), mailboxtest.Password) })
+	})
+	return r
+}
+
+// Deliver implements queue.Transport for destinations that accept everything.
+func (r *largeRelay) Deliver(ctx context.Context, batch queue.Batch) (results [][]envelope.Result, err error) {
+	for _, message := range batch.Messages {
+		if _, err := message.LoadData(ctx); err != nil {
+			return results, err
+		}
+		r.forwardedCount.Add(int64(len(message.Recipients)))
+		results = append(results, slices.Repeat([]envelope.Result{envelope.NewResult(250, "")}, len(message.Recipients)))
+	}
+	return results, nil
+}
+
+// buildUpdate returns the payload of mover for recipientCount random accounts.
+func (r *largeRelay) buildUpdate(mover, recipientCount int) envelope.Envelope {
+	const payloadBytes, keyPacketBytes = 1100, 89
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(mover))
+	data := make([]byte, payloadBytes+recipientCount*keyPacketBytes)
+	_, _ = rand.NewChaCha8(seed).Read(data) // It never fails.
+	update := envelope.Envelope{
+		From: "keyupdate@other.test", SourceDomain: "other.test", Class: envelope.Update,
+		Data: data[:payloadBytes], KeyPackets: slices.Collect(slices.Chunk(data[payloadBytes:], keyPacketBytes)),
+	}
+	for range recipientCount {
+		update.Recipients = append(update.Recipients, buildOwner(rand.IntN(r.b.N)))
+	}
+	return update
+}
+
+func (r *largeRelay) deliverUpdates(updates ...envelope.Envelope) error {
+	return r.store.Update(r.b.Context(), func(tx *store.Tx) error {
+		for _, update := range updates {
+			if _, err := r.mailboxes.Deliver(tx, update); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r *largeRelay) runForEachMover(run func(mover int) error) {
+	var startedCount atomic.Int64
+	var workers errgroup.Group
+	for range workerCount {
+		workers.Go(func() error {
+			for mover := int(startedCount.Add(1)) - 1; mover < r.b.N; mover = int(startedCount.Add(1)) - 1 {
+				if err := run(mover); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	r.requireNoError(workers.Wait())
+}
+
+// measurePhase reports the cost per message of run, until the relay has settled.
+func (r *largeRelay) measurePhase(name string, messageCount int, run func(mover int) error) {
+	var before, after syscall.Rusage
+	r.requireNoError(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	start := time.Now()
+	r.runForEachMover(run)
+	for isSettled := false; !isSettled; time.Sleep(50 * time.Millisecond) {
+		drains, err := r.drains.GetStats(r.b.Context())
+		r.requireNoError(err)
+		stats := r.store.Stats()
+		isSettled = drains.Backlogs == 0 && r.queue.Stats().PendingDeliveries == 0 && stats.CompactionsInProgress+stats.FlushesInProgress == 0
+	}
+	r.requireNoError(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
+	for unit, total := range map[string]float64{
+		"cpu-µs": float64(cpuNanoseconds) / 1000, "wall-µs": float64(time.Since(start).Microseconds()), "written-B": float64(after.Oublock-before.Oublock) * 512,
+	} {
+		r.b.ReportMetric(total/float64(messageCount), name+"-"+unit)
+	}
+	r.b.ReportMetric(float64(r.store.Stats().DiskBytes)/float64(messageCount), "stored-B")
+	r.b.ReportMetric(float64(after.Maxrss)/1024, "peak-MiB")
+}
+
+func (r *largeRelay) fetchAllMail(expectedCount int) {
+	var fetchedCount atomic.Int64
+	r.measurePhase("fetch", expectedCount, func(mover int) error {
+		return r.store.View(r.b.Context(), func(reader store.Reader) error {
+			return r.mailboxes.Scan(reader, buildOwner(mover), 0, func(message mailbox.Message) (bool, error) {
+				fetchedCount.Add(1)
+				_, err := r.mailboxes.ReadMessage(reader, message)
+				return true, err
+			})
+		})
+	})
+	if int(fetchedCount.Load()) != expectedCount {
+		r.b.Fatalf("mailboxes hold %d messages, expected %d", fetchedCount.Load(), expectedCount)
+	}
+}
