@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/store"
 )
 
 // Class selects the queue priority and the quota of a message. Its values are
@@ -64,6 +65,15 @@ type Envelope struct {
 
 // IsSliced reports whether each recipient gets Data with their own key packet.
 func (e Envelope) IsSliced() bool { return e.KeyPackets != nil }
+
+// StoreData stores Data as a blob with referenceCount references. The payload of
+// a sliced update is shared with earlier copies, which drains bring in numbers.
+func (e Envelope) StoreData(tx *store.Tx, referenceCount int) (store.BlobID, error) {
+	if e.IsSliced() {
+		return tx.PutSharedBlob(e.Data, referenceCount)
+	}
+	return tx.PutBlob(e.Data, referenceCount)
+}
 
 // CountBytes returns the size of the data, the recipients and the key packets.
 func (e Envelope) CountBytes() int {

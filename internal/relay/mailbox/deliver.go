@@ -123,7 +123,7 @@ func (d *delivery) appendMessage(index int) (envelope.Result, error) {
 		return result, err
 	}
 	if d.blob == 0 {
-		if d.blob, err = d.tx.PutBlob(message.Data, len(message.Recipients)); err != nil {
+		if d.blob, err = message.StoreData(d.tx, len(message.Recipients)); err != nil {
 			return envelope.Result{}, err
 		}
 	}

@@ -59,7 +59,7 @@ func TestDeliveryWritesOneRowAndSurvivesLossOfCachedState(t *testing.T) {
 	}
 	rowCount := countRowsContaining(f, "")
 	f.Deliver(newSlices(alice, bob, bob))
-	requireElements(t, []int{countRowsContaining(f, "") - rowCount}, 3+2) // with the payload and its reference count
+	requireElements(t, []int{countRowsContaining(f, "") - rowCount}, 3) // The payload equals that of the earlier deliveries.
 	f.View(func(reader store.Reader) error {
 		totals, err := f.Mailboxes.Verify(reader)
 		requireElements(t, []mailbox.Totals{totals}, mailbox.Totals{Accounts: 2, Messages: 73})

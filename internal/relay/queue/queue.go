@@ -223,7 +223,7 @@ func (q *Queue) insertMessage(tx *store.Tx, data []byte, entries []*entry) error
 	if len(entries) == 0 {
 		return nil
 	}
-	dataID, err := tx.PutBlob(data, len(entries))
+	dataID, err := entries[0].StoreData(tx, len(entries))
 	if err != nil {
 		return err
 	}

@@ -1,29 +1,66 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 )
+
+// maxCachedReferenceCounts bounds overlay.referenceCounts to about 24 MiB.
+const maxCachedReferenceCounts = 800_000
 
 // BlobID identifies an immutable, reference-counted value. It is opaque, never
 // zero and never reused.
 type BlobID uint64
 
+// sharedBlobFlag is set in the IDs that PutSharedBlob creates.
+const sharedBlobFlag BlobID = 1
+
+func (id BlobID) isShared() bool { return id&sharedBlobFlag != 0 }
+
 // PutBlob stores data with referenceCount references, which must be positive.
 // It returns ErrDiskFull if the disk is nearly full.
 func (tx *Tx) PutBlob(data []byte, referenceCount int) (BlobID, error) {
+	return tx.putBlob(data, referenceCount, 0)
+}
+
+// PutSharedBlob is PutBlob for small data that is stored and read repeatedly.
+// Such blobs are cached in memory, and if a cached one equals data, the
+// references are added to that one.
+func (tx *Tx) PutSharedBlob(data []byte, referenceCount int) (BlobID, error) {
+	return tx.putBlob(data, referenceCount, sharedBlobFlag)
+}
+
+func (tx *Tx) putBlob(data []byte, referenceCount int, flag BlobID) (BlobID, error) {
 	if referenceCount <= 0 {
 		return 0, fmt.Errorf("blob reference count %d is not positive", referenceCount)
 	}
 	if err := tx.CheckSpace(); err != nil {
 		return 0, err
 	}
-	id, err := tx.NextID(tableBlobs)
+	if flag.isShared() {
+		if id, found := tx.blobs.findID(data); found {
+			// The count is zero if the blob has been deleted since it was cached.
+			if current, err := tx.getReferenceCount(id); err != nil {
+				return 0, err
+			} else if current > 0 {
+				tx.setReferenceCount(id, current+uint64(referenceCount))
+				return id, nil
+			}
+		}
+	}
+	number, err := tx.NextID(tableBlobs)
 	if err != nil {
 		return 0, err
 	}
-	tx.Set(buildBlobKey(BlobID(id)), data)
-	tx.SetUint(NewKey(tableBlobReferences).AppendUint64(id), uint64(referenceCount))
-	return BlobID(id), nil
+	id := BlobID(number<<1) | flag
+	tx.Set(buildBlobKey(id), data)
+	tx.setReferenceCount(id, uint64(referenceCount))
+	if id.isShared() {
+		// Until the commit, the ID can still be given to other data.
+		blobs, committed := tx.blobs, bytes.Clone(data)
+		tx.OnCommit(func() { blobs.put(id, committed) })
+	}
+	return id, nil
 }
 
 // RetainBlob adds count references to an existing blob.
@@ -40,8 +77,7 @@ func (tx *Tx) addBlobReferences(id BlobID, delta int64) error {
 	if delta == 0 {
 		return nil
 	}
-	key := NewKey(tableBlobReferences).AppendUint64(uint64(id))
-	current, err := GetUint(tx.BypassCache(), key)
+	current, err := tx.getReferenceCount(id)
 	if err != nil {
 		return err
 	}
@@ -49,19 +85,56 @@ func (tx *Tx) addBlobReferences(id BlobID, delta int64) error {
 	if current == 0 || next < 0 {
 		return fmt.Errorf("blob %d has %d references, cannot add %d", id, current, delta)
 	}
-	tx.SetUint(key, uint64(next))
+	tx.setReferenceCount(id, uint64(next))
 	if next == 0 {
 		tx.Delete(buildBlobKey(id))
+		blobs := tx.blobs
+		tx.OnCommit(func() { blobs.remove(id) })
 	}
 	return nil
 }
 
-// GetBlob implements Reader.
-func (tx *Tx) GetBlob(id BlobID) ([]byte, error) { return getBlob(tx.BypassCache(), id) }
+func (tx *Tx) getReferenceCount(id BlobID) (uint64, error) {
+	if count, found := tx.overlay.referenceCounts[id]; found {
+		return count, nil
+	}
+	return GetUint(tx.BypassCache(), buildReferenceKey(id))
+}
 
-func (r pebbleReader) GetBlob(id BlobID) ([]byte, error) { return getBlob(r, id) }
+func (tx *Tx) setReferenceCount(id BlobID, count uint64) {
+	tx.SetUint(buildReferenceKey(id), count)
+	counts := tx.overlay.referenceCounts
+	if len(counts) >= maxCachedReferenceCounts {
+		clear(counts)
+	}
+	if count == 0 {
+		delete(counts, id)
+	} else {
+		counts[id] = count
+	}
+}
 
-func getBlob(reader Reader, id BlobID) ([]byte, error) {
+// GetBlob implements Reader. It adds nothing to the cache, because the blob may
+// not be committed.
+func (tx *Tx) GetBlob(id BlobID) ([]byte, error) {
+	if data, found := tx.blobs.get(id); found {
+		return data, nil
+	}
+	return readBlob(tx.BypassCache(), id)
+}
+
+func (r viewReader) GetBlob(id BlobID) ([]byte, error) {
+	if data, found := r.blobs.get(id); found {
+		return data, nil
+	}
+	data, err := readBlob(r, id)
+	if err == nil && id.isShared() {
+		r.blobs.put(id, data)
+	}
+	return data, err
+}
+
+func readBlob(reader Reader, id BlobID) ([]byte, error) {
 	data, found, err := reader.Get(buildBlobKey(id))
 	if err == nil && !found {
 		err = fmt.Errorf("blob %d does not exist", id)
@@ -70,3 +143,7 @@ func getBlob(reader Reader, id BlobID) ([]byte, error) {
 }
 
 func buildBlobKey(id BlobID) Key { return NewKey(tableBlobs).AppendUint64(uint64(id)) }
+
+func buildReferenceKey(id BlobID) Key { return NewKey(tableBlobReferences).AppendUint64(uint64(id)) }
+
+func parseBlobKey(key []byte) BlobID { return BlobID(NewKeyDecoder(key).ReadUint64()) }

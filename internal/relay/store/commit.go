@@ -128,7 +128,7 @@ func (s *Store) executeRequest(pending *request) {
 	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil || s.logFailure != nil {
 		return
 	}
-	tx := &Tx{overlay: s.overlay, space: s.space}
+	tx := &Tx{overlay: s.overlay, blobs: s.blobs, space: s.space}
 	if pending.err = s.callFunction(pending.function, tx); pending.err == nil {
 		pending.callbacks = tx.callbacks
 	}
@@ -146,6 +146,9 @@ func (s *Store) callFunction(function func(*Tx) error, tx *Tx) (err error) {
 }
 
 func (s *Store) commitOverlay() error {
+	if s.bytesSinceResize += s.overlay.byteCount; s.bytesSinceResize > minBlobCacheBytes {
+		s.resizeBlobCache()
+	}
 	batch, err := s.overlay.extractBatch()
 	switch {
 	case s.failure != nil || s.logFailure != nil || err != nil:

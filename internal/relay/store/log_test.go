@@ -46,8 +46,8 @@ func TestLogCarriesAllWritesAcrossLeaderChanges(t *testing.T) {
 	recovered := openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 	position, err := recovered.GetPosition()
 	requireNoError(t, err)
-	if rows := readRows(t, recovered); rows[0] != 3 || blob != 3 || string(position) != "\x03" {
-		t.Fatalf("rows %v, blob ID %d and position %v, expected 3 for each", rows, blob, position)
+	if rows := readRows(t, recovered); rows[0] != 3 || blob>>1 != 3 || string(position) != "\x03" {
+		t.Fatalf("rows %v, blob number %d and position %v, expected 3 for each", rows, blob>>1, position)
 	}
 	requireNoError(t, recovered.Verify(t.Context()))
 }

@@ -37,6 +37,8 @@ type overlay struct {
 
 	// cache holds the rows that transactions have read, and the absence of rows.
 	cache boundedMap[row]
+	// referenceCounts holds those of the blobs that transactions have changed.
+	referenceCounts map[BlobID]uint64
 	// cacheEpoch changes when cached state may no longer match the database.
 	cacheEpoch uint64
 
@@ -53,13 +55,14 @@ type undoRecord struct {
 
 func newOverlay(db *pebble.DB) *overlay {
 	return &overlay{
-		db: db, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare),
+		db: db, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare), referenceCounts: map[BlobID]uint64{},
 		cache: boundedMap[row]{maxBytes: rowCacheBytes, measure: func(cached row) int { return cap(cached.value) }},
 	}
 }
 
 func (o *overlay) invalidateCaches() {
 	o.cache.clear()
+	clear(o.referenceCounts)
 	o.cacheEpoch++
 }
 
@@ -122,6 +125,9 @@ func (o *overlay) endTransaction(succeeded bool) {
 
 func (o *overlay) rollBack() {
 	for _, record := range slices.Backward(o.undoLog) {
+		if bytes.HasPrefix(record.key, NewKey(tableBlobReferences)) {
+			delete(o.referenceCounts, parseBlobKey(record.key))
+		}
 		if o.cache.remove(string(record.key)); record.wasWritten {
 			o.rows.ReplaceOrInsert(record.key, record.row)
 		} else {

@@ -32,7 +32,7 @@ func TestNearlyFullDiskRefusesBlobsAndAcceptsDeletions(t *testing.T) {
 		if err := s.Update(t.Context(), putTestBlob); !errors.Is(err, ErrDiskFull) {
 			t.Fatalf("PutBlob returned %v, expected ErrDiskFull", err)
 		}
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(1, 1) }))
+		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(1<<1, 1) }))
 		setAvailableBytes(reservedBytes)
 		requireNoError(t, s.Update(t.Context(), putTestBlob))
 	})

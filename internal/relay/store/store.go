@@ -51,6 +51,7 @@ type Store struct {
 	db     *pebble.DB
 	logger *slog.Logger
 	space  *spaceMonitor
+	blobs  *blobCache
 
 	failed   chan struct{} // closed when failure is set
 	requests chan *request
@@ -58,8 +59,10 @@ type Store struct {
 
 	groupMutex sync.Mutex // held while a group executes and commits
 	overlay    *overlay
-	failure    error // first storage error
-	logFailure error // first error of log.Commit
+	// bytesSinceResize counts the writes since the last resizeBlobCache.
+	bytesSinceResize int
+	failure          error // first storage error
+	logFailure       error // first error of log.Commit
 
 	applyMutex sync.Mutex // orders the snapshots of concurrent calls of Apply
 
@@ -84,14 +87,21 @@ func Open(directory string, options Options) (*Store, error) {
 		db:       db,
 		logger:   fileSystem.logger,
 		space:    &spaceMonitor{fs: fileSystem, directory: directory},
+		blobs:    newBlobCache(),
 		failed:   make(chan struct{}),
 		requests: make(chan *request, maxGroupRequests),
 		stopped:  make(chan struct{}),
 		durable:  newSnapshot(db),
 		overlay:  newOverlay(db),
 	}
+	s.resizeBlobCache()
 	go s.runCommitLoop()
 	return s, nil
+}
+
+func (s *Store) resizeBlobCache() {
+	s.blobs.setStoreSize(s.db.Metrics().DiskSpaceUsage())
+	s.bytesSinceResize = 0
 }
 
 // BuildPebbleOptions returns the options with which Open opens Pebble.
@@ -127,9 +137,7 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 	}
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].BlockSize = 16 << 10
-	// The default scheduler polls every 100 ms for a raised concurrency limit,
-	// which was most of an idle relay's CPU time. The limit here is constant.
-	result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	result.Experimental.CompactionScheduler = &serialScheduler{}
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Nearly all stored bytes are ciphertext, which does not compress.
 	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

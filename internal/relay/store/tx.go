@@ -7,6 +7,7 @@ package store
 // reaches the disk, so small rows that change often are cheap.
 type Tx struct {
 	overlay   *overlay
+	blobs     *blobCache
 	space     *spaceMonitor
 	callbacks []func()
 }

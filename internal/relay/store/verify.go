@@ -17,7 +17,7 @@ func (s *Store) Verify(ctx context.Context) error {
 				blobCount++
 			case tableBlobReferences:
 				referencedCount++
-				_, err = reader.GetBlob(BlobID(NewKeyDecoder(key).ReadUint64()))
+				_, err = readBlob(reader, parseBlobKey(key))
 			}
 			return ctx.Err() == nil, err
 		})

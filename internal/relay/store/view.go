@@ -21,7 +21,7 @@ type Reader interface {
 	// not see those writes.
 	Scan(lower, upper []byte, visit func(key, value []byte) (more bool, err error)) error
 	// GetBlob returns the contents of a blob. The caller must not modify them.
-	// A missing blob is an error.
+	// The reader must see a reference to the blob.
 	GetBlob(id BlobID) ([]byte, error)
 }
 
@@ -52,7 +52,13 @@ func (s *Store) View(ctx context.Context, function func(Reader) error) error {
 			s.logger.Error("cannot close snapshot", "error", err)
 		}
 	}()
-	return function(pebbleReader{current.state})
+	return function(viewReader{pebbleReader{current.state}, s.blobs})
+}
+
+// viewReader implements Reader on a snapshot.
+type viewReader struct {
+	pebbleReader
+	blobs *blobCache
 }
 
 // snapshot is a reference-counted Pebble snapshot. Readers need one because
@@ -86,7 +92,7 @@ func (s *Store) publishSnapshot() error {
 	return previous.release()
 }
 
-// pebbleReader implements Reader on the database or a snapshot.
+// pebbleReader reads the rows of the database or of a snapshot.
 type pebbleReader struct{ source pebble.Reader }
 
 func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {

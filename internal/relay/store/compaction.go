@@ -1,0 +1,70 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// serialScheduler is a pebble.CompactionScheduler that runs one compaction at a
+// time. Pebble's own polls every 100 ms for a raised concurrency limit, which
+// would be most of an idle relay's CPU time.
+type serialScheduler struct {
+	db pebble.DBForCompaction
+
+	mutex          sync.Mutex
+	isUnregistered bool
+	// isGranted is true while a compaction runs or the next is being offered.
+	isGranted bool
+	// wasRefused is true if TrySchedule has failed since the last offer began.
+	wasRefused bool
+	offers     sync.WaitGroup
+}
+
+func (s *serialScheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
+
+func (s *serialScheduler) Unregister() {
+	s.mutex.Lock()
+	s.isUnregistered = true
+	s.mutex.Unlock()
+	s.offers.Wait()
+}
+
+func (s *serialScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isUnregistered || s.isGranted {
+		s.wasRefused = true
+		return false, nil
+	}
+	s.isGranted = true
+	return true, s
+}
+
+// Done passes the grant to a waiting compaction. Pebble does not repeat a refused
+// TrySchedule, so a refusal during an offer causes another offer.
+func (s *serialScheduler) Done() {
+	for isFirst := true; s.beginOffer(isFirst); isFirst = false {
+		isWaiting, _ := s.db.GetWaitingCompaction()
+		isAccepted := isWaiting && s.db.Schedule(s)
+		if s.offers.Done(); isAccepted {
+			return
+		}
+	}
+}
+
+// beginOffer releases the grant if it returns false.
+func (s *serialScheduler) beginOffer(isFirst bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isGranted = !s.isUnregistered && (isFirst || s.wasRefused); s.isGranted {
+		s.offers.Add(1)
+	}
+	s.wasRefused = false
+	return s.isGranted
+}
+
+func (*serialScheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*serialScheduler) Started()                                          {}
+func (*serialScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*serialScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
