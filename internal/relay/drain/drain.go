@@ -54,13 +54,16 @@ type Service struct {
 	// lacksOverrides spares deliveries a read once tableOverrideCount was seen
 	// to be zero. Only transactions change it.
 	lacksOverrides atomic.Bool
+	// rows holds the state rows by local part, for the mail that arrives.
+	rows *store.Cache[[]byte]
 }
 
 // New returns the service, and registers it for the new mail of
 // options.Mailboxes. Call it before the first delivery.
 func New(options Options) *Service {
-	s := &Service{options: options}
+	s := &Service{options: options, rows: store.NewCache[[]byte](rowCacheBytes, typicalRowBytes)}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
+	s.timers.SetPrefetch(func(ctx context.Context, reference []byte) { s.prefetchBacklog(ctx, address.Address(reference), nil) })
 	options.Mailboxes.OnAppend(s.forwardNewMail)
 	return s
 }
@@ -75,6 +78,7 @@ func (s *Service) Start(ctx context.Context, owner address.Address, request api.
 	if err := request.Validate(); err != nil {
 		return status, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
+	s.prefetchBacklog(ctx, owner, request.ForwardTo)
 	err = s.update(ctx, owner, func(tx *store.Tx, current *state) error {
 		if request.Version >= current.version {
 			current.version, current.isOverride = request.Version, false
@@ -131,7 +135,7 @@ func (s *Service) update(ctx context.Context, owner address.Address, modify func
 		if err := s.checkNotRetired(tx, owner); err != nil {
 			return err
 		}
-		return modifyState(tx, owner, func(current *state) error { return modify(tx, current) })
+		return s.modifyState(tx, owner, func(current *state) error { return modify(tx, current) })
 	})
 }
 
@@ -187,7 +191,7 @@ func (s *Service) GetStats(ctx context.Context) (stats Stats, err error) {
 // handleTimer does whatever is due for a drain. The address is retired only
 // after its backlog is in the queue.
 func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
-	return modifyState(tx, address.Address(reference), func(current *state) error {
+	return s.modifyState(tx, address.Address(reference), func(current *state) error {
 		if !current.isActive() {
 			return nil
 		}

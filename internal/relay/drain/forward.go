@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"context"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -42,7 +43,7 @@ func (s *Service) forwardNewMail(tx *store.Tx, uids []uint32, message envelope.E
 // listDirectTargets returns the targets that get a new message now. It leaves
 // the others to the backlog.
 func (s *Service) listDirectTargets(tx *store.Tx, owner address.Address, message envelope.Envelope, uid uint32) (targets []address.Address, err error) {
-	current, err := loadState(tx, owner)
+	current, err := s.loadCachedState(tx, owner)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +56,7 @@ func (s *Service) listDirectTargets(tx *store.Tx, owner address.Address, message
 		}
 	}
 	if len(targets) < len(current.targets) && !current.hasBacklog {
-		err = modifyState(tx, owner, func(stored *state) error { s.scheduleBacklog(tx, stored); return nil })
+		err = s.modifyState(tx, owner, func(stored *state) error { s.scheduleBacklog(tx, stored); return nil })
 	}
 	return targets, err
 }
@@ -83,29 +84,61 @@ func (s *Service) scheduleBacklog(tx *store.Tx, current *state) {
 // forwardBacklog enqueues one batch of the backlog and advances the cursors. It
 // schedules the next batch if there is one.
 func (s *Service) forwardBacklog(tx *store.Tx, current *state) error {
+	current.hasBacklog = false
+	hasMore, err := s.scanBacklog(tx, current, func(message mailbox.Message) error { return s.forwardStored(tx, current, message) })
+	if hasMore {
+		s.scheduleBacklog(tx, current)
+		tx.OnCommit(func() { crashpoint.Reach("relay.drain.between-backlog-batches") })
+	}
+	return err
+}
+
+// prefetchBacklog reads the next batch of the backlog, for the targets forwardTo
+// unless that is nil. The reads that miss the caches then delay no other write.
+func (s *Service) prefetchBacklog(ctx context.Context, owner address.Address, forwardTo []address.Address) {
+	// The transaction that follows reports any error.
+	_ = s.options.Store.View(ctx, func(reader store.Reader) error {
+		current, err := loadState(reader, owner)
+		if err != nil {
+			return err
+		}
+		if forwardTo != nil {
+			current.setTargets(forwardTo, math.MaxUint32)
+		}
+		_, err = s.scanBacklog(reader, &current, func(message mailbox.Message) error {
+			if !message.IsSlice() { // Only payloads stay in a cache.
+				return nil
+			}
+			_, err := s.options.Mailboxes.ReadEnvelope(reader, message)
+			return err
+		})
+		return err
+	})
+}
+
+// scanBacklog visits the messages of the next batch of the backlog.
+func (s *Service) scanBacklog(reader store.Reader, current *state, visit func(mailbox.Message) error) (hasMore bool, err error) {
 	var firstUID, endUID uint32 = math.MaxUint32, 0
 	for _, entry := range current.targets {
 		if entry.backlogNext < entry.backlogEnd {
 			firstUID, endUID = min(firstUID, entry.backlogNext), max(endUID, entry.backlogEnd)
 		}
 	}
-	current.hasBacklog = false
 	if endUID == 0 {
-		return nil
+		return false, nil
 	}
 	var messageCount, byteCount int64
-	return s.options.Mailboxes.Scan(tx, current.owner, firstUID, func(message mailbox.Message) (bool, error) {
+	err = s.options.Mailboxes.Scan(reader, current.owner, firstUID, func(message mailbox.Message) (bool, error) {
 		if message.UID >= endUID {
 			return false, nil
 		}
-		if messageCount >= maxBatchMessages || byteCount >= maxBatchBytes {
-			s.scheduleBacklog(tx, current)
-			tx.OnCommit(func() { crashpoint.Reach("relay.drain.between-backlog-batches") })
+		if hasMore = messageCount >= maxBatchMessages || byteCount >= maxBatchBytes; hasMore {
 			return false, nil
 		}
 		messageCount, byteCount = messageCount+1, byteCount+message.Size
-		return true, s.forwardStored(tx, current, message)
+		return true, visit(message)
 	})
+	return hasMore, err
 }
 
 func (s *Service) forwardStored(tx *store.Tx, current *state, message mailbox.Message) error {

@@ -21,6 +21,9 @@ const (
 
 const rowVersion = 2
 
+// The cache holds the rows of at least 400,000 drains.
+const rowCacheBytes, typicalRowBytes = 128 << 20, 64
+
 // state is the drain of one address. After the drain only version remains.
 type state struct {
 	owner address.Address
@@ -81,9 +84,29 @@ func buildKey(owner address.Address) store.Key {
 }
 
 func loadState(reader store.Reader, owner address.Address) (state, error) {
-	value, found, err := reader.Get(buildKey(owner))
-	if err != nil || !found {
-		return state{owner: owner}, err
+	value, _, err := reader.Get(buildKey(owner))
+	if err != nil {
+		return state{}, err
+	}
+	return decodeState(owner, value)
+}
+
+func (s *Service) loadCachedState(tx *store.Tx, owner address.Address) (state, error) {
+	value, found := s.rows.Get(tx, owner.Local())
+	if !found {
+		var err error
+		if value, _, err = tx.BypassCache().Get(buildKey(owner)); err != nil {
+			return state{}, err
+		}
+		s.rows.Put(tx, owner.Local(), value)
+	}
+	return decodeState(owner, value)
+}
+
+// decodeState takes an empty value for a missing row.
+func decodeState(owner address.Address, value []byte) (state, error) {
+	if len(value) == 0 {
+		return state{owner: owner}, nil
 	}
 	row := store.NewDecoder(value, rowVersion)
 	result := state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), hasBacklog: row.ReadBool(), isOverride: row.ReadBool()}
@@ -95,8 +118,8 @@ func loadState(reader store.Reader, owner address.Address) (state, error) {
 
 // modifyState saves what modify does to the state of owner, with the counters.
 // modify must not cause another modifyState for the same owner.
-func modifyState(tx *store.Tx, owner address.Address, modify func(*state) error) error {
-	current, err := loadState(tx, owner)
+func (s *Service) modifyState(tx *store.Tx, owner address.Address, modify func(*state) error) error {
+	current, err := s.loadCachedState(tx, owner)
 	if err != nil {
 		return err
 	}
@@ -110,6 +133,7 @@ func modifyState(tx *store.Tx, owner address.Address, modify func(*state) error)
 		row.PutString(entry.address.String()).PutUint(uint64(entry.backlogNext)).PutUint(uint64(entry.backlogEnd))
 	}
 	tx.Set(buildKey(owner), row.Bytes())
+	s.rows.Put(tx, owner.Local(), row.Bytes())
 	return errors.Join(
 		updateCount(tx, tableActiveCount, wasActive, current.isActive()),
 		updateCount(tx, tableOverrideCount, wasOverride, current.isOverride),

@@ -31,14 +31,19 @@ const (
 // error, the transaction has no effect and the timer fires again later.
 type Handler func(tx *store.Tx, reference []byte) error
 
+// Prefetch reads what the Handler will read for reference, so that the store's
+// goroutine finds it in the caches.
+type Prefetch func(ctx context.Context, reference []byte)
+
 // Schedule is a set of timers with one handler. It is safe for concurrent use.
 type Schedule struct {
-	store   *store.Store
-	clock   *clock.Clock
-	logger  *slog.Logger
-	table   store.Table
-	handler Handler
-	wake    chan struct{}
+	store    *store.Store
+	clock    *clock.Clock
+	logger   *slog.Logger
+	table    store.Table
+	handler  Handler
+	prefetch Prefetch
+	wake     chan struct{}
 
 	mutex sync.Mutex
 	// earliest is a lower bound of the timers that Run has not loaded, or zero
@@ -58,6 +63,9 @@ func New(database *store.Store, timeSource *clock.Clock, logger *slog.Logger, ta
 		earliest: time.Unix(0, 0),
 	}
 }
+
+// SetPrefetch makes prefetch run before each handler. Call it before Run.
+func (s *Schedule) SetPrefetch(prefetch Prefetch) { s.prefetch = prefetch }
 
 type timer struct {
 	dueAt     time.Time
@@ -148,6 +156,9 @@ func (s *Schedule) fireBatch(ctx context.Context, earliest, now time.Time) error
 
 // fireTimer postpones a timer whose handler fails, so that it blocks no other.
 func (s *Schedule) fireTimer(ctx context.Context, entry timer) error {
+	if s.prefetch != nil {
+		s.prefetch(ctx, entry.reference)
+	}
 	err := s.store.Update(ctx, func(tx *store.Tx) error {
 		tx.Delete(s.buildKey(entry))
 		return s.handler(tx, entry.reference)
