@@ -139,19 +139,20 @@ func (c *Client) send(ctx context.Context, call request, result any) error {
 
 func (c *Client) roundTrip(ctx context.Context, call request, result any) error {
 	var body io.Reader
+	var mediaType string
 	if call.body != nil {
-		encoded, err := json.Marshal(call.body)
+		encoded, encodedType, err := encodeBody(call.body)
 		if err != nil {
 			return fmt.Errorf("encode request: %w", err)
 		}
-		body = bytes.NewReader(encoded)
+		body, mediaType = bytes.NewReader(encoded), encodedType
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, call.method, "https://"+call.domain+call.path, body)
 	if err != nil {
 		return err
 	}
 	if body != nil {
-		httpRequest.Header.Set("Content-Type", "application/json")
+		httpRequest.Header.Set("Content-Type", mediaType)
 	}
 	if call.login.Address != "" {
 		httpRequest.SetBasicAuth(call.login.Address.String(), call.login.Password)

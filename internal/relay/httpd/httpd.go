@@ -5,6 +5,7 @@
 package httpd
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -25,6 +26,10 @@ import (
 
 // maxSmallBodySize limits the requests that carry no announcement.
 const maxSmallBodySize = 64 << 10
+
+// maxPreallocatedBodySize bounds the memory that a request takes before its body
+// has arrived.
+const maxPreallocatedBodySize = 128 << 10
 
 // Options are the dependencies and settings of a Handler. All are required.
 type Options struct {
@@ -173,22 +178,24 @@ func (h *Handler) classifyError(request *http.Request, err error) *api.Error {
 	return api.Errorf(api.CodeUnavailable, "temporary failure; repeat the request later")
 }
 
-// decodeBody reads a JSON body of at most limit bytes. An empty body is the
+// decodeBody reads a body of at most limit bytes. An empty body is the
 // zero value.
 func decodeBody[Body any](request *http.Request, limit int64) (body Body, err error) {
-	var data []byte
+	var buffer bytes.Buffer
 	if request.ContentLength <= limit {
-		if data, err = io.ReadAll(io.LimitReader(request.Body, limit+1)); err != nil {
+		buffer.Grow(int(min(max(request.ContentLength, 0), maxPreallocatedBodySize)) + bytes.MinRead)
+		if _, err := buffer.ReadFrom(io.LimitReader(request.Body, limit+1)); err != nil {
 			return body, api.Errorf(api.CodeUnavailable, "request body is incomplete")
 		}
 	}
+	data := buffer.Bytes()
 	if max(request.ContentLength, int64(len(data))) > limit {
 		return body, api.Errorf(api.CodeTooLarge, "request body exceeds %d bytes", limit)
 	}
 	if len(data) == 0 {
 		return body, nil
 	}
-	if err := json.Unmarshal(data, &body); err != nil {
+	if err := api.DecodeBody(data, &body); err != nil {
 		return body, api.Errorf(api.CodeInvalidRequest, "request body: %.300v", err.Error())
 	}
 	return body, nil

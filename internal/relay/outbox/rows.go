@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -114,14 +115,7 @@ func loadContent(reader store.Reader, announcement identifier) (api.Content, err
 	return content, decoder.Finish()
 }
 
-func encodeChunk(chunk api.Chunk) []byte {
-	const typicalRecipientBytes = 128
-	encoder := store.NewEncoder(rowVersion).Grow(typicalRecipientBytes * len(chunk.Recipients)).PutUint(uint64(chunk.SEIPDVersion)).PutUint(uint64(len(chunk.Recipients)))
-	for _, recipient := range chunk.Recipients {
-		encoder.PutString(recipient.Address.String()).PutBytes(recipient.KeyPacket)
-	}
-	return encoder.Bytes()
-}
+func encodeChunk(chunk api.Chunk) []byte { return api.AppendChunk([]byte{rowVersion}, chunk) }
 
 func loadChunks(reader store.Reader, announcement identifier, chunkCount int) ([]api.Chunk, error) {
 	chunks := make([]api.Chunk, chunkCount)
@@ -130,14 +124,10 @@ func loadChunks(reader store.Reader, announcement identifier, chunkCount int) ([
 		if err != nil {
 			return nil, err
 		}
-		chunk := api.Chunk{SEIPDVersion: int(decoder.ReadUint()), Recipients: make([]api.Recipient, decoder.ReadCount())}
-		for index := range chunk.Recipients {
-			chunk.Recipients[index] = api.Recipient{Address: address.Address(decoder.ReadString()), KeyPacket: decoder.ReadSharedBytes()}
-		}
-		if err := decoder.Finish(); err != nil {
+		chunks[chunkIndex], _, err = api.ReadChunk(decoder.ReadRemainingBytes())
+		if err := cmp.Or(decoder.Finish(), err); err != nil {
 			return nil, err
 		}
-		chunks[chunkIndex] = chunk
 	}
 	return chunks, nil
 }

@@ -130,6 +130,9 @@ func (d *Decoder) ReadInt() int64 {
 // ReadSharedBytes is ReadBytes without the copy: the result is part of the row.
 func (d *Decoder) ReadSharedBytes() []byte { return slices.Clip(d.consumeBytes(d.ReadUint())) }
 
+// ReadRemainingBytes returns the rest of the row, without a copy.
+func (d *Decoder) ReadRemainingBytes() []byte { return d.consumeBytes(uint64(len(d.remaining))) }
+
 // ReadBool reads a field written by PutBool.
 func (d *Decoder) ReadBool() bool { return d.ReadUint() != 0 }
 

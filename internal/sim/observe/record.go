@@ -3,6 +3,7 @@ package observe
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 
 	"example.org/vostok/internal/api"
@@ -49,5 +50,9 @@ func decodeRequest(request *http.Request, value any) error {
 		return err
 	}
 	defer body.Close()
-	return json.NewDecoder(body).Decode(value)
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	return api.DecodeBody(data, value)
 }

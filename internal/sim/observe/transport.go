@@ -89,11 +89,7 @@ func (t *transport) fetchResponse(request *http.Request) (*http.Response, []byte
 
 // recordUpload records an upload before it is sent, since its reply may be lost.
 func (t *transport) recordUpload(request *http.Request, event history.Event) error {
-	var upload struct {
-		Recipients struct {
-			Chunks []struct{ Recipients []struct{ Address string } }
-		}
-	}
+	var upload api.Announcement
 	if err := decodeRequest(request, &upload); err != nil {
 		return fmt.Errorf("inspect upload: %w", err)
 	}
@@ -105,7 +101,7 @@ func (t *transport) recordUpload(request *http.Request, event history.Event) err
 	}
 	for index, chunk := range chunks {
 		for _, recipient := range chunk.Recipients {
-			event.Kind, event.Count, event.List = history.RecipientListed, uint32(index), history.Digest(recipient.Address)
+			event.Kind, event.Count, event.List = history.RecipientListed, uint32(index), history.Digest(recipient.Address.String())
 			t.record(event)
 		}
 	}
