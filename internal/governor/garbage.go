@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime/debug"
 	"runtime/metrics"
-	"time"
 )
 
 // A heap beyond largeHeapBytes is mostly idle connections, which allocate
@@ -17,16 +16,9 @@ const (
 
 // limitGarbage lowers the collector's target while the live heap is large.
 func limitGarbage(ctx context.Context) {
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
 	defer debug.SetGCPercent(defaultGCPercent)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for wasLarge := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for wasLarge := false; waitForSignal(ctx, notifyAfterCollection()); {
 		metrics.Read(liveHeap)
 		isLarge := liveHeap[0].Value.Uint64() > largeHeapBytes
 		if isLarge && !wasLarge {
