@@ -23,8 +23,8 @@ import (
 
 const (
 	tableStates        = store.TableMailbox + iota // local part -> state
-	tableMessages                                  // local part, UID -> Message
-	tableSourceUsage                               // local part, sending relay -> bytes
+	tableMessages      = store.TableMessages       // local part, UID -> Message
+	tableSourceUsage   = store.TableMailbox + iota // local part, sending relay -> bytes
 	tableDeduplication                             // digest -> deliveryRecord
 	tableValidity                                  // -> offset of every UIDVALIDITY
 	tableSweep                                     // -> time and horizon of the last retention sweep

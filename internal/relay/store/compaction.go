@@ -6,6 +6,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// findSpanEnd is a pebble.SpanPolicyFunc that keeps blobs, mail and the queue in
+// files of their own. The queue's tombstones and the blobs' references would
+// otherwise make compactions rewrite the mail beside them.
+func findSpanEnd(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	for _, boundary := range []Table{tableBlobs, tableBlobReferences, TableMessages, TableMessages + 1, TableQueue, TableFederation} {
+		if len(startKey) == 0 || Table(startKey[0]) < boundary {
+			return policy, NewKey(boundary), nil
+		}
+	}
+	return policy, nil, nil
+}
+
 // serialScheduler is a pebble.CompactionScheduler that runs one compaction at a
 // time. Pebble's own polls every 100 ms for a raised concurrency limit, which
 // would be most of an idle relay's CPU time.

@@ -132,9 +132,12 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 	// journal/payload-storage.md.
 	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.3,
+			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 300, RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.3,
 		}
 	}
+	result.Experimental.SpanPolicyFunc = findSpanEnd
+	// Most mail is read once, so rewriting the files that are read gains nothing.
+	result.Experimental.ReadSamplingMultiplier = -1
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].BlockSize = 16 << 10
 	result.Experimental.CompactionScheduler = &serialScheduler{}

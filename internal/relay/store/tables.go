@@ -34,3 +34,6 @@ const (
 	TableShutdown     Table = 0xa0
 	TableCertificate  Table = 0xb0
 )
+
+// TableMessages is the mailbox table that holds most rows of a relay.
+const TableMessages = TableMailbox + 1
