@@ -171,7 +171,7 @@ func (s *Service) ReadEnvelope(reader store.Reader, message Message) (envelope.E
 
 // UpdateFlags clears and then sets flags of one message, and returns the result.
 func (s *Service) UpdateFlags(tx *store.Tx, owner address.Address, uid uint32, cleared, set Flags) (result Flags, found bool, err error) {
-	message, found, err := s.GetMessage(tx, owner, uid)
+	message, found, err := s.GetMessage(tx.BypassCache(), owner, uid)
 	if err != nil || !found {
 		return 0, false, err
 	}
@@ -190,7 +190,7 @@ func (s *Service) Expunge(tx *store.Tx, owner address.Address, uids []uint32) er
 		return err
 	}
 	for _, uid := range uids {
-		message, found, err := s.GetMessage(tx, owner, uid)
+		message, found, err := s.GetMessage(tx.BypassCache(), owner, uid)
 		if err == nil && found && message.Flags&FlagDeleted != 0 && uid <= current.getLowestCursor() {
 			err = current.deleteMessage(tx, message)
 		}

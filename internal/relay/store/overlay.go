@@ -37,6 +37,9 @@ type overlay struct {
 
 	// cache holds the rows that transactions have read, and the absence of rows.
 	cache boundedMap[row]
+	// isTableCached spares writes a lookup in cache, which misses the CPU's caches,
+	// for the tables that transactions never read through it.
+	isTableCached [256]bool
 	// referenceCounts holds those of the blobs that transactions have changed.
 	referenceCounts map[BlobID]uint64
 	// cacheEpoch changes when cached state may no longer match the database.
@@ -73,6 +76,7 @@ func (o *overlay) getRow(key []byte) (row, error) {
 	}
 	result, err := o.readRow(key)
 	if err == nil && len(result.value) <= maxCachedValueBytes {
+		o.isTableCached[key[0]] = true
 		o.cache.put(string(key), result.clone())
 	}
 	return result, err
@@ -109,7 +113,7 @@ func (o *overlay) putRow(key []byte, next row) {
 	o.undoLog = append(o.undoLog, undoRecord{keyedRow{storedKey, previous}, wasWritten})
 	o.byteCount += len(key) + len(next.value)
 	// Rows that are written and never read take no room in the cache.
-	if o.cache.contains(string(storedKey)) {
+	if o.isTableCached[key[0]] && o.cache.contains(string(storedKey)) {
 		o.cache.put(string(storedKey), stored.clone())
 	}
 }
