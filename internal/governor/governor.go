@@ -40,8 +40,13 @@ func Run(ctx context.Context) {
 	}
 	state := policy{processorCount: 1, maxProcessors: runtime.GOMAXPROCS(0)}
 	defer runtime.SetDefaultGOMAXPROCS()
+	wasSerial := false
 	for previousTime, usedCores := time.Now(), 0.0; ; {
 		runtime.GOMAXPROCS(state.chooseProcessorCount(usedCores))
+		if isSerial := state.processorCount == 1; isSerial != wasSerial {
+			setTimerSlack(isSerial)
+			wasSerial = isSerial
+		}
 		// On one processor only load matters, and load causes collections. So an
 		// idle process is never woken.
 		if state.processorCount == 1 && !waitForSignal(ctx, notifyAfterCollection()) {

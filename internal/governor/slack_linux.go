@@ -1,0 +1,34 @@
+package governor
+
+import (
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	kernelTimerSlack = 50 * time.Microsecond
+	// Whenever a process wakes, the runtime's monitor thread starts to poll every
+	// 20 µs. On one processor, where no thread sleeps in order to steal work, a
+	// long slack delays little else than that polling.
+	serialTimerSlack = 2 * time.Millisecond
+)
+
+// setTimerSlack sets how late the kernel may end the sleeps of all threads. In a
+// build with cgo it has an effect only with CAP_SYS_NICE.
+func setTimerSlack(isSerial bool) {
+	slack := kernelTimerSlack
+	if isSerial {
+		slack = serialTimerSlack
+	}
+	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0); errno == 0 {
+		return
+	}
+	threads, _ := os.ReadDir("/proc/self/task") // A failure only costs CPU time.
+	for _, thread := range threads {
+		_ = os.WriteFile("/proc/"+thread.Name()+"/timerslack_ns", strconv.AppendInt(nil, int64(slack), 10), 0)
+	}
+}
