@@ -183,9 +183,20 @@ func (m *mover) isMissingFrom(save history.Event, first, second *announcement) b
 	}
 	return uploadedVersion > first.version && slices.ContainsFunc(m.saves, func(carried history.Event) bool {
 		return carried.Version == first.version && carried.Device != save.Device && carried.List != save.List &&
-			m.findBaseVersion(carried) < save.Version && m.findBaseVersion(save) < carried.Version
+			m.isBuiltWithout(carried, save) && m.findBaseVersion(save) < carried.Version
 	}) && !slices.ContainsFunc(m.saves, func(later history.Event) bool {
 		return first.version < later.Version && later.Version <= uploadedVersion && m.findBaseVersion(later) < later.Version
+	})
+}
+
+// isBuiltWithout reports whether the list of carried stems from one that precedes
+// save, through saves alone. A merge in between would have raised a base version
+// above that of the previous save.
+func (m *mover) isBuiltWithout(carried, save history.Event) bool {
+	base := m.findBaseVersion(carried)
+	return base < save.Version || base < carried.Version && slices.ContainsFunc(m.saves, func(previous history.Event) bool {
+		return previous.Version == base && previous.Device != save.Device && previous.List != save.List &&
+			m.findBaseVersion(previous) < base && m.isBuiltWithout(previous, save)
 	})
 }
 
@@ -258,7 +269,7 @@ func (c *Checker) checkReceivedBudget(recipient *user, sender *mover, updates []
 		// Each redirection to a contact who moved can repeat a list in a new payload.
 		// Those of a mover on another host are unknown.
 		if c.plan.IsLocal(updates[0].mover) {
-			listCount = max(listCount, setCount-sender.countRedirections())
+			listCount = max(listCount, setCount-sender.countRedirections(c.losses))
 		}
 		setCount = listCount
 	}

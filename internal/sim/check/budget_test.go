@@ -98,3 +98,47 @@ func TestEachRepeatedListNeedsRedirection(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARedirectionThatAnOldDiskLostAllowsAnotherCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault    history.Event
+		expected int64
+	}{
+		"disk lacks the first upload":  {makeRelayFault(moverUser, 19*time.Minute, 25*time.Minute, history.LosesData), 0},
+		"disk has the first upload":    {makeRelayFault(moverUser, 21*time.Minute, 25*time.Minute, history.LosesData), 1},
+		"no upload follows the return": {makeRelayFault(moverUser, 19*time.Minute, 35*time.Minute, history.LosesData), 1},
+		"another relay loses data":     {makeRelayFault(blockedUser, 19*time.Minute, 25*time.Minute, history.LosesData), 1},
+		"relay is only killed":         {makeRelayFault(moverUser, 19*time.Minute, 25*time.Minute, 0), 1},
+	} {
+		f := newFixture()
+		for index, at := range []time.Duration{20 * time.Minute, 30 * time.Minute} {
+			repeated := makeUpdate(offlineUser)
+			repeated.Message, repeated.UID = uint64(10+index), uint32(2+index)
+			f.add(repeated, history.Event{Kind: history.AnnouncementOffered, At: at, Message: 2, Mailbox: digestRelay(moverUser), Flags: history.Redirection})
+		}
+		f.add(test.fault)
+		if count := f.countBudgetViolations(); count != test.expected {
+			t.Errorf("%s: %d violations, expected %d", name, count, test.expected)
+		}
+	}
+}
+
+func TestConcurrentChangeIsMissingFromAChainOfSavesWithoutAMerge(t *testing.T) {
+	save := history.Event{At: 2, Device: 1, Version: 10, List: 1}
+	for name, test := range map[string]struct {
+		firstBase, secondBase uint32
+		expected              bool
+	}{
+		"no merge":                  {1, 20, true},
+		"merge before both saves":   {10, 20, false},
+		"merge between their saves": {1, 21, false},
+	} {
+		m := mover{
+			requests: []history.Event{{At: 1, Device: 1, Version: 1}, {At: 3, Version: test.firstBase}, {At: 5, Version: test.secondBase}},
+			saves:    []history.Event{save, {At: 4, Version: 20, List: 2}, {At: 6, Version: 30, List: 3}},
+		}
+		if actual := m.isMissingFrom(save, &announcement{version: 30}, &announcement{version: 31}); actual != test.expected {
+			t.Errorf("%s: isMissingFrom = %v, expected %v", name, actual, test.expected)
+		}
+	}
+}

@@ -37,6 +37,7 @@ type announcement struct {
 	edited                  time.Duration
 	failures, answers       []history.Event
 	heldReports             []history.Event
+	uploadTimes             []time.Duration
 	recipients              []listedRecipient
 	isRedirection           bool
 	version, chunkCount     uint32
@@ -84,6 +85,7 @@ func (a *announcement) add(event history.Event) {
 	}
 	switch event.Kind {
 	case history.AnnouncementOffered:
+		a.uploadTimes = append(a.uploadTimes, event.At)
 		a.recipients = nil // A repeated upload lists them again.
 	case history.RecipientListed:
 		a.recipients = append(a.recipients, listedRecipient{event.List, event.Count})
@@ -128,10 +130,19 @@ func (a *announcement) isConfirmedAfter(failed history.Event, second *announceme
 	})
 }
 
-func (m *mover) countRedirections() (count int) {
+// countRedirections counts one twice if an old disk lost it and it was uploaded
+// again. Only the relay's memory of the identifier prevents that copy.
+func (m *mover) countRedirections(losses []fault) (count int) {
 	for _, uploaded := range m.announcements {
-		if uploaded.isRedirection {
-			count++
+		if !uploaded.isRedirection {
+			continue
+		}
+		count++
+		for _, loss := range losses {
+			if times := uploaded.uploadTimes; len(times) > 1 && loss.Mailbox == uploaded.relay &&
+				loss.getInterval().overlaps(interval{slices.Min(times), slices.Min(times)}) && slices.Max(times) >= loss.At-maxFaultEventDelay {
+				count++
+			}
 		}
 	}
 	return count
