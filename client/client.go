@@ -75,13 +75,16 @@ type Client struct {
 	api           *api.Client
 	submitter     *submit.Submitter
 
+	// siblingWrites has an element after the record watcher has changed the account state.
+	siblingWrites chan struct{}
+
 	// eventMutex is held during Options.OnEvent.
 	eventMutex sync.Mutex
 }
 
 // newClient returns a Client without a profile.
 func newClient(options Options) *Client {
-	c := &Client{options: options, network: options.Network, clock: options.Clock, logger: options.Logger}
+	c := &Client{options: options, network: options.Network, clock: options.Clock, logger: options.Logger, siblingWrites: make(chan struct{}, 1)}
 	if c.network == nil {
 		c.network = network.Public(network.PublicOptions{})
 	}

@@ -245,8 +245,17 @@ func (c *Client) waitForSiblingWrite(ctx context.Context, keys accountRecord, ho
 
 func (c *Client) applySiblingWrite(ctx context.Context, result announce.CopyResult) error {
 	return c.updateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
+		before := a.State.Digest()
 		if announce.ApplySiblingWrite(a, result, now) {
 			tx.NotifyWatcher()
+		}
+		if a.State.Digest() != before {
+			tx.OnCommit(func() {
+				select {
+				case c.siblingWrites <- struct{}{}:
+				default:
+				}
+			})
 		}
 		return nil
 	})

@@ -92,6 +92,11 @@ func (p *recordProxy) syncAccountRecord(ctx context.Context, a *announce.Account
 			isHedgeDue = true
 		case <-stragglerTimeout:
 			return s.listResults(true), nil
+		case <-p.client.siblingWrites:
+			// The sibling's change may need an amendment. A stale signal costs one more round.
+			if isHedgeDue = false; stragglerTimeout == nil {
+				stragglerTimeout = time.After(delay)
+			}
 		case report := <-s.reports:
 			if report.localErr != nil {
 				return nil, report.localErr

@@ -12,7 +12,7 @@ import (
 func TestUploadIsHeldBrieflyOnlyWhileThatServesTheDeadline(t *testing.T) {
 	for age, expected := range map[time.Duration]time.Duration{
 		-72 * time.Hour: DefaultHold, 0: DefaultHold, 5 * time.Minute: DefaultHold, 15 * time.Minute: 5 * time.Minute,
-		24 * time.Minute: time.Minute, time.Hour: DefaultHold, 365 * day: DefaultHold,
+		24 * time.Minute: time.Minute, 59 * time.Minute: time.Minute, 61 * time.Minute: DefaultHold, 365 * day: DefaultHold,
 	} {
 		a := newAccount(t, "a@old.test")
 		saveChange(t, a, 0, "b@new.test")

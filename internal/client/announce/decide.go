@@ -139,6 +139,9 @@ func (p *Pass) open(a *Account, now time.Time) (Step, error) {
 	var cause error
 	for _, mailbox := range a.ListTrustedMailboxes() {
 		probeErr, probed := p.probes[mailbox.Address]
+		if timeoutErr := p.timeouts[mailbox.Address.Domain()]; !probed && timeoutErr != nil {
+			probeErr, probed = timeoutErr, true
+		}
 		if !probed {
 			return Step{Action: ActionProbe, Login: mailbox.Credentials}, nil
 		}
@@ -266,7 +269,7 @@ func (p *Pass) computeReleaseAfter(state *account.State, entry account.Announcem
 }
 
 // computeRemainingHold returns how long an upload of current may be held at most.
-// A burst that is overdue by half of MaxHold has missed the deadline for reach,
+// A burst that is overdue by twice MaxHold has long missed the deadline for reach,
 // or only seems overdue because of a wrong clock. A short hold gains little then
 // and can cost a second set, so the burst counts from the upload.
 func (t Timers) computeRemainingHold(current burst, now time.Time) time.Duration {
@@ -274,7 +277,7 @@ func (t Timers) computeRemainingHold(current burst, now time.Time) time.Duration
 	switch {
 	case current.immediate:
 		return 0
-	case remaining < -t.MaxHold/2:
+	case remaining < -2*t.MaxHold:
 		return t.MaxHold
 	}
 	return min(remaining, t.MaxHold)

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -17,8 +18,8 @@ type modelDevice struct {
 	// account is durable. Everything below it is lost in a crash.
 	account Account
 	// recipientsDigest differs between devices whose contacts differ.
-	recipientsDigest []byte
-	clockError       time.Duration
+	recipientsDigest             []byte
+	clockError, uncorrectedError time.Duration
 	// partitions maps a relay to the time during which the device cannot reach it.
 	partitions map[*modelRelay]interval
 
@@ -28,13 +29,15 @@ type modelDevice struct {
 	incarnation, timer int
 	pass               *Pass
 	isWakePending      bool
+	// finishSync ends the current ActionSyncRecord, if there is one.
+	finishSync func()
 	// pendingChanges counts the user's commands that wait for the device.
 	pendingChanges int
 	// returnAt is when a device that is offline starts again.
 	returnAt time.Duration
 }
 
-func (d *modelDevice) now() time.Time { return d.world.now().Add(d.clockError) }
+func (d *modelDevice) now() time.Time { return d.world.now().Add(d.clockError + d.uncorrectedError) }
 
 func (d *modelDevice) canReach(relay *modelRelay) bool {
 	return relay.isUp() && !d.partitions[relay].contains(d.world.elapsed)
@@ -54,7 +57,7 @@ func (d *modelDevice) stop(duration time.Duration) {
 	w := d.world
 	w.logf("device %d stops for %v", d.index, duration)
 	w.history.absences = append(w.history.absences, absence{d, interval{w.elapsed, w.elapsed + duration}})
-	d.isOnline, d.pass, d.returnAt = false, nil, w.elapsed+duration
+	d.isOnline, d.pass, d.finishSync, d.returnAt = false, nil, nil, w.elapsed+duration
 	d.incarnation++
 	d.scheduleAlive(duration, d.start)
 }
@@ -95,7 +98,7 @@ func (d *modelDevice) startPass(force bool) {
 // saveChange moves, adds or removes. It does nothing if the new relay is unreachable.
 func (d *modelDevice) saveChange() {
 	w, state := d.world, d.account.State
-	change := account.Change{ID: api.ID(fmt.Sprintf("change-%d", len(w.truth.Changes))), Time: account.NewTimestamp(d.now())}
+	change := account.Change{ID: api.ID(fmt.Sprintf("change-%d", len(w.truth.Changes))), Time: account.NewTimestamp(w.now().Add(d.clockError))}
 	current, kind := state.ListAddresses(), w.random.IntN(4)
 	if kind == 0 && len(current) > 1 {
 		change.Removed = []address.Address{current[w.random.IntN(len(current))]}
@@ -203,8 +206,12 @@ func (d *modelDevice) exchange(relay *modelRelay, serve func(), reply func(isAns
 		if isServed {
 			serve()
 		}
+		delay := w.drawLatency()
+		if !isServed {
+			delay += w.computeHangTime(relay.outage, d.partitions[relay])
+		}
 		if d.incarnation == incarnation {
-			d.scheduleAlive(w.drawLatency(), func() { reply(isServed && !isLossy && d.canReach(relay)) })
+			d.scheduleAlive(delay, func() { reply(isServed && !isLossy && d.canReach(relay)) })
 		}
 	})
 }
@@ -216,6 +223,7 @@ func (d *modelDevice) sendRequest(step Step) {
 		w.history.noteOffer(d, step)
 	}
 	var result Result
+	start := w.elapsed
 	d.exchange(relay, func() {
 		if step.Action != ActionProbe {
 			result = relay.handle(step, d.recipientsDigest)
@@ -223,6 +231,9 @@ func (d *modelDevice) sendRequest(step Step) {
 	}, func(isAnswered bool) {
 		if !isAnswered {
 			result = Result{Err: errUnreachable}
+			if w.settings.hangTime > 0 && w.elapsed-start >= w.settings.hangTime {
+				result.Err = context.DeadlineExceeded
+			}
 		}
 		w.logf("device %d: action %d on %.4s at %s, version %d: %s %d %v",
 			d.index, step.Action, id, relay.domain, step.Version, result.Status.State, result.Status.Version, result.Err)
@@ -240,9 +251,27 @@ func (d *modelDevice) syncRecord(step Step) {
 	w, state := d.world, d.account.State.Clone()
 	mailboxes := d.account.ListMailboxes()
 	proxyIndex := slices.IndexFunc(mailboxes, func(mailbox Mailbox) bool { return d.canReach(w.findRelay(mailbox.Address.Domain())) })
-	var results []CopyResult
+	for _, mailbox := range mailboxes {
+		// A request that hangs succeeds if the fault ends before the timeout.
+		relay := w.findRelay(mailbox.Address.Domain())
+		if delay := w.computeHangTime(relay.outage, d.partitions[relay]); proxyIndex < 0 && delay < w.settings.hangTime {
+			d.scheduleAlive(delay, func() { d.syncRecord(step) })
+			return
+		}
+	}
+	results := make([]CopyResult, len(step.Hosts))
+	pendingCount, isFinished := len(results), false
+	finish := func() {
+		if !isFinished {
+			isFinished = true
+			w.logf("device %d has version %d on %v", d.index, state.Version(), listSuccessfulHosts(results))
+			d.continuePass(step, Result{Copies: slices.Clone(results)})
+		}
+	}
+	d.finishSync = finish
 	w.history.recordRoundCount++
-	for _, host := range step.Hosts {
+	for index, host := range step.Hosts {
+		results[index] = CopyResult{Host: host, IsPending: true}
 		relay := w.findRelay(host)
 		firstHop := relay
 		if proxyIndex >= 0 {
@@ -263,10 +292,18 @@ func (d *modelDevice) syncRecord(step Step) {
 			if !isAnswered {
 				result = CopyResult{Host: host, Err: errUnreachable}
 			}
-			if results = append(results, result); len(results) == len(step.Hosts) {
-				w.logf("device %d has version %d on %v", d.index, state.Version(), listSuccessfulHosts(results))
-				d.continuePass(step, Result{Copies: results})
+			var delay time.Duration
+			if isAnswered && result.State == nil && proxyIndex >= 0 {
+				delay = w.computeHangTime(relay.outage) // The own relay has waited for the copy.
 			}
+			d.scheduleAlive(delay, func() {
+				results[index] = result
+				if pendingCount--; pendingCount == 0 {
+					finish()
+				} else if step.MayEndAfter(result, state) {
+					d.scheduleAlive(modelStragglerWait, finish)
+				}
+			})
 		})
 	}
 }
@@ -290,6 +327,9 @@ func (d *modelDevice) watchRecord() {
 		if !isWatched || relay.record == nil || relay.sequence == d.account.Progress.Copies[relay.domain].Sequence {
 			continue
 		}
+		if d.finishSync != nil && !d.account.State.Includes(relay.record) {
+			d.scheduleAlive(modelStragglerWait, d.finishSync)
+		}
 		if ApplySiblingWrite(&d.account, CopyResult{Host: relay.domain, State: relay.record, Sequence: relay.sequence}, d.now()) {
 			d.world.history.noteKnowledge(d)
 			d.fetchReceipts()
@@ -312,7 +352,7 @@ func (d *modelDevice) fetchReceipts() (found bool) {
 
 func listSuccessfulHosts(results []CopyResult) (hosts []string) {
 	for _, result := range results {
-		if result.Err == nil {
+		if result.Err == nil && !result.IsPending {
 			hosts = append(hosts, result.Host)
 		}
 	}

@@ -47,6 +47,12 @@ type modelSettings struct {
 	// maxOutages and maxPartitions are upper bounds of drawn numbers.
 	maxOutages, maxPartitions int
 	hasStandby                bool
+	// hangTime is how long a request to an unreachable relay runs before it fails,
+	// unless the fault ends first.
+	hangTime time.Duration
+	// clockError is added to, or subtracted from, the time that some devices use
+	// for everything but the date of a change.
+	clockError time.Duration
 
 	// The fields below are drawn.
 	hasDeadContact bool
@@ -79,6 +85,9 @@ func newWorld(settings modelSettings, seed uint64, trace *strings.Builder) *worl
 		device := &modelDevice{
 			world: w, index: index, account: Account{State: w.truth.Clone()}, recipientsDigest: []byte{byte(w.random.IntN(2))},
 			clockError: w.drawDuration(time.Minute) - 30*time.Second, partitions: map[*modelRelay]interval{},
+		}
+		if settings.clockError != 0 {
+			device.uncorrectedError = time.Duration(w.random.IntN(3)-1) * settings.clockError
 		}
 		w.devices = append(w.devices, device)
 		w.schedule(0, device.start)
@@ -232,6 +241,17 @@ func TestModelAllFaults(t *testing.T) {
 	if *modelRuns >= 1000 && counts["second set: "+causeCutOff] == 0 {
 		t.Error("no outbox relay was ever cut off, so the faults have no effect")
 	}
+}
+
+// In a scaled simulation, a real-time timeout lasts minutes of protocol time.
+func TestModelHangingRelays(t *testing.T) {
+	settings := allFaults
+	settings.hangTime = 3 * time.Minute
+	exploreModel(t, settings, causeCutOff, causeNoSharedRelay, causeLateChange)
+}
+
+func TestModelWrongClocksCostNoSecondSet(t *testing.T) {
+	exploreModel(t, modelSettings{crashRate: 0.03, maxDowntime: 10 * time.Second, leaveRate: 0.5, absence: time.Hour, clockError: 72 * time.Hour})
 }
 
 func TestModelStandby(t *testing.T) {

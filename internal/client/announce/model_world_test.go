@@ -21,9 +21,10 @@ import (
 // lost, delayed or overtaken by a crash.
 
 const (
-	modelRelayCount   = 7
-	modelRestartGrace = 2 * time.Minute
-	maxTraceSize      = 12 << 10
+	modelRelayCount    = 7
+	modelRestartGrace  = 2 * time.Minute
+	modelStragglerWait = 2 * time.Second
+	maxTraceSize       = 12 << 10
 	// never is the end of a permanent fault.
 	never = 1000 * time.Hour
 )
@@ -115,6 +116,16 @@ func (w *world) drawLatency() time.Duration {
 		return w.drawDuration(2 * time.Second)
 	}
 	return w.drawDuration(100 * time.Millisecond)
+}
+
+// computeHangTime returns how long a request runs that one of faults has hit.
+func (w *world) computeHangTime(faults ...interval) (hangTime time.Duration) {
+	for _, fault := range faults {
+		if fault.contains(w.elapsed) {
+			hangTime = max(hangTime, fault.end-w.elapsed)
+		}
+	}
+	return min(hangTime, w.settings.hangTime)
 }
 
 // scheduleReconnect lets the devices renew their connections after a fault ends.

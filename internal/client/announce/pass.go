@@ -48,7 +48,9 @@ type Pass struct {
 	observations map[api.ID]observation
 	// probes maps an address to the first error of its relay in this pass, or
 	// to nil if the relay has answered every request.
-	probes           map[address.Address]error
+	probes map[address.Address]error
+	// timeouts has the relays whose last request timed out, by domain.
+	timeouts         map[string]error
 	copies           map[string]copyVisit
 	hasRetriedCopies bool
 	openingCount     int
@@ -65,6 +67,8 @@ type observation struct {
 	at           time.Time
 	requestCount int
 	failureCount int
+	// heldVersion is the announcement's HeldVersion after the request.
+	heldVersion uint32
 	// isInconclusive asks for another request.
 	isInconclusive bool
 }
@@ -81,6 +85,7 @@ func NewPass(timers Timers, random io.Reader, force bool) *Pass {
 		force:        force,
 		observations: make(map[api.ID]observation),
 		probes:       make(map[address.Address]error),
+		timeouts:     make(map[string]error),
 		holders:      make(map[address.Address]api.ID),
 		copies:       make(map[string]copyVisit),
 	}
@@ -105,8 +110,13 @@ func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
 	default:
 		p.applyStatus(a, step, result, now)
 	}
-	if step.Login.Address != "" && (result.Err == nil || result.Status.State != "") {
-		p.noteAnswer(step.Login.Address.Domain())
+	switch domain := step.Login.Address.Domain(); {
+	case step.Login.Address == "":
+	case result.Err == nil || result.Status.State != "":
+		delete(p.timeouts, domain)
+		p.noteAnswer(domain)
+	case isTimeout(result.Err):
+		p.timeouts[domain] = result.Err
 	}
 }
 
@@ -135,6 +145,7 @@ func (p *Pass) applyStatus(a *Account, step Step, result Result, now time.Time) 
 		// A sibling has amended it. The account record has its change.
 		clear(p.copies)
 	}
+	observed.heldVersion = max(entry.HeldVersion, observed.status.Version)
 	p.observations[entry.ID] = observed
 	if observed.isInconclusive {
 		return
@@ -219,6 +230,7 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 		step, skip = p.consultCheckpoint(a, now)
 		p.started = !skip
 	}
+	p.dropOutdatedObservations(a.State)
 	plan := p.planRecordSync(a, now)
 	if p.started && (len(p.copies) > 0 || len(plan.hosts) == 0) {
 		if step, found := p.planAmendment(a, now); found {
@@ -243,6 +255,19 @@ func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
 		step.Until = clock.Earliest(step.Until, plan.next)
 	}
 	return step, nil
+}
+
+// dropOutdatedObservations forgets what a sibling's write has superseded: a status
+// that precedes its upload or amendment, and a failure whose only cause was a
+// version that this device did not know.
+func (p *Pass) dropOutdatedObservations(state *account.State) {
+	maps.DeleteFunc(p.observations, func(id api.ID, observed observation) bool {
+		entry, _ := state.FindAnnouncement(id)
+		if observed.err != nil {
+			return validateStatus(observed.status, state, entry) == nil
+		}
+		return entry.IsOpen() && entry.HeldVersion > observed.heldVersion
+	})
 }
 
 // planAmendment returns the next step toward the amendment of an announcement

@@ -214,11 +214,6 @@ func (p *Pass) applyRecordSync(a *Account, results []CopyResult, now time.Time) 
 		// Writes go through an own relay, and there is now another one.
 		p.retryFailedCopies()
 	}
-	// A reported version that was unknown is no failure once a copy has its change.
-	maps.DeleteFunc(p.observations, func(id api.ID, observed observation) bool {
-		entry, _ := a.State.FindAnnouncement(id)
-		return observed.err != nil && validateStatus(observed.status, a.State, entry) == nil
-	})
 }
 
 // noteAnswer gives the copies one more attempt when a relay answers whose copy

@@ -73,7 +73,8 @@ type Step struct {
 
 // MayEndAfter reports whether ActionSyncRecord, once it has result, should wait
 // only briefly for the other copies and return them as pending. state is the
-// one that the step merges.
+// one that the step merges. A change that [ApplySiblingWrite] merges meanwhile
+// has the same effect.
 func (s Step) MayEndAfter(result CopyResult, state *account.State) bool {
 	return s.SkipsSlowCopies && result.Err == nil || result.State != nil && !state.Includes(result.State)
 }
