@@ -288,6 +288,11 @@ func (c *Client) performDrainStep(ctx context.Context, a *announce.Account, step
 		status, requestErr = c.api.PutDrain(requestCtx, step.Login, step.Request)
 	}
 	crashpoint.Reach("client.drain.after-request")
+	if announce.NeedsDrainOrder(a, step, requestErr) {
+		err := c.mailDrainOrder(ctx, step)
+		c.logFailure(ctx, "mail drain order", err)
+		step.IsOrdered = err == nil
+	}
 	return c.updateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) error {
 		announce.ApplyDrain(a, step, status, requestErr, now)
 		return nil

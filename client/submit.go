@@ -51,6 +51,8 @@ func (c *Client) submitOutgoing(ctx context.Context) error {
 // outgoingMail is a mail before the choice of the relay that it goes through.
 type outgoingMail struct {
 	content pgpmime.Message
+	// cleartextFields precede the outer header. Each ends with CRLF.
+	cleartextFields []byte
 	// certificate and mailboxes are the user's own.
 	certificate *cert.Certificate
 	mailboxes   []store.Mailbox
@@ -98,7 +100,7 @@ func (c *Client) submitMail(ctx context.Context, mail outgoingMail) (via Address
 		if err != nil {
 			return mailbox.Address, nil, fmt.Errorf("%w: %w", submit.ErrRefused, err)
 		}
-		refused = nil
+		raw, refused = append(slices.Clip(mail.cleartextFields), raw...), nil
 		for recipients := range slices.Chunk(mail.recipients, submit.MaxRecipients) {
 			var refusedNow []Address
 			if refusedNow, err = c.submitter.Submit(ctx, getCredentials(mailbox), recipients, raw); err != nil {

@@ -47,3 +47,21 @@ full draining mailbox now deletes what every linked device has.
 
 The address is retired only after its backlog is in the queue. Otherwise a relay
 that was down for the whole 30 days could retire first and forward nothing.
+
+## An old relay that is down during the move
+
+In the full-size run, 3,790 of 350,000 old accounts never started to drain, about as many
+as moved during the 20 s in which their relay was down. `move` had returned, and the
+device had gone offline. Someone else has to retry the request.
+
+| Option | Outcome |
+|---|---|
+| `move` waits for the old relay | It may be gone for good. |
+| The new relay gets the old password, or a token | It could redirect the drain or empty the old mailbox, whose copy exists in case the new relay fails. |
+| A MAC under a key that the old relay stores | A leaked backup would allow redirecting every account. |
+| A new endpoint and retry loop between relays | Not built: a second durable queue with its own backoff and limits. |
+| A signed order in a mail to the old address (chosen) | The delivery queue already retries for 30 days, and the new relay needs no change. |
+
+The key is derived from the password, because the relay is down when the device needs it,
+and no earlier request can be relied on. The cost is one Ed25519 key derivation and 33 bytes
+for each account, and one submission for each mover whose old relay does not answer.

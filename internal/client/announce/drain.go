@@ -26,6 +26,9 @@ type Drain struct {
 	EndsAt time.Time `json:"ends_at,omitzero"`
 	// Forwarding is true if the relay has confirmed that it forwards.
 	Forwarding bool `json:"forwarding,omitempty"`
+	// OrderedVersion is the list version of the last request that the relay has
+	// confirmed, or that went by mail.
+	OrderedVersion uint32 `json:"ordered_version,omitempty"`
 	// Ended means that the device no longer fetches the address.
 	Ended bool `json:"ended,omitempty"`
 	// Unanswered is how long the relay has failed or has lacked the API. Each gap
@@ -75,6 +78,18 @@ type DrainStep struct {
 	// MayGiveUp lets a failure end the drain. The caller clears it unless it has
 	// just reached another relay, because the device itself may be offline.
 	MayGiveUp bool
+	// IsOrdered is set by the caller once it has submitted Request as mail.
+	IsOrdered bool
+}
+
+// NeedsDrainOrder reports whether the request of step, which returned err, has to
+// go by mail, so that the drain starts even if the device goes offline. A request
+// without targets never does: the mail would show the new address.
+func NeedsDrainOrder(a *Account, step DrainStep, err error) bool {
+	if err == nil || len(step.Request.ForwardTo) == 0 || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeRetired) {
+		return false
+	}
+	return a.Progress.Drains[step.Login.Address].OrderedVersion < step.Request.Version
 }
 
 // PlanDrains returns the requests that are due, which may run concurrently, and
@@ -119,7 +134,10 @@ func PlanDrains(a *Account, timers Timers, force bool, now time.Time) (steps []D
 // of requests without one, end a drain.
 func ApplyDrain(a *Account, step DrainStep, status api.DrainStatus, err error, now time.Time) {
 	previous := a.Progress.Drains[step.Login.Address]
-	drain := Drain{Version: step.Request.Version, At: now, EndsAt: previous.EndsAt, Forwarding: previous.Forwarding}
+	drain := Drain{Version: step.Request.Version, At: now, EndsAt: previous.EndsAt, Forwarding: previous.Forwarding, OrderedVersion: previous.OrderedVersion}
+	if err == nil || step.IsOrdered {
+		drain.OrderedVersion = step.Request.Version
+	}
 	if err != nil && (previous.Unanswered > 0 || !previous.Failure.Since.IsZero()) {
 		drain.Unanswered = previous.Unanswered + min(max(now.Sub(previous.At), 0), maxCountedGap)
 	}

@@ -16,11 +16,15 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/drainorder"
 	"example.org/vostok/internal/relay/store"
 )
 
 const tableAccounts = store.TableAccount // local part -> Account
+
+const rowVersion = 2
 
 const (
 	// loginResolution bounds the writes caused by logins to one per account in
@@ -69,7 +73,13 @@ type Account struct {
 	RetiredAt time.Time
 
 	verifier verifier
+	// drainOrderKey is empty unless the password is a generated one.
+	drainOrderKey []byte
 }
+
+// GetDrainOrderKey returns the key that verifies the account's drain orders. It
+// is empty if the password is too short for one.
+func (a Account) GetDrainOrderKey() []byte { return a.drainOrderKey }
 
 // Dependencies are the collaborators of a Service. Only Gate is optional.
 type Dependencies struct {
@@ -190,7 +200,11 @@ func (s *Service) buildAccount(ctx context.Context, owner address.Address, passw
 		return Account{}, err
 	}
 	now := s.clock.Now()
-	return Account{Address: owner, Nonce: rand.Uint32(), LastLogin: now, ActiveSince: now, verifier: verifier}, nil
+	account := Account{Address: owner, Nonce: rand.Uint32(), LastLogin: now, ActiveSince: now, verifier: verifier}
+	if len(password) >= generatedPasswordLength {
+		account.drainOrderKey = drainorder.DerivePublicKey(api.Credentials{Address: owner, Password: password})
+	}
+	return account, nil
 }
 
 func (s *Service) insertAccount(tx *store.Tx, account Account) error {
@@ -300,19 +314,20 @@ func buildKey(owner address.Address) store.Key {
 }
 
 func putAccount(tx *store.Tx, account Account) {
-	tx.Set(buildKey(account.Address), store.NewEncoder(1).
+	tx.Set(buildKey(account.Address), store.NewEncoder(rowVersion).
 		PutUint(uint64(account.State)).PutUint(uint64(account.Nonce)).
 		PutTime(account.LastLogin).PutTime(account.ActiveSince).PutTime(account.RetiredAt).
 		PutUint(uint64(account.verifier.scheme)).PutBytes(account.verifier.salt).PutBytes(account.verifier.digest).
-		Bytes())
+		PutBytes(account.drainOrderKey).Bytes())
 }
 
 func decodeAccount(owner address.Address, value []byte) (Account, error) {
-	row := store.NewDecoder(value, 1)
+	row := store.NewDecoder(value, rowVersion)
 	account := Account{
 		Address: owner, State: State(row.ReadUint()), Nonce: uint32(row.ReadUint()),
 		LastLogin: row.ReadTime(), ActiveSince: row.ReadTime(), RetiredAt: row.ReadTime(),
-		verifier: verifier{scheme: scheme(row.ReadUint()), salt: row.ReadBytes(), digest: row.ReadBytes()},
+		verifier:      verifier{scheme: scheme(row.ReadUint()), salt: row.ReadBytes(), digest: row.ReadBytes()},
+		drainOrderKey: row.ReadBytes(),
 	}
 	if err := row.Finish(); err != nil {
 		return Account{}, fmt.Errorf("read account: %w", err)

@@ -65,6 +65,7 @@ func New(options Options) *Service {
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
 	s.timers.SetPrefetch(func(ctx context.Context, reference []byte) { s.prefetchBacklog(ctx, address.Address(reference), nil) })
 	options.Mailboxes.OnAppend(s.forwardNewMail)
+	options.Mailboxes.OnChat(s.applyOrder)
 	return s
 }
 
@@ -94,6 +95,14 @@ func (s *Service) Start(ctx context.Context, owner address.Address, request api.
 }
 
 func (s *Service) startForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
+	if err := s.setForwarding(tx, current, forwardTo); err != nil {
+		return err
+	}
+	return s.forwardBacklog(tx, current)
+}
+
+// setForwarding leaves the backlog to the caller.
+func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if !current.isActive() {
 		current.endsAt = s.options.Clock.Now().Add(s.options.Duration)
 		s.timers.Add(tx, current.endsAt, []byte(current.owner))
@@ -106,7 +115,7 @@ func (s *Service) startForwarding(tx *store.Tx, current *state, forwardTo []addr
 		return err
 	}
 	current.setTargets(forwardTo, status.NextUID)
-	return s.forwardBacklog(tx, current)
+	return nil
 }
 
 // Stop ends the drain of owner, if there is one, and keeps the account. A

@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/drainorder"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -268,4 +269,32 @@ func TestChatIsForwardedToARelayThatNeedsDKIM(t *testing.T) {
 	messages = append(messages, f.sendMail(f.first, 1)...)
 	f.sender = relays.CreateAccount(0)
 	f.requireMail(append(messages, f.sendMail(f.first, 1)...), f.third)
+}
+
+func TestMailedOrderNeedsOwnersSignatureAndNewVersion(t *testing.T) {
+	f := newFixture(t)
+	for _, order := range []struct {
+		name     string
+		password string
+		version  uint32
+		target   api.Credentials
+		expected []address.Address
+	}{
+		{"wrong password", f.second.Password, 5, f.second, nil},
+		{"valid", f.first.Password, 5, f.third, []address.Address{f.third.Address}},
+		{"same version", f.first.Password, 5, f.second, []address.Address{f.third.Address}},
+		{"greater version", f.first.Password, 6, f.second, []address.Address{f.second.Address}},
+	} {
+		field, err := drainorder.FormatField(api.Credentials{Address: f.first.Address, Password: order.password},
+			api.DrainRequest{ForwardTo: []address.Address{order.target.Address}, Version: order.version})
+		f.requireNoError(err)
+		f.requireNoError(f.SubmitMail(f.sender, append(field, relaytest.NewMail(t, f.sender.Address)...), f.first.Address))
+		f.WaitUntilSettled()
+		if status, err := f.API().GetDrain(t.Context(), f.first); !slices.Equal(status.ForwardTo, order.expected) {
+			t.Fatalf("%s: the drain is %+v with error %v, expected the targets %v", order.name, status, err, order.expected)
+		}
+	}
+	if messageCount := len(f.FetchMail(f.second)); messageCount != 4 {
+		t.Errorf("the last target has %d messages, expected the backlog of 4", messageCount)
+	}
 }

@@ -145,11 +145,18 @@ func (d *delivery) finish() error {
 		change = ChangeUpdate
 	}
 	d.tx.OnCommit(func() { watchers.notify(change, appended...) })
-	if len(d.drainingIndexes) == 0 {
+	if len(d.drainingIndexes) > 0 {
+		for _, hook := range d.service.hooks {
+			if err := hook(d.tx, d.drainingUIDs, d.message.SelectRecipients(d.drainingIndexes...)); err != nil {
+				return err
+			}
+		}
+	}
+	if d.message.Class == envelope.Update {
 		return nil
 	}
-	for _, hook := range d.service.hooks {
-		if err := hook(d.tx, d.drainingUIDs, d.message.SelectRecipients(d.drainingIndexes...)); err != nil {
+	for _, hook := range d.service.chatHooks {
+		if err := hook(d.tx, appended, d.message.Data); err != nil {
 			return err
 		}
 	}

@@ -89,14 +89,15 @@ type AppendHook func(tx *store.Tx, uids []uint32, message envelope.Envelope) err
 
 // Service manages all mailboxes of a relay. It is safe for concurrent use.
 type Service struct {
-	store    *store.Store
-	accounts *account.Service
-	clock    *clock.Clock
-	logger   *slog.Logger
-	limits   Limits
-	hooks    []AppendHook
-	watchers watcherSet
-	states   *store.Cache[*state] // by local part
+	store     *store.Store
+	accounts  *account.Service
+	clock     *clock.Clock
+	logger    *slog.Logger
+	limits    Limits
+	hooks     []AppendHook
+	chatHooks []ChatHook
+	watchers  watcherSet
+	states    *store.Cache[*state] // by local part
 }
 
 // New returns a Service. Mail expires only while Run is running.
@@ -115,6 +116,13 @@ func New(dependencies Dependencies) *Service {
 
 // OnAppend registers hook. Call it before the first delivery.
 func (s *Service) OnAppend(hook AppendHook) { s.hooks = append(s.hooks, hook) }
+
+// ChatHook runs in the transaction that appends a chat message to the mailboxes
+// of recipients, draining or not, after each AppendHook.
+type ChatHook func(tx *store.Tx, recipients []address.Address, message []byte) error
+
+// OnChat registers hook. Call it before the first delivery.
+func (s *Service) OnChat(hook ChatHook) { s.chatHooks = append(s.chatHooks, hook) }
 
 // SetDraining starts or ends a period in which owner's mailbox reports each
 // delivery to the hooks and deletes nothing. Only when it is full does it delete

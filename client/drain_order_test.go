@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/api"
+)
+
+func TestDrainStartsWithoutDeviceWhenOldRelayReturns(t *testing.T) {
+	for _, noForward := range []bool{false, true} {
+		t.Run(fmt.Sprint("NoForward=", noForward), func(t *testing.T) {
+			f := startMoveFixture(t, 2)
+			mover, oldLogin := f.seedUser(nil)
+			f.Stop(0)
+			result := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{NoForward: noForward}))
+			mover.requireSync() // The second failure must not repeat the order.
+			f.Restart(0)
+			f.Clock().Jump(time.Hour)
+			f.WaitUntilSettled()
+
+			if noForward {
+				if messageCount := len(f.FetchMail(oldLogin)); messageCount != 0 {
+					t.Errorf("the old relay got %d messages, expected none", messageCount)
+				}
+				return
+			}
+			var status api.DrainStatus
+			f.WaitUntil("the drain has started", func() bool {
+				status, _ = f.API().GetDrain(t.Context(), oldLogin)
+				return status.EndsIn > 0
+			})
+			f.WaitUntilSettled()
+			if messageCount := len(f.FetchMail(oldLogin)); messageCount != 1 || !slices.Equal(status.ForwardTo, result.Addresses) {
+				t.Errorf("the old mailbox has %d messages and forwards to %v, expected 1 and %v", messageCount, status.ForwardTo, result.Addresses)
+			}
+			mover.requireSync()
+			if messages, err := mover.ListMessages(client.MessageQuery{}); err != nil || len(messages) != 0 {
+				t.Errorf("the device stored %+v with error %v, expected no message", messages, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,33 @@
+package drain
+
+import (
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/drainorder"
+	"example.org/vostok/internal/relay/store"
+)
+
+// applyOrder is the mailbox's chat hook. It starts the drain that a recipient
+// has ordered in message. The order's version must be a new one, so a replay
+// undoes neither a later request nor an operator's override.
+func (s *Service) applyOrder(tx *store.Tx, recipients []address.Address, message []byte) error {
+	order, found := drainorder.Parse(message)
+	if !found || !slices.Contains(recipients, order.Address) {
+		return nil
+	}
+	holder, _, err := s.options.Accounts.Get(tx, order.Address)
+	if err != nil || !order.Verify(holder.GetDrainOrderKey()) {
+		return err
+	}
+	return s.modifyState(tx, order.Address, func(current *state) error {
+		if order.Version <= current.version {
+			return nil
+		}
+		current.version, current.isOverride = order.Version, false
+		// The backlog may hold orders for other local addresses, so forwarding it
+		// here could run a chain of drains inside one transaction.
+		s.scheduleBacklog(tx, current)
+		return s.setForwarding(tx, current, order.ForwardTo)
+	})
+}
