@@ -155,9 +155,10 @@ func (t *task) wake() {
 
 // run returns when ctx ends. The first step waits for a wake.
 func (t *task) run(ctx context.Context) {
-	var next time.Time
-	for failureCount := 0; t.client.clock.WaitUntil(ctx, next, t.wakeups) == nil; {
+	var startedAt, next time.Time
+	for failureCount := 0; t.client.clock.WaitUntilFrom(ctx, startedAt, next, t.wakeups) == nil; {
 		var err error
+		startedAt = t.client.clock.Now()
 		if next, err = t.step(ctx); err == nil {
 			failureCount = 0
 			continue

@@ -122,7 +122,8 @@ func (c *Clock) MeasureStep(mark Mark) time.Duration {
 // Sleep waits until the clock has advanced by duration or is set back. It returns
 // an error only if ctx ends first.
 func (c *Clock) Sleep(ctx context.Context, duration time.Duration) error {
-	return c.WaitUntil(ctx, c.Now().Add(duration), make(chan struct{}))
+	now := c.Now()
+	return c.WaitUntilFrom(ctx, now, now.Add(duration), make(chan struct{}))
 }
 
 // WaitUntil waits until the clock reaches deadline or wake is ready. A zero
@@ -132,7 +133,12 @@ func (c *Clock) Sleep(ctx context.Context, duration time.Duration) error {
 // With a wake channel, the wait also ends when the clock is set back by more than
 // a minute: the caller has computed deadline from a reading that was wrong.
 func (c *Clock) WaitUntil(ctx context.Context, deadline time.Time, wake <-chan struct{}) error {
-	latest := c.Now()
+	return c.WaitUntilFrom(ctx, c.Now(), deadline, wake)
+}
+
+// WaitUntilFrom is WaitUntil for a deadline that was computed after the reading
+// latest. It also notices that the clock was set back before the call.
+func (c *Clock) WaitUntilFrom(ctx context.Context, latest, deadline time.Time, wake <-chan struct{}) error {
 	for ctx.Err() == nil {
 		var jumped <-chan struct{}
 		var expired <-chan time.Time
