@@ -23,7 +23,7 @@ import (
 
 const (
 	trackerStateName   = "lookup_tracker"
-	trackerStateFormat = 1
+	trackerStateFormat = 2
 	lookupLockName     = "lookup"
 )
 
@@ -114,9 +114,10 @@ func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
 // checkUndelivered asks the outbox relay whom the announcement has not reached.
 func (r *lookupRound) checkUndelivered(ctx context.Context) error {
 	c := r.client
-	r.tracker.MarkChecked(r.delay, c.clock.Now())
+	start := c.clock.Now()
 	carrier, _ := r.account.State.FindAnnouncement(r.tracker.Announcement)
 	report, err := c.requestReport(ctx, r.account, carrier, accountRequestTimeout)
+	r.tracker.MarkChecked(err == nil && report.Status.Served, start)
 	if api.HasCode(err, api.CodeNotFound) {
 		// The relay has lost the updates that were pending, so all are sent again.
 		return c.updateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
@@ -144,6 +145,8 @@ func (r *lookupRound) checkUndelivered(ctx context.Context) error {
 type lookupQuery struct {
 	contact store.Contact
 	locator locator.Locator
+	// isAnswered is true once one of the record relays has answered.
+	isAnswered bool
 }
 
 // lookUpContacts asks one record relay per contact, and the next one only if
@@ -167,7 +170,7 @@ func (r *lookupRound) lookUpContacts(ctx context.Context, fingerprints []Fingerp
 		}
 	}
 
-	proxy := c.newRecordProxy()
+	proxy, isUnanswered := c.newRecordProxy(), make(map[Fingerprint]bool)
 	for len(queries) > 0 {
 		// Sorting puts a relay that does not answer into few batches.
 		slices.SortFunc(queries, func(a, b lookupQuery) int { return cmp.Compare(a.locator.Relays[0], b.locator.Relays[0]) })
@@ -177,18 +180,24 @@ func (r *lookupRound) lookUpContacts(ctx context.Context, fingerprints []Fingerp
 			if err != nil {
 				return err
 			}
-			remaining = append(remaining, unresolved...)
+			for _, query := range unresolved {
+				if len(query.locator.Relays) > 0 {
+					remaining = append(remaining, query)
+				} else {
+					isUnanswered[query.contact.Fingerprint] = !query.isAnswered
+				}
+			}
 		}
 		queries = remaining
 	}
 	for _, fingerprint := range fingerprints {
-		r.tracker.MarkLookedUp(fingerprint, start)
+		r.tracker.MarkLookedUp(fingerprint, !isUnanswered[fingerprint], start)
 	}
 	return nil
 }
 
-// lookUpBatch merges the newer certificates, and returns the other queries that
-// have a relay left.
+// lookUpBatch merges the newer certificates, and returns the other queries
+// without the relay that they have asked.
 func (r *lookupRound) lookUpBatch(ctx context.Context, proxy *recordProxy, batch []lookupQuery) (unresolved []lookupQuery, err error) {
 	operations := make([]api.RecordOperation, len(batch))
 	for index, query := range batch {
@@ -206,9 +215,8 @@ func (r *lookupRound) lookUpBatch(ctx context.Context, proxy *recordProxy, batch
 				continue
 			}
 		}
-		if query.locator.Relays = query.locator.Relays[1:]; len(query.locator.Relays) > 0 {
-			unresolved = append(unresolved, query)
-		}
+		query.locator.Relays, query.isAnswered = query.locator.Relays[1:], query.isAnswered || results[index].Error == nil
+		unresolved = append(unresolved, query)
 	}
 	if len(found) == 0 {
 		return unresolved, nil

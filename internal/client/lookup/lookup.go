@@ -21,11 +21,61 @@ const (
 	DefaultDelay = 5 * time.Minute
 
 	maxInterval = 24 * time.Hour
-	// maxAge is how long a relay keeps trying to deliver an update.
-	maxAge = 30 * 24 * time.Hour
-	// maxCheckLateness is how overdue a check can be without restarting the backoff.
-	maxCheckLateness = time.Hour
+	// maxAnsweredCount attempts take at least 30 days, which is how long a relay
+	// keeps trying to deliver an update.
+	maxAnsweredCount = 40
+	// maxUnansweredCount attempts in a row take about a day. Further ones count
+	// as answered, so that a relay that is gone for good ends the schedule.
+	maxUnansweredCount = 288
 )
+
+// Attempts is the backoff of one repeated request. It counts the attempts instead
+// of measuring the age of the failure, so a wrong clock can neither lengthen an
+// interval nor end the schedule.
+type Attempts struct {
+	// LastAt is zero before the first attempt.
+	LastAt        time.Time `json:"last_at,omitzero"`
+	AnsweredCount int       `json:"answered_count,omitempty"`
+	// UnansweredCount counts the attempts since the last answered one.
+	UnansweredCount int `json:"unanswered_count,omitempty"`
+}
+
+func (a *Attempts) add(isAnswered bool, now time.Time) {
+	a.LastAt = now
+	if a.UnansweredCount++; isAnswered {
+		a.UnansweredCount = 0
+	}
+	if !a.isRetrying() {
+		a.AnsweredCount++
+	}
+}
+
+func (a Attempts) isRetrying() bool {
+	return a.UnansweredCount > 0 && a.UnansweredCount <= maxUnansweredCount
+}
+
+// computeNext returns the time of the next attempt for a failure that began at
+// since, or zero if there is none.
+func (a Attempts) computeNext(since time.Time, delay time.Duration, now time.Time) time.Time {
+	switch {
+	case a.AnsweredCount >= maxAnsweredCount:
+		return time.Time{}
+	case a.LastAt.After(now) || a.LastAt.IsZero() && since.Sub(now) > delay: // The clock was set back.
+		return now
+	case a.LastAt.IsZero():
+		return since.Add(delay)
+	case a.isRetrying():
+		return a.LastAt.Add(doubleInterval(delay/5, a.UnansweredCount-1, delay))
+	}
+	return a.LastAt.Add(doubleInterval(delay, a.AnsweredCount-1, maxInterval))
+}
+
+func doubleInterval(interval time.Duration, count int, limit time.Duration) time.Duration {
+	for ; count > 0 && interval < limit; count-- {
+		interval *= 2
+	}
+	return min(interval, limit)
+}
 
 // Contact is what the decisions need to know of a contact.
 type Contact struct {
@@ -41,16 +91,14 @@ type Tracker struct {
 	// ReleasedAt is about when it was released.
 	Announcement api.ID    `json:"announcement,omitempty"`
 	ReleasedAt   time.Time `json:"released_at,omitzero"`
-	// CheckedAt is when the device last asked for the undelivered addresses.
-	CheckedAt time.Time `json:"checked_at,omitzero"`
-	// RestartedAt replaces ReleasedAt as the start of the backoff, unless it is zero.
-	RestartedAt time.Time `json:"restarted_at,omitzero"`
+	// Checks are the requests for the undelivered addresses.
+	Checks Attempts `json:"checks,omitzero"`
 	// IsChecked is true once the outbox relay has answered.
 	IsChecked bool `json:"is_checked,omitempty"`
 	// Targets are the contacts whom the announcement itself has not reached.
 	Targets map[cert.Fingerprint]Target `json:"targets,omitempty"`
-	// LookedUpAt has the time of the last lookup of each failing contact.
-	LookedUpAt map[cert.Fingerprint]time.Time `json:"looked_up_at,omitempty"`
+	// Lookups has an entry for each failing contact that was looked up.
+	Lookups map[cert.Fingerprint]Attempts `json:"lookups,omitempty"`
 }
 
 // Target is a contact without the update.
@@ -66,60 +114,23 @@ type Target struct {
 // estimatedRelease counts only if it is not after now.
 func (t *Tracker) Follow(id api.ID, estimatedRelease, now time.Time) {
 	if t.Announcement != id {
-		*t = Tracker{Announcement: id, LookedUpAt: t.LookedUpAt}
+		*t = Tracker{Announcement: id, Lookups: t.Lookups}
 	}
 	if id != "" && (t.ReleasedAt.IsZero() || t.ReleasedAt.After(now)) {
 		t.ReleasedAt = clock.Earliest(estimatedRelease, now)
 	}
 }
 
-// MarkChecked records a request for the undelivered addresses, answered or not.
-// A late one restarts the backoff: the clock may have been set forward, which
-// would make a failure of minutes count as one of days.
-func (t *Tracker) MarkChecked(delay time.Duration, now time.Time) {
-	if now.Sub(t.ComputeCheckTime(delay, now)) > maxCheckLateness {
-		t.RestartedAt = now.Add(-delay)
-	}
-	t.CheckedAt = now
-}
-
-func (t *Tracker) getBackoffStart(now time.Time) time.Time {
-	if t.RestartedAt.IsZero() || t.RestartedAt.After(now) {
-		return t.ReleasedAt
-	}
-	return t.RestartedAt
-}
-
-// computeAttemptTime doubles the time since the first failure with each
-// attempt. last is the previous attempt, or zero.
-func computeAttemptTime(since, last time.Time, delay time.Duration, now time.Time) time.Time {
-	switch {
-	case last.After(now): // The clock was set back.
-		return now
-	case since.Sub(now) > delay: // The clock was ahead when the failure began.
-		return last.Add(time.Hour)
-	case last.Before(since):
-		return since.Add(delay)
-	}
-	return last.Add(min(max(last.Sub(since), delay), maxInterval))
-}
+// MarkChecked records a request for the undelivered addresses.
+func (t *Tracker) MarkChecked(isAnswered bool, now time.Time) { t.Checks.add(isAnswered, now) }
 
 // ComputeCheckTime returns when to ask the outbox relay for the undelivered
 // addresses, or zero if there is no need.
 func (t *Tracker) ComputeCheckTime(delay time.Duration, now time.Time) time.Time {
-	start := t.getBackoffStart(now)
-	switch {
-	case t.Announcement == "" || (t.IsChecked && len(t.ListOpenTargets()) == 0):
+	if t.Announcement == "" || (t.IsChecked && len(t.ListOpenTargets()) == 0) {
 		return time.Time{}
-	case t.CheckedAt.After(now): // The clock was set back.
-		return now
-	case t.IsChecked && t.CheckedAt.Sub(t.ReleasedAt) > maxAge:
-		return time.Time{}
-	case !t.IsChecked && now.Sub(start) < maxInterval && t.CheckedAt.After(start):
-		// Nothing can be looked up before the first answer.
-		return computeAttemptTime(t.CheckedAt, t.CheckedAt, delay/5, now)
 	}
-	return computeAttemptTime(start, t.CheckedAt, delay, now)
+	return t.Checks.computeNext(t.ReleasedAt, delay, now)
 }
 
 // ApplyUndelivered updates Targets from the addresses that the outbox relay has
@@ -180,38 +191,43 @@ func (t *Tracker) MarkRedirected(fingerprint cert.Fingerprint) {
 // of the others is due, or zero. failingChats maps a contact to the time since
 // which chat to all its addresses has been failing.
 func (t *Tracker) PlanLookups(failingChats map[cert.Fingerprint]time.Time, delay time.Duration, now time.Time) (due []cert.Fingerprint, next time.Time) {
-	attemptTimes := make(map[cert.Fingerprint]time.Time)
-	addCandidate := func(fingerprint cert.Fingerprint, since, backoffStart time.Time) {
-		if last := t.LookedUpAt[fingerprint]; last.Sub(since) <= maxAge || last.After(now) {
-			attemptTimes[fingerprint] = clock.Earliest(attemptTimes[fingerprint], computeAttemptTime(backoffStart, last, delay, now))
+	// The latest failure of a contact decides its schedule.
+	failures := make(map[cert.Fingerprint]time.Time, len(failingChats))
+	maps.Copy(failures, failingChats)
+	for _, fingerprint := range t.ListOpenTargets() {
+		if t.ReleasedAt.After(failures[fingerprint]) {
+			failures[fingerprint] = t.ReleasedAt
 		}
 	}
-	for fingerprint, since := range failingChats {
-		addCandidate(fingerprint, since, since)
-	}
-	for _, fingerprint := range t.ListOpenTargets() {
-		addCandidate(fingerprint, t.ReleasedAt, t.getBackoffStart(now))
-	}
-	maps.DeleteFunc(t.LookedUpAt, func(fingerprint cert.Fingerprint, _ time.Time) bool {
-		_, isFailing := failingChats[fingerprint]
-		target, isTarget := t.Targets[fingerprint]
-		return !isFailing && (!isTarget || target.IsRedirected)
+	maps.DeleteFunc(t.Lookups, func(fingerprint cert.Fingerprint, _ Attempts) bool {
+		_, isFailing := failures[fingerprint]
+		return !isFailing
 	})
-	for fingerprint, at := range attemptTimes {
-		if at.After(now) {
-			next = clock.Earliest(next, at)
-		} else {
+	for fingerprint, since := range failures {
+		attempts := t.Lookups[fingerprint]
+		if attempts.LastAt.Before(since) && !since.After(now) {
+			// A new failure restarts the backoff.
+			attempts = Attempts{}
+			delete(t.Lookups, fingerprint)
+		}
+		at := attempts.computeNext(since, delay, now)
+		if !at.IsZero() && !at.After(now) {
 			due = append(due, fingerprint)
+		} else {
+			next = clock.Earliest(next, at)
 		}
 	}
 	slices.Sort(due)
 	return due, next
 }
 
-// MarkLookedUp records a lookup that got an answer, with or without a newer list.
-func (t *Tracker) MarkLookedUp(fingerprint cert.Fingerprint, now time.Time) {
-	if t.LookedUpAt == nil {
-		t.LookedUpAt = make(map[cert.Fingerprint]time.Time)
+// MarkLookedUp records a lookup. isAnswered is false if none of the contact's
+// record relays answered.
+func (t *Tracker) MarkLookedUp(fingerprint cert.Fingerprint, isAnswered bool, now time.Time) {
+	if t.Lookups == nil {
+		t.Lookups = make(map[cert.Fingerprint]Attempts)
 	}
-	t.LookedUpAt[fingerprint] = now
+	attempts := t.Lookups[fingerprint]
+	attempts.add(isAnswered, now)
+	t.Lookups[fingerprint] = attempts
 }

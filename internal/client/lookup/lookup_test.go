@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/cert"
@@ -58,12 +60,13 @@ func TestTargetsAreTheContactsWithoutADeliveredAddress(t *testing.T) {
 func TestLookupsBackOffAndEnd(t *testing.T) {
 	var tracker Tracker
 	failing := map[cert.Fingerprint]time.Time{"CONTACT": start}
+	const maxAge = 30 * 24 * time.Hour
 	var offsets []time.Duration
 	for now := start; ; {
 		due, next := tracker.PlanLookups(failing, DefaultDelay, now)
 		if len(due) > 0 {
 			offsets = append(offsets, now.Sub(start))
-			tracker.MarkLookedUp(due[0], now)
+			tracker.MarkLookedUp(due[0], true, now)
 		} else if now = next; next.IsZero() {
 			break
 		}
@@ -78,7 +81,7 @@ func TestLookupsBackOffAndEnd(t *testing.T) {
 	if _, next := tracker.PlanLookups(map[cert.Fingerprint]time.Time{"CONTACT": later}, DefaultDelay, later); !next.Equal(later.Add(DefaultDelay)) {
 		t.Errorf("the next lookup is %v after the new failure", next.Sub(later))
 	}
-	if tracker.PlanLookups(nil, DefaultDelay, later); len(tracker.LookedUpAt) != 0 {
+	if tracker.PlanLookups(nil, DefaultDelay, later); len(tracker.Lookups) != 0 {
 		t.Error("a contact that no longer fails is still tracked")
 	}
 }
@@ -87,28 +90,51 @@ func TestClockThatWasAheadEndsNeitherChecksNorLookups(t *testing.T) {
 	var tracker Tracker
 	tracker.Follow("announcement", start, start)
 	wrong, corrected := start.Add(365*24*time.Hour), start.Add(10*time.Minute)
-	tracker.CheckedAt = wrong
-	tracker.MarkLookedUp("CONTACT", wrong)
+	tracker.MarkChecked(true, wrong)
+	tracker.MarkLookedUp("CONTACT", true, wrong)
 	due, _ := tracker.PlanLookups(map[cert.Fingerprint]time.Time{"CONTACT": start, "LATER": wrong}, DefaultDelay, corrected)
 	if checkAt := tracker.ComputeCheckTime(DefaultDelay, corrected); len(due) != 2 || !checkAt.Equal(corrected) {
 		t.Fatalf("due lookups are %v and the check is at %v, expected both at once", due, checkAt)
 	}
 }
 
-func TestBackoffRestartsAfterTheClockWasSetForward(t *testing.T) {
+func TestBackoffIgnoresAClockThatWasBehind(t *testing.T) {
 	var tracker Tracker
 	wrongTime := start.Add(-72 * time.Hour)
 	tracker.Follow("announcement", wrongTime, wrongTime)
-	tracker.MarkChecked(DefaultDelay, start)
+	tracker.MarkChecked(false, start)
 	now := start.Add(DefaultDelay / 5)
 	if retry := tracker.ComputeCheckTime(DefaultDelay, start); !retry.Equal(now) {
 		t.Fatalf("the failed check is repeated after %v, expected %v", retry.Sub(start), now.Sub(start))
 	}
 
-	tracker.MarkChecked(DefaultDelay, now)
+	tracker.MarkChecked(true, now)
 	tracker.ApplyUndelivered(listUndelivered("a@dead.test"), []Contact{{Fingerprint: "A", Version: 1, Addresses: listAddresses("a@dead.test")}})
-	tracker.MarkLookedUp("A", now)
+	tracker.MarkLookedUp("A", true, now)
 	if _, next := tracker.PlanLookups(nil, DefaultDelay, now); next.IsZero() || next.Sub(now) > 2*DefaultDelay {
 		t.Errorf("the next lookup is at %v, expected it within %v of %v", next, 2*DefaultDelay, now)
 	}
+}
+
+// Whatever the clock does, the next lookup is due within the interval that the
+// number of answered ones gives.
+func TestClockStepsNeverLengthenTheInterval(t *testing.T) {
+	steps := rapid.SampledFrom([]time.Duration{0, time.Minute, 72 * time.Hour, -72 * time.Hour, 365 * 24 * time.Hour, -365 * 24 * time.Hour})
+	rapid.Check(t, func(t *rapid.T) {
+		var tracker Tracker
+		failing := map[cert.Fingerprint]time.Time{"CONTACT": start}
+		now, answeredCount := start, 0
+		for range 12 {
+			now = now.Add(steps.Draw(t, "step"))
+			due, next := tracker.PlanLookups(failing, DefaultDelay, now)
+			if len(due) > 0 {
+				isAnswered := rapid.Bool().Draw(t, "is_answered")
+				if tracker.MarkLookedUp("CONTACT", isAnswered, now); isAnswered {
+					answeredCount++
+				}
+			} else if limit := DefaultDelay << max(answeredCount-1, 0); next.IsZero() || next.Sub(now) > limit {
+				t.Fatalf("the next lookup is at %v, expected it within %v of %v", next, limit, now)
+			}
+		}
+	})
 }
