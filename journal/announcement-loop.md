@@ -125,3 +125,43 @@ normal case: both devices have the same 200 contacts, one contact has moved, and
 has fetched that. The model could not find it, because it has no chunks. A tag per contact in the
 upload would identify the address exactly, but would add bytes to every delivery for a rare merge.
 The merge now overfills a chunk instead, which no recipient sees, because mail is sliced.
+
+## Removing classes of second sets
+
+Three rounds of fixing one seed at a time left 10 budget failures among the kept seeds of a
+200-seed soak. Sorted by cause, they had only three:
+
+| Cause | Seeds | What the history showed |
+|---|---|---|
+| A wrong clock cut the hold to one minute | 3 | An upload with a hold of 1 minute, within minutes of a clock step on that device |
+| The device was waiting for something else | 3 | 2.6 to 8 minutes from the save to the first request to a healthy outbox relay |
+| The checker did not recognize a concurrent change, or a device that was down | 4 | They pass with the later checker |
+
+**The clock.** Earlier fixes closed one window after another between measuring the clock and
+using it. But a measurement can also fail, so no such fix is complete. Now a wrong clock cannot
+do the harm: an amendment asks for the full hold, which the relay limits to the deadline of the
+upload, and an upload whose burst seems more than an hour old is held like a new one. The first
+attempt drew that line at 30 minutes. With hanging relays, the model then delivered failovers up
+to 6 minutes after the deadline for reach.
+
+**Waiting.** Every step waited for its slowest part: a round of merging for a dead record relay,
+the status request for two rounds of clock requests, an amendment for the status of an announcement
+that had been replaced. At time scale 120 each such timeout is 2 to 6 minutes, and the last change
+of a burst has 2. Shorter timeouts were no option, because a busy machine would turn them into
+failovers. A hedge abandons nothing, so it can be short: each copy gets its own request after
+100 ms of real time, and a round ends that long after its first useful answer. Only an upload
+still waits for all copies, because a missed sibling there means a rival announcement.
+
+The model had missed both classes, since its requests failed at once and its clocks were almost
+right. It now has both. Each row removes one rule and repeats the same 20,000 seeds, all of which
+pass with it:
+
+| Rule | Faults | Failing seeds without it |
+|---|---|---|
+| A round of merging ends early | All, with requests that hang for up to 3 minutes | 127 |
+| An amendment precedes all other steps | The same | 4 |
+| A burst that seems long overdue gets the full hold | Short crashes, clocks wrong by 72 hours | 2,570 |
+
+The new class then found three more waits, each in about one of 10,000 seeds: for a dead copy
+while the long poll had brought a sibling's change, for an upload that a sibling had already made,
+and for a probe of each address on a relay that had just timed out.

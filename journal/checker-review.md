@@ -68,4 +68,5 @@ Two further restrictions were tried and not kept:
 | Ignore the second outbox relay | It found none more, and two histories got further violations. |
 
 The remaining gaps need more in the history: the requests to the record relays, and the relay that
-each mail went to. Then an excuse could require a failed request on the actual path.
+each mail went to. Then an excuse could require a failed request on the actual path. The record
+writes have been added since; see [excuses.md](excuses.md).

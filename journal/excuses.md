@@ -30,7 +30,11 @@ A restarted device that finds its change already made records its current versio
 
 ## Lists that are merged in the audit
 
-In six of about 300 seeds, two devices of an offline user changed the list and went offline without having met in the account record. In one of them, two of the three record relays were removed and the third was partitioned. The audit then ran both devices, which merged and announced a third list, and the checker demanded it from mailboxes that it had already read. It now requires each saved change in time, and the upload of the merged list. The history does not show the record relays, so any transient fault counts; the excuse can therefore hide a skipped write of the account record, which the model test and the tests of the record store have to catch.
+In six of about 300 seeds, two devices of an offline user changed the list and went offline without having met in the account record. In one of them, two of the three record relays were removed and the third was partitioned. The audit then ran both devices, which merged and announced a third list, and the checker demanded it from mailboxes that it had already read. It now requires each saved change in time, and the upload of the merged list.
+
+At first the history did not show the record relays, so any fault on the user's relays or devices counted, and that hid a skipped write of the account record (seed 1617486575). Each write is now in the history with its path. The excuse needs, for every copy, a write that failed during a fault on that path. A request that the device ended early counts as failed, but only during such a fault, so a short timeout alone excuses nothing. The same evidence identifies a second set of devices that shared no copy while both outbox relays were healthy, which the checker used to report.
+
+A client's old disk counted as an outage for the 12 minutes between the copy and the restore. It is now two outages, one per restart.
 
 ## Two errors of order
 
@@ -51,3 +55,8 @@ Chunk membership and order must not depend on activity. Uploads in the fault sce
   The audit read the mailbox and then ran the contact's device, which told the mover the new
   address. That cancelled the excuse `recipient_offline_after_relay_loss`. Only what the mover
   learned before that device ran counts now.
+
+## Two false reports of a second set
+
+- Seed 4277297296: a device saved twice without merging, and a sibling's earlier change was missing from both lists. The checker looked only at the base of the last save. It now follows a chain of saves in which each base is exactly the previous version, which no merge leaves unchanged.
+- Seed 3079572749: a relay's old disk lost a redirection, so it accepted the same identifier from a sibling. The contact got a third copy of one list. That copy is now allowed if the history has an upload inside the lost period and another after it.

@@ -58,3 +58,23 @@ func TestAmendmentPrecedesSlowCopiesAndLowerRanks(t *testing.T) {
 		t.Errorf("the amendment asks for a hold of %v, expected %v", hold, DefaultHold)
 	}
 }
+
+func TestOnlyAnObservedOutageEndsTheCancellations(t *testing.T) {
+	for name, test := range map[string]struct {
+		times    []time.Duration
+		expected bool
+	}{
+		"clock jumps ahead": {[]time.Duration{0, 365 * day}, false},
+		"weekly attempts":   {[]time.Duration{0, 7 * day, 14 * day, 21 * day, 28 * day, 35 * day}, true},
+	} {
+		a := newAccount(t, "a@old.test")
+		saveChange(t, a, 0, "b@new.test")
+		a.State.PutAnnouncement(account.Announcement{ID: "held", Generation: 1, Outbox: "b@new.test", OfferedVersion: a.State.Version()})
+		for _, at := range test.times {
+			runPassAgainst(t, a, at, func(Step) Result { return Result{Err: errUnreachable} })
+		}
+		if entry, _ := a.State.FindAnnouncement("held"); entry.Closed != test.expected {
+			t.Errorf("%s: Closed = %v, expected %v", name, entry.Closed, test.expected)
+		}
+	}
+}

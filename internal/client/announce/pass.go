@@ -160,6 +160,10 @@ func (p *Pass) applyStatus(a *Account, step Step, result Result, now time.Time) 
 			a.Progress.Failures = make(map[api.ID]Failure)
 		}
 		failure := a.Progress.Failures[entry.ID].extend(observed.err, now)
+		if now.Sub(failure.Since) > maxCountedGap && now.Sub(a.Progress.Checked.At) > maxCountedGap {
+			// The clock may have jumped ahead, which must not end the cancellations.
+			failure.Since = now.Add(-longOutageDelay)
+		}
 		a.Progress.Failures[entry.ID] = failure
 		entry.Closed = now.Sub(failure.Since) > giveUpAfter
 		a.State.PutAnnouncement(entry)
