@@ -134,8 +134,10 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 	set.mailboxes = mailbox.New(mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: timeSource, Logger: logger, Limits: s.config.getMailboxLimits(),
 	})
-	set.peers = peer.New(peer.Options{Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig})
-	set.transport = federation.New(federation.Options{Domain: domain, Network: s.options.Network, Peers: set.peers, Signer: s.signer})
+	set.peers = peer.New(peer.Options{
+		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, IsPostQuantum: s.config.Federation.PostQuantum,
+	})
+	set.transport = federation.New(federation.Options{Domain: domain, Network: s.options.Network, Peers: set.peers, HTTP: set.peers, Signer: s.signer})
 	set.queue, err = queue.New(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
 		BatchDelay: time.Duration(s.config.Federation.BatchDelay),
@@ -154,7 +156,7 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 	})
 	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: timeSource, Logger: logger})
 	set.records = records.New(records.Options{
-		Domain: domain, Store: s.store, Peers: api.NewClient(set.peers), Clock: timeSource, Logger: logger,
+		Domain: domain, Store: s.store, Peers: set.peers, Clock: timeSource, Logger: logger,
 		VoucherQuotaBytes: s.config.Records.QuotaBytes,
 	})
 	return set, nil
@@ -168,6 +170,10 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 		MaxMessageBytes: maxMessageBytes,
 		AdmitRecipients: set.gate.AdmitRecipients, HandlePostmasterMail: set.shutdown.HandleMail,
 	}
+	httpsServer := newHTTPServer(logger, s.buildHTTPHandler(set))
+	httpsServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		peer.Protocol: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { set.peers.ServeLink(stream) },
+	}
 	return map[network.Service]protocolServer{
 		network.SMTP:       smtpd.NewInbound(smtpOptions),
 		network.Submission: smtpd.NewSubmission(smtpOptions),
@@ -175,7 +181,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Clock: s.options.Clock, Logger: logger,
 			MaxMessageBytes: maxMessageBytes, CheckMessage: pgpmime.CheckEncrypted,
 		}),
-		network.HTTPS: newHTTPServer(logger, s.buildHTTPHandler(set)),
+		network.HTTPS: httpsServer,
 	}
 }
 
@@ -183,7 +189,7 @@ func (s *Server) buildHTTPHandler(set *services) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.PathPrefix+"/", httpd.New(httpd.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Outbox: set.outbox, Drains: set.drains,
-		Records: set.records, AuthenticatePeer: set.peers.Authenticate, Clock: s.options.Clock, Logger: s.options.Logger,
+		Records: set.records, Clock: s.options.Clock, Logger: s.options.Logger,
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
 		RecordRelays: s.config.listRecordRelays(s.options.Network), Gate: set.gate,
 	}))
@@ -193,11 +199,14 @@ func (s *Server) buildHTTPHandler(set *services) http.Handler {
 		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
 		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
 	}))
-	federation.NewReceiver(mux, federation.ReceiverOptions{
+	receiver := federation.NewReceiver(federation.ReceiverOptions{
 		Domain: s.config.Domain, Store: s.store, Mailboxes: set.drains.RequireSignedUpdates(set.mailboxes), Clock: s.options.Clock, Logger: s.options.Logger,
-		Authenticate: set.peers.Authenticate, LookupTXT: s.options.Network.LookupTXT,
+		LookupTXT:       s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, BatchDelay: time.Duration(s.config.Federation.BatchDelay),
 	})
+	mux.HandleFunc("POST "+federation.PathMXDeliv, receiver.ServeMXDeliv)
+	receiver.Register(set.peers.Handle)
+	set.peers.Handle(peer.KindRecords, set.records.ServePeer)
 	return mux
 }
 

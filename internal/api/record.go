@@ -18,8 +18,6 @@ const (
 	// PathRecords is followed by a record key. GET needs no login, and returns
 	// a [RecordResult].
 	PathRecords = PathPrefix + "/records/"
-	// PathPeerRecords takes a POST with a [RecordExchange] from another relay.
-	PathPeerRecords = PathPrefix + "/peer/records"
 )
 
 // QueryAfter is the query parameter of GET PathRecords that delays the response
@@ -101,16 +99,7 @@ func (o RecordOperation) validate() error {
 // on other relays, which do not learn who asks. It returns one result for each.
 // A relay that does not answer delays the response by at most a few seconds.
 func (c *Client) ExchangeRecords(ctx context.Context, login Credentials, operations []RecordOperation) ([]RecordResult, error) {
-	return c.sendExchange(ctx, newRequest(login, http.MethodPost, PathRecordExchange, nil), operations)
-}
-
-// ForwardRecords is the request that a relay sends to the relay at domain for
-// its part of an exchange. The transport must authenticate the relay.
-func (c *Client) ForwardRecords(ctx context.Context, domain string, operations []RecordOperation) ([]RecordResult, error) {
-	return c.sendExchange(ctx, request{domain: domain, method: http.MethodPost, path: PathPeerRecords}, operations)
-}
-
-func (c *Client) sendExchange(ctx context.Context, call request, operations []RecordOperation) ([]RecordResult, error) {
+	call := newRequest(login, http.MethodPost, PathRecordExchange, nil)
 	var response RecordResults
 	call.body = RecordExchange{operations}
 	if err := c.send(ctx, call, &response); err != nil {

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -103,6 +104,18 @@ func (n *Network) WithDialer(dial DialFunc) *Network {
 	return &derived
 }
 
+// WithConnectionWrapper returns a copy of n that passes each TCP connection
+// through wrap.
+func (n *Network) WithConnectionWrapper(wrap func(net.Conn) net.Conn) *Network {
+	return n.WithDialer(func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		connection, err := n.dial(ctx, network, hostPort)
+		if err != nil {
+			return nil, err
+		}
+		return wrap(connection), nil
+	})
+}
+
 // WithClock returns a copy of n that uses c.
 func (n *Network) WithClock(c *clock.Clock) *Network {
 	derived := *n
@@ -133,6 +146,21 @@ func (n *Network) LookupMailHost(ctx context.Context, domain string) (string, er
 		return "", fmt.Errorf("look up the MX of %s: %w", domain, err)
 	}
 	return hosts[0], nil
+}
+
+// HasAddress reports whether the IP address of remote is one at which Dial would
+// try the HTTPS port of domain. On a local network, where connections pass through
+// proxies, it is true for every listed domain.
+func (n *Network) HasAddress(ctx context.Context, domain string, remote net.Addr) bool {
+	endpoints, err := n.resolver.resolve(ctx, domain, HTTPS)
+	if err != nil || n.IsLocal() {
+		return err == nil
+	}
+	remoteHost, _, err := net.SplitHostPort(remote.String())
+	return err == nil && slices.ContainsFunc(endpoints, func(endpoint Endpoint) bool {
+		host, _, _ := net.SplitHostPort(endpoint.HostPort)
+		return host == remoteHost
+	})
 }
 
 // TLSConfig returns a new client configuration that verifies serverName

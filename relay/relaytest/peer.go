@@ -7,7 +7,7 @@ import (
 	"example.org/vostok/internal/relay/peer"
 )
 
-// NewPeer returns an HTTP transport that presents the certificate of the relay
+// NewPeer returns a service that presents the certificate of the relay
 // at index, and claims to be claimedDomain.
 func (n *Network) NewPeer(index int, claimedDomain string) *peer.Service {
 	n.t.Helper()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
@@ -14,11 +13,7 @@ import (
 
 // The native protocol; see docs/delivery.md.
 const (
-	// PathDeliveries is followed by the name of the class.
-	PathDeliveries = api.PathPrefix + "/deliveries/"
-	// nativeMediaType marks requests, and every response of a Vostok relay.
-	nativeMediaType = "application/vnd.vostok.deliveries"
-	batchVersion    = 2
+	batchVersion = 2
 
 	// maxBatchBytes limits a request that has more than one message.
 	maxBatchBytes = 4 << 20

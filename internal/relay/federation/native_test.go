@@ -1,7 +1,6 @@
 package federation
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +23,7 @@ import (
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -39,10 +39,11 @@ type roundTripFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
 
-func serveRequest(handler http.Handler, request *http.Request) *httptest.ResponseRecorder {
-	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
-	return recorder
+// callFunc serves native requests without a network.
+type callFunc func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error)
+
+func (f callFunc) Call(ctx context.Context, _ string, kind peer.Kind, body []byte) (peer.Response, error) {
+	return f(ctx, kind, body)
 }
 
 // nativeFixture joins a transport for local.test to a Receiver.
@@ -56,29 +57,36 @@ type nativeFixture struct {
 
 func newNativeFixture(t mailboxtest.T, transport *Transport) *nativeFixture {
 	f := &nativeFixture{Fixture: mailboxtest.New(t, mailbox.Limits{}, alice, bob), transport: transport, deferred: map[address.Address]bool{}}
-	transport.options.Peers = roundTripFunc(func(request *http.Request) (*http.Response, error) {
-		recorder := serveRequest(f.buildHandler(), request)
-		if f.losesReply {
-			return nil, io.ErrUnexpectedEOF
+	transport.options.Peers = callFunc(func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error) {
+		if response := f.serveBatch(ctx, kind, body); !f.losesReply {
+			return response, nil
 		}
+		return peer.Response{}, io.ErrUnexpectedEOF
+	})
+	transport.options.HTTP = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		recorder := httptest.NewRecorder()
+		f.buildReceiver().ServeMXDeliv(recorder, request)
 		return recorder.Result(), nil
 	})
 	return f
 }
 
-// buildHandler returns a new Receiver, which knows only what the store has.
-func (f *nativeFixture) buildHandler() http.Handler {
-	mux := http.NewServeMux()
-	NewReceiver(mux, ReceiverOptions{
+func (f *nativeFixture) serveBatch(ctx context.Context, kind peer.Kind, body []byte) peer.Response {
+	handlers := map[peer.Kind]peer.Handler{}
+	f.buildReceiver().Register(func(kind peer.Kind, handler peer.Handler) { handlers[kind] = handler })
+	return handlers[kind](ctx, peer.Request{Sender: "local.test", Length: len(body), ReadBody: func() ([]byte, error) { return body, nil }})
+}
+
+// buildReceiver returns a new Receiver, which knows only what the store has.
+func (f *nativeFixture) buildReceiver() *Receiver {
+	return NewReceiver(ReceiverOptions{
 		Domain: mailboxtest.Domain, Store: f.Store, Mailboxes: deferringMailboxes{f}, Clock: f.Clock, Logger: slog.New(slog.DiscardHandler),
-		Authenticate: func(*http.Request) (string, error) { return "local.test", nil },
 		LookupTXT: func(context.Context, string) ([]string, error) {
 			_, value := f.transport.options.Signer.GetRecord()
 			return []string{value}, nil
 		},
 		MaxMessageBytes: 8 << 10,
 	})
-	return mux
 }
 
 type deferringMailboxes struct{ *nativeFixture }
@@ -283,6 +291,7 @@ func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
 		expectedSMTPCount           int
 	}{
 		{"stock relay", 404, 200, "update mxdeliv mxdeliv", 0},
+		{"relay that does not trust the sender", int(peer.StatusUnsupported), 200, "update mxdeliv mxdeliv", 0},
 		{"web site", 404, 404, "update mxdeliv", 2},
 		{"site that accepts any request", 200, 200, "update", 2},
 		{"closed port", 0, 0, "update update", 2},
@@ -291,19 +300,21 @@ func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
 			server := newScriptedServer()
 			transport := startTransport(t, server)
 			var paths, sent []string
-			transport.options.Peers = roundTripFunc(func(request *http.Request) (*http.Response, error) {
-				paths = append(paths, request.URL.Path[strings.LastIndex(request.URL.Path, "/")+1:])
-				status := test.nativeStatus
-				if request.URL.Path == PathMXDeliv {
-					status = test.mxdelivStatus
+			transport.options.Peers = callFunc(func(context.Context, peer.Kind, []byte) (peer.Response, error) {
+				switch paths = append(paths, "update"); test.nativeStatus {
+				case 0:
+					return peer.Response{}, errors.New("connection refused")
+				case int(peer.StatusUnsupported):
+					return peer.Response{Status: peer.StatusUnsupported}, nil
 				}
-				if status == 0 {
-					return nil, errors.New("connection refused")
-				}
-				if body, _ := io.ReadAll(request.Body); request.URL.Path == PathMXDeliv && status == http.StatusOK {
+				return peer.Response{}, &peer.NoLinkError{ProbeStatus: test.nativeStatus}
+			})
+			transport.options.HTTP = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+				paths = append(paths, strings.TrimPrefix(request.URL.Path, "/"))
+				if body, _ := io.ReadAll(request.Body); test.mxdelivStatus == http.StatusOK {
 					sent = append(sent, string(body))
 				}
-				return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+				return &http.Response{StatusCode: test.mxdelivStatus, Body: http.NoBody}, nil
 			})
 			for range 2 {
 				results, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test", "b@remote.test")))
@@ -331,12 +342,11 @@ func TestKnownVostokRelayIsNeverSentWholeUpdates(t *testing.T) {
 	transport := startTransport(t, server)
 	// The first attempt of each call fails, as when the relay is restarting.
 	requestCount := 0
-	transport.options.Peers = roundTripFunc(func(*http.Request) (*http.Response, error) {
+	transport.options.Peers = callFunc(func(context.Context, peer.Kind, []byte) (peer.Response, error) {
 		if requestCount++; requestCount != 2 {
-			return nil, errors.New("connection refused")
+			return peer.Response{}, errors.New("connection refused")
 		}
-		body := encodeResults([][]envelope.Result{{envelope.NewResult(250, "")}})
-		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {nativeMediaType}}, Body: io.NopCloser(bytes.NewReader(body))}, nil
+		return peer.Response{Status: peer.StatusOK, Body: encodeResults([][]envelope.Result{{envelope.NewResult(250, "")}})}, nil
 	})
 	_, firstErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
 	_, secondErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
@@ -394,12 +404,12 @@ func FuzzReceiver(f *testing.F) {
 	}}.encode())
 	fixture := newNativeFixture(f, startTransport(f, newScriptedServer()))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		recorder := serveRequest(fixture.buildHandler(), httptest.NewRequest(http.MethodPost, PathDeliveries+"update", bytes.NewReader(body)))
-		if recorder.Code >= http.StatusInternalServerError {
-			t.Fatalf("status is %d", recorder.Code)
+		response := fixture.serveBatch(t.Context(), peer.KindUpdate, body)
+		if string(response.Body) == "local error, try again later" {
+			t.Fatal("the batch caused an internal error")
 		}
-		if received, _ := decodeBatch(body); recorder.Code == http.StatusOK {
-			_, err := decodeResults(recorder.Body.Bytes(), received.messages)
+		if received, _ := decodeBatch(body); response.Status == peer.StatusOK {
+			_, err := decodeResults(response.Body, received.messages)
 			requireNoError(t, err)
 		}
 	})

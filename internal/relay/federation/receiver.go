@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -21,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -30,7 +28,7 @@ const (
 	// maxBatchBytes a third. Small chat, bounded by connections, needs none.
 	// /mxdeliv has its own, because anyone can hold it with a slow upload.
 	classBudgetBytes = 32 << 20
-	smallChatBytes   = 64 << 10
+	smallChatBytes   = peer.MaxSmallBytes
 	// A sending operator may have this many requests of one class in progress.
 	maxChatRequests   = 16
 	maxUpdateRequests = 4 * queue.MaxUpdateBatches
@@ -42,13 +40,11 @@ const (
 // ReceiverOptions are the dependencies and settings of a Receiver. All are
 // required.
 type ReceiverOptions struct {
-	Domain    string
-	Store     *store.Store
-	Mailboxes queue.Mailboxes
-	Clock     *clock.Clock
-	Logger    *slog.Logger
-	// Authenticate returns the domain of the relay that sent a request.
-	Authenticate    func(*http.Request) (string, error)
+	Domain          string
+	Store           *store.Store
+	Mailboxes       queue.Mailboxes
+	Clock           *clock.Clock
+	Logger          *slog.Logger
 	LookupTXT       mailauth.LookupTXT
 	MaxMessageBytes int64
 	// BatchDelay is as in queue.Options. Updates wait for half of it to share
@@ -56,7 +52,7 @@ type ReceiverOptions struct {
 	BatchDelay time.Duration
 }
 
-// Receiver accepts mail over HTTPS. It replies only once the mail is durable.
+// Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
 type Receiver struct {
 	options        ReceiverOptions
 	commitPacer    *clock.Pacer
@@ -74,8 +70,8 @@ type senderLane struct {
 	class    envelope.Class
 }
 
-// NewReceiver returns a Receiver whose routes are in mux.
-func NewReceiver(mux *http.ServeMux, options ReceiverOptions) *Receiver {
+// NewReceiver returns a Receiver; see Register and ServeMXDeliv.
+func NewReceiver(options ReceiverOptions) *Receiver {
 	r := &Receiver{
 		options: options, commitPacer: clock.NewPacer(options.Clock, options.BatchDelay/2),
 		largeBudget: semaphore.NewWeighted(largeMessageBudget), backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
@@ -83,17 +79,27 @@ func NewReceiver(mux *http.ServeMux, options ReceiverOptions) *Receiver {
 	}
 	for class := range envelope.Update + 1 {
 		r.classBudgets[class] = semaphore.NewWeighted(classBudgetBytes)
-		mux.HandleFunc("POST "+PathDeliveries+class.String(), func(writer http.ResponseWriter, request *http.Request) {
-			r.serveBatch(writer, request, class)
-		})
 	}
-	mux.HandleFunc("POST "+PathMXDeliv, r.serveMXDeliv)
 	return r
 }
 
-// requestError is a refusal of a whole request, with its HTTP status.
+// Register passes the handler of each kind of batch to handle.
+func (r *Receiver) Register(handle func(peer.Kind, peer.Handler)) {
+	for class := range envelope.Update + 1 {
+		handle(getKind(class), func(ctx context.Context, request peer.Request) peer.Response {
+			body, err := r.handleBatch(ctx, request, class)
+			if err != nil {
+				refusal := r.classifyError(ctx, err)
+				return peer.Response{Status: refusal.status, Body: []byte(refusal.text)}
+			}
+			return peer.Response{Status: peer.StatusOK, Body: body}
+		})
+	}
+}
+
+// requestError is a refusal of a whole request.
 type requestError struct {
-	status int
+	status peer.Status
 	text   string
 }
 
@@ -107,51 +113,31 @@ func (r *Receiver) classifyError(ctx context.Context, err error) *requestError {
 	if ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 		r.options.Logger.Error("delivery request failed", "error", err)
 	}
-	return &requestError{http.StatusServiceUnavailable, "local error, try again later"}
+	return &requestError{peer.StatusUnavailable, "local error, try again later"}
 }
 
-func (r *Receiver) serveBatch(writer http.ResponseWriter, request *http.Request, class envelope.Class) {
-	status, mediaType := http.StatusOK, nativeMediaType
-	body, err := r.handleBatch(request, class)
-	if err != nil {
-		refusal := r.classifyError(request.Context(), err)
-		status, body = refusal.status, []byte(refusal.text)
-		if status == http.StatusUnauthorized || status == http.StatusMisdirectedRequest {
-			mediaType = "text/plain" // The sender falls back to another protocol.
-		}
-	}
-	writer.Header()["Content-Type"], writer.Header()["Date"] = []string{mediaType}, nil
-	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	writer.WriteHeader(status)
-	_, _ = writer.Write(body) // It fails only if the peer is gone.
-}
-
-func (r *Receiver) handleBatch(request *http.Request, class envelope.Class) ([]byte, error) {
-	ctx := request.Context()
-	sender, err := r.options.Authenticate(request)
-	if err != nil {
-		return nil, &requestError{http.StatusUnauthorized, err.Error()}
-	}
+func (r *Receiver) handleBatch(ctx context.Context, request peer.Request, class envelope.Class) ([]byte, error) {
+	sender := request.Sender
 	lane := senderLane{address.GetRegisteredDomain(sender), class}
 	defer r.addRequestCount(lane, -1)
 	if limit := [...]int{envelope.Chat: maxChatRequests, envelope.Update: maxUpdateRequests}[class]; r.addRequestCount(lane, 1) > limit {
-		return nil, &requestError{http.StatusTooManyRequests, fmt.Sprintf("more than %d concurrent requests", limit)}
+		return nil, &requestError{peer.StatusUnavailable, fmt.Sprintf("more than %d concurrent requests", limit)}
 	}
 	budget := r.classBudgets[class]
-	if request.ContentLength > maxBatchBytes {
+	if request.Length > maxBatchBytes {
 		budget = r.largeBudget
 	}
-	body, release, err := r.readBody(request, class, budget)
+	body, release, err := r.readBody(ctx, request, class, budget)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	received, err := decodeBatch(body)
 	if err != nil {
-		return nil, &requestError{http.StatusBadRequest, err.Error()}
+		return nil, &requestError{peer.StatusMalformed, err.Error()}
 	}
 	if received.domain != r.options.Domain {
-		return nil, &requestError{http.StatusMisdirectedRequest, "this relay accepts mail only for " + r.options.Domain}
+		return nil, &requestError{peer.StatusUnsupported, "this relay accepts mail only for " + r.options.Domain}
 	}
 	results := r.checkMessages(ctx, sender, class, received.messages)
 	var delay time.Duration
@@ -173,7 +159,7 @@ func (r *Receiver) handleBatch(request *http.Request, class envelope.Class) ([]b
 		return nil, err
 	}
 	if isLate {
-		return nil, &requestError{http.StatusConflict, "a batch that was read later has overtaken this one"}
+		return nil, &requestError{peer.StatusUnavailable, "a batch that was read later has overtaken this one"}
 	}
 	crashpoint.Reach("relay.inbound.after-commit")
 	return encodeResults(results), nil
@@ -190,26 +176,22 @@ func (r *Receiver) addRequestCount(lane senderLane, delta int) int {
 }
 
 // readBody waits for memory before it reads, so that TCP slows the sender.
-func (r *Receiver) readBody(request *http.Request, class envelope.Class, budget *semaphore.Weighted) (body []byte, release func(), err error) {
-	length := request.ContentLength
-	switch {
-	case length < 0:
-		return nil, nil, &requestError{http.StatusLengthRequired, "request has no Content-Length"}
-	case length > r.options.MaxMessageBytes+maxBatchBytes:
-		return nil, nil, &requestError{http.StatusRequestEntityTooLarge, "552 " + reasonTooLarge}
+func (r *Receiver) readBody(ctx context.Context, request peer.Request, class envelope.Class, budget *semaphore.Weighted) (body []byte, release func(), err error) {
+	length := int64(request.Length)
+	if length > r.options.MaxMessageBytes+maxBatchBytes {
+		return nil, nil, &requestError{peer.StatusTooLarge, "552 " + reasonTooLarge}
 	}
 	release = func() {}
 	if class != envelope.Chat || length > smallChatBytes {
 		weight := min(length, largeMessageBudget)
-		if err := budget.Acquire(request.Context(), weight); err != nil {
+		if err := budget.Acquire(ctx, weight); err != nil {
 			return nil, nil, err
 		}
 		release = func() { budget.Release(weight) }
 	}
-	body = make([]byte, length)
-	if _, err := io.ReadFull(request.Body, body); err != nil {
+	if body, err = request.ReadBody(); err != nil {
 		release()
-		return nil, nil, &requestError{http.StatusRequestTimeout, "request body is incomplete"}
+		return nil, nil, &requestError{peer.StatusUnavailable, "request body is incomplete"}
 	}
 	return body, release, nil
 }

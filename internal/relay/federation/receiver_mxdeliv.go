@@ -2,23 +2,35 @@ package federation
 
 import (
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
-// serveMXDeliv has one reply for all recipients. It reports success if any has
+// ServeMXDeliv serves a POST to PathMXDeliv.
+//
+// It has one reply for all recipients. It reports success if any has
 // the message and none is deferred, so that one closed mailbox fails no other.
-func (r *Receiver) serveMXDeliv(writer http.ResponseWriter, request *http.Request) {
+func (r *Receiver) ServeMXDeliv(writer http.ResponseWriter, request *http.Request) {
+	if request.ContentLength < 0 {
+		http.Error(writer, "request has no Content-Length", http.StatusLengthRequired)
+		return
+	}
 	result, err := r.handleMXDeliv(request)
 	if err != nil {
-		refusal := r.classifyError(request.Context(), err)
-		http.Error(writer, refusal.text, refusal.status)
+		refusal, status := r.classifyError(request.Context(), err), http.StatusServiceUnavailable
+		if refusal.status == peer.StatusTooLarge {
+			status = http.StatusRequestEntityTooLarge
+		}
+		http.Error(writer, refusal.text, status)
 	} else if result.Status != envelope.Delivered {
 		http.Error(writer, result.String(), http.StatusBadRequest)
 	}
@@ -40,7 +52,12 @@ func (r *Receiver) handleMXDeliv(request *http.Request) (envelope.Result, error)
 		}
 		message.Recipients = append(message.Recipients, recipient)
 	}
-	data, release, err := r.readBody(request, envelope.Chat, r.mxdelivBudget)
+	upload := peer.Request{Length: int(min(request.ContentLength, math.MaxInt32)), ReadBody: func() ([]byte, error) {
+		body := make([]byte, request.ContentLength)
+		_, err := io.ReadFull(request.Body, body)
+		return body, err
+	}}
+	data, release, err := r.readBody(request.Context(), upload, envelope.Chat, r.mxdelivBudget)
 	if err != nil {
 		return envelope.Result{}, err
 	}

@@ -20,6 +20,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/testnet"
@@ -140,7 +141,7 @@ func startTransport(t testing.TB, server *scriptedServer) *Transport {
 	requireNoError(t, err)
 	signer, err := mailauth.NewSigner("local.test", mailauth.DefaultSelector, signingKey)
 	requireNoError(t, err)
-	transport := New(Options{Domain: "local.test", Network: relays, Peers: relays.NewHTTPTransport(), Signer: signer})
+	transport := New(Options{Domain: "local.test", Network: relays, Peers: peer.New(peer.Options{Domain: "local.test", Network: relays}), Signer: signer})
 	t.Cleanup(transport.Close)
 	return transport
 }

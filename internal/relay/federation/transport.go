@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 )
 
@@ -53,9 +54,10 @@ type Options struct {
 	// Domain is this relay's domain.
 	Domain  string
 	Network *network.Network
-	// Peers sends HTTPS requests that are authenticated as Domain, and returns
-	// responses that are already in memory.
-	Peers  http.RoundTripper
+	// Peers sends requests that are authenticated as Domain.
+	Peers peer.Caller
+	// HTTP returns responses that are already in memory.
+	HTTP   http.RoundTripper
 	Signer *mailauth.Signer
 }
 
@@ -137,11 +139,13 @@ func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (re
 func (t *Transport) discoverProtocol(ctx context.Context, host string, request queue.Batch) ([][]envelope.Result, protocol, error) {
 	for fallback := protocolUnknown; ; {
 		results, err := t.deliverNatively(ctx, host, request)
-		foreign, isForeign := errors.AsType[*foreignResponseError](err)
+		foreign, isForeign := errors.AsType[*peer.NoLinkError](err)
 		switch {
 		case err == nil || errors.Is(err, errNativeRefusal):
 			return results, protocolNative, err
-		case isForeign && foreign.status/100 == 4:
+		case errors.Is(err, peer.ErrOverloaded):
+			return nil, protocolUnknown, err
+		case errors.Is(err, errUnsupported) || isForeign && foreign.ProbeStatus/100 == 4:
 			return nil, protocolMXDeliv, nil
 		case isForeign:
 			// A site that answers 200 to any path would do so for /mxdeliv too.

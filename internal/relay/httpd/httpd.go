@@ -40,10 +40,8 @@ type Options struct {
 	Outbox    *outbox.Service
 	Drains    *drain.Service
 	Records   *records.Service
-	// AuthenticatePeer returns the domain of the relay that sent a request.
-	AuthenticatePeer func(*http.Request) (string, error)
-	Clock            *clock.Clock
-	Logger           *slog.Logger
+	Clock     *clock.Clock
+	Logger    *slog.Logger
 	// Limits and RecordRelays are reported to clients.
 	Limits       api.Limits
 	RecordRelays []string
@@ -91,7 +89,6 @@ func New(options Options) *Handler {
 		{"GET " + api.PathAnnouncements + "{id}", accessAny, h.getAnnouncement},
 		{"GET " + api.PathRecords + "{key}", accessPublic, h.getRecord},
 		{"POST " + api.PathRecordExchange, accessAny, h.postRecordExchange},
-		{"POST " + api.PathPeerRecords, accessPublic, h.postPeerRecords},
 		{"/", accessPublic, rejectUnknownPath},
 	} {
 		h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {

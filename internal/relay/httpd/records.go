@@ -35,19 +35,6 @@ func (h *Handler) postRecordExchange(request *http.Request, owner address.Addres
 	return api.RecordResults{Results: results}, err
 }
 
-func (h *Handler) postPeerRecords(request *http.Request, _ address.Address) (any, error) {
-	voucher, err := h.options.AuthenticatePeer(request)
-	if err != nil {
-		return nil, api.Errorf(api.CodeUnauthorized, "%v", err)
-	}
-	operations, err := decodeOperations(request)
-	if err != nil {
-		return nil, err
-	}
-	results, err := h.options.Records.Apply(request.Context(), voucher, operations)
-	return api.RecordResults{Results: results}, err
-}
-
 func decodeOperations(request *http.Request) ([]api.RecordOperation, error) {
 	exchange, err := decodeBody[api.RecordExchange](request, api.MaxBodySize)
 	if err != nil {

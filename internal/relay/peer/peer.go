@@ -1,17 +1,19 @@
-// Package peer carries HTTP requests between relays, authenticated by domain.
+// Package peer carries requests between relays, authenticated by domain.
 //
-// Both ends present the TLS certificate of their domain. A relay asks for a
-// client certificate only if the client offers the ALPN identifier "vostok-peer",
-// so browsers and chat clients on the same port are never asked. Start at New.
+// Two relays share one TLS connection, a link, on which either sends requests.
+// Both present the certificate of their domain. A relay asks for a client
+// certificate only if the client offers the ALPN identifier Protocol, so browsers
+// and chat clients on the same port are never asked. Start at New, Service.Call
+// and Service.Handle; docs/delivery.md specifies the frames.
 package peer
 
 import (
-	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -22,65 +24,139 @@ import (
 )
 
 const (
-	// IdleTimeout is how long a client keeps an unused connection. A server
-	// should keep it longer.
+	// Protocol is the ALPN identifier of a link, with the version of its frames.
+	Protocol = "vostok-link/1"
+	// IdleTimeout is how long an unused connection is kept.
 	IdleTimeout = 10 * time.Minute
-
-	protocolMarker = "vostok-peer"
-	// domainField names the domain that the client certificate must prove.
-	domainField = "Vostok-Relay"
-
-	verificationLifetime = time.Hour
-	maxVerifiedDomains   = 4096
+	// MaxSmallBytes is the size of the largest request that shares a link. A
+	// larger one has a connection to itself, so it delays no other.
+	MaxSmallBytes = 64 << 10
+	// MaxResponseBytes limits a response.
+	MaxResponseBytes = 4 << 20
 )
 
-// Options are the dependencies of a Service. All are required.
+// Kind selects the Handler of a request. Its values are wire format.
+type Kind byte
+
+// The kinds of requests.
+const (
+	KindChat Kind = 1 + iota
+	KindUpdate
+	KindRecords
+	kindCount
+)
+
+// Status is the outcome of a request. Its values are wire format.
+type Status byte
+
+// The body of a response with any status but StatusOK is a text.
+const (
+	StatusOK Status = 0x80 + iota
+	// StatusUnavailable asks for a retry.
+	StatusUnavailable
+	StatusMalformed
+	StatusTooLarge
+	// StatusUnsupported means that the relay takes no such request from this
+	// sender, who may use another protocol.
+	StatusUnsupported
+)
+
+// Request is a request from another relay.
+type Request struct {
+	// Sender is the authenticated domain.
+	Sender string
+	Length int
+	// ReadBody may be called once. A body above MaxSmallBytes takes no memory
+	// until then, and TCP slows its sender.
+	ReadBody func() ([]byte, error)
+}
+
+// Response answers a Request.
+type Response struct {
+	Status Status
+	Body   []byte
+}
+
+// Handler serves requests concurrently. ctx ends when the link is closed.
+type Handler func(ctx context.Context, request Request) Response
+
+// Caller sends requests to other relays; see Service.Call.
+type Caller interface {
+	Call(ctx context.Context, host string, kind Kind, body []byte) (Response, error)
+}
+
+// Options are the dependencies and settings of a Service.
 type Options struct {
 	// Domain is this relay's domain.
 	Domain  string
 	Network *network.Network
 	// TLSConfig is the relay's server configuration, with Domain's certificate.
 	TLSConfig *tls.Config
+	Logger    *slog.Logger
+	// IsPostQuantum selects X25519MLKEM768 instead of P-256 for the links that this
+	// relay opens. That protects recorded envelopes from a quantum computer. It is
+	// off because handshakes are the largest cost of a small relay in a flood, and
+	// it makes them half as expensive again; see journal/links.md.
+	IsPostQuantum bool
 }
 
-// Service sends requests to other relays and authenticates theirs. It is safe
-// for concurrent use.
+// Service sends requests to other relays and serves theirs. It is safe for
+// concurrent use, except Handle.
 type Service struct {
-	options Options
-	idle    *pool.Pool[*connection]
+	options     Options
+	linkNetwork *network.Network
+	handlers    [kindCount]Handler
+	idleHTTP    *pool.Pool[*httpConnection]
+	// idleLinks has the links for large requests.
+	idleLinks *pool.Pool[*link]
 
-	mutex    sync.Mutex
-	verified map[string]verifiedCertificate
-}
-
-type verifiedCertificate struct {
-	raw       []byte
-	expiresAt time.Time
+	mutex sync.Mutex
+	// shared has the newest link with each host, whichever side opened it.
+	shared map[string]*link
+	dials  map[string]*dial
+	// links has all open links, and is nil after Close.
+	links map[*link]bool
 }
 
 // New returns a Service without open connections.
 func New(options Options) *Service {
-	return &Service{
-		options:  options,
-		idle:     pool.New(IdleTimeout, (*connection).close),
-		verified: map[string]verifiedCertificate{},
+	s := &Service{
+		options: options, idleHTTP: pool.New(IdleTimeout, (*httpConnection).close), idleLinks: pool.New(IdleTimeout, (*link).retire),
+		shared: map[string]*link{}, dials: map[string]*dial{}, links: map[*link]bool{},
 	}
+	s.linkNetwork = options.Network.WithTLSOptions(s.configureClient).WithConnectionWrapper(newCorkedConnection)
+	return s
 }
 
-// Close closes the idle connections, and each busy one when its response ends.
-func (s *Service) Close() { s.idle.Close() }
+// Handle sets the handler for kind. Call it before Call and ServeLink.
+func (s *Service) Handle(kind Kind, handler Handler) { s.handlers[kind] = handler }
+
+// Close closes all links and idle connections, and each busy HTTP connection when
+// its response ends.
+func (s *Service) Close() {
+	s.mutex.Lock()
+	links := s.links
+	s.links = nil
+	s.mutex.Unlock()
+	for open := range links {
+		open.close(errClosed)
+	}
+	s.idleLinks.Close()
+	s.idleHTTP.Close()
+}
 
 // BuildServerConfig returns the TLS configuration of the HTTPS listener.
 func (s *Service) BuildServerConfig() *tls.Config {
 	peerConfig := s.options.TLSConfig.Clone()
-	// The handshake proves possession of the key; Authenticate checks the chain.
+	// The handshake proves possession of the key; authenticate checks the chain.
 	peerConfig.ClientAuth = tls.RequireAnyClientCert
-	peerConfig.NextProtos = []string{"http/1.1"}
+	peerConfig.NextProtos = []string{Protocol}
+	peerConfig.MinVersion = tls.VersionTLS13
 	peerConfig.SessionTicketsDisabled = true
 	peerConfig.DynamicRecordSizingDisabled = true
 	config := s.options.TLSConfig.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Contains(hello.SupportedProtos, protocolMarker) {
+		if slices.Contains(hello.SupportedProtos, Protocol) {
 			return peerConfig, nil
 		}
 		return nil, nil
@@ -89,8 +165,12 @@ func (s *Service) BuildServerConfig() *tls.Config {
 }
 
 func (s *Service) configureClient(config *tls.Config) {
-	config.NextProtos = []string{protocolMarker, "http/1.1"}
+	config.NextProtos = []string{Protocol, "http/1.1"}
 	config.DynamicRecordSizingDisabled = true
+	if !s.options.IsPostQuantum {
+		// Every TLS 1.3 server has P-256 (RFC 8446, section 9.1).
+		config.CurvePreferences = []tls.CurveID{tls.CurveP256, tls.CurveP384}
+	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		if server := s.options.TLSConfig; server.GetCertificate != nil {
 			return server.GetCertificate(&tls.ClientHelloInfo{ServerName: s.options.Domain})
@@ -99,38 +179,69 @@ func (s *Service) configureClient(config *tls.Config) {
 	}
 }
 
-// Authenticate returns the domain of the relay that sent request. The text of
-// an error is safe to show to the peer.
-func (s *Service) Authenticate(request *http.Request) (domain string, err error) {
-	if request.TLS == nil || len(request.TLS.PeerCertificates) == 0 {
-		return "", errors.New("connection has no client certificate")
+// ServeLink serves a connection whose handshake selected Protocol, until it ends.
+func (s *Service) ServeLink(stream *tls.Conn) {
+	claimedDomain, acceptsRequests, err := readGreeting(stream)
+	if err != nil {
+		stream.NetConn().Close()
+		return
 	}
-	if domain, err = address.ParseDomain(request.Header.Get(domainField)); err != nil {
-		return "", fmt.Errorf("header field %s: %w", domainField, err)
-	}
-	leaf, now := request.TLS.PeerCertificates[0], time.Now()
-	s.mutex.Lock()
-	known := s.verified[domain]
-	s.mutex.Unlock()
-	if now.Before(known.expiresAt) && bytes.Equal(known.raw, leaf.Raw) {
-		return domain, nil
+	state := stream.ConnectionState()
+	accepted := s.newLink(stream, claimedDomain, state.PeerCertificates[0].NotAfter)
+	accepted.authenticationErr = s.authenticate(claimedDomain, state.PeerCertificates)
+	accepted.needsAddressCheck.Store(true)
+	// The other relay attributes requests to the name that it asked for.
+	s.addLink(accepted, acceptsRequests && accepted.authenticationErr == nil && state.ServerName == s.options.Domain)
+	accepted.readFrames()
+}
+
+// authenticate checks that chain proves domain. The text of an error is safe to
+// show to the peer.
+func (s *Service) authenticate(domain string, chain []*x509.Certificate) error {
+	if normalized, err := address.ParseDomain(domain); err != nil || normalized != domain {
+		return errors.New("the greeting has no normalized domain")
 	}
 	// The certificate is verified for server use, the default, because public
 	// authorities no longer issue certificates for client use.
-	verifyOptions := x509.VerifyOptions{
-		DNSName: domain, Roots: s.options.Network.TLSConfig(domain).RootCAs, Intermediates: x509.NewCertPool(),
-	}
-	for _, intermediate := range request.TLS.PeerCertificates[1:] {
+	verifyOptions := x509.VerifyOptions{DNSName: domain, Roots: s.options.Network.TLSConfig(domain).RootCAs, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range chain[1:] {
 		verifyOptions.Intermediates.AddCert(intermediate)
 	}
-	if _, err := leaf.Verify(verifyOptions); err != nil {
-		return "", fmt.Errorf("client certificate is not valid for %s: %w", domain, err)
+	if _, err := chain[0].Verify(verifyOptions); err != nil {
+		return fmt.Errorf("client certificate is not valid for %s: %w", domain, err)
 	}
+	return nil
+}
+
+// addLink closes added if the Service is closed.
+func (s *Service) addLink(added *link, isShared bool) {
+	s.mutex.Lock()
+	isOpen := s.links != nil
+	if isOpen {
+		// The newest link wins: a relay that opens another has lost the previous one,
+		// unless both sides dialed at once.
+		if s.links[added] = true; isShared {
+			s.shared[added.host] = added
+		}
+	}
+	s.mutex.Unlock()
+	if !isOpen {
+		added.close(errClosed)
+	}
+}
+
+// stopSharing keeps later requests off removed.
+func (s *Service) stopSharing(removed *link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.verified) >= maxVerifiedDomains {
-		clear(s.verified)
+	if s.shared[removed.host] == removed {
+		delete(s.shared, removed.host)
 	}
-	s.verified[domain] = verifiedCertificate{leaf.Raw, now.Add(min(verificationLifetime, leaf.NotAfter.Sub(now)))}
-	return domain, nil
+}
+
+func (s *Service) removeLink(removed *link) {
+	s.stopSharing(removed)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.links, removed)
 }

@@ -1,88 +1,330 @@
-package peer_test
+package peer
 
 import (
+	"bytes"
+	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
-	"strings"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
-	"example.org/vostok/internal/relay/federation"
-	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
-	"example.org/vostok/relay/relaytest"
 )
 
-// postMalformedBatch returns the status, which is 400 for an authenticated relay.
-func postMalformedBatch(t testing.TB, transport http.RoundTripper) int {
+const (
+	first, second, foreign = "first.test", "second.test", "foreign.test"
+	// A request with this body is answered only after fixture.unblock.
+	blockingBody = "block"
+)
+
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
-	response, err := (&http.Client{Transport: transport}).Post("https://relay1.test"+federation.PathDeliveries+"chat", "", strings.NewReader("x"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer response.Body.Close()
-	if _, err := io.ReadAll(response.Body); err != nil {
-		t.Fatal(err)
+}
+
+// fixture has two Services that answer each request with its sender and body, and
+// a plain HTTPS server.
+type fixture struct {
+	t         testing.TB
+	authority *testnet.Authority
+	network   *network.Network
+	services  map[string]*Service
+
+	connectionCount atomic.Int64
+	foreignStatus   atomic.Int64
+	blocked         chan struct{}
+	unblock         context.CancelFunc
+}
+
+func newFixture(t testing.TB) *fixture {
+	authority, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	f := &fixture{t: t, authority: authority, services: map[string]*Service{}, blocked: make(chan struct{}, 2*maxHandlers)}
+	file := network.File{CAFile: filepath.Join(t.TempDir(), "ca.pem")}
+	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	sockets := map[string]net.Listener{}
+	for _, domain := range []string{first, second, foreign} {
+		sockets[domain], err = net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		file.Relays = append(file.Relays, network.Node{Domain: domain, Host: "127.0.0.1", HTTPSPort: sockets[domain].Addr().(*net.TCPAddr).Port})
 	}
-	return response.StatusCode
+	f.network, err = network.FromFile(file)
+	requireNoError(t, err)
+	blocking, unblock := context.WithCancel(t.Context())
+	f.unblock = unblock
+	for domain, socket := range sockets {
+		service := f.newService(authority, domain, domain)
+		service.Handle(KindChat, func(_ context.Context, request Request) Response {
+			body, _ := request.ReadBody()
+			if bytes.HasPrefix(body, []byte(blockingBody)) {
+				f.blocked <- struct{}{}
+				<-blocking.Done()
+			}
+			return Response{StatusOK, append([]byte(request.Sender+" "), body...)}
+		})
+		service.Handle(KindUpdate, func(context.Context, Request) Response { return Response{Status: StatusTooLarge} })
+		config := service.BuildServerConfig()
+		if f.services[domain] = service; domain == foreign {
+			config = service.options.TLSConfig
+		}
+		f.serve(tls.NewListener(socket, config), service)
+	}
+	return f
+}
+
+func (f *fixture) serve(socket net.Listener, service *Service) {
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(int(f.foreignStatus.Load())) }),
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			Protocol: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { service.ServeLink(stream) },
+		},
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				f.connectionCount.Add(1)
+			}
+		},
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
+	}
+	go func() { _ = server.Serve(socket) }()
+	f.t.Cleanup(func() { server.Close() })
+}
+
+func (f *fixture) newService(authority *testnet.Authority, certifiedDomain, claimedDomain string) *Service {
+	certificatePEM, keyPEM, err := authority.Issue(certifiedDomain)
+	requireNoError(f.t, err)
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	requireNoError(f.t, err)
+	service := New(Options{
+		Domain: claimedDomain, Network: f.network, TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}}, Logger: slog.New(slog.DiscardHandler),
+	})
+	f.t.Cleanup(service.Close)
+	return service
+}
+
+// checkEcho may be called from any goroutine.
+func (f *fixture) checkEcho(sender, receiver string, body []byte) {
+	f.t.Helper()
+	response, err := f.services[sender].Call(f.t.Context(), receiver, KindChat, body)
+	if err != nil || response.Status != StatusOK || string(response.Body) != sender+" "+string(body) {
+		f.t.Errorf("request from %s returned status %#x, %.40q and %v, expected its sender and body", sender, response.Status, response.Body, err)
+	}
+}
+
+func (f *fixture) requireConnectionCount(expected int64) {
+	f.t.Helper()
+	if count := f.connectionCount.Load(); count != expected {
+		f.t.Fatalf("%d connections were opened, expected %d", count, expected)
+	}
+}
+
+func (s *Service) getSharedLinkTo(host string) *link {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.shared[host]
+}
+
+func TestOneConnectionCarriesConcurrentRequestsInBothDirections(t *testing.T) {
+	f := newFixture(t)
+	var callers sync.WaitGroup
+	for _, pairs := range [][][2]string{{{first, second}}, {{first, second}, {second, first}}} {
+		for index := range 4 * maxHandlers {
+			pair := pairs[index%len(pairs)]
+			callers.Go(func() {
+				f.checkEcho(pair[0], pair[1], bytes.Repeat([]byte{byte(index)}, index*MaxSmallBytes/(4*maxHandlers)))
+			})
+		}
+		callers.Wait()
+	}
+	f.requireConnectionCount(1)
+}
+
+func TestBlockedRequestsDelayNoOther(t *testing.T) {
+	f := newFixture(t)
+	var callers sync.WaitGroup
+	for _, paddingBytes := range []int{0, 1 << 20} {
+		callers.Go(func() { f.checkEcho(first, second, append([]byte(blockingBody), make([]byte, paddingBytes)...)) })
+		<-f.blocked
+	}
+	f.checkEcho(first, second, nil)
+	f.checkEcho(second, first, nil)
+	f.unblock()
+	callers.Wait()
+	f.checkEcho(first, second, make([]byte, 1<<20))
+	f.requireConnectionCount(2)
+}
+
+func TestRefusalsLeaveTheConnectionUsable(t *testing.T) {
+	f := newFixture(t)
+	// The first body is not read, and the echo of the second is too large.
+	for _, kind := range []Kind{KindUpdate, KindChat} {
+		if response, err := f.services[first].Call(t.Context(), second, kind, make([]byte, MaxResponseBytes)); err != nil || response.Status != StatusTooLarge {
+			t.Errorf("kind %d returned status %#x and %v, expected StatusTooLarge", kind, response.Status, err)
+		}
+	}
+	f.checkEcho(first, second, make([]byte, 1<<20))
+	f.requireConnectionCount(1)
 }
 
 func TestOnlyTheHolderOfATrustedCertificateIsAuthenticated(t *testing.T) {
-	relays := relaytest.Start(t, 3, relaytest.Options{})
+	f := newFixture(t)
 	untrusted, err := testnet.NewAuthority()
-	if err != nil {
-		t.Fatal(err)
-	}
-	certificatePEM, keyPEM, err := untrusted.Issue("relay2.test")
-	if err != nil {
-		t.Fatal(err)
-	}
-	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	if err != nil {
-		t.Fatal(err)
-	}
-	forger := peer.New(peer.Options{Domain: "relay2.test", Network: relays.Network(), TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}}})
-	defer forger.Close()
-	// The holder goes first, so that the others meet a cached verification.
-	if status := postMalformedBatch(t, relays.NewPeer(1, "relay2.test")); status != http.StatusBadRequest {
-		t.Errorf("the holder got status %d, expected 400", status)
-	}
-	for name, transport := range map[string]http.RoundTripper{
-		"no certificate":              relays.Network().NewHTTPTransport(),
-		"another relay's certificate": relays.NewPeer(2, "relay2.test"),
-		"an untrusted certificate":    forger,
+	requireNoError(t, err)
+	for name, impostor := range map[string]*Service{
+		"another relay's certificate": f.newService(f.authority, foreign, first),
+		"an untrusted certificate":    f.newService(untrusted, first, first),
 	} {
-		if status := postMalformedBatch(t, transport); status != http.StatusUnauthorized {
-			t.Errorf("a client with %s got status %d, expected 401", name, status)
+		impostor.Handle(KindChat, func(context.Context, Request) Response { return Response{Status: StatusMalformed} })
+		opened, err := impostor.openLink(t.Context(), second, true)
+		requireNoError(t, err)
+		if response, err := opened.call(t.Context(), KindChat, nil); err != nil || response.Status != StatusUnsupported {
+			t.Errorf("a client with %s got status %#x and %v, expected StatusUnsupported", name, response.Status, err)
+		}
+		f.checkEcho(second, first, nil) // The impostor's link is still open.
+	}
+}
+
+func TestLinkIsNotSharedWithARelayAtAnotherAddress(t *testing.T) {
+	f := newFixture(t)
+	unlisted := f.newService(f.authority, "unlisted.test", "unlisted.test")
+	unlisted.Handle(KindChat, func(context.Context, Request) Response { return Response{Status: StatusOK} })
+	if response, err := unlisted.Call(t.Context(), second, KindChat, nil); err != nil || response.Status != StatusOK {
+		t.Fatalf("request returned status %#x and %v, expected StatusOK", response.Status, err)
+	}
+	if _, err := f.services[second].Call(t.Context(), "unlisted.test", KindChat, nil); !errors.Is(err, network.ErrUnknownDomain) {
+		t.Errorf("request in the other direction returned %v, expected ErrUnknownDomain", err)
+	}
+}
+
+func TestRequestIsRepeatedWhenAnOpenLinkBreaks(t *testing.T) {
+	f := newFixture(t)
+	f.checkEcho(first, second, nil)
+	var caller sync.WaitGroup
+	caller.Go(func() { f.checkEcho(first, second, []byte(blockingBody)) })
+	<-f.blocked
+	f.services[second].getSharedLinkTo(first).close(errClosed)
+	<-f.blocked
+	f.unblock()
+	caller.Wait()
+	f.requireConnectionCount(2)
+}
+
+func TestLinkIsReplacedAfterATimeoutAndEndsItsOtherRequests(t *testing.T) {
+	f := newFixture(t)
+	var caller sync.WaitGroup
+	caller.Go(func() { f.checkEcho(first, second, []byte(blockingBody)) })
+	<-f.blocked
+	suspect := f.services[first].getSharedLinkTo(second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	<-ctx.Done()
+	if _, err := f.services[first].Call(ctx, second, KindChat, nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("request returned %v, expected a timeout", err)
+	}
+	f.checkEcho(first, second, nil)
+	f.requireConnectionCount(2)
+	f.unblock()
+	caller.Wait()
+	<-suspect.ctx.Done()
+}
+
+func TestIdleAndExpiredLinksAreClosed(t *testing.T) {
+	f := newFixture(t)
+	for index, edit := range []func(*link){
+		func(open *link) { open.lastFrameAt = time.Now().Add(-IdleTimeout) },
+		func(open *link) { open.expiresAt = time.Now().Add(-time.Second) },
+	} {
+		f.checkEcho(first, second, nil)
+		open := f.services[first].getSharedLinkTo(second)
+		if open.closeIfExpired(); open.ctx.Err() != nil {
+			t.Fatal("a link in use was closed")
+		}
+		edit(open)
+		if open.closeIfExpired(); open.ctx.Err() == nil {
+			t.Errorf("link %d is still open", index)
 		}
 	}
 }
 
-func TestRequestIsRepeatedWhenAnIdleConnectionIsDead(t *testing.T) {
-	relays := relaytest.Start(t, 2, relaytest.Options{})
-	client := relays.NewPeer(1, "relay2.test")
-	for range 2 {
-		if status := postMalformedBatch(t, client); status != http.StatusBadRequest {
-			t.Errorf("status is %d, expected 400", status)
-		}
-		relays.Stop(0)
-		relays.Restart(0)
+func TestServerWithoutTheProtocolIsProbedOnAConnectionThatHTTPReuses(t *testing.T) {
+	f := newFixture(t)
+	f.foreignStatus.Store(http.StatusNotFound)
+	_, err := f.services[first].Call(t.Context(), foreign, KindChat, nil)
+	if noLink, _ := errors.AsType[*NoLinkError](err); noLink == nil || noLink.ProbeStatus != http.StatusNotFound {
+		t.Errorf("request returned %v, expected a NoLinkError with status 404", err)
 	}
+	response, err := (&http.Client{Transport: f.services[first]}).Get("https://" + foreign)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	f.requireConnectionCount(1)
+	f.foreignStatus.Store(http.StatusTooManyRequests)
+	if _, err := f.services[first].Call(t.Context(), foreign, KindChat, nil); !errors.Is(err, ErrOverloaded) {
+		t.Errorf("request returned %v, expected ErrOverloaded", err)
+	}
+}
+
+func TestFrameFormatIsStable(t *testing.T) {
+	encoded := header{byte(StatusOK), 0x01020304, 0x0506}.appendTo(encodeGreeting("a.b", true))
+	if expected := "\x00\x00\x00\x00\x01\x00\x00\x00\x03a.b" + "\x80\x01\x02\x03\x04\x00\x00\x05\x06"; string(encoded) != expected {
+		t.Errorf("frames are %q, expected %q", encoded, expected)
+	}
+}
+
+// Whatever a link is sent, it ends with its input and the Service keeps serving.
+func FuzzLink(f *testing.F) {
+	greeting := encodeGreeting(foreign, true)
+	for _, frame := range []header{{byte(KindChat), 1, 2}, {byte(StatusOK), 1, 2}, {byte(KindUpdate), 1, MaxSmallBytes + 1}, {typeGreeting, 0, 2}} {
+		f.Add(append(frame.appendTo(bytes.Clone(greeting)), "ab"...))
+	}
+	fixture := newFixture(f)
+	fixture.unblock()
+	fixture.services[second].Handle(KindChat, func(_ context.Context, request Request) Response {
+		if request.Length <= 1<<20 {
+			_, _ = request.ReadBody()
+		}
+		return Response{Status: StatusOK}
+	})
+	dialer := fixture.network.WithTLSOptions(fixture.services[foreign].configureClient)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		connection, err := dialer.DialTLS(t.Context(), second, network.HTTPS)
+		requireNoError(t, err)
+		defer connection.Close()
+		// The server may close first.
+		_, _ = connection.Write(input)
+		_ = connection.(*tls.Conn).CloseWrite()
+		_, _ = io.Copy(io.Discard, connection)
+		if response, err := fixture.services[first].Call(t.Context(), second, KindChat, nil); err != nil || response.Status != StatusOK {
+			t.Fatalf("the next request returned status %#x and %v", response.Status, err)
+		}
+	})
 }
 
 // BenchmarkRequest measures both ends of an empty request; run it with -cpu 1.
 func BenchmarkRequest(b *testing.B) {
-	relays := relaytest.Start(b, 2, relaytest.Options{})
-	client := relays.NewPeer(1, "relay2.test")
-	b.Run("reused connection", func(b *testing.B) {
+	f := newFixture(b)
+	b.Run("open link", func(b *testing.B) {
 		for b.Loop() {
-			postMalformedBatch(b, client)
+			f.checkEcho(first, second, nil)
 		}
 	})
-	client.Close() // It keeps no connection from now on.
-	b.Run("new connection", func(b *testing.B) {
-		for b.Loop() {
-			postMalformedBatch(b, client)
-		}
-	})
+	for _, isPostQuantum := range []bool{false, true} {
+		b.Run(fmt.Sprintf("new link, post-quantum %t", isPostQuantum), func(b *testing.B) {
+			f.services[first].options.IsPostQuantum = isPostQuantum
+			for b.Loop() {
+				f.services[first].getSharedLinkTo(second).close(errClosed)
+				f.checkEcho(first, second, nil)
+			}
+		})
+	}
 }

@@ -99,7 +99,7 @@ func (s *Service) forwardOperations(ctx context.Context, domain string, operatio
 	timeout, start := s.options.Clock.ShortenTimeout(forwardTimeout), time.Now()
 	forwardCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	results, err := s.options.Peers.ForwardRecords(forwardCtx, domain, operations)
+	results, err := s.sendOperations(forwardCtx, domain, operations)
 	if ctx.Err() == nil {
 		// A slow failure, such as an unreachable host, delays exchanges like silence.
 		s.setSilent(domain, err != nil && time.Since(start) >= timeout/4)

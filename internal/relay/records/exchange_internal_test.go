@@ -3,12 +3,12 @@ package records
 import (
 	"context"
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/peer"
 )
 
 // blockedTransport holds a request until release is closed, and then reports
@@ -18,15 +18,15 @@ type blockedTransport struct {
 	contextErrors chan error
 }
 
-func (b blockedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (b blockedTransport) Call(ctx context.Context, _ string, _ peer.Kind, _ []byte) (peer.Response, error) {
 	<-b.release
-	b.contextErrors <- request.Context().Err()
-	return nil, errors.New("connection reset")
+	b.contextErrors <- ctx.Err()
+	return peer.Response{}, errors.New("connection reset")
 }
 
 func TestRelayMarkedSilentStillReceivesOperations(t *testing.T) {
 	peers := blockedTransport{release: make(chan struct{}), contextErrors: make(chan error, 1)}
-	service := &Service{options: Options{Domain: "own.test", Clock: clock.System(), Peers: api.NewClient(peers)}, silentUntil: map[string]time.Time{}}
+	service := &Service{options: Options{Domain: "own.test", Clock: clock.System(), Peers: peers}, silentUntil: map[string]time.Time{}}
 	service.setSilent("other.test", true)
 
 	ctx, cancel := context.WithCancel(t.Context())

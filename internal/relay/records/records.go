@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
@@ -46,7 +47,7 @@ type Options struct {
 	Domain string
 	Store  *store.Store
 	// Peers sends requests that other relays can attribute to Domain.
-	Peers  *api.Client
+	Peers  peer.Caller
 	Clock  *clock.Clock
 	Logger *slog.Logger
 	// VoucherQuotaBytes bounds what one other operator's relays can store here.

@@ -2,6 +2,7 @@ package records_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"net"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
@@ -120,12 +122,13 @@ func TestWaitEndsAtNextWrite(t *testing.T) {
 func TestWriteNeedsConfirmedVoucher(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
 	// The certificate is valid, but for another domain.
-	impostor := api.NewClient(f.NewPeer(1, ownRelay))
-	for name, client := range map[string]*api.Client{"no certificate": f.API(), "another relay's certificate": impostor} {
-		_, err := client.ForwardRecords(t.Context(), recordRelay, []api.RecordOperation{f.buildWrite(recordRelay, 1, nil)})
-		if !api.HasCode(err, api.CodeUnauthorized) {
-			t.Errorf("write with %s returned %v, expected unauthorized", name, err)
-		}
+	body, err := json.Marshal(api.RecordExchange{Operations: []api.RecordOperation{f.buildWrite(recordRelay, 1, nil)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	response, err := f.NewPeer(1, ownRelay).Call(t.Context(), recordRelay, peer.KindRecords, body)
+	if err != nil || response.Status != peer.StatusUnsupported {
+		t.Errorf("write with another relay's certificate returned %q and %v, expected StatusUnsupported", response, err)
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/testnet"
@@ -113,7 +114,8 @@ func (f *fixture) startRelay(relay *testRelay, inboundListener, submissionListen
 	relay.Mailboxes = mailbox.New(mailbox.Dependencies{
 		Store: relay.Store, Accounts: relay.Accounts, Clock: f.clock, Limits: mailbox.Limits{ChatQuotaBytes: maxMessageBytes},
 	})
-	transport := federation.New(federation.Options{Domain: relay.Domain, Network: f.network, Peers: f.network.NewHTTPTransport(), Signer: relay.signer})
+	transport := federation.New(federation.Options{Domain: relay.Domain, Network: f.network, Peers: peer.New(peer.Options{Domain: relay.Domain, Network: f.network}), HTTP: f.network.NewHTTPTransport(),
+		Signer: relay.signer})
 	relay.Queue, err = queue.New(ctx, queue.Options{
 		Domain: relay.Domain, Store: relay.Store, Mailboxes: relay.Mailboxes, Transport: transport, Clock: f.clock,
 	})

@@ -14,17 +14,14 @@ import (
 	"example.org/vostok/internal/network"
 )
 
-// MaxResponseBytes limits a response, with its header.
-const MaxResponseBytes = 4 << 20
-
-// connection is an HTTP/1.1 client connection. Unlike those of http.Transport
+// httpConnection is an HTTP/1.1 client connection. Unlike those of http.Transport
 // it has no goroutines, so a request wakes no second thread and an idle
 // connection costs only its TLS state.
-type connection struct {
+type httpConnection struct {
 	stream *tls.Conn
 }
 
-func (c *connection) close() { c.stream.NetConn().Close() }
+func (c *httpConnection) close() { c.stream.NetConn().Close() }
 
 var (
 	// A request that fits in the write buffer is one TLS record and one write.
@@ -32,17 +29,17 @@ var (
 	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 )
 
-// RoundTrip implements http.RoundTripper for https://DOMAIN/path. It reads the
-// whole response before it returns, and has no timeout but that of the request's
-// context. Requests must be idempotent: one that fails on a reused connection is
-// repeated on a new one, unless it has a body and no GetBody.
+// RoundTrip implements http.RoundTripper for https://DOMAIN/path on a server
+// without Protocol. It reads the whole response before it returns, and has no
+// timeout but that of the request's context. Requests must be idempotent: one
+// that fails on a reused connection is repeated on a new one, unless it has a
+// body and no GetBody.
 func (s *Service) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, domain := request.Context(), request.URL.Hostname()
 	request = request.Clone(ctx)
-	request.Header.Set(domainField, s.options.Domain)
 	request.Header.Set("User-Agent", "")
 	if request.Body == nil || request.GetBody != nil {
-		if reused, found := s.idle.Take(domain); found {
+		if reused, found := s.idleHTTP.Take(domain); found {
 			response, err := s.exchange(reused, request)
 			if err == nil || ctx.Err() != nil {
 				return response, err
@@ -54,9 +51,9 @@ func (s *Service) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 		}
 	}
-	stream, err := s.options.Network.WithTLSOptions(s.configureClient).DialTLS(ctx, domain, network.HTTPS)
+	stream, err := s.options.Network.DialTLS(ctx, domain, network.HTTPS)
 	if err == nil {
-		return s.exchange(&connection{stream.(*tls.Conn)}, request)
+		return s.exchange(&httpConnection{stream.(*tls.Conn)}, request)
 	}
 	if request.Body != nil {
 		request.Body.Close()
@@ -65,12 +62,12 @@ func (s *Service) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // exchange sends request, and then closes c or returns it to the pool.
-func (s *Service) exchange(c *connection, request *http.Request) (*http.Response, error) {
+func (s *Service) exchange(c *httpConnection, request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	stop := context.AfterFunc(ctx, c.close)
 	response, err := c.sendRequest(request)
 	if isOpen := stop(); isOpen && err == nil && !response.Close {
-		s.idle.Put(request.URL.Hostname(), c)
+		s.idleHTTP.Put(request.URL.Hostname(), c)
 		return response, nil
 	}
 	c.close()
@@ -80,7 +77,7 @@ func (s *Service) exchange(c *connection, request *http.Request) (*http.Response
 	return response, err
 }
 
-func (c *connection) sendRequest(request *http.Request) (*http.Response, error) {
+func (c *httpConnection) sendRequest(request *http.Request) (*http.Response, error) {
 	writer, reader := writers.Get().(*bufio.Writer), readers.Get().(*bufio.Reader)
 	defer func() {
 		writer.Reset(nil)

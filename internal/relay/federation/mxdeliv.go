@@ -1,0 +1,87 @@
+package federation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+)
+
+// The /mxdeliv protocol of chatmail relays: one message per POST.
+const (
+	PathMXDeliv   = "/mxdeliv"
+	fieldMailFrom = "X-Mail-From"
+	fieldMailTo   = "X-Mail-To"
+)
+
+// deliverByMXDeliv sends one request per message.
+func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, messages []queue.Message) (results [][]envelope.Result, err error) {
+	release, err := t.messages.reserveMemory(ctx, messages)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	for _, queued := range messages {
+		message, err := t.messages.buildSignedMessage(ctx, queued)
+		if err != nil {
+			return results, err
+		}
+		header := http.Header{fieldMailFrom: {message.From.String()}}
+		for _, recipient := range message.Recipients {
+			header.Add(fieldMailTo, recipient.String())
+		}
+		reply, err := t.postRequest(ctx, host, PathMXDeliv, header, message.Data)
+		if err != nil {
+			return results, err
+		}
+		code, reason := parseMXDelivReply(reply.status, string(reply.body))
+		if code == 0 {
+			return results, fmt.Errorf("POST %s: HTTP status %d", PathMXDeliv, reply.status)
+		}
+		results = append(results, repeatResult(message, code, reason))
+	}
+	return results, nil
+}
+
+// parseMXDelivReply returns code 0 for a reply that is not about the message.
+func parseMXDelivReply(status int, body string) (code int, reason string) {
+	if status == http.StatusOK {
+		return 250, ""
+	}
+	codeText, reason, _ := strings.Cut(body, " ")
+	code, err := strconv.Atoi(codeText)
+	if err != nil || code < 400 || code > 599 || status != http.StatusBadRequest && status != http.StatusRequestEntityTooLarge {
+		return 0, ""
+	}
+	return code, dsn.SanitizeText(reason)
+}
+
+func (t *Transport) postRequest(ctx context.Context, host, path string, header http.Header, body []byte) (httpReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, computeTimeout(len(body)))
+	defer cancel()
+	getBody := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	request := &http.Request{
+		Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: host, Path: path}, Header: header,
+		Body: io.NopCloser(bytes.NewReader(body)), GetBody: getBody, ContentLength: int64(len(body)),
+	}
+	response, err := t.options.HTTP.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return httpReply{}, err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	return httpReply{response.StatusCode, content}, err
+}
+
+type httpReply struct {
+	status int
+	body   []byte
+}

@@ -1,0 +1,222 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
+)
+
+// pathProbe is a path that no server has.
+const pathProbe = api.PathPrefix + "/probe"
+
+// NoLinkError means that the HTTPS server of a host does not have Protocol.
+type NoLinkError struct {
+	// ProbeStatus is its HTTP status for a POST to an unknown path.
+	ProbeStatus int
+}
+
+func (e *NoLinkError) Error() string {
+	return fmt.Sprintf("HTTP status %d from a server without native federation", e.ProbeStatus)
+}
+
+// dial is an attempt to open a shared link, for which other calls wait.
+type dial struct {
+	done chan struct{}
+	// err is nil also if the caller gave up, which says nothing about the host.
+	err error
+}
+
+// Call sends a request to the relay at host and waits for its response. It has no
+// timeout but that of ctx. Requests must be idempotent: one that fails on a link
+// that was already open is repeated on another.
+func (s *Service) Call(ctx context.Context, host string, kind Kind, body []byte) (Response, error) {
+	isLarge := len(body) > MaxSmallBytes
+	for isRepeat := false; ; isRepeat = true {
+		var chosen *link
+		var isReused bool
+		var err error
+		if !isLarge {
+			chosen, isReused, err = s.getSharedLink(ctx, host)
+		} else if !isRepeat {
+			chosen, isReused = s.idleLinks.Take(host)
+		}
+		if isLarge && !isReused {
+			chosen, err = s.openLink(ctx, host, false)
+		}
+		if err != nil {
+			return Response{}, err
+		}
+		response, err := chosen.call(ctx, kind, body)
+		switch {
+		case err == nil && response.Status == StatusUnsupported, err != nil && isLarge:
+			chosen.retire() // The next link may have a better certificate.
+		case isLarge:
+			s.idleLinks.Put(host, chosen)
+		}
+		if err == nil {
+			return response, nil
+		}
+		if !isReused || isRepeat || ctx.Err() != nil {
+			return Response{}, fmt.Errorf("request to %s: %w", host, err)
+		}
+	}
+}
+
+func (s *Service) getSharedLink(ctx context.Context, host string) (shared *link, isReused bool, err error) {
+	for {
+		s.mutex.Lock()
+		shared, running := s.shared[host], s.dials[host]
+		if shared == nil && running == nil {
+			s.dials[host] = &dial{done: make(chan struct{})}
+		}
+		s.mutex.Unlock()
+		switch {
+		case shared != nil:
+			if s.checkAddress(ctx, shared) {
+				return shared, true, nil
+			}
+			s.stopSharing(shared)
+			continue
+		case running == nil:
+			shared, err = s.openLink(ctx, host, true)
+			s.finishDial(ctx, host, err)
+			return shared, false, err
+		}
+		select {
+		case <-running.done:
+			if running.err != nil {
+				return nil, false, running.err
+			}
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		}
+	}
+}
+
+func (s *Service) finishDial(ctx context.Context, host string, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if ctx.Err() == nil {
+		s.dials[host].err = err
+	}
+	close(s.dials[host].done)
+	delete(s.dials, host)
+}
+
+// checkAddress reports whether a link may carry this relay's requests. One that
+// the other side opened must come from an address of its domain, so that a
+// certificate alone does not attract mail.
+func (s *Service) checkAddress(ctx context.Context, shared *link) bool {
+	if shared.needsAddressCheck.Load() {
+		if !s.options.Network.HasAddress(ctx, shared.host, shared.stream.RemoteAddr()) {
+			return false
+		}
+		shared.needsAddressCheck.Store(false)
+	}
+	return true
+}
+
+// openLink returns a link whose greeting goes out with the first request.
+func (s *Service) openLink(ctx context.Context, host string, isShared bool) (*link, error) {
+	connection, err := s.linkNetwork.DialTLS(ctx, host, network.HTTPS)
+	if err != nil {
+		return nil, err
+	}
+	stream := connection.(*tls.Conn)
+	cork, state := stream.NetConn().(*corkedConnection), stream.ConnectionState()
+	if state.NegotiatedProtocol != Protocol {
+		cork.endBuffering()
+		return nil, s.probeServer(ctx, host, stream)
+	}
+	acceptsRequests := isShared && slices.ContainsFunc(s.handlers[:], func(handler Handler) bool { return handler != nil })
+	if _, err := stream.Write(encodeGreeting(s.options.Domain, acceptsRequests)); err != nil {
+		cork.Close()
+		return nil, err
+	}
+	cork.endBuffering()
+	opened := s.newLink(stream, host, state.PeerCertificates[0].NotAfter)
+	opened.needsReader = true
+	s.addLink(opened, isShared)
+	return opened, nil
+}
+
+// probeServer returns the error for a server without Protocol, and keeps stream
+// for RoundTrip.
+func (s *Service) probeServer(ctx context.Context, host string, stream *tls.Conn) error {
+	request := &http.Request{Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: host, Path: pathProbe}, Header: http.Header{"User-Agent": {""}}}
+	response, err := s.exchange(&httpConnection{stream}, request.WithContext(ctx))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusTooManyRequests {
+		return fmt.Errorf("connect to %s: %w", host, ErrOverloaded)
+	}
+	return &NoLinkError{response.StatusCode}
+}
+
+// corkedConnection holds back what is written until the next Read, or the first
+// Write after endBuffering. The last flight of a handshake, the greeting and the
+// first request thus take one system call, and wake the other relay once.
+type corkedConnection struct {
+	net.Conn
+
+	mutex       sync.Mutex
+	buffer      []byte
+	isBuffering bool
+}
+
+func newCorkedConnection(connection net.Conn) net.Conn {
+	return &corkedConnection{Conn: connection, isBuffering: true}
+}
+
+func (c *corkedConnection) endBuffering() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isBuffering = false
+}
+
+func (c *corkedConnection) Read(data []byte) (int, error) {
+	if buffered := c.takeBuffer(); buffered != nil {
+		if _, err := c.Conn.Write(buffered); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Read(data)
+}
+
+func (c *corkedConnection) takeBuffer() (buffered []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isBuffering {
+		buffered, c.buffer = c.buffer, nil
+	}
+	return buffered
+}
+
+func (c *corkedConnection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	buffered := c.buffer
+	if c.isBuffering {
+		defer c.mutex.Unlock()
+		c.buffer = append(buffered, data...)
+		return len(data), nil
+	}
+	c.buffer = nil
+	c.mutex.Unlock()
+	if buffered == nil {
+		return c.Conn.Write(data)
+	}
+	if _, err := (&net.Buffers{buffered, data}).WriteTo(c.Conn); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}

@@ -1,0 +1,67 @@
+package records
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/peer"
+)
+
+// sendOperations has the relay at domain apply operations, charged to this one.
+func (s *Service) sendOperations(ctx context.Context, domain string, operations []api.RecordOperation) ([]api.RecordResult, error) {
+	body, err := json.Marshal(api.RecordExchange{Operations: operations})
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.options.Peers.Call(ctx, domain, peer.KindRecords, body)
+	if foreign, isForeign := errors.AsType[*peer.NoLinkError](err); isForeign && foreign.ProbeStatus < http.StatusInternalServerError {
+		return nil, api.ErrUnsupported
+	}
+	if err != nil {
+		return nil, err
+	}
+	if response.Status != peer.StatusOK {
+		return nil, fmt.Errorf("relay %s answered with status %#x", domain, response.Status)
+	}
+	var decoded api.RecordResults
+	if err := json.Unmarshal(response.Body, &decoded); err != nil {
+		return nil, fmt.Errorf("decode the response of relay %s: %w", domain, err)
+	}
+	if len(decoded.Results) != len(operations) {
+		return nil, fmt.Errorf("response of relay %s has %d results, expected %d", domain, len(decoded.Results), len(operations))
+	}
+	return decoded.Results, nil
+}
+
+// ServePeer is the peer.Handler for peer.KindRecords. The sender is the voucher.
+func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Response {
+	if request.Length > api.MaxBodySize {
+		return peer.Response{Status: peer.StatusTooLarge, Body: fmt.Appendf(nil, "request exceeds %d bytes", api.MaxBodySize)}
+	}
+	var exchange api.RecordExchange
+	body, err := request.ReadBody()
+	if err == nil {
+		err = json.Unmarshal(body, &exchange)
+	}
+	if err == nil {
+		err = exchange.Validate()
+	}
+	if err != nil {
+		return peer.Response{Status: peer.StatusMalformed, Body: []byte(err.Error())}
+	}
+	results, err := s.Apply(ctx, request.Sender, exchange.Operations)
+	if err == nil {
+		body, err = json.Marshal(api.RecordResults{Results: results})
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			s.options.Logger.Error("record request from another relay failed", "error", err)
+		}
+		return peer.Response{Status: peer.StatusUnavailable, Body: []byte("local error, try again later")}
+	}
+	return peer.Response{Status: peer.StatusOK, Body: body}
+}
