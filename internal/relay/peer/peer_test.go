@@ -98,7 +98,7 @@ func (f *fixture) serve(socket net.Listener, service *Service) {
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
 	}
 	go func() { _ = server.Serve(socket) }()
-	f.t.Cleanup(func() { server.Close() })
+	f.t.Cleanup(func() { _ = server.Close() })
 }
 
 func (f *fixture) newService(authority *testnet.Authority, certifiedDomain, claimedDomain string) *Service {
@@ -322,8 +322,8 @@ func BenchmarkRequest(b *testing.B) {
 		b.Run(fmt.Sprintf("new link, post-quantum %t", isPostQuantum), func(b *testing.B) {
 			f.services[first].options.IsPostQuantum = isPostQuantum
 			for b.Loop() {
-				f.services[first].getSharedLinkTo(second).close(errClosed)
 				f.checkEcho(first, second, nil)
+				f.services[first].getSharedLinkTo(second).close(errClosed)
 			}
 		})
 	}
