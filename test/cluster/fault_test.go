@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/relay"
 )
 
@@ -32,6 +33,41 @@ func (n *testNetwork) copyDisk(from, to string) {
 			requireNoError(n.t, os.CopyFS(filepath.Join(to, name), os.DirFS(filepath.Join(from, name))))
 		}
 	}
+}
+
+func (n *testNetwork) countCrashes() (count int) {
+	for _, member := range n.machines[:relay.NodeCount] {
+		log, err := os.ReadFile(member.directory + ".log")
+		requireNoError(n.t, err)
+		count += strings.Count(string(log), crashpoint.LogPrefix)
+	}
+	return count
+}
+
+// crashAt runs all nodes with point armed until one has reached it, and then
+// restarts all without it. The node at index starts with an empty disk if
+// needsSnapshot is set.
+func (n *testNetwork) crashAt(point string, index int, needsSnapshot bool) {
+	nodes, previousCount := n.machines[:relay.NodeCount], n.countCrashes()
+	for _, node := range nodes {
+		n.stop(node, syscall.SIGKILL)
+	}
+	if needsSnapshot {
+		n.copyDisk("", nodes[index].directory)
+	}
+	for _, node := range nodes {
+		n.spawn(node, crashpoint.EnvironmentVariable+"="+point)
+	}
+	waitUntil(n.t, func() error {
+		if n.countCrashes() == previousCount {
+			return fmt.Errorf("no node has reached %s", point)
+		}
+		return nil
+	})
+	for _, node := range nodes {
+		n.stop(node, syscall.SIGKILL)
+	}
+	n.start(nodes...)
 }
 
 func TestNothingIsLostOrRepeatedUnderFaults(t *testing.T) {
@@ -79,6 +115,12 @@ func TestNothingIsLostOrRepeatedUnderFaults(t *testing.T) {
 			n.runCommand(inviter, "relay", "node", "replace", fmt.Sprint(index+1), member.formatAddress(clusterPort))
 			n.join(inviter, index)
 		},
+	}
+	for point, needsSnapshot := range map[string]bool{
+		"replica.after-log-sync:5": false, "replica.after-commit:5": false,
+		"replica.between-store-renames": true, "replica.after-store-replaced": true,
+	} {
+		faults[point] = func(n *testNetwork, _ *workload, index int) { n.crashAt(point, index, needsSnapshot) }
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {

@@ -149,15 +149,21 @@ func (n *testNetwork) runCommand(member *machine, arguments ...string) {
 	}
 }
 
+// spawn starts a process with additional NAME=value entries, and does not wait for it.
+func (n *testNetwork) spawn(member *machine, environment ...string) {
+	output, err := os.OpenFile(member.directory+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	requireNoError(n.t, err)
+	commandLine := slices.Concat(member.wrapper, []string{executable, "relay", "run", "--dir", member.directory, "--network", n.networkFile})
+	member.process = exec.Command(commandLine[0], commandLine[1:]...)
+	member.process.Env = append(os.Environ(), environment...)
+	member.process.Stdout, member.process.Stderr = output, output
+	requireNoError(n.t, member.process.Start())
+	requireNoError(n.t, output.Close())
+}
+
 func (n *testNetwork) start(members ...*machine) {
 	for _, member := range members {
-		output, err := os.OpenFile(member.directory+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-		requireNoError(n.t, err)
-		commandLine := slices.Concat(member.wrapper, []string{executable, "relay", "run", "--dir", member.directory, "--network", n.networkFile})
-		member.process = exec.Command(commandLine[0], commandLine[1:]...)
-		member.process.Stdout, member.process.Stderr = output, output
-		requireNoError(n.t, member.process.Start())
-		requireNoError(n.t, output.Close())
+		n.spawn(member)
 		waitUntil(n.t, func() error {
 			_, err := relay.GetStatus(n.t.Context(), member.directory)
 			return err

@@ -56,7 +56,7 @@ func TestCrashDuringMoveLosesAndRepeatsNothing(t *testing.T) {
 		slots <- struct{}{}
 		cases.Go(func() {
 			defer func() { <-slots }()
-			t.Run(point, func(t *testing.T) { newCrashTest(t, point).run() })
+			t.Run(point, func(t *testing.T) { newCrashTest(t, point, crashTimeScale, nil).run() })
 		})
 	}
 	cases.Wait()
@@ -75,12 +75,18 @@ type crashTest struct {
 	clientCrashCount int
 }
 
-func newCrashTest(t *testing.T, point string) *crashTest {
+// newCrashTest starts three relays. configure may be nil.
+func newCrashTest(t *testing.T, point string, timeScale float64, configure func(*relay.Config)) *crashTest {
 	c := &crashTest{t: t, point: point, environment: []string{crashpoint.EnvironmentVariable + "=" + point}, domains: localnet.ListDomains(3)}
 	var err error
 	c.relays, err = localnet.Create(t.Context(), localnet.Options{
-		Directory: t.TempDir(), Executable: executable, Domains: c.domains, TimeScale: crashTimeScale,
-		Configure: func(config *relay.Config) { config.Outbox.RestartGrace = relay.Duration(10 * time.Second) },
+		Directory: t.TempDir(), Executable: executable, Domains: c.domains, TimeScale: timeScale,
+		Configure: func(config *relay.Config) {
+			config.Outbox.RestartGrace = relay.Duration(10 * time.Second)
+			if configure != nil {
+				configure(config)
+			}
+		},
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() {
@@ -149,8 +155,14 @@ func (c *crashTest) run() {
 			t.Errorf("%s has the updates %+v, expected one with the list %q", contact.Address, updates, addresses)
 		}
 	}
-	if isOneBurst && c.clientCrashCount+c.countRelayCrashes() == 0 {
-		t.Error("no process reached the crash point")
+	if isOneBurst {
+		c.requireCrash()
+	}
+}
+
+func (c *crashTest) requireCrash() {
+	if c.clientCrashCount+c.countRelayCrashes() == 0 {
+		c.t.Error("no process reached the crash point")
 	}
 }
 

@@ -1,0 +1,136 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+// These tests cover the crash points that a move between healthy relays does not pass.
+
+func runForEachPoint(t *testing.T, points []string, run func(t *testing.T, point string)) {
+	t.Parallel()
+	for _, point := range points {
+		t.Run(point, func(t *testing.T) {
+			t.Parallel()
+			run(t, point)
+		})
+	}
+}
+
+func TestCrashDuringCancellationLeavesOneSet(t *testing.T) {
+	runForEachPoint(t, []string{"client.announce.before-cancel", "client.announce.after-cancel", "relay.outbox.after-cancel"}, func(t *testing.T, point string) {
+		c := newCrashTest(t, point, 1, nil)
+		alice := createProfile(t, c.relays.NetworkFile(), "relay1.test")
+		contact := createOfflineContact(t, c.network, "offline@relay1.test")
+		alice.importCards(contact.exportCard())
+		c.moveProfile(alice, "relay2.test")
+		firstOutbox := c.relays.ListNodes("relay2.test")[0]
+		requireNoError(t, firstOutbox.Kill())
+		c.moveProfile(alice, "relay3.test")
+		requireNoError(t, firstOutbox.Start(t.Context()))
+		defer c.superviseRelays()()
+
+		waitUntil(t, func() error {
+			c.runWithCrash(alice, "sync")
+			status, err := relay.GetStatus(t.Context(), firstOutbox.Directory())
+			if err == nil && status.HeldAnnouncements != 0 {
+				return errors.New("the first outbox relay still holds its announcement")
+			}
+			return err
+		})
+		c.moveProfile(alice, "relay3.test", "--now")
+		waitUntil(t, c.waitUntilSettled)
+		addresses := alice.listOwnAddresses()
+		if updates := contact.fetchUpdates(t); len(updates) != 1 || updates[0].List != history.DigestList(addresses) {
+			t.Errorf("the contact has the updates %+v, expected one with the list %q", updates, addresses)
+		}
+		c.requireCrash()
+	})
+}
+
+func TestCrashDuringLookupStillReachesMovedContact(t *testing.T) {
+	runForEachPoint(t, []string{"client.locator.before-write", "client.lookup.after-merge", "client.lookup.after-redirect"}, func(t *testing.T, point string) {
+		c := newCrashTest(t, point, crashTimeScale, nil)
+		alice, bob := createProfile(t, c.relays.NetworkFile(), "relay1.test"), createProfile(t, c.relays.NetworkFile(), "relay1.test")
+		alice.importCards(bob.exportCard())
+		bob.importCards(alice.exportCard())
+		requireNoError(t, c.relays.Kill("relay1.test"))
+		// Bob cannot look Alice up, so only her lookup and her redirect connect them.
+		c.moveProfile(alice, "relay2.test", "--now", "--retire-locator")
+		c.moveProfile(bob, "relay3.test", "--now")
+
+		waitUntil(t, func() error {
+			c.runWithCrash(alice, "sync")
+			c.runWithCrash(bob, "sync")
+			return errors.Join(
+				compareLists("Alice's list for Bob", alice.findAddresses(bob), bob.listOwnAddresses()),
+				compareLists("Bob's list for Alice", bob.findAddresses(alice), alice.listOwnAddresses()))
+		})
+		c.requireCrash()
+	})
+}
+
+func TestCrashDuringBacklogOrRetirementForwardsEachMessageOnce(t *testing.T) {
+	const messageCount = 70 // The backlog takes two batches.
+	runForEachPoint(t, []string{"relay.drain.between-backlog-batches", "relay.drain.after-retirement"}, func(t *testing.T, point string) {
+		c := newCrashTest(t, point, 1, func(config *relay.Config) { config.Retention.Drain = relay.Duration(time.Second) })
+		relays := api.NewClient(c.network.NewHTTPTransport())
+		createAccount := func(owner address.Address) api.Credentials {
+			login := api.Credentials{Address: owner, Password: "a generated password of the user"}
+			_, err := relays.CreateAccount(t.Context(), login)
+			requireNoError(t, err)
+			return login
+		}
+		sender, oldLogin, newLogin := createAccount("sender@relay1.test"), createAccount("user@relay1.test"), createAccount("user@relay2.test")
+		for range messageCount {
+			requireNoError(t, relaytest.SubmitMail(t.Context(), c.network, sender, relaytest.NewMail(t, sender.Address), oldLogin.Address))
+		}
+		defer c.superviseRelays()()
+
+		waitUntil(t, func() error {
+			_, err := relays.PutDrain(t.Context(), oldLogin, api.DrainRequest{ForwardTo: []address.Address{newLogin.Address}, Version: 1})
+			if !api.HasCode(err, api.CodeRetired) {
+				return errors.Join(errors.New("the address is not retired"), err)
+			}
+			return nil
+		})
+		waitUntil(t, c.waitUntilSettled)
+		if forwardedCount, err := relaytest.CountMail(t.Context(), c.network, newLogin); err != nil || forwardedCount != messageCount {
+			t.Errorf("the new mailbox has %d messages (error %v), expected %d", forwardedCount, err, messageCount)
+		}
+		c.requireCrash()
+	})
+}
+
+func TestCrashDuringCopyForSiblingDeliversOnce(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	alice, bob := createProfile(t, relays.NetworkFile(), "relay1.test"), createProfile(t, relays.NetworkFile(), "relay2.test")
+	bob.importCards(alice.exportCard())
+	alice.query(new(any), "move", "relay2.test", "--no-forward")
+	linkFile := filepath.Join(t.TempDir(), "link")
+	alice.query(new(any), "device", "export", linkFile)
+	var expected []string
+	for index := range 2 {
+		expected = append(expected, fmt.Sprint("message ", index))
+		bob.query(new(any), "send", alice.Fingerprint, expected[index])
+	}
+	relays.WaitUntil("the messages are delivered", func() bool { return relays.GetStatus(1).QueuedDeliveries == 0 })
+	alice.crashAt("client.sibling.after-copy", "sync")
+	alice.query(new(any), "sync")
+
+	relays.Stop(0) // The copies are all that is left.
+	phone := &profile{t: t, directory: filepath.Join(t.TempDir(), "phone"), networkFile: relays.NetworkFile()}
+	phone.query(new(any), "device", "import", linkFile)
+	phone.query(new(any), "sync")
+	requireNoError(t, errors.Join(compareLists("the phone's inbox", phone.listInbox(), expected), compareLists("Alice's inbox", alice.listInbox(), expected)))
+}
