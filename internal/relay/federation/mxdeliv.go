@@ -20,9 +20,12 @@ const (
 	PathMXDeliv   = "/mxdeliv"
 	fieldMailFrom = "X-Mail-From"
 	fieldMailTo   = "X-Mail-To"
+	// maxMXDelivRecipients keeps a request below the 100 header fields that a
+	// stock relay accepts, with room for those that its proxy adds.
+	maxMXDelivRecipients = 85
 )
 
-// deliverByMXDeliv sends one request per message.
+// deliverByMXDeliv sends one request per message and maxMXDelivRecipients.
 func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, messages []queue.Message) (results [][]envelope.Result, err error) {
 	release, err := t.messages.reserveMemory(ctx, messages)
 	if err != nil {
@@ -34,21 +37,41 @@ func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, messages 
 		if err != nil {
 			return results, err
 		}
-		header := http.Header{fieldMailFrom: {message.From.String()}}
-		for _, recipient := range message.Recipients {
-			header.Add(fieldMailTo, recipient.String())
+		var messageResults []envelope.Result
+		for len(messageResults) < len(message.Recipients) && err == nil {
+			part := message
+			part.Recipients = message.Recipients[len(messageResults):]
+			part.Recipients = part.Recipients[:min(len(part.Recipients), maxMXDelivRecipients)]
+			var partResults []envelope.Result
+			partResults, err = t.postMessage(ctx, host, part)
+			messageResults = append(messageResults, partResults...)
 		}
-		reply, err := t.postRequest(ctx, host, PathMXDeliv, header, message.Data)
-		if err != nil {
+		if err != nil && len(messageResults) == 0 {
 			return results, err
 		}
-		code, reason := parseMXDelivReply(reply.status, string(reply.body))
-		if code == 0 {
-			return results, fmt.Errorf("POST %s: HTTP status %d", PathMXDeliv, reply.status)
+		// After an error, only those who lack the message are deferred.
+		deferred := repeatResult(message, 451, "4.4.2 a request failed before this recipient")
+		if results = append(results, append(messageResults, deferred[len(messageResults):]...)); err != nil {
+			return results, err
 		}
-		results = append(results, repeatResult(message, code, reason))
 	}
 	return results, nil
+}
+
+func (t *Transport) postMessage(ctx context.Context, host string, message envelope.Envelope) ([]envelope.Result, error) {
+	header := http.Header{fieldMailFrom: {message.From.String()}}
+	for _, recipient := range message.Recipients {
+		header.Add(fieldMailTo, recipient.String())
+	}
+	reply, err := t.postRequest(ctx, host, PathMXDeliv, header, message.Data)
+	if err != nil {
+		return nil, err
+	}
+	code, reason := parseMXDelivReply(reply.status, string(reply.body))
+	if code == 0 {
+		return nil, fmt.Errorf("POST %s: HTTP status %d", PathMXDeliv, reply.status)
+	}
+	return repeatResult(message, code, reason), nil
 }
 
 // parseMXDelivReply returns code 0 for a reply that is not about the message.

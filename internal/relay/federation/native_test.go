@@ -424,3 +424,24 @@ func FuzzDecodeResults(f *testing.F) {
 		}
 	})
 }
+
+// A stock relay answers 431 to a request with more than 100 header fields.
+func TestMXDelivSplitsLongRecipientLists(t *testing.T) {
+	transport := startTransport(t, newScriptedServer())
+	var recipients []address.Address
+	for index := range 2*maxMXDelivRecipients + 1 {
+		recipients = append(recipients, address.Address(fmt.Sprintf("user%d@remote.test", index)))
+	}
+	var requestSizes []int
+	transport.options.HTTP = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		if requestSizes = append(requestSizes, len(request.Header[fieldMailTo])); len(requestSizes) == 3 {
+			return nil, errors.New("connection reset")
+		}
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	})
+	results, err := transport.deliverByMXDeliv(t.Context(), remoteDomain, []queue.Message{buildChat("carol@local.test", "text", recipients...)})
+	expected := "[[" + strings.Repeat("250 ", 2*maxMXDelivRecipients) + "451]]"
+	if codes := formatCodes(results); err == nil || codes != expected || fmt.Sprint(requestSizes) != "[85 85 1]" {
+		t.Errorf("requests of %v recipients gave %s, %v; expected only the last recipient to be deferred", requestSizes, codes, err)
+	}
+}
