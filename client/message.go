@@ -90,9 +90,15 @@ type MessageQuery struct {
 	Limit int
 }
 
+// maxPreallocatedMessages bounds the memory that a range of IDs reserves.
+const maxPreallocatedMessages = 2048
+
 // ListMessages returns the messages that query selects, oldest first.
 func (c *Client) ListMessages(query MessageQuery) ([]Message, error) {
 	messages := []Message{}
+	if span := query.BeforeID - query.AfterID; query.BeforeID > 0 && span > 0 && span <= maxPreallocatedMessages {
+		messages = make([]Message, 0, span)
+	}
 	err := c.store.View(context.Background(), func(tx *store.Tx) error {
 		return tx.ScanMessages(store.MessageFilter(query), func(row store.Message) error {
 			messages = append(messages, newMessage(row))

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/internal/bytesize"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
@@ -118,7 +119,7 @@ func (s Status) Summarize() []SummaryRow {
 		{"Connections", fmt.Sprint(s.Connections)},
 		{"Refused by limits", fmt.Sprintf("%d connections, %d logins, %d sign-ups", s.RefusedConnections, s.RefusedLogins, s.RefusedSignUps)},
 		{"Certificate", certificate},
-		{"Store", fmt.Sprintf("%.1f MiB", float64(s.DiskBytes)/(1<<20))},
+		{"Store", bytesize.Format(int64(s.DiskBytes))},
 	}...)
 }
 

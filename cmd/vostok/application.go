@@ -13,6 +13,10 @@ import (
 	"example.org/vostok/internal/terminal"
 )
 
+// bulkGCPercent lets the heap reach about 32 MiB between collections, in commands
+// that read every message or contact. See journal/client-speed.md.
+const bulkGCPercent = 800
+
 // application holds the global flags and the standard streams.
 type application struct {
 	stdin          io.Reader

@@ -2,12 +2,17 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"runtime"
 	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +26,9 @@ const (
 	// pageSize is the number of message IDs that a page spans.
 	pageSize       = 1024
 	maxPageWorkers = 8
-	// listingGCPercent lets the heap reach about 32 MiB between collections.
-	listingGCPercent = 800
+	// The typical sizes of a formatted message, by which a page reserves memory.
+	typicalLineBytes   = 160
+	typicalObjectBytes = 384
 )
 
 // printMessages prints the messages that query selects, oldest first.
@@ -50,7 +56,7 @@ func (app *application) printMessages(ctx context.Context, device *client.Client
 // printPages writes what printResult would. Worker n formats every page whose
 // index is n modulo the number of workers, on a database connection of its own.
 func (app *application) printPages(ctx context.Context, device *client.Client, query client.MessageQuery) error {
-	defer debug.SetGCPercent(debug.SetGCPercent(listingGCPercent))
+	defer debug.SetGCPercent(debug.SetGCPercent(bulkGCPercent))
 	var contactNames map[client.Fingerprint]string
 	if !app.jsonOutput {
 		var err error
@@ -62,26 +68,29 @@ func (app *application) printPages(ctx context.Context, device *client.Client, q
 	pages := make([]chan []byte, min(runtime.GOMAXPROCS(0), maxPageWorkers))
 	for index := range pages {
 		pages[index] = make(chan []byte, 2)
-		workers.Go(func() error {
-			return app.useProfile(nil, func(device *client.Client) error {
-				printer := newMessagePrinter(device)
-				maps.Copy(printer.contactNames, contactNames)
-				page := query
-				for page.AfterID += int64(index) * pageSize; page.AfterID+1 < query.BeforeID; page.AfterID += int64(len(pages)) * pageSize {
-					page.BeforeID = min(page.AfterID+pageSize+1, query.BeforeID)
-					formatted, err := app.formatPage(printer, page)
-					if err != nil {
-						return err
-					}
-					select {
-					case pages[index] <- formatted:
-					case <-ctx.Done():
-						return ctx.Err()
-					}
+		workers.Go(func() (err error) {
+			device, err := app.openProfile(nil)
+			if err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, device.Close()) }()
+			printer := newMessagePrinter(device)
+			maps.Copy(printer.contactNames, contactNames)
+			page := query
+			for page.AfterID += int64(index) * pageSize; page.AfterID+1 < query.BeforeID; page.AfterID += int64(len(pages)) * pageSize {
+				page.BeforeID = min(page.AfterID+pageSize+1, query.BeforeID)
+				formatted, err := app.formatPage(printer, page)
+				if err != nil {
+					return err
 				}
-				close(pages[index])
-				return nil
-			})
+				select {
+				case pages[index] <- formatted:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			close(pages[index])
+			return nil
 		})
 	}
 	workers.Go(func() error { return app.writePages(ctx, pages) })
@@ -104,13 +113,63 @@ func (app *application) formatPage(printer messagePrinter, page client.MessageQu
 	if err != nil || len(messages) == 0 {
 		return nil, err
 	}
-	var output bytes.Buffer
 	if !app.jsonOutput {
+		var output strings.Builder
+		output.Grow(len(messages) * typicalLineBytes)
 		printer.printMessages(&output, messages)
 		return []byte(terminal.EscapeText(output.String())), nil
 	}
-	err = encodeJSON(&output, messages)
-	return bytes.TrimSuffix(output.Bytes(), []byte("]\n")), err
+	output := bytes.NewBuffer(make([]byte, 0, len(messages)*typicalObjectBytes))
+	separator := byte('[')
+	for index := range messages {
+		output.WriteByte(separator)
+		separator = ','
+		if err := writeMessageJSON(output, &messages[index]); err != nil {
+			return nil, err
+		}
+	}
+	return output.Bytes(), nil
+}
+
+// writeMessageJSON writes what encodeJSON would, without the line feed. For a
+// one-to-one message without files, it avoids reflection.
+func writeMessageJSON(output *bytes.Buffer, message *client.Message) error {
+	isCommon := message.Group == "" && message.Failure == "" && message.From != "" && len(message.Attachments) == 0
+	if !isCommon || !hasJSONYear(message.SentAt) || !hasJSONYear(message.StoredAt) {
+		return writeJSONValue(output, message)
+	}
+	var err error
+	writeString := func(prefix, value string) {
+		output.WriteString(prefix)
+		for index := range len(value) {
+			if character := value[index]; character < ' ' || character > '~' || character == '"' || character == '\\' {
+				err = cmp.Or(err, writeJSONValue(output, value))
+				return
+			}
+		}
+		output.Write(append(append(append(output.AvailableBuffer(), '"'), value...), '"'))
+	}
+	output.Write(strconv.AppendInt(append(output.AvailableBuffer(), `{"id":`...), message.ID, 10))
+	writeString(`,"message_id":`, message.MessageID)
+	writeString(`,"contact":`, message.Contact.String())
+	output.Write(strconv.AppendBool(append(output.AvailableBuffer(), `,"outgoing":`...), message.Outgoing))
+	writeString(`,"from":`, message.From.String())
+	writeString(`,"text":`, message.Text)
+	writeString(`,"state":`, string(message.State))
+	output.Write(message.SentAt.AppendFormat(append(output.AvailableBuffer(), `,"sent_at":"`...), time.RFC3339Nano))
+	output.Write(message.StoredAt.AppendFormat(append(output.AvailableBuffer(), `","stored_at":"`...), time.RFC3339Nano))
+	output.WriteString(`"}`)
+	return err
+}
+
+func hasJSONYear(moment time.Time) bool { return moment.Year() >= 0 && moment.Year() <= 9999 }
+
+func writeJSONValue(output *bytes.Buffer, value any) error {
+	err := encodeJSON(output, value)
+	if err == nil {
+		output.Truncate(output.Len() - len("\n"))
+	}
+	return err
 }
 
 // writePages takes pages from the channels in turn, until one is closed.

@@ -4,9 +4,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -90,8 +92,22 @@ func newRootCommand(app *application) *cobra.Command {
 	if completion, _, err := root.Find([]string{"completion"}); err == nil {
 		completion.Args, completion.RunE = nil, requireSubcommand
 	}
+	// By default, an unknown help topic succeeds too.
+	root.InitDefaultHelpCmd()
+	if help, _, err := root.Find([]string{"help"}); err == nil {
+		help.Args = requireHelpTopic
+	}
 	if build, found := debug.ReadBuildInfo(); found {
 		root.Version = build.Main.Version
 	}
 	return root
+}
+
+// requireHelpTopic accepts the path of a command.
+func requireHelpTopic(help *cobra.Command, arguments []string) error {
+	topic, rest, err := help.Root().Find(arguments)
+	if err != nil || len(rest) > 0 {
+		return addUsageHint(topic, fmt.Errorf("unknown help topic %q", strings.Join(arguments, " ")))
+	}
+	return nil
 }

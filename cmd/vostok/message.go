@@ -39,14 +39,14 @@ func newHistoryCommand(app *application) *cobra.Command {
 		Short:   "List sent and received messages, of all chats or of one, oldest first",
 		Example: "  vostok history Bob --limit 20\n  vostok history --group Hiking",
 		Args: func(command *cobra.Command, arguments []string) error {
-			if groupQuery != "" || len(arguments) == 0 {
+			if command.Flags().Changed("group") || len(arguments) == 0 {
 				return requireArguments()(command, arguments)
 			}
 			return requireArguments("CONTACT")(command, arguments)
 		},
 		ValidArgsFunction: app.completeArguments(listContactNames),
 		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
-			if groupQuery != "" {
+			if command.Flags().Changed("group") {
 				group, err := findGroup(device, groupQuery)
 				if err != nil {
 					return err
@@ -126,7 +126,9 @@ func (p messagePrinter) printMessage(w io.Writer, message client.Message) {
 	if message.State == client.MessageStateQueued || message.State == client.MessageStateFailed {
 		label += " (" + string(message.State) + ")"
 	}
-	fmt.Fprintf(w, "%s  %s: %s\n", formatTime(message.StoredAt), label, strings.ReplaceAll(message.Text, "\n", "\n    "))
+	for _, part := range [...]string{formatTime(message.StoredAt), "  ", label, ": ", strings.ReplaceAll(message.Text, "\n", "\n    "), "\n"} {
+		_, _ = io.WriteString(w, part) // As with Fprintf, a failed write is not reported.
+	}
 	for _, attachment := range message.Attachments {
 		fmt.Fprintf(w, "  file %s, %d bytes: vostok attachment save %d\n", terminal.EscapeLine(attachment.Name), attachment.Size, message.ID)
 	}

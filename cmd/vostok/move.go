@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -97,6 +98,7 @@ func newAddressCommand(app *application) *cobra.Command {
 // runChange returns the body of a command that changes the relay list.
 func (app *application) runChange(change func(context.Context, *client.Client, string) (client.ChangeResult, error)) func(*cobra.Command, []string) error {
 	return app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
+		defer debug.SetGCPercent(debug.SetGCPercent(bulkGCPercent))
 		// There is at most one argument.
 		result, err := change(command.Context(), device, strings.Join(arguments, ""))
 		if err != nil {

@@ -26,28 +26,31 @@ func (app *application) getProfileDirectory() (string, error) {
 	return filepath.Join(configDirectory, "vostok"), nil
 }
 
-// buildClientOptions returns the options that the global flags select.
-func (app *application) buildClientOptions() (client.Options, error) {
-	network, err := app.loadNetwork()
-	return client.Options{Network: network, Logger: slog.New(warningHandler{app: app})}, err
+// getProfileSettings returns the directory and the options that the global flags select.
+func (app *application) getProfileSettings() (string, client.Options, error) {
+	directory, directoryErr := app.getProfileDirectory()
+	network, networkErr := app.loadNetwork()
+	return directory, client.Options{Network: network, Logger: slog.New(warningHandler{app: app})}, errors.Join(directoryErr, networkErr)
 }
 
-// useProfile opens the profile, calls use and closes the profile. onEvent may
-// be nil.
-func (app *application) useProfile(onEvent func(client.Event), use func(*client.Client) error) error {
-	directory, err := app.getProfileDirectory()
+// openProfile opens the profile that the global flags select. onEvent may be nil.
+func (app *application) openProfile(onEvent func(client.Event)) (*client.Client, error) {
+	directory, options, err := app.getProfileSettings()
 	if err != nil {
-		return err
-	}
-	options, err := app.buildClientOptions()
-	if err != nil {
-		return err
+		return nil, err
 	}
 	options.OnEvent = onEvent
 	device, err := client.Open(directory, options)
 	if errors.Is(err, client.ErrNoProfile) {
-		return addHint(err, "create one with 'vostok init RELAY', or name another with --profile DIR")
-	} else if err != nil {
+		err = addHint(err, "create one with 'vostok init RELAY', or name another with --profile DIR")
+	}
+	return device, err
+}
+
+// useProfile opens the profile, calls use, warns of shutdowns and closes the profile.
+func (app *application) useProfile(onEvent func(client.Event), use func(*client.Client) error) error {
+	device, err := app.openProfile(onEvent)
+	if err != nil {
 		return err
 	}
 	if err = use(device); errors.Is(err, client.ErrDeviceRemoved) {
@@ -100,9 +103,8 @@ func newInitCommand(app *application) *cobra.Command {
 // createProfile calls create with the directory and the options that the global
 // flags select, and prints the identity of the new profile.
 func (app *application) createProfile(create func(directory string, options client.Options) (*client.Client, error)) error {
-	directory, directoryErr := app.getProfileDirectory()
-	options, optionsErr := app.buildClientOptions()
-	if err := errors.Join(directoryErr, optionsErr); err != nil {
+	directory, options, err := app.getProfileSettings()
+	if err != nil {
 		return err
 	}
 	device, err := create(directory, options)

@@ -11,11 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/bytesize"
 	"example.org/vostok/internal/terminal"
 	"example.org/vostok/relay"
 )
-
-const bytesPerMegabyte = 1e6
 
 func (c *relayCommands) newBackupCommand() *cobra.Command {
 	return &cobra.Command{
@@ -36,8 +35,8 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 				return err
 			}
 			return c.app.printResult(summary, func(w io.Writer) {
-				fmt.Fprintf(w, "Backed up %s to %s (%.1f MB). The file holds the relay's private keys.\n",
-					summary.Domain, arguments[0], float64(summary.Bytes)/bytesPerMegabyte)
+				fmt.Fprintf(w, "Backed up %s to %s (%s). The file holds the relay's private keys.\n",
+					summary.Domain, arguments[0], bytesize.Format(summary.Bytes))
 			})
 		},
 	}

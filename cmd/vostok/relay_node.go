@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/vostok/internal/bytesize"
 	"example.org/vostok/relay"
 )
 
@@ -121,7 +122,7 @@ func printClusterStatus(w io.Writer, status relay.ClusterStatus) {
 	for _, node := range status.Nodes {
 		state := node.Problem
 		if state == "" {
-			state = fmt.Sprintf("term %d, applied entry %d, log %.1f MiB", node.Term, node.AppliedIndex, float64(node.LogBytes)/(1<<20))
+			state = fmt.Sprintf("term %d, applied entry %d, log %s", node.Term, node.AppliedIndex, bytesize.Format(node.LogBytes))
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", node.Node, node.Address, node.Role, state)
 	}

@@ -102,6 +102,10 @@ func TestClientCommandsNameTheNextStepAfterATypo(t *testing.T) {
 	requireOutput(t, alice.buildArguments("move", ""), false, "RELAY is empty")
 	requireOutput(t, append([]string{"__complete"}, alice.buildArguments("address", "remove", "")...), true, alice.listOwnAddresses()[0])
 	requireOutput(t, []string{"completion", "bsh"}, false, `unknown subcommand "bsh"`)
+	requireOutput(t, []string{"help", "nope"}, false, `unknown help topic "nope"`)
+	requireOutput(t, []string{"help", "relay", "nope"}, false, "vostok relay --help")
+	requireOutput(t, []string{"help", "relay", "node"}, true, "three nodes")
+	requireOutput(t, alice.buildArguments("history", "--group", ""), false, "vostok group list")
 	requireOutput(t, []string{"completion", "bash"}, true, "__start_vostok")
 	requireOutput(t, []string{"--version"}, true, "vostok version")
 }
