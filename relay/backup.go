@@ -120,7 +120,7 @@ func writeBackup(config Config, writeCheckpoint func(directory string) error, ou
 // addSettings adds the configuration file, and those of its key files that are
 // in the relay's directory.
 func addSettings(archive *backup.Writer, config Config) error {
-	for _, name := range []string{ConfigFileName, config.DKIM.KeyFile, config.TLS.CertificateFile, config.TLS.KeyFile} {
+	for _, name := range []string{ConfigFileName, config.DKIM.KeyFile, config.TLS.CertificateFile, config.TLS.KeyFile, config.TLS.ACMECAFile} {
 		if !filepath.IsLocal(name) {
 			continue
 		}

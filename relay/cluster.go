@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -22,6 +21,8 @@ const (
 	adminReplacePath = "/v1/cluster/replace"
 	// joinFileVersion is the only format version of a JoinFile.
 	joinFileVersion = 1
+	// acmeRootsFileName is tls.acme_ca_file on a node that has joined.
+	acmeRootsFileName = "acme-roots.pem"
 )
 
 // NodeCount is the number of nodes of a replicated relay.
@@ -37,6 +38,8 @@ type JoinFile struct {
 	DKIMKeyPEM     []byte `json:"dkim_key"`
 	CertificatePEM []byte `json:"tls_certificate"`
 	KeyPEM         []byte `json:"tls_key"`
+	// ACMERootsPEM is the content of tls.acme_ca_file, if that is set.
+	ACMERootsPEM []byte `json:"acme_roots,omitempty"`
 }
 
 // ReadJoinFile reads the file that JoinFile.Write wrote.
@@ -67,14 +70,16 @@ func buildJoinFile(config Config, membership replica.Membership, id uint64) (Joi
 	file := JoinFile{Version: joinFileVersion, Membership: membership}
 	configText, err := os.ReadFile(config.resolvePath(ConfigFileName))
 	file.Config = string(configText)
-	for name, content := range map[string]*[]byte{
-		config.DKIM.KeyFile: &file.DKIMKeyPEM, config.TLS.CertificateFile: &file.CertificatePEM, config.TLS.KeyFile: &file.KeyPEM,
-	} {
-		var readErr error
-		// A relay that gets its certificate by ACME has no such files.
-		if *content, readErr = os.ReadFile(config.resolvePath(name)); !errors.Is(readErr, fs.ErrNotExist) {
-			err = errors.Join(err, readErr)
+	readFile := func(name string) (content []byte) {
+		if name != "" && err == nil {
+			content, err = os.ReadFile(config.resolvePath(name))
 		}
+		return content
+	}
+	if file.DKIMKeyPEM = readFile(config.DKIM.KeyFile); config.TLS.ACMEDirectory != "" {
+		file.ACMERootsPEM = readFile(config.TLS.ACMECAFile)
+	} else {
+		file.CertificatePEM, file.KeyPEM = readFile(config.TLS.CertificateFile), readFile(config.TLS.KeyFile)
 	}
 	return file, err
 }
@@ -189,6 +194,12 @@ func Join(directory string, file JoinFile, configure func(*Config)) (Config, err
 	}
 	if err := file.Membership.Write(filepath.Join(directory, membershipFileName)); err != nil {
 		return Config{}, err
+	}
+	if file.ACMERootsPEM != nil {
+		config.TLS.ACMECAFile = acmeRootsFileName
+		if err := atomicfile.Write(config.resolvePath(acmeRootsFileName), file.ACMERootsPEM, 0o600); err != nil {
+			return Config{}, err
+		}
 	}
 	return Init(directory, InitOptions{
 		CertificatePEM: file.CertificatePEM, KeyPEM: file.KeyPEM, DKIMKeyPEM: file.DKIMKeyPEM,

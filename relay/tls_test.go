@@ -8,6 +8,7 @@ import (
 	"log"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -43,46 +44,69 @@ func startResolver(t *testing.T) string {
 	return socket.Addr().String()
 }
 
-// acmeTest is a relay that gets its certificate from Pebble, the test authority
-// of Let's Encrypt. Pebble validates the challenges for real.
-type acmeTest struct {
-	*relaytest.Network
-	authority *httptest.Server
-	roots     *x509.CertPool
+// acmeAuthority is Pebble, the test authority of Let's Encrypt. It validates the
+// challenges for real.
+type acmeAuthority struct {
+	server *httptest.Server
+	roots  *x509.CertPool
+	// settings make a relay use it.
+	settings relay.TLSConfig
 }
 
-func startACMETest(t *testing.T, validity time.Duration) acmeTest {
+func startAuthority(t *testing.T, validity time.Duration, challengePort int) acmeAuthority {
 	t.Setenv("PEBBLE_VA_NOSLEEP", "1")
 	t.Setenv("PEBBLE_WFE_NONCEREJECT", "0")
 	t.Setenv("PEBBLE_AUTHZREUSE", "0")
-	test := acmeTest{authority: httptest.NewUnstartedServer(nil), roots: x509.NewCertPool()}
-	// The relay and the authority need each other's ports, so the relay starts
-	// with its files first.
-	test.Network = relaytest.Start(t, 1, relaytest.Options{TimeScale: 2000, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
-	test.Stop(0)
-
 	logger, database := log.New(io.Discard, "", 0), db.NewMemoryStore()
 	issuer := ca.New(logger, database, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {ValidityPeriod: uint64(validity.Seconds())}})
-	validator := va.New(logger, 0, test.Addr(0, network.HTTPS).Port, false, startResolver(t), database)
+	validator := va.New(logger, 0, challengePort, false, startResolver(t), database)
 	frontEnd := wfe.New(logger, database, validator, issuer, []string{"pebble.test"}, false, false, 0, 0)
-	test.authority.Config.Handler = frontEnd.Handler()
-	test.authority.StartTLS()
-	t.Cleanup(test.authority.Close)
-	test.roots.AddCert(issuer.GetRootCert(0).Cert)
-
-	rootsFile := filepath.Join(t.TempDir(), "acme.pem")
-	requireNoError(t, os.WriteFile(rootsFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: test.authority.Certificate().Raw}), 0o600))
-	test.Reconfigure(0, func(config *relay.Config) {
-		config.TLS = relay.TLSConfig{ACMEDirectory: test.authority.URL + wfe.DirectoryPath, ACMECAFile: rootsFile}
+	// Without renewal information (RFC 9773), a renewal starts after two thirds of
+	// the validity instead of at random. One that a test interrupts would delay
+	// the next by a minute, in all relays of this process.
+	mux := http.NewServeMux()
+	handler := frontEnd.Handler()
+	mux.Handle("/", handler)
+	mux.HandleFunc(wfe.DirectoryPath, func(writer http.ResponseWriter, request *http.Request) {
+		directory := httptest.NewRecorder()
+		handler.ServeHTTP(directory, request)
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(writer, strings.Replace(directory.Body.String(), `"renewalInfo"`, `"unused"`, 1)) // The client reports a failure.
 	})
-	t.Cleanup(func() { test.Stop(0) })
-	return test
+	authority := acmeAuthority{server: httptest.NewTLSServer(mux), roots: x509.NewCertPool()}
+	t.Cleanup(authority.server.Close)
+	authority.roots.AddCert(issuer.GetRootCert(0).Cert)
+	authority.settings = relay.TLSConfig{ACMEDirectory: authority.server.URL + wfe.DirectoryPath, ACMECAFile: filepath.Join(t.TempDir(), "acme.pem")}
+	rootsPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.server.Certificate().Raw})
+	requireNoError(t, os.WriteFile(authority.settings.ACMECAFile, rootsPEM, 0o600))
+	return authority
+}
+
+// acmeTest is a one-node relay with its authority.
+type acmeTest struct {
+	*relaytest.Network
+	acmeAuthority
+}
+
+func startACMETest(t *testing.T, validity time.Duration) acmeTest {
+	// The relay and the authority need each other's ports, so the relay starts
+	// with its files first.
+	relays := relaytest.Start(t, 1, relaytest.Options{TimeScale: 2000, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	relays.Stop(0)
+	authority := startAuthority(t, validity, relays.Addr(0, network.HTTPS).Port)
+	relays.Reconfigure(0, func(config *relay.Config) { config.TLS = authority.settings })
+	t.Cleanup(func() { relays.Stop(0) })
+	return acmeTest{relays, authority}
 }
 
 // fetchSerial returns the serial number of a service's certificate, or "" if
 // roots do not verify it.
 func fetchSerial(relays *relaytest.Network, service network.Service, roots *x509.CertPool) string {
-	connection, err := tls.Dial("tcp", relays.Addr(0, service).String(), &tls.Config{ServerName: relays.Domain(0), RootCAs: roots})
+	return fetchSerialAt(relays.Addr(0, service), roots)
+}
+
+func fetchSerialAt(socket net.Addr, roots *x509.CertPool) string {
+	connection, err := tls.Dial("tcp", socket.String(), &tls.Config{ServerName: "relay1.test", RootCAs: roots})
 	if err != nil {
 		return ""
 	}
@@ -101,7 +125,7 @@ func (a acmeTest) waitForNewSerial(previous string) (serial string) {
 func TestACMECertificateServesAllPortsAndSurvivesRestart(t *testing.T) {
 	test := startACMETest(t, 90*day)
 	expected := test.waitForNewSerial("")
-	test.authority.Close()
+	test.server.Close()
 	test.Restart(0)
 	for _, service := range []network.Service{network.HTTPS, network.IMAP, network.Submission} {
 		if serial := fetchSerial(test.Network, service, test.roots); serial != expected {
