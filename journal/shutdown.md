@@ -21,9 +21,25 @@ that is not `multipart/encrypted`. With the setting off, the same test passes.
 | Refusing a submission with the notice as its text | Fails a message that the user wanted to send |
 | Dressing the mail up as a legacy handshake, which the core's filter exempts | Not tried: it would defeat a protection that the user has switched on |
 
-So the goal is missed for Delta Chat's default settings. The command and the manual say so,
-and the landing page and the refusal of sign-ups carry the notice. Closing the gap needs a
-channel in Delta Chat itself.
+A second reading of the source, up to 2.73, found no text that a server can make the app
+show. No device message carries a server's text, quota names appear only on the connectivity
+page, and the `appversions` metadata is cut to 16 characters for that very reason. From 2.70
+the setting is gone, and plain mail is never shown.
+
+What works is to get the user's key with their consent. The landing page carries a SecureJoin
+invitation, and the relay answers as the inviter. With the real core and its default settings,
+the notice then appears in a normal chat. Users who never subscribe still see nothing, and
+closing that gap needs a channel in Delta Chat itself.
+
+- The legacy handshake is simpler, but starts with a cleartext mail, which a relay refuses.
+  Version 3 starts with a mail under a password from the link. The relay does not decrypt it:
+  the answer is only its public key, and a sender could otherwise choose an expensive
+  key derivation.
+- The link's token is public, so a subscription is tied to the SMTP login. Taking the address
+  from the certificate would let anyone replace another user's key.
+- The relay becomes a contact, so the user's later updates name `postmaster`. A stock relay
+  gives up a whole SMTP transaction at one refused recipient, which would have cost the user's
+  other contacts here their update. Inbound SMTP accepts that recipient and drops it.
 
 ## Our client
 

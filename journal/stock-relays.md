@@ -45,4 +45,46 @@ The tests apply the filter's rules as a pattern of their own. To check that read
 also ran chatmail's Python `check_encrypted` once, in its last version before the filter
 was rewritten, on 128 messages: chunks of 1 to 200 and chat of 60 sizes, in both SEIPD
 versions. It accepted all of them. It cuts the armor at the last `=`, so it depends on the
-checksum, which is one more reason to write it. The current filter was not run.
+checksum, which is one more reason to write it.
+
+## filtermail
+
+filtermail 0.8.2, the current filter and the `/mxdeliv` of stock relays, was then run once
+behind nginx with the stock `location` block. It was built with Debian's Rust libraries. Those
+lack its DKIM and DNS libraries, so its signing, verification and certificate check were
+switched off, and mail from it was signed beforehand. OpenDKIM covers signatures in the tests.
+
+| Direction | Sent | Result |
+|---|---|---|
+| To its `/mxdeliv` | 61 chat messages of 1 byte to 24 kB, and updates for 1 and for 450 contacts | Accepted, and every contact decrypts its update |
+| Through its submission filter | The same chat messages, and one update | Accepted |
+| From its transport | Mail for 1 and for 1,000 recipients, and a bounce | Accepted |
+| From its transport | Cleartext | Not delivered |
+| To its `/mxdeliv` | Mail for 95 recipients; for 96 | Accepted; **HTTP 431** |
+
+The last row was a fault that reading the source had not shown: the limit of 100 header
+fields is a default of its HTTP library. Any chunk with 96 contacts on one stock relay would
+have moved that relay to SMTP for 30 minutes, and stalled where port 25 is blocked. Requests
+now name at most 85 recipients, and 1,000 passed.
+
+## Forwarded updates
+
+Delta Chat up to 2.71 applies an update only if the address in its Autocrypt header, inside
+the encryption, equals `From`. A stock relay accepts a `From` only with that domain's
+signature, and a slice has none. So an update that a drain forwarded there was ignored. This
+hits Delta Chat users with an operator's forward; our client ignores the address.
+
+| Option | Outcome |
+|---|---|
+| Sign every update and carry the key as gossip, whose address is not checked | Not built: every payload grows, and stops being a standard update |
+| Let the forwarding relay ask the origin for a signature | Not built: the origin would sign for strangers |
+| **The forwarded address defers a slice, and the origin repeats it as a signed message** | One signature, only for such addresses. The origin learns that the address is forwarded, but not where. |
+
+The test with the real core and Postfix times out without the change. Slices that were stored
+before the forward was set stay unsigned.
+
+## Bounces
+
+Accepting a stock relay's bounce as it is would put foreign cleartext into mailboxes, where
+clients trust cleartext to come from their own relay. The relay verifies the signature, parses
+the report, keeps the entries for the signer's own domain, and writes a new one.
