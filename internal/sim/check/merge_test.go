@@ -25,7 +25,15 @@ func TestListMergedInAuditNeedsFaultAndUpload(t *testing.T) {
 	outage := makeRelayFault(moverUser, 0, 6*time.Minute, 0)
 	offline, upload := makeOffline(7*time.Minute), makeUpload(2*time.Hour)
 	written, failed := makeRecordWrite(history.RecordWritten, 0, firstChangeTime), makeRecordWrite(history.RecordFailed, 1, lastChangeTime)
+	read, rewritten := makeRecordWrite(history.RecordConflicted, 1, lastChangeTime), makeRecordWrite(history.RecordWritten, 1, 6*time.Minute)
+	makeOldDisk := func(start, end time.Duration) history.Event {
+		return makeRelayFault(recordRelay, start, end, history.LosesData)
+	}
 	runExcuseCases(t, saveConcurrently, []excuseCase{
+		{"old disk undoes the write before the read", ExcuseMergedAfterRun, []history.Event{written, read, rewritten, makeOldDisk(0, 3*time.Minute), offline, upload}},
+		{"old disk undoes the write after the read", "", []history.Event{written, read, rewritten, makeOldDisk(0, 8*time.Minute), offline, upload}},
+		{"old disk has the write", "", []history.Event{written, read, rewritten, makeOldDisk(2*time.Minute, 3*time.Minute), offline, upload}},
+		{"write is repeated after the old disk", "", []history.Event{written, makeRecordWrite(history.RecordWritten, 0, 4*time.Minute), read, rewritten, makeOldDisk(0, 3*time.Minute), offline, upload}},
 		{"fault on the forwarding relay", ExcuseMergedAfterRun, []history.Event{written, failed, outage, offline, upload}},
 		{"fault on the record relay", ExcuseMergedAfterRun, []history.Event{written, failed, makeRelayFault(recordRelay, 0, 6*time.Minute, 0), offline, upload}},
 		{"write is skipped", "", []history.Event{written, outage, offline, upload}},

@@ -32,8 +32,8 @@ func (c *Checker) wereSeparated(owner *user, left, right recordWriter, end time.
 		return isOwnRelay && (!slices.Contains(leftHosts, host) || !slices.Contains(rightHosts, host))
 	})
 	return len(hosts) > 0 && !slices.ContainsFunc(hosts, func(host uint64) bool {
-		return leftDevice.hasReadAfter(rightDevice.findWriteTime(host, right.since), host, end) ||
-			rightDevice.hasReadAfter(leftDevice.findWriteTime(host, left.since), host, end) ||
+		return c.hasReadWrite(leftDevice, rightDevice, host, interval{right.since, end}) ||
+			c.hasReadWrite(rightDevice, leftDevice, host, interval{left.since, end}) ||
 			!c.wasCutOffFromCopy(owner, leftDevice, host, interval{left.since, end}) &&
 				!c.wasCutOffFromCopy(owner, rightDevice, host, interval{right.since, end})
 	})
@@ -49,21 +49,25 @@ func (d *device) listRecordHosts(end time.Duration) (hosts []uint64) {
 	return hosts
 }
 
-// findWriteTime returns when host first confirmed a write that was sent after since, or forever.
-func (d *device) findWriteTime(host uint64, since time.Duration) time.Duration {
-	for _, write := range d.recordWrites {
-		if write.Kind == history.RecordWritten && write.Mailbox == host && write.Reference >= since {
-			return write.At
+// hasReadWrite reports whether host returned its copy to reader, at least
+// reactionTime before the end of period, while it had a write that writer sent
+// during period.
+func (c *Checker) hasReadWrite(reader, writer *device, host uint64, period interval) bool {
+	return slices.ContainsFunc(writer.recordWrites, func(write history.Event) bool {
+		if write.Kind != history.RecordWritten || write.Mailbox != host || write.Reference < period.start {
+			return false
 		}
-	}
-	return forever
+		return slices.ContainsFunc(reader.recordWrites, func(read history.Event) bool {
+			return read.Kind == history.RecordConflicted && read.Mailbox == host && read.Reference >= write.At &&
+				read.At <= period.end-reactionTime && !c.isWriteLost(write, read.Reference)
+		})
+	})
 }
 
-// hasReadAfter reports whether host returned its copy to a request that was sent
-// after start, at least reactionTime before end.
-func (d *device) hasReadAfter(start time.Duration, host uint64, end time.Duration) bool {
-	return slices.ContainsFunc(d.recordWrites, func(write history.Event) bool {
-		return write.Kind == history.RecordConflicted && write.Mailbox == host && write.Reference >= start && write.At <= end-reactionTime
+// isWriteLost reports whether an old disk undid a confirmed write no later than end.
+func (c *Checker) isWriteLost(write history.Event, end time.Duration) bool {
+	return slices.ContainsFunc(c.losses, func(loss fault) bool {
+		return loss.Mailbox == write.Mailbox && loss.Flags&history.Permanent == 0 && loss.Reference <= write.At && write.At <= loss.At && loss.At <= end
 	})
 }
 
@@ -85,9 +89,7 @@ func (c *Checker) wasCutOffFromCopy(owner *user, writer *device, host uint64, pe
 		case write.Kind == history.RecordConflicted:
 			// The copy is reachable, so only a later failure explains a missing write.
 			obstacles = nil
-		case slices.ContainsFunc(c.losses, func(loss fault) bool {
-			return loss.Mailbox == host && loss.Flags&history.Permanent == 0 && loss.Reference <= write.At && write.At <= loss.At && loss.At <= period.end
-		}):
+		case c.isWriteLost(write, period.end):
 			isLost = true
 		default:
 			return false
