@@ -54,6 +54,27 @@ func TestOnlyDataLossExcusesMissingUpdate(t *testing.T) {
 	})
 }
 
+func TestArrivalElsewhereDatesAReleaseThatTheMoverSawLate(t *testing.T) {
+	lateReport := history.Event{Kind: history.AnnouncementReleased, At: 45 * time.Minute, Message: 1, Version: finalVersion, Count: 1}
+	earlyLoss := makeRelayFault(offlineUser, 0, releaseTime-reloginTime-time.Minute, history.LosesData)
+	loss := makeRelayFault(offlineUser, 10*time.Minute, releaseTime+time.Minute, history.LosesData)
+	edit := func(f *fixture) {
+		f.removeLast(history.UpdateFetched, offlineUser)
+		f.removeAll(history.AnnouncementUploaded)
+		f.add(lateReport, history.Event{Kind: history.DeviceOnline, User: offlineUser})
+	}
+	heldLonger := history.Event{Kind: history.AnnouncementUploaded, At: 20 * time.Minute, Message: 1, Version: finalVersion, Count: 1, Reference: 40 * time.Minute}
+	runExcuseCases(t, edit, []excuseCase{
+		{"another contact got it before the restore", ExcuseLostWithRelay, []history.Event{loss}},
+		{"another contact got it after the restore", "", []history.Event{earlyLoss}},
+		{"no loss", "", nil},
+	})
+	runExcuseCases(t, func(f *fixture) {
+		edit(f)
+		f.events = slices.Insert(f.events, 0, heldLonger)
+	}, []excuseCase{{"relay reported a later release", "", []history.Event{loss}}})
+}
+
 func TestUnpublishedMoveExcusesOnlyAnUninformedSender(t *testing.T) {
 	outage := makeRelayFault(blockedUser, time.Minute, 3*time.Minute, 0)
 	auditReport := history.Event{Kind: history.AnnouncementReleased, At: 2 * time.Hour, User: offlineUser, Version: 5}

@@ -96,7 +96,7 @@ func (c *Checker) checkContactReached(index uint32, sender *mover, recipient *us
 
 // addFailure reports whether the failure has an excuse.
 func (r *reachCheck) addFailure(current *device, owed change, due time.Duration, format string, arguments ...any) (isExcused bool) {
-	failed := failure{sender: r.owner, recipient: r.recipient, device: current, sent: owed.released, due: due}
+	failed := failure{sender: r.owner, recipient: r.recipient, device: current, sent: r.findDeliveryStart(owed), due: due}
 	for _, loss := range r.losses {
 		for _, uploaded := range r.sender.announcements {
 			if uploaded.relay == loss.Mailbox {
@@ -110,6 +110,29 @@ func (r *reachCheck) addFailure(current *device, owed change, due time.Duration,
 	}
 	r.problem = cmp.Or(r.problem, fmt.Sprintf(format, arguments...))
 	return false
+}
+
+// findDeliveryStart returns when the outbox relay released owed. If a crash hid
+// the reply to the upload, the mover's events give only an upper bound, and the
+// first arrival in another contact's mailbox may be a tighter one.
+func (r *reachCheck) findDeliveryStart(owed change) time.Duration {
+	start := owed.released
+	for _, set := range r.sender.announcements {
+		if !set.isRedirection && slices.ContainsFunc(set.heldReports, func(report history.Event) bool { return report.Version >= owed.version }) {
+			return start
+		}
+	}
+	if !r.plan.IsLocal(r.owner.index) {
+		return start
+	}
+	for _, contact := range r.plan.ListEligible(r.owner.index) {
+		for _, candidate := range r.findUser(contact).findUpdates(r.owner.index) {
+			if contact != r.recipient.index && candidate.version >= owed.version && candidate.arrival != 0 {
+				start = min(start, candidate.arrival)
+			}
+		}
+	}
+	return start
 }
 
 func (r *reachCheck) getLastChange() change {
