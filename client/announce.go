@@ -289,7 +289,7 @@ func (c *Client) performDrainStep(ctx context.Context, a *announce.Account, step
 	}
 	crashpoint.Reach("client.drain.after-request")
 	if announce.NeedsDrainOrder(a, step, requestErr) {
-		err := c.mailDrainOrder(ctx, step)
+		err := c.mailDrainOrder(ctx, a, step)
 		c.logFailure(ctx, "mail drain order", err)
 		step.IsOrdered = err == nil
 	}

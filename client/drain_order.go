@@ -4,18 +4,15 @@ import (
 	"context"
 
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/drainorder"
-	"example.org/vostok/internal/pgpmime"
 )
 
 // mailDrainOrder hands the request of step to a current relay, which retries its
-// delivery while the device is offline. The mail has no text, so the devices
-// that fetch it store nothing.
-func (c *Client) mailDrainOrder(ctx context.Context, step announce.DrainStep) error {
-	mail, err := readProfile(c, func(tx *store.Tx) (outgoingMail, error) {
-		return c.newOutgoingMail(tx, pgpmime.Message{MessageID: pgpmime.NewMessageID(), Date: c.clock.Now()})
-	})
+// delivery while the device is offline. The mail holds the account state, because
+// the old relay has missed the write of the account record too, and may be the only
+// one through which a sibling can learn of the change.
+func (c *Client) mailDrainOrder(ctx context.Context, a *announce.Account, step announce.DrainStep) error {
+	mail, err := c.buildStateMail(a.State)
 	if err != nil {
 		return err
 	}

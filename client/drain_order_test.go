@@ -44,3 +44,20 @@ func TestDrainStartsWithoutDeviceWhenOldRelayReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainOrderTellsSiblingThatHasNoAccountRecord(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover, oldLogin := f.seedUser(nil)
+	sibling := f.linkSibling(mover)
+	f.Stop(0)
+	result := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	f.Restart(0)
+	f.Clock().Jump(time.Hour)
+	f.WaitUntil("the order has arrived", func() bool { return len(f.FetchMail(oldLogin)) > 0 })
+
+	sibling.refusePath(api.PathPrefix + "/record")
+	sibling.requireSync()
+	if addresses := sibling.requireStatus().Addresses; !slices.Equal(addresses, result.Addresses) {
+		t.Errorf("the sibling has the addresses %v, expected %v", addresses, result.Addresses)
+	}
+}

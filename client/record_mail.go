@@ -15,17 +15,13 @@ import (
 // account state, as in the account record.
 const headerAccountSync = "vostok-account-sync"
 
-// mailAccountState tells the siblings by mail what the account record cannot,
-// because a stock relay keeps no copy of it.
-func (c *Client) mailAccountState(ctx context.Context, a *announce.Account) error {
-	if !announce.NeedsStateMail(a) {
-		return nil
-	}
-	encoded, err := a.State.MarshalCompressed()
+// buildStateMail returns a mail with state and without recipients.
+func (c *Client) buildStateMail(state *account.State) (outgoingMail, error) {
+	encoded, err := state.MarshalCompressed()
 	if err != nil {
-		return err
+		return outgoingMail{}, err
 	}
-	mail, err := readProfile(c, func(tx *store.Tx) (outgoingMail, error) {
+	return readProfile(c, func(tx *store.Tx) (outgoingMail, error) {
 		return c.newOutgoingMail(tx, pgpmime.Message{
 			MessageID:   pgpmime.NewMessageID(),
 			Date:        c.clock.Now(),
@@ -33,6 +29,15 @@ func (c *Client) mailAccountState(ctx context.Context, a *announce.Account) erro
 			Attachments: []pgpmime.Attachment{{FileName: "account", MediaType: "application/octet-stream", Data: encoded}},
 		})
 	})
+}
+
+// mailAccountState tells the siblings by mail what the account record cannot,
+// because a stock relay keeps no copy of it.
+func (c *Client) mailAccountState(ctx context.Context, a *announce.Account) error {
+	if !announce.NeedsStateMail(a) {
+		return nil
+	}
+	mail, err := c.buildStateMail(a.State)
 	if err != nil {
 		return err
 	}

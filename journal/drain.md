@@ -65,3 +65,8 @@ device had gone offline. Someone else has to retry the request.
 The key is derived from the password, because the relay is down when the device needs it,
 and no earlier request can be relied on. The cost is one Ed25519 key derivation and 33 bytes
 for each account, and one submission for each mover whose old relay does not answer.
+
+The first version's mail was empty. In soak seed 2620781756 a device moved while its old relay
+had a full disk, and an old disk then erased the only other shared copy of the account record.
+Its sibling fetched the old mailbox and still made a change without knowing of the move. The
+order now carries the account state.
