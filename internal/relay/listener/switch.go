@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"example.org/vostok/internal/network"
 )
 
 // acceptRetryDelay is the pause after a failed Accept, which usually means that
@@ -76,7 +78,7 @@ func (s *Switch) acceptConnections() {
 		}
 		current := s.getAttached()
 		select {
-		case current.connections <- connection:
+		case current.connections <- network.UseRawSystemCalls(connection):
 		case <-current.closed:
 			connection.Close()
 		}

@@ -175,7 +175,7 @@ type corkedConnection struct {
 }
 
 func newCorkedConnection(connection net.Conn) net.Conn {
-	return &corkedConnection{Conn: connection, isBuffering: true}
+	return &corkedConnection{Conn: network.UseRawSystemCalls(connection), isBuffering: true}
 }
 
 func (c *corkedConnection) endBuffering() {
@@ -215,7 +215,7 @@ func (c *corkedConnection) Write(data []byte) (int, error) {
 	if buffered == nil {
 		return c.Conn.Write(data)
 	}
-	if _, err := (&net.Buffers{buffered, data}).WriteTo(c.Conn); err != nil {
+	if _, err := c.Conn.Write(append(buffered, data...)); err != nil {
 		return 0, err
 	}
 	return len(data), nil
