@@ -170,7 +170,7 @@ func NewConfig(directory, domain string) Config {
 		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
 		Records:    RecordsConfig{QuotaBytes: 2 << 30},
 		Outbox:     OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
-		Federation: FederationConfig{BatchDelay: Duration(3 * time.Second)},
+		Federation: FederationConfig{BatchDelay: Duration(3500 * time.Millisecond)},
 		Retention: RetentionConfig{
 			Drain:       Duration(30 * day),
 			Chat:        Duration(defaults.ChatRetention),

@@ -43,6 +43,7 @@ type services struct {
 	mailboxes *mailbox.Service
 	peers     *peer.Service
 	transport *federation.Transport
+	slots     *queue.Slots
 	queue     *queue.Queue
 	outbox    *outbox.Service
 	drains    *drain.Service
@@ -138,9 +139,10 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, IsPostQuantum: s.config.Federation.PostQuantum,
 	})
 	set.transport = federation.New(federation.Options{Domain: domain, Network: s.options.Network, Peers: set.peers, HTTP: set.peers, Signer: s.signer})
+	set.slots = queue.NewSlots(timeSource, domain, time.Duration(s.config.Federation.BatchDelay))
 	set.queue, err = queue.New(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
-		BatchDelay: time.Duration(s.config.Federation.BatchDelay),
+		Slots: set.slots,
 	})
 	if err != nil {
 		return nil, err
@@ -200,9 +202,9 @@ func (s *Server) buildHTTPHandler(set *services) http.Handler {
 		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
 	}))
 	receiver := federation.NewReceiver(federation.ReceiverOptions{
-		Domain: s.config.Domain, Store: s.store, Mailboxes: set.drains.RequireSignedUpdates(set.mailboxes), Clock: s.options.Clock, Logger: s.options.Logger,
+		Domain: s.config.Domain, Store: s.store, Mailboxes: set.drains.RequireSignedUpdates(set.mailboxes), Logger: s.options.Logger,
 		LookupTXT:       s.options.Network.LookupTXT,
-		MaxMessageBytes: s.config.Limits.MessageBytes, BatchDelay: time.Duration(s.config.Federation.BatchDelay),
+		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots,
 	})
 	mux.HandleFunc("POST "+federation.PathMXDeliv, receiver.ServeMXDeliv)
 	receiver.Register(set.peers.Handle)

@@ -131,6 +131,15 @@ func TestPublicResolution(t *testing.T) {
 	}
 }
 
+func TestHasAddressComparesWithTheResolvedAddresses(t *testing.T) {
+	public := Public(PublicOptions{DNS: fakeDNS{ips: map[string]string{"a.test": "192.0.2.1"}}})
+	for ip, expected := range map[string]bool{"192.0.2.1": true, "::ffff:192.0.2.1": true, "192.0.2.2": false} {
+		if actual := public.HasAddress(t.Context(), "a.test", &net.TCPAddr{IP: net.ParseIP(ip), Port: 50000}); actual != expected {
+			t.Errorf("HasAddress(a.test, %s) = %t, expected %t", ip, actual, expected)
+		}
+	}
+}
+
 // The test calls only the resolver, so it opens no connection whatever the result.
 func TestPrivateAddressesNeedConfiguration(t *testing.T) {
 	for _, ip := range []string{"127.0.0.1", "::1", "10.1.2.3", "::ffff:192.168.0.1", "169.254.1.1", "100.64.0.1", "fd00::1", "0.0.0.0", "64:ff9b::a01:203"} {

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
@@ -43,19 +42,16 @@ type ReceiverOptions struct {
 	Domain          string
 	Store           *store.Store
 	Mailboxes       queue.Mailboxes
-	Clock           *clock.Clock
 	Logger          *slog.Logger
 	LookupTXT       mailauth.LookupTXT
 	MaxMessageBytes int64
-	// BatchDelay is as in queue.Options. Updates wait for half of it to share
-	// an fsync.
-	BatchDelay time.Duration
+	// Slots is that of the queue.
+	Slots *queue.Slots
 }
 
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
 type Receiver struct {
 	options        ReceiverOptions
-	commitPacer    *clock.Pacer
 	classBudgets   [envelope.Update + 1]*semaphore.Weighted
 	largeBudget    *semaphore.Weighted
 	mxdelivBudget  *semaphore.Weighted
@@ -73,7 +69,7 @@ type senderLane struct {
 // NewReceiver returns a Receiver; see Register and ServeMXDeliv.
 func NewReceiver(options ReceiverOptions) *Receiver {
 	r := &Receiver{
-		options: options, commitPacer: clock.NewPacer(options.Clock, options.BatchDelay/2),
+		options:     options,
 		largeBudget: semaphore.NewWeighted(largeMessageBudget), backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
 		mxdelivBudget: semaphore.NewWeighted(largeMessageBudget), requestCounts: map[senderLane]int{},
 	}
@@ -147,7 +143,7 @@ func (r *Receiver) handleBatch(ctx context.Context, request peer.Request, class 
 		}
 		defer r.backlogCommits.Release(1)
 	} else if class == envelope.Update {
-		delay = r.commitPacer.ReserveDelay()
+		delay = r.options.Slots.ReserveCommitDelay()
 	}
 	fingerprints := computeFingerprints(received.messages)
 	var isLate bool

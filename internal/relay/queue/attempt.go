@@ -37,7 +37,7 @@ func (q *Queue) sendBatch(ctx context.Context, b *batch) {
 	}
 	var delay time.Duration
 	if b.class == envelope.Update && !b.hasBacklog {
-		delay = q.recordPacer.ReserveDelay()
+		delay = q.options.Slots.getRecordDelay()
 	}
 	// Results are recorded during shutdown too, which spares a repeat.
 	err := q.options.Store.UpdateWithin(context.WithoutCancel(ctx), delay, func(tx *store.Tx) (err error) {

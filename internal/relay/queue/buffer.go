@@ -28,7 +28,7 @@ func (e *entry) estimateMemory() int {
 // tryBuffer reports whether it added e, which has just been committed.
 func (q *Queue) tryBuffer(d *destination, e *entry) bool {
 	if d.cursors[e.Class][cursorSend] != nil || d.isScanning || e.id <= d.maxScannedID ||
-		len(d.buffers[e.Class]) >= 2*maxUpdateMessages || q.bufferedBytes+e.estimateMemory() > maxBufferedBytes {
+		len(d.buffers[e.Class]) >= 2*MaxBatchMessages || q.bufferedBytes+e.estimateMemory() > maxBufferedBytes {
 		return false
 	}
 	e.readAt = q.options.Clock.Now()

@@ -84,7 +84,9 @@ func (q *Queue) runDispatcher(ctx context.Context, d *destination) {
 			p.resumeAt = time.Time{}
 			p.startChatBatches(ctx)
 			p.startUpdateBatch(ctx)
-			deadline = cmp.Or(p.resumeAt, p.updateSlot)
+			if deadline = p.resumeAt; len(p.updateWindow) == 0 {
+				deadline = cmp.Or(deadline, p.updateSlot)
+			}
 		}
 		if len(p.inFlight) == 0 && p.stopIfIdle() {
 			return
@@ -122,28 +124,29 @@ func (p *dispatcher) startChatBatches(ctx context.Context) {
 	}
 }
 
-// startUpdateBatch waits for a slot that all destinations share, so that updates
-// collect into few requests and the relay wakes once for all of them.
+// startUpdateBatch waits for the slot of the destination, unless a batch is full.
 func (p *dispatcher) startUpdateBatch(ctx context.Context) {
 	q := p.queue
 	q.mutex.Lock()
-	hasEntries := p.destination.hasUnsent(envelope.Update)
+	hasEntries, bufferedCount := p.destination.hasUnsent(envelope.Update), len(p.destination.buffers[envelope.Update])
 	q.mutex.Unlock()
-	isPipelined := len(p.updateWindow) > 0
-	if !hasEntries || isPipelined && (!p.hasUpdateBacklog || p.hasUpdateFailed || !p.isReachable || len(p.updateWindow) == MaxUpdateBatches) {
+	if !hasEntries {
 		return
 	}
-	if !p.hasUpdateBacklog && p.failureCount == 0 {
-		now := q.options.Clock.Now()
-		if p.updateSlot.IsZero() || p.updateSlot.Sub(now) > q.options.BatchDelay { // The clock may have stepped back.
-			p.updateSlot = q.sendPacer.ReserveSlot()
+	isPipelined, isDue := len(p.updateWindow) > 0, p.hasUpdateBacklog || p.failureCount > 0 || bufferedCount >= MaxBatchMessages
+	if !isDue {
+		// The slot is reserved during the previous batch, so that none is skipped.
+		if slots := q.options.Slots; p.updateSlot.IsZero() || p.updateSlot.Sub(q.options.Clock.Now()) > slots.interval { // The clock may have stepped back.
+			p.updateSlot = slots.reserveSendTime(p.destination.domain)
 		}
-		if q.options.Clock.Now().Before(p.updateSlot) {
-			return
-		}
+		isDue = !q.options.Clock.Now().Before(p.updateSlot)
+	}
+	if !isDue || isPipelined && (!p.hasUpdateBacklog || p.hasUpdateFailed || !p.isReachable || len(p.updateWindow) == MaxUpdateBatches) {
+		return
 	}
 	maxMessages, isLarge := maxUpdateMessages, false
-	if p.hasUpdateBacklog {
+	// A failing destination could keep a large batch from the others for a whole timeout.
+	if (p.hasUpdateBacklog || bufferedCount > maxUpdateMessages) && !p.hasUpdateFailed {
 		select {
 		case q.largeBatches <- struct{}{}:
 			maxMessages, isLarge = MaxBatchMessages, true

@@ -74,7 +74,7 @@ func newFixture(t testingT) *fixture {
 func (f *fixture) restart() {
 	f.stop()
 	ctx, cancel := context.WithCancel(context.Background())
-	q, err := New(ctx, Options{Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, BatchDelay: f.batchDelay})
+	q, err := New(ctx, Options{Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, Slots: NewSlots(f.clock, localDomain, f.batchDelay)})
 	if err != nil {
 		f.t.Fatalf("create queue: %v", err)
 	}

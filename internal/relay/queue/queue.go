@@ -124,7 +124,7 @@ type Mailboxes interface {
 	Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error)
 }
 
-// Options are the dependencies of a Queue. Logger and BatchDelay are optional.
+// Options are the dependencies of a Queue. Logger and Slots are optional.
 type Options struct {
 	// Domain is the relay's own domain.
 	Domain    string
@@ -133,9 +133,8 @@ type Options struct {
 	Transport Transport
 	Clock     *clock.Clock
 	Logger    *slog.Logger
-	// BatchDelay is the longest time that an update waits for others to the
-	// same destination. Results wait a quarter of it to share an fsync.
-	BatchDelay time.Duration
+	// Slots is shared with the receiver of updates. Without it nothing waits.
+	Slots *Slots
 }
 
 // Queue is the relay's outgoing mail. Its methods are safe for concurrent use,
@@ -147,8 +146,6 @@ type Queue struct {
 	// largeBatches has one element for each batch in flight that may exceed
 	// maxUpdateMessages.
 	largeBatches chan struct{}
-	// The pacers apply to update batches that are not full.
-	sendPacer, recordPacer *clock.Pacer
 
 	mutex         sync.Mutex
 	destinations  map[string]*destination
@@ -161,14 +158,13 @@ type Queue struct {
 // may be using that store.
 func New(ctx context.Context, options Options) (*Queue, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Slots = cmp.Or(options.Slots, NewSlots(options.Clock, options.Domain, 0))
 	q := &Queue{
 		options:      options,
 		handlers:     map[Kind]ResultHandler{},
 		wakeRetry:    make(chan struct{}, 1),
 		largeBatches: make(chan struct{}, maxLargeBatches),
 		destinations: map[string]*destination{},
-		sendPacer:    clock.NewPacer(options.Clock, options.BatchDelay),
-		recordPacer:  clock.NewPacer(options.Clock, options.BatchDelay/4),
 	}
 	err := options.Store.View(ctx, func(reader store.Reader) error {
 		return scanEntries(reader, store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(e *entry) bool {

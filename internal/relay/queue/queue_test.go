@@ -105,12 +105,12 @@ func TestBacklogIsSentInLargeBatches(t *testing.T) {
 }
 
 func TestStalledBatchHoldsBackTheBatchesBeyondItsWindow(t *testing.T) {
-	const updateCount = maxUpdateMessages + (MaxUpdateBatches+2)*MaxBatchMessages
+	const updateCount = (MaxUpdateBatches + 3) * MaxBatchMessages
 	f := newFixture(t)
 	var isStalled atomic.Bool
 	resume := make(chan struct{})
 	f.beforeDeliver = func(ctx context.Context, _ string, messages []Message) error {
-		if data, _ := messages[0].LoadData(ctx); string(data) == fmt.Sprint(maxUpdateMessages) && isStalled.CompareAndSwap(false, true) {
+		if data, _ := messages[0].LoadData(ctx); string(data) == fmt.Sprint(MaxBatchMessages) && isStalled.CompareAndSwap(false, true) {
 			<-resume
 			return errConnectionRefused
 		}
@@ -130,7 +130,7 @@ func TestStalledBatchHoldsBackTheBatchesBeyondItsWindow(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.restart()
-	const expectedCount = maxUpdateMessages + (MaxUpdateBatches-1)*MaxBatchMessages
+	const expectedCount = MaxUpdateBatches * MaxBatchMessages // The first batch is before the window.
 	f.waitUntil("the rest of the window is recorded", 0, func() bool { return f.queue.Stats().PendingDeliveries <= updateCount-expectedCount })
 	f.enqueue(envelope.Chat, "chat", "b@remote.test")
 	f.waitUntil("chat has arrived", 0, func() bool { return len(f.getReceived("b@remote.test")) == 1 })
