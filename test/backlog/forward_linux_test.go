@@ -4,6 +4,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -74,14 +76,10 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 	} else {
 		startDrains(b, relays)
 	}
-	// The queue can be empty between two backlog transactions.
-	end := start
-	for time.Since(end) < time.Second {
-		if time.Sleep(20 * time.Millisecond); countQueued(b, processes) > 0 {
-			end = time.Now()
-		}
+	for hasPendingForwards(b, processes) {
+		time.Sleep(20 * time.Millisecond)
 	}
-	b.ReportMetric(float64(timedCount)/end.Sub(start).Seconds(), "forwards/s")
+	b.ReportMetric(float64(timedCount)/time.Since(start).Seconds(), "forwards/s")
 	if profileDirectory != "" {
 		requireNoError(b, processes.SaveCPUProfiles(b.Context(), profileDirectory))
 	}
@@ -91,6 +89,20 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 	if storedCount := countMail(b, relays, 1); storedCount != forwardCount {
 		b.Fatalf("the new mailboxes hold %d updates, expected %d", storedCount, forwardCount)
 	}
+}
+
+// hasPendingForwards asks twice, because a status reads the queue and the drains at
+// different times.
+func hasPendingForwards(b *testing.B, processes *localnet.Network) bool {
+	var isPending atomic.Bool
+	for range 2 {
+		requireNoError(b, processes.VisitStatus(b.Context(), func(status relay.Status) {
+			if status.QueuedDeliveries+status.DrainBacklogs > 0 {
+				isPending.Store(true)
+			}
+		}))
+	}
+	return isPending.Load()
 }
 
 // forEachOwner calls visit concurrently with each account index.
