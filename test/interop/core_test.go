@@ -210,6 +210,7 @@ func (u *deltaChatUser) sendText(chatID int, text string) {
 }
 
 type deltaChatMessage struct {
+	Kind        string
 	Text        string
 	File        string
 	FileName    string
@@ -225,10 +226,13 @@ func (u *deltaChatUser) listMessages(chatID int) []deltaChatMessage {
 	var messageIDs []int
 	u.callMethod(&messageIDs, "get_message_ids", chatID, false, false)
 	slices.Sort(messageIDs)
+	var loaded map[int]deltaChatMessage
+	u.callMethod(&loaded, "get_messages", messageIDs)
 	var messages []deltaChatMessage
 	for _, messageID := range messageIDs {
-		var message deltaChatMessage
-		if u.callMethod(&message, "get_message", messageID); message.IsInfo || message.FromID == selfContactID {
+		// The core may have deleted a status line since the first call.
+		message := loaded[messageID]
+		if message.Kind != "message" || message.IsInfo || message.FromID == selfContactID {
 			continue
 		}
 		if !message.ShowPadlock {

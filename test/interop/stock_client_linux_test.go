@@ -86,6 +86,7 @@ func TestDeviceHoldsABurstOnAStockRelay(t *testing.T) {
 	alice.importCard(bob.exportCard())
 	contactID, chatID := bob.importCard(alice.exportCard())
 	contacts := alice.importStockContacts(210)
+	n.deadAddresses = parseCard(t, alice.exportCard()).Certificate.RelayList().Addresses
 	n.Stop(0)
 
 	first, err := alice.Move(t.Context(), stockDomain, client.MoveOptions{})

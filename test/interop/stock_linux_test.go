@@ -34,6 +34,8 @@ type mixedNetwork struct {
 	*relaytest.Network
 	t     *testing.T
 	stock *stock.Relay
+	// deadAddresses are on a stopped relay, so Postfix keeps their mail.
+	deadAddresses []address.Address
 }
 
 func startMixedNetwork(t *testing.T) mixedNetwork {
@@ -111,7 +113,7 @@ func (n mixedNetwork) waitUntilAllSettled() {
 	n.t.Helper()
 	n.WaitUntilSettled()
 	n.WaitUntil("the queue of Postfix is empty", func() bool {
-		isEmpty, err := n.stock.IsQueueEmpty()
+		isEmpty, err := n.stock.IsQueueEmpty(n.deadAddresses...)
 		requireNoError(n.t, err)
 		return isEmpty
 	})

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"text/template"
 	"time"
@@ -253,11 +254,16 @@ func (r *Relay) ListMailFiles(mailbox address.Address) (paths []string, err erro
 	return paths, nil
 }
 
-// IsQueueEmpty reports whether Postfix has no message left to deliver.
-func (r *Relay) IsQueueEmpty() (bool, error) {
+// IsQueueEmpty reports whether Postfix has no message left to deliver, other than
+// mail that names one of ignoredAddresses.
+func (r *Relay) IsQueueEmpty(ignoredAddresses ...address.Address) (bool, error) {
+	isPending := func(path string) bool {
+		content, _ := os.ReadFile(path) // A file that has just moved counts as pending.
+		return !slices.ContainsFunc(ignoredAddresses, func(ignored address.Address) bool { return bytes.Contains(content, []byte(ignored)) })
+	}
 	// The order is that in which a message moves.
 	for _, pattern := range []string{"incoming/*", "active/*", "deferred/*/*"} {
-		if paths, err := filepath.Glob(r.resolvePath("queue/" + pattern)); err != nil || len(paths) > 0 {
+		if paths, err := filepath.Glob(r.resolvePath("queue/" + pattern)); err != nil || slices.ContainsFunc(paths, isPending) {
 			return false, err
 		}
 	}
