@@ -66,6 +66,9 @@ func writeOfflineBackup(ctx context.Context, directory string, output io.Writer)
 	if err != nil {
 		return err
 	}
+	if _, err := os.Stat(config.resolvePath(membershipFileName)); err == nil {
+		return fmt.Errorf("the node in %s is stopped; back up a three-node relay on its running leader", directory)
+	}
 	database, err := openStore(ctx, config, Options{})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/api"
 )
 
 // getProfileDirectory returns the directory of --profile, or else the default.
@@ -91,6 +92,8 @@ func newInitCommand(app *application) *cobra.Command {
 				device, err := client.Create(command.Context(), directory, arguments[0], options)
 				if errors.Is(err, client.ErrProfileExists) {
 					err = addHint(err, "change relays with 'vostok move RELAY', or create another profile with --profile DIR")
+				} else if api.HasCode(err, api.CodeForbidden) {
+					err = addHint(err, "choose another relay; the web page of a closing one suggests some")
 				}
 				return device, err
 			})

@@ -51,7 +51,7 @@ func (c *relayCommands) newNodeReplaceCommand() *cobra.Command {
 			}
 			file, err := relay.ReplaceNode(command.Context(), c.directory, id, arguments[1])
 			if err != nil {
-				return err
+				return c.addStartHint(err)
 			}
 			return c.writeJoinFiles(file)
 		},
@@ -106,7 +106,7 @@ func (c *relayCommands) newNodeListCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			status, err := relay.GetStatus(command.Context(), c.directory)
 			if err != nil {
-				return err
+				return c.addStartHint(err)
 			}
 			if status.Cluster == nil {
 				return addHint(errors.New("the relay has one node"), "see 'vostok relay node grow --help'")
