@@ -121,6 +121,9 @@ func (c *Checker) Add(event history.Event) {
 		if event.Flags&history.Locator == 0 {
 			current := c.getDevice(event)
 			current.recordWrites = append(current.recordWrites, event)
+		} else if event.Kind == history.RecordWritten {
+			owner := c.getUser(event.User)
+			owner.locatorWrites = append(owner.locatorWrites, event)
 		}
 	case history.AccountAudited:
 		c.getDevice(event).isAudited = true

@@ -188,11 +188,24 @@ func (c *Checker) isMoveUnpublished(moved, sender *user) bool {
 			return false
 		}
 	}
-	// The record relays are not in the history, so any transient fault counts.
+	if c.isLocatorWritten(moved, last.Version, min(auditedAt, c.computeDeadline(last.At))) {
+		return false
+	}
+	// A killed process records no failed write, so any transient fault counts.
 	faults := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
 		return candidate.Flags&history.Outage == 0 || candidate.Flags&history.Permanent != 0
 	})
 	return hasFaultDuring(faults, interval{last.At, last.At + recoveryTime}) && !canReachRelay(moved.findDevice(last.Device), faults, interval{last.At, forever})
+}
+
+// isLocatorWritten reports whether a relay confirmed a locator of at least version
+// before end, and lost no data afterwards.
+func (c *Checker) isLocatorWritten(owner *user, version uint32, end time.Duration) bool {
+	return slices.ContainsFunc(owner.locatorWrites, func(write history.Event) bool {
+		return write.Version >= version && write.At < end && !slices.ContainsFunc(c.losses, func(loss fault) bool {
+			return loss.Mailbox == write.Mailbox && write.Reference <= loss.At
+		})
+	})
 }
 
 // isComparableAcrossHosts reports whether no loss of data can excuse the final

@@ -78,6 +78,9 @@ func TestArrivalElsewhereDatesAReleaseThatTheMoverSawLate(t *testing.T) {
 func TestUnpublishedMoveExcusesOnlyAnUninformedSender(t *testing.T) {
 	outage := makeRelayFault(blockedUser, time.Minute, 3*time.Minute, 0)
 	auditReport := history.Event{Kind: history.AnnouncementReleased, At: 2 * time.Hour, User: offlineUser, Version: 5}
+	writeLocator := func(version uint32, at time.Duration) history.Event {
+		return history.Event{Kind: history.RecordWritten, Flags: history.Locator, User: offlineUser, Version: version, Reference: at, At: at, Mailbox: digestRelay(recordRelay)}
+	}
 	learnAt := func(at time.Duration) history.Event {
 		return history.Event{Kind: history.ContactUpdated, At: at, Peer: offlineUser, Version: 5, List: 5}
 	}
@@ -88,6 +91,10 @@ func TestUnpublishedMoveExcusesOnlyAnUninformedSender(t *testing.T) {
 	}, []excuseCase{
 		{"no fault during the move", "", nil},
 		{"fault during the move", ExcuseRecipientOffline, []history.Event{outage}},
+		{"locator is written", "", []history.Event{outage, writeLocator(5, 3*time.Minute)}},
+		{"only the old locator is written", ExcuseRecipientOffline, []history.Event{outage, writeLocator(4, 3*time.Minute)}},
+		{"locator is written in the audit", ExcuseRecipientOffline, []history.Event{outage, writeLocator(5, 2*time.Hour)}},
+		{"old disk undoes the locator", ExcuseRecipientOffline, []history.Event{outage, writeLocator(5, 3*time.Minute), makeRelayFault(recordRelay, 0, 4*time.Minute, history.LosesData)}},
 		{"sender learned the new list before the audit", "", []history.Event{outage, auditReport, learnAt(time.Hour)}},
 		{"sender learned the new list from the audit", ExcuseRecipientOffline, []history.Event{outage, auditReport, learnAt(3 * time.Hour)}},
 		{"sender learned the new list", "", []history.Event{outage, {Kind: history.ContactUpdated, Peer: offlineUser, Version: 5, List: 5}}},

@@ -43,6 +43,8 @@ type user struct {
 	audited  signedList // the user's own newest list after the run
 	mover    *mover     // nil for a user who changed nothing
 	sentChat map[uint64]sentChat
+	// locatorWrites are those that a record relay has confirmed.
+	locatorWrites []history.Event
 }
 
 type device struct {

@@ -91,7 +91,8 @@ const (
 	RecipientListed
 	// RecordWritten: a relay confirmed the write of a record. Mailbox (digest of
 	// the domain that has the copy), List (digest of the domain that forwarded the
-	// request), Reference (when the request was sent), Flags (Locator).
+	// request), Reference (when the request was sent), Flags (Locator), and for a
+	// locator Version.
 	RecordWritten
 	// RecordConflicted: the relay answered a write with another record. The fields
 	// are those of RecordWritten.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/locator"
 	"example.org/vostok/internal/sim/history"
 )
 
@@ -29,7 +30,7 @@ func (t *transport) exchangeRecords(request *http.Request) (*http.Response, erro
 			Mailbox: history.Digest(operation.Relay), List: history.Digest(request.URL.Hostname()),
 		}
 		if operation.IfSequence == nil {
-			event.Flags = history.Locator
+			event.Flags, event.Version = history.Locator, locator.GetVersion(*operation.Write)
 		}
 		switch {
 		case !isAnswered:
