@@ -26,6 +26,13 @@ func runForEachPoint(t *testing.T, points []string, run func(t *testing.T, point
 	}
 }
 
+func (c *crashTest) createAccount(owner address.Address) api.Credentials {
+	login := api.Credentials{Address: owner, Password: "a generated password of the user"}
+	_, err := api.NewClient(c.network.NewHTTPTransport()).CreateAccount(c.t.Context(), login)
+	requireNoError(c.t, err)
+	return login
+}
+
 func TestCrashDuringCancellationLeavesOneSet(t *testing.T) {
 	runForEachPoint(t, []string{"client.announce.before-cancel", "client.announce.after-cancel", "relay.outbox.after-cancel"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, 1, nil)
@@ -84,13 +91,7 @@ func TestCrashDuringBacklogOrRetirementForwardsEachMessageOnce(t *testing.T) {
 	runForEachPoint(t, []string{"relay.drain.between-backlog-batches", "relay.drain.after-retirement"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, 1, func(config *relay.Config) { config.Retention.Drain = relay.Duration(time.Second) })
 		relays := api.NewClient(c.network.NewHTTPTransport())
-		createAccount := func(owner address.Address) api.Credentials {
-			login := api.Credentials{Address: owner, Password: "a generated password of the user"}
-			_, err := relays.CreateAccount(t.Context(), login)
-			requireNoError(t, err)
-			return login
-		}
-		sender, oldLogin, newLogin := createAccount("sender@relay1.test"), createAccount("user@relay1.test"), createAccount("user@relay2.test")
+		sender, oldLogin, newLogin := c.createAccount("sender@relay1.test"), c.createAccount("user@relay1.test"), c.createAccount("user@relay2.test")
 		for range messageCount {
 			requireNoError(t, relaytest.SubmitMail(t.Context(), c.network, sender, relaytest.NewMail(t, sender.Address), oldLogin.Address))
 		}
@@ -109,6 +110,26 @@ func TestCrashDuringBacklogOrRetirementForwardsEachMessageOnce(t *testing.T) {
 		}
 		c.requireCrash()
 	})
+}
+
+func TestCrashDuringShutdownMailingNotifiesOnce(t *testing.T) {
+	t.Parallel()
+	c := newCrashTest(t, "relay.shutdown.after-page", 1, nil)
+	login := c.createAccount("user@relay1.test")
+	notice := &relay.ShutdownNotice{Date: time.Now().AddDate(0, 2, 0)}
+	defer c.superviseRelays()()
+	waitUntil(t, func() error {
+		// The process may die before it replies. The same notice starts no second mailing.
+		_, err := relay.SetShutdown(t.Context(), c.relays.ListNodes("relay1.test")[0].Directory(), notice)
+		if c.countRelayCrashes() == 0 {
+			return errors.Join(errors.New("no process reached the crash point"), err)
+		}
+		return err
+	})
+	waitUntil(t, c.waitUntilSettled)
+	if noticeCount, err := relaytest.CountMail(t.Context(), c.network, login); err != nil || noticeCount != 1 {
+		t.Errorf("the mailbox has %d notices (error %v), expected 1", noticeCount, err)
+	}
 }
 
 func TestCrashDuringCopyForSiblingDeliversOnce(t *testing.T) {
