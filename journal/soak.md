@@ -1,0 +1,56 @@
+# Soaking the fault scenario
+
+## Problem
+
+`scenarios/faults` passed on most seeds, and three rounds of fixing one failed seed at a time
+did not bring a soak of 200 to zero. Most failures needed a coincidence within milliseconds, so
+the same seed passes when it is run again. The failures were therefore sorted by mechanism, and
+each fix had to remove the mechanism.
+
+## Rounds
+
+Each round ran fresh seeds on 25 virtual machines with 8 cores, two runs at a time on each.
+The scenario file is the same in all.
+
+| Commit | Seeds | Failed | Reach or drain | Budget | Crash or error |
+|---|---|---|---|---|---|
+| bdb1fd6 | 200 | 15, and seed 1 in 1 of 25 runs | 6 | 9, and seed 1 | 1 more |
+| 9101610 | 200 | 5 | 0 | 3 | 2 |
+| 83742f2 | 200 | 3 | 2 | 1 | 0 |
+
+The budget failures are in [announcement-loop.md](announcement-loop.md).
+
+## Mechanisms
+
+| Symptom | Seeds | Mechanism | Fix |
+|---|---|---|---|
+| A redirect left only after the calendar jump | 1755913160, 1755913165, 1779222098, 2255940787 | The next check or lookup was a day away. Its interval was the age of the failure, and a wrong clock had dated that days back. | The backoff counts attempts. Requests without an answer do not count. |
+| An online device fetched nothing until the audit | 2716906210 | Six devices of one process lost a connection as its clock was set back by a year. None tried again. A wait noticed a step only after it had begun, and its deadline is computed earlier. | The wait starts from the reading before the deadline was computed. |
+| A node of a three-node relay panicked | 1142679533, 2635711808 | A heartbeat from before its recovery; see [replication.md](replication.md). | Streams restart after the recovery. |
+| The old-disk fault failed on a missing directory | 3263441700 | The node was catching up, and was probably killed between the two renames that install a snapshot. | The copy omits a missing directory, and the node recovers as after any such crash. |
+| Two devices made concurrent changes, and the checker demanded the merged list | 2620781756 | An old disk had erased their only shared copy of the account record. The checker counted a later read as a meeting. | It ignores an undone write. The [drain order](drain.md) also tells the sibling now. |
+| An update was lost on a relay with an old disk, without an excuse | 2923080807 | A kill hid the reply to the upload, so the checker dated the release 25 minutes late. | The first arrival at another contact bounds it. |
+
+The second row is inferred: the logs show the lost connections and no further attempt, and a
+test reproduces the missed step, but nothing recorded where those goroutines waited.
+
+The first fix for the first row restarted the backoff when a check was over an hour late. That
+covered one direction of one timer. A clock that was ahead could still end the schedule for good,
+because the failure seemed older than 30 days and no timer was left to notice the correction.
+Counting removes both, and a property test applies random steps.
+
+## A fuzzer that failed once
+
+`FuzzMalformedMailBlocksNoOther` had failed once without leaving an input. The first guess, a
+rare key or signature encoding, was wrong: 390,000 round trips and 18,000 runs of the fuzzer's
+body passed. Of 60 runs with `-fuzztime 8s`, 2 failed with `context deadline exceeded` as the
+time ended, and again without an input. Go's engine suppresses that error by comparing it with
+the error of a derived context, which may not be cancelled yet. `-fuzztime` with a count sets no
+deadline.
+
+## Faults that take no effect
+
+Within their 2 or 3 minutes, `client_full_disk` took effect in 177 of 200 runs and
+`client_slow_disk` in 178 (commit 83742f2). Every other kind did in at least 194.
+`go test -tags faults ./test/faults` requires every kind on seed 1, and has failed that way
+once on an overloaded machine. The scenario was left as it is.
