@@ -37,7 +37,9 @@ test reproduces the missed step, but nothing recorded where those goroutines wai
 The first fix for the first row restarted the backoff when a check was over an hour late. That
 covered one direction of one timer. A clock that was ahead could still end the schedule for good,
 because the failure seemed older than 30 days and no timer was left to notice the correction.
-Counting removes both, and a property test applies random steps.
+Counting removes both, and a property test applies random steps. The retries of
+announcements, drains and record writes had the same mechanism, with no failed seed yet. Their
+number now bounds their interval too.
 
 ## A fuzzer that failed once
 

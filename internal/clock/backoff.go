@@ -16,10 +16,15 @@ type Backoff struct {
 // Delay returns the wait before retry number attempt, counted from 0: a random
 // duration between half of the attempt's upper bound and that bound.
 func (b Backoff) Delay(attempt int) time.Duration {
+	bound := b.ComputeBound(attempt)
+	return bound - rand.N(bound/2+1)
+}
+
+// ComputeBound returns the upper bound of Delay, for a schedule without jitter.
+func (b Backoff) ComputeBound(attempt int) time.Duration {
 	bound := b.Initial
 	for ; attempt > 0 && 0 < bound && bound < b.Max; attempt-- {
 		bound *= 2
 	}
-	bound = min(bound, b.Max)
-	return bound - rand.N(bound/2+1)
+	return min(bound, b.Max)
 }

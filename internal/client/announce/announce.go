@@ -79,13 +79,16 @@ func (t Timers) takeoverDelay() time.Duration { return t.Hold / 24 }
 type Failure struct {
 	Since  time.Time `json:"since"`
 	Reason string    `json:"reason"`
+	// Count bounds the backoff, because a clock that is set forward makes a
+	// failure of minutes seem days old.
+	Count int `json:"count,omitempty"`
 }
 
 func (f Failure) extend(err error, now time.Time) Failure {
 	if f.Since.IsZero() || f.Since.After(now) {
 		f.Since = now
 	}
-	f.Reason = err.Error()
+	f.Reason, f.Count = err.Error(), f.Count+1
 	return f
 }
 
@@ -93,7 +96,7 @@ func (f Failure) extend(err error, now time.Time) Failure {
 // start differs between devices, which spreads their retries.
 func (f Failure) computeRetry(timers Timers, now time.Time) time.Time {
 	outage := now.Sub(f.Since)
-	if outage > longOutage {
+	if outage > longOutage && f.Count >= int(longOutage/maxRetryDelay) {
 		return now.Add(longOutageDelay)
 	}
 	return now.Add(min(max(outage/2, min(minRetryDelay, timers.minHold())), maxRetryDelay))

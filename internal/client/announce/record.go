@@ -34,7 +34,8 @@ func (c Copy) computeWriteTime(digest string, timers Timers, now time.Time) time
 	}
 	// Other copies serve in the meantime, so this backoff is slower than that
 	// of an announcement.
-	return c.At.Add(min(max(c.At.Sub(c.Failure.Since), min(minRetryDelay, timers.minHold())), longOutage))
+	shortest := min(minRetryDelay, timers.minHold())
+	return c.At.Add(min(max(c.At.Sub(c.Failure.Since), shortest), clock.Backoff{Initial: shortest, Max: longOutage}.ComputeBound(c.Failure.Count)))
 }
 
 // CopyResult is the outcome of a request about one copy of the account record.

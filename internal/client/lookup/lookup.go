@@ -65,16 +65,9 @@ func (a Attempts) computeNext(since time.Time, delay time.Duration, now time.Tim
 	case a.LastAt.IsZero():
 		return since.Add(delay)
 	case a.isRetrying():
-		return a.LastAt.Add(doubleInterval(delay/5, a.UnansweredCount-1, delay))
+		return a.LastAt.Add(clock.Backoff{Initial: delay / 5, Max: delay}.ComputeBound(a.UnansweredCount - 1))
 	}
-	return a.LastAt.Add(doubleInterval(delay, a.AnsweredCount-1, maxInterval))
-}
-
-func doubleInterval(interval time.Duration, count int, limit time.Duration) time.Duration {
-	for ; count > 0 && interval < limit; count-- {
-		interval *= 2
-	}
-	return min(interval, limit)
+	return a.LastAt.Add(clock.Backoff{Initial: delay, Max: maxInterval}.ComputeBound(a.AnsweredCount - 1))
 }
 
 // Contact is what the decisions need to know of a contact.
