@@ -58,7 +58,24 @@ func (s *Service) ensureSenderKey(ctx context.Context) (key *senderKey, err erro
 	if key = s.senderKey.Load(); key != nil {
 		return key, nil
 	}
-	err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+	err = s.options.Store.View(ctx, func(reader store.Reader) (err error) {
+		key, err = s.getSenderKey(reader)
+		return err
+	})
+	if err == nil && key == nil {
+		key, err = s.createSenderKey(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the key for notices: %w", err)
+	}
+	s.senderKey.Store(key)
+	return key, nil
+}
+
+// createSenderKey returns the stored key if another call was first.
+func (s *Service) createSenderKey(ctx context.Context) (*senderKey, error) {
+	var key *senderKey
+	err := s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
 		if key, err = s.getSenderKey(tx); err != nil || key != nil {
 			return err
 		}
@@ -75,9 +92,8 @@ func (s *Service) ensureSenderKey(ctx context.Context) (key *senderKey, err erro
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("load the key for notices: %w", err)
+		return nil, err
 	}
-	s.senderKey.Store(key)
 	return key, nil
 }
 
