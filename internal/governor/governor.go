@@ -31,7 +31,7 @@ func Run(ctx context.Context) {
 		// garbage accumulate. Its pages are never touched and take no memory.
 		ballast := make([]byte, ballastBytes)
 		defer runtime.KeepAlive(ballast)
-		go limitGarbage(ctx)
+		go paceCollector(ctx)
 	}
 	previousCPUTime, isSupported := readCPUTime()
 	if os.Getenv("GOMAXPROCS") != "" || !isSupported {
