@@ -88,7 +88,7 @@ func (s *inboundSession) Data(reader io.Reader) error {
 		return convertResult(*refusal)
 	}
 	var results []envelope.Result
-	err = options.Store.Update(s.server.ctx, func(tx *store.Tx) error {
+	err = options.Store.UpdateUrgently(s.server.ctx, func(tx *store.Tx) error {
 		results, err = options.Mailboxes.Deliver(tx, message)
 		return err
 	})

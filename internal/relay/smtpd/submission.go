@@ -118,7 +118,7 @@ func (s *submissionSession) Data(reader io.Reader) error {
 		}
 	}
 	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}
-	err = s.server.options.Store.Update(s.server.ctx, func(tx *store.Tx) error {
+	err = s.server.options.Store.UpdateUrgently(s.server.ctx, func(tx *store.Tx) error {
 		return s.server.options.Queue.Enqueue(tx, message, origin)
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,10 +20,16 @@ const (
 	maxGroupBytes    = 1 << 20
 )
 
+// urgentGroupTime is the execution time after which a group with an urgent member
+// takes no other transaction. It is about that of an fsync, so that constant chat
+// leaves the others half of the commit loop.
+const urgentGroupTime = 2 * time.Millisecond
+
 // request is one call of Update.
 type request struct {
 	ctx       context.Context
 	maxDelay  time.Duration
+	isUrgent  bool
 	function  func(*Tx) error
 	callbacks []func()
 	err       error
@@ -31,7 +38,8 @@ type request struct {
 
 // Update runs function as one atomic transaction and returns after its fsync.
 //
-// Functions run one at a time, in arrival order, and see all earlier writes.
+// Functions run one at a time and see all earlier writes. They run in arrival
+// order, except that those of UpdateUrgently go first.
 // They run on the store's goroutine, so they must not block, use the network,
 // or call Update or View. If function returns an error or panics, or if ctx
 // ends before function starts, the transaction has no effect. Once function
@@ -48,6 +56,16 @@ func (s *Store) Update(ctx context.Context, function func(*Tx) error) error {
 // UpdateWithin is like Update, but waits up to maxDelay of real time for another
 // transaction to share an fsync with. It is for writes that no peer waits for.
 func (s *Store) UpdateWithin(ctx context.Context, maxDelay time.Duration, function func(*Tx) error) error {
+	return s.submitRequest(&request{ctx: ctx, maxDelay: maxDelay, function: function})
+}
+
+// UpdateUrgently is like Update, but overtakes the waiting transactions and
+// shortens its group. It is for chat.
+func (s *Store) UpdateUrgently(ctx context.Context, function func(*Tx) error) error {
+	return s.submitRequest(&request{ctx: ctx, isUrgent: true, function: function})
+}
+
+func (s *Store) submitRequest(pending *request) error {
 	if err := s.beginOperation(); err != nil {
 		return err
 	}
@@ -55,11 +73,11 @@ func (s *Store) UpdateWithin(ctx context.Context, maxDelay time.Duration, functi
 	if s.space.fs.blockedCount.Load() > 0 {
 		return ErrDiskFull
 	}
-	pending := &request{ctx: ctx, maxDelay: maxDelay, function: function, done: make(chan struct{})}
+	pending.done = make(chan struct{})
 	select {
 	case s.requests <- pending:
-	case <-ctx.Done():
-		return ctx.Err()
+	case <-pending.ctx.Done():
+		return pending.ctx.Err()
 	}
 	<-pending.done
 	return pending.err
@@ -105,12 +123,27 @@ func (s *Store) collectRequests(first *request) []*request {
 func (s *Store) commitGroup(waiting []*request) (remaining []*request) {
 	s.groupMutex.Lock()
 	defer s.groupMutex.Unlock()
-	memberCount := 0
-	for memberCount < len(waiting) && s.overlay.byteCount < maxGroupBytes {
-		s.executeRequest(waiting[memberCount])
-		if memberCount++; len(waiting) < maxGroupRequests && len(s.requests) > 0 {
+	start := time.Now()
+	var memberCount, urgentCount int
+	for ; s.overlay.byteCount < maxGroupBytes; memberCount++ {
+		for len(waiting) < maxGroupRequests && len(s.requests) > 0 {
 			waiting = append(waiting, <-s.requests)
 		}
+		candidates := waiting[memberCount:]
+		if len(candidates) == 0 {
+			break
+		}
+		// Each group has one transaction in arrival order, so that none starves.
+		index := slices.IndexFunc(candidates, func(candidate *request) bool { return candidate.isUrgent })
+		if index >= 0 && (memberCount > 0 || index == 0) {
+			urgent := candidates[index]
+			copy(candidates[1:], candidates[:index])
+			candidates[0] = urgent
+			urgentCount++
+		} else if urgentCount > 0 && time.Since(start) > urgentGroupTime {
+			break
+		}
+		s.executeRequest(candidates[0])
 	}
 	err := s.commitOverlay()
 	if err != nil {

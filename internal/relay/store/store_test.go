@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -201,6 +203,28 @@ func TestWriteIsInvisibleAndUnconfirmedBeforeSync(t *testing.T) {
 	requireNoError(t, <-result)
 	if rows := readRows(t, s); rows[0] != 1 {
 		t.Fatalf("rows after the fsync are %v, expected row 0", rows)
+	}
+}
+
+func TestUrgentUpdateOvertakesWaitingOnes(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	var order []int
+	var writers sync.WaitGroup
+	requireNoError(t, s.Update(t.Context(), func(*Tx) error {
+		for index, update := range []func(context.Context, func(*Tx) error) error{s.Update, s.Update, s.UpdateUrgently} {
+			writers.Go(func() {
+				if err := update(t.Context(), func(*Tx) error { order = append(order, index); return nil }); err != nil {
+					t.Error(err)
+				}
+			})
+			for len(s.requests) <= index {
+				runtime.Gosched()
+			}
+		}
+		return nil
+	}))
+	if writers.Wait(); !slices.Equal(order, []int{2, 0, 1}) {
+		t.Fatalf("transactions ran in the order %v, expected [2 0 1]", order)
 	}
 }
 
