@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"path"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -57,7 +58,11 @@ func (fs *storeFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (fs *storeFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	file, err := fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	if extension := path.Ext(name); err == nil && (extension == ".sst" || extension == ".blob") {
+		file = &bufferedFile{File: file}
+	}
+	return file, err
 }
 
 func (fs *storeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -87,3 +92,39 @@ func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
 }
 
 func (*storeFile) Preallocate(_, _ int64) error { return nil }
+
+// tableWriteBytes is the unit in which table and blob files are written.
+const tableWriteBytes = 256 << 10
+
+// bufferedFile is a file that is written sequentially and then synced. Pebble
+// writes each block by itself, and the page cache takes large writes faster.
+type bufferedFile struct {
+	vfs.File
+	buffer []byte
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) {
+	if f.buffer = append(f.buffer, data...); len(f.buffer) < tableWriteBytes {
+		return len(data), nil
+	}
+	return len(data), f.flush()
+}
+
+func (f *bufferedFile) flush() (err error) {
+	if len(f.buffer) > 0 {
+		_, err = f.File.Write(f.buffer)
+		f.buffer = f.buffer[:0]
+	}
+	return err
+}
+
+func (f *bufferedFile) Sync() error     { return errors.Join(f.flush(), f.File.Sync()) }
+func (f *bufferedFile) SyncData() error { return errors.Join(f.flush(), f.File.SyncData()) }
+func (f *bufferedFile) Close() error    { return errors.Join(f.flush(), f.File.Close()) }
+
+func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
