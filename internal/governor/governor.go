@@ -31,6 +31,7 @@ func Run(ctx context.Context) {
 		// garbage accumulate. Its pages are never touched and take no memory.
 		ballast := make([]byte, ballastBytes)
 		defer runtime.KeepAlive(ballast)
+		requestHugePages()
 		go paceCollector(ctx)
 	}
 	previousCPUTime, isSupported := readCPUTime()
