@@ -31,8 +31,7 @@ func Run(ctx context.Context) {
 		// garbage accumulate. Its pages are never touched and take no memory.
 		ballast := make([]byte, ballastBytes)
 		defer runtime.KeepAlive(ballast)
-		requestHugePages()
-		go paceCollector(ctx)
+		go limitGarbage(ctx)
 	}
 	previousCPUTime, isSupported := readCPUTime()
 	if os.Getenv("GOMAXPROCS") != "" || !isSupported {
