@@ -147,10 +147,15 @@ func (r *Receiver) handleBatch(ctx context.Context, request peer.Request, class 
 	}
 	fingerprints := computeFingerprints(received.messages)
 	var isLate bool
-	err = r.options.Store.UpdateWithin(ctx, delay, func(tx *store.Tx) (err error) {
+	storeBatch := func(tx *store.Tx) (err error) {
 		isLate, err = r.storeMessages(tx, sender, received, fingerprints, results)
 		return err
-	})
+	}
+	if class == envelope.Chat {
+		err = r.options.Store.UpdateUrgently(ctx, storeBatch)
+	} else {
+		err = r.options.Store.UpdateWithin(ctx, delay, storeBatch)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -68,7 +68,7 @@ func (r *Receiver) handleMXDeliv(request *http.Request) (envelope.Result, error)
 		return *refusal, nil
 	}
 	var combined envelope.Result
-	err = r.options.Store.Update(request.Context(), func(tx *store.Tx) error {
+	err = r.options.Store.UpdateUrgently(request.Context(), func(tx *store.Tx) error {
 		results, err := r.options.Mailboxes.Deliver(tx, message)
 		for index, result := range results {
 			if index == 0 || result.Status < combined.Status { // Deferred, Delivered, Refused
