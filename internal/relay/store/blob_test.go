@@ -34,7 +34,7 @@ func TestSharedBlobsMatchModel(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		s, err := Open("", Options{FS: vfs.NewMem()})
 		requireNoError(t, err)
-		defer s.Close()
+		defer func() { requireNoError(t, s.Close()) }()
 		s.blobs.maxBytes = blobSegmentBytes
 		var references []reference
 		for range 20 {
