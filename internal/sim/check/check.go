@@ -66,6 +66,8 @@ type Options struct {
 	// Hold is the time from the last change of a burst to the release. It is
 	// used only for movers whose own events do not give the release time.
 	Hold time.Duration
+	// MaxHold limits the time from the first change to such a release.
+	MaxHold time.Duration
 	// ReachDeadline is the time within which a change must reach a contact.
 	ReachDeadline time.Duration
 }
@@ -86,6 +88,7 @@ type Checker struct {
 func New(plan Plan, options Options) *Checker {
 	options.BurstWindow = cmp.Or(options.BurstWindow, defaultBurstWindow)
 	options.Hold = cmp.Or(options.Hold, defaultHold)
+	options.MaxHold = cmp.Or(options.MaxHold, options.Hold*5/3)
 	options.ReachDeadline = cmp.Or(options.ReachDeadline, defaultReachDeadline)
 	return &Checker{
 		plan: plan, options: options, summary: NewSummary(),

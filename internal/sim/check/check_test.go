@@ -205,6 +205,13 @@ func TestMergedHostsCountMissingDeliveriesExactly(t *testing.T) {
 	})
 }
 
+func TestLatencyBetweenHostsCountsFromTheReleaseOfTheBurst(t *testing.T) {
+	latencies := newFixture().checkHosts(t, 2).ReleaseToApplied
+	if longest := latencies.ComputeQuantile(1); latencies.Count() != 4 || longest > 2.1 {
+		t.Errorf("the longest of %d latencies is %v s, expected 4 of 2 s", latencies.Count(), longest)
+	}
+}
+
 func TestSummarySizeIsBounded(t *testing.T) {
 	f := newWideFixture(50_000, 25_000)
 	summary := f.checkHost(t, 0, 2)

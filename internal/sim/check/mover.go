@@ -306,12 +306,19 @@ func (c *Checker) estimateMover(updates []update) *mover {
 	times := c.plan.ListChangeTimes(updates[0].mover)
 	newest := updates[len(updates)-1]
 	estimate := &mover{finalList: newest.list, burstCount: c.countBursts(times)}
+	if len(times) == 0 {
+		return estimate
+	}
+	first, last := times[0], times[len(times)-1]
+	firstRelease, lastRelease := first+c.options.Hold, last+c.options.Hold
+	if estimate.burstCount == 1 && updates[0].version == newest.version {
+		// One announcement carried all changes, and each postponed its release.
+		lastRelease = min(lastRelease, first+c.options.MaxHold)
+		firstRelease = lastRelease
+	}
 	if len(times) > 1 {
-		estimate.changes = append(estimate.changes, change{times[0], times[0] + c.options.Hold, updates[0].version})
+		estimate.changes = append(estimate.changes, change{first, firstRelease, updates[0].version})
 	}
-	if len(times) > 0 {
-		last := times[len(times)-1]
-		estimate.changes = append(estimate.changes, change{last, last + c.options.Hold, newest.version})
-	}
+	estimate.changes = append(estimate.changes, change{last, lastRelease, newest.version})
 	return estimate
 }

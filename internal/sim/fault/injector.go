@@ -102,7 +102,7 @@ func (i *Injector) prepareTarget(added *target, isCandidate func(instance) bool)
 	needsMachine := i.settings.SumCalendarJumps() > 0
 	for _, fault := range i.schedule {
 		if isCandidate(fault) {
-			needsLink, needsMachine = needsLink || fault.needsLink(), needsMachine || fault.needsMachine()
+			needsLink, needsMachine = needsLink || fault.needsLink(), needsMachine || fault.failure.NeedsMachine()
 		}
 	}
 	if needsMachine {

@@ -73,7 +73,3 @@ func (i instance) needsLink() bool {
 		scenario.Partition, scenario.OneWayPartition, scenario.LostReplies, scenario.Latency, scenario.GoneSilent,
 	}, i.failure)
 }
-
-func (i instance) needsMachine() bool {
-	return slices.Contains([]scenario.Failure{scenario.PowerLoss, scenario.SlowDisk, scenario.FullDisk, scenario.WrongClock}, i.failure)
-}

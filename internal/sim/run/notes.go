@@ -2,6 +2,7 @@ package run
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.org/vostok/internal/sim/scenario"
@@ -20,7 +21,7 @@ func listNotes(settings *scenario.Scenario) []string {
 	if maxHold := settings.Timers.MaxHold; maxHold.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("The maximum hold of announcements was set to %v.", maxHold))
 	}
-	if len(settings.Faults) > 0 {
+	if slices.ContainsFunc(settings.Faults, func(fault scenario.Fault) bool { return fault.Kind.GetFailure().NeedsMachine() }) {
 		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
 	}
 	if settings.TimeScale != 1 {

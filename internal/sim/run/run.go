@@ -194,9 +194,9 @@ func (r *runner) execute(ctx context.Context) (err error) {
 		return err
 	}
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
-	hold := r.settings.Scenario.Timers.Hold.Duration
+	timers := r.settings.Scenario.Timers
 	r.result.Check, err = check.SummarizeHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings},
-		check.Options{Hold: hold, BurstWindow: hold * 10 / 12})
+		check.Options{Hold: timers.Hold.Duration, MaxHold: timers.MaxHold.Duration, BurstWindow: timers.Hold.Duration * 10 / 12})
 	return err
 }
 

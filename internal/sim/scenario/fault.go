@@ -71,6 +71,11 @@ func ListFaultKinds() []FaultKind {
 	return kinds
 }
 
+// NeedsMachine reports whether the failure needs a simulated disk or clock.
+func (f Failure) NeedsMachine() bool {
+	return slices.Contains([]Failure{PowerLoss, SlowDisk, FullDisk, WrongClock, CalendarJump}, f)
+}
+
 // TargetsRelay reports whether the target is a relay node.
 func (k FaultKind) TargetsRelay() bool { return strings.HasPrefix(string(k), relayPrefix) }
 
