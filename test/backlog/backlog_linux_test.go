@@ -114,8 +114,7 @@ func BenchmarkBacklog(b *testing.B) {
 	before, start := measureUsage(), time.Now()
 	deliveryCount := b.N / announcementSize * announcementSize
 	uploadAnnouncements(b, relays, deliveryCount/announcementSize, func() address.Address {
-		position := mathrand.Float64() // Squaring gives 1% of the mailboxes 10% of the mail.
-		return buildMailboxLogin(int(position * position * mailboxCount)).Address
+		return buildMailboxLogin(drawSkewedIndex(mailboxCount)).Address
 	})
 	b.ReportMetric(float64(deliveryCount)/time.Since(start).Seconds(), "queued/s")
 	if queuedCount := countQueued(b, processes); queuedCount != deliveryCount {
@@ -157,10 +156,16 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 }
 
-func countQueued(b *testing.B, processes *localnet.Network) int {
+func sumQueued(ctx context.Context, processes *localnet.Network) (int, error) {
 	var total atomic.Int64
-	requireNoError(b, processes.VisitStatus(b.Context(), func(status relay.Status) { total.Add(int64(status.QueuedDeliveries)) }))
-	return int(total.Load())
+	err := processes.VisitStatus(ctx, func(status relay.Status) { total.Add(int64(status.QueuedDeliveries)) })
+	return int(total.Load()), err
+}
+
+func countQueued(b *testing.B, processes *localnet.Network) int {
+	count, err := sumQueued(b.Context(), processes)
+	requireNoError(b, err)
+	return count
 }
 
 // reportChatLatency sends one message after another from the first relay to the
@@ -199,32 +204,55 @@ func reportChatLatency(b *testing.B, relays *network.Network, phase string, isDo
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, phase+"-chat-p99-ms")
 }
 
-// uploadAnnouncements releases announcements whose packets have real framing and
-// random ciphertext.
-func uploadAnnouncements(b *testing.B, relays *network.Network, count int, drawRecipient func() address.Address) {
-	template := relaytest.NewAnnouncer(b, buildLogin(0, 0).Address).BuildUpload(certtest.InitialVersion+1, 0, buildMailboxLogin(0).Address)
-	randomizeTail := func(packet []byte) []byte {
-		packet = slices.Clone(packet)
-		_, _ = rand.Read(packet[len(packet)/4:]) // never fails
-		return packet
+// uploadBuilder builds announcements without a hold, whose packets have real
+// framing and random ciphertext.
+type uploadBuilder struct {
+	template api.Announcement
+}
+
+func newUploadBuilder(b *testing.B) uploadBuilder {
+	announcer := relaytest.NewAnnouncer(b, buildLogin(0, 0).Address)
+	return uploadBuilder{announcer.BuildUpload(certtest.InitialVersion+1, 0, buildMailboxLogin(0).Address)}
+}
+
+func (u uploadBuilder) buildUpload(drawRecipient func() address.Address) api.Announcement {
+	chunk := api.Chunk{SEIPDVersion: 2}
+	for range announcementSize {
+		chunk.Recipients = append(chunk.Recipients, api.Recipient{
+			Address:   drawRecipient(),
+			KeyPacket: randomizeTail(u.template.Content.Receipt.KeyPacket),
+		})
 	}
+	upload := api.Announcement{Content: u.template.Content, Recipients: api.Recipients{Chunks: []api.Chunk{chunk}}}
+	upload.Content.Receipt, upload.Content.Payloads.V2 = nil, randomizeTail(u.template.Content.Payloads.V2)
+	return upload
+}
+
+func randomizeTail(packet []byte) []byte {
+	packet = slices.Clone(packet)
+	_, _ = rand.Read(packet[len(packet)/4:]) // never fails
+	return packet
+}
+
+func formatAnnouncementID(number int) api.ID { return api.ID(fmt.Sprintf("announcement-%d", number)) }
+
+// drawSkewedIndex returns an index below count. 1% of the indexes get 10% of the draws.
+func drawSkewedIndex(count int) int {
+	position := mathrand.Float64()
+	return int(position * position * float64(count))
+}
+
+// uploadAnnouncements uploads count announcements to the first relay.
+func uploadAnnouncements(b *testing.B, relays *network.Network, count int, drawRecipient func() address.Address) {
+	builder := newUploadBuilder(b)
 	var startedCount atomic.Int64
 	var uploaders errgroup.Group
 	for range uploaderCount {
 		uploaders.Go(func() error {
 			client := api.NewClient(relays.NewHTTPTransport())
 			for number := int(startedCount.Add(1)); number <= count; number = int(startedCount.Add(1)) {
-				chunk := api.Chunk{SEIPDVersion: 2}
-				for range announcementSize {
-					chunk.Recipients = append(chunk.Recipients, api.Recipient{
-						Address:   drawRecipient(),
-						KeyPacket: randomizeTail(template.Content.Receipt.KeyPacket),
-					})
-				}
-				upload := api.Announcement{Content: template.Content, Recipients: api.Recipients{Chunks: []api.Chunk{chunk}}}
-				upload.Content.Receipt, upload.Content.Payloads.V2 = nil, randomizeTail(template.Content.Payloads.V2)
-				id := api.ID(fmt.Sprintf("announcement-%d", number))
-				if _, err := client.PutAnnouncement(b.Context(), buildLogin(0, number%ownerCount), id, upload); err != nil {
+				upload := builder.buildUpload(drawRecipient)
+				if _, err := client.PutAnnouncement(b.Context(), buildLogin(0, number%ownerCount), formatAnnouncementID(number), upload); err != nil {
 					return err
 				}
 			}

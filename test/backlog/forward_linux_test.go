@@ -1,7 +1,6 @@
 package backlog
 
 import (
-	mathrand "math/rand/v2"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -45,8 +44,7 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 		requireNoError(b, err)
 	}
 	uploadAnnouncements(b, relays, b.N/announcementSize, func() address.Address {
-		position := mathrand.Float64()
-		return buildLogin(0, int(position*position*ownerCount)).Address
+		return buildLogin(0, drawSkewedIndex(ownerCount)).Address
 	})
 	requireNoError(b, processes.WaitUntilSettled(b.Context()))
 	forwardCount := countMail(b, relays, 0)
