@@ -124,6 +124,8 @@ func (r *testRelay) readResidentKiB() (kibibytes float64) {
 type device struct {
 	connection net.Conn
 	reader     *bufio.Reader
+	// receivedBytes counts the lines that exchange has read.
+	receivedBytes *int
 }
 
 func (r *testRelay) connectDevice(index int) (device, error) {
@@ -132,7 +134,7 @@ func (r *testRelay) connectDevice(index int) (device, error) {
 		return device{}, err
 	}
 	r.b.Cleanup(func() { connection.Close() })
-	d := device{connection, bufio.NewReader(connection)}
+	d := device{connection, bufio.NewReader(connection), new(int)}
 	return d, errors.Join(
 		d.exchange("", "* OK", 0),
 		d.exchange(fmt.Sprintf("tag LOGIN %s %s\r\n", formatAddress(index), password), "tag OK", 0),
@@ -151,6 +153,7 @@ func (d device) exchange(request, end string, expectedCount int) error {
 		if line, err = d.reader.ReadString('\n'); err != nil || strings.HasPrefix(line, "tag NO") {
 			return fmt.Errorf("expected %q, got %q and error %w", end, line, err)
 		}
+		*d.receivedBytes += len(line)
 		if strings.HasPrefix(line, "-----END PGP MESSAGE") {
 			messageCount++
 		}
@@ -224,6 +227,7 @@ func BenchmarkWaitingUpdates(b *testing.B) {
 		d, err := r.connectDevice(0)
 		requireNoError(b, err)
 		requireNoError(b, d.fetchAndIdle(b.N))
+		b.ReportMetric(float64(*d.receivedBytes)/float64(b.N), "fetched-bytes/op")
 	})
 	b.StopTimer()
 }
