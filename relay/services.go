@@ -120,7 +120,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		case network.IMAP:
 			socket = tls.NewListener(socket, s.tlsConfig)
 		case network.HTTPS:
-			socket = tls.NewListener(socket, s.addChallenges(set.peers.BuildServerConfig()))
+			socket = tls.NewListener(set.gate.PaceListener(socket), s.addChallenges(set.peers.BuildServerConfig()))
 		}
 		set.sockets = append(set.sockets, socket)
 		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })

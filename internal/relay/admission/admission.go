@@ -1,5 +1,5 @@
 // Package admission limits what one client can take from a relay: connections,
-// failed logins, new accounts and recipients.
+// failed logins, new accounts and recipients. It also paces uploads under overload.
 //
 // A client is an IPv4 address or an IPv6 /64 network. The counts are in memory,
 // and start again when the relay does.
@@ -49,6 +49,7 @@ type Gate struct {
 	recipients   *ratelimit.Limiter[address.Address]
 	signUps      *ratelimit.Limiter[netip.Prefix]
 	failedLogins *ratelimit.Limiter[netip.Prefix]
+	uploads      *uploadQueue
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
 
@@ -60,7 +61,7 @@ type Gate struct {
 // New returns a Gate for the accounts in database.
 func New(database *store.Store, timeSource *clock.Clock, limits Limits) *Gate {
 	return &Gate{
-		limits: limits, store: database, connectionsByClient: map[netip.Prefix]int{},
+		limits: limits, store: database, connectionsByClient: map[netip.Prefix]int{}, uploads: newUploadQueue(),
 		recipients:   ratelimit.New[address.Address](timeSource, limits.RecipientsPerHour, time.Hour),
 		signUps:      ratelimit.New[netip.Prefix](timeSource, limits.SignUpsPerHour, time.Hour),
 		failedLogins: ratelimit.New[netip.Prefix](timeSource, limits.FailedLoginsPerHour, time.Hour),

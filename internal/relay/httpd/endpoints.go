@@ -6,6 +6,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -91,25 +92,46 @@ func (h *Handler) deleteDrain(request *http.Request, owner address.Address) (any
 }
 
 func (h *Handler) putAnnouncement(request *http.Request, owner address.Address) (any, error) {
-	id, upload, err := decodeIDAndBody[api.Announcement](request, api.MaxBodySize)
-	if err == nil {
-		err = h.admitRecipients(owner, upload.Recipients)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return h.options.Outbox.Upload(request.Context(), owner, id, upload)
+	return serveUpload(request, h.options.Gate, func(id api.ID, upload api.Announcement) (any, error) {
+		if err := h.admitRecipients(owner, upload.Recipients); err != nil {
+			return nil, err
+		}
+		return h.options.Outbox.Upload(request.Context(), owner, id, upload)
+	})
 }
 
 func (h *Handler) patchAnnouncement(request *http.Request, owner address.Address) (any, error) {
-	id, amendment, err := decodeIDAndBody[api.Amendment](request, api.MaxBodySize)
-	if err == nil && amendment.Recipients != nil {
-		err = h.admitRecipients(owner, *amendment.Recipients)
-	}
+	return serveUpload(request, h.options.Gate, func(id api.ID, amendment api.Amendment) (any, error) {
+		if amendment.Recipients != nil {
+			if err := h.admitRecipients(owner, *amendment.Recipients); err != nil {
+				return nil, err
+			}
+		}
+		return h.options.Outbox.Amend(request.Context(), owner, id, amendment)
+	})
+}
+
+// serveUpload reads a request that can carry chunks. It decodes it and calls
+// commit once gate has admitted it.
+func serveUpload[Body any](request *http.Request, gate *admission.Gate, commit func(api.ID, Body) (any, error)) (any, error) {
+	id, err := parseID(request)
 	if err != nil {
 		return nil, err
 	}
-	return h.options.Outbox.Amend(request.Context(), owner, id, amendment)
+	data, err := readBody(request, api.MaxBodySize)
+	if err != nil {
+		return nil, err
+	}
+	release, err := gate.AdmitUpload(request.Context(), len(data))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	body, err := parseBody[Body](data)
+	if err != nil {
+		return nil, err
+	}
+	return commit(id, body)
 }
 
 func (h *Handler) admitRecipients(owner address.Address, recipients api.Recipients) error {

@@ -178,17 +178,28 @@ func (h *Handler) classifyError(request *http.Request, err error) *api.Error {
 // decodeBody reads a body of at most limit bytes. An empty body is the
 // zero value.
 func decodeBody[Body any](request *http.Request, limit int64) (body Body, err error) {
+	data, err := readBody(request, limit)
+	if err != nil {
+		return body, err
+	}
+	return parseBody[Body](data)
+}
+
+func readBody(request *http.Request, limit int64) ([]byte, error) {
 	var buffer bytes.Buffer
 	if request.ContentLength <= limit {
 		buffer.Grow(int(min(max(request.ContentLength, 0), maxPreallocatedBodySize)) + bytes.MinRead)
 		if _, err := buffer.ReadFrom(io.LimitReader(request.Body, limit+1)); err != nil {
-			return body, api.Errorf(api.CodeUnavailable, "request body is incomplete")
+			return nil, api.Errorf(api.CodeUnavailable, "request body is incomplete")
 		}
 	}
-	data := buffer.Bytes()
-	if max(request.ContentLength, int64(len(data))) > limit {
-		return body, api.Errorf(api.CodeTooLarge, "request body exceeds %d bytes", limit)
+	if max(request.ContentLength, int64(buffer.Len())) > limit {
+		return nil, api.Errorf(api.CodeTooLarge, "request body exceeds %d bytes", limit)
 	}
+	return buffer.Bytes(), nil
+}
+
+func parseBody[Body any](data []byte) (body Body, err error) {
 	if len(data) == 0 {
 		return body, nil
 	}
