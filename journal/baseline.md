@@ -9,26 +9,41 @@ destination relay in an SMTP transaction with a DKIM signature.
 
 ## The flood
 
+All runs were on an otherwise idle 32-core AMD EPYC virtual machine.
+
+**`scenarios/flood` as it is does not finish.** The one run that I made exited after 72
+seconds, because a mover's request to create an address timed out. After 60 seconds, 996 of
+5,075 changes were done and the machine had used 1,330 CPU-seconds. The figures below explain
+it: the relays alone need 5,400 CPU-seconds, and 32 cores have 1,920 in the wave's minute.
+
+So I stretched the schedule, and left the binary, the seed and the population unchanged:
+
+| Key | `flood` | Stretched |
+|---|---|---|
+| Wave: `duration`, `curve` | 60 s, `peak` | 400 s, `uniform` |
+| Chat: `duration`, `late_write_at` | 90 s | 430 s |
+| Chat: `messages_per_second` | 20 | 4, for about as many messages |
+
 ```
 git checkout baseline
 go build -o vostok ./cmd/vostok
-./vostok sim run scenarios/flood --report out --dir run
+sed -e 's/^duration = "60s"/duration = "400s"/; s/"peak"/"uniform"/; s/"90s"/"430s"/' \
+    -e 's/^messages_per_second = 20/messages_per_second = 4/' scenarios/flood > stretched
+./vostok sim run stretched --report out --dir run    # 10 minutes, 45 GB of disk
 ```
 
-I made a single run, on an otherwise idle 32-core AMD EPYC virtual machine with 125 GiB of
-memory and 79 GiB of free disk. **It did not finish.** It exited with status 1 after 72
-seconds, because a mover's request to create an address on `relay2.test` timed out. Its
-last progress line, at 60 seconds, had these counts:
+| Measurement | One run, without violations |
+|---|---|
+| Contact deliveries | 2,032,656 |
+| Measured window | 421 s |
+| Relay CPU | 5,431 s |
+| **Deliveries per relay CPU-second** | **374** |
+| Federation bytes per delivery | 14,552 |
+| Stored bytes per delivery | 22,195 |
+| Peak memory of the largest relay | 237 MiB |
+| Release to applied, p50 and p99 | 0.11 s and 1.0 s |
+| Chat, p50 and p99 | 0.023 s and 0.26 s |
 
-| Work | Done | Planned |
-|---|---|---|
-| Changes | 996 | 5,075 |
-| Updates applied on online devices | 1,503 | 21,670 |
-| Chat messages sent | 650, of which 559 were stored | 1,844 |
-
-The whole machine used 1,330 CPU-seconds, with the simulated clients and the set-up, and
-its cores waited 39 seconds in total for the host's. I did not find out why the request
-timed out, or whether it does so in every run.
-
-An aborted run writes no report. This one therefore gives no deliveries per CPU-second,
-bytes per delivery or latencies.
+The latencies are those of a tenth of the flood's peak rate. The longer window also charges
+the baseline for more idle time: at the 2.5 ms per second that an idle relay used
+[then](flood.md), about 250 CPU-seconds, or 5%. The cores waited 412 s in total for the host's.

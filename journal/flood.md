@@ -63,9 +63,6 @@ violations. The first run of the defaults waited 269 s for the host's cores, aga
 
 - **Batch delay.** 3 seconds is the most that keeps the worst case, one and a half delays,
   under the 5-second target.
-- **Chunk grouping.** Grouping chunks by destination on the client would send each payload
-  once per destination, but makes chunk membership depend on the address. Merging the
-  shuffled chunks on the relay gives the same bytes, so the client-side variant was not built.
 - **The queue buffer's** gain is within the noise here.
 - **P-256** looked 6% cheaper in an earlier pair of runs (79.4 against 84.5 s) and not at all
   in this one. It would give up post-quantum key exchange, so it stays off.
@@ -93,11 +90,36 @@ Not done, with the reason:
 - Using one connection in both directions could save up to half of the handshakes, but
   needs a protocol other than plain HTTP requests.
 
+## Chunks grouped by destination, or shuffled
+
+This variant and the next are commit `8dea817`, removed in `06930e0`. Both were run on `flood`
+with 60 relays, 4,000 accounts and an 8-second wave. Figures are the median and range of three
+alternating runs on an otherwise idle machine, all without violations.
+
+| 277,192 deliveries | Federation bytes each | Stored bytes each | Relay CPU, s |
+|---|---|---|---|
+| Shuffled, each chunk sent apart | 516 | 735 | 33.1 (25.9 to 33.3) |
+| Grouped by the client, each sent apart | 367 | 685 | 26.3 (25.8 to 28.1) |
+| **Shuffled, merged by the relay** | 364 | 677 | 27.8 (26.0 to 29.9) |
+
+Grouping and merging save the same bytes, and their CPU times overlap. Grouping can follow
+only one address of a contact, and makes a chunk's members depend on their addresses. So the
+chunks stay shuffled. Grouping would pay only with a stock relay as the outbox, which was
+not measured.
+
 ## One key packet per address or per contact
 
-Relays do the same work either way: each address gets a packet. Building for 5,000 contacts
-on one core takes 0.58 to 0.65 s with one packet each, and 1.28 to 1.32 s with three
-(`go test -bench Build5000 -cpu 1 ./internal/keyupdate`, shared machine). The work is
-parallel, and equal packets would tell the outbox relay which addresses are one person. So
-it stays one per address. The variant with a shared packet was not built; the first figure is
-its cost.
+Here every user has three addresses, and 30% of the first relay's users move.
+
+| 242,505 deliveries | **Per address** | Shared by a contact's addresses |
+|---|---|---|
+| Federation bytes each | 844 | 844 |
+| Relay CPU, s | 43.2 (35.4 to 46.6) | 39.5 (34.0 to 40.6) |
+| CPU of the whole run, with clients and audit, s | 405 (374 to 429) | 347 (317 to 372) |
+| Building for 5,000 contacts on 8 cores, ms | 184 (157 to 194) | 77 (74 to 91) |
+| Save to applied, p99, s | 8.9 (8.9 to 9.3) | 8.9 |
+
+Sharing makes the mover's work 2.4 times cheaper. Relays do the same work in both, so I take
+their 4% to 13% to come from sharing the cores with less busy clients. But equal packets tell
+the outbox relay which addresses are one person, and a packet per address is within the
+0.5 s target. So it stays one per address.
