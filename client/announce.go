@@ -125,7 +125,7 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bo
 				return time.Time{}, err
 			}
 		}
-		if result, err = executor.performStep(ctx, step); err != nil {
+		if result, err = executor.performWithRechecks(ctx, step); err != nil {
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
 		}
 		if result.Err == nil || result.Status.State != "" {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
@@ -109,4 +110,31 @@ func TestAmendmentDoesNotWaitForAHangingCopy(t *testing.T) {
 	if hangingCount.Load() == 0 || timeoutCount.Load() != 0 {
 		t.Errorf("%d of %d requests for the hanging copy ran until their timeout, expected 0 of at least 1", timeoutCount.Load(), hangingCount.Load())
 	}
+}
+
+func TestOutboxRelayThatReturnsIsAmendedWhileTheFailoverHangs(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 0)
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	var hasFailed, isOutboxBack atomic.Bool
+	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		isAnnouncement := strings.HasPrefix(request.URL.Path, api.PathAnnouncements)
+		switch {
+		case isAnnouncement && request.URL.Hostname() == f.Domain(1) && !isOutboxBack.Load():
+			hasFailed.Store(true)
+			return nil, errInjected
+		case isAnnouncement && request.Method == http.MethodPut && hasFailed.Load():
+			isOutboxBack.Store(true)
+			for request.Context().Err() == nil {
+				f.Clock().Jump(10 * time.Second)
+				time.Sleep(50 * time.Millisecond)
+			}
+			return nil, request.Context().Err()
+		}
+		return next.RoundTrip(request)
+	})
+	added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(0)))
+	f.releaseAll()
+	contact.requireList(mover, added, 1)
 }

@@ -128,8 +128,8 @@ The merge now overfills a chunk instead, which no recipient sees, because mail i
 
 ## Removing classes of second sets
 
-Three rounds of fixing one seed at a time left 10 budget failures among the kept seeds of a
-200-seed soak. Sorted by cause, they had only three:
+Three rounds of fixing one seed at a time left 9 budget failures in a 200-seed soak, and one
+in repeated runs of seed 1. They had only three causes:
 
 | Cause | Seeds | What the history showed |
 |---|---|---|
@@ -165,3 +165,8 @@ pass with it:
 The new class then found three more waits, each in about one of 10,000 seeds: for a dead copy
 while the long poll had brought a sibling's change, for an upload that a sibling had already made,
 and for a probe of each address on a relay that had just timed out.
+
+The next soak had one budget failure in 200 seeds, of the same class. The outbox relay was down
+for two minutes, and the failover hung on other relays for four, so the device missed its return.
+Ending the failover early could starve it on a slow link. The device instead repeats the status
+request beside any slow step, and abandons that step only when the outbox relay has answered.

@@ -27,8 +27,10 @@ type modelDevice struct {
 	// incarnation invalidates the events of a crashed process, and timer those
 	// of a wait that has ended.
 	incarnation, timer int
-	pass               *Pass
-	isWakePending      bool
+	// stepIndex invalidates the rechecks of a step that has ended.
+	stepIndex     int
+	pass          *Pass
+	isWakePending bool
 	// finishSync ends the current ActionSyncRecord, if there is one.
 	finishSync func()
 	// pendingChanges counts the user's commands that wait for the device.
@@ -150,6 +152,10 @@ func (d *modelDevice) continuePass(previous Step, result Result) {
 	if d.crashIfDrawn() {
 		return
 	}
+	d.stepIndex++
+	for _, recheck := range step.Rechecks {
+		d.scheduleRecheck(step, recheck)
+	}
 	switch step.Action {
 	case ActionWait:
 		d.endPass(step.Until)
@@ -160,6 +166,22 @@ func (d *modelDevice) continuePass(previous Step, result Result) {
 	default:
 		d.sendRequest(step)
 	}
+}
+
+// scheduleRecheck abandons step, if it still runs, once the relay of recheck answers.
+func (d *modelDevice) scheduleRecheck(step Step, recheck Recheck) {
+	stepIndex, relay := d.stepIndex, d.world.findRelay(recheck.Login.Address.Domain())
+	d.scheduleAlive(modelRecheckInterval, func() {
+		state := relay.announcements[recheck.ID]
+		switch {
+		case d.stepIndex != stepIndex:
+		case !d.canReach(relay) || !state.Exists():
+			d.scheduleRecheck(step, recheck)
+		default:
+			d.incarnation, d.finishSync = d.incarnation+1, nil // Drops the replies to step.
+			d.continuePass(step, Result{Recovered: Report{ID: recheck.ID, Status: state.GetStatus(d.world.now())}})
+		}
+	})
 }
 
 func (d *modelDevice) endPass(until time.Time) {

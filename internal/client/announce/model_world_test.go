@@ -21,10 +21,11 @@ import (
 // lost, delayed or overtaken by a crash.
 
 const (
-	modelRelayCount    = 7
-	modelRestartGrace  = 2 * time.Minute
-	modelStragglerWait = 2 * time.Second
-	maxTraceSize       = 12 << 10
+	modelRelayCount      = 7
+	modelRestartGrace    = 2 * time.Minute
+	modelStragglerWait   = 2 * time.Second
+	modelRecheckInterval = 30 * time.Second
+	maxTraceSize         = 12 << 10
 	// never is the end of a permanent fault.
 	never = 1000 * time.Hour
 )

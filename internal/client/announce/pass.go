@@ -50,10 +50,10 @@ type Pass struct {
 	// to nil if the relay has answered every request.
 	probes map[address.Address]error
 	// timeouts has the relays whose last request timed out, by domain.
-	timeouts         map[string]error
-	copies           map[string]copyVisit
-	hasRetriedCopies bool
-	openingCount     int
+	timeouts                    map[string]error
+	copies                      map[string]copyVisit
+	hasRetriedCopies            bool
+	openingCount, recoveryCount int
 	// holders maps a probed address to its Result.Holder.
 	holders map[address.Address]api.ID
 }
@@ -99,6 +99,10 @@ func (p *Pass) ReleaseNow() { p.releaseNow = true }
 
 // Apply records the result of step in the pass and in a.
 func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
+	if result.Recovered.ID != "" {
+		p.applyRecovery(a, step, result.Recovered, now)
+		return
+	}
 	switch step.Action {
 	case ActionWait:
 	case ActionReadRecipients:
@@ -223,6 +227,12 @@ func deriveFacts(entry account.Announcement, status api.AnnouncementStatus) acco
 // Next returns the next step. It may change a, which must be durable before
 // the step is performed. It fails only if the source of randomness does.
 func (p *Pass) Next(a *Account, now time.Time) (Step, error) {
+	step, err := p.selectStep(a, now)
+	step.Rechecks = p.listRechecks(a.State, step)
+	return step, err
+}
+
+func (p *Pass) selectStep(a *Account, now time.Time) (Step, error) {
 	if activeAt := a.Progress.SiblingActiveAt; !p.started && !now.Before(activeAt) {
 		if takeoverAt := activeAt.Add(p.timers.takeoverDelay()); now.Before(takeoverAt) {
 			return Step{Action: ActionWait, Until: takeoverAt}, nil
@@ -276,21 +286,27 @@ func (p *Pass) dropOutdatedObservations(state *account.State) {
 
 // planAmendment returns the next step toward the amendment of an announcement
 // that a relay may hold with an outdated list. It races with the release, so it
-// waits neither for slow copies nor for announcements of a lower rank. The pass
+// waits neither for slow copies nor for the status of another announcement. The pass
 // has already offered the change itself to every copy.
 func (p *Pass) planAmendment(a *Account, now time.Time) (step Step, found bool) {
 	if stage, _ := FindCarrier(a.State); stage == StageReleased || stage == StageServed {
 		return Step{}, false
 	}
+	isObservationDue := false
 	for _, entry := range slices.Backward(listWatched(a.State)) {
 		observed, isObserved := p.observations[entry.ID]
 		switch {
 		case entry.OfferedVersion == 0 || entry.Holder != "":
 			continue
-		case observed.isInconclusive || observed.err == nil && entry.HeldVersion >= a.State.RequiredVersion():
-			return Step{}, false
-		case !isObserved:
-			return newStep(ActionObserve, a.State, entry), true
+		case observed.err == nil && entry.HeldVersion >= a.State.RequiredVersion():
+			return step, found
+		case !isObserved || observed.isInconclusive:
+			// observeOrDecide repeats a request, after the record has been merged.
+			if !isObservationDue && !isObserved {
+				step, found = newStep(ActionObserve, a.State, entry), true
+			}
+			isObservationDue = true
+			continue
 		case observed.err != nil || observed.isAbsent():
 			continue
 		case p.digest == nil:
@@ -304,7 +320,7 @@ func (p *Pass) planAmendment(a *Account, now time.Time) (step Step, found bool) 
 		}
 		return step, true
 	}
-	return Step{}, false
+	return step, found
 }
 
 func (p *Pass) observeOrDecide(a *Account, now time.Time) (Step, error) {

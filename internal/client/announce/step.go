@@ -67,6 +67,9 @@ type Step struct {
 	Hosts   []string
 	// SkipsSlowCopies is set while a relay may hold an announcement; see MayEndAfter.
 	SkipsSlowCopies bool
+	// Rechecks are requests to repeat while the step is slow. The first status
+	// ends the step, and is its only result: Result.Recovered.
+	Rechecks []Recheck
 	// Until is zero if nothing is left to do.
 	Until time.Time
 }
@@ -90,4 +93,6 @@ type Result struct {
 	// Status and Err are the return values of the [api.Client] method.
 	Status api.AnnouncementStatus
 	Err    error
+	// Recovered has an ID if one of Step.Rechecks has ended the step.
+	Recovered Report
 }
