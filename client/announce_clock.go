@@ -28,8 +28,8 @@ func (c *Client) correctClock(ctx context.Context, a *announce.Account) error {
 	if stage, _ := announce.FindCarrier(a.State); stage == announce.StageServed {
 		return nil
 	}
-	// An amendment may be waiting.
-	measureCtx, cancel := context.WithTimeout(ctx, c.clock.ShortenTimeout(clockRequestTimeout))
+	// An amendment may be waiting. All relays but the first are asked after the hedge delay.
+	measureCtx, cancel := context.WithTimeout(ctx, c.getHedgeDelay()+c.clock.ShortenTimeout(clockRequestTimeout))
 	defer cancel()
 	offset := c.selectClockOffset(measureCtx, a, make(map[string]time.Duration))
 	if (offset - a.Progress.ClockOffset).Abs() < clockTolerance {

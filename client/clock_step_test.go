@@ -42,3 +42,28 @@ func TestClockThatIsSetDuringAMoveShiftsNeitherVersionNorRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestClockIsMeasuredOnOtherRelaysWhileTheFirstHangs(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	mover := f.createUser(0)
+	f.createContactOf(mover, 0)
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	var answerCount atomic.Int32
+	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if request.URL.Path != api.PathInfo {
+			return next.RoundTrip(request)
+		}
+		if request.URL.Hostname() == f.Domain(1) {
+			<-request.Context().Done()
+			return nil, request.Context().Err()
+		}
+		response, err := next.RoundTrip(request)
+		if err == nil {
+			answerCount.Add(1)
+		}
+		return response, err
+	})
+	if err := mover.Sync(t.Context()); err != nil || answerCount.Load() == 0 {
+		t.Errorf("%d record relays told the time, expected at least 1; error %v", answerCount.Load(), err)
+	}
+}
