@@ -8,10 +8,10 @@ import (
 
 const (
 	blobSegmentBytes = 256 << 10
-	// The cache may take a blobCacheDivisor-th of the size of the store, within
-	// these limits. The payloads of a mass move are about that share of a relay on
-	// which each has tens of recipients; on smaller relays few are read twice.
-	blobCacheDivisor                     = 8
+	// The cache may take a blobCacheDivisor-th of the size of the message rows,
+	// within these limits. That holds all payloads on a relay where each has 50
+	// recipients; on smaller relays few are read twice.
+	blobCacheDivisor                     = 6
 	minBlobCacheBytes, maxBlobCacheBytes = 8 << 20, 512 << 20
 )
 
@@ -50,8 +50,8 @@ func newBlobCache() *blobCache {
 	return &blobCache{seed: maphash.MakeSeed(), maxBytes: minBlobCacheBytes, locations: map[BlobID]blobLocation{}, idsByHash: map[uint64]BlobID{}}
 }
 
-// setStoreSize sets the limit, which applies from the next segment on.
-func (c *blobCache) setStoreSize(diskBytes uint64) {
+// setMailSize sets the limit, which applies from the next segment on.
+func (c *blobCache) setMailSize(diskBytes uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.maxBytes = min(max(diskBytes/blobCacheDivisor, minBlobCacheBytes), maxBlobCacheBytes)

@@ -100,7 +100,10 @@ func Open(directory string, options Options) (*Store, error) {
 }
 
 func (s *Store) resizeBlobCache() {
-	s.blobs.setStoreSize(s.db.Metrics().DiskSpaceUsage())
+	mail := NewKey(TableMessages)
+	if diskBytes, err := s.db.EstimateDiskUsage(mail, mail.End()); err == nil { // Otherwise the limit stays.
+		s.blobs.setMailSize(diskBytes)
+	}
 	s.bytesSinceResize = 0
 }
 
@@ -120,7 +123,7 @@ func buildPebbleOptions(options Options, fileSystem *storeFS) *pebble.Options {
 		Cleaner:                     nonRecyclingCleaner{},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                cmp.Or(options.MemTableBytes, defaultMemTableBytes),
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       32,
 		LBaseMaxBytes:               48 << 20,
