@@ -50,11 +50,11 @@ func CountChunks(contactCount int) int {
 
 // chunkMember is a contact while its chunk is being built.
 type chunkMember struct {
-	contact     *Contact
-	certificate *cert.Certificate
-	seed        [32]byte
-	recipients  []Recipient
-	err         error
+	contact    *Contact
+	key        cert.Recipient
+	seed       [32]byte
+	recipients []Recipient
+	err        error
 }
 
 // BuildChunks distributes contacts at random over at most
@@ -77,7 +77,7 @@ func BuildChunks(sessionKey SessionKey, contacts []Contact, random io.Reader) ([
 	shuffle(shuffler, members)
 	parallel.ForEach(len(members), func(index int) {
 		member := members[index]
-		member.certificate, member.err = cert.ParseTrusted(member.contact.Certificate)
+		member.key, member.err = cert.ParseRecipient(member.contact.Certificate)
 	})
 	members, version1ChunkCount := moveVersion1First(members)
 	selectVersion := func(chunkIndex int) int {
@@ -115,7 +115,7 @@ func BuildChunks(sessionKey SessionKey, contacts []Contact, random io.Reader) ([
 func moveVersion1First(members []*chunkMember) (ordered []*chunkMember, version1ChunkCount int) {
 	var version1, others []*chunkMember
 	for _, member := range members {
-		if member.err == nil && !member.certificate.SupportsSEIPDv2() {
+		if member.err == nil && !member.key.SupportsSEIPDv2 {
 			version1 = append(version1, member)
 		} else {
 			others = append(others, member)
@@ -129,7 +129,7 @@ func (m *chunkMember) encryptKey(key []byte, seipdVersion int) {
 	addresses := m.contact.Addresses[:min(len(m.contact.Addresses), cert.MaxAddresses)]
 	for index := 0; index < len(addresses) && m.err == nil; index++ {
 		recipient := Recipient{Address: addresses[index]}
-		if recipient.KeyPacket, m.err = pgpmime.EncryptSessionKey(key, seipdVersion, m.certificate, random); m.err == nil {
+		if recipient.KeyPacket, m.err = pgpmime.BuildKeyPacket(key, seipdVersion, m.key.Key, random); m.err == nil {
 			// One oversized packet would make the relay refuse the whole upload.
 			m.err = CheckKeyPacket(recipient.KeyPacket, seipdVersion)
 		}

@@ -131,11 +131,16 @@ func EncryptSessionKey(sessionKey []byte, seipdVersion int, recipient *cert.Cert
 	if err != nil {
 		return nil, err
 	}
+	return BuildKeyPacket(sessionKey, seipdVersion, key, random)
+}
+
+// BuildKeyPacket is EncryptSessionKey for a recipient's encryption key.
+func BuildKeyPacket(sessionKey []byte, seipdVersion int, key *packet.PublicKey, random io.Reader) ([]byte, error) {
 	var output bytes.Buffer
 	const anonymous = true
-	err = packet.SerializeEncryptedKeyAEADwithHiddenOption(&output, key, packet.CipherAES128, seipdVersion == 2, sessionKey, anonymous, &packet.Config{Rand: random})
+	err := packet.SerializeEncryptedKeyAEADwithHiddenOption(&output, key, packet.CipherAES128, seipdVersion == 2, sessionKey, anonymous, &packet.Config{Rand: random})
 	if err != nil {
-		return nil, fmt.Errorf("encrypt to key %s: %w", recipient.Fingerprint(), err)
+		return nil, fmt.Errorf("encrypt to key %X: %w", key.Fingerprint, err)
 	}
 	return output.Bytes(), nil
 }
