@@ -44,7 +44,8 @@ garbage collection instead. An idle relay made no context switch in 20 seconds.
 
 ## Each change by itself
 
-Commit `d0cdb4a` has a switch for each alternative; they were applied to `83f317d`. There was
+Commit `d0cdb4a`, removed in `4d2ae22`, has a switch for each alternative; they were applied
+to `83f317d`. The batch delay is the setting `federation.batch_delay`, then 3 s. There was
 time for one run each, so differences under about 5% mean nothing. Every run had no
 violations. The first run of the defaults waited 269 s for the host's cores, against at most
 7 s for the others.
@@ -62,10 +63,11 @@ violations. The first run of the defaults waited 269 s for the host's cores, aga
 | P-256 instead of X25519MLKEM768 between relays | 73.7 s | 8,453 | 426 | 4.1 s |
 
 - **Batch delay.** 3 seconds is the most that keeps the worst case, one and a half delays,
-  under the 5-second target.
+  under the 5-second target. [Send slots](links.md) later allowed 3.5 s.
 - **The queue buffer's** gain is within the noise here.
 - **P-256** looked 6% cheaper in an earlier pair of runs (79.4 against 84.5 s) and not at all
-  in this one. It would give up post-quantum key exchange, so it stays off.
+  in this one. It would give up post-quantum key exchange, so it stayed off until
+  [a closer measurement](links.md) made it the default.
 
 Chat p99 at the peak was 53 to 81 ms in the undisturbed runs with a delay of 1 s or more,
 against 18 to 23 ms when quiet. None of these settings brings it within twice the quiet value,
@@ -88,7 +90,7 @@ Not done, with the reason:
   recipients.
 - Opening connections before the measured window would move the cost, not remove it.
 - Using one connection in both directions could save up to half of the handshakes, but
-  needs a protocol other than plain HTTP requests.
+  needs a protocol other than plain HTTP requests. That was [built later](links.md).
 
 ## Chunks grouped by destination, or shuffled
 

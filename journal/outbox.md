@@ -47,7 +47,7 @@ machine, so only the ratios mean much.
 |---|---|---|
 | Addresses and outcomes in one row | 23.3 to 26.1 | 985 B |
 | Separate rows, addresses decoded into strings | 15.1 to 19.8 | 72 B |
-| Separate rows, addresses searched in place (chosen) | 9.8 to 12.1 | 89 B |
+| Separate rows, addresses searched in place (chosen at first) | 9.8 to 12.1 | 89 B |
 | One row per recipient | 2.9 to 3.5 | 24 to 127 B |
 
 The first two rows ran 1,000 chunks and the third 400; the store size includes
@@ -57,5 +57,6 @@ The guess that one status byte per recipient would be nearly free was wrong: the
 report has to find its recipients, and that reads 5 kB of addresses 85 times. One
 row per recipient won this measurement, but the measurement flatters it: every
 read hit the open batch, and nothing was compacted. It was not chosen because it
-adds two of the rows whose count limits the whole store. The real fix is a report
-that carries indexes instead of addresses.
+adds two of the rows whose count limits the whole store. None of these layouts
+remains: since [native federation](federation.md) the queue holds the pending
+recipients, and the outbox keeps only counters and the addresses that failed.
