@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -73,7 +74,7 @@ func (s *Service) Call(ctx context.Context, host string, kind Kind, body []byte)
 func (s *Service) getSharedLink(ctx context.Context, host string) (shared *link, isReused bool, err error) {
 	for {
 		s.mutex.Lock()
-		shared, running := s.shared[host], s.dials[host]
+		shared, running := cmp.Or(s.accepted[host], s.opened[host]), s.dials[host]
 		if shared == nil && running == nil {
 			s.dials[host] = &dial{done: make(chan struct{})}
 		}
@@ -120,6 +121,10 @@ func (s *Service) checkAddress(ctx context.Context, shared *link) bool {
 			return false
 		}
 		shared.needsAddressCheck.Store(false)
+		// A relay that connects has lost the previous link, unless both did so at once.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.opened, shared.host)
 	}
 	return true
 }
@@ -144,7 +149,7 @@ func (s *Service) openLink(ctx context.Context, host string, isShared bool) (*li
 	cork.endBuffering()
 	opened := s.newLink(stream, host, state.PeerCertificates[0].NotAfter)
 	opened.needsReader = true
-	s.addLink(opened, isShared)
+	s.addLink(opened, s.opened, isShared)
 	return opened, nil
 }
 

@@ -239,8 +239,8 @@ func (l *link) readRequest(frame header) error {
 	case <-l.ctx.Done():
 		return errClosed
 	}
-	if frame.length > MaxSmallBytes {
-		return l.serveLargeRequest(frame)
+	if frame.length > MaxSmallBytes || l.authenticationErr != nil {
+		return l.serveOnReader(frame)
 	}
 	body, err := readBody(l.stream, frame.length)
 	if err == nil {
@@ -251,9 +251,9 @@ func (l *link) readRequest(frame header) error {
 	return err
 }
 
-// serveLargeRequest runs on the reader, because the body stays in the socket until
-// the handler has the memory for it.
-func (l *link) serveLargeRequest(frame header) (err error) {
+// serveOnReader leaves the body in the socket until the handler has the memory for
+// it, and discards it if the handler does not ask.
+func (l *link) serveOnReader(frame header) (err error) {
 	var isRead bool
 	consumeBody := func(consume func() error) error {
 		isRead = true

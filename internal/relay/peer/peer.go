@@ -111,9 +111,10 @@ type Service struct {
 	idleLinks *pool.Pool[*link]
 
 	mutex sync.Mutex
-	// shared has the newest link with each host, whichever side opened it.
-	shared map[string]*link
-	dials  map[string]*dial
+	// opened and accepted have the newest shared link with each host, by the side
+	// that connected. An accepted link is preferred once its address is checked.
+	opened, accepted map[string]*link
+	dials            map[string]*dial
 	// links has all open links, and is nil after Close.
 	links map[*link]bool
 }
@@ -122,7 +123,7 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{
 		options: options, idleHTTP: pool.New(IdleTimeout, (*httpConnection).close), idleLinks: pool.New(IdleTimeout, (*link).retire),
-		shared: map[string]*link{}, dials: map[string]*dial{}, links: map[*link]bool{},
+		opened: map[string]*link{}, accepted: map[string]*link{}, dials: map[string]*dial{}, links: map[*link]bool{},
 	}
 	s.linkNetwork = options.Network.WithTLSOptions(s.configureClient).WithConnectionWrapper(newCorkedConnection)
 	return s
@@ -191,7 +192,7 @@ func (s *Service) ServeLink(stream *tls.Conn) {
 	accepted.authenticationErr = s.authenticate(claimedDomain, state.PeerCertificates)
 	accepted.needsAddressCheck.Store(true)
 	// The other relay attributes requests to the name that it asked for.
-	s.addLink(accepted, acceptsRequests && accepted.authenticationErr == nil && state.ServerName == s.options.Domain)
+	s.addLink(accepted, s.accepted, acceptsRequests && accepted.authenticationErr == nil && state.ServerName == s.options.Domain)
 	accepted.readFrames()
 }
 
@@ -213,15 +214,13 @@ func (s *Service) authenticate(domain string, chain []*x509.Certificate) error {
 	return nil
 }
 
-// addLink closes added if the Service is closed.
-func (s *Service) addLink(added *link, isShared bool) {
+// addLink puts added in table if isShared. It closes added if the Service is closed.
+func (s *Service) addLink(added *link, table map[string]*link, isShared bool) {
 	s.mutex.Lock()
 	isOpen := s.links != nil
 	if isOpen {
-		// The newest link wins: a relay that opens another has lost the previous one,
-		// unless both sides dialed at once.
 		if s.links[added] = true; isShared {
-			s.shared[added.host] = added
+			table[added.host] = added
 		}
 	}
 	s.mutex.Unlock()
@@ -234,8 +233,10 @@ func (s *Service) addLink(added *link, isShared bool) {
 func (s *Service) stopSharing(removed *link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.shared[removed.host] == removed {
-		delete(s.shared, removed.host)
+	for _, table := range [...]map[string]*link{s.opened, s.accepted} {
+		if table[removed.host] == removed {
+			delete(table, removed.host)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -39,6 +40,7 @@ func requireNoError(t testing.TB, err error) {
 type fixture struct {
 	t         testing.TB
 	authority *testnet.Authority
+	caFile    string
 	network   *network.Network
 	services  map[string]*Service
 
@@ -60,6 +62,7 @@ func newFixture(t testing.TB) *fixture {
 		requireNoError(t, err)
 		file.Relays = append(file.Relays, network.Node{Domain: domain, Host: "127.0.0.1", HTTPSPort: sockets[domain].Addr().(*net.TCPAddr).Port})
 	}
+	f.caFile = file.CAFile
 	f.network, err = network.FromFile(file)
 	requireNoError(t, err)
 	blocking, unblock := context.WithCancel(t.Context())
@@ -132,7 +135,7 @@ func (f *fixture) requireConnectionCount(expected int64) {
 func (s *Service) getSharedLinkTo(host string) *link {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.shared[host]
+	return cmp.Or(s.accepted[host], s.opened[host])
 }
 
 func TestOneConnectionCarriesConcurrentRequestsInBothDirections(t *testing.T) {
@@ -195,16 +198,17 @@ func TestOnlyTheHolderOfATrustedCertificateIsAuthenticated(t *testing.T) {
 	}
 }
 
-func TestLinkIsNotSharedWithARelayAtAnotherAddress(t *testing.T) {
+func TestRelaysThatConnectFromOtherAddressesKeepOneLinkEach(t *testing.T) {
 	f := newFixture(t)
-	unlisted := f.newService(f.authority, "unlisted.test", "unlisted.test")
-	unlisted.Handle(KindChat, func(context.Context, Request) Response { return Response{Status: StatusOK} })
-	if response, err := unlisted.Call(t.Context(), second, KindChat, nil); err != nil || response.Status != StatusOK {
-		t.Fatalf("request returned status %#x and %v, expected StatusOK", response.Status, err)
+	// The Services still connect through f.network, but no address belongs to a domain.
+	empty, err := network.FromFile(network.File{CAFile: f.caFile})
+	requireNoError(t, err)
+	f.services[first].options.Network, f.services[second].options.Network = empty, empty
+	for range 3 {
+		f.checkEcho(first, second, nil)
+		f.checkEcho(second, first, nil)
 	}
-	if _, err := f.services[second].Call(t.Context(), "unlisted.test", KindChat, nil); !errors.Is(err, network.ErrUnknownDomain) {
-		t.Errorf("request in the other direction returned %v, expected ErrUnknownDomain", err)
-	}
+	f.requireConnectionCount(2)
 }
 
 func TestRequestIsRepeatedWhenAnOpenLinkBreaks(t *testing.T) {
