@@ -51,3 +51,30 @@ target.
 
 `move` takes 203 ms (203–209), with about 1 s of CPU over all cores for 5,000 key packets. The figure includes
 the sign-up and the upload, and with them the relay's fsyncs.
+
+## Two cores
+
+A profile of `inbox` showed half of the time in SQLite and its driver. With `--json`, 40% was
+`encoding/json`; without, 20% was escaping text rune by rune. In `move`, 45% was X25519, 27% was
+parsing the three signatures of each stored certificate, and about 10% was garbage collection.
+
+- The escaper copies nothing if the text is safe, and pages reserve their memory.
+- The common kind of message is written without reflection. This is the second encoding that was
+  rejected above; a property test fills every field by reflection and compares it with the library's.
+- `move` collects garbage less often, and decodes only the subkey of a certificate in the usual form.
+  A fuzzer compares that with the full parser.
+
+Five alternating runs of d2a558b and c7d9798 on an otherwise idle machine, in ms. The changes were
+not measured apart, and the commits also differ in the relay.
+
+| Command | 2 cores, before | After | 32 cores, before | After |
+|---|---|---|---|---|
+| `inbox --json` | 256 (224–351) | 193 (166–279) | 143 (115–163) | 121 (108–124) |
+| `inbox` | 247 (237–292) | 225 (184–264) | 163 (138–187) | 140 (118–153) |
+| `move` | 365 (341–390) | 268 (264–296) | 194 (183–208) | 133 (120–205) |
+
+Only the gain of `move` on 2 cores is clear of the spread of both sides. It still misses the target
+there, with 457 ms of CPU, most of it two X25519 operations per contact. One ephemeral key for all
+packets would save the cheaper of the two, but the library cannot reuse one, and it would mean
+writing the key packet's cryptography here. The text listing also misses it, and reads all contacts
+before its first page.

@@ -23,8 +23,8 @@ type Recipient struct {
 }
 
 // ParseRecipient is [ParseTrusted] followed by [Certificate.EncryptionKey]. For
-// the form that Vostok and Delta Chat use, it decodes only the subkey, which
-// saves a move a quarter of its time (journal/client-speed.md).
+// the form that Vostok and Delta Chat use, it decodes only the subkey, because
+// signatures were a quarter of a move's CPU time (journal/client-speed.md).
 func ParseRecipient(data []byte) (Recipient, error) {
 	if key := findCommonSubkey(data); key != nil {
 		return Recipient{Key: key, SupportsSEIPDv2: true}, nil
