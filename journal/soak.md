@@ -17,6 +17,10 @@ The scenario file is the same in all.
 | bdb1fd6 | 200 | 15, and seed 1 in 1 of 25 runs | 6 | 9, and seed 1 | 1 more |
 | 9101610 | 200 | 5 | 0 | 3 | 2 |
 | 83742f2 | 200 | 3 | 2 | 1 | 0 |
+| 32c0f57 | 247 | 2 | 0 | 0 | 2 |
+
+The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
+run, which interrupted another run and left two unstarted.
 
 The budget failures are in [announcement-loop.md](announcement-loop.md).
 
@@ -30,8 +34,10 @@ The budget failures are in [announcement-loop.md](announcement-loop.md).
 | The old-disk fault failed on a missing directory | 3263441700 | The node was catching up, and was probably killed between the two renames that install a snapshot. | The copy omits a missing directory, and the node recovers as after any such crash. |
 | Two devices made concurrent changes, and the checker demanded the merged list | 2620781756 | An old disk had erased their only shared copy of the account record. The checker counted a later read as a meeting. | It ignores an undone write. The [drain order](drain.md) also tells the sibling now. |
 | An update was lost on a relay with an old disk, without an excuse | 2923080807 | A kill hid the reply to the upload, so the checker dated the release 25 minutes late. | The first arrival at another contact bounds it. |
+| A profile's database was corrupt, and the run could not finish | 3992371579 | The simulator exported a link file from a profile while a power loss reverted the writes of the process that owns it. No real power loss spares one process of a machine. | The two faults take turns. |
+| The old-disk fault missed a file while it copied a profile | 2120499328 | Another restarted process had opened that profile to find the user's mailboxes, and SQLite removed its files on closing. | A restarted process opens only its own profiles. |
 
-The second row is inferred: the logs show the lost connections and no further attempt, and a
+The last two rows are inferred from the times of the faults. So is the second: the logs show the lost connections and no further attempt, and a
 test reproduces the missed step, but nothing recorded where those goroutines waited.
 
 The first fix for the first row restarted the backoff when a check was over an hour late. That

@@ -98,9 +98,23 @@ func (i *Injector) eraseDisk(ctx context.Context, fault instance, chosen *target
 			return err
 		}
 		defer i.recordDeviceEvent(history.DeviceRestored, selected)
-		return i.users.RelinkDevice(ctx, *selected.device)
+		return i.relinkDevice(ctx, *selected.device)
 	})
 	return true, err
+}
+
+// relinkDevice writes to a sibling's profile from outside the sibling's process.
+// No power loss may revert that process's writes underneath these.
+func (i *Injector) relinkDevice(ctx context.Context, id host.DeviceID) error {
+	sibling, processIndex := i.users.FindSibling(id)
+	owner := i.clients[processIndex]
+	owner.powerMutex.Lock()
+	defer owner.powerMutex.Unlock()
+	err := i.users.RelinkDevice(ctx, id)
+	if owner.machine == nil {
+		return err
+	}
+	return errors.Join(err, owner.machine.SyncDirectory(i.users.GetProfileDirectory(sibling)))
 }
 
 func (i *Injector) loseDevice(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {

@@ -51,6 +51,8 @@ type target struct {
 	// mutex makes the faults that stop or start the process take turns.
 	mutex  sync.Mutex
 	isGone bool
+	// powerMutex keeps a power loss apart from the injector's own use of the disk.
+	powerMutex sync.Mutex
 }
 
 // Injector runs the faults of one host.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 	"time"
 
@@ -124,6 +125,9 @@ func (i *Injector) crashAtPoint(ctx context.Context, fault instance, chosen *tar
 
 // cutPower kills the process inside a sync, so that there are writes to lose.
 func (i *Injector) cutPower(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
+	chosen.powerMutex.Lock()
+	unlock := sync.OnceFunc(chosen.powerMutex.Unlock)
+	defer unlock()
 	before := chosen.machine.CountEffects()
 	if err := chosen.machine.Update(func(conditions *machine.Conditions) { conditions.SyncDelay = time.Hour }); err != nil {
 		return false, err
@@ -133,6 +137,7 @@ func (i *Injector) cutPower(ctx context.Context, fault instance, chosen *target)
 	err = chosen.restart(ctx, func() error {
 		writeCount, err := chosen.machine.RevertUnsyncedWrites()
 		isEffective = writeCount > 0
+		unlock()
 		return errors.Join(err, chosen.machine.Update(repairDisk), i.waitForEnd(ctx, fault))
 	})
 	return isEffective, err

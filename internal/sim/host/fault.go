@@ -77,10 +77,17 @@ func (h *Host) ListIdleDevices(processIndex int) (devices []DeviceID) {
 	return devices
 }
 
+// FindSibling returns the device that RelinkDevice exports from, and its process.
+func (h *Host) FindSibling(id DeviceID) (sibling DeviceID, processIndex int) {
+	sibling = DeviceID{id.User, (id.Device + 1) % h.users.GetDeviceCount(id.User)}
+	return sibling, h.settings.FindProcess(h.users, sibling)
+}
+
 // RelinkDevice gives a device whose profile is gone a new one from a sibling,
 // as `vostok device export` and `import` do. The device's process must be down.
 func (h *Host) RelinkDevice(ctx context.Context, id DeviceID) (err error) {
-	sibling, err := h.openDevice(DeviceID{id.User, (id.Device + 1) % h.users.GetDeviceCount(id.User)}, true)
+	siblingID, _ := h.FindSibling(id)
+	sibling, err := h.openDevice(siblingID, true)
 	if err != nil {
 		return err
 	}

@@ -130,8 +130,9 @@ func (h *Host) recordMissedMail(ctx context.Context, finishedCounts map[DeviceID
 		if !wasOpen {
 			return nil
 		}
-		// If a relay is down, the checker reports any update that stays hidden.
-		if err := h.auditMailboxes(ctx, id.User); err != nil {
+		// If a relay is down, the checker reports any update that stays hidden. A
+		// sibling's profile is on the disk of another process, which a fault may be editing.
+		if err := h.auditMailboxes(ctx, id.User, func(device int) bool { return device == id.Device }); err != nil {
 			h.logger.Warn("mailboxes were not read after the restart", "user", id.User, "error", err)
 		}
 		return nil

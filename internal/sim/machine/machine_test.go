@@ -104,3 +104,24 @@ func TestSQLiteLosesOnlyUnsyncedCommits(t *testing.T) {
 		t.Errorf("rows are %q after %d reverted writes, expected the two synced ones", names, writeCount)
 	}
 }
+
+func TestPowerLossKeepsADirectoryThatAnotherProcessHasSynced(t *testing.T) {
+	controller, m := attachMachine(t, clock.System(), clock.System())
+	var paths []string
+	for range 2 {
+		directory, err := filepath.EvalSymlinks(t.TempDir())
+		requireNoError(t, err)
+		path := filepath.Join(directory, "file")
+		requireNoError(t, m.appendUndo(undoEntry{Path: path}))
+		requireNoError(t, os.WriteFile(path, []byte("data"), 0o600))
+		paths = append(paths, path)
+	}
+	requireNoError(t, controller.SyncDirectory(filepath.Dir(paths[0])))
+	_, err := controller.RevertUnsyncedWrites()
+	requireNoError(t, err)
+	for index, expected := range []string{"data", ""} {
+		if content, err := os.ReadFile(paths[index]); err != nil || string(content) != expected {
+			t.Errorf("file %d has %q (error %v), expected %q", index, content, err, expected)
+		}
+	}
+}

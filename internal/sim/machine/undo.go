@@ -15,6 +15,8 @@ import (
 type undoEntry struct {
 	Path     string
 	IsSynced bool `json:",omitempty"`
+	// AreFilesSynced says that every file in the directory Path was synced.
+	AreFilesSynced bool `json:",omitempty"`
 	// Size is the file's size before the write.
 	Size int64
 	// Data is what the write replaced at Offset.
@@ -22,11 +24,13 @@ type undoEntry struct {
 	Data   []byte
 }
 
-func (m *Machine) appendUndo(entry undoEntry) error {
-	line, err := json.Marshal(entry)
+func (m *Machine) appendUndo(entry undoEntry) error { return entry.appendTo(m.undoLog) }
+
+func (e undoEntry) appendTo(log *os.File) error {
+	line, err := json.Marshal(e)
 	if err == nil {
 		// The leading newline ends a line that a killed process left incomplete.
-		_, err = m.undoLog.Write(slices.Concat([]byte{'\n'}, line))
+		_, err = log.Write(slices.Concat([]byte{'\n'}, line))
 	}
 	return err
 }
@@ -44,13 +48,17 @@ func (c *Controller) RevertUnsyncedWrites() (writeCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	isSynced := map[string]bool{}
+	isSynced, areFilesSynced := map[string]bool{}, map[string]bool{}
 	for _, line := range slices.Backward(bytes.Split(log, []byte{'\n'})) {
 		var entry undoEntry
 		if json.Unmarshal(line, &entry) != nil {
 			continue // The process was killed before this write.
 		}
-		if isSynced[entry.Path] = isSynced[entry.Path] || entry.IsSynced; isSynced[entry.Path] {
+		if entry.AreFilesSynced {
+			areFilesSynced[entry.Path] = true
+			continue
+		}
+		if isSynced[entry.Path] = isSynced[entry.Path] || entry.IsSynced; isSynced[entry.Path] || areFilesSynced[filepath.Dir(entry.Path)] {
 			continue
 		}
 		if err := entry.revert(); err == nil {
@@ -66,6 +74,24 @@ func (c *Controller) RevertUnsyncedWrites() (writeCount int, err error) {
 // exited. Call it before replacing the process's files.
 func (c *Controller) KeepUnsyncedWrites() error {
 	return os.WriteFile(filepath.Join(c.directory, undoFileName), nil, 0o600)
+}
+
+// SyncDirectory treats the writes so far to the files in directory as synced. Call
+// it after another process has written and synced those files.
+func (c *Controller) SyncDirectory(directory string) error {
+	// SQLite resolves symbolic links in the paths that the log has.
+	directory, err := filepath.Abs(directory)
+	if err == nil {
+		directory, err = filepath.EvalSymlinks(directory)
+	}
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(filepath.Join(c.directory, undoFileName), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(undoEntry{Path: directory, AreFilesSynced: true}.appendTo(log), log.Close())
 }
 
 func (e undoEntry) revert() error {
