@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -121,8 +123,9 @@ func TestCrashDuringShutdownMailingNotifiesOnce(t *testing.T) {
 	waitUntil(t, func() error {
 		// The process may die before it replies. The same notice starts no second mailing.
 		_, err := relay.SetShutdown(t.Context(), c.relays.ListNodes("relay1.test")[0].Directory(), notice)
-		if c.countRelayCrashes() == 0 {
-			return errors.Join(errors.New("no process reached the crash point"), err)
+		// A process that has logged the crash point can still answer for a moment.
+		if _, afterCrash, _ := strings.Cut(c.readLog("relay1.test"), crashpoint.LogPrefix); !strings.Contains(afterCrash, "Serving ") {
+			return errors.Join(errors.New("no process has started after the crash point"), err)
 		}
 		return err
 	})
