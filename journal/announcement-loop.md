@@ -170,3 +170,12 @@ The next soak had one budget failure in 200 seeds, of the same class. The outbox
 for two minutes, and the failover hung on other relays for four, so the device missed its return.
 Ending the failover early could starve it on a slow link. The device instead repeats the status
 request beside any slow step, and abandons that step only when the outbox relay has answered.
+
+At 250,000 seeds, the class with hanging relays had three more failures: a round of merging that
+held only hanging copies and so had no first success, a hanging status request for a higher rank,
+and a failover that waited for two timeouts of one relay.
+
+In simulator runs, the time from a save to its amendment, without a fault on the device or the
+outbox relay, had a median of 16 s and a maximum of 543 s in 314 cases from failed seeds before
+these changes. After the first of them it was 2 s and 157 s in 526 cases from 30 fresh seeds on
+an overloaded machine. The two samples are not drawn alike, and all times are simulated.

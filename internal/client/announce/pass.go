@@ -121,6 +121,10 @@ func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
 		p.noteAnswer(domain)
 	case isTimeout(result.Err):
 		p.timeouts[domain] = result.Err
+		if p.copies[domain].isSlow {
+			// A failover must not wait for a second timeout of the same relay.
+			p.applyRecordSync(a, []CopyResult{{Host: domain, Err: result.Err}}, now)
+		}
 	}
 }
 
@@ -263,7 +267,7 @@ func (p *Pass) selectStep(a *Account, now time.Time) (Step, error) {
 	// end of the pass have to wait for.
 	needsSlowCopies := step.Action == ActionWait || step.Action == ActionProbe || step.Action == ActionUpload
 	if len(plan.hosts) > 0 || len(plan.slowHosts) > 0 && needsSlowCopies {
-		return newSyncStep(a.State, plan), nil
+		return p.newSyncStep(a, plan), nil
 	}
 	if step.Action == ActionWait {
 		step.Until = clock.Earliest(step.Until, plan.next)
@@ -316,7 +320,7 @@ func (p *Pass) planAmendment(a *Account, now time.Time) (step Step, found bool) 
 		release := observed.at.Add(time.Duration(observed.status.ReleaseIn))
 		if plan := p.planRecordSync(a, now); len(plan.hosts) > 0 && release.Sub(now) >= p.timers.Hold/2 {
 			// There is time to tell the siblings of the offer first.
-			return newSyncStep(a.State, plan), true
+			return p.newSyncStep(a, plan), true
 		}
 		return step, true
 	}

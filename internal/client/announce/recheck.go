@@ -11,22 +11,23 @@ import (
 // that answers only status requests cannot keep a slow upload from finishing.
 const maxRecoveries = 4
 
-// Recheck is an announcement that a failing relay may hold and release.
+// Recheck is an announcement that a relay may hold and release, and whose status
+// the pass lacks.
 type Recheck struct {
 	ID    api.ID
 	Login api.Credentials
 }
 
 // listRechecks returns the announcements whose amendment or cancellation must not
-// wait for step if their relay returns.
+// wait for step if their relay answers.
 func (p *Pass) listRechecks(state *account.State, step Step) (rechecks []Recheck) {
 	if step.Action == ActionWait || step.Action == ActionReadRecipients || p.recoveryCount >= maxRecoveries {
 		return nil
 	}
 	for _, entry := range state.Announcements {
-		observed := p.observations[entry.ID]
-		isUnreachable := observed.err != nil && observed.status.State == ""
-		if isUnreachable && entry.IsOpen() && entry.OfferedVersion != 0 && entry.Holder == "" && entry.ID != step.Announcement.ID {
+		observed, isObserved := p.observations[entry.ID]
+		isUnknown := observed.err != nil && observed.status.State == "" || !isObserved && step.Action == ActionObserve
+		if isUnknown && entry.IsOpen() && entry.OfferedVersion != 0 && entry.Holder == "" && entry.ID != step.Announcement.ID {
 			login, _ := state.FindCredentials(entry.Outbox)
 			rechecks = append(rechecks, Recheck{ID: entry.ID, Login: login})
 		}

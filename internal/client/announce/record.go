@@ -175,8 +175,15 @@ func (p *Pass) planRecordSync(a *Account, now time.Time) (plan syncPlan) {
 
 // newSyncStep returns the step for a plan with hosts or slow hosts. While a relay
 // may hold an announcement, the slow ones wait until no other is left.
-func newSyncStep(state *account.State, plan syncPlan) Step {
-	if len(plan.hosts) > 0 && mayBeHeld(state) {
+func (p *Pass) newSyncStep(a *Account, plan syncPlan) Step {
+	if len(plan.hosts) > 0 && mayBeHeld(a.State) {
+		// The step ends after its first success, so it includes a copy that answers.
+		isResponsive := func(host string) bool { return p.copies[host] == copyVisit{isRead: true} }
+		if hosts := a.ListRecordHosts(); !slices.ContainsFunc(plan.hosts, isResponsive) {
+			if index := slices.IndexFunc(hosts, isResponsive); index >= 0 {
+				plan.hosts = append(plan.hosts, hosts[index])
+			}
+		}
 		return Step{Action: ActionSyncRecord, Hosts: plan.hosts, SkipsSlowCopies: true}
 	}
 	return Step{Action: ActionSyncRecord, Hosts: slices.Concat(plan.hosts, plan.slowHosts)}
