@@ -93,17 +93,18 @@ func (q *Queue) markReady(e *entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	d := q.getDestination(e.domain)
-	first := cursorSend
+	first, isSlotAwaited := cursorSend, e.Class == envelope.Update && d.hasUnsent(envelope.Update)
 	if q.tryBuffer(d, e) {
 		first++
 	}
 	for id := first; id < cursorCount; id++ {
 		d.rewindCursor(e.Class, id, e.key)
 	}
-	if d.hasDispatcher {
-		signalWake(d.wake)
-	} else if q.startDispatcher != nil {
+	switch {
+	case !d.hasDispatcher && q.startDispatcher != nil:
 		q.startDispatcher(d)
+	case !isSlotAwaited || len(d.buffers[envelope.Update]) == MaxBatchMessages:
+		signalWake(d.wake) // Any other update changes no decision.
 	}
 }
 

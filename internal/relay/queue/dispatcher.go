@@ -117,11 +117,17 @@ func (p *dispatcher) startChatBatches(ctx context.Context) {
 	if p.isReachable {
 		limit = maxChatBatches
 	}
-	for p.batchCount[envelope.Chat] < limit {
+	for p.batchCount[envelope.Chat] < limit && p.hasUnsentChat() {
 		if p.startBatch(ctx, envelope.Chat, maxChatMessages) == nil {
 			return
 		}
 	}
+}
+
+func (p *dispatcher) hasUnsentChat() bool {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	return p.destination.hasUnsent(envelope.Chat)
 }
 
 // startUpdateBatch waits for the slot of the destination, unless a batch is full.
