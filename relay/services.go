@@ -136,7 +136,7 @@ func (s *Server) buildServices(ctx context.Context) (set *services, err error) {
 		Store: s.store, Accounts: set.accounts, Clock: timeSource, Logger: logger, Limits: s.config.getMailboxLimits(),
 	})
 	set.peers = peer.New(peer.Options{
-		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, IsPostQuantum: s.config.Federation.PostQuantum,
+		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, UsesP256: s.config.Federation.UseP256,
 	})
 	set.transport = federation.New(federation.Options{Domain: domain, Network: s.options.Network, Peers: set.peers, HTTP: set.peers, Signer: s.signer})
 	set.slots = queue.NewSlots(timeSource, domain, time.Duration(s.config.Federation.BatchDelay))

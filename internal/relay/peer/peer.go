@@ -93,11 +93,11 @@ type Options struct {
 	// TLSConfig is the relay's server configuration, with Domain's certificate.
 	TLSConfig *tls.Config
 	Logger    *slog.Logger
-	// IsPostQuantum selects X25519MLKEM768 instead of P-256 for the links that this
-	// relay opens. That protects recorded envelopes from a quantum computer. It is
-	// off because handshakes are the largest cost of a small relay in a flood, and
-	// it makes them half as expensive again; see journal/links.md.
-	IsPostQuantum bool
+	// UsesP256 selects P-256 instead of X25519MLKEM768 for the links that this relay
+	// opens, which saves 0.4 ms of CPU on each. It is off because a quantum computer
+	// could then read recorded envelopes. Turn it on only if handshakes saturate the
+	// relay; see journal/links.md.
+	UsesP256 bool
 }
 
 // Service sends requests to other relays and serves theirs. It is safe for
@@ -168,7 +168,7 @@ func (s *Service) BuildServerConfig() *tls.Config {
 func (s *Service) configureClient(config *tls.Config) {
 	config.NextProtos = []string{Protocol, "http/1.1"}
 	config.DynamicRecordSizingDisabled = true
-	if !s.options.IsPostQuantum {
+	if s.options.UsesP256 {
 		// Every TLS 1.3 server has P-256 (RFC 8446, section 9.1).
 		config.CurvePreferences = []tls.CurveID{tls.CurveP256, tls.CurveP384}
 	}

@@ -153,6 +153,17 @@ func TestOneConnectionCarriesConcurrentRequestsInBothDirections(t *testing.T) {
 	f.requireConnectionCount(1)
 }
 
+func TestKeyExchangeIsPostQuantumUnlessP256IsChosen(t *testing.T) {
+	for usesP256, expected := range map[bool]tls.CurveID{false: tls.X25519MLKEM768, true: tls.CurveP256} {
+		f := newFixture(t)
+		f.services[first].options.UsesP256 = usesP256
+		f.checkEcho(first, second, nil)
+		if actual := f.services[first].getSharedLinkTo(second).stream.ConnectionState().CurveID; actual != expected {
+			t.Errorf("key exchange with UsesP256 = %t is %v, expected %v", usesP256, actual, expected)
+		}
+	}
+}
+
 func TestBlockedRequestsDelayNoOther(t *testing.T) {
 	f := newFixture(t)
 	var callers sync.WaitGroup
@@ -324,7 +335,7 @@ func BenchmarkRequest(b *testing.B) {
 	})
 	for _, isPostQuantum := range []bool{false, true} {
 		b.Run(fmt.Sprintf("new link, post-quantum %t", isPostQuantum), func(b *testing.B) {
-			f.services[first].options.IsPostQuantum = isPostQuantum
+			f.services[first].options.UsesP256 = !isPostQuantum
 			for b.Loop() {
 				f.checkEcho(first, second, nil)
 				f.services[first].getSharedLinkTo(second).close(errClosed)
