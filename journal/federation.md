@@ -16,12 +16,12 @@ same period are in that figure too; see [commit-path.md](commit-path.md).
 | Epoch and sequence number | A sender that is restored from a snapshot does not know it, reuses numbers, and its new mail is dropped as a repeat. A fresh epoch at every start avoids that, but then a crash repeats every batch in flight. |
 | Fingerprints of the last four batches (chosen) | |
 
-A sender has one update batch in flight and retries oldest first, so only recent
+A sender had one update batch in flight ([now four](links.md)) and retries oldest first, so only recent
 batches can come again. One row per sender holds their content hashes. It needs no
 state on the sender, and its only failure is a repeated update, which is harmless.
 A property test broke the first version: a batch that was retried in small pieces,
-as probes are, pushed its own rest out of the window. Only a batch with new mail
-advances the window now.
+as probes are, pushed its own rest out of the window. While the sender has a backlog,
+the window is therefore a number of messages.
 Whole messages keep their deduplication row, since chat must not repeat.
 
 ## Authenticating the sender
@@ -62,7 +62,6 @@ each relay. The smaller scenarios never built that backlog.
 
 A limit of 1,024 for every destination would let a relay that returns to 300
 backlogs hold 300 MiB in flight, twice over with the encoded copy. So only 16
-destinations with a backlog get it at a time. The gain is not measured yet: it
-needs the full-size run again. The same run showed a second limit, left as it is:
-the draining relay's commit loop was 75% busy, half of it reading the backlog of
-each new drain from disk inside the transaction.
+batches of backlogs get it at a time. That was not enough; [links.md](links.md)
+has the measurements and the pipelining that followed. The same run showed a second
+limit, in the draining relay's commit loop; see [large-relays.md](large-relays.md).

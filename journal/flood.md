@@ -66,8 +66,8 @@ violations. The first run of the defaults waited 269 s for the host's cores, aga
   under the 5-second target. [Send slots](links.md) later allowed 3.5 s.
 - **The queue buffer's** gain is within the noise here.
 - **P-256** looked 6% cheaper in an earlier pair of runs (79.4 against 84.5 s) and not at all
-  in this one. It would give up post-quantum key exchange, so it stayed off until
-  [a closer measurement](links.md) made it the default.
+  in this one. It would give up post-quantum key exchange, so it stays off; see also
+  [a closer measurement](links.md).
 
 Chat p99 at the peak was 53 to 81 ms in the undisturbed runs with a delay of 1 s or more,
 against 18 to 23 ms when quiet. None of these settings brings it within twice the quiet value,
