@@ -47,3 +47,20 @@ sed -e 's/^duration = "60s"/duration = "400s"/; s/"peak"/"uniform"/; s/"90s"/"43
 The latencies are those of a tenth of the flood's peak rate. The longer window also charges
 the baseline for more idle time: at the 2.5 ms per second that an idle relay used
 [then](flood.md), about 250 CPU-seconds, or 5%. The cores waited 412 s in total for the host's.
+
+## Against a later version
+
+Three alternating runs of each version on one file: `flood` with 30 relays, 2,000 accounts of
+at most 1,000 contacts, a uniform 20-second wave and `apply_share = 0`. All six made 142,619
+deliveries without violations. With so few relays both versions share each payload among more
+recipients, and open few connections, so neither figure is that of the whole flood.
+
+| Median (range) | `baseline` | `e144e69` |
+|---|---|---|
+| Deliveries per relay CPU-second | 710 (663 to 720) | 19,000 (17,994 to 19,035) |
+| Federation bytes per delivery | 8,319 (8,317 to 8,329) | 287 |
+| Stored bytes per delivery | 14,012 (14,004 to 14,017) | 580 (577 to 580) |
+| Chat p99, ms | 60 (47 to 64) | 30 (25 to 32) |
+| Release to applied, p99, s | 0.14 (0.14 to 0.18) | 4.1 |
+
+Batching pays for its part of the gain with the last row.
