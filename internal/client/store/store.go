@@ -164,6 +164,10 @@ func Open(directory string) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	// A process that was killed before its fsync leaves a commit that is visible
+	// but not durable. A checkpoint syncs the log first, and does nothing if that is
+	// empty. Its later writes fail on a full disk, where the profile must still open.
+	_, _ = s.connection.ExecContext(context.Background(), "PRAGMA wal_checkpoint(PASSIVE)")
 	return s, nil
 }
 

@@ -333,3 +333,21 @@ func TestDeleteOldDeliveriesKeepsFailingAndNewest(t *testing.T) {
 		return errors.Join(err, listErr)
 	})
 }
+
+func TestOpenCheckpointsTheLogOfAKilledProcess(t *testing.T) {
+	directory, afterKill, afterPowerLoss := t.TempDir(), t.TempDir(), t.TempDir()
+	copyFile := func(from, to, name string) {
+		content, err := os.ReadFile(filepath.Join(from, name))
+		if err = errors.Join(err, os.WriteFile(filepath.Join(to, name), content, privateFileMode)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	createStore(t, directory) // Its only commit is in the log.
+	copyFile(directory, afterKill, databaseFileName)
+	copyFile(directory, afterKill, databaseFileName+"-wal")
+	openStore(t, afterKill)
+	copyFile(afterKill, afterPowerLoss, databaseFileName)
+	if err := CheckNoProfile(afterPowerLoss); !errors.Is(err, ErrProfileExists) {
+		t.Errorf("without the log, CheckNoProfile returned %v, expected the commit that Open had shown", err)
+	}
+}
