@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -20,6 +21,9 @@ const (
 	// clockRequestTimeout is in real time. Nothing waits longer for the clock of
 	// a relay that may be gone.
 	clockRequestTimeout = 2 * time.Second
+	// maxUnconfirmedAdvance is how far after the newest change the device's clock
+	// alone may date another.
+	maxUnconfirmedAdvance = 24 * time.Hour
 )
 
 // correctClock measures and stores the device's clock offset, unless the newest
@@ -39,6 +43,18 @@ func (c *Client) correctClock(ctx context.Context, a *announce.Account) error {
 		stored.Progress.SetClockOffset(offset)
 		return nil
 	})
+}
+
+// checkUnconfirmedClock returns an error if the clock, corrected by offset, must
+// not date a change although no relay has told the time. A date in the future
+// would stay in every later version, and make contacts seem ineligible. An account
+// without record relays may have no relay that tells the time, and is exempt.
+func (c *Client) checkUnconfirmedClock(a *announce.Account, offset time.Duration) error {
+	newest := time.Unix(int64(a.State.Version()), 0)
+	if len(a.State.ListRecordRelays()) == 0 || c.clock.Now().Add(offset).Sub(newest) <= maxUnconfirmedAdvance {
+		return nil
+	}
+	return errors.New("no relay answered to confirm this device's clock, which dates the change; try again when the device is online")
 }
 
 // hasClockStepped reports whether a measurement since mark is out of date, and

@@ -67,3 +67,27 @@ func TestClockIsMeasuredOnOtherRelaysWhileTheFirstHangs(t *testing.T) {
 		t.Errorf("%d record relays told the time, expected at least 1; error %v", answerCount.Load(), err)
 	}
 }
+
+func TestUnconfirmedClockDatesNoChangeFarAhead(t *testing.T) {
+	for clockError, isAccepted := range map[time.Duration]bool{time.Hour: true, 365 * 24 * time.Hour: false} {
+		t.Run(clockError.String(), func(t *testing.T) {
+			f := startMoveFixture(t, 3)
+			f.deviceClock = clock.System()
+			mover := f.createUser(0)
+			added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(1)))
+			f.deviceClock.Jump(clockError)
+			mover.refusePath(api.PathPrefix)
+			if _, err := mover.RemoveAddress(t.Context(), added.Address.String()); (err == nil) != isAccepted {
+				t.Fatalf("the removal without a network returned %v, expected success: %t", err, isAccepted)
+			}
+			if isAccepted {
+				return
+			}
+			mover.setIntercept(nil)
+			removed := f.requireQueued(mover.RemoveAddress(t.Context(), added.Address.String()))
+			if skew := time.Unix(int64(removed.Version), 0).Sub(f.Clock().Now()).Abs(); skew > time.Hour {
+				t.Errorf("the version is %v away from the relays' time", skew)
+			}
+		})
+	}
+}

@@ -231,6 +231,11 @@ func (c *Client) saveChange(ctx context.Context, pass *announce.Pass, options Mo
 		}
 		offset = c.selectClockOffset(ctx, a, offsets)
 	}
+	if len(offsets) == 0 {
+		if err := c.checkUnconfirmedClock(a, offset); err != nil {
+			return ChangeResult{}, err
+		}
+	}
 
 	saved, err := c.commitChange(ctx, change, offset, measured)
 	if err != nil {

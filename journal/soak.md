@@ -18,6 +18,7 @@ The scenario file is the same in all.
 | 9101610 | 200 | 5 | 0 | 3 | 2 |
 | 83742f2 | 200 | 3 | 2 | 1 | 0 |
 | 32c0f57 | 247 | 2 | 0 | 0 | 2 |
+| c0d4ba5 | 200 | 3 | 2 | 1 | 0 |
 
 The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
 run, which interrupted another run and left two unstarted.
@@ -36,8 +37,10 @@ The budget failures are in [announcement-loop.md](announcement-loop.md).
 | An update was lost on a relay with an old disk, without an excuse | 2923080807 | A kill hid the reply to the upload, so the checker dated the release 25 minutes late. | The first arrival at another contact bounds it. |
 | A profile's database was corrupt, and the run could not finish | 3992371579 | The simulator exported a link file from a profile while a power loss reverted the writes of the process that owns it. No real power loss spares one process of a machine. | The two faults take turns. |
 | The old-disk fault missed a file while it copied a profile | 2120499328 | Another restarted process had opened that profile to find the user's mailboxes, and SQLite removed its files on closing. | A restarted process opens only its own profiles. |
+| Three contacts got no update | 2064926800 | A device whose clock was a year ahead removed an address during a partition. No relay told the time, so the change was dated a year ahead, and contacts last seen over two years ago seemed ineligible. | Without a relay's time, a change may be at most a day after the last. Dating it back instead would shorten its hold and include ineligible contacts. |
+| A queued message vanished from its sender's profile | 2109678800 | A kill fell between the write of the commit and its fsync. The restarted process showed the message as queued, wrote nothing more, and lost power. | Opening a profile syncs its log. |
 
-The last two rows are inferred from the times of the faults. So is the second: the logs show the lost connections and no further attempt, and a
+The last row and the two on the simulator's use of profiles are inferred from the times of the faults. So is the second: the logs show the lost connections and no further attempt, and a
 test reproduces the missed step, but nothing recorded where those goroutines waited.
 
 The first fix for the first row restarted the backoff when a check was over an hour late. That
