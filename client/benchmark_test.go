@@ -55,8 +55,14 @@ func BenchmarkApplyUpdates(b *testing.B) {
 				d.receiveMail(batch...)
 			}
 			b.ReportMetric(float64((getProcessCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
-			if len(d.events) != 2*b.N {
-				b.Fatalf("%d events for %d updates", len(d.events), b.N)
+			appliedCount := 0
+			for _, event := range d.events {
+				if _, isUpdate := event.(ContactUpdated); isUpdate {
+					appliedCount++
+				}
+			}
+			if appliedCount != b.N {
+				b.Fatalf("%d ContactUpdated events, expected %d", appliedCount, b.N)
 			}
 		})
 	}
@@ -120,7 +126,8 @@ func (r *commandRunner) dialMailbox() *fetch.Session {
 	return session
 }
 
-// BenchmarkReturningDevice measures vostok sync with 10,000 updates waiting.
+// BenchmarkReturningDevice measures vostok sync with 10,000 updates waiting, two
+// from each contact.
 func BenchmarkReturningDevice(b *testing.B) {
 	const updateCount = 10_000
 	r := newCommandRunner(b)
@@ -134,7 +141,7 @@ func BenchmarkReturningDevice(b *testing.B) {
 		b.StartTimer()
 		var output strings.Builder
 		cpuTime += r.runCommand(&output, "sync", "--json")
-		if !strings.Contains(output.String(), fmt.Sprintf(`"updated_contacts":%d`, updateCount)) {
+		if !strings.Contains(output.String(), fmt.Sprintf(`"updated_contacts":%d`, len(r.users))) {
 			b.Fatalf("sync printed %s", &output)
 		}
 	}
