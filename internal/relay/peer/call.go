@@ -63,6 +63,7 @@ func (s *Service) Call(ctx context.Context, host string, kind Kind, body []byte)
 			s.idleLinks.Put(host, chosen)
 		}
 		if err == nil {
+			response.IsRepeat = isRepeat
 			return response, nil
 		}
 		if !isReused || isRepeat || ctx.Err() != nil {

@@ -221,7 +221,7 @@ func (l *link) readResponse(frame header) error {
 		return err
 	}
 	select {
-	case responses <- Response{Status(frame.frameType), body}:
+	case responses <- Response{Status: Status(frame.frameType), Body: body}:
 		return nil
 	default:
 		return fmt.Errorf("request %d has several responses", frame.id)
@@ -278,9 +278,9 @@ func (l *link) serveOnReader(frame header) (err error) {
 func (l *link) callHandler(frame header, readBody func() ([]byte, error)) (response Response) {
 	switch kind := Kind(frame.frameType); {
 	case l.authenticationErr != nil:
-		return Response{StatusUnsupported, []byte(l.authenticationErr.Error())}
+		return Response{Status: StatusUnsupported, Body: []byte(l.authenticationErr.Error())}
 	case kind >= kindCount || l.service.handlers[kind] == nil:
-		return Response{StatusUnsupported, fmt.Appendf(nil, "unknown request kind %d", kind)}
+		return Response{Status: StatusUnsupported, Body: fmt.Appendf(nil, "unknown request kind %d", kind)}
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -296,7 +296,7 @@ func (l *link) sendResponse(request header, response Response) {
 	ctx, cancel := context.WithTimeout(context.Background(), responseTimeout)
 	defer cancel()
 	if len(response.Body) > MaxResponseBytes {
-		response = Response{StatusTooLarge, fmt.Appendf(nil, "the response exceeds %d bytes", MaxResponseBytes)}
+		response = Response{Status: StatusTooLarge, Body: fmt.Appendf(nil, "the response exceeds %d bytes", MaxResponseBytes)}
 	}
 	if !l.writeFrame(ctx, header{byte(response.Status), request.id, len(response.Body)}, response.Body) {
 		l.close(errClosed)

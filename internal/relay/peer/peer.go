@@ -75,6 +75,8 @@ type Request struct {
 type Response struct {
 	Status Status
 	Body   []byte
+	// IsRepeat is set by Call if an earlier attempt may have been served too.
+	IsRepeat bool
 }
 
 // Handler serves requests concurrently. ctx ends when the link is closed.

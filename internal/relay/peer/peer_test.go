@@ -75,7 +75,7 @@ func newFixture(t testing.TB) *fixture {
 				f.blocked <- struct{}{}
 				<-blocking.Done()
 			}
-			return Response{StatusOK, append([]byte(request.Sender+" "), body...)}
+			return Response{Status: StatusOK, Body: append([]byte(request.Sender+" "), body...)}
 		})
 		service.Handle(KindUpdate, func(context.Context, Request) Response { return Response{Status: StatusTooLarge} })
 		config := service.BuildServerConfig()
@@ -226,7 +226,11 @@ func TestRequestIsRepeatedWhenAnOpenLinkBreaks(t *testing.T) {
 	f := newFixture(t)
 	f.checkEcho(first, second, nil)
 	var caller sync.WaitGroup
-	caller.Go(func() { f.checkEcho(first, second, []byte(blockingBody)) })
+	caller.Go(func() {
+		if response, err := f.services[first].Call(t.Context(), second, KindChat, []byte(blockingBody)); err != nil || !response.IsRepeat || string(response.Body) != first+" "+blockingBody {
+			t.Errorf("the response is %+v with error %v, expected the echo of a repeat", response, err)
+		}
+	})
 	<-f.blocked
 	f.services[second].getSharedLinkTo(first).close(errClosed)
 	<-f.blocked

@@ -2,12 +2,14 @@ package records
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/record"
 	"example.org/vostok/internal/relay/peer"
 )
 
@@ -43,5 +45,37 @@ func TestRelayMarkedSilentStillReceivesOperations(t *testing.T) {
 		}
 	case <-time.After(time.Minute):
 		t.Fatal("the relay received no request")
+	}
+}
+
+// fixedTransport answers every request with the same response.
+type fixedTransport peer.Response
+
+func (f fixedTransport) Call(context.Context, string, peer.Kind, []byte) (peer.Response, error) {
+	return peer.Response(f), nil
+}
+
+func TestRepeatedWriteReportsOnlyACertainConflict(t *testing.T) {
+	const writtenSequence = 5
+	for _, test := range []struct {
+		isRepeat       bool
+		storedSequence uint64
+		expected       api.ErrorCode
+	}{
+		{false, writtenSequence + 1, api.CodeConflict},
+		{true, writtenSequence + 1, api.CodeUnavailable},
+		{true, writtenSequence, api.CodeConflict},
+		{true, writtenSequence - 1, api.CodeConflict},
+	} {
+		conflict := api.RecordResult{Record: &record.Record{Sequence: test.storedSequence}, Error: api.Errorf(api.CodeConflict, "conflict")}
+		body, err := json.Marshal(api.RecordResults{Results: []api.RecordResult{conflict}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		service := &Service{options: Options{Peers: fixedTransport{Status: peer.StatusOK, Body: body, IsRepeat: test.isRepeat}}}
+		results, err := service.sendOperations(t.Context(), "other.test", []api.RecordOperation{{Write: &record.Record{Sequence: writtenSequence}}})
+		if err != nil || results[0].Error.Code != test.expected {
+			t.Errorf("%+v: the results are %+v with error %v", test, results, err)
+		}
 	}
 }

@@ -128,7 +128,7 @@ func TestWriteNeedsConfirmedVoucher(t *testing.T) {
 	}
 	response, err := f.NewPeer(1, ownRelay).Call(t.Context(), recordRelay, peer.KindRecords, body)
 	if err != nil || response.Status != peer.StatusUnsupported {
-		t.Errorf("write with another relay's certificate returned %q and %v, expected StatusUnsupported", response, err)
+		t.Errorf("write with another relay's certificate returned %+v and %v, expected StatusUnsupported", response, err)
 	}
 }
 
