@@ -25,7 +25,8 @@ func (q *Queue) sendBatch(ctx context.Context, b *batch) {
 			return
 		}
 		results, b.err = q.options.Transport.Deliver(ctx, Batch{
-			Domain: b.entries[0].domain, Messages: q.buildMessages(b.entries), HasBacklog: b.hasBacklog, IsRetry: b.isRetry, ReadAt: b.entries[0].readAt,
+			Domain: b.entries[0].domain, Messages: q.buildMessages(b.entries),
+			HasBacklog: b.hasBacklog || b.isPipelined, IsRetry: b.isRetry, ReadAt: b.entries[0].readAt,
 		})
 		if len(results) == len(b.entries) {
 			b.err = nil

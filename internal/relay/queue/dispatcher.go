@@ -61,6 +61,8 @@ type batch struct {
 	startedAt  time.Time
 	hasBacklog bool
 	isRetry    bool
+	// isPipelined is true for an update batch that starts while another is in flight.
+	isPipelined bool
 	// isLarge is true if the batch holds an element of largeBatches.
 	isLarge    bool
 	isFinished bool
@@ -206,7 +208,9 @@ func (p *dispatcher) startBatch(ctx context.Context, class envelope.Class, maxMe
 	}
 	p.batchCount[class]++
 	b := &batch{class: class, entries: entries, hasBacklog: hasBacklog, startedAt: p.queue.options.Clock.Now()}
-	b.isRetry = class == envelope.Update && p.hasUpdateFailed
+	if class == envelope.Update {
+		b.isRetry, b.isPipelined = p.hasUpdateFailed, len(p.updateWindow) > 0
+	}
 	go func() {
 		p.queue.sendBatch(ctx, b)
 		p.finished <- b

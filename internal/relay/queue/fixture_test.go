@@ -45,6 +45,8 @@ type fixture struct {
 	deadDomains map[string]bool
 	// received has the data that each recipient accepted, in order.
 	received map[address.Address][]string
+	// batches has every call of the transport.
+	batches []Batch
 	// outcomes is keyed by the reference, a space and the recipient.
 	outcomes map[string][]Outcome
 }
@@ -104,6 +106,7 @@ func (f *fixture) modify(function func()) {
 
 func (f *fixture) Deliver(ctx context.Context, batch Batch) ([][]envelope.Result, error) {
 	domain, messages := batch.Domain, batch.Messages
+	f.modify(func() { f.batches = append(f.batches, batch) })
 	if f.beforeDeliver != nil {
 		if err := f.beforeDeliver(ctx, domain, messages); err != nil {
 			return nil, err

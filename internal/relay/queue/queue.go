@@ -100,7 +100,8 @@ type Message struct {
 type Batch struct {
 	Domain   string
 	Messages []Message
-	// HasBacklog is true if more messages are waiting behind these.
+	// HasBacklog is true if more messages are waiting behind these, or if this
+	// batch can overtake an update batch in flight.
 	HasBacklog bool
 	// IsRetry is true for an update batch that follows a failed one. It was read
 	// after all earlier ones had ended, and no other starts before it ends.

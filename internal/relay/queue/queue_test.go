@@ -104,6 +104,47 @@ func TestBacklogIsSentInLargeBatches(t *testing.T) {
 	f.waitUntil("the large batches are released", 0, func() bool { return len(f.queue.largeBatches) == 0 })
 }
 
+// restartWithBacklog queues updates for one recipient, whose data is their index.
+func (f *fixture) restartWithBacklog(updateCount int) {
+	f.stop()
+	err := f.store.Update(context.Background(), func(tx *store.Tx) (err error) {
+		for index := range updateCount {
+			message := envelope.Envelope{
+				Class: envelope.Update, Recipients: []address.Address{"a@remote.test"}, KeyPackets: [][]byte{{1}}, Data: fmt.Append(nil, index),
+			}
+			err = errors.Join(err, f.queue.Enqueue(tx, message, Origin{}))
+		}
+		return err
+	})
+	if err != nil {
+		f.t.Fatalf("enqueue: %v", err)
+	}
+	f.restart()
+}
+
+// Without HasBacklog, the receiver forgets all but its latest batches. It would then
+// store again what an overtaken batch repeats.
+func TestBatchThatCanOvertakeAnotherHasBacklog(t *testing.T) {
+	const updateCount = 2*MaxBatchMessages + 1
+	f := newFixture(t)
+	lastStarted := make(chan struct{})
+	f.beforeDeliver = func(ctx context.Context, _ string, messages []Message) error {
+		if data, _ := messages[len(messages)-1].LoadData(ctx); string(data) == fmt.Sprint(updateCount-1) {
+			close(lastStarted)
+		} else if first, _ := messages[0].LoadData(ctx); string(first) != "0" {
+			<-lastStarted
+		}
+		return nil
+	}
+	f.restartWithBacklog(updateCount)
+	f.waitUntilEmpty(time.Second)
+	f.modify(func() {
+		if len(f.batches) < 3 || slices.ContainsFunc(f.batches, func(sent Batch) bool { return !sent.HasBacklog }) {
+			t.Errorf("expected at least 3 batches, each with HasBacklog; %d were sent", len(f.batches))
+		}
+	})
+}
+
 func TestStalledBatchHoldsBackTheBatchesBeyondItsWindow(t *testing.T) {
 	const updateCount = (MaxUpdateBatches + 3) * MaxBatchMessages
 	f := newFixture(t)
@@ -116,20 +157,7 @@ func TestStalledBatchHoldsBackTheBatchesBeyondItsWindow(t *testing.T) {
 		}
 		return nil
 	}
-	f.stop()
-	err := f.store.Update(t.Context(), func(tx *store.Tx) (err error) {
-		for index := range updateCount {
-			message := envelope.Envelope{
-				Class: envelope.Update, Recipients: []address.Address{"a@remote.test"}, KeyPackets: [][]byte{{1}}, Data: fmt.Append(nil, index),
-			}
-			err = errors.Join(err, f.queue.Enqueue(tx, message, Origin{}))
-		}
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	f.restart()
+	f.restartWithBacklog(updateCount)
 	const expectedCount = MaxUpdateBatches * MaxBatchMessages // The first batch is before the window.
 	f.waitUntil("the rest of the window is recorded", 0, func() bool { return f.queue.Stats().PendingDeliveries <= updateCount-expectedCount })
 	f.enqueue(envelope.Chat, "chat", "b@remote.test")
