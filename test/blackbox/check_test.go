@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,13 +52,24 @@ func (h *history) judge(checks ...func(*history, *verdict)) *verdict {
 	return result
 }
 
+// check returns the violations of checks as an error.
+func (h *history) check(checks ...func(*history, *verdict)) error {
+	if text := h.judge(checks...).formatViolations(); text != "" {
+		return errors.New(text)
+	}
+	return nil
+}
+
 var allChecks = []func(*history, *verdict){
 	checkProcesses, checkDelivery, checkMailboxReads, checkRecords,
-	checkConvergence, checkReach, checkOfflineReach, checkNoRegression, checkChat, checkBudget, checkPrivacy,
+	checkConvergence, checkReach, checkOfflineReach, checkNoRegression, checkChat, checkDrainOrders, checkBudget, checkPrivacy,
 }
 
 func checkProcesses(h *history, v *verdict) {
 	v.expect("no process fails", len(h.FailedProcesses) == 0, "see %v", h.FailedProcesses)
+	for domain, defect := range h.StoreDefects {
+		v.expect("a store is consistent", defect == "", "%s: %s", domain, defect)
+	}
 }
 
 // checkDelivery compares each mailbox with what relays accepted for it and for
@@ -283,6 +295,12 @@ func checkChat(h *history, v *verdict) {
 				v.expect("drain: once per device", count == 1, "%s has %d copies of %q (reported as failed: %t)", name, count, chat.Text, chat.IsReportedFailed)
 			}
 		}
+	}
+}
+
+func checkDrainOrders(h *history, v *verdict) {
+	for _, order := range h.DrainOrders {
+		v.expect("drain: starts with all devices off", slices.Contains(order.Inbox, order.Text), "%q is not among %q", order.Text, order.Inbox)
 	}
 }
 

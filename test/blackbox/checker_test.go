@@ -48,6 +48,8 @@ func buildValidHistory() *history {
 		ContactReads: []contactRead{{"A", oldList, spanSeconds(0, 1)}, {"A", newList, spanSeconds(2, 3)}, {"A", newList, spanSeconds(4, 5)}},
 	}
 	h.Chat = []sentChat{{Text: "text", From: "B", To: "A", IsSaved: true, StartedAt: atSecond(5)}}
+	h.DrainOrders = []drainOrder{{"text", []string{"text"}}}
+	h.StoreDefects["relay1.test"] = ""
 	h.Observers = map[string]bool{"one": true, "two": true, "blocked": false}
 	for _, address := range []string{"one", "two"} {
 		h.Updates = append(h.Updates, observedUpdate{
@@ -71,7 +73,9 @@ func addUpdate(h *history, observer, sessionKey string) {
 
 // defects maps each check to changes of the valid history that it has to detect.
 var defects = map[string][]func(*history){
-	"no process fails": {func(h *history) { h.FailedProcesses = []string{"relay1.test.log"} }},
+	"no process fails":                   {func(h *history) { h.FailedProcesses = []string{"relay1.test.log"} }},
+	"a store is consistent":              {func(h *history) { h.StoreDefects["relay1.test"] = "blob 3 has no reference" }},
+	"drain: starts with all devices off": {func(h *history) { h.DrainOrders[0].Inbox = nil }},
 	"accepted mail is stored once": {
 		editMailbox("second@relay2.test", func(stored []storedMail) []storedMail { return stored[1:] }),
 		editMailbox("first@relay1.test", func(stored []storedMail) []storedMail { return append(stored, stored[0]) }),

@@ -14,13 +14,14 @@ import (
 )
 
 var (
-	oneNodeFaults    = []string{"kill", "pause", "stall", "reset", "lose replies", "crash point", "terminate"}
+	oneNodeFaults    = []string{"kill", "pause", "stall", "reset", "lose replies", "interrupt links", "crash point", "terminate"}
 	replicatedFaults = append([]string{"empty disk", "old disk", "kill all", "old disk in a minority", "stall peers", "late requests"}, oneNodeFaults...)
 	relayCrashPoints = []string{
 		"relay.inbound.after-commit", "relay.outbox.after-release", "relay.outbox.before-release", "relay.outbox.after-upload",
 		"relay.outbox.after-amend", "relay.queue.after-send", "relay.queue.after-record", "relay.submission.after-commit",
-		"relay.records.after-write", "relay.store.after-sync",
+		"relay.records.after-write", "relay.store.after-sync", "relay.outbox.after-cancel", "relay.drain.after-start",
 	}
+	replicaCrashPoints = []string{"replica.after-commit", "replica.after-log-sync"}
 )
 
 func pickOne[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
@@ -100,8 +101,16 @@ func (n *localNetwork) injectFault(kind string, target *node, random *rand.Rand)
 			n.setLinks(target, n.listParties(), linkUp)
 			time.Sleep(duration / 16)
 		}
+	case "interrupt links":
+		n.proxies.unreliableDomains.Store(target.domain, true)
+		time.Sleep(duration + time.Second)
+		n.proxies.unreliableDomains.Delete(target.domain)
 	case "crash point":
-		target.crashAt(fmt.Sprintf("%s:%d", pickOne(random, relayCrashPoints), 1+random.IntN(4)), duration)
+		crashPoints := relayCrashPoints
+		if len(members) > 1 {
+			crashPoints = slices.Concat(relayCrashPoints, replicaCrashPoints)
+		}
+		target.crashAt(fmt.Sprintf("%s:%d", pickOne(random, crashPoints), 1+random.IntN(4)), duration)
 	case "kill all":
 		forEachParallel(members, (*node).kill)
 	case "empty disk":

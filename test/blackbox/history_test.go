@@ -14,6 +14,8 @@ type history struct {
 	Faults []fault
 	// FailedProcesses has the log of each process that exited with an error.
 	FailedProcesses []string
+	// StoreDefects has, by relay, why its final store fails verification, or "".
+	StoreDefects map[string]string
 
 	// Mail has every accepted message, and every announcement that was not cancelled.
 	Mail             []acceptedMail
@@ -29,13 +31,15 @@ type history struct {
 	// Observers maps an observer's address to whether it is eligible.
 	Observers map[string]bool
 	Updates   []observedUpdate
+	// DrainOrders has the moves that were made while the old relay was down.
+	DrainOrders []drainOrder
 	// HasReplayed is true once the lists of users without contacts were sent to all others.
 	HasReplayed bool
 }
 
 func newHistory() *history {
 	return &history{
-		Forwards: map[string]string{}, FinalMailboxes: map[string]mailboxRead{},
+		StoreDefects: map[string]string{}, Forwards: map[string]string{}, FinalMailboxes: map[string]mailboxRead{},
 		Users: map[string]*userHistory{}, Devices: map[string]*deviceHistory{}, Observers: map[string]bool{},
 	}
 }
@@ -152,6 +156,13 @@ type sentChat struct {
 	IsSaved bool
 	// IsReportedFailed is true if the sender's device shows the message as failed.
 	IsReportedFailed bool
+}
+
+// drainOrder has a Text that was sent to the old address with all devices off, and
+// the Inbox that a device then fetched while the old relay was down again.
+type drainOrder struct {
+	Text  string
+	Inbox []string
 }
 
 type observedUpdate struct {

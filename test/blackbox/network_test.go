@@ -248,6 +248,26 @@ func (n *localNetwork) checkIdle() error {
 	return nil
 }
 
+// verifyStores records whether a backup of each live relay passes `relay restore --verify-only`.
+func (n *localNetwork) verifyStores() error {
+	var failures failureList
+	forEachParallel(append(slices.Clone(durableDomains), diskLossDomain), func(domain string) {
+		path, defect := filepath.Join(n.directory, domain+".tar"), ""
+		failures.add(waitUntil(func() error {
+			leader, _, err := n.findLeader(domain)
+			if err != nil {
+				return err
+			}
+			return runCommand(n.ctx, "", nil, "relay", "backup", "--dir", leader.directory, path)
+		}))
+		if err := runCommand(n.ctx, "", nil, "relay", "restore", "--verify-only", path); err != nil {
+			defect = err.Error()
+		}
+		n.history.update(func(h *history) { h.StoreDefects[domain] = defect })
+	})
+	return errors.Join(failures.join(), n.history.check(checkProcesses))
+}
+
 // dialTLS connects to a random node of domain. The connection ends after requestTimeout.
 func (n *localNetwork) dialTLS(domain, service string) (net.Conn, error) {
 	routes := n.clientRoutes[[2]string{domain, service}]

@@ -4,7 +4,9 @@ package blackbox
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"time"
 )
@@ -23,12 +25,29 @@ const (
 	linkLosingReplies
 )
 
+const proxyBufferBytes = 16 << 10
+
 type link struct{ source, destination string }
 
 // proxySet carries every connection of a run, so that any link can fail.
 type proxySet struct {
 	ctx    context.Context
 	states sync.Map // link to linkState
+	// unreliableDomains has the relays whose connections with other relays fail one at a time.
+	unreliableDomains sync.Map
+}
+
+// shouldInterrupt draws whether a connection on route fails at a read of byteCount
+// bytes. A short read is usually the end of a request, or a reply.
+func (p *proxySet) shouldInterrupt(route link, byteCount int) bool {
+	sourceDomain, _, _ := strings.Cut(route.source, "-")
+	destinationDomain, _, _ := strings.Cut(route.destination, "-")
+	_, isSourceUnreliable := p.unreliableDomains.Load(sourceDomain)
+	_, isDestinationUnreliable := p.unreliableDomains.Load(destinationDomain)
+	if !isSourceUnreliable && !isDestinationUnreliable || sourceDomain == destinationDomain || route.source == clientParty {
+		return false
+	}
+	return rand.IntN(proxyBufferBytes+byteCount*16) < proxyBufferBytes/10
 }
 
 func (p *proxySet) setState(route link, state linkState) { p.states.Store(route, state) }
@@ -67,7 +86,7 @@ func (p *proxySet) serveConnection(route link, inbound net.Conn, target string) 
 
 func (p *proxySet) copyBytes(route link, destination, source net.Conn, isReply bool) {
 	defer destination.Close()
-	buffer := make([]byte, 16<<10)
+	buffer := make([]byte, proxyBufferBytes)
 	for {
 		byteCount, readErr := source.Read(buffer)
 		for start := time.Now(); p.getState(route) == linkStalled && p.ctx.Err() == nil && time.Since(start) < *stallTimeout; {
@@ -76,8 +95,26 @@ func (p *proxySet) copyBytes(route link, destination, source net.Conn, isReply b
 		if state := p.getState(route); state == linkStalled || state == linkReset || state == linkLosingReplies && isReply {
 			return
 		}
+		if p.shouldInterrupt(route, byteCount) {
+			interruptConnection(destination, source, buffer[:byteCount])
+			return
+		}
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
 			return
 		}
 	}
+}
+
+// interruptConnection loses data after a delay, during which other connections
+// overtake it. Or it delivers data late, after source has seen the connection end.
+func interruptConnection(destination, source net.Conn, data []byte) {
+	delay := rand.N(400 * time.Millisecond)
+	if rand.IntN(2) == 0 {
+		time.Sleep(delay)
+		return
+	}
+	source.Close()
+	time.Sleep(delay)
+	_, _ = destination.Write(data) // The connection may be closed already.
+	time.Sleep(delay)
 }

@@ -79,21 +79,30 @@ func (n *localNetwork) submitMail(ctx context.Context, random *rand.Rand, addres
 	return nil
 }
 
+func buildContent(label string, version int) map[string]any {
+	payload := buildLabeledPacket(payloadTag, label)
+	payloadV1 := bytes.Replace(payload, []byte{2, 7, 2, 7}, []byte{1, 0, 0, 0}, 1)
+	return map[string]any{"version": version, "payloads": map[string]any{"v1": payloadV1, "v2": payload}}
+}
+
+// buildAnnouncement returns the body of an upload. hold is in real time.
+func buildAnnouncement(label string, recipients []string, hold time.Duration) map[string]any {
+	var chunk []map[string]any
+	for _, recipient := range recipients {
+		chunk = append(chunk, map[string]any{"address": recipient, "key_packet": buildLabeledPacket(keyPacketTag, recipient)})
+	}
+	return map[string]any{
+		"content": buildContent(label, 1), "release_after": hold.Milliseconds() * timeScale, "release_deadline": 1_200_000,
+		"recipients": map[string]any{"digest": []byte{1}, "chunks": []any{map[string]any{"seipd_version": 2, "recipients": chunk}}},
+	}
+}
+
 // uploadAnnouncements uploads announcements, and amends or cancels some just before their release.
 func (n *localNetwork) uploadAnnouncements(ctx context.Context, random *rand.Rand, address string) error {
 	api := n.newAPIClient(address)
 	for index := 0; sleepUnlessDone(ctx, pickDuration(random, 100*time.Millisecond)); index++ {
 		formatLabel := func(version int) string { return fmt.Sprintf("update%d.%d.%s", index, version, getDomain(address)) }
-		buildContent := func(version int) map[string]any {
-			payload := buildLabeledPacket(payloadTag, formatLabel(version))
-			payloadV1 := bytes.Replace(payload, []byte{2, 7, 2, 7}, []byte{1, 0, 0, 0}, 1)
-			return map[string]any{"version": version, "payloads": map[string]any{"v1": payloadV1, "v2": payload}}
-		}
 		recipients := pickMailboxes(random, 8)
-		var chunk []map[string]any
-		for _, recipient := range recipients {
-			chunk = append(chunk, map[string]any{"address": recipient, "key_packet": buildLabeledPacket(keyPacketTag, recipient)})
-		}
 		hold := pickDuration(random, 80*time.Millisecond)
 		path := fmt.Sprintf("/announcements/announcement-%d", index)
 		type status struct {
@@ -105,15 +114,12 @@ func (n *localNetwork) uploadAnnouncements(ctx context.Context, random *rand.Ran
 			Conflict *status `json:"announcement"`
 		}
 		reply.Conflict = &reply.status
-		err := api.callUntilAnswered(http.MethodPut, path, map[string]any{
-			"content": buildContent(1), "release_after": hold.Milliseconds() * timeScale, "release_deadline": 1_200_000,
-			"recipients": map[string]any{"digest": []byte{1}, "chunks": []any{map[string]any{"seipd_version": 2, "recipients": chunk}}},
-		}, &reply)
+		err := api.callUntilAnswered(http.MethodPut, path, buildAnnouncement(formatLabel(1), recipients, hold), &reply)
 		time.Sleep(hold / 2)
 		switch action := random.IntN(4); {
 		case err != nil:
 		case action == 0:
-			err = api.callUntilAnswered(http.MethodPatch, path, map[string]any{"if_revision": 1, "content": buildContent(2)}, &reply)
+			err = api.callUntilAnswered(http.MethodPatch, path, map[string]any{"if_revision": 1, "content": buildContent(formatLabel(2), 2)}, &reply)
 		case action == 1:
 			err = api.callUntilAnswered(http.MethodDelete, path+"?max_version=1", nil, &reply)
 		}
@@ -128,7 +134,9 @@ func (n *localNetwork) uploadAnnouncements(ctx context.Context, random *rand.Ran
 }
 
 func (n *localNetwork) startDrain(from, to string) error {
-	err := n.newAPIClient(from).callUntilAnswered(http.MethodPut, "/drain", map[string]any{"forward_to": []string{to}, "version": 1}, nil)
+	api := n.newAPIClient(from)
+	defer api.client.CloseIdleConnections()
+	err := api.callUntilAnswered(http.MethodPut, "/drain", map[string]any{"forward_to": []string{to}, "version": 1}, nil)
 	n.history.update(func(h *history) { h.Forwards[from] = to })
 	return err
 }

@@ -71,8 +71,10 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 			r.runPhase("load and faults", r.applyLoad)
 			r.runPhase("reach with devices off", r.waitForOfflineUsers)
 			r.runPhase("recovery", r.waitForAllChecks)
+			r.runPhase("drain order", r.moveDuringOutage)
 			r.runPhase("end of the drain", r.writeOnLastDay)
 			r.runPhase("replays and chat", r.exchangeFinalMail)
+			r.runPhase("verification of the stores", r.verifyStores)
 		})
 	}
 }
@@ -120,6 +122,10 @@ func (r *run) listDevices() (devices []*device) {
 	return devices
 }
 
+func (r *run) listChatUsers() []*user {
+	return slices.DeleteFunc(slices.Clone(r.users), func(u *user) bool { return u.hasNoContacts })
+}
+
 func (r *run) killAll() {
 	forEachParallel(r.listDevices(), (*device).kill)
 	forEachParallel(r.nodes, (*node).kill)
@@ -153,9 +159,10 @@ func planUsers(random *rand.Rand) []userPlan {
 	}
 	addPlan("deadoutbox", userPlan{home: pickOne(random, durableDomains), deviceCount: 1, onlyAdds: true}, []string{deadDomain}, 1)
 	addPlan("lostoutbox", userPlan{home: pickOne(random, durableDomains), deviceCount: 2, delay: 2 * time.Second}, []string{diskLossDomain}, 1)
-	addPlan("lostmailbox", userPlan{home: diskLossDomain, deviceCount: 2}, durableDomains, random.IntN(2))
+	addPlan("lostmailbox", userPlan{home: diskLossDomain, deviceCount: 2, hasSleepingDevice: true}, durableDomains, random.IntN(2))
 	addPlan("remover", userPlan{deviceCount: 2, onlyAdds: true, removesAll: true}, durableDomains, 1)
 	addPlan("stationary", userPlan{deviceCount: 1}, replicatedDomains, 0)
+	addPlan("ordering", userPlan{deviceCount: 1, hasNoContacts: true}, faultyDomains, 0)
 	addPlan("unannounced", userPlan{deviceCount: 1, hasSleepingDevice: true, hasNoContacts: true}, faultFreeDomains, 1)
 	return plans
 }
@@ -176,7 +183,10 @@ func (r *run) createPopulation() (err error) {
 	if err := r.startRelays(); err != nil {
 		return err
 	}
-	addresses := listMailboxes()
+	addresses := append(listMailboxes(), listBacklogMailboxes()...)
+	for _, route := range listBacklogRoutes() {
+		addresses = append(addresses, route.getConsumer())
+	}
 	for index := range observerCount {
 		r.observers = append(r.observers, newObserver(index))
 		addresses = append(addresses, r.observers[index].address)
@@ -210,6 +220,14 @@ func (r *run) applyLoad() error {
 			})
 		}
 	}
+	for _, route := range listBacklogRoutes() {
+		startTask(func(random *rand.Rand) error { return r.uploadBacklog(random, route, *faultDuration*2/3) })
+		startTask(func(random *rand.Rand) error { return r.consumeMail(ctx, random, route.getConsumer()) })
+		startTask(func(random *rand.Rand) error {
+			time.Sleep(*faultDuration/3 + pickDuration(random, *faultDuration/2))
+			return r.drainBacklog(route)
+		})
+	}
 	for _, address := range listMailboxes() {
 		startTask(func(random *rand.Rand) error { return r.pollMailbox(ctx, random, address) })
 		if target := listForwards()[address]; target != "" {
@@ -227,7 +245,7 @@ func (r *run) applyLoad() error {
 	startTask(func(random *rand.Rand) error {
 		return r.loseDisk(pickOne(random, []string{"empty", "backup", "image"}), diskLossDelay)
 	})
-	chatUsers := slices.DeleteFunc(slices.Clone(r.users), func(u *user) bool { return u.hasNoContacts })
+	chatUsers := r.listChatUsers()
 	for _, u := range r.users {
 		startTask(func(random *rand.Rand) error { return r.changeRelays(random, u) })
 		others := slices.DeleteFunc(slices.Clone(chatUsers), func(other *user) bool { return other == u })
@@ -248,13 +266,6 @@ func (r *run) fetchUpdates() error {
 	return failures.join()
 }
 
-func (r *run) checkHistory(checks ...func(*history, *verdict)) error {
-	if text := r.history.judge(checks...).formatViolations(); text != "" {
-		return errors.New(text)
-	}
-	return nil
-}
-
 // waitForOfflineUsers turns the remaining devices on only after their queued changes have arrived.
 func (r *run) waitForOfflineUsers() error {
 	err := waitUntil(func() error {
@@ -266,7 +277,7 @@ func (r *run) waitForOfflineUsers() error {
 				}
 			}
 		})
-		return errors.Join(err, r.checkHistory(checkOfflineReach))
+		return errors.Join(err, r.history.check(checkOfflineReach))
 	})
 	r.startDevices()
 	return err
@@ -283,6 +294,32 @@ func (r *run) startDevices() {
 // getUnannouncedUser returns the user whose contacts know only the first address.
 func (r *run) getUnannouncedUser() *user { return r.users[len(r.users)-1] }
 
+// moveDuringOutage moves a user whose relay is down, and turns the device off. Mail
+// that the relay accepts after its return must reach the device through the new relay.
+func (r *run) moveDuringOutage() error {
+	mover, sender := r.users[len(r.users)-2], r.users[0]
+	d, oldNodes, target := mover.devices[0], r.listNodes(mover.home), pickOne(r.random, faultFreeDomains)
+	d.kill()
+	forEachParallel(oldNodes, (*node).kill)
+	if err := r.makeChange(mover, d, "", []string{"move", target}); err != nil {
+		return err
+	}
+	r.listNodes(target)[0].kill()
+	if err := r.startRelays(); err != nil {
+		return err
+	}
+	text := r.sendChat(sender.devices[0], sender, mover, "")
+	// A forward can pass between the reads of two relays, so one idle round proves nothing.
+	if err := waitUntil(func() error { return errors.Join(r.checkIdle(), r.checkIdle(), r.checkIdle()) }); err != nil {
+		return err
+	}
+	forEachParallel(oldNodes, (*node).kill)
+	_ = d.runCommand(r.ctx, "", nil, "sync") // It reports the old relay's outage.
+	err := d.readFinalState(r.ctx)
+	r.history.update(func(h *history) { h.DrainOrders = append(h.DrainOrders, drainOrder{text, h.Devices[d.name].Inbox}) })
+	return errors.Join(err, r.history.check(checkDrainOrders))
+}
+
 // writeOnLastDay has everyone write to an old address on day 29 of its drain. The
 // owner's devices return on day 31, one of them without knowing of the move.
 func (r *run) writeOnLastDay() error {
@@ -293,7 +330,7 @@ func (r *run) writeOnLastDay() error {
 	if err := r.startRelays(); err != nil {
 		return err
 	}
-	forEachParallel(r.users[:len(r.users)-1], func(sender *user) { r.sendChat(sender.devices[0], sender, recipient, "") })
+	forEachParallel(r.listChatUsers(), func(sender *user) { r.sendChat(sender.devices[0], sender, recipient, "") })
 	r.killAll()
 	r.writeViews(31 * day)
 	if err := r.startRelays(); err != nil {
@@ -312,12 +349,12 @@ func (r *run) waitForAllChecks() error {
 		var failures failureList
 		failures.add(r.checkIdle())
 		forEachParallel(r.listDevices(), func(d *device) { failures.add(d.readFinalState(r.ctx)) })
-		forEachParallel(listMailboxes(), func(address string) {
+		forEachParallel(append(listMailboxes(), listBacklogMailboxes()...), func(address string) {
 			read, err := r.readMailbox(address, 0)
 			failures.add(err)
 			r.history.update(func(h *history) { h.FinalMailboxes[address] = read })
 		})
-		return errors.Join(r.fetchUpdates(), failures.join(), r.checkHistory(allChecks...))
+		return errors.Join(r.fetchUpdates(), failures.join(), r.history.check(allChecks...))
 	})
 }
 
@@ -331,7 +368,7 @@ func (r *run) exchangeFinalMail() error {
 		return err
 	}
 	r.history.update(func(h *history) { h.HasReplayed = true })
-	chatUsers := slices.DeleteFunc(slices.Clone(r.users), func(u *user) bool { return u.hasNoContacts })
+	chatUsers := r.listChatUsers()
 	forEachParallel(chatUsers, func(u *user) {
 		r.sendChat(u.devices[0], u, chatUsers[(slices.Index(chatUsers, u)+1)%len(chatUsers)], "")
 	})

@@ -23,6 +23,7 @@ var (
 	changeCrashPoints = []string{
 		"client.move.after-sign-up", "client.move.after-save", "client.record.after-exchange", "client.announce.before-upload",
 		"client.announce.after-upload", "client.announce.before-amend", "client.announce.after-amend", "client.drain.before-request",
+		"client.drain.after-request", "client.announce.before-cancel", "client.announce.after-cancel", "client.locator.before-write",
 	}
 	sendCrashPoints = []string{"client.send.after-queue", "client.send.after-submit"}
 	runCrashPoints  = []string{"client.fetch.before-store", "client.fetch.after-store", "client.fetch.after-acknowledge", "client.lookup.after-merge"}
@@ -284,11 +285,12 @@ func (u *user) exportCard(ctx context.Context) {
 	u.currentCard = must(newCommand(ctx, "", slices.Concat([]string{"contact", "export"}, u.devices[0].options)...).Output())
 }
 
-func (n *localNetwork) sendChat(d *device, from, to *user, crashPoint string) {
+func (n *localNetwork) sendChat(d *device, from, to *user, crashPoint string) (text string) {
 	entry := sentChat{Device: d.name, From: from.fingerprint, To: to.fingerprint, StartedAt: time.Now()}
 	entry.Text = fmt.Sprintf("%s to %s at %s", d.name, to.name, entry.StartedAt.Format("15:04:05.000000000"))
 	entry.IsSaved = d.runCommand(n.ctx, crashPoint, nil, "send", to.fingerprint, entry.Text) == nil
 	n.history.update(func(h *history) { h.Chat = append(h.Chat, entry) })
+	return entry.Text
 }
 
 // useDevice chats with partners, and injects faults into the device, until ctx ends.

@@ -1,0 +1,99 @@
+//go:build linux
+
+package blackbox
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// This file builds queues that are long enough for full and pipelined batches.
+
+const (
+	// One backlog has 4,096 slices, which is four full batches.
+	backlogMailboxCount, backlogAnnouncementCount = 64, 64
+	// backlogWaveCount is the number of groups in which the announcements are uploaded.
+	backlogWaveCount = 2
+)
+
+// backlogRoute names three relays with faults. The updates of announcer reach the
+// mailboxes on oldDomain, which then drain to newDomain.
+type backlogRoute struct{ announcer, oldDomain, newDomain string }
+
+func listBacklogRoutes() (routes []backlogRoute) {
+	for index, domain := range faultyDomains {
+		routes = append(routes, backlogRoute{"backlog@" + domain, faultyDomains[(index+1)%len(faultyDomains)], faultyDomains[(index+2)%len(faultyDomains)]})
+	}
+	return routes
+}
+
+func (b backlogRoute) listOldAddresses() (addresses []string) {
+	for index := range backlogMailboxCount {
+		addresses = append(addresses, fmt.Sprintf("old%d@%s", index, b.oldDomain))
+	}
+	return addresses
+}
+
+func (b backlogRoute) getNewAddress(oldAddress string) string {
+	return strings.NewReplacer("old", "new", b.oldDomain, b.newDomain).Replace(oldAddress)
+}
+
+// getConsumer returns a mailbox that shares each payload with the old addresses, and deletes its copy.
+func (b backlogRoute) getConsumer() string { return "consumer@" + b.oldDomain }
+
+func listBacklogMailboxes() (addresses []string) {
+	for _, route := range listBacklogRoutes() {
+		for _, address := range route.listOldAddresses() {
+			addresses = append(addresses, address, route.getNewAddress(address))
+		}
+	}
+	return addresses
+}
+
+// uploadBacklog uploads the announcements of route in waves, the last before duration ends.
+func (n *localNetwork) uploadBacklog(random *rand.Rand, route backlogRoute, duration time.Duration) error {
+	api, recipients := n.newAPIClient(route.announcer), route.listOldAddresses()
+	var labels []string
+	for index := range backlogAnnouncementCount {
+		labels = append(labels, fmt.Sprintf("backlog%d.%s", index, route.oldDomain))
+	}
+	var failures failureList
+	for wave := range slices.Chunk(labels, backlogAnnouncementCount/backlogWaveCount) {
+		time.Sleep(pickDuration(random, duration/backlogWaveCount))
+		forEachParallel(wave, func(label string) {
+			id, _, _ := strings.Cut(label, ".")
+			body := buildAnnouncement(label, append(slices.Clone(recipients), route.getConsumer()), 0)
+			failures.add(api.callUntilAnswered(http.MethodPut, "/announcements/announcement-"+id, body, nil))
+			n.history.update(func(h *history) {
+				h.Mail = append(h.Mail, acceptedMail{Label: label, Recipients: recipients, IsUpdate: true})
+			})
+		})
+	}
+	return failures.join()
+}
+
+// drainBacklog starts the drains of all old addresses of route at once.
+func (n *localNetwork) drainBacklog(route backlogRoute) error {
+	var failures failureList
+	forEachParallel(route.listOldAddresses(), func(address string) { failures.add(n.startDrain(address, route.getNewAddress(address))) })
+	return failures.join()
+}
+
+// consumeMail acknowledges all mail of address, so that the relay releases its payloads.
+func (n *localNetwork) consumeMail(ctx context.Context, random *rand.Rand, address string) error {
+	api := n.newAPIClient(address)
+	for sleepUnlessDone(ctx, pickDuration(random, 500*time.Millisecond)) {
+		if read, err := n.readMailbox(address, 0); err == nil {
+			cursor := map[string]any{"uid_validity": read.UIDValidity, "uid": read.getHighestUID()}
+			if err := api.callUntilAnswered(http.MethodPut, "/devices/consuming-device", cursor, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
