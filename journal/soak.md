@@ -23,6 +23,12 @@ The scenario file is the same in all.
 The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
 run, which interrupted another run and left two unstarted.
 
+On a shared 32-core machine, 14 runs of 76068f8 passed one at a time. Of 12 runs of 0dd695b,
+four at a time at a load average of up to 197, 2 failed: one with a second set, and one with a
+redirect 79 s late, after the devices had not compared the recipients in the minute before a
+release. That minute lasts 0.5 s in scaled time. Overload is the likely cause of both, and
+neither was fixed.
+
 The budget failures are in [announcement-loop.md](announcement-loop.md).
 
 ## Mechanisms
