@@ -70,4 +70,6 @@ deadline.
 Within their 2 or 3 minutes, `client_full_disk` took effect in 177 of 200 runs and
 `client_slow_disk` in 178 (commit 83742f2). Every other kind did in at least 194.
 `go test -tags faults ./test/faults` requires every kind on seed 1, and has failed that way
-once on an overloaded machine. The scenario was left as it is.
+once on an overloaded machine. The scenario was left as it is. The two faults now wait for the
+process's first write and last their full duration from there, as a power loss already waited for a
+sync. The checker gets the later start, so the time that they excuse is no longer.

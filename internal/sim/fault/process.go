@@ -21,8 +21,8 @@ const (
 	// them, with scaledStallTimeout of simulated time.
 	tcpTimeout, scaledStallTimeout = 15 * time.Minute, time.Minute
 
-	// A power loss waits up to effectTimeout for the process to start a sync, and
-	// then reactionTime for a reply that ignores the sync. Both are real time.
+	// A disk fault waits up to effectTimeout for the process to write. A power loss
+	// then waits reactionTime for a reply that ignores the sync. Both are real time.
 	effectTimeout, reactionTime = 3 * time.Second, 150 * time.Millisecond
 	effectPollInterval          = 5 * time.Millisecond
 )
@@ -53,9 +53,9 @@ func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target
 			return true, errors.Join(chosen.process.Signal(syscall.SIGSTOP), i.waitForEnd(ctx, fault), chosen.process.Signal(syscall.SIGCONT))
 		case scenario.SlowDisk:
 			delay := i.clock.ToRealDuration(fault.Delay.Duration)
-			return i.impairDisk(ctx, fault, chosen, func(conditions *machine.Conditions) { conditions.SyncDelay = delay })
+			return i.impairDisk(ctx, fault, chosen, event, func(conditions *machine.Conditions) { conditions.SyncDelay = delay })
 		case scenario.FullDisk:
-			return i.fillDisk(ctx, fault, chosen)
+			return i.fillDisk(ctx, fault, chosen, event)
 		case scenario.LostDevice:
 			return i.loseDevice(ctx, fault, chosen)
 		default:
@@ -147,16 +147,23 @@ func repairDisk(conditions *machine.Conditions) {
 	conditions.SyncDelay, conditions.IsDiskFull = 0, false
 }
 
-func (i *Injector) impairDisk(ctx context.Context, fault instance, chosen *target, impair func(*machine.Conditions)) (isEffective bool, err error) {
+// impairDisk counts the duration from the first write that the fault affects, and
+// moves the start of event there. A process can be idle for the whole duration.
+func (i *Injector) impairDisk(ctx context.Context, fault instance, chosen *target, event *history.Event, impair func(*machine.Conditions)) (isEffective bool, err error) {
 	before := chosen.machine.CountEffects()
-	err = errors.Join(chosen.machine.Update(impair), i.waitForEnd(ctx, fault), chosen.machine.Update(repairDisk))
+	if err := chosen.machine.Update(impair); err != nil {
+		return false, err
+	}
+	chosen.waitForEffect(before)
+	event.Reference = i.getElapsed()
+	err = errors.Join(i.waitForEnd(ctx, fault), chosen.machine.Update(repairDisk))
 	return chosen.machine.CountEffects() > before, err
 }
 
 // fillDisk starts a relay again that stopped on the full disk, as a service
 // manager would. Stopping is a correct answer to a failed write.
-func (i *Injector) fillDisk(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
-	isEffective, err = i.impairDisk(ctx, fault, chosen, func(conditions *machine.Conditions) { conditions.IsDiskFull = true })
+func (i *Injector) fillDisk(ctx context.Context, fault instance, chosen *target, event *history.Event) (isEffective bool, err error) {
+	isEffective, err = i.impairDisk(ctx, fault, chosen, event, func(conditions *machine.Conditions) { conditions.IsDiskFull = true })
 	if err != nil || chosen.node == nil {
 		return isEffective, err
 	}
