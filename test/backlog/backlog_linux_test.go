@@ -107,6 +107,8 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 	quietEnd := time.Now().Add(5 * time.Second)
 	reportChatLatency(b, relays, "quiet", func() bool { return time.Now().After(quietEnd) })
+	// The last chat message arrives before its sender has the reply.
+	requireNoError(b, processes.WaitUntilSettled(b.Context()))
 	for _, domain := range relays.Domains()[1:] {
 		requireNoError(b, processes.Kill(domain))
 	}
