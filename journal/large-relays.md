@@ -54,4 +54,6 @@ Peak memory rose from about 490 to 665 MiB for `closing`, and from 460 to 575 Mi
 
 The closing relay's commit loop has no dominant part: in a profile with 25,000 movers, inserting into the memtable was 22% of it, the overlay 14%, sharing payloads 10%, and finding mailboxes and drains 15%. A forwarded delivery inserts a message row, a queue row, its tombstone and two reference counts. A queue entry that names a range of UIDs would remove all but the first for a backlog; it was not built.
 
+In the next full event, three minutes after the closing relay was restarted, its commit loop was still saturated: 10.8 of 15 seconds on a host with 19% steal time. Loading the state of mailboxes that had had no mail since the restart took 3.3 s, backlogs 2.3 s, and garbage collection 10.2 s on other threads. Backlogs had fallen from half of the loop to a fifth, but cold mailboxes are still read inside transactions, at random. Loading all states in key order after a start should be several times cheaper; it was not built.
+
 The benchmark's store is a tenth of those in the event, and it is not replicated.
