@@ -77,10 +77,15 @@ func (n *localNetwork) uploadBacklog(random *rand.Rand, route backlogRoute, dura
 	return failures.join()
 }
 
-// drainBacklog starts the drains of all old addresses of route at once.
+// drainBacklog starts the drains of all old addresses of route while the new relay is
+// unreachable. The queue then goes out over connections that keep failing.
 func (n *localNetwork) drainBacklog(route backlogRoute) error {
+	domains, start := [2]string{route.oldDomain, route.newDomain}, time.Now()
+	n.proxies.relayStates.Store(domains, linkReset)
 	var failures failureList
 	forEachParallel(route.listOldAddresses(), func(address string) { failures.add(n.startDrain(address, route.getNewAddress(address))) })
+	n.interruptLinks(domains, 3*time.Second)
+	n.history.addFault("reset, then interrupt links of a backlog", route.oldDomain, start)
 	return failures.join()
 }
 

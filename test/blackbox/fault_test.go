@@ -102,9 +102,7 @@ func (n *localNetwork) injectFault(kind string, target *node, random *rand.Rand)
 			time.Sleep(duration / 16)
 		}
 	case "interrupt links":
-		n.proxies.unreliableDomains.Store(target.domain, true)
-		time.Sleep(duration + time.Second)
-		n.proxies.unreliableDomains.Delete(target.domain)
+		n.interruptLinks([2]string{target.domain, anyDomain}, duration+time.Second)
 	case "crash point":
 		crashPoints := relayCrashPoints
 		if len(members) > 1 {
@@ -150,6 +148,12 @@ func (n *localNetwork) setLinks(target *node, parties []string, state linkState)
 			n.proxies.setState(link{target.name, party}, state)
 		}
 	}
+}
+
+func (n *localNetwork) interruptLinks(domains [2]string, duration time.Duration) {
+	n.proxies.relayStates.Store(domains, linkInterrupted)
+	time.Sleep(duration)
+	n.proxies.relayStates.Delete(domains)
 }
 
 func (m *node) listDiskDirectories() []string {

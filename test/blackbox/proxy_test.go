@@ -23,6 +23,8 @@ const (
 	linkReset
 	// linkLosingReplies passes requests, and closes the connection at the next reply.
 	linkLosingReplies
+	// linkInterrupted ends single connections at random, while the others continue.
+	linkInterrupted
 )
 
 const proxyBufferBytes = 16 << 10
@@ -33,28 +35,28 @@ type link struct{ source, destination string }
 type proxySet struct {
 	ctx    context.Context
 	states sync.Map // link to linkState
-	// unreliableDomains has the relays whose connections with other relays fail one at a time.
-	unreliableDomains sync.Map
+	// relayStates applies to the connections between two relays, in both directions,
+	// unless states has a fault. A key is two domains, or one and anyDomain.
+	relayStates sync.Map // [2]string to linkState
 }
 
-// shouldInterrupt draws whether a connection on route fails at a read of byteCount
-// bytes. A short read is usually the end of a request, or a reply.
-func (p *proxySet) shouldInterrupt(route link, byteCount int) bool {
-	sourceDomain, _, _ := strings.Cut(route.source, "-")
-	destinationDomain, _, _ := strings.Cut(route.destination, "-")
-	_, isSourceUnreliable := p.unreliableDomains.Load(sourceDomain)
-	_, isDestinationUnreliable := p.unreliableDomains.Load(destinationDomain)
-	if !isSourceUnreliable && !isDestinationUnreliable || sourceDomain == destinationDomain || route.source == clientParty {
-		return false
-	}
-	return rand.IntN(proxyBufferBytes+byteCount*16) < proxyBufferBytes/10
-}
+const anyDomain = "*"
 
 func (p *proxySet) setState(route link, state linkState) { p.states.Store(route, state) }
 
 func (p *proxySet) getState(route link) linkState {
 	stored, _ := p.states.Load(route)
 	state, _ := stored.(linkState)
+	source, _, _ := strings.Cut(route.source, "-")
+	destination, _, _ := strings.Cut(route.destination, "-")
+	if source == destination || source == clientParty {
+		return state
+	}
+	for _, pair := range [][2]string{{source, destination}, {destination, source}, {source, anyDomain}, {destination, anyDomain}} {
+		if stored, found := p.relayStates.Load(pair); found && state == linkUp {
+			state = stored.(linkState)
+		}
+	}
 	return state
 }
 
@@ -92,10 +94,12 @@ func (p *proxySet) copyBytes(route link, destination, source net.Conn, isReply b
 		for start := time.Now(); p.getState(route) == linkStalled && p.ctx.Err() == nil && time.Since(start) < *stallTimeout; {
 			time.Sleep(20 * time.Millisecond)
 		}
-		if state := p.getState(route); state == linkStalled || state == linkReset || state == linkLosingReplies && isReply {
+		state := p.getState(route)
+		if state == linkStalled || state == linkReset || state == linkLosingReplies && isReply {
 			return
 		}
-		if p.shouldInterrupt(route, byteCount) {
+		// A short read is usually a reply or the end of a request, and is hit most often.
+		if state == linkInterrupted && rand.IntN(proxyBufferBytes+byteCount*64) < proxyBufferBytes/5 {
 			interruptConnection(destination, source, buffer[:byteCount])
 			return
 		}

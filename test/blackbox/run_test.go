@@ -221,10 +221,10 @@ func (r *run) applyLoad() error {
 		}
 	}
 	for _, route := range listBacklogRoutes() {
-		startTask(func(random *rand.Rand) error { return r.uploadBacklog(random, route, *faultDuration*2/3) })
+		startTask(func(random *rand.Rand) error { return r.uploadBacklog(random, route, *faultDuration/2) })
 		startTask(func(random *rand.Rand) error { return r.consumeMail(ctx, random, route.getConsumer()) })
 		startTask(func(random *rand.Rand) error {
-			time.Sleep(*faultDuration/3 + pickDuration(random, *faultDuration/2))
+			time.Sleep(*faultDuration/3 + pickDuration(random, *faultDuration*2/5))
 			return r.drainBacklog(route)
 		})
 	}
