@@ -15,7 +15,7 @@ import (
 
 var (
 	oneNodeFaults    = []string{"kill", "pause", "stall", "reset", "lose replies", "interrupt links", "crash point", "terminate"}
-	replicatedFaults = append([]string{"empty disk", "old disk", "kill all", "old disk in a minority", "stall peers", "late requests"}, oneNodeFaults...)
+	replicatedFaults = append([]string{"empty disk", "old disk", "kill all", "old disk in a minority", "stall peers", "replace unnoticed", "late requests"}, oneNodeFaults...)
 	relayCrashPoints = []string{
 		"relay.inbound.after-commit", "relay.outbox.after-release", "relay.outbox.before-release", "relay.outbox.after-upload",
 		"relay.outbox.after-amend", "relay.queue.after-send", "relay.queue.after-record", "relay.submission.after-commit",
@@ -86,6 +86,12 @@ func (n *localNetwork) injectFault(kind string, target *node, random *rand.Rand)
 	case "stall peers": // Clients still reach a leader that has lost its majority.
 		n.setLinks(target, []string{peers[0].name, peers[1].name}, linkStalled)
 		time.Sleep(duration + time.Second)
+	case "replace unnoticed": // A leader resumes after its successor has written, and cannot hear of it.
+		n.setLinks(target, []string{peers[0].name, peers[1].name}, linkStalled)
+		target.sendSignal(syscall.SIGSTOP)
+		time.Sleep(4 * time.Second)
+		target.sendSignal(syscall.SIGCONT)
+		time.Sleep(1500 * time.Millisecond)
 	case "late requests": // They arrive after the next leader has repeated them.
 		n.setLinks(target, faultFreeDomains, linkStalled)
 		time.Sleep(300 * time.Millisecond)
