@@ -179,3 +179,9 @@ In simulator runs, the time from a save to its amendment, without a fault on the
 outbox relay, had a median of 16 s and a maximum of 543 s in 314 cases from failed seeds before
 these changes. After the first of them it was 2 s and 157 s in 526 cases from 30 fresh seeds on
 an overloaded machine. The two samples are not drawn alike, and all times are simulated.
+
+Two further soaks had one budget failure in 445 seeds. Requests took up to a simulated minute
+without a fault on their path, and a device had 70 s from the status to the release. Its amendment also had
+to build and merge chunks, and then conflicted with a sibling's check of the recipients. Such an
+amendment now renews the hold first, with one small request. No soak has run since that change.
+That history also shows the cost of hedging: when every request is slow, it multiplies them.

@@ -78,3 +78,29 @@ func TestOnlyAnObservedOutageEndsTheCancellations(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldIsExtendedBeforeAnUrgentAmendmentOfTheChunks(t *testing.T) {
+	for at, expectedCount := range map[time.Duration]int{11 * time.Minute: 2, 19 * time.Minute: 1} {
+		a := newAccount(t, "a@old.test")
+		saveChange(t, a, 0, "b@new.test")
+		status := api.AnnouncementStatus{State: api.StateHeld, Version: a.State.Version(), ReleaseIn: api.Duration(time.Minute), RecipientsDigest: []byte{2}}
+		a.State.PutAnnouncement(account.Announcement{ID: "held", Generation: 1, Outbox: "b@new.test", OfferedVersion: status.Version})
+		saveChange(t, a, 10*time.Minute, "c@new.test")
+		var amendments []Step
+		runPassAgainst(t, a, at, func(step Step) Result {
+			if step.Action == ActionAmend {
+				amendments = append(amendments, step)
+				status.Version, status.ReleaseIn = max(status.Version, step.Version), api.Duration(20*time.Minute-at)
+			}
+			return Result{Status: status}
+		})
+		if len(amendments) != expectedCount {
+			t.Fatalf("at %v there are %d amendments, expected %d", at, len(amendments), expectedCount)
+		}
+		for index, step := range amendments {
+			if isLast := index == expectedCount-1; (step.Version != 0) != isLast || (step.Recipients == RecipientsMerge) != isLast {
+				t.Errorf("at %v amendment %d has version %d and recipients edit %d, expected both only in the last", at, index, step.Version, step.Recipients)
+			}
+		}
+	}
+}

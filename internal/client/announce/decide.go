@@ -241,6 +241,19 @@ func (p *Pass) amend(a *Account, entry account.Announcement, now time.Time) (ste
 	return step, step.ReleaseAfter != nil || step.Recipients != RecipientsKeep
 }
 
+// extendHoldFirst returns amendment, or a request that only postpones release if
+// amendment has to build chunks first. Sending the list without the chunks instead
+// could leave out a contact, if the device crashed between the two requests.
+func (p *Pass) extendHoldFirst(state *account.State, amendment Step, release, now time.Time) Step {
+	const maxRequestCount = 2 // The status, and one extension that met a conflict.
+	gain := now.Add(p.timers.computeRemainingHold(p.timers.findBurst(state), now)).Sub(release)
+	if amendment.Recipients != RecipientsKeep && time.Duration(*amendment.ReleaseAfter) == p.timers.Hold && gain > p.timers.minHold() &&
+		p.observations[amendment.Announcement.ID].requestCount <= maxRequestCount {
+		amendment.Version, amendment.Recipients = 0, RecipientsKeep
+	}
+	return amendment
+}
+
 // offerVersion returns a step that sends the current list, and records that the
 // relay may have it from now on.
 func offerVersion(action Action, state *account.State, entry account.Announcement) Step {

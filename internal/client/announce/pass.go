@@ -318,7 +318,10 @@ func (p *Pass) planAmendment(a *Account, now time.Time) (step Step, found bool) 
 		}
 		step, _ = p.amend(a, entry, now)
 		release := observed.at.Add(time.Duration(observed.status.ReleaseIn))
-		if plan := p.planRecordSync(a, now); len(plan.hosts) > 0 && release.Sub(now) >= p.timers.Hold/2 {
+		if release.Sub(now) < p.timers.Hold/2 {
+			return p.extendHoldFirst(a.State, step, release, now), true
+		}
+		if plan := p.planRecordSync(a, now); len(plan.hosts) > 0 {
 			// There is time to tell the siblings of the offer first.
 			return p.newSyncStep(a, plan), true
 		}
