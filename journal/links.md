@@ -69,7 +69,10 @@ for each destination would wake a sender 300 times. Sixteen is a guess; I measur
 ## The backlog of a drain
 
 `BenchmarkForward` drains one relay to a three-node relay, with 2 ms between all processes.
-In single runs on a shared machine, the link made 12,305 forwards a second with one batch in
+In three alternating runs of `live` on an otherwise idle machine, `d3a3550` made 14,687 forwards
+a second (14,186–16,223) and `85f389c` 68,999 (63,324–77,068). That includes the
+[store's changes](large-relays.md), and its 1,250 payloads all fit in the cache, unlike the event's.
+In single runs of `queued` on a shared machine, the link made 12,305 forwards a second with one batch in
 flight, 26,726 with four, and 46,070 once the receiver also stored equal payloads once.
 
 A link waited in turn for a scan, one read per payload, the network, the receiver's commit and its
