@@ -23,8 +23,8 @@ const (
 	maxInFlightMessages = sendQueueCapacity / 2
 	// promotionLagEntries is how far behind a learner may be when it gets a vote.
 	promotionLagEntries = 64
-	// snapshotLogFactor multiplies the log's size limit while a snapshot is in transit.
-	snapshotLogFactor = 4
+	// catchUpLogFactor multiplies the log's size limit while a peer catches up.
+	catchUpLogFactor = 8
 )
 
 // loop is the state of the one goroutine that drives Raft, and that writes the
@@ -208,21 +208,28 @@ func (l *loop) promoteLearners() {
 }
 
 // compactLog trims a log that is over its limit to three quarters of it.
+//
+// Up to a higher limit it keeps the entries that a connected peer lacks. Under
+// load, that peer would otherwise need another snapshot after each snapshot.
+// Followers keep them too, since one of them may become the leader.
 func (l *loop) compactLog() error {
-	limit := l.node.options.MaxLogBytes
-	for _, remote := range l.node.peers {
-		if remote.isSendingSnapshot.Load() {
-			limit = snapshotLogFactor * l.node.options.MaxLogBytes
+	limit, lastIndex := l.node.options.MaxLogBytes, l.log.applied.GetIndex()
+	if l.log.sizeBytes > catchUpLogFactor*limit {
+		limit *= catchUpLogFactor
+	} else {
+		for _, remote := range l.node.peers {
+			if report := remote.report.Load(); report.Role != RoleUnreachable || remote.isSendingSnapshot.Load() {
+				lastIndex = min(lastIndex, report.AppliedIndex)
+			}
 		}
 	}
-	if l.log.sizeBytes <= limit {
+	if l.log.sizeBytes <= limit || lastIndex <= l.log.base.Index {
 		return nil
 	}
 	if err := l.node.GetStore().Sync(); err != nil {
 		return err
 	}
-	// After a snapshot the log shrinks in steps, so that the peer can read it first.
-	return l.log.compact(l.log.applied.GetIndex(), max(limit*3/4, min(l.log.sizeBytes-limit/4, snapshotLogFactor*limit)))
+	return l.log.compact(lastIndex, limit*3/4)
 }
 
 func (l *loop) propose(next proposal) {

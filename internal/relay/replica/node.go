@@ -95,6 +95,8 @@ type Node struct {
 	leadMutex sync.Mutex
 	// stagingMutex is held while the staging directory holds a snapshot.
 	stagingMutex sync.Mutex
+	// incomingSnapshot is the connection of the latest transfer to this node.
+	incomingSnapshot connectionSlot
 	// membershipMutex guards options.Membership.Members.
 	membershipMutex sync.Mutex
 

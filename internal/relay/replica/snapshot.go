@@ -93,6 +93,8 @@ func (n *Node) receiveSnapshot(stream *channel) error {
 	if err != nil {
 		return err
 	}
+	// The sender of an unfinished transfer has lost the leadership or its machine.
+	n.incomingSnapshot.replace(stream.socket)
 	stream.socket.readTimeout = snapshotTimeout
 	var result snapshotResult
 	if err = n.acceptSnapshot(message, tar.NewReader(stream.reader)); err != nil {
@@ -104,9 +106,7 @@ func (n *Node) receiveSnapshot(stream *channel) error {
 // acceptSnapshot stages the files of archive, and lets Raft decide whether they
 // replace the store.
 func (n *Node) acceptSnapshot(message *raftpb.Message, archive *tar.Reader) (err error) {
-	if !n.stagingMutex.TryLock() {
-		return errors.New("another snapshot is being received")
-	}
+	n.stagingMutex.Lock()
 	defer n.stagingMutex.Unlock()
 	files, directory := n.options.Store.FS, n.buildPath(transitDirectoryName, stagingDirectoryName)
 	defer func() {

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"crypto/tls"
+	"fmt"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestLogKeepsEntriesThatAConnectedPeerLacks(t *testing.T) {
+	const maxLogBytes, valueBytes = 64 << 10, 8 << 10
+	c := startCluster(t, func(c *cluster) { c.maxLogBytes = maxLogBytes })
+	leader, lagging, other := c.waitUntilRedundant()
+	writeValues := func(byteCount int) {
+		for index := range byteCount / valueBytes {
+			c.put(fmt.Sprint(index), strings.Repeat("x", valueBytes))
+		}
+		applied := c.getReport(leader).AppliedIndex
+		c.waitUntil("the follower has applied the values", func() bool { return c.getReport(other).AppliedIndex >= applied })
+	}
+	// The lagging node gets no entries, and stays connected to the other follower.
+	c.block(leader, lagging)
+	writeValues(4 * maxLogBytes)
+	requireNoError(t, c.getNode(other).call(func(l *loop) error {
+		if err := l.compactLog(); err != nil {
+			return err
+		}
+		if needed := c.getReport(lagging).AppliedIndex + 1; l.log.base.Index >= needed {
+			t.Errorf("the log starts after index %d, and the lagging node needs index %d", l.log.base.Index, needed)
+		}
+		return nil
+	}))
+	writeValues(catchUpLogFactor * maxLogBytes)
+	c.waitUntil("the log is within the higher limit", func() bool { return c.getReport(other).LogBytes <= catchUpLogFactor*maxLogBytes })
+	c.heal()
+	c.waitUntil("the log is within its limit", func() bool { return c.getReport(other).LogBytes <= maxLogBytes })
+}
+
+func TestSnapshotSupersedesAStalledTransfer(t *testing.T) {
+	c := startCluster(t, nil)
+	leader, receiver, formerLeader := c.waitUntilRedundant()
+	newMessage := func(from uint64) *raftpb.Message {
+		return &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &from, To: &receiver, Term: new(c.getReport(from).Term)}
+	}
+	connection, err := c.getNode(formerLeader).dialPeer(t.Context(), receiver, kindSnapshot)
+	requireNoError(t, err)
+	defer connection.Close()
+	stalled := newChannel(connection, tls.Client, c.getNode(formerLeader).tlsConfig)
+	requireNoError(t, stalled.writeMessage(newMessage(formerLeader)))
+	requireNoError(t, stalled.writer.Flush())
+	c.waitUntil("the stalled transfer holds the staging directory", func() bool {
+		staging := &c.getNode(receiver).stagingMutex
+		isFree := staging.TryLock()
+		if isFree {
+			staging.Unlock()
+		}
+		return !isFree
+	})
+	sender := c.getNode(leader)
+	requireNoError(t, sender.sendSnapshot(sender.GetStore(), receiver, newMessage(leader)))
+}
