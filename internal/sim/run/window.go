@@ -53,7 +53,11 @@ func (r *runner) runWindow(ctx context.Context) error {
 	r.progress.enterPhase(PhaseSchedule)
 	defer r.startSampling(ctx)()
 	measured, err := r.runSchedule(ctx, deadline)
-	if err != nil {
+	if measured.usage.Nodes == nil && err != nil {
+		return err
+	}
+	// The users of a lost host's relays never finish, and the others still count.
+	if err := r.tolerateFailure(ctx, "finish the schedule", err); err != nil {
 		return err
 	}
 	r.progress.enterPhase(PhaseSettle)
