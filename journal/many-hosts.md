@@ -22,11 +22,11 @@ The same run showed that the audit would be the long pole: about 650 users per s
 
 A failure of one user used to end its host, and with it that host's relays. Now it fails the report and the run continues.
 
-**Wrong guess:** that 300 relays and all clients fit on one 8-core machine as a reference. The flood passed, but chat took up to 191 s. The cost per delivery was still within 12% of that on 4 and 16 machines (docs/scale.md).
+**Wrong guess:** that 300 relays and all clients fit on one 8-core machine as a reference. The flood passed, but chat took up to 191 s. The cost per delivery was still within 12% of that on 4 and 16 machines: 2,345, 2,612 and 2,576 per CPU-second at `0eeb6b6`.
 
-## The full event
+## The first full run
 
-The figures are in docs/scale.md. What the run showed beyond them:
+It ran at `0eeb6b6` on 100 machines. Its window finished, but the result of its audit was lost, so it has no verdict. What it showed:
 
 - **Backlogs grew between the old relay and the three popular ones**, from the faults until the last move. Around minute 30 the old relay had 1.77 million forwards queued, growing by about 7,000 per second, and one popular relay had 0.9 million updates for it. Every other destination had at most a few thousand. A 15 s profile showed the old relay's single commit loop busy for 11.4 s, half of that in reading drain backlogs from Pebble inside transactions: a user who moves late already has most of their updates waiting. When the moves ended the queue to one popular relay still stayed at 1.13 million for at least 20 s, so the limit of one batch of 128 messages in flight per destination probably binds too. That is not verified. By minute 37 the largest queue was under 100,000. `flood` does not show this: its mailboxes are in the cache, and its backlogs are seconds old.
 - The killed leader of a three-node relay came back after one minute, needed a snapshot of 4.2 GB, and was a follower again 137 s later. The relay kept serving meanwhile.
@@ -34,6 +34,43 @@ The figures are in docs/scale.md. What the run showed beyond them:
 - **The audit was bound by the two largest relays**, at about 1,400 users per second, while the auditing hosts were more than half idle. On the old relay 39% of the CPU time went into reading each slice's payload from Pebble, one random read per message. Slices make a delivery cheap and move that read to the fetch.
 - **Seeding took 11 minutes**, set by the slowest machine, while 254 cores waited. It is bound by deriving and signing 1.6 million contact certificates per host (`BenchmarkSeedProfile`). Seeding each mover just before its move would hide it inside the window, at the price of load on the measured machines.
 
+## Making the simulator cheaper
+
+In a reduced flood, the client processes used 293 µs of CPU time per delivery in the window: 26% for X25519, 17% for parsing certificates and 16% for garbage collection. Movers and online devices shared processes, so a chat message waited behind the key packets of a whole announcement.
+
+Commit `cb1d141` raises the collector's target to 300%, limits a client process to 8 threads, puts offline users into processes at nice 19, and decodes the armor in the audit with one base64 call. The changes were not measured apart. These are medians and ranges of three alternating runs on an otherwise idle 32-core machine, of `flood` with 10,000 accounts and a wave of 20 s:
+
+| | `9101610` | `cb1d141` |
+|---|---|---|
+| CPU-seconds of the whole run | 911 (910 to 981) | 798 (753 to 806) |
+| Audit | 14 s (14 to 15) | 12 s (10 to 12) |
+| Chat at peak, p99 | 0.76 s (0.42 to 1.72) | 0.20 s (0.16 to 0.21) |
+| Deliveries per relay CPU-second | 4,176 (3,646 to 4,300) | 4,175 (4,088 to 4,365) |
+
+**Wrong guess:** that the clients inflated the relays' CPU time. The last row did not move. In a profile afterwards, X25519 was 36% of the clients' 206 µs, so little more is to be had without skipping work.
+
+| Seeding the full event | Result |
+|---|---|
+| Everything before the start | 678 s on the slowest host. |
+| Each host derives its own users' certificates and serves them | Not built: every host would need a connection to every other. |
+| Contacts' certificates without valid signatures | Not built: the profiles would hold what no real one does. |
+| **Online devices before the start, movers during the hold** | Chosen. The schedule started 67 s after the command. After 10 more minutes, before the first release, all but a few hosts had seeded every profile. |
+
+Equal machines differ in speed, and all wait for the slowest. So the share of users who run a real client is no longer fixed: a host that has read its mailboxes runs clients until a set time.
+
+Two rehearsals on 16 machines with 80 cores ran the event's rates and faults with a tenth and a twentieth of the users. Neither had a violation. In the first, with one batch in flight per destination, three relays' queues to a fourth grew to over 200,000 each once its leadership had passed to a slow machine, and the run sustained 62,312 deliveries per second. In the second, with [pipelined links](links.md) and [the store's changes](large-relays.md), it sustained 77,784. They also exposed an error in the report: between hosts, the first change of a burst was taken to be released one hold after it. That made the p99 from release to applied 28 s where it is 4.6 s.
+
+## The second full run
+
+It ran at `a50194b`. In minute 37 the provider lost two of the 100 machines, with six one-node relays and the histories of 40,000 users. No verdict was possible, so I stopped it. Two defects had shown by then:
+
+- **A restarted follower never caught up.** After each snapshot, the leader trimmed its log by 64 MiB per tick, much faster than the follower replayed it. The follower installed at least five snapshots in 13 minutes. One of the lost machines was that relay's leader, so the relay stopped: its only current node could not commit until the follower had another snapshot. For the first minute the follower also refused that snapshot, because it still waited for the rest of the dead leader's. Nodes now keep the entries that a connected peer lacks, up to 2 GiB, and a new transfer ends an old one. Both have regression tests; neither fix was in the third run. The earlier tests wrote nothing while a node caught up.
+- **The closing relay was slow after its restart.** The queues to it grew to 2.3 million deliveries within three minutes, and were shrinking two minutes later. [large-relays.md](large-relays.md) has the profile. Its 8 threads were confined to 4 cores, on a machine with 19% steal time.
+
+A host whose schedule timed out, as happens when its users' relay is gone, also wrote no result. It does now.
+
 ## Not done
 
-A run on 1,000 machines, and a real client for every offline user. The sudden death ran on one machine, because the hosts cannot compare deliveries to a user whose relay is gone: only the sender's host knows whether it had a device online to send again.
+- **1,000 machines.** The compute budget covered either that run or a repetition of the second, and a verdict on the whole event came first.
+- **A real client for every offline user.**
+- **The sudden death on many hosts.** The hosts cannot compare deliveries to a user whose relay is gone: only the sender's host knows whether it had a device online to send again.
