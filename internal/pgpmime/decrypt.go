@@ -118,16 +118,6 @@ func decryptMessage(identity *cert.Identity, raw []byte, lookup LookupFunc, maxS
 	return received, nil
 }
 
-// DecryptContent returns the decrypted MIME entity of raw without interpreting
-// or verifying it, for audits of what a recipient can see.
-func DecryptContent(identity *cert.Identity, raw []byte) ([]byte, error) {
-	_, plaintext, err := decryptEnvelope(identity, raw, MaxMessageSize)
-	if err != nil {
-		return nil, err
-	}
-	return plaintext.content, nil
-}
-
 func readGossip(header gomessage.Header) []Gossip {
 	var result []Gossip
 	values := header.Values("Autocrypt-Gossip")
