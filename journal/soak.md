@@ -19,6 +19,7 @@ The scenario file is the same in all.
 | 83742f2 | 200 | 3 | 2 | 1 | 0 |
 | 32c0f57 | 247 | 2 | 0 | 0 | 2 |
 | c0d4ba5 | 200 | 3 | 2 | 1 | 0 |
+| 560c356 | 200 | 1 | 1 | 0 | 0 |
 
 The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
 run, which interrupted another run and left two unstarted.
@@ -45,8 +46,9 @@ The budget failures are in [announcement-loop.md](announcement-loop.md).
 | The old-disk fault missed a file while it copied a profile | 2120499328 | Another restarted process had opened that profile to find the user's mailboxes, and SQLite removed its files on closing. | A restarted process opens only its own profiles. |
 | Three contacts got no update | 2064926800 | A device whose clock was a year ahead removed an address during a partition. No relay told the time, so the change was dated a year ahead, and contacts last seen over two years ago seemed ineligible. | Without a relay's time, a change may be at most a day after the last. Dating it back instead would shorten its hold and include ineligible contacts. |
 | A queued message vanished from its sender's profile | 2109678800 | A kill fell between the write of the commit and its fsync. The restarted process showed the message as queued, wrote nothing more, and lost power. | Opening a profile syncs its log. |
+| A saved change was announced 100 s late | 3869175082 | The simulator kept a restarted process's devices closed for 22 minutes, until after the last fault. It first read their mailboxes, for up to 10 real seconds, in case a kill had hidden an update from the history. | Updates have since been recorded before their commit, so that read is gone and devices run at once. |
 
-The last row and the two on the simulator's use of profiles are inferred from the times of the faults. So is the second: the logs show the lost connections and no further attempt, and a
+The row on the queued message and the two on the simulator's use of profiles are inferred from the times of the faults. So is the second: the logs show the lost connections and no further attempt, and a
 test reproduces the missed step, but nothing recorded where those goroutines waited.
 
 The first fix for the first row restarted the backoff when a check was over an hour late. That

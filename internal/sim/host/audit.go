@@ -88,10 +88,10 @@ func auditConcurrently(ctx context.Context, users iter.Seq[int], audit func(ctx 
 func (h *Host) auditUser(ctx context.Context, user int) error {
 	if !h.users.IsOnline(user) {
 		// This comes first, because relays delete what every device has acknowledged.
-		err := h.auditMailboxes(ctx, user, includeAllDevices)
+		err := h.auditMailboxes(ctx, user)
 		for attempt := 1; err != nil && attempt < maxMailboxAttempts && clock.System().Sleep(ctx, retryBackoff.Delay(attempt-1)) == nil; attempt++ {
 			h.logger.Warn("mailboxes will be read again", "user", user, "error", err)
-			err = h.auditMailboxes(ctx, user, includeAllDevices)
+			err = h.auditMailboxes(ctx, user)
 		}
 		if err != nil || !h.needsClientAudit(user) {
 			return err
@@ -174,20 +174,14 @@ func (d *device) recordFinalState() error {
 	return nil
 }
 
-func includeAllDevices(int) bool { return true }
-
-// listAccounts returns the user's current and draining accounts, from the profiles
-// of the devices that isIncluded accepts.
-func (h *Host) listAccounts(ctx context.Context, user int, isIncluded func(device int) bool) ([]population.Account, error) {
+// listAccounts returns the user's current and draining accounts.
+func (h *Host) listAccounts(ctx context.Context, user int) ([]population.Account, error) {
 	if !h.users.IsMover(user) {
 		return h.users.ListAccounts(user), nil
 	}
 	// Only the profiles have the credentials that the client generated.
 	var accounts []population.Account
 	for index := range h.users.GetDeviceCount(user) {
-		if !isIncluded(index) {
-			continue
-		}
 		profile, err := store.Open(h.settings.GetProfileDirectory(DeviceID{user, index}))
 		if errors.Is(err, store.ErrNoProfile) {
 			continue
@@ -213,14 +207,13 @@ func (h *Host) listAccounts(ctx context.Context, user int, isIncluded func(devic
 	return accounts, nil
 }
 
-// auditMailboxes records every update in the user's mailboxes, as far as the
-// devices that isIncluded accepts know them.
-func (h *Host) auditMailboxes(ctx context.Context, user int, isIncluded func(device int) bool) error {
+// auditMailboxes records every update in the user's mailboxes.
+func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 	identity, err := h.keyring.deriveIdentity(user)
 	if err != nil {
 		return err
 	}
-	accounts, err := h.listAccounts(ctx, user, isIncluded)
+	accounts, err := h.listAccounts(ctx, user)
 	if err != nil {
 		return err
 	}

@@ -23,9 +23,6 @@ const (
 	maxConcurrentSyncs = 64
 )
 
-// missedMailTimeout is the real time by which recordMissedMail may delay a restart.
-const missedMailTimeout = 10 * time.Second
-
 // action is one entry of a device's schedule.
 type action struct {
 	at time.Duration
@@ -117,28 +114,6 @@ func (h *Host) readFinishedCounts() (map[DeviceID]int, error) {
 	})
 }
 
-// recordMissedMail reads the mailboxes of the devices that were open when the
-// last process was killed. A kill between a commit and its event hides an update
-// from the history, and the relay deletes it once the device runs again.
-func (h *Host) recordMissedMail(ctx context.Context, finishedCounts map[DeviceID]int) {
-	ctx, cancel := context.WithTimeout(ctx, missedMailTimeout)
-	defer cancel()
-	_ = processConcurrently(ctx, h.scanOwnDevices(), maxConcurrentSyncs, func(ctx context.Context, id DeviceID) error {
-		wasOpen := h.users.IsOnline(id.User) || slices.ContainsFunc(h.listVisits(id), func(current visit) bool {
-			return current.actions[0].at <= h.getElapsed() && current.actions[len(current.actions)-1].index >= finishedCounts[id]
-		})
-		if !wasOpen {
-			return nil
-		}
-		// If a relay is down, the checker reports any update that stays hidden. A
-		// sibling's profile is on the disk of another process, which a fault may be editing.
-		if err := h.auditMailboxes(ctx, id.User, func(device int) bool { return device == id.Device }); err != nil {
-			h.logger.Warn("mailboxes were not read after the restart", "user", id.User, "error", err)
-		}
-		return nil
-	})
-}
-
 // runSchedule returns when every action is complete. The online devices run
 // until finishDevices, or until ctx ends.
 func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
@@ -146,9 +121,6 @@ func (h *Host) runSchedule(ctx context.Context, start time.Time) error {
 	finishedCounts, err := h.readFinishedCounts()
 	if err != nil {
 		return err
-	}
-	if h.isResumed() {
-		h.recordMissedMail(ctx, finishedCounts)
 	}
 	// The failure of one device does not stop the others.
 	var group errgroup.Group
