@@ -38,7 +38,7 @@ It ran at `0eeb6b6` on 100 machines. Its window finished, but the result of its 
 
 In a reduced flood, the client processes used 293 µs of CPU time per delivery in the window: 26% for X25519, 17% for parsing certificates and 16% for garbage collection. Movers and online devices shared processes, so a chat message waited behind the key packets of a whole announcement.
 
-Commit `cb1d141` raises the collector's target to 300%, limits a client process to 8 threads, puts offline users into processes at nice 19, and decodes the armor in the audit with one base64 call. The changes were not measured apart. These are medians and ranges of three alternating runs on an otherwise idle 32-core machine, of `flood` with 10,000 accounts and a wave of 20 s:
+Commit `cb1d141` raises the collector's target to 300%, limits a client process to 8 threads, puts offline users into processes at nice 19, and decodes the armor in the audit with one base64 call. The changes were not measured apart, and the pipelining of backlog batches also lies between the two commits. These are medians and ranges of three alternating runs on an otherwise idle 32-core machine, of `flood` with 10,000 accounts and a wave of 20 s:
 
 | | `9101610` | `cb1d141` |
 |---|---|---|
@@ -58,7 +58,7 @@ Commit `cb1d141` raises the collector's target to 300%, limits a client process 
 
 Equal machines differ in speed, and all wait for the slowest. So the share of users who run a real client is no longer fixed: a host that has read its mailboxes runs clients until a set time.
 
-Two rehearsals on 16 machines with 80 cores ran the event's rates and faults with a tenth and a twentieth of the users. Neither had a violation. In the first, with one batch in flight per destination, three relays' queues to a fourth grew to over 200,000 each once its leadership had passed to a slow machine, and the run sustained 62,312 deliveries per second. In the second, with [pipelined links](links.md) and [the store's changes](large-relays.md), it sustained 77,784. They also exposed an error in the report: between hosts, the first change of a burst was taken to be released one hold after it. That made the p99 from release to applied 28 s where it is 4.6 s.
+Two rehearsals on 16 machines with 80 cores ran the event's rates and faults with a tenth and a twentieth of the users. Neither had a violation. In the first, with one batch in flight per destination, three relays' queues to a fourth grew to over 200,000 each once its leadership had passed to a slow machine, and the run sustained 62,312 deliveries per second. In the second, with [pipelined links](links.md) and [the store's changes](large-relays.md), it sustained 77,784. They also exposed an error in the report: between hosts, the first change of a burst was taken to be released one hold after it. That alone put the p99 from release to applied at 28 s in `vostok-short`, whose bursts last 27 s.
 
 ## The second full run
 
