@@ -64,13 +64,21 @@ Two rehearsals on 16 machines with 80 cores ran the event's rates and faults wit
 
 It ran at `a50194b`. In minute 37 the provider lost two of the 100 machines, with six one-node relays and the histories of 40,000 users. No verdict was possible, so I stopped it. Two defects had shown by then:
 
-- **A restarted follower never caught up.** After each snapshot, the leader trimmed its log by 64 MiB per tick, much faster than the follower replayed it. The follower installed at least five snapshots in 13 minutes. One of the lost machines was that relay's leader, so the relay stopped: its only current node could not commit until the follower had another snapshot. For the first minute the follower also refused that snapshot, because it still waited for the rest of the dead leader's. Nodes now keep the entries that a connected peer lacks, up to 2 GiB, and a new transfer ends an old one. Both have regression tests; neither fix was in the third run. The earlier tests wrote nothing while a node caught up.
+- **A restarted follower never caught up.** After each snapshot, the leader trimmed its log by 64 MiB per tick, much faster than the follower replayed it. The follower installed at least five snapshots in 13 minutes. One of the lost machines was that relay's leader, so the relay stopped: its only current node could not commit until the follower had another snapshot. For the first minute the follower also refused that snapshot, because it still waited for the rest of the dead leader's. Nodes now keep the entries that a connected peer lacks, up to 2 GiB, and a new transfer ends an old one. Both have regression tests; both were in the last run. The earlier tests wrote nothing while a node caught up.
 - **The closing relay was slow after its restart.** The queues to it grew to 2.3 million deliveries within three minutes, and were shrinking two minutes later. [large-relays.md](large-relays.md) has the profile. Its 8 threads were confined to 4 cores, on a machine with 19% steal time.
 
 A host whose schedule timed out, as happens when its users' relay is gone, also wrote no result. It does now.
 
+## The third run
+
+A repetition on 100 machines, at `85f389c`, lost a machine after about 10 minutes. That made three losses in 55 minutes, so 100 of these machines would seldom have survived a whole run. The last run therefore had 32 larger ones. The time that was left did not suffice for the default hold, so it ran with 4 minutes; docs/scale.md has its figures.
+
+## A false report on overloaded hosts
+
+`vostok-short` on 4 machines reported 47,477 budget violations. The machines were saturated, and the offline devices, at nice 19, ran late. In all five examples the mover's first and last change were 35 to 60 s apart, where a burst lasts 30 s, so a second set was allowed. The movers' own hosts counted 540 more bursts than the schedule has. The recipients' hosts know only the schedule. I left the check as it is, because the remedy, judging repeats on the mover's host alone, would weaken every run without faults.
+
 ## Not done
 
-- **1,000 machines.** The compute budget covered either that run or a repetition of the second, and a verdict on the whole event came first.
+- **1,000 machines.** The compute budget covered either that run or a repetition of the lost one, and a verdict on the whole event came first.
 - **A real client for every offline user.**
 - **The sudden death on many hosts.** The hosts cannot compare deliveries to a user whose relay is gone: only the sender's host knows whether it had a device online to send again.
