@@ -20,6 +20,10 @@ The scenario file is the same in all.
 | 32c0f57 | 247 | 2 | 0 | 0 | 2 |
 | c0d4ba5 | 200 | 3 | 2 | 1 | 0 |
 | 560c356 | 200 | 1 | 1 | 0 | 0 |
+| 26d18e4 | 200 | 0 | 0 | 0 | 0 |
+
+Each round ran on a new commit, and none was repeated. One clean round bounds the share of failing
+seeds only to about 1.5%, which is what the rounds before it had.
 
 The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
 run, which interrupted another run and left two unstarted.
@@ -74,4 +78,5 @@ Within their 2 or 3 minutes, `client_full_disk` took effect in 177 of 200 runs a
 `go test -tags faults ./test/faults` requires every kind on seed 1, and has failed that way
 once on an overloaded machine. The scenario was left as it is. The two faults now wait for the
 process's first write and last their full duration from there, as a power loss already waited for a
-sync. The checker gets the later start, so the time that they excuse is no longer.
+sync. The checker gets the later start, so they excuse no more time than before. Both
+took effect in all 200 runs of 26d18e4.
