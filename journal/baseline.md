@@ -64,3 +64,22 @@ recipients, and open few connections, so neither figure is that of the whole flo
 | Release to applied, p99, s | 0.14 (0.14 to 0.18) | 4.1 |
 
 Batching pays for its part of the gain with the last row.
+
+## The final flood
+
+`scenarios/flood` now finishes as it is. The baseline's column is the stretched run above, so its
+latencies are those of a tenth of the peak rate. Both made the same 2,032,656 deliveries without
+violations, on separate machines of one type.
+
+| Measurement | `baseline`, one run | `560c356`, median (range) of 3 runs | Gain |
+|---|---|---|---|
+| Deliveries per relay CPU-second | 374 | 8,875 (7,111 to 9,003) | 24 times |
+| Federation bytes per delivery | 14,552 | 611 | 24 times |
+| Stored bytes per delivery | 22,195 | 677 (675 to 677) | 33 times |
+| Chat p99, over the whole run | 0.26 s | 0.053 s (0.051 to 0.078) | |
+| Release to applied, p99 | 1.0 s | 4.2 s | |
+| Peak memory of the largest relay | 237 MiB | 367 MiB (367 to 369) | |
+
+The target of 25,000 is missed. It is above this scenario's
+[roofline](../docs/performance.md#roofline), of which the median reaches 39%;
+[Links](links.md#what-is-left) says where the rest goes.
