@@ -34,6 +34,12 @@ redirect 79 s late, after the devices had not compared the recipients in the min
 release. That minute lasts 0.5 s in scaled time. Overload is the likely cause of both, and
 neither was fixed.
 
+Of 20 runs of seed 1 on 26d18e4, four at a time at a load average of 195 to 345, one failed: an
+update arrived 4 minutes late, which is 2 real seconds. After the last fault the devices needed 14
+minutes to agree on a new announcement, and then held it for 20 more, although its changes were half
+an hour old. A shorter hold for an overdue change would leave more slack; it was not built. All 34
+kinds of fault took effect in each of the 20 runs.
+
 The budget failures are in [announcement-loop.md](announcement-loop.md).
 
 ## Mechanisms
