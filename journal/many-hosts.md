@@ -73,9 +73,11 @@ A host whose schedule timed out, as happens when its users' relay is gone, also 
 
 A repetition on 100 machines, at `85f389c`, lost a machine after about 10 minutes. That made three losses in 55 minutes, so 100 of these machines would seldom have survived a whole run. The last run therefore had 32 larger ones. The time that was left did not suffice for the default hold, so it ran with 4 minutes; docs/scale.md has its figures.
 
-## A false report on overloaded hosts
+## Budget violations on overloaded hosts
 
 `vostok-short` on 4 machines reported 47,477 budget violations. The machines were saturated, and the offline devices, at nice 19, ran late. In all five examples the mover's first and last change were 35 to 60 s apart, where a burst lasts 30 s, so a second set was allowed. The movers' own hosts counted 540 more bursts than the schedule has. The recipients' hosts know only the schedule. I left the check as it is, because the remedy, judging repeats on the mover's host alone, would weaken every run without faults.
+
+On one 8-core machine the same scenario had 1,258, and these were real. Both movers that I traced saved a change about 8 s before the release, and their starved devices made the next request to the relay only after it. With the default timers a device has at least 2 minutes. Some of the 47,477 may be of this kind too.
 
 ## Not done
 
