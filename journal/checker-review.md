@@ -70,3 +70,54 @@ Two further restrictions were tried and not kept:
 The remaining gaps need more in the history: the requests to the record relays, and the relay that
 each mail went to. Then an excuse could require a failed request on the actual path. The record
 writes have been added since; see [excuses.md](excuses.md).
+
+## Second review: the changes since a5bcf17
+
+Its author again wrote none of the reviewed changes. No seed, fault, duration or limit of
+`scenarios/faults` or `test/faults` has changed, and no check of the model test.
+
+Eleven complete histories of failed soak seeds were judged again: with the current checker, and with
+each of the five rules that accept more taken out. Four of them each change the verdict of the one
+history that led to them, and the fifth of none. No rule moves the counts of reported defects below
+by more than three. The histories differ from those above, so the shares are not comparable.
+
+| Injected defect | Reported |
+|---|---|
+| Every fetched update is removed | 6,927 of 8,964 pairs (77%) |
+| Every update arrives 19 minutes later | 1,438 of 8,964 pairs (16%) |
+| A mover uploads the last list again | 530 of 701 movers (76%) |
+
+No change had to be narrowed or reverted.
+
+### Rules of the checker
+
+| Commit | Change | Old check wrong? | Is the new one as strict? |
+|---|---|---|---|
+| 24e452f | `merged_after_run` needs a failed write for every copy | Yes: it hid a skipped write | Stricter. A device that stays 2 minutes and never retries a failed write still passes. |
+| 24e452f | A further path to `devices_shared_no_relay` | Yes: the guarantees name the case, and only faults of outbox relays counted | It accepts more, on the same evidence. None of the 11 histories needs it, so only its unit tests support it. |
+| 747ee44 | A read does not count if an old disk had undone the write | Yes: the sibling cannot have seen it | Yes, except that it does not require a running device to repair the lost copy. That needs an old disk on the only shared copy. |
+| 9200fba | An unobserved release is dated by its first arrival elsewhere | Yes: the arrival proves the release | Yes. A reported hold overrides it, arrivals on relays with wrong clocks are left out, and the deadline does not use it. |
+| eebf217 | A change can be missing from a chain of saves | Yes | Yes. It only identifies the change; a fault is still required. |
+| eebf217 | One more copy for a redirection that an old disk lost | Yes: one node cannot know | Yes. It needs an upload inside the lost period and one after it. |
+| 4e51baf | No excuse once the locator is written | Yes: too lenient | Stricter. |
+| 5b64629 | A client's old disk is two short outages | Yes: too lenient | Stricter. |
+| a50194b | One release per burst between hosts | Yes: it added the burst's length to a latency | Yes. Deadlines count from the save, and the reported latency is still an upper bound. |
+
+Commit cb1d141 only adds a counter to the checker. Its faster parsing of updates
+searches the same bytes, and now the armor's checksum line too.
+
+### Faults, waits and fixtures
+
+| Commit | Change | Old test wrong? | Is the new one as strict? |
+|---|---|---|---|
+| da78b6b | A slow or full disk lasts from its first effect | Yes: one in nine met no write | Yes. The excused interval keeps its length and starts later, by up to 6 simulated minutes, and so can the deadlines that it restarts. The test still requires an effect. |
+| c0d4ba5 | A power loss waits for a relink, which syncs one profile; a restarted process opens only its own profiles | Yes: it injected a state that no machine can reach | Yes, but that one profile has no unsynced writes right after the relink. |
+| a59032e | An old disk may lack the store directory | Yes: the injector failed, not the product | Yes. The node has to recover from that image. |
+| 85790a9, f57dc71 | The model has hanging relays, wrong clocks and rechecks | No: these are additions | Stricter, by two classes of faults. A recheck's request is never lost in the model. |
+| 87b0711 | Stock relays in tests get a stock greeting | Yes: the fixture greeted as Vostok, for which updates now wait 10 minutes | Yes. No assertion changed. |
+| 40915d9 | `TestDeviceHoldsABurstOnAStockRelay` ignores queued mail that names the dead address | Yes: the drain order has to stay queued | Yes. Updates do not name that address, so they are still awaited and counted. The number of orders is not checked. |
+| 40915d9 | The Delta Chat helper skips messages that it cannot load | Yes: the core deletes status lines | Nearly: an expected text that fails to load still times out, but an unexpected one would pass. |
+| d2ea8e6 | `TestCrashDuringShutdownMailingNotifiesOnce` waits for the restart | Yes: it read from a dying process | Stricter: the notice now always reaches the new process too. |
+| 729fc7e | The backlog benchmark settles before its kills | Yes: an unacknowledged chat message counted as an update | Yes. The count is still exact. |
+| 85f185d | Late and retried batches in the federation tests | The protocol changed | Yes, but no test let the last batch of a retry overtake. That hid a defect; see [independent-check.md](independent-check.md). |
+| 7155f4a | The comparison scenario loses its faults | No fault test: it compares numbers of hosts | Its results say nothing about faults. `scenarios/vostok` keeps them. |
