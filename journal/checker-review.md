@@ -112,6 +112,8 @@ searches the same bytes, and now the armor's checksum line too.
 |---|---|---|---|
 | da78b6b | A slow or full disk lasts from its first effect | Yes: one in nine met no write | Yes. The excused interval keeps its length and starts later, by up to 6 simulated minutes, and so can the deadlines that it restarts. The test still requires an effect. |
 | c0d4ba5 | A power loss waits for a relink, which syncs one profile; a restarted process opens only its own profiles | Yes: it injected a state that no machine can reach | Yes, but that one profile has no unsynced writes right after the relink. |
+| 07c9eaa | A restarted process no longer reads its mailboxes before it runs its devices | Yes: the simulator kept them closed, and the checker blamed the product | Stricter: the excused downtime is shorter, and an update that a kill hides counts as missing. |
+| 9ccdb05 | A host whose schedule times out still writes its result | No verdict changes | Yes. The timeout is an error in the result, which fails the run. |
 | a59032e | An old disk may lack the store directory | Yes: the injector failed, not the product | Yes. The node has to recover from that image. |
 | 85790a9, f57dc71 | The model has hanging relays, wrong clocks and rechecks | No: these are additions | Stricter, by two classes of faults. A recheck's request is never lost in the model. |
 | 87b0711 | Stock relays in tests get a stock greeting | Yes: the fixture greeted as Vostok, for which updates now wait 10 minutes | Yes. No assertion changed. |
