@@ -31,7 +31,6 @@ func (q *Queue) tryBuffer(d *destination, e *entry) bool {
 		len(d.buffers[e.Class]) >= 2*MaxBatchMessages || q.bufferedBytes+e.estimateMemory() > maxBufferedBytes {
 		return false
 	}
-	e.readAt = q.options.Clock.Now()
 	d.buffers[e.Class] = append(d.buffers[e.Class], e)
 	q.bufferedBytes += e.estimateMemory()
 	return true

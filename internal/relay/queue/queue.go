@@ -106,8 +106,8 @@ type Batch struct {
 	// IsRetry is true for an update batch that follows a failed one. It was read
 	// after all earlier ones had ended, and no other starts before it ends.
 	IsRetry bool
-	// ReadAt is when the store last showed the first message as pending. It does
-	// not decrease from one update batch to the next, unless the clock does.
+	// ReadAt is the start of the read or the transaction that last showed the first
+	// message as pending.
 	ReadAt time.Time
 }
 
@@ -167,10 +167,11 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		largeBatches: make(chan struct{}, maxLargeBatches),
 		destinations: map[string]*destination{},
 	}
+	readAt := options.Clock.Now()
 	err := options.Store.View(ctx, func(reader store.Reader) error {
 		return scanEntries(reader, store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(e *entry) bool {
 			q.addPending(e.domain, len(e.Recipients))
-			if e.isReady() {
+			if e.readAt = readAt; e.isReady() {
 				q.markReady(e)
 			}
 			return true
@@ -280,7 +281,9 @@ func (q *Queue) insertEntry(tx *store.Tx, e *entry) error {
 	if err != nil {
 		return err
 	}
-	e.id = id
+	// After the commit would be too late: this node may be paused then, while a new
+	// leader delivers the entry.
+	e.id, e.readAt = id, q.options.Clock.Now()
 	e.key = e.buildKey()
 	tx.Set(e.key, e.encode())
 	if e.isReady() {

@@ -139,8 +139,8 @@ func TestBatchThatCanOvertakeAnotherHasBacklog(t *testing.T) {
 	f.restartWithBacklog(updateCount)
 	f.waitUntilEmpty(time.Second)
 	f.modify(func() {
-		if len(f.batches) < 3 || slices.ContainsFunc(f.batches, func(sent Batch) bool { return !sent.HasBacklog }) {
-			t.Errorf("expected at least 3 batches, each with HasBacklog; %d were sent", len(f.batches))
+		if len(f.batches) < 3 || slices.ContainsFunc(f.batches, func(sent Batch) bool { return !sent.HasBacklog || sent.ReadAt.IsZero() }) {
+			t.Errorf("expected at least 3 batches, each with HasBacklog and ReadAt; %d were sent", len(f.batches))
 		}
 	})
 }
@@ -346,6 +346,31 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 		if !reflect.DeepEqual(first.origin, second.origin) || len(first.Recipients) != len(second.Recipients) {
 			t.Fatalf("entry changed from %+v to %+v", first, second)
+		}
+	})
+}
+
+// A leader can be paused between a commit and its callbacks, while its successor
+// delivers the entry. Only a ReadAt from before the commit marks the repeat as late.
+func TestBufferedUpdateIsDatedBeforeItsCommit(t *testing.T) {
+	f := newFixture(t)
+	var committedAt time.Time
+	err := f.store.Update(t.Context(), func(tx *store.Tx) error {
+		tx.OnCommit(func() {
+			committedAt = f.clock.Now()
+			f.clock.Jump(time.Minute)
+		})
+		return f.queue.Enqueue(tx, envelope.Envelope{
+			Class: envelope.Update, Recipients: []address.Address{"a@remote.test"}, KeyPackets: [][]byte{{1}}, Data: []byte("payload"),
+		}, Origin{})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.waitUntilEmpty(time.Second)
+	f.modify(func() {
+		if readAt := f.batches[0].ReadAt; readAt.IsZero() || readAt.After(committedAt) {
+			t.Errorf("ReadAt is %v, expected a time before the commit at %v", readAt, committedAt)
 		}
 	})
 }
