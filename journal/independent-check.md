@@ -1,0 +1,144 @@
+# The independent check
+
+## Problem
+
+The simulator's checker was written with the product, and changed after failed seeds. It can share
+the product's blind spots. `test/blackbox` is a second check that shares no code with the simulator.
+Its authors wrote none of the product, apart from fixes for what it found. It was repeated after the federation
+protocol, the drain, the payload storage and the record sync had been rewritten for speed.
+
+## Method
+
+One seed runs 9 relays as 13 real processes, two relays with three nodes each, and 19 users on about 38
+devices. 210 further contacts are plain OpenPGP keys with a mailbox. Every connection passes a proxy.
+The harness uses the command line, SMTP, IMAP and HTTPS, records requests and answers, and judges
+that history. A real second is a minute of protocol time.
+
+For 18 s, users move and chat while relays take mail, announcements, record writes and backlogs of
+4,096 updates. Meanwhile four relays get one fault after another, one dies for good, one loses its
+only disk, and devices crash. Later phases move a user whose relay is down, write to an old address
+on day 29 of its drain, replay and forge lists, and verify each store.
+
+```sh
+go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
+```
+
+## Promises and result
+
+On commit 26d18e4, 99 of the 100 fresh seeds 30000 to 30099 passed. The other showed defect 3. With
+its fix (66e3d74), 32 of 33 further seeds passed, and one showed finding 4, which is open. Both
+failures are repeated updates, which clients ignore; the second also has updates with the anonymous
+key packets of other recipients. No run lost mail outside the documented limits, repeated chat,
+served a stale read or moved a list backwards.
+
+The counts are those of the 100 seeds, ten at a time on a shared 32-core machine with a load average
+of up to 180. They had 2,438 faults of relays and links that lose no confirmed data (563 on leaders),
+200 losses of a one-node relay or its disk, 6,605 faults of devices, and 29,118 old or forged lists.
+
+| Promise | Check | Cases | Violations |
+|---|---|---|---|
+| Reach | Each eligible contact's mailbox has the final list | 322,400 | 0 |
+| | The same with all of the mover's devices off | 83,200 | 0 |
+| | Each contact's device has applied it | 62,118 | 0 |
+| | A blocked or stale contact gets nothing | 3,800 | 0 |
+| | A user's devices end with the same list | 3,755 | 0 |
+| No regression | A stored list never moves backwards, and is never a forged one | 312,184 | 0 |
+| Drain | Each device has each chat message once | 41,622 | 0 |
+| | The drain starts with all devices off, after the old relay was down | 99 | 0 |
+| Budget | One set per burst | 295 | 0 |
+| | A set reaches a contact once | 299,254 | 0 |
+| | At most ceil(N/200) chunks | 3,755 | 0 |
+| Privacy | A valid update with one anonymous key packet, which names no other recipient | 331,078 | 0 |
+| Nothing accepted is lost or repeated | Mail is stored once, also along chains and loops of drains | 96,491 | 0 |
+| | A released update is stored once | 3,481,940 | **1** |
+| | Nothing else is stored, such as a cancelled update | 3,622,078 | 0 |
+| | Each final store passes `relay restore --verify-only` | 792 | 0 |
+| No stale reads | A read has all mail accepted before it, and UIDs never change | 63,451 | 0 |
+| Records | Reads and swaps are linearizable | 99,996 | 0 |
+| | No process exits with an error | 100 runs | 0 |
+
+In the passing runs all updates were applied 9.1 protocol minutes (median) and at most 26.8 after the
+faults had ended. These documented exceptions were counted and not judged:
+
+| Exception | Cases |
+|---|---|
+| Chat lost with a one-node relay or its disk | 285 |
+| Second sets, among 1,255 bursts that had a relay fault or were not queued within 10 minutes | 56 |
+| An update went around a loop of drains once | 21,823 |
+
+## Failures
+
+These are all runs of the unmodified product since the rewrite, with every failure. The harness
+grew between the rows.
+
+| Commit | Seeds | Runs | Failed |
+|---|---|---|---|
+| a0fb0fd | 20000 to 20007 | 8 | 20000: defect 1 |
+| a0fb0fd | 20100, only `interrupt links` | 1 | 20100: defect 1 |
+| c2718fd with both fixes | 20100, only `interrupt links` | 1 | None |
+| caa40a3 | 21000 to 21023, and 6 from 22000 | 30 | None |
+| 85f389c | 23000 to 23017, 24000 to 24023 | 42 | None |
+| 85f389c | 14 from 25000, two for each of seven single faults; 25100 on two cores | 15 | None |
+| 589b063 | 26000 to 26015 | 16 | None |
+| 26d18e4 | 30000 to 30099 | 100 | 30098: defect 3 |
+| 66e3d74 | 31000 to 31023; 31100 to 31108, only `replace unnoticed` | 33 | 31015: finding 4 |
+
+**Defect 1: a record write took effect and was reported as a conflict.** A relay repeats a request
+whose link breaks. If the first attempt had been stored, and another writer had replaced it in
+between, the repeat answered `conflict`, which promises that nothing changed. All 12 such writes in
+the two histories had gone through another relay. The answer is now `unavailable` if the request was
+repeated and the stored record is newer (dd834de). Not repeating record requests would have failed
+the first one after every restart of a peer. Vostok's client merges after a conflict, so it lost nothing.
+
+**Defect 2: a retried backlog could be stored twice.** This one was found by reading, and no seed
+showed it. The receiver keeps a large window of fingerprints only while the sender reports a backlog.
+The last batch of a backlog reported none, and can overtake the batches in flight. After a retry that
+began in small batches, it pushed out the fingerprints that those needed. Sent in that order, 64
+updates became 96. A pipelined batch now always reports a backlog (8bcd8a1). Clients ignore a
+repeated update, so this cost only space and work.
+
+**Defect 3: a replaced leader repeated an update.** It was paused with a commit in flight. Its
+successor delivered the update, and 4 s later the old leader sent it again, as its links to the
+other nodes returned. A receiver refuses such a batch by its read time, but an entry that went from
+the commit to the buffer got that time after the commit, so it looked new. It is now dated inside its
+transaction (66e3d74). The mechanism is inferred from the logs and the times of the mailbox reads. A
+unit test fails without the fix; the interleaving is too rare for the later seeds to confirm it.
+
+**Finding 4, open: the fallback to SMTP can repeat an update.** Two one-node relays had faults for
+15 s in a row, so updates between them had waited the 10 protocol minutes after which they may go by
+SMTP. 643 stored messages then had the key packets of several recipients, a stated limit of privacy.
+At least two updates had arrived over a link before, and arrived again, because the two forms share no
+identity. Both relays still had their HTTPS port, so two failed requests are weak evidence for the
+fallback. The limit now states the repeat. The check was left as it is, and fails on such a run.
+
+## Can the checks fail?
+
+`TestEveryCheckCanFail` gives each check a history that breaks it. That does not show that the
+workload reaches a defect, so defects were also put into the product, one at a time.
+
+| Defect | First attempt | Reported by |
+|---|---|---|
+| The drain skips every other stored message | Caught | Mail and updates are stored once |
+| A mailbox deletes what any one device has | Caught | Once per device; reach |
+| Drain orders are ignored | Caught | The drain starts with all devices off |
+| The hold is 1 s | Caught | One set |
+| A restarted node votes without regard to what it forgot | Caught | An accepted announcement did not exist |
+| A shared payload gets one reference too few | Caught | Reach |
+| One in 16 deduplication records is not saved | Caught. It had passed when limited to mail with three local recipients. | Mail is stored once |
+| The receiver remembers one batch, not eight | **Passed**: queues were too short to be pipelined. Backlogs now wait behind a cut link. | Updates are stored once |
+| A leader reads without a majority's confirmation | **Passed** twice: it stepped down before its successor wrote. The fault `replace unnoticed` was added. | A mailbox read is not stale, in 1 of 817 reads |
+| A shared payload gets one reference too many | **Passed** | Nothing. It wastes space, and a store's verification does not recount references. |
+
+## Not covered
+
+| What | Why, and where else it is tested |
+|---|---|
+| Loss of unsynced writes, full and slow disks, wrong clocks | The harness kills processes on a healthy machine. `scenarios/faults` has these faults. |
+| The budget under relay faults | A fault on any relay of the user excuses a second set. Only users of the fault-free relays are judged strictly. |
+| The 30 minutes | Not asserted, because scaled time would make a busy machine fail. The time above is measured, from the end of the faults. |
+| Chunks that are independent of activity; 5,000 contacts; the limit of 200 per chunk on the wire | The chunk count is the one that `status` reports. The simulator inspects uploads. |
+| Streamed snapshots after a long absence, the bounded log, replacing a node, the 3 s failover | Runs are too short for a trimmed log. See `test/cluster` and `internal/relay/replica`. |
+| Upload pacing | The uploads are too few to reach its limits. Its code was only read. |
+| Stock relays and Delta Chat | See `test/interop`. |
+| Removing a device, and its unlinking after 180 days | Tests of `client` and `internal/relay/mailbox`. |
+| Separate machines and real networks | Everything runs on one machine over loopback. |
