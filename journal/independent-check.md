@@ -26,7 +26,7 @@ go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
 ## Promises and result
 
 On commit 26d18e4, 99 of the 100 fresh seeds 30000 to 30099 passed. The other showed defect 3. With
-its fix (66e3d74), 32 of 33 further seeds passed, and one showed finding 4, which is open. Both
+its fix (66e3d74), 32 of 33 further seeds passed, and one showed finding 4, since fixed. Both
 failures are repeated updates, which clients ignore; the second also has updates with the anonymous
 key packets of other recipients. No run lost mail outside the documented limits, repeated chat,
 served a stale read or moved a list backwards.
@@ -104,12 +104,13 @@ the commit to the buffer got that time after the commit, so it looked new. It is
 transaction (66e3d74). The mechanism is inferred from the logs and the times of the mailbox reads. A
 unit test fails without the fix; the interleaving is too rare for the later seeds to confirm it.
 
-**Finding 4, open: the fallback to SMTP can repeat an update.** Two one-node relays had faults for
+**Finding 4: the fallback to SMTP can repeat an update.** Two one-node relays had faults for
 15 s in a row, so updates between them had waited the 10 protocol minutes after which they may go by
 SMTP. 643 stored messages then had the key packets of several recipients, a stated limit of privacy.
 At least two updates had arrived over a link before, and arrived again, because the two forms share no
 identity. Both relays still had their HTTPS port, so two failed requests are weak evidence for the
-fallback. The limit now states the repeat. The check was left as it is, and fails on such a run.
+fallback. Sliced updates now never go by SMTP to a relay that greets as Vostok. The price is that
+they wait while only its port 443 is blocked. The check is unchanged.
 
 ## Can the checks fail?
 

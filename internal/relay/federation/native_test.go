@@ -360,11 +360,11 @@ func TestUpdatesWaitForTheHTTPSPortOfAVostokRelay(t *testing.T) {
 	server.greetingSuffix = intake.GreetingMarker
 	transport := startTransport(t, server) // The destination has no HTTPS port.
 	fresh, old := buildSlices("fresh", "a@remote.test", "b@remote.test"), buildSlices("old", "a@remote.test")
-	fresh.CreatedAt, old.CreatedAt = time.Now(), time.Now().Add(-updateFallbackAge)
+	fresh.CreatedAt, old.CreatedAt = time.Now(), time.Now().Add(-24*time.Hour)
 	for index, test := range []struct {
 		message queue.Message
 		isSent  bool
-	}{{fresh, false}, {buildMessage("a"), true}, {fresh, false}, {old, true}} {
+	}{{fresh, false}, {buildMessage("a"), true}, {fresh, false}, {old, false}} {
 		countBefore := len(server.getReceived())
 		_, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, test.message))
 		if isSent := len(server.getReceived()) > countBefore; isSent != test.isSent || (err == nil) != test.isSent {

@@ -24,10 +24,6 @@ const (
 	// routeLifetime is how long the MX host and protocol of a domain are reused.
 	routeLifetime = 30 * time.Minute
 	maxRoutes     = 16384
-	// updateFallbackAge is how long an update waits for the HTTPS port of a Vostok
-	// relay. Over SMTP, recipients get each other's key packets, and the receiver
-	// cannot recognize an update that it already got as a slice.
-	updateFallbackAge = 10 * time.Minute
 )
 
 // protocol is a way to reach a destination.
@@ -102,8 +98,9 @@ func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (re
 		return nil, err
 	}
 	known := current.protocol
-	first := request.Messages[0]
-	needsNative := first.IsSliced() && t.options.Network.Clock().Now().Sub(first.CreatedAt) < updateFallbackAge
+	// Slices wait for the HTTPS port of a Vostok relay. Over SMTP, recipients would
+	// get each other's key packets, and the receiver could not recognize a retry.
+	needsNative := slices.ContainsFunc(request.Messages, func(message queue.Message) bool { return message.IsSliced() })
 	switch {
 	case known == protocolUnknown || known == protocolVostokSMTP && needsNative:
 		results, current.protocol, err = t.discoverProtocol(ctx, current.host, request)
