@@ -21,9 +21,15 @@ The scenario file is the same in all.
 | c0d4ba5 | 200 | 3 | 2 | 1 | 0 |
 | 560c356 | 200 | 1 | 1 | 0 | 0 |
 | 26d18e4 | 200 | 0 | 0 | 0 | 0 |
+| 6fd32ec | 200 | 2 | 1 | 1 | 0 |
 
-Each round ran on a new commit, and none was repeated. One clean round bounds the share of failing
-seeds only to about 1.5%, which is what the rounds before it had.
+Each round ran on a new commit, and none was repeated. The clean round was partly luck: the next
+commit differs by two small fixes in the relay, and 2 of its seeds failed. Both are open:
+
+| Seed | What happened | Suspected cause |
+|---|---|---|
+| 2221523541 | A second set. The three-node outbox relay accepted no record write from minute 40 to 52, which is 6 real seconds, around the return of a follower with an old disk at minute 41. The device failed over at minute 49. | The second set is the stated case of a cut-off outbox relay, but no injected fault covers the outage. Why the other two nodes did not serve is unknown; their logs were not kept. |
+| 3795871283 | One contact got no update, and learned the list from a chat message 7 minutes after the redirect. | An old disk had erased the contact's new account, and the redirect probably arrived before the next login created it again. The refused redirect was not repeated. |
 
 The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
 run, which interrupted another run and left two unstarted.
