@@ -28,7 +28,7 @@ commit differs by two small fixes in the relay, and 2 of its seeds failed. Both 
 
 | Seed | What happened | Suspected cause |
 |---|---|---|
-| 2221523541 | A second set. The three-node outbox relay accepted no record write from minute 40 to 52, which is 6 real seconds, around the return of a follower with an old disk at minute 41. The device failed over at minute 49. | The second set is the stated case of a cut-off outbox relay, but no injected fault covers the outage. Why the other two nodes did not serve is unknown; their logs were not kept. |
+| 2221523541 | A second set. The three-node outbox relay accepted no record write from minute 40 to 52, which is 6 real seconds, around the return of a follower with an old disk at minute 41. The device failed over at minute 49. | The second set is the stated case of a cut-off outbox relay, but no injected fault covers the outage. The nodes' logs were not kept. In three reruns of the seed, the returning node raised the term and deposed the leader, and the next lasting one took 1.8 to 3.6 s. The injector ends the fault once the nodes' last reports show three working nodes, which can precede that election. An immediate election would shorten the outage. |
 | 3795871283 | One contact got no update, and learned the list from a chat message 7 minutes after the redirect. | An old disk had erased the contact's new account, and the redirect probably arrived before the next login created it again. The refused redirect was not repeated. |
 
 The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
