@@ -123,3 +123,24 @@ searches the same bytes, and now the armor's checksum line too.
 | 729fc7e | The backlog benchmark settles before its kills | Yes: an unacknowledged chat message counted as an update | Yes. The count is still exact. |
 | 85f185d | Late and retried batches in the federation tests | The protocol changed | Yes, but no test let the last batch of a retry overtake. That hid a defect; see [independent-check.md](independent-check.md). |
 | 7155f4a | The comparison scenario loses its faults | No fault test: it compares numbers of hosts | Its results say nothing about faults. `scenarios/vostok` keeps them. |
+
+## Third review: sliced updates wait for port 443 (6fd32ec)
+
+Its author did not write this change. The change is sound and loses no mail beyond the stated
+limits, but the privacy promise now says more than the code does. The measurements come from
+temporary tests on the fixtures of `federation` and `queue`, which were not committed.
+
+| Question | Verdict |
+|---|---|
+| Was the old test wrong? | Yes. `TestUpdatesWaitForTheHTTPSPortOfAVostokRelay` required the fallback that caused finding 4 of the [independent check](independent-check.md). |
+| Is the new one as strict? | Yes. One expectation is inverted, for an update of 24 hours instead of 10 minutes, and it fails on the old code. The other three are unchanged. It does not check that the update leaves once the port returns; in a temporary test the next attempt delivered it by a link. |
+| Can updates be lost? | Only as stated. The error is temporary, so they stay queued, and are refused after 30 days like those for any unreachable relay. Whole updates queued behind a sliced one wait too. |
+| Can chat be stranded? | No, but delayed. Both classes share the destination's backoff of at most 30 s, and a waiting update now keeps it up for 30 days instead of 10 minutes. After 70 s of failing updates, the first of 200 chat messages took 11.8 s and the last 12.0 s, in one run. The guarantees do not state this delay. |
+| Does a sliced update never reach a Vostok relay by SMTP? | **It still can.** The greeting is consulted only if port 443 does not answer. With a Vostok greeting, an update for two recipients went by SMTP at once after status 502, and after status 404 or *unsupported* followed by a failed `/mxdeliv`. |
+
+The last row needs a proxy that terminates TLS in front of the relay, or a receiver that does not
+accept the sender's certificate. Recipients then get each other's anonymous key packets, and an
+update whose reply was lost on a link can arrive twice. These paths are older than the change, and
+`docs/delivery.md` lists them. But `docs/guarantees.md` promises a contact on a Vostok relay only
+their own key packet, and states no such limit. The proxies of `test/blackbox` pass TLS through, so
+its seeds do not cover these paths.

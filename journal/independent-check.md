@@ -25,13 +25,20 @@ go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
 
 ## Promises and result
 
+On the final code (6fd32ec), all 70 fresh seeds 40000 to 40069 passed, ten at a time at a load
+average of up to 269. They stored 2,504,421 released updates and 117,650 accepted mails once each.
+All updates were applied 9.5 protocol minutes (median) and at most 14.1 after the faults had ended.
+Not judged were 259 chat messages lost with a one-node relay's disk, 24 second sets, and 22,077
+updates that went around a loop of drains once. Defect 3 and finding 4 each showed in one of 133
+earlier seeds, so 70 passes alone do not prove their fixes.
+
 On commit 26d18e4, 99 of the 100 fresh seeds 30000 to 30099 passed. The other showed defect 3. With
 its fix (66e3d74), 32 of 33 further seeds passed, and one showed finding 4, since fixed. Both
 failures are repeated updates, which clients ignore; the second also has updates with the anonymous
 key packets of other recipients. No run lost mail outside the documented limits, repeated chat,
 served a stale read or moved a list backwards.
 
-The counts are those of the 100 seeds, ten at a time on a shared 32-core machine with a load average
+The counts below are those of the 100 seeds, ten at a time on a shared 32-core machine with a load average
 of up to 180. They had 2,438 faults of relays and links that lose no confirmed data (563 on leaders),
 200 losses of a one-node relay or its disk, 6,605 faults of devices, and 29,118 old or forged lists.
 
@@ -82,6 +89,7 @@ grew between the rows.
 | 589b063 | 26000 to 26015 | 16 | None |
 | 26d18e4 | 30000 to 30099 | 100 | 30098: defect 3 |
 | 66e3d74 | 31000 to 31023; 31100 to 31108, only `replace unnoticed` | 33 | 31015: finding 4 |
+| 6fd32ec | 40000 to 40069 | 70 | None |
 
 **Defect 1: a record write took effect and was reported as a conflict.** A relay repeats a request
 whose link breaks. If the first attempt had been stored, and another writer had replaced it in
@@ -109,8 +117,9 @@ unit test fails without the fix; the interleaving is too rare for the later seed
 SMTP. 643 stored messages then had the key packets of several recipients, a stated limit of privacy.
 At least two updates had arrived over a link before, and arrived again, because the two forms share no
 identity. Both relays still had their HTTPS port, so two failed requests are weak evidence for the
-fallback. Sliced updates now never go by SMTP to a relay that greets as Vostok. The price is that
-they wait while only its port 443 is blocked. The check is unchanged.
+fallback. Sliced updates no longer go by SMTP to a relay that greets as Vostok and does not answer on
+port 443 (6fd32ec). The price is that they wait while only that port is blocked. The check is
+unchanged. [checker-review.md](checker-review.md) names the fallbacks that remain.
 
 ## Can the checks fail?
 
