@@ -73,6 +73,8 @@ A host whose schedule timed out, as happens when its users' relay is gone, also 
 
 A repetition on 100 machines, at `85f389c`, lost a machine after about 10 minutes. That made three losses in 55 minutes, so 100 of these machines would seldom have survived a whole run. The last run therefore had 32 larger ones. The time that was left did not suffice for the default hold, so it ran with 4 minutes; docs/scale.md has its figures.
 
+In it, the killed leader came back, installed one snapshot in 26 s and was level with the others at the next reading, 3 minutes later. The audit took 10 minutes, against more than 20 in the first run. Reading the mailboxes outlasted `audit.apply_time`, so only 4% of the deliveries were applied by a client. When all 20,000 online users connected at once, followers of the three-node relays briefly lost their leaders, and one relay changed its leader; I did not investigate that.
+
 ## Budget violations on overloaded hosts
 
 `vostok-short` on 4 machines reported 47,477 budget violations. The machines were saturated, and the offline devices, at nice 19, ran late. In all five examples the mover's first and last change were 35 to 60 s apart, where a burst lasts 30 s, so a second set was allowed. The movers' own hosts counted 540 more bursts than the schedule has. The recipients' hosts know only the schedule. I left the check as it is, because the remedy, judging repeats on the mover's host alone, would weaken every run without faults.
@@ -82,5 +84,6 @@ On one 8-core machine the same scenario had 1,258, and these were real. Both mov
 ## Not done
 
 - **1,000 machines.** The compute budget covered either that run or a repetition of the lost one, and a verdict on the whole event came first.
+- **A verdict with the default timers, or on 100 machines.**
 - **A real client for every offline user.**
 - **The sudden death on many hosts.** The hosts cannot compare deliveries to a user whose relay is gone: only the sender's host knows whether it had a device online to send again.
