@@ -128,7 +128,7 @@ func (c *Client) runPass(ctx context.Context, pass *announce.Pass, needsClock bo
 		if result, err = executor.performWithRechecks(ctx, step); err != nil {
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
 		}
-		if result.Err == nil || result.Status.State != "" {
+		if result.IsAnswered() {
 			// A relay that answers again can also carry the account record.
 			delete(executor.proxy.failureCounts, step.Login.Address)
 		}

@@ -208,10 +208,11 @@ func (s *recordSync) startMerge(ctx context.Context, login api.Credentials, host
 // conflict serves as the read, so that one request usually suffices.
 func (s *recordSync) mergeCopies(ctx context.Context, login api.Credentials, hosts []string, report func(announce.CopyResult)) (relayErr, localErr error) {
 	state := s.account.State.Clone()
+	digest := state.Digest()
 	var operations []api.RecordOperation
 	for _, host := range hosts {
 		operation := api.RecordOperation{Relay: host, Key: s.keys.signer.Key()}
-		if known := s.account.Progress.Copies[host]; known.Digest != state.Digest() {
+		if known := s.account.Progress.Copies[host]; known.Digest != digest {
 			operation.IfSequence = &known.Sequence
 		}
 		operations = append(operations, operation)

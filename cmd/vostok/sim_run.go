@@ -29,12 +29,6 @@ const progressLineInterval = 5 * time.Second
 // client processes; see journal/many-hosts.md.
 const simulationGCPercent, maxClientProcessors = 300, 8
 
-// raiseGCPercent trades memory for CPU time until restore is called.
-func raiseGCPercent() (restore func()) {
-	previous := debug.SetGCPercent(simulationGCPercent)
-	return func() { debug.SetGCPercent(previous) }
-}
-
 // simRunFlags are the flags of `sim run` that are no field of run.Options.
 type simRunFlags struct {
 	seed               string
@@ -63,7 +57,7 @@ func newSimRunCommand(app *application) *cobra.Command {
 			if err := errors.Join(err, parsed.fillOptions(&options)); err != nil {
 				return err
 			}
-			defer raiseGCPercent()()
+			defer debug.SetGCPercent(debug.SetGCPercent(simulationGCPercent))
 			options.OnProgress = newProgressPrinter(app.stderr)
 			if len(options.Hosts) > 1 {
 				return runSimHost(command.Context(), app, settings, options)
@@ -154,7 +148,7 @@ func newSimClientsCommand(app *application) *cobra.Command {
 		Hidden: true,
 		Args:   requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			defer raiseGCPercent()()
+			defer debug.SetGCPercent(debug.SetGCPercent(simulationGCPercent))
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxClientProcessors))
 			return host.Serve(command.Context(), app.stdin, app.stdout, slog.New(slog.NewTextHandler(app.stderr, nil)))
 		},

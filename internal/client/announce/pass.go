@@ -116,7 +116,7 @@ func (p *Pass) Apply(a *Account, step Step, result Result, now time.Time) {
 	}
 	switch domain := step.Login.Address.Domain(); {
 	case step.Login.Address == "":
-	case result.Err == nil || result.Status.State != "":
+	case result.IsAnswered():
 		delete(p.timeouts, domain)
 		p.noteAnswer(domain)
 	case isTimeout(result.Err):

@@ -96,3 +96,6 @@ type Result struct {
 	// Recovered has an ID if one of Step.Rechecks has ended the step.
 	Recovered Report
 }
+
+// IsAnswered reports whether the step succeeded, or failed with a status from its relay.
+func (r Result) IsAnswered() bool { return r.Err == nil || r.Status.State != "" }

@@ -63,13 +63,13 @@ func (t *Transport) postMessage(ctx context.Context, host string, message envelo
 	for _, recipient := range message.Recipients {
 		header.Add(fieldMailTo, recipient.String())
 	}
-	reply, err := t.postRequest(ctx, host, PathMXDeliv, header, message.Data)
+	status, reply, err := t.postRequest(ctx, host, header, message.Data)
 	if err != nil {
 		return nil, err
 	}
-	code, reason := parseMXDelivReply(reply.status, string(reply.body))
+	code, reason := parseMXDelivReply(status, string(reply))
 	if code == 0 {
-		return nil, fmt.Errorf("POST %s: HTTP status %d", PathMXDeliv, reply.status)
+		return nil, fmt.Errorf("POST %s: HTTP status %d", PathMXDeliv, status)
 	}
 	return repeatResult(message, code, reason), nil
 }
@@ -87,24 +87,19 @@ func parseMXDelivReply(status int, body string) (code int, reason string) {
 	return code, dsn.SanitizeText(reason)
 }
 
-func (t *Transport) postRequest(ctx context.Context, host, path string, header http.Header, body []byte) (httpReply, error) {
+func (t *Transport) postRequest(ctx context.Context, host string, header http.Header, body []byte) (status int, reply []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, computeTimeout(len(body)))
 	defer cancel()
 	getBody := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	request := &http.Request{
-		Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: host, Path: path}, Header: header,
+		Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: host, Path: PathMXDeliv}, Header: header,
 		Body: io.NopCloser(bytes.NewReader(body)), GetBody: getBody, ContentLength: int64(len(body)),
 	}
 	response, err := t.options.HTTP.RoundTrip(request.WithContext(ctx))
 	if err != nil {
-		return httpReply{}, err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	return httpReply{response.StatusCode, content}, err
-}
-
-type httpReply struct {
-	status int
-	body   []byte
+	reply, err = io.ReadAll(response.Body)
+	return response.StatusCode, reply, err
 }

@@ -38,7 +38,7 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(current.devices, func(device Device) bool { return device.ID == deviceID })
+	index := current.findDevice(deviceID)
 	if index < 0 {
 		if index = len(current.devices); index >= MaxDevices {
 			return fmt.Errorf("%w: the account already has %d devices, which is the limit", ErrInvalidDevice, MaxDevices)
@@ -58,8 +58,7 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 // changes nothing for a device that is linked, or was unlinked.
 func (s *Service) LinkDevice(tx *store.Tx, owner address.Address, deviceID string) error {
 	current, err := s.loadState(tx, owner)
-	if err != nil || slices.Contains(current.unlinkedDevices, deviceID) ||
-		slices.ContainsFunc(current.devices, func(device Device) bool { return device.ID == deviceID }) {
+	if err != nil || slices.Contains(current.unlinkedDevices, deviceID) || current.findDevice(deviceID) >= 0 {
 		return err
 	}
 	return s.SetDeviceCursor(tx, owner, deviceID, 0, 0)
@@ -75,6 +74,11 @@ func (s *Service) RemoveDevice(tx *store.Tx, owner address.Address, deviceID str
 	current.devices = slices.DeleteFunc(current.devices, func(device Device) bool { return device.ID == deviceID })
 	current.recordUnlink(deviceID)
 	return s.saveDevices(tx, current)
+}
+
+// findDevice returns the index of a linked device, or -1.
+func (current *state) findDevice(deviceID string) int {
+	return slices.IndexFunc(current.devices, func(device Device) bool { return device.ID == deviceID })
 }
 
 // recordUnlink keeps a sibling with an outdated device list from linking deviceID again.

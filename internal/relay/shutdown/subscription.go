@@ -36,6 +36,9 @@ type senderKey struct {
 
 // getSenderKey returns nil if the key has not been created.
 func (s *Service) getSenderKey(reader store.Reader) (*senderKey, error) {
+	if cached := s.senderKey.Load(); cached != nil {
+		return cached, nil
+	}
 	value, found, err := reader.Get(store.NewKey(tableSenderKey))
 	if err != nil || !found {
 		return nil, err

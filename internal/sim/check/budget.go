@@ -151,8 +151,8 @@ func canReachRelay(current *device, faults []fault, period interval) bool {
 }
 
 // resolveDowntimes finds when the devices of owner waited for their restart. A
-// fault ends when the process starts, but the simulator reads the mailboxes
-// before it runs any device, and the next fault can kill the process meanwhile.
+// fault ends when the process starts, which is before it runs any device, and the
+// next fault can kill the process meanwhile.
 func (c *Checker) resolveDowntimes(owner *user) {
 	for _, current := range owner.devices {
 		for _, candidate := range c.faults {
@@ -183,9 +183,9 @@ func (m *mover) isMissingFrom(save history.Event, first, second *announcement) b
 	}
 	return uploadedVersion > first.version && slices.ContainsFunc(m.saves, func(carried history.Event) bool {
 		return carried.Version == first.version && carried.Device != save.Device && carried.List != save.List &&
-			m.isBuiltWithout(carried, save) && m.findBaseVersion(save) < carried.Version
+			m.isBuiltWithout(carried, save) && m.findRequest(save).Version < carried.Version
 	}) && !slices.ContainsFunc(m.saves, func(later history.Event) bool {
-		return first.version < later.Version && later.Version <= uploadedVersion && m.findBaseVersion(later) < later.Version
+		return first.version < later.Version && later.Version <= uploadedVersion && m.findRequest(later).Version < later.Version
 	})
 }
 
@@ -193,21 +193,11 @@ func (m *mover) isMissingFrom(save history.Event, first, second *announcement) b
 // save, through saves alone. A merge in between would have raised a base version
 // above that of the previous save.
 func (m *mover) isBuiltWithout(carried, save history.Event) bool {
-	base := m.findBaseVersion(carried)
+	base := m.findRequest(carried).Version
 	return base < save.Version || base < carried.Version && slices.ContainsFunc(m.saves, func(previous history.Event) bool {
 		return previous.Version == base && previous.Device != save.Device && previous.List != save.List &&
-			m.findBaseVersion(previous) < base && m.isBuiltWithout(previous, save)
+			m.findRequest(previous).Version < base && m.isBuiltWithout(previous, save)
 	})
-}
-
-// findBaseVersion returns the version that the device of save had at the request.
-func (m *mover) findBaseVersion(save history.Event) (version uint32) {
-	for _, request := range m.requests {
-		if request.Device == save.Device && request.At <= save.At {
-			version = request.Version
-		}
-	}
-	return version
 }
 
 // countSecondSets records that a mover sent setCount sets, and reports whether
