@@ -241,7 +241,7 @@ func (c *cluster) waitUntilRedundant() (leader, first, second uint64) {
 			if report.Role == RoleLeader {
 				leader = id
 			}
-			if report.AppliedIndex >= appliedIndex && report.Leader != 0 {
+			if report.AppliedIndex >= appliedIndex {
 				status.Nodes = append(status.Nodes, NodeStatus{Report: report})
 			}
 		}

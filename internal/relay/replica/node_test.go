@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/vostok/internal/network"
@@ -133,6 +134,46 @@ func TestForgetfulNodeGetsNoHeartbeatFromBeforeItsStart(t *testing.T) {
 	c.heal()
 	c.waitUntilRedundant()
 	c.requireValue("key", "committed")
+}
+
+func TestLeaderCampaignsAtOnceWhenAFollowerIsInALaterTerm(t *testing.T) {
+	c := startCluster(t, nil)
+	// The leadership can pass to another node at any time.
+	for wasLeader := false; !wasLeader; {
+		leader, follower, _ := c.waitUntilRedundant()
+		requireNoError(t, c.getNode(leader).call(func(l *loop) error {
+			before := l.raft.BasicStatus()
+			if wasLeader = before.RaftState == raft.StateLeader; wasLeader {
+				l.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &follower, To: &leader, Term: new(before.GetTerm() + 1)})
+				if state := l.raft.BasicStatus().RaftState; state != raft.StatePreCandidate {
+					t.Errorf("state is %v, expected %v", state, raft.StatePreCandidate)
+				}
+			}
+			return nil
+		}))
+	}
+	c.put("key", "value")
+	c.waitUntilRedundant()
+}
+
+func TestRedundancyNeedsAgreementOnTermAndLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		third    Report
+		expected bool
+	}{
+		"agreement":    {Report{Role: RoleFollower, Leader: 1, Term: 5}, true},
+		"later term":   {Report{Role: RoleFollower, Leader: 1, Term: 7}, false},
+		"no leader":    {Report{Role: RoleFollower, Term: 5}, false},
+		"other leader": {Report{Role: RoleFollower, Leader: 2, Term: 5}, false},
+		"catching up":  {Report{Role: RoleCatchingUp, Leader: 1, Term: 5}, false},
+	} {
+		status := Status{Nodes: []NodeStatus{
+			{Report: Report{Role: RoleLeader, Leader: 1, Term: 5}}, {Report: Report{Role: RoleFollower, Leader: 1, Term: 5}}, {Report: test.third},
+		}}
+		if actual := status.IsRedundant(); actual != test.expected {
+			t.Errorf("%s: IsRedundant = %v, expected %v", name, actual, test.expected)
+		}
+	}
 }
 
 func TestLogStaysBoundedAndSnapshotRestoresNode(t *testing.T) {

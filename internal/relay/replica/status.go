@@ -49,10 +49,14 @@ type Status struct {
 }
 
 // IsRedundant reports whether the relay serves, and would survive the loss of
-// any one node.
+// any one node. The reports differ in age, so they must agree on the term and on
+// its leader.
 func (s Status) IsRedundant() bool {
 	roleCounts := map[Role]int{}
 	for _, node := range s.Nodes {
+		if node.Leader == 0 || node.Leader != s.Nodes[0].Leader || node.Term != s.Nodes[0].Term {
+			return false
+		}
 		roleCounts[node.Role]++
 	}
 	return roleCounts[RoleLeader] == 1 && roleCounts[RoleFollower] == NodeCount-1
