@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -47,6 +48,41 @@ func TestRestoredRelayHasAllMailFromBeforeOnlineBackup(t *testing.T) {
 	}
 	if relays.GetLastCursor(alice).UIDValidity == oldValidity {
 		t.Fatal("UIDVALIDITY did not change")
+	}
+}
+
+func TestUpdateWaitsForAnAccountThatTheBackupLacks(t *testing.T) {
+	for name, moverRelay := range map[string]int{"same relay": 0, "other relay": 1} {
+		t.Run(name, func(t *testing.T) {
+			relays := relaytest.Start(t, 2, relaytest.Options{})
+			directory, mover := relays.Config(0).Directory, relays.CreateAccount(moverRelay)
+			var archive bytes.Buffer
+			_, err := relay.Backup(t.Context(), directory, &archive)
+			requireNoError(t, err)
+			contact := relays.CreateAccount(0)
+			relays.Stop(0)
+			requireNoError(t, os.RemoveAll(directory))
+			_, err = relay.Restore(t.Context(), directory, &archive)
+			requireNoError(t, err)
+			relays.Restart(0)
+
+			upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion, 0, contact.Address)
+			_, err = relays.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+			requireNoError(t, err)
+			isDeferred := func() bool {
+				destinations := relays.GetStatus(moverRelay).Destinations
+				return len(destinations) == 1 && destinations[0].DeferredDeliveries == 1
+			}
+			relays.WaitUntil("the update is deferred", isDeferred)
+			relays.Restart(moverRelay)
+			relays.Clock().Jump(time.Hour)
+			relays.WaitUntil("the update is deferred after a restart", isDeferred)
+
+			relays.WaitUntil("the update follows the contact's login", func() bool {
+				relays.Clock().Jump(time.Minute)
+				return len(relays.FetchMail(contact)) == 1 && relays.GetStatus(moverRelay).IsSettled()
+			})
+		})
 	}
 }
 

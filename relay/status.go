@@ -73,6 +73,9 @@ type Status struct {
 type DestinationStatus struct {
 	Domain           string `json:"domain"`
 	QueuedDeliveries uint64 `json:"queued_deliveries"`
+	// DeferredDeliveries counts those of them that the destination has asked to
+	// get later, for instance because a mailbox is full.
+	DeferredDeliveries uint64 `json:"deferred_deliveries"`
 	// Reason says what the deliveries are waiting for. It can quote the peer.
 	Reason string `json:"reason"`
 	// FailingSince is zero unless the destination is unreachable.
@@ -184,7 +187,8 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 
 func describeDestination(stats queue.DestinationStats) DestinationStatus {
 	status := DestinationStatus{
-		Domain: stats.Domain, QueuedDeliveries: uint64(stats.PendingDeliveries), FailingSince: stats.FailingSince, Reason: "being sent",
+		Domain: stats.Domain, QueuedDeliveries: uint64(stats.PendingDeliveries), DeferredDeliveries: uint64(stats.DeferredDeliveries),
+		FailingSince: stats.FailingSince, Reason: "being sent",
 	}
 	if !stats.FailingSince.IsZero() {
 		status.Reason = fmt.Sprintf("unreachable since %s UTC: %s", stats.FailingSince.UTC().Format(time.DateTime), stats.LastError)

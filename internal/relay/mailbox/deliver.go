@@ -18,15 +18,24 @@ const sourceShareDivisor = 8
 
 func newDeliveredResult() envelope.Result { return envelope.NewResult(250, "2.0.0 delivered") }
 
-// CheckRecipient returns a Refused result if recipient can never receive mail
-// here, and a Delivered result otherwise. An unknown address and a retired one
-// get the same result.
+// CheckRecipient returns a Refused result if recipient cannot receive mail here,
+// and a Delivered result otherwise. An unknown address and a retired one get the
+// same result.
 func (s *Service) CheckRecipient(reader store.Reader, recipient address.Address) (envelope.Result, error) {
+	return s.checkAccount(reader, recipient, false)
+}
+
+// checkAccount defers a slice for an unknown address. Its owner has signed that
+// address, so this relay has probably lost the account with its disk, and the
+// next login creates it again. No sender repeats a refused update.
+func (s *Service) checkAccount(reader store.Reader, recipient address.Address, isSlice bool) (envelope.Result, error) {
 	holder, found, err := s.accounts.Get(reader, recipient)
-	if err != nil {
+	switch {
+	case err != nil:
 		return envelope.Result{}, err
-	}
-	if !found || holder.State != account.Active {
+	case !found && isSlice && recipient.Domain() == s.accounts.Domain():
+		return envelope.NewResult(450, "4.1.1 no such mailbox until its next login"), nil
+	case !found || holder.State != account.Active:
 		return envelope.NewResult(550, "5.1.1 no such mailbox"), nil
 	}
 	return newDeliveredResult(), nil
@@ -82,12 +91,12 @@ type delivery struct {
 	drainingUIDs    []uint32
 }
 
-// loadRecipient returns the state of recipient's mailbox, or nil and a refusal.
-func (s *Service) loadRecipient(tx *store.Tx, recipient address.Address) (*state, envelope.Result, error) {
+// loadRecipient returns the state of recipient's mailbox, or nil and the reason.
+func (s *Service) loadRecipient(tx *store.Tx, recipient address.Address, isSlice bool) (*state, envelope.Result, error) {
 	if cached, found := s.states.Get(tx, recipient.Local()); found && cached.isKnownActive && cached.owner == recipient {
 		return cached, envelope.Result{}, nil
 	}
-	if result, err := s.CheckRecipient(tx.BypassCache(), recipient); err != nil || result.Status != envelope.Delivered {
+	if result, err := s.checkAccount(tx.BypassCache(), recipient, isSlice); err != nil || result.Status != envelope.Delivered {
 		return nil, result, err
 	}
 	current, err := s.loadState(tx, recipient)
@@ -101,7 +110,7 @@ func (s *Service) loadRecipient(tx *store.Tx, recipient address.Address) (*state
 // appendMessage delivers to the recipient at index.
 func (d *delivery) appendMessage(index int) (envelope.Result, error) {
 	message := &d.message
-	current, result, err := d.service.loadRecipient(d.tx, message.Recipients[index])
+	current, result, err := d.service.loadRecipient(d.tx, message.Recipients[index], message.IsSliced())
 	if current == nil {
 		return result, err
 	}

@@ -26,8 +26,8 @@ func newSlices(recipients ...address.Address) envelope.Envelope {
 
 func TestEachSliceHasOneKeyPacketAndItsOwnStableMessageID(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
-	message := newSlices(alice, alice, bob, "nobody@relay.test")
-	requireElements(t, f.Deliver(message), envelope.Delivered, envelope.Delivered, envelope.Delivered, envelope.Refused)
+	message := newSlices(alice, alice, bob)
+	requireElements(t, f.Deliver(message), envelope.Delivered, envelope.Delivered, envelope.Delivered)
 	requireElements(t, []int{countRowsContaining(f, "shared payload")}, 1)
 	fetched := append(f.ReadMessages(alice), f.ReadMessages(bob)...)
 	messageIDs := map[string]bool{}
@@ -45,6 +45,13 @@ func TestEachSliceHasOneKeyPacketAndItsOwnStableMessageID(t *testing.T) {
 	f.Acknowledge(alice, "phone", 2)
 	f.Acknowledge(bob, "phone", 1)
 	requireElements(t, []int{countRowsContaining(f, "shared payload")}, 0)
+}
+
+func TestOnlyAnUnusedLocalAddressDefersASlice(t *testing.T) {
+	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
+	f.Update(func(tx *store.Tx) error { return f.Accounts.Retire(tx, bob) })
+	requireElements(t, f.Deliver(newSlices(alice, bob, "nobody@relay.test", "alice@other.test")),
+		envelope.Delivered, envelope.Refused, envelope.Deferred, envelope.Refused)
 }
 
 func TestDeliveryWritesOneRowAndSurvivesLossOfCachedState(t *testing.T) {

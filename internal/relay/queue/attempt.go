@@ -178,6 +178,7 @@ func (q *Queue) promoteDueEntries(ctx context.Context) (next time.Time, err erro
 	return next, q.options.Store.Update(ctx, func(tx *store.Tx) error {
 		for _, e := range due {
 			tx.Delete(e.key)
+			tx.OnCommit(func() { q.addDeferred(e.domain, -len(e.Recipients)) })
 			e.retryAt = time.Time{}
 			if err := q.insertEntry(tx, e); err != nil {
 				return err

@@ -40,6 +40,8 @@ type destination struct {
 	isScanning    bool
 	maxScannedID  uint64
 	pendingCount  int
+	// deferredCount counts the pending recipients that are in tableRetry.
+	deferredCount int
 	lastDeferral  string
 	lastError     string
 	failingSince  time.Time
@@ -78,6 +80,13 @@ func (q *Queue) addPending(domain string, recipientCount int) {
 	d := q.getDestination(domain)
 	d.pendingCount += recipientCount
 	q.removeIfUnused(d)
+}
+
+// addDeferred requires that the recipients are counted as pending.
+func (q *Queue) addDeferred(domain string, recipientCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.getDestination(domain).deferredCount += recipientCount
 }
 
 func (q *Queue) setLastDeferral(domain, reason string) {
@@ -120,6 +129,9 @@ type Stats struct {
 type DestinationStats struct {
 	Domain            string `json:"domain"`
 	PendingDeliveries int    `json:"pending_deliveries"`
+	// DeferredDeliveries counts those of them that wait for a retry because the
+	// destination has deferred them.
+	DeferredDeliveries int `json:"deferred_deliveries"`
 	// LastError says why the domain is unreachable, or else why it last deferred
 	// a recipient. FailingSince is set only in the first case.
 	LastError    string    `json:"last_error,omitempty"`
@@ -134,7 +146,8 @@ func (q *Queue) Stats() Stats {
 		if d.pendingCount > 0 {
 			stats.PendingDeliveries += d.pendingCount
 			stats.Destinations = append(stats.Destinations, DestinationStats{
-				Domain: d.domain, PendingDeliveries: d.pendingCount, LastError: cmp.Or(d.lastError, d.lastDeferral), FailingSince: d.failingSince,
+				Domain: d.domain, PendingDeliveries: d.pendingCount, DeferredDeliveries: d.deferredCount,
+				LastError: cmp.Or(d.lastError, d.lastDeferral), FailingSince: d.failingSince,
 			})
 		}
 	}

@@ -173,6 +173,8 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 			q.addPending(e.domain, len(e.Recipients))
 			if e.readAt = readAt; e.isReady() {
 				q.markReady(e)
+			} else {
+				q.addDeferred(e.domain, len(e.Recipients))
 			}
 			return true
 		})
@@ -289,7 +291,10 @@ func (q *Queue) insertEntry(tx *store.Tx, e *entry) error {
 	if e.isReady() {
 		tx.OnCommit(func() { q.markReady(e) })
 	} else {
-		tx.OnCommit(func() { signalWake(q.wakeRetry) })
+		tx.OnCommit(func() {
+			q.addDeferred(e.domain, len(e.Recipients))
+			signalWake(q.wakeRetry)
+		})
 	}
 	return nil
 }

@@ -150,9 +150,9 @@ func (c *Checker) Finish() *Summary {
 	for _, index := range indexes {
 		current := c.users[index]
 		current.sortUpdates()
+		c.resolveDowntimes(current)
 		if current.mover != nil {
 			c.resolveChanges(current)
-			c.resolveDowntimes(current)
 			c.explainSecondSets(current)
 		}
 	}

@@ -89,7 +89,7 @@ func (c *Checker) checkChatArrived(sender, recipient *user, message uint64, sent
 		if found := current.chat[message]; found != nil && (!current.isAudited || found.auditedCount > 0) {
 			continue
 		}
-		failed := failure{sender: sender, recipient: recipient, device: current, sent: sent, due: forever, senderLosses: c.listLosses(sender.index)}
+		failed := failure{sender: sender, recipient: recipient, device: current, sent: sent, due: forever, senderLosses: c.listLosses(sender.index), isChat: true}
 		if deadline := c.computeDeadline(sent); current.isOnlineThroughout(sent, deadline) {
 			failed.due = deadline
 		}

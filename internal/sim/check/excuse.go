@@ -27,10 +27,6 @@ const (
 	ExcuseDeviceRestored = "lost_with_device_disk"
 )
 
-// reloginTime is how long an online device may take to log in again, which
-// recreates its account on a relay that has lost it.
-const reloginTime = 10 * time.Minute
-
 // fault is a FaultFired event.
 type fault history.Event
 
@@ -127,6 +123,20 @@ type failure struct {
 	sent, due time.Duration
 	// senderLosses are the losses of the relays that the sender handed it to.
 	senderLosses []fault
+	isChat       bool
+}
+
+// mayLackAccount reports whether the recipient's relay may have lost the account
+// and not created it again in time, which the next login does. Chat is refused
+// meanwhile, whereas an update waits.
+func (c *Checker) mayLackAccount(failed failure, loss fault) bool {
+	owner := failed.recipient
+	return !owner.hasOnlineDevice() || failed.isChat && !slices.ContainsFunc(owner.devices, func(current *device) bool {
+		obstacles := slices.DeleteFunc(slices.Clone(c.faults), func(candidate fault) bool {
+			return candidate.Flags&history.Outage == 0 || candidate.Mailbox != loss.Mailbox && !c.touchesDevice(candidate, owner.index, current.index)
+		})
+		return canReachRelay(current, obstacles, interval{loss.At, failed.sent})
+	})
 }
 
 // findExcuse returns the key of Summary.Excused that explains a failure, or an
@@ -143,8 +153,8 @@ func (c *Checker) findExcuse(failed failure) string {
 			continue
 		case failed.sent <= loss.At:
 			return ExcuseLostWithRelay
-		case isRecipientRelay && !isPermanent && (failed.sent <= loss.At+reloginTime || !failed.recipient.hasOnlineDevice()):
-			return ExcuseLostWithRelay // The account itself may be lost until its next login.
+		case isRecipientRelay && !isPermanent && c.mayLackAccount(failed, loss):
+			return ExcuseLostWithRelay
 		case (isPermanent || !isRecipientRelay) && c.plan.IsLocal(failed.sender.index) && !failed.sender.hasOnlineDevice():
 			return ExcuseSenderOffline
 		case isPermanent && isRecipientRelay && c.isMoveUnpublished(failed.recipient, failed.sender):

@@ -54,9 +54,37 @@ func TestOnlyDataLossExcusesMissingUpdate(t *testing.T) {
 	})
 }
 
+func TestLostAccountExcusesAnUpdateOnlyWithoutALogin(t *testing.T) {
+	loss := makeRelayFault(offlineUser, 0, releaseTime-time.Second, history.LosesData)
+	runExcuseCases(t, func(f *fixture) { f.removeLast(history.UpdateFetched, offlineUser) }, []excuseCase{
+		{"contact is offline", ExcuseLostWithRelay, []history.Event{loss}},
+		{"contact is online", "", []history.Event{loss, {Kind: history.DeviceOnline, User: offlineUser}}},
+	})
+}
+
+func TestLostAccountExcusesChatOnlyUntilADeviceCouldLogIn(t *testing.T) {
+	const sentAt = 20 * time.Minute
+	earlyLoss := makeRelayFault(moverUser, 0, sentAt-recoveryTime-time.Minute, history.LosesData)
+	stopProcess := func(process uint32) history.Event {
+		return history.Event{Kind: history.FaultFired, Reference: time.Minute, At: sentAt, Peer: process, Flags: history.Outage | history.OnClient}
+	}
+	runExcuseCases(t, func(f *fixture) {
+		f.find(history.ChatSent, onlineUser).At = sentAt
+		f.removeLast(history.ChatStored, moverUser)
+		f.removeLast(history.ChatAudited, moverUser)
+	}, []excuseCase{
+		{"loss just before", ExcuseLostWithRelay, []history.Event{makeRelayFault(moverUser, 0, sentAt-time.Minute, history.LosesData)}},
+		{"devices had time", "", []history.Event{earlyLoss}},
+		{"their process was down", ExcuseLostWithRelay, []history.Event{earlyLoss, stopProcess(moverUser)}},
+		{"another process was down", "", []history.Event{earlyLoss, stopProcess(onlineUser)}},
+		{"their relay was down", ExcuseLostWithRelay, []history.Event{earlyLoss, makeRelayFault(moverUser, time.Minute, sentAt-time.Minute, 0)}},
+		{"another relay was down", "", []history.Event{earlyLoss, makeRelayFault(blockedUser, time.Minute, sentAt-time.Minute, 0)}},
+	})
+}
+
 func TestArrivalElsewhereDatesAReleaseThatTheMoverSawLate(t *testing.T) {
 	lateReport := history.Event{Kind: history.AnnouncementReleased, At: 45 * time.Minute, Message: 1, Version: finalVersion, Count: 1}
-	earlyLoss := makeRelayFault(offlineUser, 0, releaseTime-reloginTime-time.Minute, history.LosesData)
+	earlyLoss := makeRelayFault(offlineUser, 0, releaseTime-time.Minute, history.LosesData)
 	loss := makeRelayFault(offlineUser, 10*time.Minute, releaseTime+time.Minute, history.LosesData)
 	edit := func(f *fixture) {
 		f.removeLast(history.UpdateFetched, offlineUser)

@@ -216,6 +216,13 @@ func (i *Injector) classifyFault(fault instance) history.Flags {
 	return history.Outage
 }
 
+// LosesData reports whether a fault of the schedule destroys data of the relay at domain.
+func (i *Injector) LosesData(domain string) bool {
+	return slices.ContainsFunc(i.schedule, func(fault instance) bool {
+		return i.classifyFault(fault)&history.LosesData != 0 && population.FormatRelayDomain(fault.relay) == domain
+	})
+}
+
 // selectNodes returns the nodes on this host that a relay fault hits.
 func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 	nodes := i.relays[fault.relay]

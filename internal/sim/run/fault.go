@@ -11,11 +11,18 @@ import (
 	"example.org/vostok/relay"
 )
 
-// isSettled ignores mail for relays that are gone, which stays queued for days.
+// isSettled ignores what stays queued for days: mail for relays that are gone, and
+// updates for offline users whose accounts a relay has lost with its disk.
 func (r *runner) isSettled(status relay.Status) bool {
 	for _, destination := range status.Destinations {
+		var ignoredCount uint64
 		if r.users.IsStopped(destination.Domain) {
-			status.QueuedDeliveries -= min(destination.QueuedDeliveries, status.QueuedDeliveries)
+			ignoredCount = destination.QueuedDeliveries
+		} else if r.faults.LosesData(destination.Domain) {
+			ignoredCount = destination.DeferredDeliveries
+		}
+		if ignoredCount > 0 {
+			status.QueuedDeliveries -= min(ignoredCount, status.QueuedDeliveries)
 			status.ReleasedAnnouncements = 0 // Their other recipients are in the queue.
 		}
 	}
