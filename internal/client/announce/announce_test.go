@@ -321,3 +321,17 @@ func TestSiblingAnnouncementIsAmendedAfterOneRoundOfMerging(t *testing.T) {
 		t.Errorf("the actions are %v, expected %v", actions, expected)
 	}
 }
+
+func TestRemainingHoldByAgeOfBurst(t *testing.T) {
+	timers, first := Timers{}.withDefaults(), time.Unix(1_800_000_000, 0)
+	for age, expected := range map[time.Duration]time.Duration{
+		-time.Hour:       20 * time.Minute,
+		5 * time.Minute:  15 * time.Minute,
+		30 * time.Minute: -10 * time.Minute,
+		2 * time.Hour:    12 * time.Minute,
+	} {
+		if actual := timers.computeRemainingHold(burst{deadline: first.Add(timers.MaxHold)}, first.Add(age)); actual != expected {
+			t.Errorf("remaining hold at age %v is %v, expected %v", age, actual, expected)
+		}
+	}
+}

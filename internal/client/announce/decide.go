@@ -283,15 +283,15 @@ func (p *Pass) computeReleaseAfter(state *account.State, entry account.Announcem
 
 // computeRemainingHold returns how long an upload of current may be held at most.
 // A burst that is overdue by twice MaxHold has long missed the deadline for reach,
-// or only seems overdue because of a wrong clock. A short hold gains little then
-// and can cost a second set, so the burst counts from the upload.
+// or only seems overdue because of a wrong clock. A short hold can cost a second
+// set then, so it gets one Hold, which covers the rest of any burst.
 func (t Timers) computeRemainingHold(current burst, now time.Time) time.Duration {
 	remaining := current.deadline.Sub(now)
 	switch {
 	case current.immediate:
 		return 0
 	case remaining < -2*t.MaxHold:
-		return t.MaxHold
+		return t.Hold
 	}
 	return min(remaining, t.MaxHold)
 }
