@@ -40,24 +40,26 @@ func BenchmarkLargeRelay(b *testing.B) {
 	b.Run("closing", func(b *testing.B) {
 		relay := openLargeRelay(b)
 		deliveryCount := b.N * recipientsPerMover
-		relay.measurePhase("event", deliveryCount, func(mover int) error {
-			if err := relay.deliverUpdates(relay.buildUpdate(mover, recipientsPerMover)); err != nil {
-				return err
-			}
-			_, err := relay.drains.Start(b.Context(), buildOwner(mover), api.DrainRequest{
-				Version: 1, ForwardTo: []address.Address{address.Address(fmt.Sprintf("%09x@new%d.test", mover, mover%4))},
-			})
-			return err
-		})
+		relay.measurePhase("event", b.N, deliveryCount, relay.moveAway)
 		if forwardedCount := int(relay.forwardedCount.Load()); forwardedCount != deliveryCount {
 			b.Fatalf("%d updates were forwarded, expected %d", forwardedCount, deliveryCount)
 		}
 		relay.fetchAllMail(deliveryCount)
 	})
+	// The closing relay restarts when 70% have moved. The next 3% are measured,
+	// which is a minute of the event.
+	b.Run("restart", func(b *testing.B) {
+		relay := openLargeRelay(b)
+		earlierCount, moverCount := b.N*70/100, max(b.N*3/100, 1)
+		relay.measurePhase("event", earlierCount, max(earlierCount, 1)*recipientsPerMover, relay.moveAway)
+		relay.stop()
+		relay.start()
+		relay.measurePhase("restart", moverCount, moverCount*recipientsPerMover, func(mover int) error { return relay.moveAway(earlierCount + mover) })
+	})
 	b.Run("destination", func(b *testing.B) {
 		relay := openLargeRelay(b)
 		deliveryCount := b.N * (recipientsPerMover + forwardsPerMover)
-		relay.measurePhase("event", deliveryCount, func(mover int) error {
+		relay.measurePhase("event", b.N, deliveryCount, func(mover int) error {
 			updates := []envelope.Envelope{relay.buildUpdate(mover, recipientsPerMover)}
 			for range forwardsPerMover {
 				forward := relay.buildUpdate(rand.IntN(mover+1), 1)
@@ -72,7 +74,10 @@ func BenchmarkLargeRelay(b *testing.B) {
 
 type largeRelay struct {
 	b              *testing.B
+	directory      string
+	stop           func()
 	store          *store.Store
+	accounts       *account.Service
 	mailboxes      *mailbox.Service
 	queue          *queue.Queue
 	drains         *drain.Service
@@ -90,28 +95,49 @@ func (r *largeRelay) requireNoError(err error) {
 }
 
 func openLargeRelay(b *testing.B) *largeRelay {
-	r, timeSource, logger := &largeRelay{b: b}, clock.System(), slog.Default()
-	var err error
-	r.store, err = store.Open(b.TempDir(), store.Options{})
-	r.requireNoError(err)
-	accounts := account.New(account.Dependencies{Store: r.store, Clock: timeSource, Domain: mailboxtest.Domain})
-	r.mailboxes = mailbox.New(mailbox.Dependencies{Store: r.store, Accounts: accounts, Clock: timeSource})
-	r.queue, err = queue.New(b.Context(), queue.Options{Domain: mailboxtest.Domain, Store: r.store, Mailboxes: r.mailboxes, Transport: r, Clock: timeSource})
-	r.requireNoError(err)
-	r.drains = drain.New(drain.Options{
-		Store: r.store, Accounts: accounts, Mailboxes: r.mailboxes, Queue: r.queue, Clock: timeSource, Logger: logger, Duration: day,
-	})
-	var services errgroup.Group
-	services.Go(func() error { return r.queue.Run(b.Context()) })
-	services.Go(func() error { return r.drains.Run(b.Context()) })
-	b.Cleanup(func() {
-		r.requireNoError(services.Wait())
-		r.requireNoError(r.store.Close())
-	})
-	r.runForEachMover(func(mover int) error {
-		return r.store.Update(b.Context(), func(tx *store.Tx) error { return accounts.Create(tx, buildOwner(mover), mailboxtest.Password) })
+	r := &largeRelay{b: b, directory: b.TempDir()}
+	r.start()
+	b.Cleanup(func() { r.stop() })
+	r.runForEachMover(b.N, func(mover int) error {
+		return r.store.Update(b.Context(), func(tx *store.Tx) error { return r.accounts.Create(tx, buildOwner(mover), mailboxtest.Password) })
 	})
 	return r
+}
+
+// start opens the store and runs the services, and sets r.stop.
+func (r *largeRelay) start() {
+	ctx, cancel := context.WithCancel(r.b.Context())
+	timeSource, logger := clock.System(), slog.Default()
+	var err error
+	r.store, err = store.Open(r.directory, store.Options{})
+	r.requireNoError(err)
+	r.accounts = account.New(account.Dependencies{Store: r.store, Clock: timeSource, Domain: mailboxtest.Domain})
+	r.mailboxes = mailbox.New(mailbox.Dependencies{Store: r.store, Accounts: r.accounts, Clock: timeSource})
+	r.queue, err = queue.New(ctx, queue.Options{Domain: mailboxtest.Domain, Store: r.store, Mailboxes: r.mailboxes, Transport: r, Clock: timeSource})
+	r.requireNoError(err)
+	r.drains = drain.New(drain.Options{
+		Store: r.store, Accounts: r.accounts, Mailboxes: r.mailboxes, Queue: r.queue, Clock: timeSource, Logger: logger, Duration: day,
+	})
+	var services errgroup.Group
+	for _, run := range []func(context.Context) error{r.mailboxes.Run, r.queue.Run, r.drains.Run} {
+		services.Go(func() error { return run(ctx) })
+	}
+	r.stop = func() {
+		cancel()
+		r.requireNoError(services.Wait())
+		r.requireNoError(r.store.Close())
+	}
+}
+
+// moveAway delivers the update of mover, and starts its drain.
+func (r *largeRelay) moveAway(mover int) error {
+	if err := r.deliverUpdates(r.buildUpdate(mover, recipientsPerMover)); err != nil {
+		return err
+	}
+	_, err := r.drains.Start(r.b.Context(), buildOwner(mover), api.DrainRequest{
+		Version: 1, ForwardTo: []address.Address{address.Address(fmt.Sprintf("%09x@new%d.test", mover, mover%4))},
+	})
+	return err
 }
 
 // Deliver implements queue.Transport for destinations that accept everything.
@@ -154,12 +180,12 @@ func (r *largeRelay) deliverUpdates(updates ...envelope.Envelope) error {
 	})
 }
 
-func (r *largeRelay) runForEachMover(run func(mover int) error) {
+func (r *largeRelay) runForEachMover(moverCount int, run func(mover int) error) {
 	var startedCount atomic.Int64
 	var workers errgroup.Group
 	for range workerCount {
 		workers.Go(func() error {
-			for mover := int(startedCount.Add(1)) - 1; mover < r.b.N; mover = int(startedCount.Add(1)) - 1 {
+			for mover := int(startedCount.Add(1)) - 1; mover < moverCount; mover = int(startedCount.Add(1)) - 1 {
 				if err := run(mover); err != nil {
 					return err
 				}
@@ -171,11 +197,11 @@ func (r *largeRelay) runForEachMover(run func(mover int) error) {
 }
 
 // measurePhase reports the cost per message of run, until the relay has settled.
-func (r *largeRelay) measurePhase(name string, messageCount int, run func(mover int) error) {
+func (r *largeRelay) measurePhase(name string, moverCount, messageCount int, run func(mover int) error) {
 	var before, after syscall.Rusage
 	r.requireNoError(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	start := time.Now()
-	r.runForEachMover(run)
+	r.runForEachMover(moverCount, run)
 	for isSettled := false; !isSettled; time.Sleep(50 * time.Millisecond) {
 		drains, err := r.drains.GetStats(r.b.Context())
 		r.requireNoError(err)
@@ -195,7 +221,7 @@ func (r *largeRelay) measurePhase(name string, messageCount int, run func(mover 
 
 func (r *largeRelay) fetchAllMail(expectedCount int) {
 	var fetchedCount atomic.Int64
-	r.measurePhase("fetch", expectedCount, func(mover int) error {
+	r.measurePhase("fetch", r.b.N, expectedCount, func(mover int) error {
 		return r.store.View(r.b.Context(), func(reader store.Reader) error {
 			return r.mailboxes.Scan(reader, buildOwner(mover), 0, func(message mailbox.Message) (bool, error) {
 				fetchedCount.Add(1)
