@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +71,12 @@ func New(options Options) *Service {
 }
 
 // Run forwards backlogs and retires addresses until ctx is done.
-func (s *Service) Run(ctx context.Context) error { return s.timers.Run(ctx) }
+func (s *Service) Run(ctx context.Context) error {
+	var preloader sync.WaitGroup
+	defer preloader.Wait()
+	preloader.Go(func() { s.preloadRows(ctx) })
+	return s.timers.Run(ctx)
+}
 
 // Start starts the drain of owner, or replaces its targets. A new target gets
 // all mail that the mailbox holds. A request with an outdated version changes

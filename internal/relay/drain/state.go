@@ -1,6 +1,8 @@
 package drain
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -101,6 +103,26 @@ func (s *Service) loadCachedState(tx *store.Tx, owner address.Address) (state, e
 		s.rows.Put(tx, owner.Local(), value)
 	}
 	return decodeState(owner, value)
+}
+
+// preloadRows fills the cache of state rows once it has missed often.
+func (s *Service) preloadRows(ctx context.Context) {
+	lower, upper := store.NewKey(tableStates), store.NewKey(tableStates).End()
+	err := s.rows.Preload(ctx, s.options.Store, func(reader store.Reader) (page []store.CacheEntry[[]byte], hasMore bool, err error) {
+		err = reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
+			if hasMore = len(page) == store.PreloadPageSize; hasMore {
+				lower = bytes.Clone(key)
+				return false, nil
+			}
+			fields := store.NewKeyDecoder(key)
+			page = append(page, store.CacheEntry[[]byte]{Key: fields.ReadString(), Value: bytes.Clone(value)})
+			return true, fields.Err()
+		})
+		return page, hasMore, err
+	})
+	if err != nil {
+		s.options.Logger.Warn("cannot preload the drain states", "error", err)
+	}
 }
 
 // decodeState takes an empty value for a missing row.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -25,9 +26,12 @@ const (
 	sweepPageSize = 256
 )
 
-// Run applies the retention rules once a day, until ctx ends. It then returns
-// nil.
+// Run applies the retention rules once a day, and preloads the mailbox states
+// once many deliveries have missed the cache. It returns nil when ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	var preloader sync.WaitGroup
+	defer preloader.Wait()
+	preloader.Go(func() { s.preloadStates(ctx) })
 	for {
 		next, err := s.sweepIfDue(ctx)
 		if err != nil && ctx.Err() == nil {

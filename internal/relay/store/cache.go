@@ -27,13 +27,15 @@ func (m *boundedMap[V]) get(key string) (V, bool) {
 }
 
 func (m *boundedMap[V]) put(key string, value V) {
-	if m.young == nil || m.youngBytes > m.maxBytes/2 {
+	if m.young == nil || m.isYoungFull() {
 		m.young, m.old, m.youngBytes = map[string]V{}, m.young, 0
 	}
 	m.remove(key)
 	m.young[strings.Clone(key)] = value
 	m.youngBytes += cacheEntryOverhead + len(key) + m.measure(value)
 }
+
+func (m *boundedMap[V]) isYoungFull() bool { return m.youngBytes > m.maxBytes/2 }
 
 func (m *boundedMap[V]) contains(key string) bool {
 	_, found := m.young[key]
@@ -66,17 +68,28 @@ type Cache[V any] struct {
 	// touchedKeys are the keys that lastTx has used.
 	lastTx      *Tx
 	touchedKeys []string
+	// staleKeys are the keys that transactions have used since Preload began its
+	// current page. While it is nil, a page is discarded.
+	staleKeys map[string]bool
+	missCount int
+	// cold is closed at preloadMissCount misses.
+	cold chan struct{}
 }
 
 // NewCache returns a Cache of about maxBytes, whose values take valueBytes each.
 func NewCache[V any](maxBytes, valueBytes int) *Cache[V] {
-	return &Cache[V]{entries: boundedMap[V]{maxBytes: maxBytes, measure: func(V) int { return valueBytes }}}
+	return &Cache[V]{entries: boundedMap[V]{maxBytes: maxBytes, measure: func(V) int { return valueBytes }}, cold: make(chan struct{})}
 }
 
 // Get returns the value of key, if it is cached.
 func (c *Cache[V]) Get(tx *Tx, key string) (value V, found bool) {
 	c.touchKey(tx, key)
-	return c.entries.get(key)
+	if value, found = c.entries.get(key); !found {
+		if c.missCount++; c.missCount == preloadMissCount {
+			close(c.cold)
+		}
+	}
+	return value, found
 }
 
 // Put caches value.
@@ -93,10 +106,7 @@ func (c *Cache[V]) Remove(tx *Tx, key string) {
 
 func (c *Cache[V]) touchKey(tx *Tx, key string) {
 	if c.lastTx != tx {
-		if c.epoch != tx.overlay.cacheEpoch {
-			c.epoch = tx.overlay.cacheEpoch
-			c.entries.clear()
-		}
+		c.checkEpoch(tx)
 		c.lastTx, c.touchedKeys = tx, c.touchedKeys[:0]
 		tx.overlay.rollbacks = append(tx.overlay.rollbacks, func() {
 			for _, touched := range c.touchedKeys {
@@ -105,4 +115,18 @@ func (c *Cache[V]) touchKey(tx *Tx, key string) {
 		})
 	}
 	c.touchedKeys = append(c.touchedKeys, key)
+	if len(c.staleKeys) == maxStaleKeys {
+		c.staleKeys = nil
+	} else if c.staleKeys != nil {
+		c.staleKeys[key] = true
+	}
+}
+
+// checkEpoch drops the entries, and the page being preloaded, if the store has
+// invalidated them.
+func (c *Cache[V]) checkEpoch(tx *Tx) {
+	if c.epoch != tx.overlay.cacheEpoch {
+		c.epoch, c.staleKeys = tx.overlay.cacheEpoch, nil
+		c.entries.clear()
+	}
 }
