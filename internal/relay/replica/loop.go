@@ -68,12 +68,16 @@ func (l *loop) close() error {
 func (l *loop) run() (err error) {
 	ticker := time.NewTicker(l.node.options.TickInterval)
 	defer ticker.Stop()
+	readTimer := time.NewTimer(0)
+	defer readTimer.Stop()
 	for err == nil {
 		var proposals <-chan proposal
 		var reads <-chan chan<- struct{}
 		if current := l.leadership; current != nil {
 			proposals = current.proposals
-			if len(current.pendingReads) == 0 {
+			if delay := time.Until(current.readPacer.GetNextStart()); len(current.pendingReads) == 0 && delay > 0 {
+				readTimer.Reset(delay)
+			} else if len(current.pendingReads) == 0 {
 				reads = current.reads
 			}
 		}
@@ -86,6 +90,7 @@ func (l *loop) run() (err error) {
 			err = l.tick()
 		case next := <-proposals:
 			l.propose(next)
+		case <-readTimer.C:
 		case first := <-reads:
 			l.startReadRound(first)
 		case function := <-l.node.inbox:
@@ -244,7 +249,11 @@ func (l *loop) propose(next proposal) {
 		l.leadership.cancel()
 		return
 	}
-	l.leadership.pendingWrites = append(l.leadership.pendingWrites, next.applied)
+	current := l.leadership
+	current.pendingWrites = append(current.pendingWrites, next.applied)
+	if len(current.pendingReads) == 0 && len(current.reads) > 0 {
+		l.startReadRound(<-current.reads) // Its heartbeats travel with the entry.
+	}
 }
 
 // startReadRound confirms the leadership once for all waiting reads.
@@ -254,6 +263,7 @@ func (l *loop) startReadRound(first chan<- struct{}) {
 	for range len(current.reads) {
 		current.pendingReads = append(current.pendingReads, <-current.reads)
 	}
+	current.readPacer.RecordRound(time.Now(), len(current.pendingReads))
 	current.readRound++
 	l.raft.ReadIndex(current.encodeReadRound())
 }
