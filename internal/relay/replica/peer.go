@@ -117,20 +117,26 @@ func (n *Node) runStream(remote *peer) error {
 			remote.report.Store(&report)
 		}
 	})
-	group.Go(func() (err error) {
-		for err == nil {
-			select {
-			case message := <-remote.sendQueue:
-				if err = stream.writeMessage(message); err == nil && len(remote.sendQueue) == 0 {
-					err = stream.writer.Flush()
-				}
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
-		}
-		return err
-	})
+	group.Go(func() error { return remote.sendMessages(ctx, stream) })
 	return group.Wait()
+}
+
+// sendMessages writes the queue to stream. An append without entries mostly carries
+// a new commit index, for which nobody waits. It stays in the buffer until the next
+// message, which is at the latest the next heartbeat, and so costs no round trip.
+func (p *peer) sendMessages(ctx context.Context, stream *channel) (err error) {
+	for needsFlush := false; err == nil; {
+		select {
+		case message := <-p.sendQueue:
+			needsFlush = needsFlush || message.GetType() != raftpb.MsgApp || len(message.GetEntries()) > 0
+			if err = stream.writeMessage(message); err == nil && needsFlush && len(p.sendQueue) == 0 {
+				needsFlush, err = false, stream.writer.Flush()
+			}
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
 }
 
 func (n *Node) greetPeer(stream *channel, id uint64) error {
