@@ -3,6 +3,7 @@ package governor
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestProcessorCountGrowsAtOnceAndShrinksSlowly(t *testing.T) {
@@ -28,6 +29,30 @@ func TestSteadyLoadKeepsOneProcessorCount(t *testing.T) {
 		}
 		if settled := slices.Compact(counts[10*shrinkSamples:]); len(settled) != 1 {
 			t.Errorf("at %.2f cores the count oscillates: %v", usedCores, settled)
+		}
+	}
+}
+
+func TestOnlySustainedAllocationRaisesTargetOfLargeHeap(t *testing.T) {
+	now, allocatedBytes := time.Unix(0, 0), uint64(0)
+	state := garbagePolicy{windowStart: now}
+	for index, step := range []struct {
+		elapsed               time.Duration
+		liveBytes, addedBytes uint64
+		expected              int
+	}{
+		{busyWindow, 10 << 20, 0, defaultGCPercent},
+		{busyWindow, 1 << 30, 8 << 30, largeHeapGCPercent},
+		{busyWindow, 1 << 30, 1 << 20, largeHeapGCPercent},
+		{busyWindow, 1 << 30, 2 << 30, largeHeapGCPercent},
+		{busyWindow, 1 << 30, 2 << 30, busyHeapGCPercent},
+		{time.Second, 1 << 30, 0, busyHeapGCPercent},
+		{busyWindow, busyHeapBytes, 2 << 30, largeHeapGCPercent},
+		{4 * busyWindow, 1 << 30, 2 << 30, largeHeapGCPercent},
+	} {
+		now, allocatedBytes = now.Add(step.elapsed), allocatedBytes+step.addedBytes
+		if percent := state.chooseGCPercent(now, step.liveBytes, allocatedBytes); percent != step.expected {
+			t.Errorf("target at step %d is %d%%, expected %d%%", index, percent, step.expected)
 		}
 	}
 }
