@@ -42,7 +42,9 @@ func Run(ctx context.Context) {
 	defer runtime.SetDefaultGOMAXPROCS()
 	wasSerial := false
 	for previousTime, usedCores := time.Now(), 0.0; ; {
-		runtime.GOMAXPROCS(state.chooseProcessorCount(usedCores))
+		// Setting GOMAXPROCS stops the runtime from following the affinity mask. With
+		// more processors than cores, idle garbage collection would displace real work.
+		runtime.GOMAXPROCS(min(state.chooseProcessorCount(usedCores), countAllowedCores()))
 		if isSerial := state.processorCount == 1; isSerial != wasSerial {
 			setTimerSlack(isSerial)
 			wasSerial = isSerial

@@ -2,6 +2,7 @@ package governor
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"syscall"
 	"time"
@@ -31,4 +32,14 @@ func setTimerSlack(isSerial bool) {
 	for _, thread := range threads {
 		_ = os.WriteFile("/proc/"+thread.Name()+"/timerslack_ns", strconv.AppendInt(nil, int64(slack), 10), 0)
 	}
+}
+
+// countAllowedCores returns the size of the process's CPU affinity mask, which can
+// change while it runs.
+func countAllowedCores() int {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return runtime.NumCPU()
+	}
+	return allowed.Count()
 }

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package governor
+
+import "runtime"
+
+func setTimerSlack(bool) {}
+
+func countAllowedCores() int { return runtime.NumCPU() }
