@@ -171,14 +171,16 @@ func (l *loop) step(message *raftpb.Message) {
 	if l.raft == nil || !l.floor.allows(message) {
 		return
 	}
-	wasLeader := l.raft.BasicStatus().RaftState == raft.StateLeader
+	before := l.raft.BasicStatus()
+	// During a transfer, a later term is the successor's election, which a campaign could undo.
+	mayCampaign := before.RaftState == raft.StateLeader && before.LeadTransferee == raft.None
 	if err := l.raft.Step(message); err != nil {
 		l.node.logger.Debug("Raft refused a message", "type", message.GetType(), "error", err)
 	}
 	switch leader := l.raft.BasicStatus().Lead; {
 	case leader == message.GetFrom():
 		l.silentTicks = 0
-	case wasLeader && leader == raft.None && message.GetType() == raftpb.MsgAppResp:
+	case mayCampaign && leader == raft.None && message.GetType() == raftpb.MsgAppResp:
 		// A follower is in a later term, as after it has lost entries. No election
 		// timeout has to pass: if that term has a leader, the pre-vote fails.
 		_ = l.raft.Campaign() // It returns no error for a voter.
