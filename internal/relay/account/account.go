@@ -192,7 +192,7 @@ func (s *Service) Create(tx *store.Tx, owner address.Address, password string) e
 }
 
 func (s *Service) buildAccount(ctx context.Context, owner address.Address, password string) (Account, error) {
-	if err := s.checkNewAddress(owner); err != nil {
+	if err := s.CheckNewAddress(owner); err != nil {
 		return Account{}, err
 	}
 	verifier, err := s.hasher.newVerifier(ctx, password)
@@ -219,7 +219,9 @@ func (s *Service) insertAccount(tx *store.Tx, account Account) error {
 	return tx.AddUint(buildCountKey(account.State), 1)
 }
 
-func (s *Service) checkNewAddress(owner address.Address) error {
+// CheckNewAddress returns an error that wraps ErrDenied if no account on this
+// relay can have the address owner.
+func (s *Service) CheckNewAddress(owner address.Address) error {
 	switch local := owner.Local(); {
 	case owner.Domain() != s.domain:
 		return fmt.Errorf("%w: this relay serves only addresses at %s", ErrDenied, s.domain)

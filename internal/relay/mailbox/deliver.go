@@ -33,7 +33,7 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 	switch {
 	case err != nil:
 		return envelope.Result{}, err
-	case !found && isSlice && recipient.Domain() == s.accounts.Domain():
+	case !found && isSlice && s.accounts.CheckNewAddress(recipient) == nil:
 		return envelope.NewResult(450, "4.1.1 no such mailbox until its next login"), nil
 	case !found || holder.State != account.Active:
 		return envelope.NewResult(550, "5.1.1 no such mailbox"), nil

@@ -50,8 +50,8 @@ func TestEachSliceHasOneKeyPacketAndItsOwnStableMessageID(t *testing.T) {
 func TestOnlyAnUnusedLocalAddressDefersASlice(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
 	f.Update(func(tx *store.Tx) error { return f.Accounts.Retire(tx, bob) })
-	requireElements(t, f.Deliver(newSlices(alice, bob, "nobody@relay.test", "alice@other.test")),
-		envelope.Delivered, envelope.Refused, envelope.Deferred, envelope.Refused)
+	requireElements(t, f.Deliver(newSlices(alice, bob, "nobody@relay.test", "alice@other.test", "postmaster@relay.test", "a+b@relay.test")),
+		envelope.Delivered, envelope.Refused, envelope.Deferred, envelope.Refused, envelope.Refused, envelope.Refused)
 }
 
 func TestDeliveryWritesOneRowAndSurvivesLossOfCachedState(t *testing.T) {
