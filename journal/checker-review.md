@@ -144,3 +144,35 @@ update whose reply was lost on a link can arrive twice. These paths are older th
 `docs/delivery.md` lists them. But `docs/guarantees.md` promises a contact on a Vostok relay only
 their own key packet, and states no such limit. The proxies of `test/blackbox` pass TLS through, so
 its seeds do not cover these paths.
+
+## Fourth review: the two failed soak seeds (f2b866f, f0458c6, 508b5d7)
+
+Their author did not write this review. No simulation was run for it. On the saved histories of
+seeds 2221523541 and 3795871283, the new checker reports the same violations and the same counts
+of excuses as the old one.
+
+| Test change | Is the new one as strict? |
+|---|---|
+| A lost account no longer excuses an update for an online user | Stricter. |
+| For chat, 3 minutes without a fault replace 10 fixed minutes | Not always. For the eight pairs of a lost disk and an online user in the two histories, the excuse lasts 7 to 8 minutes in five and 17 to 21 in three. The documented limit is the next login, so the form is right. But a delay restarts the count, and nothing tests whether the account was lost. |
+| Settling ignores what a relay with a lost disk defers | No missing delivery passes, because the audit still judges each. It also ignores an online user's update that awaits a retry of up to 10 minutes, so a run that ends soon after the loss can fail wrongly. |
+| `IsRedundant` needs one term and one leader | The predicate is stricter, so the fault and its excuses last longer, and cover a slow election. The documents state that election. Only a unit test checks that it starts at once. |
+
+Of 13 mutations, five passed the tests. One is equivalent. The other four now fail: any fault
+counts as an outage, the 3 minutes may precede the loss, only movers have downtimes, and the
+deferred count never falls. The settling rule had no test, and has one now.
+
+| Product change | Verdict |
+|---|---|
+| Immediate campaign | Safe. It is an ordinary pre-vote, once per leadership, and the vote floor still applies. **Fixed:** during a transfer, the third node's response could overtake the successor's vote request, and the closing leader then campaigned against its successor. |
+| Deferred slices | No promise is harmed. Receipts and lookups treat a deferred address like a refused one, and an operator's forward is decided earlier. **Fixed:** reserved and invalid addresses, which no login can create, were deferred for 30 days too. |
+| Hold of 12 minutes | Right. The upload follows the first change, so the hold covers a burst of 10 minutes. The margin for a late amendment falls from 10 minutes to 2. |
+
+Two costs of the deferral remain. Both come from reading the code and were not measured.
+
+- Any account can queue slices for invented addresses. Each is retried every 10 minutes for 30
+  days, with a write at the sender and an uncached read in the receiver's transaction. Before, it
+  cost one attempt. A longer backoff after the first day would cut that.
+- Deferred updates keep their age, so they overtake the retry of a failed batch. More than eight
+  batches of them displace it from the receiver's memory, and it is stored twice. Clients ignore
+  the copy. Full mailboxes could already cause this, but a lost disk defers far more.

@@ -213,6 +213,22 @@ func TestDeferredMailIsReportedDelayedOnceAndThenExpires(t *testing.T) {
 	}
 }
 
+func TestDeferredCountExcludesDeliveredRecipients(t *testing.T) {
+	const first, second = "a@remote.test", "b@remote.test"
+	f := newFixture(t)
+	f.modify(func() { f.replyCodes[first], f.replyCodes[second] = 450, 450 })
+	f.enqueue(envelope.Update, "text", first, second)
+	waitForCount := func(expected int) {
+		f.waitUntil(fmt.Sprint(expected, " recipients are pending and deferred"), time.Second, func() bool {
+			destinations := f.queue.Stats().Destinations
+			return len(destinations) == 1 && destinations[0].PendingDeliveries == expected && destinations[0].DeferredDeliveries == expected
+		})
+	}
+	waitForCount(2)
+	f.modify(func() { delete(f.replyCodes, first) })
+	waitForCount(1)
+}
+
 func TestOldMailIsNotRefusedWithoutANewAttempt(t *testing.T) {
 	f := newFixture(t)
 	f.modify(func() { f.deadDomains["remote.test"] = true })

@@ -65,6 +65,8 @@ func TestLostAccountExcusesAnUpdateOnlyWithoutALogin(t *testing.T) {
 func TestLostAccountExcusesChatOnlyUntilADeviceCouldLogIn(t *testing.T) {
 	const sentAt = 20 * time.Minute
 	earlyLoss := makeRelayFault(moverUser, 0, sentAt-recoveryTime-time.Minute, history.LosesData)
+	wrongClock := makeRelayFault(moverUser, time.Minute, sentAt-time.Minute, 0)
+	wrongClock.Flags &^= history.Outage
 	stopProcess := func(process uint32) history.Event {
 		return history.Event{Kind: history.FaultFired, Reference: time.Minute, At: sentAt, Peer: process, Flags: history.Outage | history.OnClient}
 	}
@@ -73,12 +75,31 @@ func TestLostAccountExcusesChatOnlyUntilADeviceCouldLogIn(t *testing.T) {
 		f.removeLast(history.ChatStored, moverUser)
 		f.removeLast(history.ChatAudited, moverUser)
 	}, []excuseCase{
-		{"loss just before", ExcuseLostWithRelay, []history.Event{makeRelayFault(moverUser, 0, sentAt-time.Minute, history.LosesData)}},
+		{"loss just before", ExcuseLostWithRelay, []history.Event{makeRelayFault(moverUser, sentAt-2*time.Minute, sentAt-time.Minute, history.LosesData)}},
+		{"their relay had a wrong clock", "", []history.Event{earlyLoss, wrongClock}},
 		{"devices had time", "", []history.Event{earlyLoss}},
 		{"their process was down", ExcuseLostWithRelay, []history.Event{earlyLoss, stopProcess(moverUser)}},
 		{"another process was down", "", []history.Event{earlyLoss, stopProcess(onlineUser)}},
 		{"their relay was down", ExcuseLostWithRelay, []history.Event{earlyLoss, makeRelayFault(moverUser, time.Minute, sentAt-time.Minute, 0)}},
 		{"another relay was down", "", []history.Event{earlyLoss, makeRelayFault(blockedUser, time.Minute, sentAt-time.Minute, 0)}},
+	})
+}
+
+func TestLostAccountExcusesChatUntilARestartedDeviceRuns(t *testing.T) {
+	const killedAt, sentAt = 10 * time.Minute, 20 * time.Minute
+	restartAt := func(at time.Duration) []history.Event {
+		return []history.Event{
+			makeRelayFault(onlineUser, 0, killedAt, history.LosesData),
+			{Kind: history.FaultFired, Reference: killedAt, At: killedAt, Peer: onlineUser, Flags: history.Outage | history.OnClient | history.Restarts},
+			{Kind: history.DeviceOnline, User: onlineUser, At: at},
+			{Kind: history.DeviceOnline, User: onlineUser, Device: 1, At: at},
+		}
+	}
+	runExcuseCases(t, func(f *fixture) {
+		f.add(history.Event{Kind: history.ChatSent, User: moverUser, Peer: onlineUser, Message: 99, At: sentAt})
+	}, []excuseCase{
+		{"late restart", ExcuseLostWithRelay, restartAt(sentAt - time.Minute)},
+		{"early restart", "", restartAt(killedAt + time.Minute)},
 	})
 }
 

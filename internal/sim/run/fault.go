@@ -11,14 +11,18 @@ import (
 	"example.org/vostok/relay"
 )
 
-// isSettled ignores what stays queued for days: mail for relays that are gone, and
-// updates for offline users whose accounts a relay has lost with its disk.
 func (r *runner) isSettled(status relay.Status) bool {
+	return isSettledDespiteLosses(status, r.users.IsStopped, r.faults.LosesData)
+}
+
+// isSettledDespiteLosses ignores what stays queued for days: mail for relays that
+// are gone, and updates for offline users whose accounts a relay has lost with its disk.
+func isSettledDespiteLosses(status relay.Status, isStopped, losesData func(domain string) bool) bool {
 	for _, destination := range status.Destinations {
 		var ignoredCount uint64
-		if r.users.IsStopped(destination.Domain) {
+		if isStopped(destination.Domain) {
 			ignoredCount = destination.QueuedDeliveries
-		} else if r.faults.LosesData(destination.Domain) {
+		} else if losesData(destination.Domain) {
 			ignoredCount = destination.DeferredDeliveries
 		}
 		if ignoredCount > 0 {

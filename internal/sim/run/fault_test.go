@@ -1,0 +1,31 @@
+package run
+
+import (
+	"testing"
+
+	"example.org/vostok/relay"
+)
+
+func TestSettlingIgnoresOnlyDeliveriesThatALossExplains(t *testing.T) {
+	isStopped := func(domain string) bool { return domain == "stopped.test" }
+	losesData := func(domain string) bool { return domain != "intact.test" }
+	for _, test := range []struct {
+		domain                   string
+		deferredCount, heldCount uint64
+		expected                 bool
+	}{
+		{"stopped.test", 0, 0, true},
+		{"restored.test", 2, 0, true},
+		{"restored.test", 2, 1, false},
+		{"restored.test", 1, 0, false},
+		{"intact.test", 2, 0, false},
+	} {
+		status := relay.Status{
+			QueuedDeliveries: 2, ReleasedAnnouncements: 1, HeldAnnouncements: test.heldCount,
+			Destinations: []relay.DestinationStatus{{Domain: test.domain, QueuedDeliveries: 2, DeferredDeliveries: test.deferredCount}},
+		}
+		if actual := isSettledDespiteLosses(status, isStopped, losesData); actual != test.expected {
+			t.Errorf("isSettledDespiteLosses = %v for %+v", actual, test)
+		}
+	}
+}
