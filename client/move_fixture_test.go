@@ -243,7 +243,9 @@ func (f *moveFixture) seedUser(contacts []seededContact) (*recordingDevice, api.
 	}
 	for index, contact := range contacts {
 		lastSeen := f.Clock().Now().Add(-time.Duration(index) * time.Hour)
-		profile.Contacts = append(profile.Contacts, client.SeedContact{Certificate: contact.Certificate, LastSeen: lastSeen})
+		profile.Contacts = append(profile.Contacts, client.SeedContact{
+			Certificate: contact.Certificate.Bytes(), Fingerprint: contact.Certificate.Fingerprint(), List: contact.Certificate.RelayList(), LastSeen: lastSeen,
+		})
 	}
 	return f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
 		return client.Seed(directory, profile, options)

@@ -52,7 +52,8 @@ func seedOfflineDevice(t certtest.Failer, directory string, contacts ...certtest
 	}
 	for _, contact := range contacts {
 		profile.Contacts = append(profile.Contacts, SeedContact{
-			Certificate: contact.Certificate, Name: contact.Address.Local(), LastSeen: time.Unix(certtest.InitialVersion, 0),
+			Certificate: contact.Certificate.Bytes(), Fingerprint: contact.Certificate.Fingerprint(), List: contact.Certificate.RelayList(),
+			Name: contact.Address.Local(), LastSeen: time.Unix(certtest.InitialVersion, 0),
 		})
 	}
 	var err error

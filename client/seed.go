@@ -29,8 +29,11 @@ type SeedProfile struct {
 
 // SeedContact is a contact of a SeedProfile.
 type SeedContact struct {
-	// Certificate must have a relay list. Seed does not verify it.
-	Certificate *cert.Certificate
+	// Certificate is encoded. Seed neither parses nor verifies it, so Fingerprint
+	// and List must be its own.
+	Certificate []byte
+	Fingerprint Fingerprint
+	List        cert.RelayList
 	Name        string
 	LastSeen    time.Time
 	Blocked     bool
@@ -55,8 +58,10 @@ func Seed(directory string, profile SeedProfile, options Options) (*Client, erro
 	}
 	err := c.createProfile(context.Background(), directory, func(tx *store.Tx) error {
 		for _, seed := range profile.Contacts {
-			contact := store.Contact{Name: seed.Name, LastSeen: seed.LastSeen, Blocked: seed.Blocked}
-			setCertificate(&contact, seed.Certificate)
+			contact := store.Contact{
+				Fingerprint: seed.Fingerprint, Certificate: seed.Certificate, Addresses: seed.List.Addresses, Version: seed.List.Version,
+				Name: seed.Name, LastSeen: seed.LastSeen, Blocked: seed.Blocked,
+			}
 			if err := tx.PutContact(contact); err != nil {
 				return err
 			}

@@ -95,6 +95,9 @@ func Create(ctx context.Context, directory string, initialize func(*Tx) error) (
 	return s, nil
 }
 
+// GetDatabasePath returns the file that holds all data of a profile after Close.
+func GetDatabasePath(directory string) string { return filepath.Join(directory, databaseFileName) }
+
 // CheckNoProfile returns ErrProfileExists if directory holds a profile.
 func CheckNoProfile(directory string) error {
 	existing, err := Open(directory)
@@ -127,7 +130,7 @@ func createPrivateFiles(directory string) error {
 	}
 	// O_EXCL, because closing any descriptor of an existing database would
 	// drop the POSIX locks that SQLite holds on it in this process.
-	file, err := os.OpenFile(filepath.Join(directory, databaseFileName), os.O_CREATE|os.O_EXCL|os.O_WRONLY, privateFileMode)
+	file, err := os.OpenFile(GetDatabasePath(directory), os.O_CREATE|os.O_EXCL|os.O_WRONLY, privateFileMode)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}
@@ -140,7 +143,7 @@ func createPrivateFiles(directory string) error {
 // Open opens the profile in directory. It returns ErrNoProfile if there is
 // none.
 func Open(directory string) (*Store, error) {
-	if _, err := os.Stat(filepath.Join(directory, databaseFileName)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(GetDatabasePath(directory)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s", ErrNoProfile, directory)
 	} else if err != nil {
 		return nil, fmt.Errorf("open profile: %w", err)

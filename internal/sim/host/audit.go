@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -28,8 +27,8 @@ import (
 const (
 	// userAuditTimeout is the real time in which one user's audit must finish.
 	userAuditTimeout = 10 * time.Minute
-	// maxMailboxAttempts outlasts a change of leader.
-	maxMailboxAttempts = 4
+	// maxMailboxAttempts outlasts a change of leader on an overloaded host.
+	maxMailboxAttempts = 8
 	// auditsPerCore keeps the cores busy while audits wait for round trips.
 	auditsPerCore = 6
 )
@@ -39,44 +38,32 @@ const (
 //
 // It reads every mailbox of every offline user over IMAP. Online users,
 // recipients of chat and the share that the scenario names then run a real
-// client, whose contacts and inbox are recorded. So do further users, until
-// audit.apply_time has passed.
+// client, whose contacts and inbox are recorded. So does one device of as many
+// further users as fit into audit.apply_time.
 func (h *Host) Audit(ctx context.Context, start time.Time) error {
 	h.start = start
 	return h.profileCPU("audit", func() error { return h.auditUsers(ctx) })
 }
 
+// auditUsers audits every user, even if it fails for some.
 func (h *Host) auditUsers(ctx context.Context) error {
-	applyDeadline := time.Now().Add(h.settings.Scenario.Audit.ApplyTime.Duration)
+	started := time.Now()
 	// In order of index, all hosts would load the same relay at the same time.
 	users := slices.Collect(h.settings.Partition.ScanUsers(h.users))
-	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
-	err := auditConcurrently(ctx, slices.Values(users), func(ctx context.Context, user int) error {
-		defer h.addCounts(Counts{AuditedUsers: 1})
-		return h.auditUser(ctx, user)
-	})
-	if err != nil {
-		return err
-	}
-	return auditConcurrently(ctx, func(yield func(int) bool) {
-		for _, user := range users {
-			if time.Now().After(applyDeadline) || !h.needsClientAudit(user) && !yield(user) {
-				return
-			}
-		}
-	}, h.auditDevices)
-}
-
-// auditConcurrently calls audit for every user, even if it fails for some.
-func auditConcurrently(ctx context.Context, users iter.Seq[int], audit func(ctx context.Context, user int) error) error {
 	var failureCount atomic.Int64
 	var firstFailure error
-	err := processConcurrently(ctx, users, auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
+	var position atomic.Int64
+	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
+	err := processConcurrently(ctx, slices.Values(users), auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
 		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
 		defer cancel()
-		if err := audit(ctx, user); err != nil && failureCount.Add(1) == 1 {
+		progress := float64(position.Add(1)-1) / float64(len(users))
+		deadline := computeApplyDeadline(h.settings.Scenario.Audit.ApplyTime.Duration, progress, h.users.GetRelayLoad(user))
+		devices := h.selectAuditedDevices(user, time.Since(started) < deadline)
+		if err := h.auditUser(ctx, user, devices); err != nil && failureCount.Add(1) == 1 {
 			firstFailure = fmt.Errorf("user %d: %w", user, err)
 		}
+		h.addCounts(Counts{AuditedUsers: 1, AuditedByClient: min(len(devices), 1)})
 		return nil
 	})
 	if err != nil || firstFailure == nil {
@@ -85,7 +72,24 @@ func auditConcurrently(ctx context.Context, users iter.Seq[int], audit func(ctx 
 	return fmt.Errorf("the audit failed for %d users, first for %w", failureCount.Load(), firstFailure)
 }
 
-func (h *Host) auditUser(ctx context.Context, user int) error {
+// selectAuditedDevices returns the devices of user that run a real client: all
+// if the check needs them, and otherwise one if hasTime is true.
+func (h *Host) selectAuditedDevices(user int, hasTime bool) (devices []DeviceID) {
+	switch changes := h.users.ListChanges(user); {
+	case h.needsClientAudit(user):
+		for index := range h.users.GetDeviceCount(user) {
+			devices = append(devices, DeviceID{user, index})
+		}
+	case hasTime && len(changes) > 0:
+		devices = append(devices, DeviceID{user, changes[0].Device})
+	case hasTime:
+		devices = append(devices, DeviceID{user, 0})
+	}
+	return devices
+}
+
+func (h *Host) auditUser(ctx context.Context, user int, devices []DeviceID) (err error) {
+	defer func() { err = errors.Join(err, h.archiveProfiles(user)) }()
 	if !h.users.IsOnline(user) {
 		// This comes first, because relays delete what every device has acknowledged.
 		err := h.auditMailboxes(ctx, user)
@@ -93,27 +97,35 @@ func (h *Host) auditUser(ctx context.Context, user int) error {
 			h.logger.Warn("mailboxes will be read again", "user", user, "error", err)
 			err = h.auditMailboxes(ctx, user)
 		}
-		if err != nil || !h.needsClientAudit(user) {
+		if err != nil {
 			return err
 		}
 	}
-	return h.auditDevices(ctx, user)
+	return h.auditDevices(ctx, user, devices)
 }
 
-// auditDevices runs a real client on each of the user's devices, and records the result.
-func (h *Host) auditDevices(ctx context.Context, user int) (err error) {
-	var devices []*device
+// archiveProfiles archives again the profiles that the audit of user has extracted.
+func (h *Host) archiveProfiles(user int) (err error) {
 	for index := range h.users.GetDeviceCount(user) {
-		id := DeviceID{user, index}
-		if !h.users.IsActive(user, index) {
+		if h.users.IsActive(user, index) {
+			err = errors.Join(err, h.archiveProfile(DeviceID{user, index}))
+		}
+	}
+	return err
+}
+
+// auditDevices runs a real client on devices of one user, and records the result.
+func (h *Host) auditDevices(ctx context.Context, user int, ids []DeviceID) (err error) {
+	var devices []*device
+	for _, id := range ids {
+		openClient := h.openProfile
+		if !h.users.IsActive(user, id.Device) {
 			defer func() { err = errors.Join(err, os.RemoveAll(h.settings.GetProfileDirectory(id))) }()
-			if err := h.seedProfile(id); err != nil {
-				return err
-			}
+			openClient = h.createProfile
 		} else if h.isLost(id) {
 			continue
 		}
-		d, openErr := h.openDevice(id, h.users.IsOnline(user))
+		d, openErr := h.newDevice(id, h.users.IsOnline(user), openClient)
 		if openErr != nil {
 			return openErr
 		}
@@ -182,7 +194,11 @@ func (h *Host) listAccounts(ctx context.Context, user int) ([]population.Account
 	// Only the profiles have the credentials that the client generated.
 	var accounts []population.Account
 	for index := range h.users.GetDeviceCount(user) {
-		profile, err := store.Open(h.settings.GetProfileDirectory(DeviceID{user, index}))
+		id := DeviceID{user, index}
+		if err := h.extractProfile(id); err != nil {
+			return nil, err
+		}
+		profile, err := store.Open(h.settings.GetProfileDirectory(id))
 		if errors.Is(err, store.ErrNoProfile) {
 			continue
 		} else if err != nil {

@@ -17,6 +17,8 @@ type Counts struct {
 	StoredMessages int
 	// AuditedUsers is the number of users whom the audit has finished.
 	AuditedUsers int
+	// AuditedByClient is the number of those for whom it ran a real client.
+	AuditedByClient int
 }
 
 // Add adds other to c.
@@ -27,9 +29,11 @@ func (c *Counts) Add(other Counts) {
 	c.SentMessages += other.SentMessages
 	c.StoredMessages += other.StoredMessages
 	c.AuditedUsers += other.AuditedUsers
+	c.AuditedByClient += other.AuditedByClient
 }
 
 // ComputeExpectedCounts returns the counts of a partition after a complete run.
+// AuditedByClient depends on the speed of the host, and stays 0.
 func ComputeExpectedCounts(users *population.Population, partition Partition) Counts {
 	var counts Counts
 	for user := range partition.ScanUsers(users) {

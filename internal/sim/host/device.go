@@ -33,6 +33,17 @@ type device struct {
 }
 
 func (h *Host) openDevice(id DeviceID, inspectsMail bool) (*device, error) {
+	return h.newDevice(id, inspectsMail, h.openProfile)
+}
+
+func (h *Host) openProfile(id DeviceID, options client.Options) (*client.Client, error) {
+	if err := h.extractProfile(id); err != nil {
+		return nil, err
+	}
+	return client.Open(h.settings.GetProfileDirectory(id), options)
+}
+
+func (h *Host) newDevice(id DeviceID, inspectsMail bool, openClient func(DeviceID, client.Options) (*client.Client, error)) (*device, error) {
 	identity, err := h.keyring.deriveIdentity(id.User)
 	if err != nil {
 		return nil, err
@@ -42,7 +53,7 @@ func (h *Host) openDevice(id DeviceID, inspectsMail bool) (*device, error) {
 		logger: h.logger.With("user", id.User, "device", id.Device), stopRunning: func() error { return nil },
 	}
 	timers := h.settings.Scenario.Timers
-	d.client, err = client.Open(h.settings.GetProfileDirectory(id), client.Options{
+	d.client, err = openClient(id, client.Options{
 		Network:      h.network,
 		Clock:        h.deviceClock,
 		Logger:       d.logger,

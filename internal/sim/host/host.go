@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -108,8 +107,12 @@ func Open(settings Settings, logger *slog.Logger) (*Host, error) {
 		return nil, err
 	}
 	users := population.New(settings.Scenario)
+	keys, err := openKeyring(users, settings.Directory)
+	if err != nil {
+		return nil, errors.Join(err, writer.Close())
+	}
 	h := &Host{
-		settings: settings, users: users, keyring: newKeyring(users), network: localNetwork,
+		settings: settings, users: users, keyring: keys, network: localNetwork,
 		logger: logger, history: writer, inspector: observe.NewInspector(),
 	}
 	return h, nil
@@ -117,16 +120,13 @@ func Open(settings Settings, logger *slog.Logger) (*Host, error) {
 
 // Close completes the history file.
 func (h *Host) Close() error {
-	return h.history.Close()
+	return errors.Join(h.history.Close(), h.keyring.close())
 }
 
 func (h *Host) isResumed() bool { return !h.settings.ResumedStart.IsZero() }
 
 // isLost reports whether a fault has removed the profile of an active device.
-func (h *Host) isLost(id DeviceID) bool {
-	_, err := os.Stat(h.settings.GetProfileDirectory(id))
-	return errors.Is(err, os.ErrNotExist)
-}
+func (h *Host) isLost(id DeviceID) bool { return isMissing(h.settings.GetProfileDirectory(id)) }
 
 func describeDeviceError(id DeviceID, err error) error {
 	if err == nil {

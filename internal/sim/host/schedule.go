@@ -198,7 +198,10 @@ func (h *Host) runVisit(ctx context.Context, id DeviceID, current visit, briefVi
 	if current.isRunning {
 		d.startRunning(ctx)
 	}
-	return errors.Join(d.performActions(ctx, current.actions), d.close())
+	if err := errors.Join(d.performActions(ctx, current.actions), d.close()); err != nil {
+		return err
+	}
+	return h.archiveProfile(id)
 }
 
 // finishDevices closes each online device after it has fetched all its mail.

@@ -23,10 +23,10 @@ import (
 // one gets only its directory, which tells it from a lost device.
 func (h *Host) seedProfiles(ctx context.Context) error {
 	return processConcurrently(ctx, h.scanOwnDevices(), runtime.GOMAXPROCS(0), func(_ context.Context, id DeviceID) error {
-		defer h.addCounts(Counts{Profiles: 1})
 		if h.isDeferred(id) {
 			return os.MkdirAll(h.settings.GetProfileDirectory(id), 0o700)
 		}
+		defer h.addCounts(Counts{Profiles: 1})
 		return describeDeviceError(id, h.seedProfile(id))
 	})
 }
@@ -59,13 +59,18 @@ func (h *Host) ensureSeeded(id DeviceID) error {
 		return nil
 	}
 	seed, _ := h.deferredSeeds.LoadOrStore(id, sync.OnceValue(func() error {
-		err := store.CheckNoProfile(h.settings.GetProfileDirectory(id))
-		if errors.Is(err, store.ErrProfileExists) {
+		directory := h.settings.GetProfileDirectory(id)
+		err := store.CheckNoProfile(directory)
+		if errors.Is(err, store.ErrProfileExists) || isArchived(directory) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		return h.seedProfile(id)
+		if err := h.seedProfile(id); err != nil {
+			return err
+		}
+		h.addCounts(Counts{Profiles: 1})
+		return h.archiveProfile(id)
 	}))
 	return seed.(func() error)()
 }
@@ -86,10 +91,19 @@ func (h *Host) listSeededContacts(user int) []int {
 }
 
 func (h *Host) seedProfile(id DeviceID) error {
+	seeded, err := h.createProfile(id, client.Options{Network: h.network})
+	if err != nil {
+		return err
+	}
+	return seeded.Close()
+}
+
+// createProfile returns the open client of a newly seeded profile.
+func (h *Host) createProfile(id DeviceID, options client.Options) (*client.Client, error) {
 	user := id.User
 	identity, err := h.keyring.deriveIdentity(user)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	profile := client.SeedProfile{
 		Identity: identity, Version: population.InitialVersion,
@@ -104,22 +118,25 @@ func (h *Host) seedProfile(id DeviceID) error {
 		profile.Credentials = append(profile.Credentials, api.Credentials{Address: account.Address, Password: account.Password})
 	}
 	for _, contact := range h.listSeededContacts(user) {
-		certificate, err := h.keyring.getInitialCertificate(contact)
+		certificate, err := h.keyring.getEncodedCertificate(contact)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		profile.Contacts = append(profile.Contacts, client.SeedContact{
-			Certificate: certificate,
+			Fingerprint: certificate.fingerprint,
+			Certificate: certificate.data,
+			List:        h.users.GetInitialList(contact),
 			Name:        formatUserName(contact),
 			LastSeen:    h.settings.SeedTime.Add(-h.users.GetContactAge(user, contact)),
 			Blocked:     h.users.IsBlocked(user, contact),
 		})
 	}
-	seeded, err := client.Seed(h.settings.GetProfileDirectory(id), profile, client.Options{Name: formatUserName(user), Network: h.network})
+	options.Name = formatUserName(user)
+	seeded, err := client.Seed(h.settings.GetProfileDirectory(id), profile, options)
 	if err != nil {
-		return fmt.Errorf("seed the profile: %w", err)
+		return nil, fmt.Errorf("seed the profile: %w", err)
 	}
-	return seeded.Close()
+	return seeded, nil
 }
 
 func formatUserName(user int) string { return "User " + strconv.Itoa(user) }

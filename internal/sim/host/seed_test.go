@@ -5,26 +5,33 @@ import (
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/population"
-	"example.org/vostok/internal/sim/scenario"
 )
 
-// BenchmarkSeedProfile seeds movers of the full event, where few contacts recur.
+// openSeedingHost returns a Host that has no relays and no history.
+func openSeedingHost(t testing.TB, users *population.Population) *Host {
+	t.Helper()
+	directory := t.TempDir()
+	return &Host{
+		settings: Settings{Scenario: users.GetScenario(), Partition: Partition{Count: 1}, Directory: directory},
+		users:    users, keyring: openTestKeyring(t, users, directory), network: network.Public(network.PublicOptions{}),
+	}
+}
+
+// BenchmarkSeedProfile seeds movers of the full event, whose contacts seldom
+// recur, and movers of a small population, whose certificates are soon cached.
 func BenchmarkSeedProfile(b *testing.B) {
-	settings, err := scenario.Load("../../../scenarios/vostok")
-	if err != nil {
-		b.Fatal(err)
+	for _, accounts := range []string{"2000000", "6000"} {
+		b.Run("accounts="+accounts, func(b *testing.B) {
+			h := openSeedingHost(b, loadPopulation(b, "accounts.count="+accounts))
+			var contactCount int
+			for id := (DeviceID{}); b.Loop(); id.Device++ {
+				id.User = id.Device * 101 % (h.users.GetUserCount() / 6)
+				contactCount += len(h.users.ListContacts(id.User))
+				if err := h.seedProfile(id); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(contactCount), "µs/contact")
+		})
 	}
-	users := population.New(settings)
-	h := &Host{
-		settings: Settings{Scenario: settings, Partition: Partition{Count: 1}, Directory: b.TempDir()},
-		users:    users, keyring: newKeyring(users), network: network.Public(network.PublicOptions{}),
-	}
-	var contactCount int
-	for user := 0; b.Loop(); user += 101 {
-		contactCount += len(users.ListContacts(user))
-		if err := h.seedProfile(DeviceID{User: user}); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(contactCount), "µs/contact")
 }

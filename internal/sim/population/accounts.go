@@ -81,3 +81,15 @@ func (p *Population) appendInitialRelays(relays []int, user int) []int {
 	}
 	return relays
 }
+
+// GetRelayLoad returns the initial size of the largest of the user's initial
+// relays, relative to that of the largest relay.
+func (p *Population) GetRelayLoad(user int) float64 {
+	getSize := func(relay int) int { return p.relayBounds[relay] - p.relayBounds[relay-1] }
+	var size int
+	for _, relay := range p.appendInitialRelays(nil, user) {
+		size = max(size, getSize(relay))
+	}
+	// Sizes descend from relay 2, up to rounding.
+	return float64(size) / float64(max(size, getSize(1), getSize(min(2, p.scenario.Relays.Count))))
+}

@@ -2,7 +2,6 @@ package run
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"example.org/vostok/internal/sim/scenario"
@@ -21,7 +20,7 @@ func listNotes(settings *scenario.Scenario) []string {
 	if maxHold := settings.Timers.MaxHold; maxHold.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("The maximum hold of announcements was set to %v.", maxHold))
 	}
-	if slices.ContainsFunc(settings.Faults, func(fault scenario.Fault) bool { return fault.Kind.GetFailure().NeedsMachine() }) {
+	if settings.NeedsMachine() {
 		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
 	}
 	if settings.TimeScale != 1 {
@@ -32,7 +31,8 @@ func listNotes(settings *scenario.Scenario) []string {
 			"%.4g%% of these users, and all who were sent chat, then applied their updates with a real client.", 100*share))
 	}
 	if limit := settings.Audit.ApplyTime; limit.Duration > 0 {
-		notes = append(notes, fmt.Sprintf("Further offline users, chosen at random, ran a real client until %v after the start of the audit.", limit))
+		notes = append(notes, fmt.Sprintf("Further offline users ran a real client on one device, as many as fitted into an audit of %v. "+
+			"Users of smaller relays had priority.", limit))
 	}
 	if horizon := settings.Hosts.SeedHorizon; horizon.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("Offline devices that first act later than %v were seeded while the schedule ran.", horizon))

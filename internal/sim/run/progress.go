@@ -42,11 +42,15 @@ func (p Progress) String() string {
 	case PhaseProfiles:
 		return fmt.Sprintf("%s: %d/%d", text, actual.Profiles, expected.Profiles)
 	case PhaseSchedule, PhaseSettle:
-		return fmt.Sprintf("%s: %d/%d changes, %d/%d updates applied online, %d/%d chat messages sent, %d stored", text,
+		text += ":"
+		if actual.Profiles < expected.Profiles {
+			text += fmt.Sprintf(" %d/%d profiles,", actual.Profiles, expected.Profiles)
+		}
+		return fmt.Sprintf("%s %d/%d changes, %d/%d updates applied online, %d/%d chat messages sent, %d stored", text,
 			actual.Changes, expected.Changes, actual.AppliedUpdates, expected.AppliedUpdates,
 			actual.SentMessages, expected.SentMessages, actual.StoredMessages)
 	case PhaseAudit:
-		return fmt.Sprintf("%s: %d/%d users", text, actual.AuditedUsers, expected.AuditedUsers)
+		return fmt.Sprintf("%s: %d/%d users, %d with a real client", text, actual.AuditedUsers, expected.AuditedUsers, actual.AuditedByClient)
 	}
 	return text
 }

@@ -220,3 +220,8 @@ func (s *Scenario) validateFault(v *validator, index int) {
 		v.require(fault.Offset.Duration > 0 && fault.Count == 1, "%s needs a positive offset and a count of 1", key)
 	}
 }
+
+// NeedsMachine reports whether any fault needs a simulated disk or clock.
+func (s *Scenario) NeedsMachine() bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Kind.GetFailure().NeedsMachine() })
+}

@@ -220,8 +220,8 @@ type Audit struct {
 	// which decrypts and applies their updates. The mailboxes of the others
 	// are read directly.
 	ApplyShare float64 `toml:"apply_share"`
-	// ApplyTime is a real time from the start of the audit. Until then, a host
-	// that has audited all its users runs a real client for further ones.
+	// ApplyTime is the real time that the audit may take. One device of as many
+	// further users as fit into it runs a real client.
 	ApplyTime Duration `toml:"apply_time"`
 }
 
