@@ -3,11 +3,13 @@ package store
 import (
 	"context"
 	"fmt"
+	"strings"
 )
 
-// migrations[n] upgrades a database from schema version n to n+1. A released
-// entry never changes. Times are Unix milliseconds, with 0 for none.
-var migrations = []string{`
+// schema creates the current version. Reaching it through migrations would be
+// slow, because SQLite parses the whole schema again for each
+// ALTER TABLE. Times are Unix milliseconds, with 0 for none.
+const schema = `
 CREATE TABLE state (
 	name   TEXT PRIMARY KEY,
 	format INTEGER NOT NULL,
@@ -23,7 +25,11 @@ CREATE TABLE mailboxes (
 	uid                       INTEGER NOT NULL DEFAULT 0,
 	acknowledged_uid_validity INTEGER NOT NULL DEFAULT 0,
 	acknowledged_uid          INTEGER NOT NULL DEFAULT 0,
-	acknowledged_at           INTEGER NOT NULL DEFAULT 0
+	acknowledged_at           INTEGER NOT NULL DEFAULT 0,
+	closing                   INTEGER NOT NULL DEFAULT 0,
+	failure_count             INTEGER NOT NULL DEFAULT 0,
+	digest                    TEXT NOT NULL DEFAULT '',
+	device_links              TEXT NOT NULL DEFAULT ''
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE contacts (
@@ -34,7 +40,9 @@ CREATE TABLE contacts (
 	version          INTEGER NOT NULL,
 	last_seen        INTEGER NOT NULL,
 	blocked          INTEGER NOT NULL,
-	certificate      BLOB NOT NULL
+	certificate      BLOB NOT NULL,
+	name_revision    INTEGER NOT NULL DEFAULT 0,
+	block_revision   INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
 CREATE TABLE cached_certificates (
@@ -54,19 +62,15 @@ CREATE TABLE messages (
 	sent_at      INTEGER NOT NULL,
 	stored_at    INTEGER NOT NULL,
 	text         TEXT NOT NULL,
+	group_id     TEXT NOT NULL DEFAULT '',
+	details      TEXT NOT NULL DEFAULT '',
 	UNIQUE (message_id, contact, outgoing)
 ) STRICT;
 CREATE INDEX messages_by_contact ON messages (contact);
 CREATE INDEX queued_messages ON messages (id) WHERE state = 'queued';
-`, `
-ALTER TABLE contacts ADD COLUMN name_revision INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE contacts ADD COLUMN block_revision INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE mailboxes ADD COLUMN closing INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE mailboxes ADD COLUMN failure_count INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE mailboxes ADD COLUMN digest TEXT NOT NULL DEFAULT '';
-ALTER TABLE mailboxes ADD COLUMN device_links TEXT NOT NULL DEFAULT '';
-ALTER TABLE messages ADD COLUMN group_id TEXT NOT NULL DEFAULT '';
-ALTER TABLE messages ADD COLUMN details TEXT NOT NULL DEFAULT '';
+` + tablesOfVersion2
+
+const tablesOfVersion2 = `
 CREATE INDEX messages_by_group ON messages (group_id) WHERE group_id != '';
 
 CREATE TABLE attachments (
@@ -94,7 +98,6 @@ CREATE TABLE deliveries (
 	PRIMARY KEY (message, contact)
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX failed_deliveries ON deliveries (contact) WHERE failed != '';
-INSERT INTO deliveries (message, contact, queued) SELECT id, contact, 1 FROM messages WHERE state = 'queued';
 
 CREATE TABLE contact_changes (
 	id      INTEGER PRIMARY KEY AUTOINCREMENT,
@@ -106,7 +109,24 @@ CREATE TABLE mail_copies (
 	id  INTEGER PRIMARY KEY AUTOINCREMENT,
 	raw BLOB NOT NULL
 ) STRICT;
+`
+
+// migrations[n] upgrades a database from schema version n+1 to n+2. A released
+// entry never changes.
+var migrations = [...]string{`
+ALTER TABLE contacts ADD COLUMN name_revision INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE contacts ADD COLUMN block_revision INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE mailboxes ADD COLUMN closing INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE mailboxes ADD COLUMN failure_count INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE mailboxes ADD COLUMN digest TEXT NOT NULL DEFAULT '';
+ALTER TABLE mailboxes ADD COLUMN device_links TEXT NOT NULL DEFAULT '';
+ALTER TABLE messages ADD COLUMN group_id TEXT NOT NULL DEFAULT '';
+ALTER TABLE messages ADD COLUMN details TEXT NOT NULL DEFAULT '';
+` + tablesOfVersion2 + `
+INSERT INTO deliveries (message, contact, queued) SELECT id, contact, 1 FROM messages WHERE state = 'queued';
 `}
+
+const schemaVersion = len(migrations) + 1
 
 func (tx *Tx) getSchemaVersion() (int, error) {
 	version, _, err := getRow(tx, decodeColumn[int], "PRAGMA user_version")
@@ -118,15 +138,17 @@ func (tx *Tx) upgradeSchema() error {
 	if err != nil {
 		return err
 	}
-	if version < 0 || version > len(migrations) {
+	if version < 0 || version > schemaVersion {
 		return fmt.Errorf("profile in %s has schema version %d, but this program supports up to %d: upgrade vostok",
-			tx.store.directory, version, len(migrations))
+			tx.store.directory, version, schemaVersion)
 	}
-	for ; version < len(migrations); version++ {
-		script := fmt.Sprintf("%s PRAGMA user_version = %d;", migrations[version], version+1)
-		if _, err := tx.store.connection.ExecContext(context.Background(), script); err != nil {
-			return fmt.Errorf("upgrade profile to schema version %d: %w", version+1, err)
-		}
+	script := schema
+	if version > 0 {
+		script = strings.Join(migrations[version-1:], "")
+	}
+	script += fmt.Sprintf("PRAGMA user_version = %d;", schemaVersion)
+	if _, err := tx.store.connection.ExecContext(context.Background(), script); err != nil {
+		return fmt.Errorf("upgrade profile from schema version %d to %d: %w", version, schemaVersion, err)
 	}
 	return nil
 }

@@ -161,7 +161,7 @@ func Open(directory string) (*Store, error) {
 	case err != nil:
 	case version == 0:
 		err = fmt.Errorf("%w in %s", ErrNoProfile, directory)
-	case version != len(migrations):
+	case version != schemaVersion:
 		err = s.Update(context.Background(), (*Tx).upgradeSchema)
 	}
 	if err != nil {

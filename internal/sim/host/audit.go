@@ -30,31 +30,34 @@ const (
 	// maxMailboxAttempts outlasts a change of leader on an overloaded host.
 	maxMailboxAttempts = 8
 	// auditsPerCore keeps the cores busy while audits wait for round trips.
-	auditsPerCore = 6
+	auditsPerCore = 12
 )
 
-// Audit records the final state of every user of the partition. No client
-// process may have a profile open. start is the origin of the schedule.
+// auditUsers records the final state of this process's share of the partition,
+// even if it fails for some users. start is the origin of the schedule.
 //
 // It reads every mailbox of every offline user over IMAP. Online users,
 // recipients of chat and the share that the scenario names then run a real
 // client, whose contacts and inbox are recorded. So does one device of as many
 // further users as fit into audit.apply_time.
-func (h *Host) Audit(ctx context.Context, start time.Time) error {
-	h.start = start
-	return h.profileCPU("audit", func() error { return h.auditUsers(ctx) })
-}
-
-// auditUsers audits every user, even if it fails for some.
-func (h *Host) auditUsers(ctx context.Context) error {
+func (h *Host) auditUsers(ctx context.Context, start time.Time) error {
 	started := time.Now()
+	h.start = start
+	if jump := h.settings.Scenario.SumCalendarJumps(); jump > 0 {
+		h.network.Clock().Jump(jump)
+	}
+	var users []int
+	for user := range h.settings.Partition.ScanUsers(h.users) {
+		if user/h.settings.Partition.Count%h.settings.ProcessCount == h.settings.ProcessIndex {
+			users = append(users, user)
+		}
+	}
 	// In order of index, all hosts would load the same relay at the same time.
-	users := slices.Collect(h.settings.Partition.ScanUsers(h.users))
+	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
 	var failureCount atomic.Int64
 	var firstFailure error
 	var position atomic.Int64
-	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
-	err := processConcurrently(ctx, slices.Values(users), auditsPerCore*runtime.GOMAXPROCS(0), func(ctx context.Context, user int) error {
+	err := processConcurrently(ctx, slices.Values(users), auditsPerCore*min(runtime.GOMAXPROCS(0), CoresPerProcess), func(ctx context.Context, user int) error {
 		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
 		defer cancel()
 		progress := float64(position.Add(1)-1) / float64(len(users))

@@ -3,7 +3,7 @@
 //
 // The users of one machine are split over client processes. The simulator
 // controls each through a [Process]; the process itself runs [Serve]. After
-// the run, [Host.Audit] records the final state of every profile and mailbox.
+// the run, [Process.Audit] records the final state of every profile and mailbox.
 package host
 
 import (
@@ -26,6 +26,10 @@ import (
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/scenario"
 )
+
+// CoresPerProcess is the number of cores that one client process can use well.
+// With more, it contends on the SQLite library's global locks.
+const CoresPerProcess = 4
 
 // Settings say which users a Host runs, and where their state is.
 type Settings struct {

@@ -18,8 +18,8 @@ import (
 const ProcessCommand = "clients"
 
 // Process is the parent's handle of one client process, across its restarts.
-// Call Seed, RunSchedule and Finish in that order, and always Stop. The other
-// methods may be called meanwhile.
+// Call Seed, RunSchedule and Finish in that order, or only Audit, and always
+// Stop. The other methods may be called meanwhile.
 type Process struct {
 	executable string
 
@@ -154,6 +154,12 @@ func (p *Process) RunSchedule(ctx context.Context, start time.Time) error {
 // Finish lets the online devices fetch what is waiting, and closes them.
 func (p *Process) Finish(ctx context.Context) error {
 	return p.call(ctx, request{Operation: operationFinish})
+}
+
+// Audit records the final state of the process's share of the users. No other
+// kind of client process may run. start is the origin of the schedule.
+func (p *Process) Audit(ctx context.Context, start time.Time) error {
+	return p.call(ctx, request{Operation: operationAudit, Start: start})
 }
 
 // GetCounts returns the counts that the process reported last.

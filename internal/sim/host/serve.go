@@ -21,6 +21,7 @@ const (
 	operationSeed   operation = "seed"
 	operationRun    operation = "run"
 	operationFinish operation = "finish"
+	operationAudit  operation = "audit"
 )
 
 // request and reply are JSON lines between two processes of one executable.
@@ -45,8 +46,8 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.
 	if err := decoder.Decode(&settings); err != nil {
 		return fmt.Errorf("read client process settings: %w", err)
 	}
-	if niceness := settings.Scenario.Hosts.OfflineNiceness; niceness > 0 && settings.ProcessIndex%2 == 1 {
-		if err := cpulimit.SetNiceness(os.Getpid(), niceness); err != nil {
+	if settings.ProcessIndex%2 == 1 {
+		if err := lowerPriority(settings); err != nil {
 			return err
 		}
 	}
@@ -102,6 +103,13 @@ func Serve(ctx context.Context, input io.Reader, output io.Writer, logger *slog.
 	}
 }
 
+func lowerPriority(settings Settings) error {
+	if niceness := settings.Scenario.Hosts.OfflineNiceness; niceness > 0 {
+		return cpulimit.SetNiceness(os.Getpid(), niceness)
+	}
+	return nil
+}
+
 // waitForSchedule runs the schedule unless it has been started, and returns its result.
 func (h *Host) waitForSchedule(ctx context.Context, start time.Time) error {
 	h.scheduleOnce.Do(func() { h.scheduleErr = h.runSchedule(ctx, start) })
@@ -116,6 +124,8 @@ func (h *Host) execute(ctx context.Context, received request) error {
 		return h.waitForSchedule(ctx, received.Start)
 	case operationFinish:
 		return errors.Join(h.waitForSchedule(ctx, h.settings.ResumedStart), h.finishDevices(ctx), h.Close())
+	case operationAudit:
+		return errors.Join(lowerPriority(h.settings), h.auditUsers(ctx, received.Start), h.Close())
 	}
 	return fmt.Errorf("unknown operation %q", received.Operation)
 }

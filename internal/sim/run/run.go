@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,7 +18,6 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/check"
-	"example.org/vostok/internal/sim/cpulimit"
 	"example.org/vostok/internal/sim/fault"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
@@ -35,9 +33,6 @@ const (
 	// minProcessCount keeps even a small run from sharing one process's caches
 	// among all devices.
 	minProcessCount = 2
-	// coresPerProcess adds client processes on a large machine, where one
-	// process would contend on the SQLite library's global locks.
-	coresPerProcess = 4
 	// profilesPerProcess is the least number of profiles that justifies a further process.
 	profilesPerProcess = 100
 )
@@ -300,8 +295,7 @@ func (r *runner) startProcesses() error {
 	r.clock = localNetwork.Clock()
 	r.settings.SeedTime = r.clock.Now()
 	onlineCount, stayingCount := r.countDevices()
-	loadCount := max(1+(onlineCount+stayingCount)/host.MaxRunningDevices,
-		min(runtime.GOMAXPROCS(0)/coresPerProcess, r.progress.expected.Profiles/profilesPerProcess))
+	loadCount := max(1+(onlineCount+stayingCount)/host.MaxRunningDevices, countUsefulProcesses(r.progress.expected.Profiles))
 	if r.settings.Scenario.Hosts.OfflineNiceness > 0 {
 		loadCount *= 2 // Online and offline users each get as many.
 	}
@@ -313,10 +307,19 @@ func (r *runner) startProcesses() error {
 		if err != nil {
 			return err
 		}
-		r.processes = append(r.processes, process)
-		r.progress.addSource(process.GetCounts)
+		r.addProcess(process)
 	}
 	return nil
+}
+
+// countUsefulProcesses returns how many client processes keep the cores busy.
+func countUsefulProcesses(profileCount int) int {
+	return min(runtime.GOMAXPROCS(0)/host.CoresPerProcess, profileCount/profilesPerProcess)
+}
+
+func (r *runner) addProcess(process *host.Process) {
+	r.processes = append(r.processes, process)
+	r.progress.addSource(process.GetCounts)
 }
 
 func (r *runner) stopProcesses() {
@@ -354,21 +357,19 @@ func (r *runner) tolerateFailure(ctx context.Context, operation string, err erro
 	return r.recordFailure(ctx, operation, err)
 }
 
+// audit replaces the client processes, which have stopped, with new ones that no
+// fault has touched.
 func (r *runner) audit(ctx context.Context) error {
-	if niceness := r.settings.Scenario.Hosts.OfflineNiceness; niceness > 0 {
-		if err := cpulimit.SetNiceness(os.Getpid(), niceness); err != nil {
+	settings := r.settings
+	settings.ProcessCount = max(1, countUsefulProcesses(r.progress.expected.AuditedUsers))
+	r.processes = nil
+	defer r.stopProcesses()
+	for settings.ProcessIndex = range settings.ProcessCount {
+		process, err := host.StartProcess(r.options.Executable, settings)
+		if err != nil {
 			return err
 		}
+		r.addProcess(process)
 	}
-	log, err := os.Create(filepath.Join(r.settings.Directory, "audit.log"))
-	if err != nil {
-		return err
-	}
-	auditor, err := host.Open(r.settings, slog.New(slog.NewTextHandler(log, nil)))
-	if err != nil {
-		return errors.Join(err, log.Close())
-	}
-	auditor.FollowClock(r.clock, r.start)
-	r.progress.addSource(auditor.GetCounts)
-	return errors.Join(auditor.Audit(ctx, r.start), auditor.Close(), log.Close())
+	return r.callProcesses(ctx, func(process *host.Process, ctx context.Context) error { return process.Audit(ctx, r.start) })
 }
