@@ -29,8 +29,9 @@ func (h *Host) archiveProfile(id DeviceID) error {
 		return nil
 	}
 	return h.convertFile(id.User, path, path+archiveExtension, func(data, dictionary []byte) ([]byte, error) {
+		// SpeedFastest would miss most matches in a dictionary of this size.
 		// The window is a power of 2 that reaches from the end of data to the start of dictionary.
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(dictionaryID, dictionary), zstd.WithEncoderLevel(zstd.SpeedFastest),
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(dictionaryID, dictionary), zstd.WithEncoderLevel(zstd.SpeedDefault),
 			zstd.WithWindowSize(1<<bits.Len(uint(len(data)+len(dictionary)))), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
 		if err != nil {
 			return nil, err

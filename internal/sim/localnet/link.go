@@ -49,7 +49,7 @@ func (n *Node) ExposeToLinkFaults() (err error) {
 }
 
 func (n *Network) createView(source string, services []network.Service, isUncounted bool) (string, error) {
-	if err := n.startProxies(); err != nil {
+	if err := n.startProxies(1); err != nil {
 		return "", err
 	}
 	nodes := slices.Concat(n.nodes, n.remoteNodes)

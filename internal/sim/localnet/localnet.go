@@ -281,7 +281,7 @@ func (n *Network) writeNetworkFiles() error {
 
 // Start starts the proxies and the relays, and returns once every relay serves.
 func (n *Network) Start(ctx context.Context) error {
-	if err := n.startProxies(); err != nil {
+	if err := n.startProxies(0); err != nil {
 		return err
 	}
 	if err := n.writeNetworkFiles(); err != nil {

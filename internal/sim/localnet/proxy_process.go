@@ -23,12 +23,13 @@ type proxyProcess struct {
 	stop    func() error
 }
 
-func (n *Network) startProxies() error {
+// startProxies starts at least minCount, unless some are running. A host without
+// relays needs a proxy only for a view.
+func (n *Network) startProxies(minCount int) error {
 	if n.proxies != nil {
 		return nil
 	}
-	// A host without relays needs one for the views of its clients.
-	requests := make([]proxyRequest, max(1, (len(n.nodes)+relaysPerProxy-1)/relaysPerProxy))
+	requests := make([]proxyRequest, max(minCount, (len(n.nodes)+relaysPerProxy-1)/relaysPerProxy))
 	for index, current := range n.nodes {
 		proxied := current.ports.describeProxiedNode(current.entry.Domain)
 		// Neighbours go to different proxies, because the first relays are the largest.

@@ -299,7 +299,7 @@ func (r *runner) startProcesses() error {
 	if r.settings.Scenario.Hosts.OfflineNiceness > 0 {
 		loadCount *= 2 // Online and offline users each get as many.
 	}
-	r.settings.ProcessCount = max(r.faults.GetMinProcessCount(), minProcessCount, loadCount)
+	r.settings.ProcessCount = max(r.faults.GetMinProcessCount(), min(minProcessCount, r.progress.expected.Profiles), loadCount)
 	for index := range r.settings.ProcessCount {
 		settings := r.settings
 		settings.ProcessIndex = index
