@@ -55,7 +55,11 @@ func TestDeliveriesDuringPreloadAreNeitherLostNorMisaccepted(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error)
 	go func() { stopped <- f.Mailboxes.Run(ctx) }()
-	defer func() { cancel(); <-stopped }()
+	defer func() {
+		if cancel(); <-stopped != nil {
+			t.Error("Run returned an error, expected nil")
+		}
+	}()
 	runRounds()
 	for _, owner := range owners {
 		if count := f.GetStatus(owner).MessageCount; count != expectedCounts[owner] {
