@@ -4,9 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"time"
-
-	"example.org/vostok/internal/relay/store"
 )
 
 // ErrNotLeader is the error of a store operation on a node that is not the
@@ -33,7 +30,6 @@ type leadership struct {
 	// pendingReads wait for the heartbeat round with number readRound.
 	pendingReads []chan<- struct{}
 	readRound    uint64
-	readPacer    store.Pacer
 }
 
 type proposal struct {
@@ -44,12 +40,8 @@ type proposal struct {
 // maxReadsPerRound is the capacity of the queue for the next heartbeat round.
 const maxReadsPerRound = 1024
 
-// pacedReadInterval separates the heartbeat rounds of a leader with many readers.
-const pacedReadInterval = 5 * time.Millisecond
-
 func newLeadership(ctx context.Context, term uint64) *leadership {
 	l := &leadership{term: term, proposals: make(chan proposal), reads: make(chan chan<- struct{}, maxReadsPerRound)}
-	l.readPacer.Interval = pacedReadInterval
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
 }

@@ -68,16 +68,12 @@ func (l *loop) close() error {
 func (l *loop) run() (err error) {
 	ticker := time.NewTicker(l.node.options.TickInterval)
 	defer ticker.Stop()
-	readTimer := time.NewTimer(0)
-	defer readTimer.Stop()
 	for err == nil {
 		var proposals <-chan proposal
 		var reads <-chan chan<- struct{}
 		if current := l.leadership; current != nil {
 			proposals = current.proposals
-			if delay := time.Until(current.readPacer.GetNextStart()); len(current.pendingReads) == 0 && delay > 0 {
-				readTimer.Reset(delay)
-			} else if len(current.pendingReads) == 0 {
+			if len(current.pendingReads) == 0 {
 				reads = current.reads
 			}
 		}
@@ -90,7 +86,6 @@ func (l *loop) run() (err error) {
 			err = l.tick()
 		case next := <-proposals:
 			l.propose(next)
-		case <-readTimer.C:
 		case first := <-reads:
 			l.startReadRound(first)
 		case function := <-l.node.inbox:
@@ -251,11 +246,7 @@ func (l *loop) propose(next proposal) {
 		l.leadership.cancel()
 		return
 	}
-	current := l.leadership
-	current.pendingWrites = append(current.pendingWrites, next.applied)
-	if len(current.pendingReads) == 0 && len(current.reads) > 0 {
-		l.startReadRound(<-current.reads) // Its heartbeats travel with the entry.
-	}
+	l.leadership.pendingWrites = append(l.leadership.pendingWrites, next.applied)
 }
 
 // startReadRound confirms the leadership once for all waiting reads.
@@ -265,7 +256,6 @@ func (l *loop) startReadRound(first chan<- struct{}) {
 	for range len(current.reads) {
 		current.pendingReads = append(current.pendingReads, <-current.reads)
 	}
-	current.readPacer.RecordRound(time.Now(), len(current.pendingReads))
 	current.readRound++
 	l.raft.ReadIndex(current.encodeReadRound())
 }

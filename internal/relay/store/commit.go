@@ -25,9 +25,6 @@ const (
 // leaves the others half of the commit loop.
 const urgentGroupTime = 2 * time.Millisecond
 
-// pacedGroupInterval separates the groups of a busy store, unless chat is waiting.
-const pacedGroupInterval = 10 * time.Millisecond
-
 // request is one call of Update.
 type request struct {
 	ctx       context.Context
@@ -42,8 +39,7 @@ type request struct {
 // Update runs function as one atomic transaction and returns after its fsync.
 //
 // Functions run one at a time and see all earlier writes. They run in arrival
-// order, except that those of UpdateUrgently go first. A busy store holds the
-// others for up to pacedGroupInterval, so that more share an fsync.
+// order, except that those of UpdateUrgently go first.
 // They run on the store's goroutine, so they must not block, use the network,
 // or call Update or View. If function returns an error or panics, or if ctx
 // ends before function starts, the transaction has no effect. Once function
@@ -89,47 +85,33 @@ func (s *Store) submitRequest(pending *request) error {
 
 func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
-	pacer := Pacer{Interval: pacedGroupInterval}
 	for first := range s.requests {
-		waiting := s.collectRequests(first, pacer.GetNextStart())
-		for len(waiting) > 0 {
-			start := time.Now()
-			var memberCount int
-			waiting, memberCount = s.commitGroup(waiting)
-			pacer.RecordRound(start, memberCount)
+		for waiting := s.collectRequests(first); len(waiting) > 0; {
+			waiting = s.commitGroup(waiting)
 		}
 	}
 }
 
-// computeDueTime returns when a request that the commit loop receives now must run.
-func (r *request) computeDueTime(now, pacedAt time.Time) time.Time {
-	if due := now.Add(r.maxDelay); r.isUrgent || due.After(pacedAt) {
-		return due
-	}
-	return pacedAt
-}
-
 // collectRequests returns first and the requests that arrive before one of them
-// is due. Only an urgent one is due before pacedAt.
-func (s *Store) collectRequests(first *request, pacedAt time.Time) []*request {
-	waiting, now := []*request{first}, time.Now()
-	deadline := first.computeDueTime(now, pacedAt)
-	if !deadline.After(now) {
+// is due.
+func (s *Store) collectRequests(first *request) []*request {
+	waiting := []*request{first}
+	if first.maxDelay <= 0 {
 		return waiting
 	}
-	timer := time.NewTimer(deadline.Sub(now))
+	deadline, timer := time.Now().Add(first.maxDelay), time.NewTimer(first.maxDelay)
 	defer timer.Stop()
 	for len(waiting) < maxGroupRequests {
 		select {
 		case <-timer.C:
 			return waiting
 		case next := <-s.requests: // Close waits for first, so the channel is open.
-			waiting, now = append(waiting, next), time.Now()
-			if due := next.computeDueTime(now, pacedAt); !due.After(now) {
+			if waiting = append(waiting, next); next.maxDelay <= 0 {
 				return waiting
-			} else if due.Before(deadline) {
-				deadline = due
-				timer.Reset(due.Sub(now))
+			}
+			if next.maxDelay < time.Until(deadline) {
+				deadline = time.Now().Add(next.maxDelay)
+				timer.Reset(next.maxDelay)
 			}
 		}
 	}
@@ -138,11 +120,11 @@ func (s *Store) collectRequests(first *request, pacedAt time.Time) []*request {
 
 // commitGroup commits waiting, and requests that have arrived since, under one
 // fsync. It returns those that did not fit.
-func (s *Store) commitGroup(waiting []*request) (remaining []*request, memberCount int) {
+func (s *Store) commitGroup(waiting []*request) (remaining []*request) {
 	s.groupMutex.Lock()
 	defer s.groupMutex.Unlock()
 	start := time.Now()
-	var urgentCount int
+	var memberCount, urgentCount int
 	for ; s.overlay.byteCount < maxGroupBytes; memberCount++ {
 		for len(waiting) < maxGroupRequests && len(s.requests) > 0 {
 			waiting = append(waiting, <-s.requests)
@@ -172,7 +154,7 @@ func (s *Store) commitGroup(waiting []*request) (remaining []*request, memberCou
 	for _, member := range waiting[:memberCount] {
 		member.finish(err)
 	}
-	return waiting[memberCount:], memberCount
+	return waiting[memberCount:]
 }
 
 func (s *Store) executeRequest(pending *request) {
