@@ -81,9 +81,65 @@ In it, the killed leader came back, installed one snapshot in 26 s and was level
 
 On one 8-core machine the same scenario had 1,258, and these were real. Both movers that I traced saved a change about 8 s before the release, and their starved devices made the next request to the relay only after it. With the default timers a device has at least 2 minutes. Some of the 47,477 may be of this kind too.
 
+## Fitting the event on 13 machines
+
+The compute budget had room for one more run, of 140 core-hours, and that run should use the default timers. Its schedule takes 44 minutes on any number of machines, so fewer machines leave more for the audit: of 8 cores each, 16 last 65 minutes and 13 last 80. But each of 13 has 2.5 times the share of the last run. I measured a run of one hundredth of the event (`vostok` with 20,000 users on 40 relays at time scale 15, on a busy 32-core machine) and extrapolated. The relays' figures come from the run on 32 machines.
+
+| Per host of 13: 10.8 million deliveries | Measured | Extrapolated, before | Extrapolated, after |
+|---|---|---|---|
+| Seeding, CPU-seconds | 200 to 290 µs to sign a certificate | 2,900 | 1,000 |
+| Offline movers in the window, CPU-seconds | about 210 µs per delivery | 2,100 | 2,300 |
+| Online devices, CPU-seconds | 0.5 s per device | 1,000 | 1,000 |
+| Relays with the busiest node, CPU-seconds | | 3,900 | 3,900 |
+| Disk: relays with the largest node | | 12 GB | 12 GB |
+| Disk: offline profiles | 418 kB each, or 24 kB compressed | 13 GB | 0.8 GB |
+| Disk: online profiles with their logs | 1.4 MB each | 2.9 GB | 2.9 GB |
+| Disk: certificate cache and history | 736 B per user, 127 B per delivery | 1 GB | 2.9 GB |
+| Checker | 170 B live and 7.5 µs per delivery | | 1.8 GB live, 80 s |
+
+The machines have 24 GB of usable disk, so the run would have filled it. The CPU time fits into the 14,400 s that 8 cores have in the 30 minutes of moves, but on a machine three times slower the seeding would have lasted into them.
+
+**Certificates.** Each process signed nearly every contact's certificate anew, because it cached only 100,000 of 2 million. The processes of a host now share a sparse file with a checksum per slot, so a host signs at most 2 million instead of 11.6 million. `client.Seed` takes the encoded form, and no longer needs it parsed.
+
+**Profiles.** A mover's profile cannot be deleted, because the audit needs its credentials and should run its client. It is compressed while it is closed. These are means over 146 profiles of 418 kB, except for the first row, which comes from a whole run:
+
+| Zstandard | Size | Time, with reading the dictionary |
+|---|---|---|
+| Fastest level, no dictionary | about half | not measured |
+| Fastest level, the seeded certificates as dictionary | 112 kB | 7.5 ms |
+| **Default level, the same dictionary** | 24 kB | 9.6 ms |
+| Next level, the same dictionary | 19 kB | 20 ms |
+
+**Wrong guess:** that the fastest level was enough. My first test, with 218 contacts, gave 14 kB, but that level misses most matches in a larger dictionary. Seeding each mover just before its move was not built: it would not shrink the profiles of those who have moved, and would put the work into the window.
+
+## A real client for more users
+
+The last run applied only 4% of the deliveries because clients ran after all mailboxes were read, and reading used up the time. The audit now decides for each user: a host that is ahead of an even pace adds a real client, and one that is behind does not. It needs no estimate of any speed, and ends on time unless reading alone takes longer. In the rehearsal below, with a limit of 50 s, it took 54 s. Users of small relays get their clients first, because the two largest relays have bounded the audit before. The sample is therefore not uniform, which the report states.
+
+**Wrong guess:** that one fetch for both the checker and the client would make this much cheaper. In a profile of 256 CPU-seconds with a client on every device, the checker's whole part was 22 s, and 17 s of that was inspecting and decrypting, which a shared fetch would keep. The checker therefore still fetches by itself, and sees and judges what it did before. The client's part was:
+
+| Part | CPU-seconds | Change |
+|---|---|---|
+| Decrypting and verifying | 76 | None: two Ed25519 verifications and one X25519 per update. |
+| Seeding | 47 | Cached certificates. The client stays open after seeding. A new profile gets the current schema at once, where the migrations had taken 16 s. |
+| Merging and storing | 25 | None. |
+| All of it, once per device | × 1.34 | One device for a user whom the check does not need. |
+
+The audit also moved from the simulator's own process into one client process per 4 cores, because the SQLite library has one lock for all allocations. The changes were not timed apart.
+
+BENCH
+
+A rehearsal ran `vostok` with 20,000 users, 65 relays and all kinds of its faults on 13 hosts on one machine, with the default timers at time scale 12. It had no violation in 1,403,451 deliveries. With 300 relays it failed to start, with no ephemeral port left on the one machine: each relay that a partition can hit needs two for every other node.
+
+## 1,000 hosts on one machine
+
+Nothing in the protocol broke; docs/scale.md has the figures. The limit was the machine's 32,768 process IDs: 100 hosts used 2,950. Hosts now start no proxy without relays, and no second client process for a single profile, and 1,000 use about 21,500.
+
+After a host was killed, the ten hosts that read from it waited their 3 minutes at the same time, not in succession. The ten that it would have read from lingered for another 30 s.
+
 ## Not done
 
 - **1,000 machines.** The compute budget covered either that run or a repetition of the lost one, and a verdict on the whole event came first.
 - **A verdict with the default timers, or on 100 machines.**
-- **A real client for every offline user.**
+- **A real client for every offline user** of the whole event. It would take about 40 core-hours, by extrapolation.
 - **The sudden death on many hosts.** The hosts cannot compare deliveries to a user whose relay is gone: only the sender's host knows whether it had a device online to send again.
