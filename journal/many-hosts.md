@@ -127,7 +127,17 @@ The last run applied only 4% of the deliveries because clients ran after all mai
 
 The audit also moved from the simulator's own process into one client process per 4 cores, because the SQLite library has one lock for all allocations. The changes were not timed apart.
 
-BENCH
+These are medians and ranges of three alternating runs on 8 cores of an otherwise idle machine, of `vostok-short` with 3,000 users and 207,902 deliveries. The CPU time is that of the clients and the checker's fetches, without the relays. In the third pair the machine's host was busy.
+
+| | `2331979` | `1f1349b` |
+|---|---|---|
+| Audit with a client for every user, CPU-seconds | 283 (268 to 319) | 176 (163 to 242) |
+| The same, real time | 49 s (47 to 61) | 29 s (27 to 43) |
+| Audit without optional clients, CPU-seconds | 34 (32 to 39) | 37 (35 to 55) |
+| The same, real time | 6.2 s (6.2 to 7.8) | 6.5 s (6.2 to 11.1) |
+| Clients in the window, with seeding, CPU-seconds | 42 (41 to 43) | 47 (44 to 61) |
+
+A quarter of the old figure is the further devices, which optional users no longer run. The archives cost about a tenth in the last three rows. The certificate cache gains nothing at this size, where the old cache held every user. Extrapolated to 13 such hosts, with a tenth added for the network, reading takes 7 minutes and clients for all users 27. An audit of 20 minutes should then apply about two thirds of the deliveries, or one third at the speed of the third pair.
 
 A rehearsal ran `vostok` with 20,000 users, 65 relays and all kinds of its faults on 13 hosts on one machine, with the default timers at time scale 12. It had no violation in 1,403,451 deliveries. With 300 relays it failed to start, with no ephemeral port left on the one machine: each relay that a partition can hit needs two for every other node.
 
