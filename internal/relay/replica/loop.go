@@ -38,6 +38,8 @@ type loop struct {
 	floor    voteFloor
 	// silentTicks counts the ticks since the last message from the leader.
 	silentTicks int
+	// ticksUntilCampaign is 0 unless an early campaign is scheduled.
+	ticksUntilCampaign int
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
 }
@@ -108,6 +110,7 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 	if err := l.processReady(); err != nil {
 		return answer, err
 	}
+	l.scheduleCampaign() // That node may complete a majority.
 	answer = peerLog{Term: l.log.hardState.GetTerm(), Last: l.log.getLastID()}
 	if l.leadership != nil {
 		answer.Acknowledged.Index = l.raft.Status().Progress[id].Match
@@ -118,6 +121,7 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 
 // recordPeerLog ends the recovery once both peers have answered.
 func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
+	l.scheduleCampaign() // That node may complete a majority.
 	if l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1 {
 		return nil
 	}
@@ -161,37 +165,12 @@ func (l *loop) isCatchingUp() bool { return l.log.getLastID().isBefore(l.floor.l
 
 func (l *loop) isGrowing() bool { return len(l.log.applied.GetConfState().GetLearners()) > 0 }
 
-// step passes a peer's message to Raft.
-func (l *loop) step(message *raftpb.Message) {
-	if l.raft == nil || !l.floor.allows(message) {
-		return
-	}
-	before := l.raft.BasicStatus()
-	// During a transfer, a later term is the successor's election, which a campaign could undo.
-	mayCampaign := before.RaftState == raft.StateLeader && before.LeadTransferee == raft.None
-	if err := l.raft.Step(message); err != nil {
-		l.node.logger.Debug("Raft refused a message", "type", message.GetType(), "error", err)
-	}
-	switch leader := l.raft.BasicStatus().Lead; {
-	case leader == message.GetFrom():
-		l.silentTicks = 0
-	case mayCampaign && leader == raft.None && message.GetType() == raftpb.MsgAppResp:
-		// A follower is in a later term, as after it has lost entries. No election
-		// timeout has to pass: if that term has a leader, the pre-vote fails.
-		_ = l.raft.Campaign() // It returns no error for a voter.
-	}
-}
-
 func (l *loop) tick() error {
-	switch l.silentTicks++; {
-	case l.raft == nil:
+	if l.raft == nil {
 		return nil
-	case !l.isCatchingUp():
-		l.raft.Tick()
-	case l.silentTicks > electionTicks:
-		// A node that is catching up must not campaign, so Raft gets no ticks.
-		// It would then refuse every candidate for the sake of a dead leader.
-		return l.raft.ForgetLeader()
+	}
+	if err := l.tickElection(); err != nil {
+		return err
 	}
 	if l.leadership != nil && l.isGrowing() {
 		l.promoteLearners()

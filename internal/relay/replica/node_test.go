@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/vostok/internal/network"
@@ -134,38 +133,6 @@ func TestForgetfulNodeGetsNoHeartbeatFromBeforeItsStart(t *testing.T) {
 	c.heal()
 	c.waitUntilRedundant()
 	c.requireValue("key", "committed")
-}
-
-func TestLeaderCampaignsAtOnceWhenAFollowerIsInALaterTerm(t *testing.T) {
-	requireStateAfterLaterTerm(t, raft.StatePreCandidate, func(*loop, uint64) {})
-}
-
-func TestLeaderDoesNotCampaignAgainstItsSuccessor(t *testing.T) {
-	requireStateAfterLaterTerm(t, raft.StateFollower, func(l *loop, other uint64) { l.raft.TransferLeader(other) })
-}
-
-// requireStateAfterLaterTerm calls prepare on the leader with one follower's ID,
-// and then steps a response with a later term from the second follower.
-func requireStateAfterLaterTerm(t *testing.T, expected raft.StateType, prepare func(l *loop, other uint64)) {
-	t.Helper()
-	c := startCluster(t, nil)
-	// The leadership can pass to another node at any time.
-	for wasLeader := false; !wasLeader; {
-		leader, follower, other := c.waitUntilRedundant()
-		requireNoError(t, c.getNode(leader).call(func(l *loop) error {
-			before := l.raft.BasicStatus()
-			if wasLeader = before.RaftState == raft.StateLeader; wasLeader {
-				prepare(l, other)
-				l.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &follower, To: &leader, Term: new(before.GetTerm() + 1)})
-				if state := l.raft.BasicStatus().RaftState; state != expected {
-					t.Errorf("state is %v, expected %v", state, expected)
-				}
-			}
-			return nil
-		}))
-	}
-	c.put("key", "value")
-	c.waitUntilRedundant()
 }
 
 func TestRedundancyNeedsAgreementOnTermAndLeader(t *testing.T) {

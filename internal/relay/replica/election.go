@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft starts an election only after a timeout. A node often knows earlier that
+// one is needed or has become possible, and then campaigns at once. That is safe
+// even if it is wrong: a campaign begins with a pre-vote, which changes no term,
+// and which a leader and its other follower refuse.
+
+const (
+	// disconnectedTicks is the silence after which a follower gives up a leader that
+	// does not report itself as one. Heartbeats can be two ticks apart.
+	disconnectedTicks = 3
+	// campaignStaggerTicks separates the early campaigns of the nodes, which would
+	// otherwise split the vote.
+	campaignStaggerTicks = 2
+)
+
+// step passes a peer's message to Raft.
+func (l *loop) step(message *raftpb.Message) {
+	if l.raft == nil || !l.floor.allows(message) {
+		return
+	}
+	before := l.raft.BasicStatus()
+	if err := l.raft.Step(message); err != nil {
+		l.node.logger.Debug("Raft refused a message", "type", message.GetType(), "error", err)
+	}
+	after := l.raft.BasicStatus()
+	if after.GetTerm() != before.GetTerm() {
+		l.ticksUntilCampaign = 0 // Another election is in progress.
+	}
+	// During a transfer, a later term is the successor's election, which a campaign could undo.
+	mayCampaign := before.RaftState == raft.StateLeader && before.LeadTransferee == raft.None
+	switch {
+	case after.Lead == message.GetFrom():
+		l.silentTicks = 0
+	case mayCampaign && after.Lead == raft.None && message.GetType() == raftpb.MsgAppResp:
+		// A follower is in a later term, as after it has lost entries.
+		_ = l.raft.Campaign() // It returns no error for a voter.
+	}
+}
+
+// scheduleCampaign makes the node campaign shortly, unless it has a leader by then.
+func (l *loop) scheduleCampaign() { l.ticksUntilCampaign = campaignStaggerTicks * int(l.node.id) }
+
+// tickElection advances Raft's timers and those of this file.
+func (l *loop) tickElection() error {
+	l.silentTicks++
+	status := l.raft.BasicStatus()
+	if leader := l.node.peers[status.Lead]; leader != nil {
+		isDisconnected := l.silentTicks >= disconnectedTicks && leader.report.Load().Role != RoleLeader
+		// A node that is catching up must not campaign, so Raft gets no ticks.
+		// It would then refuse every candidate for the sake of a dead leader.
+		if isDisconnected || l.isCatchingUp() && l.silentTicks > electionTicks {
+			l.scheduleCampaign()
+			return l.raft.ForgetLeader()
+		}
+	}
+	isCampaignDue := l.ticksUntilCampaign == 1
+	l.ticksUntilCampaign = max(l.ticksUntilCampaign-1, 0)
+	switch {
+	case l.isCatchingUp():
+	case isCampaignDue && status.Lead == raft.None && status.RaftState != raft.StateCandidate:
+		return l.raft.Campaign()
+	default:
+		l.raft.Tick()
+	}
+	return nil
+}
