@@ -84,6 +84,26 @@ Node numbers never change. A replacement is the same node with an empty disk, an
 a generation number keeps the old machine out. The only Raft configuration change
 is the promotion of both learners when a relay grows.
 
+## Elections without a timeout
+
+Two failed seeds of the [fault soak](soak.md) came from a relay that had a majority and no leader, because
+Raft waits 1 to 2 s before any election. A shorter timeout would depose leaders on a busy machine.
+A node instead campaigns when it has evidence, which costs nothing if it is wrong: the pre-vote
+changes no term, and a leader's other follower refuses it.
+
+| Evidence | Gap between two writes, before | After |
+|---|---|---|
+| A follower answers the leader in a later term, as after an old disk | 965 to 1,869 ms | 5 to 22 ms |
+| The leader's connection has closed, and three heartbeats are missing | 944 to 1,809 ms | 332 to 615 ms |
+| A peer connects while there is no leader | 100 to 1,007 ms | 83 to 306 ms |
+
+Each range is of 12 clusters in one process, with disks in memory and the default tick. The last two
+rules wait 200 ms times the node's number, since two followers that campaign together split the vote. With real
+processes under load, the outage after SIGKILL fell from 1.35 s (1.28 to 1.35) to 0.80 s (0.77 to 0.80),
+in three alternating runs of `07c74a7` and `a98076a`. A silent leader still costs the timeout.
+
+The first version of the first rule also fired during a handover, where the later term is the successor's.
+
 ## A disk that hangs
 
 The Raft loop writes the log and the store itself, so a hung or full disk blocks
