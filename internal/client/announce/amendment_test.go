@@ -59,6 +59,42 @@ func TestAmendmentPrecedesSlowCopiesAndLowerRanks(t *testing.T) {
 	}
 }
 
+func TestWaitBeforeAnUploadNoticesASiblingsUpload(t *testing.T) {
+	a := newAccount(t, "a@old.test")
+	a.State.PutDevice(account.Device{ID: "first"})
+	a.State.PutDevice(account.Device{ID: "second"})
+	saveChange(t, a, 0, "b@new.test")
+	status := api.AnnouncementStatus{State: api.StateHeld, Version: a.State.Version(), ReleaseIn: api.Duration(time.Minute), RecipientsDigest: []byte{1}}
+	a.State.PutAnnouncement(account.Announcement{ID: "opened", Generation: 1, Outbox: "b@new.test", OfferedVersion: status.Version})
+	saveChange(t, a, time.Minute, "c@new.test")
+	isUploaded := false
+	runPassAgainst(t, a, 19*time.Minute, func(step Step) (result Result) {
+		switch {
+		case step.Action == ActionSyncRecord && !step.SkipsSlowCopies && !isUploaded:
+			// The sibling uploads its older list while this step waits for the slow copy.
+			if isUploaded = true; len(step.Rechecks) != 1 {
+				t.Fatalf("the wait for the slow copy has %d rechecks, expected 1", len(step.Rechecks))
+			}
+			return Result{Recovered: Report{ID: step.Rechecks[0].ID, Status: status}}
+		case step.Action == ActionSyncRecord:
+			if isUploaded && !step.SkipsSlowCopies && status.Version < a.State.Version() {
+				t.Fatal("the pass waits for the slow copy again before the amendment")
+			}
+			for _, host := range step.Hosts {
+				result.Copies = append(result.Copies, CopyResult{Host: host, State: a.State.Clone(), IsPending: host == "old.test" && step.SkipsSlowCopies})
+			}
+			return result
+		case !isUploaded:
+			return Result{Err: api.Errorf(api.CodeNotFound, "announcement does not exist")}
+		}
+		status.Version = max(status.Version, step.Version)
+		return Result{Status: status}
+	})
+	if status.Version != a.State.Version() {
+		t.Errorf("the relay holds version %d, expected %d", status.Version, a.State.Version())
+	}
+}
+
 func TestOnlyAnObservedOutageEndsTheCancellations(t *testing.T) {
 	for name, test := range map[string]struct {
 		times    []time.Duration

@@ -26,7 +26,8 @@ func (p *Pass) listRechecks(state *account.State, step Step) (rechecks []Recheck
 	}
 	for _, entry := range state.Announcements {
 		observed, isObserved := p.observations[entry.ID]
-		isUnknown := observed.err != nil && observed.status.State == "" || !isObserved && step.Action == ActionObserve
+		// A sibling can upload an older list at any time after the relay had none.
+		isUnknown := observed.status.State == "" && (isObserved || step.Action == ActionObserve)
 		if isUnknown && entry.IsOpen() && entry.OfferedVersion != 0 && entry.Holder == "" && entry.ID != step.Announcement.ID {
 			login, _ := state.FindCredentials(entry.Outbox)
 			rechecks = append(rechecks, Recheck{ID: entry.ID, Login: login})
