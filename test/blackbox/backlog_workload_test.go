@@ -32,11 +32,8 @@ func listBacklogRoutes() (routes []backlogRoute) {
 	return routes
 }
 
-func (b backlogRoute) listOldAddresses() (addresses []string) {
-	for index := range backlogMailboxCount {
-		addresses = append(addresses, fmt.Sprintf("old%d@%s", index, b.oldDomain))
-	}
-	return addresses
+func (b backlogRoute) listOldAddresses() []string {
+	return formatAddresses("old", b.oldDomain, backlogMailboxCount)
 }
 
 func (b backlogRoute) getNewAddress(oldAddress string) string {

@@ -22,6 +22,7 @@ var (
 		"relay.records.after-write", "relay.store.after-sync", "relay.outbox.after-cancel", "relay.drain.after-start",
 	}
 	replicaCrashPoints = []string{"replica.after-commit", "replica.after-log-sync"}
+	diskReplacements   = []string{"empty", "backup", "image"}
 )
 
 func pickOne[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
@@ -208,18 +209,20 @@ func (n *localNetwork) killForGood(isSilent bool) {
 	n.history.addFault(fmt.Sprint("dead for good, silent=", isSilent), deadDomain, start)
 }
 
-// loseDisk restarts diskLossDomain after delay: with an "empty" disk, or from a
-// "backup" or a disk "image" taken before the delay.
-func (n *localNetwork) loseDisk(replacement string, delay time.Duration) error {
+// loseDisk restarts diskLossDomain after beforeLoss: with an "empty" disk, or from a
+// "backup" or a disk "image" taken before that call.
+func (n *localNetwork) loseDisk(replacement string, beforeLoss func() error) error {
 	target, start := n.listNodes(diskLossDomain)[0], time.Now()
-	backupPath, image := filepath.Join(n.directory, "backup.tar"), ""
+	backupPath, image := filepath.Join(must(os.MkdirTemp(n.directory, "backup-")), "backup.tar"), ""
 	if err := runCommand(n.ctx, "", nil, "relay", "backup", "--dir", target.directory, backupPath); err != nil {
 		return err
 	}
 	if replacement == "image" {
 		image = target.copyDisk()
 	}
-	time.Sleep(delay)
+	if err := beforeLoss(); err != nil {
+		return err
+	}
 	target.kill()
 	target.replaceDisk(image)
 	if replacement == "backup" {

@@ -196,12 +196,15 @@ func (m *node) editConfig() {
 }
 
 type relayStatus struct {
-	IsServing         bool `json:"is_serving"`
-	HeldAnnouncements int  `json:"held_announcements"`
-	DrainBacklogs     int  `json:"drain_backlogs"`
-	Destinations      []struct {
-		Domain string `json:"domain"`
-	} `json:"destinations"`
+	IsServing         bool                `json:"is_serving"`
+	HeldAnnouncements int                 `json:"held_announcements"`
+	DrainBacklogs     int                 `json:"drain_backlogs"`
+	Destinations      []destinationStatus `json:"destinations"`
+}
+
+type destinationStatus struct {
+	Domain             string `json:"domain"`
+	DeferredDeliveries int    `json:"deferred_deliveries"`
 }
 
 // findLeader returns the node that serves domain.

@@ -161,6 +161,16 @@ func (n *localNetwork) readMailbox(address string, afterUID uint32) (read mailbo
 	return read, err
 }
 
+func (n *localNetwork) readFinalMailboxes(addresses []string) error {
+	var failures failureList
+	forEachParallel(addresses, func(address string) {
+		read, err := n.readMailbox(address, 0)
+		failures.add(err)
+		n.history.update(func(h *history) { h.FinalMailboxes[address] = read })
+	})
+	return failures.join()
+}
+
 // pollMailbox reads new mail by UID, as a device does.
 func (n *localNetwork) pollMailbox(ctx context.Context, random *rand.Rand, address string) error {
 	var cursor uint32

@@ -36,6 +36,7 @@ const (
 	// timeScale makes a real second a minute of protocol time.
 	timeScale      = 60
 	requestTimeout = 20 * time.Second
+	day            = 24 * time.Hour
 )
 
 func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
@@ -74,7 +75,9 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 			r.runPhase("drain order", r.moveDuringOutage)
 			r.runPhase("end of the drain", r.writeOnLastDay)
 			r.runPhase("replays and chat", r.exchangeFinalMail)
+			r.runPhase("empty caches", r.deliverAfterRestarts)
 			r.runPhase("verification of the stores", r.verifyStores)
+			r.runPhase("lost accounts", r.deliverToLostAccounts)
 		})
 	}
 }
@@ -191,13 +194,12 @@ func (r *run) createPopulation() (err error) {
 		r.observers = append(r.observers, newObserver(index))
 		addresses = append(addresses, r.observers[index].address)
 	}
-	var failures failureList
-	forEachParallel(addresses, func(address string) { failures.add(r.createAccount(address)) })
+	accountErr := r.createAccounts(addresses)
 	r.users, err = r.createUsers(planUsers(r.random), r.observers)
 	if err == nil {
 		r.history.Devices[r.getUnannouncedUser().devices[1].name].IsAsleep = true
 	}
-	return errors.Join(err, failures.join())
+	return errors.Join(err, accountErr)
 }
 
 // applyLoad runs all workloads and faults at once, each with its own random source.
@@ -243,7 +245,10 @@ func (r *run) applyLoad() error {
 		return nil
 	})
 	startTask(func(random *rand.Rand) error {
-		return r.loseDisk(pickOne(random, []string{"empty", "backup", "image"}), diskLossDelay)
+		return r.loseDisk(pickOne(random, diskReplacements), func() error {
+			time.Sleep(diskLossDelay)
+			return nil
+		})
 	})
 	chatUsers := r.listChatUsers()
 	for _, u := range r.users {
@@ -323,7 +328,6 @@ func (r *run) moveDuringOutage() error {
 // writeOnLastDay has everyone write to an old address on day 29 of its drain. The
 // owner's devices return on day 31, one of them without knowing of the move.
 func (r *run) writeOnLastDay() error {
-	const day = 24 * time.Hour
 	recipient := r.getUnannouncedUser()
 	r.killAll()
 	r.writeViews(29 * day)
@@ -349,11 +353,7 @@ func (r *run) waitForAllChecks() error {
 		var failures failureList
 		failures.add(r.checkIdle())
 		forEachParallel(r.listDevices(), func(d *device) { failures.add(d.readFinalState(r.ctx)) })
-		forEachParallel(append(listMailboxes(), listBacklogMailboxes()...), func(address string) {
-			read, err := r.readMailbox(address, 0)
-			failures.add(err)
-			r.history.update(func(h *history) { h.FinalMailboxes[address] = read })
-		})
+		failures.add(r.readFinalMailboxes(append(listMailboxes(), listBacklogMailboxes()...)))
 		return errors.Join(r.fetchUpdates(), failures.join(), r.history.check(allChecks...))
 	})
 }
