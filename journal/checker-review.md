@@ -176,3 +176,34 @@ Two costs of the deferral remain. Both come from reading the code and were not m
 - Deferred updates keep their age, so they overtake the retry of a failed batch. More than eight
   batches of them displace it from the receiver's memory, and it is stored twice. Clients ignore
   the copy. Full mailboxes could already cause this, but a lost disk defers far more.
+
+## Fifth review: the audit, early elections and preloads (07c74a7 to a98076a)
+
+Its author wrote none of these changes. It rests on reading and on the packages' tests, and found
+nothing to fix. No seed, fault, duration or limit of `scenarios/faults` has changed.
+
+| Change to the simulator | Is it as strict? |
+|---|---|
+| An optional user runs one device | For `scenarios/faults`, yes: `apply_share` is 1, so no user is optional and every device runs. Elsewhere the siblings of an optional user go unchecked, and no figure counts them. |
+| 8 attempts to read a mailbox, not 4 | For deliveries, yes: only a complete read is recorded, and deadlines use the relay's arrival time. A relay that is unavailable during the audit now passes for longer. |
+| The audit runs in client processes | Yes. Their shares partition the host's users, and they get no simulated disk or crash point. An error or an exit fails the report. A skipped mailbox would show as a missing delivery. |
+| The audit paces itself | Yes. The pace decides only about optional clients; every offline user's mailboxes are read. |
+| Archived profiles | Not used with simulated disks. After a kill at any step, the database file wins if it exists. |
+| Cached certificates | Yes. They only seed profiles and map fingerprints to users. Updates are still verified by the client. |
+
+The counts stay true. A delivery counts as applied only if a device's recorded list is the final one,
+and as decrypted only if the recipient's key opened it. The progress line's "with a real client"
+includes users whose devices are all lost, and is not in the report.
+
+| Product change | Verdict |
+|---|---|
+| Early elections | Safe. Each is a pre-vote, the vote floor applies, and a node that is catching up never campaigns. Reads use no lease, so forgetting a leader cannot make one stale. Each trigger causes one campaign. Seven runs of `scenarios/faults`, sampled while in progress, were in terms 6 to 9. |
+| Deferred commit index | Safe: to Raft it is a delay of one heartbeat. Followers serve no reads, and a new stream drops the buffer. |
+| Preloaded states | Safe. Every write of a mailbox, a drain or an account's state touches its cache key, which excludes it from the page. A failed commit discards the page, and a new term has new caches. No fault test had enough mailboxes to start a preload, and the drain's had no test; the [independent check](independent-check.md) now covers both. |
+| The collector's target | Changes no answer. A busy heap can take 2.5 times its live size, which `docs/storage.md` states. |
+| New profiles skip the migrations | Safe. A test compares their columns and indexes with those of an upgraded profile. |
+
+One cost of the early election remains. A node reports its role every 250 ms, so a new leader that
+is silent for three ticks can still look like a follower. The node then forgets it until the next
+heartbeat, and drops the connections that it forwards. One log of a loaded run suggests this, with
+a gap of 49 ms and no election.
