@@ -207,3 +207,6 @@ One cost of the early election remains. A node reports its role every 250 ms, so
 is silent for three ticks can still look like a follower. The node then forgets it until the next
 heartbeat, and drops the connections that it forwards. One log of a loaded run suggests this, with
 a gap of 49 ms and no election.
+
+A later fix (c00c66b) also rechecks an announcement that its relay did not have. It is sound: the
+step that a recheck ends counts as one with a lost reply, and a pass ends at most four steps that way.
