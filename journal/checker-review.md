@@ -118,7 +118,7 @@ searches the same bytes, and now the armor's checksum line too.
 | 85790a9, f57dc71 | The model has hanging relays, wrong clocks and rechecks | No: these are additions | Stricter, by two classes of faults. A recheck's request is never lost in the model. |
 | 87b0711 | Stock relays in tests get a stock greeting | Yes: the fixture greeted as Vostok, for which updates now wait 10 minutes | Yes. No assertion changed. |
 | 40915d9 | `TestDeviceHoldsABurstOnAStockRelay` ignores queued mail that names the dead address | Yes: the drain order has to stay queued | Yes. Updates do not name that address, so they are still awaited and counted. The number of orders is not checked. |
-| 40915d9 | The Delta Chat helper skips messages that it cannot load | Yes: the core deletes status lines | Nearly: an expected text that fails to load still times out, but an unexpected one would pass. |
+| 40915d9 | The Delta Chat test driver skips messages that it cannot load | Yes: the core deletes status lines | Nearly: an expected text that fails to load still times out, but an unexpected one would pass. |
 | d2ea8e6 | `TestCrashDuringShutdownMailingNotifiesOnce` waits for the restart | Yes: it read from a dying process | Stricter: the notice now always reaches the new process too. |
 | 729fc7e | The backlog benchmark settles before its kills | Yes: an unacknowledged chat message counted as an update | Yes. The count is still exact. |
 | 85f185d | Late and retried batches in the federation tests | The protocol changed | Yes, but no test let the last batch of a retry overtake. That hid a defect; see [independent-check.md](independent-check.md). |
