@@ -113,6 +113,8 @@ Only the deferred commit index gained in every run, by 1% to 4%, and it stays. T
 
 The other relays' profile is flat: transactions 10%, write-ahead log and fsync 11%, TLS handshakes 13%, DKIM signatures 5%. So the cost per delivery probably stays above 1.5 times that of `flood`.
 
+Without the pacing, `flood` is unchanged: 9,504 (9,259–9,692) deliveries per relay CPU-second at `c00c66b`, against 9,561 (7,389–9,621) at `07c74a7`, in three alternating runs. The earlier figure of 8,875 differs by the machine, not by the code.
+
 ## Repeated copies of an update
 
 The event had 683,806 further copies of one update in one mailbox, 0.5% of its deliveries. Without faults, `vostok-short` has 0.14% (1,556 to 1,593 of 1,112,136), and without its bursts of three changes 0 or 1 of 211,905. The likely path is a user who moves from A to B and then to C: A forwards its whole mailbox to each new target, and B forwards its copy to C too. Only a second forward has a delivery record, so C keeps both. I did not separate the share that the event's faults caused.
