@@ -135,19 +135,23 @@ func TestForgetfulNodeGetsNoHeartbeatFromBeforeItsStart(t *testing.T) {
 	c.requireValue("key", "committed")
 }
 
-func TestRedundancyNeedsAgreementOnTermAndLeader(t *testing.T) {
+func TestRedundancyNeedsNodesThatAgreeAndAreCurrent(t *testing.T) {
 	for name, test := range map[string]struct {
 		third    Report
 		expected bool
 	}{
-		"agreement":    {Report{Role: RoleFollower, Leader: 1, Term: 5}, true},
-		"later term":   {Report{Role: RoleFollower, Leader: 1, Term: 7}, false},
-		"no leader":    {Report{Role: RoleFollower, Term: 5}, false},
-		"other leader": {Report{Role: RoleFollower, Leader: 2, Term: 5}, false},
-		"catching up":  {Report{Role: RoleCatchingUp, Leader: 1, Term: 5}, false},
+		"agreement":      {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 9000}, true},
+		"later term":     {Report{Role: RoleFollower, Leader: 1, Term: 7, AppliedIndex: 9000}, false},
+		"no leader":      {Report{Role: RoleFollower, Term: 5, AppliedIndex: 9000}, false},
+		"other leader":   {Report{Role: RoleFollower, Leader: 2, Term: 5, AppliedIndex: 9000}, false},
+		"slightly ahead": {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 9010}, true},
+		"far behind":     {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 7000}, false},
+		"catching up":    {Report{Role: RoleCatchingUp, Leader: 1, Term: 5, AppliedIndex: 9000}, false},
 	} {
 		status := Status{Nodes: []NodeStatus{
-			{Report: Report{Role: RoleLeader, Leader: 1, Term: 5}}, {Report: Report{Role: RoleFollower, Leader: 1, Term: 5}}, {Report: test.third},
+			{Report: Report{Role: RoleLeader, Leader: 1, Term: 5, AppliedIndex: 9000}},
+			{Report: Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 9000}},
+			{Report: test.third},
 		}}
 		if actual := status.IsRedundant(); actual != test.expected {
 			t.Errorf("%s: IsRedundant = %v, expected %v", name, actual, test.expected)

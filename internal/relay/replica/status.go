@@ -1,6 +1,9 @@
 package replica
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // Role is what a node is doing.
 type Role string
@@ -48,13 +51,18 @@ type Status struct {
 	Nodes []NodeStatus `json:"nodes"`
 }
 
+// maxRedundantLagEntries is more than a busy relay applies between two reports.
+const maxRedundantLagEntries = 1024
+
 // IsRedundant reports whether the relay serves, and would survive the loss of
 // any one node. The reports differ in age, so they must agree on the term and on
-// its leader.
+// its leader. A follower that is far behind could commit nothing for minutes.
 func (s Status) IsRedundant() bool {
 	roleCounts := map[Role]int{}
 	for _, node := range s.Nodes {
-		if node.Leader == 0 || node.Leader != s.Nodes[0].Leader || node.Term != s.Nodes[0].Term {
+		if node.Leader == 0 || slices.ContainsFunc(s.Nodes, func(other NodeStatus) bool {
+			return other.Leader != node.Leader || other.Term != node.Term || other.AppliedIndex > node.AppliedIndex+maxRedundantLagEntries
+		}) {
 			return false
 		}
 		roleCounts[node.Role]++
