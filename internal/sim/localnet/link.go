@@ -72,7 +72,16 @@ func (n *Network) createView(source string, services []network.Service, isUncoun
 		})
 	}
 	n.viewCount++
-	response, err := n.proxies[n.viewCount%len(n.proxies)].call(request)
+	carrier := n.proxies[n.viewCount%n.sharedProxyCount]
+	if len(siblings) > 0 {
+		// A follower passes on its users' connections, which can use up a proxy's
+		// descriptors during a partition. That must cut off no other relay.
+		var err error
+		if carrier, err = n.addProxy(); err != nil {
+			return "", err
+		}
+	}
+	response, err := carrier.call(request)
 	if err != nil {
 		return "", err
 	}

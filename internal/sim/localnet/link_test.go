@@ -2,7 +2,10 @@ package localnet
 
 import (
 	"errors"
+	"net"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +41,29 @@ func TestStalledSegmentPassesWhenThePartitionEnds(t *testing.T) {
 		start := time.Now()
 		if err := table.apply(route{Destination: "relay"}, false); err != nil || time.Since(start) != time.Minute {
 			t.Errorf("the segment passed after %v with error %v, expected one minute", time.Since(start), err)
+		}
+	})
+}
+
+// scriptedListener fails each Accept with the next of its errors.
+type scriptedListener struct {
+	net.Listener
+	errors []error
+}
+
+func (l *scriptedListener) Accept() (net.Conn, error) {
+	err := l.errors[0]
+	l.errors = l.errors[1:]
+	return nil, err
+}
+
+func TestProxyOutlastsALackOfDescriptors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p proxy
+		exhausted := &net.OpError{Op: "accept", Err: os.NewSyscallError("accept4", syscall.EMFILE)}
+		p.serveRoute(&scriptedListener{errors: []error{exhausted, exhausted, net.ErrClosed}}, route{})
+		if err := *p.acceptErr.Load(); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the route ended with %v, expected %v", err, net.ErrClosed)
 		}
 	})
 }

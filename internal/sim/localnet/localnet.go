@@ -88,6 +88,8 @@ type Network struct {
 	proxies []*proxyProcess
 	// viewCount is the number of calls of CreateView.
 	viewCount int
+	// sharedProxyCount is the number of leading proxies that carry several relays.
+	sharedProxyCount int
 	// coreLimit is the argument of LimitCores.
 	coreLimit atomic.Int64
 	// remoteNodes run on other hosts. They appear only in the network files.

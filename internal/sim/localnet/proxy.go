@@ -13,7 +13,10 @@ import (
 	"time"
 )
 
-const proxyBufferSize = 64 << 10
+const (
+	proxyBufferSize  = 64 << 10
+	acceptRetryDelay = 100 * time.Millisecond
+)
 
 // route forwards the connections to one address to another.
 type route struct {
@@ -84,7 +87,11 @@ func ServeProxy(input io.Reader, output io.Writer) error {
 func (p *proxy) serveRoute(listener net.Listener, served route) {
 	for {
 		source, err := listener.Accept()
-		if err != nil {
+		if errors.Is(err, syscall.EMFILE) {
+			// The connections that a partition holds back free their descriptors when it ends.
+			time.Sleep(acceptRetryDelay)
+			continue
+		} else if err != nil {
 			p.acceptErr.Store(&err)
 			return
 		}

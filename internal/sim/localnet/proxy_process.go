@@ -38,12 +38,11 @@ func (n *Network) startProxies(minCount int) error {
 			route{Listen: current.ports.formatListenAddress(proxied.SMTPPort), Target: current.ports.formatListenAddress(current.entry.SMTPPort), Destination: current.name},
 			route{Listen: current.ports.formatListenAddress(proxied.HTTPSPort), Target: current.ports.formatListenAddress(current.entry.HTTPSPort), Destination: current.name})
 	}
+	n.sharedProxyCount = len(requests)
 	for range requests {
-		proxy, err := startProxy(n.options.Executable)
-		if err != nil {
-			return fmt.Errorf("start federation proxy: %w", err)
+		if _, err := n.addProxy(); err != nil {
+			return err
 		}
-		n.proxies = append(n.proxies, proxy)
 	}
 	for index, request := range requests {
 		if _, err := n.proxies[index].call(request); err != nil {
@@ -51,6 +50,15 @@ func (n *Network) startProxies(minCount int) error {
 		}
 	}
 	return nil
+}
+
+func (n *Network) addProxy() (*proxyProcess, error) {
+	proxy, err := startProxy(n.options.Executable)
+	if err != nil {
+		return nil, fmt.Errorf("start federation proxy: %w", err)
+	}
+	n.proxies = append(n.proxies, proxy)
+	return proxy, nil
 }
 
 func startProxy(executable string) (*proxyProcess, error) {
