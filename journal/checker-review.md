@@ -210,3 +210,10 @@ a gap of 49 ms and no election.
 
 A later fix (c00c66b) also rechecks an announcement that its relay did not have. It is sound: the
 step that a recheck ends counts as one with a lost reply, and a pass ends at most four steps that way.
+
+Two more changes were read, and neither had to be changed:
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 0d58bb3 | A relay is redundant only if its nodes are within 1,024 entries | Stricter, so a simulated disk fault and its excuses can last longer. The bound counts entries of about 1 MiB at most, not bytes, so a follower within it can still need a snapshot. Above about 4,000 commits per second, the age of a report alone would exceed it. Neither case was measured. |
+| 2af4195 | A proxy retries after `EMFILE`, and a replicated node's view has its own | As strict: the delay is no recorded fault, so it excuses nothing. A lack of descriptors is no longer reported as an error. |

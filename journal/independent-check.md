@@ -17,7 +17,12 @@ that history. A real second is a minute of protocol time.
 For 18 s, users move and chat while relays take mail, announcements, record writes and backlogs of
 4,096 updates. Meanwhile four relays get one fault after another, one dies for good, one loses its
 only disk, and devices crash. Later phases move a user whose relay is down, write to an old address
-on day 29 of its drain, replay and forge lists, and verify each store.
+on day 29 of its drain, replay and forge lists, and verify each store. Two phases were added after 6fd32ec:
+
+- A relay with 2,600 further mailboxes, most of them draining, restarts twice between three rounds of
+  updates. That is enough cache misses for it to preload its mailbox and drain states.
+- A relay loses 32 accounts with its disk. Their updates have to wait, survive a crash of all relays
+  and 29 days, and arrive once after the owners' next login.
 
 ```sh
 go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
@@ -25,7 +30,30 @@ go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
 
 ## Promises and result
 
-On the final code (6fd32ec), all 70 fresh seeds 40000 to 40069 passed, ten at a time at a load
+On the final code (2af4195), all 60 fresh seeds 50100 to 50159 passed, ten at a time at a load
+average of up to 165. So did the 80 seeds 50000 to 50079 on ccdeccb, whose product differs only in when
+a relay calls itself redundant. Neither run found a defect.
+
+| Cases, all without a violation | 2af4195 | ccdeccb |
+|---|---|---|
+| A released update is stored once | 3,094,370 | 4,113,765 |
+| Of those, updates that waited for a lost account | 1,920 | 2,560 |
+| Accepted mail is stored once | 128,888 | 157,394 |
+| A contact's mailbox has the final list | 194,272 | 256,672 |
+| A contact's device has applied it | 37,512 | 49,716 |
+| No regression | 193,618 | 240,578 |
+| Each device has each chat message once | 28,845 | 38,014 |
+| One set per burst | 200 | 272 |
+| Privacy | 197,672 | 262,590 |
+| A mailbox read is not stale, and its UIDs are stable | 51,215 | 66,664 |
+| Record operations are linearizable | 107,435 | 133,635 |
+| Faults of a leader under load, with early elections | 422 | 542 |
+| Restarts before a preload | 120 | 160 |
+
+Not judged in these 140 seeds were 469 chat messages lost with a one-node relay's disk, 66 second sets,
+and 50,829 updates that went around a loop of drains once.
+
+On commit 6fd32ec, all 70 fresh seeds 40000 to 40069 passed, ten at a time at a load
 average of up to 269. They stored 2,504,421 released updates and 117,650 accepted mails once each.
 All updates were applied 9.5 protocol minutes (median) and at most 14.1 after the faults had ended.
 Not judged were 259 chat messages lost with a one-node relay's disk, 24 second sets, and 22,077
@@ -90,6 +118,8 @@ grew between the rows.
 | 26d18e4 | 30000 to 30099 | 100 | 30098: defect 3 |
 | 66e3d74 | 31000 to 31023; 31100 to 31108, only `replace unnoticed` | 33 | 31015: finding 4 |
 | 6fd32ec | 40000 to 40069 | 70 | None |
+| ccdeccb | 49991 to 49994, to try the new phases; 50000 to 50079 | 84 | None |
+| 2af4195 | 50100 to 50159 | 60 | None |
 
 **Defect 1: a record write took effect and was reported as a conflict.** A relay repeats a request
 whose link breaks. If the first attempt had been stored, and another writer had replaced it in
@@ -137,6 +167,9 @@ workload reaches a defect, so defects were also put into the product, one at a t
 | One in 16 deduplication records is not saved | Caught. It had passed when limited to mail with three local recipients. | Mail is stored once |
 | The receiver remembers one batch, not eight | **Passed**: queues were too short to be pipelined. Backlogs now wait behind a cut link. | Updates are stored once |
 | A leader reads without a majority's confirmation | **Passed** twice: it stepped down before its successor wrote. The fault `replace unnoticed` was added. | A mailbox read is not stale, in 1 of 817 reads |
+| A preloaded mailbox state ignores the messages after its state row | Caught | Updates are stored once: 1,100 violations |
+| A preloaded drain state is empty | Caught | Updates are stored once: 200 violations |
+| A slice for a lost account is refused | Caught | The sender has no deferred deliveries |
 | A shared payload gets one reference too many | **Passed** | Nothing. It wastes space, and a store's verification does not recount references. |
 
 ## Not covered
@@ -148,6 +181,7 @@ workload reaches a defect, so defects were also put into the product, one at a t
 | The 30 minutes | Not asserted, because scaled time would make a busy machine fail. The time above is measured, from the end of the faults. |
 | Chunks that are independent of activity; 5,000 contacts; the limit of 200 per chunk on the wire | The chunk count is the one that `status` reports. The simulator inspects uploads. |
 | Streamed snapshots after a long absence, the bounded log, replacing a node, the 3 s failover | Runs are too short for a trimmed log. See `test/cluster` and `internal/relay/replica`. |
+| A preload of several pages, or with evictions | That needs over 16,384 mailboxes. See the tests of `internal/relay/store` and `internal/relay/mailbox`; none has several pages of drains. |
 | Upload pacing | The uploads are too few to reach its limits. Its code was only read. |
 | Stock relays and Delta Chat | See `test/interop`. |
 | Removing a device, and its unlinking after 180 days | Tests of `client` and `internal/relay/mailbox`. |
