@@ -23,13 +23,33 @@ The scenario file is the same in all.
 | 26d18e4 | 200 | 0 | 0 | 0 | 0 |
 | 6fd32ec | 200 | 2 | 1 | 1 | 0 |
 
-Each round ran on a new commit, and none was repeated. The clean round was partly luck: the next
-commit differs by two small fixes in the relay, and 2 of its seeds failed. Both are open:
+Each round ran on a new commit, and none was repeated. The clean round on 26d18e4 was partly luck:
+the next commit differs by two small fixes in the relay, and 2 of its seeds failed.
 
-| Seed | What happened | Suspected cause |
+Shorter rounds followed on one 32-core machine, to find failures before the next full one. It was
+shared with other work, at load averages of up to 400, and its host took up to 40% of the CPU time.
+
+| Commit | Seeds | At a time | Failed |
+|---|---|---|---|
+| 508b5d7 | 90 | 3 | 1, budget |
+| 39cab72 | 45 | 3 | 0 |
+| a98076a | 60, of 200 planned | 6 | 1, budget; the round was stopped for the fix |
+| c00c66b | 135 | 5 | 0 |
+
+The four failures since 26d18e4 were all fixed in the product:
+
+| Seed | What happened | Fix |
 |---|---|---|
-| 2221523541 | A second set. The three-node outbox relay accepted no record write from minute 40 to 52, which is 6 real seconds, around the return of a follower with an old disk at minute 41. The device failed over at minute 49. | The second set is the stated case of a cut-off outbox relay, but no injected fault covers the outage. The nodes' logs were not kept. In three reruns of the seed, the returning node raised the term and deposed the leader, and the next lasting one took 1.8 to 3.6 s. The injector ends the fault once the nodes' last reports show three working nodes, which can precede that election. An immediate election would shorten the outage. |
-| 3795871283 | One contact got no update, and learned the list from a chat message 7 minutes after the redirect. | An old disk had erased the contact's new account, and the redirect probably arrived before the next login created it again. The refused redirect was not repeated. |
+| 2221523541 | A second set. The three-node outbox relay accepted no write for 6 real seconds around the return of a follower with an old disk, which raised the term and deposed the leader. The injector had ended the fault on outdated reports. The nodes' logs were not kept, so this is inferred from three reruns. | The deposed leader [campaigns at once](replication.md#elections-without-a-timeout). Redundancy needs reports that agree on the term. |
+| 3795871283 | One contact got no update. An old disk had erased the contact's new account, their device was down for 15 minutes, and the redirect was refused meanwhile. | A relay defers an update for an unknown account. The checker, which had excused 10 minutes of this, now excuses none for an online user. |
+| 168864919 | A second set. When the last fault ended, the outbox relay had three nodes and no leader, and waited 1.7 real seconds for an election timeout. That is longer than the 3 simulated minutes in which the checker expects a cancellation. | A node without a leader campaigns when a peer connects. |
+| 1880086167 | A second set. A device had found no announcement on the relay, and waited 5 minutes for slow record copies before its upload. A sibling uploaded an older list meanwhile, which was released. | The device repeats the status request beside that wait. With hanging relays, the model also makes 3% fewer uploads (24,716 against 25,577). |
+
+Two other remedies were considered. For the lost account, the device could have followed each redirect
+and repeated a refused one; that misses updates of the announcement itself, and senders who are offline.
+For the election, the injector could have ended each fault only once the relay serves; that would have
+excused any slow election. **Wrong guess:** that overload explained the last two seeds, since both ran
+at a load average above 200. Each history showed a wait that the product did not need.
 
 The round on 32c0f57 was planned with 250 seeds. One machine was stopped because of its failed
 run, which interrupted another run and left two unstarted.
@@ -43,7 +63,7 @@ neither was fixed.
 Of 20 runs of seed 1 on 26d18e4, four at a time at a load average of 195 to 345, one failed: an
 update arrived 4 minutes late, which is 2 real seconds. After the last fault the devices needed 14
 minutes to agree on a new announcement, and then held it for 20 more, although its changes were half
-an hour old. A shorter hold for an overdue change would leave more slack; it was not built. All 34
+an hour old. A burst that is long overdue is now held for at most 12. All 34
 kinds of fault took effect in each of the 20 runs.
 
 The budget failures are in [announcement-loop.md](announcement-loop.md).
