@@ -147,9 +147,25 @@ Nothing in the protocol broke; docs/scale.md has the figures. The limit was the 
 
 After a host was killed, the ten hosts that read from it waited their 3 minutes at the same time, not in succession. The ten that it would have read from lingered for another 30 s.
 
+## The run with the default timers
+
+It ran at `50da953` on the 13 fastest of 16 machines, and took 80 minutes and 141 core-hours. The extrapolation above held: seeding ended within 9 minutes, the fullest disk kept 9 GB free, and the audit ended on time with 51% of the deliveries applied by a client. It failed for two unrelated reasons; docs/scale.md has the figures.
+
+**The simulator cut off eight relays.** When the leader of a three-node relay was partitioned, its proxy ran out of its 20,000 descriptors, presumably on the users' connections that the node now passed to the new leader. The proxy treated that as fatal, and it also carried the inbound routes of eight other relays. I noticed only when the run did not settle, because I had watched progress, memory and disk but not the queues. The remaining budget covered no second run, so I started another proxy on the same ports. About 1.2 million queued deliveries then arrived within a minute, before the checker's deadline, which counts from the last injected fault. A replicated node's routes now have a proxy of their own, which retries `EMFILE`.
+
+That accident was the longest outage in any run of this size, and lost nothing. It also showed two things:
+
+- `node list` said that any node could be stopped while a follower lacked 34,000 entries. Redundancy now needs followers within 1,024.
+- When the backlog and that follower's snapshot came at once, the relay changed its leader twice in 7 s. The Raft loop writes to the disk itself, so I suspect that it was blocked for over an election timeout. That is not verified or changed.
+
+**Three movers sent a second set without a fault.** All three made their last change in the same two seconds, 12 s after the killed client processes had restarted. Their outbox relay closed every new HTTPS connection after 5 s, twice in succession, so they failed over and went offline before they could cancel. The clients logged 359 such errors within 19 s, while that relay kept its leader and answered on its open links. That matches the [pacing of uploads](overload.md), though no log records it. On one node a paced connection waits in the kernel's backlog; on three it waited in a queue whose 5 s timeout was meant for a change of leader. It now waits up to 30 s while a listener is open. A longer congestion would still cause a failover, since a device cannot tell it from an outage.
+
+The preload of mailbox states did what the benchmark predicted, as far as two runs on different machines can show: after the old relay's restart the largest queue reached 275,000 instead of 760,000. The collector's target raised the largest peak memory from 1.7 to 3.1 GiB, and the cost per delivery did not fall.
+
 ## Not done
 
-- **1,000 machines.** The compute budget covered either that run or a repetition of the lost one, and a verdict on the whole event came first.
-- **A verdict with the default timers, or on 100 machines.**
-- **A real client for every offline user** of the whole event. It would take about 40 core-hours, by extrapolation.
+- **A passing run with the default timers.** It takes about 140 core-hours, or 100 with the shortest audit, and 24 were left.
+- **1,000 machines.** Starting them alone takes about 180 core-hours.
+- **A verdict on 100 machines.**
+- **A real client for every offline user** of the whole event. By extrapolation, the audit would take an hour on these 13 machines.
 - **The sudden death on many hosts.** The hosts cannot compare deliveries to a user whose relay is gone: only the sender's host knows whether it had a device online to send again.
