@@ -30,28 +30,29 @@ go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
 
 ## Promises and result
 
-On the final code (2af4195), all 60 fresh seeds 50100 to 50159 passed, ten at a time at a load
-average of up to 165. So did the 80 seeds 50000 to 50079 on ccdeccb, whose product differs only in when
-a relay calls itself redundant. Neither run found a defect.
+On the final code (01f7fa3), all 60 fresh seeds 51000 to 51059 passed, ten at a time at a load
+average of up to 220. So did the 60 seeds 50100 to 50159 on 2af4195, before the
+[longer wait for a busy leader](#review-of-the-wait-for-a-busy-leader), and the 80 seeds 50000 to 50079 on
+ccdeccb, which also differs in when a relay calls itself redundant. None of these runs found a defect.
 
-| Cases, all without a violation | 2af4195 | ccdeccb |
-|---|---|---|
-| A released update is stored once | 3,094,370 | 4,113,765 |
-| Of those, updates that waited for a lost account | 1,920 | 2,560 |
-| Accepted mail is stored once | 128,888 | 157,394 |
-| A contact's mailbox has the final list | 194,272 | 256,672 |
-| A contact's device has applied it | 37,512 | 49,716 |
-| No regression | 193,618 | 240,578 |
-| Each device has each chat message once | 28,845 | 38,014 |
-| One set per burst | 200 | 272 |
-| Privacy | 197,672 | 262,590 |
-| A mailbox read is not stale, and its UIDs are stable | 51,215 | 66,664 |
-| Record operations are linearizable | 107,435 | 133,635 |
-| Faults of a leader under load, with early elections | 422 | 542 |
-| Restarts before a preload | 120 | 160 |
+| Cases, all without a violation | 01f7fa3 | 2af4195 | ccdeccb |
+|---|---|---|---|
+| A released update is stored once | 3,065,782 | 3,094,370 | 4,113,765 |
+| Of those, updates that waited for a lost account | 1,920 | 1,920 | 2,560 |
+| Accepted mail is stored once | 99,386 | 128,888 | 157,394 |
+| A contact's mailbox has the final list | 194,064 | 194,272 | 256,672 |
+| A contact's device has applied it | 37,314 | 37,512 | 49,716 |
+| No regression | 172,150 | 193,618 | 240,578 |
+| Each device has each chat message once | 27,791 | 28,845 | 38,014 |
+| One set per burst | 210 | 200 | 272 |
+| Privacy | 196,694 | 197,672 | 262,590 |
+| A mailbox read is not stale, and its UIDs are stable | 47,000 | 51,215 | 66,664 |
+| Record operations are linearizable | 90,180 | 107,435 | 133,635 |
+| Faults of a leader under load, with early elections | 424 | 422 | 542 |
+| Restarts before a preload | 120 | 120 | 160 |
 
-Not judged in these 140 seeds were 469 chat messages lost with a one-node relay's disk, 66 second sets,
-and 50,829 updates that went around a loop of drains once.
+Not judged in these 200 seeds were 624 chat messages lost with a one-node relay's disk, 86 second sets,
+and 70,755 updates that went around a loop of drains once.
 
 On commit 6fd32ec, all 70 fresh seeds 40000 to 40069 passed, ten at a time at a load
 average of up to 269. They stored 2,504,421 released updates and 117,650 accepted mails once each.
@@ -120,6 +121,7 @@ grew between the rows.
 | 6fd32ec | 40000 to 40069 | 70 | None |
 | ccdeccb | 49991 to 49994, to try the new phases; 50000 to 50079 | 84 | None |
 | 2af4195 | 50100 to 50159 | 60 | None |
+| 01f7fa3 | 51000 to 51059 | 60 | None |
 
 **Defect 1: a record write took effect and was reported as a conflict.** A relay repeats a request
 whose link breaks. If the first attempt had been stored, and another writer had replaced it in
@@ -150,6 +152,21 @@ identity. Both relays still had their HTTPS port, so two failed requests are wea
 fallback. Sliced updates no longer go by SMTP to a relay that greets as Vostok and does not answer on
 port 443 (6fd32ec). The price is that they wait while only that port is blocked. The check is
 unchanged. [checker-review.md](checker-review.md) names the fallbacks that remain.
+
+## Review of the wait for a busy leader
+
+Since a1a0bfc, a connection waits up to 30 s instead of 5 s for a three-node leader that paces its
+HTTPS port. The seeds cover its changes of leader, but have too few uploads for pacing. So the code
+was read, and the figures below come from `listener.Queue` alone, in virtual time.
+
+| Case | Result |
+|---|---|
+| The leader changes | Safe. Its listeners close with its term, and a waiting connection gets 5 s more, so 35 s at most. Nothing has been read from it. When the node led again 4 s later, it accepted all 100 waiting connections, once each. |
+| Shutdown | Waits at most 5 s for queued connections, as before. |
+| Leaks | None. Every connection is accepted or closed; none of 20,000 remained 5 s after the listener had closed. |
+| Descriptors | **Only the timeout bounds the queue.** Unlike the kernel's backlog, it holds a descriptor and a goroutine per connection, before `limits.connections` and `limits.connections_per_client` apply, and also after the client has left. At 500 connections per second to a blocked listener it held 15,001, against 2,501 before. A long congestion can thus exhaust the leader's descriptors, which its store and its peers need too. That was not reproduced on a relay, and is not fixed. |
+| A new leader is busy at once | A connection that arrived before its listener opened is still closed after 5 s. |
+| The client's timeout | Most requests without chunks end after 15 s, so they do not use the whole wait. |
 
 ## Can the checks fail?
 
