@@ -13,14 +13,17 @@ const (
 	// clients down. No client waits longer for a handshake. Closing earlier would
 	// make a busy relay seem dead, which a socket's backlog does not.
 	backlogTimeout = 30 * time.Second
+	// maxWaitingConnections is Linux's default backlog. Each holds a descriptor.
+	maxWaitingConnections = 4096
 )
 
 // Queue passes connections that were accepted elsewhere to whichever of its
 // listeners is open. It is safe for concurrent use.
 type Queue struct {
-	address     net.Addr
-	connections chan net.Conn
-	attached    atomic.Pointer[attachment]
+	address      net.Addr
+	connections  chan net.Conn
+	attached     atomic.Pointer[attachment]
+	waitingCount atomic.Int32
 }
 
 // NewQueue returns a Queue whose listeners report address.
@@ -36,9 +39,11 @@ func (q *Queue) Attach() net.Listener {
 }
 
 // Offer returns once a listener has accepted connection, or closes it after a
-// timeout. A listener gets its connections in arrival order.
+// timeout, or at once if maxWaitingConnections are waiting. A listener gets its
+// connections in arrival order.
 func (q *Queue) Offer(connection net.Conn) {
-	if !q.waitForAccept(connection) {
+	defer q.waitingCount.Add(-1)
+	if q.waitingCount.Add(1) > maxWaitingConnections || !q.waitForAccept(connection) {
 		connection.Close()
 	}
 }

@@ -7,6 +7,15 @@ import (
 	"time"
 )
 
+func fillBacklog(q *Queue) {
+	q.Attach()
+	for range maxWaitingConnections {
+		connection, _ := net.Pipe()
+		go q.Offer(connection)
+	}
+	synctest.Wait()
+}
+
 func TestOfferWaitsLongerForABusyListenerThanForAMissingOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		prepare      func(*Queue)
@@ -23,6 +32,11 @@ func TestOfferWaitsLongerForABusyListenerThanForAMissingOne(t *testing.T) {
 			attached := q.Attach()
 			time.AfterFunc(20*time.Second, func() { _, _ = attached.Accept() })
 		}, true, 20 * time.Second},
+		"backlog is full": {fillBacklog, false, 0},
+		"backlog has expired": {func(q *Queue) {
+			fillBacklog(q)
+			time.Sleep(2 * backlogTimeout)
+		}, false, backlogTimeout},
 		"busy listener closes": {func(q *Queue) {
 			attached := q.Attach()
 			time.AfterFunc(time.Second, func() { attached.Close() })
@@ -38,6 +52,7 @@ func TestOfferWaitsLongerForABusyListenerThanForAMissingOne(t *testing.T) {
 			if wait := time.Since(start); isOpen != test.isAccepted || wait != test.expectedWait {
 				t.Errorf("%s: open = %v after %v, expected %v after %v", name, isOpen, wait, test.isAccepted, test.expectedWait)
 			}
+			time.Sleep(backlogTimeout) // The other waiting connections expire.
 		})
 	}
 }
