@@ -39,7 +39,7 @@ shared with other work, at load averages of up to 400, and its host took up to 4
 The full round on 550e961 then ran on that machine while it was otherwise idle, six at a time, and
 **all 200 passed**. Its code differs from c00c66b by the lag limit of redundancy and the simulator's proxies.
 A failure rate of 1% would give 335 clean seeds in 3% of attempts, so it is probably lower now. One
-product change followed the round: the longer wait for a busy leader, from [the whole event](many-hosts.md#the-run-with-the-default-timers).
+product change followed the round: the longer, bounded wait for a busy leader, from [the whole event](many-hosts.md#the-run-with-the-default-timers).
 
 The four failures since 26d18e4 were all fixed in the product:
 
