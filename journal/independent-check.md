@@ -30,7 +30,9 @@ go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
 
 ## Promises and result
 
-On the final code (01f7fa3), all 60 fresh seeds 51000 to 51059 passed, ten at a time at a load
+On the final code (0305bdd), all 30 fresh seeds 52000 to 52029 passed, ten at a time.
+
+On 01f7fa3, before the limit on connections that wait for a leader, all 60 fresh seeds 51000 to 51059 passed, ten at a time at a load
 average of up to 220. So did the 60 seeds 50100 to 50159 on 2af4195, before the
 [longer wait for a busy leader](#review-of-the-wait-for-a-busy-leader), and the 80 seeds 50000 to 50079 on
 ccdeccb, which also differs in when a relay calls itself redundant. None of these runs found a defect.
@@ -122,6 +124,7 @@ grew between the rows.
 | ccdeccb | 49991 to 49994, to try the new phases; 50000 to 50079 | 84 | None |
 | 2af4195 | 50100 to 50159 | 60 | None |
 | 01f7fa3 | 51000 to 51059 | 60 | None |
+| 0305bdd | 52000 to 52029 | 30 | None |
 
 **Defect 1: a record write took effect and was reported as a conflict.** A relay repeats a request
 whose link breaks. If the first attempt had been stored, and another writer had replaced it in
@@ -156,7 +159,8 @@ unchanged. [checker-review.md](checker-review.md) names the fallbacks that remai
 ## Review of the wait for a busy leader
 
 Since a1a0bfc, a connection waits up to 30 s instead of 5 s for a three-node leader that paces its
-HTTPS port. The seeds cover its changes of leader, but have too few uploads for pacing. So the code
+HTTPS port. Since 0305bdd, at most 4,096 connections wait per port.
+The seeds cover its changes of leader, but have too few uploads for pacing. So the code
 was read, and the figures below come from `listener.Queue` alone, in virtual time.
 
 | Case | Result |
@@ -164,7 +168,8 @@ was read, and the figures below come from `listener.Queue` alone, in virtual tim
 | The leader changes | Safe. Its listeners close with its term, and a waiting connection gets 5 s more, so 35 s at most. Nothing has been read from it. When the node led again 4 s later, it accepted all 100 waiting connections, once each. |
 | Shutdown | Waits at most 5 s for queued connections, as before. |
 | Leaks | None. Every connection is accepted or closed; none of 20,000 remained 5 s after the listener had closed. |
-| Descriptors | **Only the timeout bounds the queue.** Unlike the kernel's backlog, it holds a descriptor and a goroutine per connection, before `limits.connections` and `limits.connections_per_client` apply, and also after the client has left. At 500 connections per second to a blocked listener it held 15,001, against 2,501 before. A long congestion can thus exhaust the leader's descriptors, which its store and its peers need too. That was not reproduced on a relay, and is not fixed. |
+| Descriptors | Bounded since 0305bdd. Each waiting connection holds a descriptor and a goroutine. At 500 connections per second to a blocked listener the queue held at most 4,096, against 15,001 with only the timeout. Its counter returned to 0 after a timeout, after the listener had closed, and after a new listener had accepted all 4,096. |
+| The queue is full | Further connections are closed at once, so a busy leader can seem dead to their clients. The queue comes before `limits.connections` and `limits.connections_per_client`, and keeps a connection after its client has left, so one client can fill it while the port is paced. A full queue was not tested on a relay. |
 | A new leader is busy at once | A connection that arrived before its listener opened is still closed after 5 s. |
 | The client's timeout | Most requests without chunks end after 15 s, so they do not use the whole wait. |
 
