@@ -9,12 +9,12 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/lookup"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/keyupdate"
 )
 
 // recipientSet is a snapshot of the address book.

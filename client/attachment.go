@@ -11,7 +11,7 @@ import (
 	"unicode"
 
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // MaxFileSize is the greatest size of the file of a Draft, in bytes. MIME and

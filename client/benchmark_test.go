@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/internal/parallel"
-	"example.org/vostok/internal/pgpmime"
-	"example.org/vostok/internal/vcard"
 	"example.org/vostok/relay/relaytest"
 )
 

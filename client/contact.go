@@ -12,9 +12,9 @@ import (
 	"unicode"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/vcard"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/vcard"
 )
 
 const (

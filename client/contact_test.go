@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/vcard"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/vcard"
 )
 
 func TestImportSetsLastSeenFromRevision(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 )
 
 const (

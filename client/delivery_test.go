@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/vcard"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/vcard"
 )
 
 // syncUntilInbox syncs all devices, and advances the clock by a minute per round,

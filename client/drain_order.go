@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/drainorder"
+	"example.org/vostok/internal/format/drainorder"
 )
 
 // mailDrainOrder hands the request of step to a current relay, which retries its

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // MaxGroupMembers is the greatest size of a group, the user included.

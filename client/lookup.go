@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/lookup"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/locator"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/locator"
 )
 
 const (

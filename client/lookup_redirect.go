@@ -14,7 +14,7 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/keyupdate"
 )
 
 // maxConcurrentRedirects is low because each needs its own connection.

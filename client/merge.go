@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
 )
 
 // maxFormerAddresses bounds the addresses that FindContact remembers per contact.

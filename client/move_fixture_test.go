@@ -14,11 +14,11 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/pgpmime"
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -205,16 +205,16 @@ type seededContact struct {
 // seedContacts creates count accounts, spread over the first relayCount relays.
 func (f *moveFixture) seedContacts(count, relayCount int) []seededContact {
 	contacts := make([]seededContact, count)
-	accounts := make([][]relay.Credentials, relayCount)
+	accounts := make([][]server.Credentials, relayCount)
 	for index := range contacts {
 		owner := address.Address(fmt.Sprintf("user%05d@%s", index, f.Domain(index%relayCount)))
 		login := api.Credentials{Address: owner, Password: "a-long-generated-password-0123456789"}
 		contacts[index] = seededContact{User: certtest.NewUser(f.t, owner), login: login}
-		accounts[index%relayCount] = append(accounts[index%relayCount], relay.Credentials{Address: owner.String(), Password: login.Password})
+		accounts[index%relayCount] = append(accounts[index%relayCount], server.Credentials{Address: owner.String(), Password: login.Password})
 	}
 	for index := range relayCount {
 		f.Stop(index)
-		f.requireSuccess(relay.Seed(f.t.Context(), f.Config(index), slices.Values(accounts[index])))
+		f.requireSuccess(server.Seed(f.t.Context(), f.Config(index), slices.Values(accounts[index])))
 		f.Restart(index)
 	}
 	return contacts

@@ -13,8 +13,8 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/parallel"
 	"example.org/vostok/relay/relaytest"
 )

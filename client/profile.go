@@ -11,10 +11,10 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/locator"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/locator"
 )
 
 const (

@@ -10,13 +10,13 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/parallel"
-	"example.org/vostok/internal/pgpmime"
 )
 
 var (

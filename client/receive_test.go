@@ -16,12 +16,12 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/cert/certtest"
 	"example.org/vostok/internal/client/fetch"
-	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
-	"example.org/vostok/internal/vcard"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/vcard"
 )
 
 const offlineDevicePassword = "a generated password of the owner"

@@ -12,7 +12,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/format/record"
 )
 
 const (

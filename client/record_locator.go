@@ -12,7 +12,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/locator"
+	"example.org/vostok/internal/format/locator"
 )
 
 const locatorLockName = "locator"

@@ -8,7 +8,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // headerAccountSync marks a mail from the user's own key whose attachment is the

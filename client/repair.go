@@ -10,8 +10,8 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
 )
 
 // SeedProfile is the content of a profile that Seed creates.

@@ -9,7 +9,7 @@ import (
 
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // MaxTextSize is the greatest size of the text of a Draft, in bytes.

@@ -13,7 +13,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/notice"
+	"example.org/vostok/internal/format/notice"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/parallel"
-	"example.org/vostok/internal/pgpmime"
 )
 
 // The user's devices learn each other's contacts and sent messages from mail

@@ -8,12 +8,12 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/lookup"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
 )
 
 const (

@@ -19,8 +19,8 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // This file supports stock chatmail relays, which offer only SMTP and IMAP.

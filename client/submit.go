@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // The model's assumptions. Times are in days, and rates are per day.

@@ -17,7 +17,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/internal/testnet/stock"
 )

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/sim/population"
 )
 

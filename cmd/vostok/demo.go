@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/run"
 	"example.org/vostok/internal/sim/scenario"

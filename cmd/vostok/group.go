@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/client"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/terminal"
 )
 

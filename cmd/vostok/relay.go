@@ -13,8 +13,8 @@ import (
 
 	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/machine"
-	"example.org/vostok/relay"
 )
 
 // relayCommands holds the flags that all relay subcommands share.
@@ -44,10 +44,10 @@ func (c *relayCommands) loadNetwork() (*network.Network, error) {
 
 // addStartHint says how to start the relay if err means that it is not running.
 func (c *relayCommands) addStartHint(err error) error {
-	if !errors.Is(err, relay.ErrNotRunning) {
+	if !errors.Is(err, server.ErrNotRunning) {
 		return err
 	}
-	if _, statErr := os.Stat(filepath.Join(c.directory, relay.ConfigFileName)); errors.Is(statErr, os.ErrNotExist) {
+	if _, statErr := os.Stat(filepath.Join(c.directory, server.ConfigFileName)); errors.Is(statErr, os.ErrNotExist) {
 		return addHint(fmt.Errorf("no relay in %s", c.directory), "name the relay's directory with --dir DIR")
 	}
 	return addHint(err, "start it with 'vostok relay run --dir %s'", c.directory)
@@ -61,11 +61,11 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 		Example: "  vostok relay run --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := relay.LoadConfig(c.directory)
+			config, err := server.LoadConfig(c.directory)
 			if err != nil {
 				return err
 			}
-			options := relay.Options{Logger: slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))}
+			options := server.Options{Logger: slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))}
 			if options.Network, err = c.loadNetwork(); err != nil {
 				return err
 			}
@@ -76,36 +76,36 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 				options.FS = simulated.NewFS()
 			}
 			go governor.Run(command.Context())
-			server, err := relay.Start(command.Context(), config, options)
+			running, err := server.Start(command.Context(), config, options)
 			if err != nil {
 				return err
 			}
-			if err := c.printListeners(config.Domain, server); err != nil {
-				return errors.Join(err, server.Close())
+			if err := c.printListeners(config.Domain, running); err != nil {
+				return errors.Join(err, running.Close())
 			}
 			select {
 			case <-command.Context().Done():
-			case <-server.Done():
+			case <-running.Done():
 			}
-			return server.Close()
+			return running.Close()
 		},
 	}
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` that is logged: debug, info, warn or error")
 	return command
 }
 
-func (c *relayCommands) printListeners(domain string, server *relay.Server) error {
+func (c *relayCommands) printListeners(domain string, running *server.Server) error {
 	result := map[string]string{"domain": domain}
 	for _, service := range network.Services() {
-		result[service.String()] = server.Addr(service).String()
+		result[service.String()] = running.Addr(service).String()
 	}
-	if monitoring := server.MonitoringAddr(); monitoring != nil {
+	if monitoring := running.MonitoringAddr(); monitoring != nil {
 		result["dashboard"] = "http://" + monitoring.String()
 	}
 	return c.app.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Serving %s:", domain)
 		for _, service := range network.Services() {
-			fmt.Fprintf(w, " %s=%s", service, server.Addr(service))
+			fmt.Fprintf(w, " %s=%s", service, running.Addr(service))
 		}
 		fmt.Fprintln(w)
 		if dashboard := result["dashboard"]; dashboard != "" {
@@ -121,7 +121,7 @@ func (c *relayCommands) newStatusCommand() *cobra.Command {
 		Example: "  vostok relay status --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := relay.GetStatus(command.Context(), c.directory)
+			status, err := server.GetStatus(command.Context(), c.directory)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -133,7 +133,7 @@ func (c *relayCommands) newStatusCommand() *cobra.Command {
 // maxPrintedDestinations limits the text output. --json has all that the relay reports.
 const maxPrintedDestinations = 20
 
-func printRelayStatus(w io.Writer, status relay.Status) {
+func printRelayStatus(w io.Writer, status server.Status) {
 	if status.Cluster != nil {
 		printClusterStatus(w, *status.Cluster)
 		if !status.IsServing {

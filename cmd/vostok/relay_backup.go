@@ -12,8 +12,8 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/bytesize"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/terminal"
-	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newBackupCommand() *cobra.Command {
@@ -26,9 +26,9 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 			if err := atomicfile.CheckReplaceable(arguments[0], "relay backup", isBackup); err != nil {
 				return err
 			}
-			var summary relay.BackupSummary
+			var summary server.BackupSummary
 			err := atomicfile.WriteStream(arguments[0], 0o600, func(output io.Writer) (err error) {
-				summary, err = relay.Backup(command.Context(), c.directory, output)
+				summary, err = server.Backup(command.Context(), c.directory, output)
 				return err
 			})
 			if err != nil {
@@ -46,7 +46,7 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 // first entry is the configuration file.
 func isBackup(content io.Reader) bool {
 	header, err := tar.NewReader(content).Next()
-	return err == nil && header.Name == relay.ConfigFileName
+	return err == nil && header.Name == server.ConfigFileName
 }
 
 func (c *relayCommands) newRestoreCommand() *cobra.Command {
@@ -70,7 +70,7 @@ func (c *relayCommands) newRestoreCommand() *cobra.Command {
 				}
 				defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 			}
-			summary, err := relay.Restore(command.Context(), directory, input)
+			summary, err := server.Restore(command.Context(), directory, input)
 			if err != nil {
 				return err
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 // defaultMonitoringAddress is where a relay from `relay init` has its dashboard.
@@ -42,10 +42,10 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 			if err := errors.Join(certificateErr, keyErr); err != nil {
 				return err
 			}
-			config, err := relay.Init(c.directory, relay.InitOptions{Domain: domain, Configure: func(config *relay.Config) {
+			config, err := server.Init(c.directory, server.InitOptions{Domain: domain, Configure: func(config *server.Config) {
 				config.Monitoring.Listen = defaultMonitoringAddress
 				if certificateFile == "" {
-					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = relay.LetsEncryptDirectory, email
+					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = server.LetsEncryptDirectory, email
 				} else {
 					config.TLS.CertificateFile, config.TLS.KeyFile = certificatePath, keyPath
 				}
@@ -81,18 +81,18 @@ func checkCertificate(certificateFile, keyFile, domainFlag string) error {
 	return nil
 }
 
-func (c *relayCommands) printSetup(config relay.Config) error {
+func (c *relayCommands) printSetup(config server.Config) error {
 	records, err := config.ListDNSRecords()
 	if err != nil {
 		return err
 	}
 	result := struct {
-		Domain     string            `json:"domain"`
-		Directory  string            `json:"directory"`
-		DNSRecords []relay.DNSRecord `json:"dns_records"`
+		Domain     string             `json:"domain"`
+		Directory  string             `json:"directory"`
+		DNSRecords []server.DNSRecord `json:"dns_records"`
 	}{config.Domain, config.Directory, records}
 	return c.app.printResult(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %s and the keys.\n\n", filepath.Join(config.Directory, relay.ConfigFileName))
+		fmt.Fprintf(w, "Wrote %s and the keys.\n\n", filepath.Join(config.Directory, server.ConfigFileName))
 		fmt.Fprintf(w, "1. Point the A and AAAA records of %s at this machine, and add:\n\n", config.Domain)
 		printDNSRecords(w, records)
 		fmt.Fprintf(w, "\n2. Start the relay: vostok relay run --dir %s\n", config.Directory)

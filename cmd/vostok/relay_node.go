@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/bytesize"
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 func (c *relayCommands) newNodeCommand() *cobra.Command {
@@ -28,7 +28,7 @@ the nodes reach that node. A running relay keeps serving meanwhile.`,
 		Example: "  vostok relay node grow a.example.org:7400 b.example.org:7400 c.example.org:7400",
 		Args:    requireArguments("ADDRESS1", "ADDRESS2", "ADDRESS3"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			files, err := relay.Grow(command.Context(), c.directory, [relay.NodeCount]string(arguments))
+			files, err := server.Grow(command.Context(), c.directory, [server.NodeCount]string(arguments))
 			if err != nil {
 				return err
 			}
@@ -47,9 +47,9 @@ func (c *relayCommands) newNodeReplaceCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := strconv.ParseUint(arguments[0], 10, 64)
 			if err != nil {
-				return addUsageHint(command, fmt.Errorf("NODE is %q, expected 1 to %d", arguments[0], relay.NodeCount))
+				return addUsageHint(command, fmt.Errorf("NODE is %q, expected 1 to %d", arguments[0], server.NodeCount))
 			}
-			file, err := relay.ReplaceNode(command.Context(), c.directory, id, arguments[1])
+			file, err := server.ReplaceNode(command.Context(), c.directory, id, arguments[1])
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -58,7 +58,7 @@ func (c *relayCommands) newNodeReplaceCommand() *cobra.Command {
 	}
 }
 
-func (c *relayCommands) writeJoinFiles(files ...relay.JoinFile) error {
+func (c *relayCommands) writeJoinFiles(files ...server.JoinFile) error {
 	var paths []string
 	for _, file := range files {
 		path := filepath.Join(c.directory, fmt.Sprintf("node%d.join", file.Membership.Node))
@@ -83,11 +83,11 @@ func (c *relayCommands) newNodeJoinCommand() *cobra.Command {
 		Example: "  vostok relay node join node2.join --dir /var/lib/vostok",
 		Args:    requireArguments("FILE"),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			file, err := relay.ReadJoinFile(arguments[0])
+			file, err := server.ReadJoinFile(arguments[0])
 			if err != nil {
 				return err
 			}
-			config, err := relay.Join(c.directory, file, nil)
+			config, err := server.Join(c.directory, file, nil)
 			if err != nil {
 				return err
 			}
@@ -104,7 +104,7 @@ func (c *relayCommands) newNodeListCommand() *cobra.Command {
 		Short: "Show the state of each node",
 		Args:  requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := relay.GetStatus(command.Context(), c.directory)
+			status, err := server.GetStatus(command.Context(), c.directory)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -116,7 +116,7 @@ func (c *relayCommands) newNodeListCommand() *cobra.Command {
 	}
 }
 
-func printClusterStatus(w io.Writer, status relay.ClusterStatus) {
+func printClusterStatus(w io.Writer, status server.ClusterStatus) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tADDRESS\tROLE\tSTATE")
 	for _, node := range status.Nodes {
@@ -147,7 +147,7 @@ replace the third instead.`,
 			if !othersAreGone {
 				return addUsageHint(command, errors.New("missing flag --others-are-gone"))
 			}
-			if err := relay.Detach(c.directory); err != nil {
+			if err := server.Detach(c.directory); err != nil {
 				return err
 			}
 			return c.app.printResult(map[string]int{"nodes": 1}, func(w io.Writer) { fmt.Fprintln(w, "The relay has one node now.") })

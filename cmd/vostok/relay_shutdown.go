@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 func (c *relayCommands) newShutdownCommand() *cobra.Command {
@@ -28,7 +28,7 @@ again to change the date or the suggestions.`,
 		Example: `  vostok relay shutdown --date 2030-06-30 --suggest chat.example.net chat.example.com
   vostok relay shutdown --withdraw`,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var notice *relay.ShutdownNotice
+			var notice *server.ShutdownNotice
 			switch {
 			case len(arguments) > 0 && len(suggestions) == 0:
 				return addUsageHint(command, fmt.Errorf("unexpected argument %q", arguments[0]))
@@ -39,9 +39,9 @@ again to change the date or the suggestions.`,
 				if err != nil {
 					return addUsageHint(command, err)
 				}
-				notice = &relay.ShutdownNotice{Date: date, SuggestedRelays: append(suggestions, arguments...)}
+				notice = &server.ShutdownNotice{Date: date, SuggestedRelays: append(suggestions, arguments...)}
 			}
-			result, err := relay.SetShutdown(command.Context(), c.directory, notice)
+			result, err := server.SetShutdown(command.Context(), c.directory, notice)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -69,7 +69,7 @@ func parseShutdownDate(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("--date is %q, expected YYYY-MM-DD or an RFC 3339 time", text)
 }
 
-func printShutdownResult(w io.Writer, notice *relay.ShutdownNotice) {
+func printShutdownResult(w io.Writer, notice *server.ShutdownNotice) {
 	if notice == nil {
 		fmt.Fprintln(w, "No shutdown is announced.")
 		return
@@ -97,7 +97,7 @@ is retired for good.`,
 			return requireArguments("ADDRESS", "NEW_ADDRESS")(command, arguments[:min(len(arguments), 2)])
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			result, err := relay.SetForward(command.Context(), c.directory, relay.Forward{Address: arguments[0], ForwardTo: arguments[1:]})
+			result, err := server.SetForward(command.Context(), c.directory, server.Forward{Address: arguments[0], ForwardTo: arguments[1:]})
 			if err != nil {
 				return c.addStartHint(err)
 			}

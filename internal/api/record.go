@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/format/record"
 )
 
 // Paths of the record store.

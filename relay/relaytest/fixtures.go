@@ -8,10 +8,10 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // NewMail returns a new chat message from an address, encrypted to the key that

@@ -21,8 +21,8 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/listener"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
-	"example.org/vostok/relay"
 )
 
 const (
@@ -33,16 +33,16 @@ const (
 
 // getDKIMKey returns the key that all test relays share, because generating an
 // RSA key takes longer than starting a relay.
-var getDKIMKey = sync.OnceValues(relay.GenerateDKIMKey)
+var getDKIMKey = sync.OnceValues(server.GenerateDKIMKey)
 
 // Options configure a Network. The zero value is usable.
 type Options struct {
 	// TimeScale is the number of clock seconds per real second; 0 means 1.
 	TimeScale float64
 	// Configure, if set, edits the configuration of each relay.
-	Configure func(*relay.Config)
+	Configure func(*server.Config)
 	// ConfigureOptions, if set, edits the options of a relay before each start.
-	ConfigureOptions func(index int, options *relay.Options)
+	ConfigureOptions func(index int, options *server.Options)
 	// EditNetworkFile, if set, can add other servers to the network.
 	EditNetworkFile func(file *network.File, authority *testnet.Authority)
 	// StockIndexes lists the relays that others take for stock relays: they have
@@ -64,9 +64,9 @@ type Network struct {
 }
 
 type node struct {
-	config  relay.Config
+	config  server.Config
 	sockets map[network.Service]*listener.Switch
-	server  *relay.Server // nil while stopped
+	server  *server.Server // nil while stopped
 }
 
 // Start starts relayCount relays, and stops them when the test ends.
@@ -121,24 +121,24 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 		IMAPPort: bindPort(network.IMAP), HTTPSPort: bindPort(network.HTTPS),
 	})
 	const anyPort = "127.0.0.1:0"
-	options := relay.InitOptions{
+	options := server.InitOptions{
 		Domain: domain, Configure: n.configureRelay,
-		Listen: relay.ListenConfig{SMTP: anyPort, Submission: anyPort, IMAP: anyPort, HTTPS: anyPort},
+		Listen: server.ListenConfig{SMTP: anyPort, Submission: anyPort, IMAP: anyPort, HTTPS: anyPort},
 	}
 	var err error
 	options.CertificatePEM, options.KeyPEM, err = authority.Issue(domain)
 	n.requireNoError(err)
 	options.DKIMKeyPEM, err = getDKIMKey()
 	n.requireNoError(err)
-	added.config, err = relay.Init(directory, options)
+	added.config, err = server.Init(directory, options)
 	n.requireNoError(err)
 	name, value, err := added.config.ReadDKIMRecord()
 	n.requireNoError(err)
 	file.TXTRecords[name] = value
 }
 
-func (n *Network) configureRelay(config *relay.Config) {
-	config.Federation.BatchDelay = relay.Duration(batchDelay)
+func (n *Network) configureRelay(config *server.Config) {
+	config.Federation.BatchDelay = server.Duration(batchDelay)
 	if n.options.Configure != nil {
 		n.options.Configure(config)
 	}
@@ -174,10 +174,10 @@ func (n *Network) Clock() *clock.Clock { return n.network.Clock() }
 func (n *Network) Domain(index int) string { return n.nodes[index].config.Domain }
 
 // Config returns the configuration of a relay.
-func (n *Network) Config(index int) relay.Config { return n.nodes[index].config }
+func (n *Network) Config(index int) server.Config { return n.nodes[index].config }
 
 // Server returns a relay, or nil while it is stopped.
-func (n *Network) Server(index int) *relay.Server { return n.nodes[index].server }
+func (n *Network) Server(index int) *server.Server { return n.nodes[index].server }
 
 // Addr returns the address of one service of a relay. It never changes.
 func (n *Network) Addr(index int, service network.Service) *net.TCPAddr {
@@ -200,7 +200,7 @@ func (n *Network) Restart(index int) {
 	n.t.Helper()
 	n.Stop(index)
 	member := n.nodes[index]
-	options := relay.Options{
+	options := server.Options{
 		Network: n.network, Logger: n.options.Logger.With("relay", member.config.Domain), Listeners: map[network.Service]net.Listener{},
 	}
 	for service, socket := range member.sockets {
@@ -213,19 +213,19 @@ func (n *Network) Restart(index int) {
 		n.options.ConfigureOptions(index, &options)
 	}
 	var err error
-	member.server, err = relay.Start(context.Background(), member.config, options)
+	member.server, err = server.Start(context.Background(), member.config, options)
 	n.requireNoError(err)
 }
 
 // Reconfigure restarts a relay with an edited configuration.
-func (n *Network) Reconfigure(index int, edit func(*relay.Config)) {
+func (n *Network) Reconfigure(index int, edit func(*server.Config)) {
 	n.t.Helper()
 	edit(&n.nodes[index].config)
 	n.Restart(index)
 }
 
 // GetStatus returns the status of a running relay.
-func (n *Network) GetStatus(index int) relay.Status {
+func (n *Network) GetStatus(index int) server.Status {
 	n.t.Helper()
 	status, err := n.nodes[index].server.GetStatus(context.Background())
 	n.requireNoError(err)

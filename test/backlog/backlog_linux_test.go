@@ -20,12 +20,12 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
-	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -68,11 +68,11 @@ func createRelays(b *testing.B, count int, replicated ...string) *localnet.Netwo
 	for index := range count {
 		options.Domains = append(options.Domains, buildLogin(index, 0).Address.Domain())
 	}
-	options.Seed = func(ctx context.Context, config relay.Config) error {
-		return relay.Seed(ctx, config, func(yield func(relay.Credentials) bool) {
+	options.Seed = func(ctx context.Context, config server.Config) error {
+		return server.Seed(ctx, config, func(yield func(server.Credentials) bool) {
 			for index := 0; index <= ownerCount; index++ {
 				login := buildLogin(slices.Index(options.Domains, config.Domain), index)
-				if !yield(relay.Credentials{Address: login.Address.String(), Password: login.Password}) {
+				if !yield(server.Credentials{Address: login.Address.String(), Password: login.Password}) {
 					return
 				}
 			}
@@ -160,7 +160,7 @@ func BenchmarkBacklog(b *testing.B) {
 
 func sumQueued(ctx context.Context, processes *localnet.Network) (int, error) {
 	var total atomic.Int64
-	err := processes.VisitStatus(ctx, func(status relay.Status) { total.Add(int64(status.QueuedDeliveries)) })
+	err := processes.VisitStatus(ctx, func(status server.Status) { total.Add(int64(status.QueuedDeliveries)) })
 	return int(total.Load()), err
 }
 

@@ -15,8 +15,8 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/record"
 	"example.org/vostok/relay/relaytest"
 )
 

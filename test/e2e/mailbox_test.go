@@ -7,12 +7,12 @@ import (
 	"github.com/emersion/go-imap/v2/imapclient"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
-	"example.org/vostok/internal/vcard"
 )
 
 // offlineContact has a mailbox but no client, so nothing is deleted or

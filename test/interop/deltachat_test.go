@@ -8,10 +8,10 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
-	"example.org/vostok/internal/vcard"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/relay/relaytest"
 )
 

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/relay/relaytest"
 )
 

@@ -13,7 +13,7 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/vcard"
+	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/relay/relaytest"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/notice"
+	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )

@@ -17,12 +17,12 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/pgpmime"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/internal/testnet/stock"
-	"example.org/vostok/internal/vcard"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )

@@ -10,7 +10,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/locator"
+	"example.org/vostok/internal/format/locator"
 )
 
 // MaxChanges limits the changes that one account can save, and with them the

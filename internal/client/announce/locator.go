@@ -9,7 +9,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/locator"
+	"example.org/vostok/internal/format/locator"
 )
 
 // recordRelayCheck is how often a device renews its locator record, which also

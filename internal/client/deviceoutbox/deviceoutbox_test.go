@@ -8,7 +8,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/keyupdate"
 )
 
 func TestPausesStayWithinTheStockLimitBesideChat(t *testing.T) {

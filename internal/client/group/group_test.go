@@ -11,8 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 const testID = "abcdefghijk"

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // The header fields. To lists the current members; the fingerprints and the

@@ -12,8 +12,8 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 )
 
 var start = time.Unix(1_800_000_000, 0)

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 )
 
 // The bounds of the certificate cache, to which anyone who holds the user's

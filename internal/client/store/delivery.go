@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
 )
 
 // Counts of messages back up the rules that go by time, because the device's clock

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 )
 
 // MessageState is the stage of a chat message.

@@ -2,7 +2,7 @@ package store
 
 import (
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 )
 
 // ContactChange says that the user's other devices lack a change of a contact.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 )
 
 func createStore(t *testing.T, directory string) *Store {

@@ -18,7 +18,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/drainorder"
+	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/store"
 )
 

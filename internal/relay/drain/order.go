@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/drainorder"
+	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/store"
 )
 

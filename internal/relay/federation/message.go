@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/queue"

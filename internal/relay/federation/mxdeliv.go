@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 )

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"

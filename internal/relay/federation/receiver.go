@@ -13,7 +13,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailauth"

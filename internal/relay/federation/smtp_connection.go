@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"

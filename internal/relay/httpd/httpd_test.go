@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert/certtest"
+	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/relay/relaytest"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/format/record"
 )
 
 func (h *Handler) getRecord(request *http.Request, _ address.Address) (any, error) {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/dsn"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/keyupdate"
+	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"

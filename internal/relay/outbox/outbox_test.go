@@ -9,8 +9,8 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/relay/relaytest"
 )
 

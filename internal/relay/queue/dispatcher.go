@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )

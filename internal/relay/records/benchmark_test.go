@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/relay/relaytest"
 )
 

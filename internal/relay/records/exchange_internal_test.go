@@ -9,7 +9,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/relay/peer"
 )
 

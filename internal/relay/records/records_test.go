@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/record"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/records"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
-	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -133,7 +133,7 @@ func TestWriteNeedsConfirmedVoucher(t *testing.T) {
 }
 
 func TestQuotaRefusesNewRecordsUntilOldOnesExpire(t *testing.T) {
-	f := newFixture(t, relaytest.Options{Configure: func(config *relay.Config) { config.Records.QuotaBytes = 1000 }})
+	f := newFixture(t, relaytest.Options{Configure: func(config *server.Config) { config.Records.QuotaBytes = 1000 }})
 	f.requireResult(f.buildWrite(recordRelay, 1, nil), "", 0)
 	f.requireResult(f.buildWrite(recordRelay, 2, nil), api.CodeRateLimited, 0)
 	f.Clock().Jump(records.Lifetime / 2)

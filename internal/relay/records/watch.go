@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/format/record"
 )
 
 // watcher is shared by the requests that wait for the next write to one key.

@@ -13,7 +13,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/notice"
+	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"

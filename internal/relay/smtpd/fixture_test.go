@@ -18,8 +18,8 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/pgpmime"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/federation"

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"

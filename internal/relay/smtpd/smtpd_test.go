@@ -11,7 +11,7 @@ import (
 	"github.com/emersion/go-smtp"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"

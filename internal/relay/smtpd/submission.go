@@ -10,7 +10,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/notice"
+	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/queue"

@@ -7,7 +7,7 @@ import (
 	"github.com/emersion/go-smtp"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/dsn"
+	"example.org/vostok/internal/format/dsn"
 )
 
 // transaction is the part of a session that both servers share.

@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/machine"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/scenario"
-	"example.org/vostok/relay"
 )
 
 // remoteRecoveryTime is added to a fault on another host, whose real end this
@@ -229,10 +229,10 @@ func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 	if fault.Kind.IsPermanent() || !i.settings.Relays.IsReplicated(fault.relay) {
 		return nodes
 	}
-	number := 1 + fault.choice%relay.NodeCount
+	number := 1 + fault.choice%server.NodeCount
 	if fault.Node != "" {
 		if number = findLeader(ctx, nodes); number != 0 && fault.Node == scenario.RoleFollower {
-			number = 1 + (number+fault.choice%(relay.NodeCount-1))%relay.NodeCount
+			number = 1 + (number+fault.choice%(server.NodeCount-1))%server.NodeCount
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(nodes), func(candidate *target) bool { return candidate.node.Number() != number })

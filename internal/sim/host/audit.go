@@ -16,9 +16,9 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/population"

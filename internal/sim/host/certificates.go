@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/scenario"
 )

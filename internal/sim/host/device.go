@@ -9,10 +9,10 @@ import (
 	"sync"
 
 	"example.org/vostok/client"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
-	"example.org/vostok/internal/vcard"
 )
 
 // device is one open profile.

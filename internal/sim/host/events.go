@@ -7,7 +7,7 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
 	"example.org/vostok/internal/sim/population"

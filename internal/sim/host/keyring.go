@@ -3,8 +3,8 @@ package host
 import (
 	"sync"
 
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/locator"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/locator"
 	"example.org/vostok/internal/sim/population"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/emersion/go-imap/v2/imapclient"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/keyupdate"
-	"example.org/vostok/internal/pgpmime"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
 	"example.org/vostok/internal/sim/population"

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/peer"
-	"example.org/vostok/relay"
 )
 
 // Cluster spreads a network over several hosts. Each host calls Create with the
@@ -18,7 +18,7 @@ type Cluster struct {
 	Index int
 	// ShareJoinFiles is called on every host for each replicated relay, in order.
 	// It returns the files that the host of the relay's first node passed.
-	ShareJoinFiles func(context.Context, []relay.JoinFile) ([]relay.JoinFile, error)
+	ShareJoinFiles func(context.Context, []server.JoinFile) ([]server.JoinFile, error)
 }
 
 // placeNodes adds the nodes of all relays, each with its ports.
@@ -27,19 +27,19 @@ func (n *Network) placeNodes() error {
 	var reserved []portBlock
 	if len(hosts) == 0 {
 		var err error
-		if reserved, err = reservePorts(len(n.options.Domains) + (relay.NodeCount-1)*len(n.options.Replicated)); err != nil {
+		if reserved, err = reservePorts(len(n.options.Domains) + (server.NodeCount-1)*len(n.options.Replicated)); err != nil {
 			return err
 		}
 	}
 	nodeCounts := make([]int, len(hosts))
 	for index, domain := range n.options.Domains {
-		for replica := 0; replica == 0 || replica < relay.NodeCount && slices.Contains(n.options.Replicated, domain); replica++ {
+		for replica := 0; replica == 0 || replica < server.NodeCount && slices.Contains(n.options.Replicated, domain); replica++ {
 			var block portBlock
 			if len(hosts) == 0 {
 				block, reserved = reserved[0], reserved[1:]
 			} else {
 				// The nodes of one relay are a third of the hosts apart.
-				hostIndex := (index + replica*max(1, len(hosts)/relay.NodeCount)) % len(hosts)
+				hostIndex := (index + replica*max(1, len(hosts)/server.NodeCount)) % len(hosts)
 				host := hosts[hostIndex]
 				block = portBlock{
 					base: host.Port + 1 + nodeCounts[hostIndex]*blockSize,

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 // Up starts a network whose relays outlive this process and connect to each
@@ -29,7 +29,7 @@ func Up(ctx context.Context, options Options) (networkFile string, err error) {
 		return "", err
 	}
 	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
-		if _, err := relay.GetStatus(ctx, current.directory); err == nil || current.isRunning() {
+		if _, err := server.GetStatus(ctx, current.directory); err == nil || current.isRunning() {
 			return nil
 		}
 		return n.startNode(ctx, current, nil)

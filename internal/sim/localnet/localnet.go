@@ -29,8 +29,8 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
-	"example.org/vostok/relay"
 )
 
 const (
@@ -61,9 +61,9 @@ type Options struct {
 	// Environment holds NAME=value entries for every relay process.
 	Environment []string
 	// Configure, if set, edits the configuration of each relay.
-	Configure func(*relay.Config)
+	Configure func(*server.Config)
 	// Seed, if set, prepares the store of each relay. Calls are concurrent.
-	Seed func(context.Context, relay.Config) error
+	Seed func(context.Context, server.Config) error
 	// Cluster, if it has hosts, makes this network one host's part of a larger one.
 	Cluster Cluster
 	// Authority and DKIMKeyPEM default to new ones. A cluster must share them.
@@ -147,9 +147,9 @@ func (n *Network) addNode(entry network.Node, number int, ports portBlock) *Node
 	return added
 }
 
-func (n *Node) describeListeners() relay.ListenConfig {
+func (n *Node) describeListeners() server.ListenConfig {
 	format := n.ports.formatListenAddress
-	listeners := relay.ListenConfig{
+	listeners := server.ListenConfig{
 		SMTP: format(n.entry.SMTPPort), Submission: format(n.entry.SubmissionPort), IMAP: format(n.entry.IMAPPort), HTTPS: format(n.entry.HTTPSPort),
 	}
 	if n.isReplicated() {
@@ -167,7 +167,7 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 	}
 	// The relays share one DKIM key, because generating one takes 0.1 s.
 	if dkimKey == nil {
-		if dkimKey, err = relay.GenerateDKIMKey(); err != nil {
+		if dkimKey, err = server.GenerateDKIMKey(); err != nil {
 			return err
 		}
 	}
@@ -190,7 +190,7 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 		if current.number > 1 {
 			return nil
 		}
-		options := relay.InitOptions{
+		options := server.InitOptions{
 			Domain: current.entry.Domain, DKIMKeyPEM: dkimKey, Configure: n.options.Configure, Listen: current.describeListeners(),
 		}
 		var err error
@@ -205,16 +205,16 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 	return errors.Join(n.joinReplicas(ctx), n.SetClock(clock.Settings{Scale: n.options.TimeScale}))
 }
 
-func (n *Network) initializeRelay(ctx context.Context, directory string, options relay.InitOptions) error {
+func (n *Network) initializeRelay(ctx context.Context, directory string, options server.InitOptions) error {
 	configure := options.Configure
-	options.Configure = func(config *relay.Config) {
+	options.Configure = func(config *server.Config) {
 		// Thousands of devices share the IP address of their host.
 		config.Limits.ExemptNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 		if configure != nil {
 			configure(config)
 		}
 	}
-	config, err := relay.Init(directory, options)
+	config, err := server.Init(directory, options)
 	if err != nil || n.options.Seed == nil {
 		return err
 	}

@@ -6,13 +6,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 // StartCPUProfiles starts a CPU profile in each running relay.
 func (n *Network) StartCPUProfiles(ctx context.Context) error {
 	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
-		if err := relay.StartCPUProfile(ctx, current.directory); !errors.Is(err, relay.ErrNotRunning) {
+		if err := server.StartCPUProfile(ctx, current.directory); !errors.Is(err, server.ErrNotRunning) {
 			return err
 		}
 		return nil
@@ -26,8 +26,8 @@ func (n *Network) SaveCPUProfiles(ctx context.Context, directory string) error {
 		return err
 	}
 	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
-		profile, err := relay.StopCPUProfile(ctx, current.directory)
-		if errors.Is(err, relay.ErrNotRunning) || err == nil && len(profile) == 0 {
+		profile, err := server.StopCPUProfile(ctx, current.directory)
+		if errors.Is(err, server.ErrNotRunning) || err == nil && len(profile) == 0 {
 			return nil
 		} else if err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/replica"
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 // formatNodeName names the directory of a node too. number counts from 1.
@@ -53,16 +53,16 @@ func (n *Node) formatClusterAddress() string {
 // initialized, into three.
 func (n *Network) joinReplicas(ctx context.Context) error {
 	var mutex sync.Mutex
-	files := map[string][]relay.JoinFile{}
+	files := map[string][]server.JoinFile{}
 	err := n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if current.number > 1 || !current.isReplicated() {
 			return nil
 		}
-		var addresses [relay.NodeCount]string
+		var addresses [server.NodeCount]string
 		for index, member := range n.listMembers(current.entry.Domain) {
 			addresses[index] = member.formatClusterAddress()
 		}
-		grown, err := relay.Grow(ctx, current.directory, addresses)
+		grown, err := server.Grow(ctx, current.directory, addresses)
 		mutex.Lock()
 		defer mutex.Unlock()
 		files[current.entry.Domain] = grown
@@ -84,11 +84,11 @@ func (n *Network) joinReplicas(ctx context.Context) error {
 			return nil
 		}
 		grown := files[current.entry.Domain]
-		index := slices.IndexFunc(grown, func(file relay.JoinFile) bool { return file.Membership.Node == uint64(current.number) })
+		index := slices.IndexFunc(grown, func(file server.JoinFile) bool { return file.Membership.Node == uint64(current.number) })
 		if index < 0 {
 			return fmt.Errorf("no join file is for node %d", current.number)
 		}
-		_, err := relay.Join(current.directory, grown[index], func(config *relay.Config) { config.Listen = current.describeListeners() })
+		_, err := server.Join(current.directory, grown[index], func(config *server.Config) { config.Listen = current.describeListeners() })
 		return err
 	})
 }
@@ -98,7 +98,7 @@ func (n *Network) joinReplicas(ctx context.Context) error {
 func (n *Node) FindLeader(ctx context.Context) int {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if status, err := relay.GetStatus(ctx, n.directory); err == nil && status.Cluster != nil {
+	if status, err := server.GetStatus(ctx, n.directory); err == nil && status.Cluster != nil {
 		for _, member := range status.Cluster.Nodes {
 			if member.Role == replica.RoleLeader {
 				return int(member.Node)
@@ -112,7 +112,7 @@ func (n *Node) FindLeader(ctx context.Context) int {
 // followers. It returns at once for a one-node relay.
 func (n *Node) WaitUntilRedundant(ctx context.Context) error {
 	for n.isReplicated() {
-		status, err := relay.GetStatus(ctx, n.directory)
+		status, err := server.GetStatus(ctx, n.directory)
 		if err == nil && status.Cluster != nil && status.Cluster.IsRedundant() {
 			break
 		}
@@ -132,8 +132,8 @@ func (n *Network) waitUntilRedundant(ctx context.Context) error {
 	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error { return current.WaitUntilRedundant(ctx) })
 }
 
-// IsSettled is relay.Status.IsSettled, and also false while a replicated relay
+// IsSettled is server.Status.IsSettled, and also false while a replicated relay
 // lacks a node: the status of a follower says nothing about the queues.
-func IsSettled(status relay.Status) bool {
+func IsSettled(status server.Status) bool {
 	return status.IsSettled() && (status.Cluster == nil || status.Cluster.IsRedundant())
 }

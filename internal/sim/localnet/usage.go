@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 const (
@@ -111,7 +111,7 @@ func measureDirectory(directory string) (byteCount int64) {
 
 // VisitStatus calls visit, concurrently, with the status of each running relay.
 // It skips killed relays, and fails for one that exited by itself.
-func (n *Network) VisitStatus(ctx context.Context, visit func(relay.Status)) error {
+func (n *Network) VisitStatus(ctx context.Context, visit func(server.Status)) error {
 	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		latest := current.process.Load()
 		if latest == nil || latest.hasExited() {
@@ -119,7 +119,7 @@ func (n *Network) VisitStatus(ctx context.Context, visit func(relay.Status)) err
 		}
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		status, err := relay.GetStatus(ctx, current.directory)
+		status, err := server.GetStatus(ctx, current.directory)
 		if err == nil {
 			visit(status)
 		} else if !latest.isStopping.Load() {
@@ -134,8 +134,8 @@ func (n *Network) VisitStatus(ctx context.Context, visit func(relay.Status)) err
 // to a relay that a round has already asked.
 func (n *Network) WaitUntilSettled(ctx context.Context) error {
 	for settledRounds := 0; settledRounds < 2; {
-		var unsettled atomic.Pointer[relay.Status]
-		err := n.VisitStatus(ctx, func(status relay.Status) {
+		var unsettled atomic.Pointer[server.Status]
+		err := n.VisitStatus(ctx, func(status server.Status) {
 			if !IsSettled(status) {
 				unsettled.Store(&status)
 			}

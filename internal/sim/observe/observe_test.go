@@ -13,10 +13,10 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/cert"
-	"example.org/vostok/internal/cert/certtest"
-	"example.org/vostok/internal/pgpmime"
-	"example.org/vostok/internal/record"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/sim/history"
 )
 

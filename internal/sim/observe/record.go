@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/locator"
+	"example.org/vostok/internal/format/locator"
 	"example.org/vostok/internal/sim/history"
 )
 

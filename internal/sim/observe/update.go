@@ -20,7 +20,7 @@ import (
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/sim/history"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/cert"
+	"example.org/vostok/internal/format/cert"
 )
 
 // InitialVersion is the version of every initial relay list, and the time at

@@ -17,7 +17,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/atomicfile"
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/timeline"
 )
 

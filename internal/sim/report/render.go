@@ -11,7 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 )
 
 //go:embed report.html.tmpl

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/atomicfile"
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/timeline"
 )
 

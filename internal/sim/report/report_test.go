@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 )
 
 func makeHost(index, hostCount int) Host {

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/peer"
-	"example.org/vostok/relay"
 )
 
 const (
@@ -52,7 +52,7 @@ func (r *runner) joinPeers() (*peer.Group, error) {
 func (r *runner) agreeOnNetworkSeed(ctx context.Context) (seed networkSeed, err error) {
 	seed.ClockOrigin = time.Now().UTC()
 	rand.Read(seed.AuthoritySeed[:])
-	if seed.DKIMKeyPEM, err = relay.GenerateDKIMKey(); err != nil {
+	if seed.DKIMKeyPEM, err = server.GenerateDKIMKey(); err != nil {
 		return seed, err
 	}
 	proposal, err := json.Marshal(seed)
@@ -87,8 +87,8 @@ func (r *runner) waitForPeers(ctx context.Context) error {
 // that a round has already asked.
 func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool, error) {
 	for settledRounds := 0; settledRounds < 2; {
-		var busy atomic.Pointer[relay.Status]
-		err := r.relays.VisitStatus(ctx, func(status relay.Status) {
+		var busy atomic.Pointer[server.Status]
+		err := r.relays.VisitStatus(ctx, func(status server.Status) {
 			if !r.isSettled(status) {
 				busy.Store(&status)
 			}

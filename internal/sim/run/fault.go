@@ -6,18 +6,18 @@ import (
 	"errors"
 	"log/slog"
 
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
-	"example.org/vostok/relay"
 )
 
-func (r *runner) isSettled(status relay.Status) bool {
+func (r *runner) isSettled(status server.Status) bool {
 	return isSettledDespiteLosses(status, r.users.IsStopped, r.faults.LosesData)
 }
 
 // isSettledDespiteLosses ignores what stays queued for days: mail for relays that
 // are gone, and updates for offline users whose accounts a relay has lost with its disk.
-func isSettledDespiteLosses(status relay.Status, isStopped, losesData func(domain string) bool) bool {
+func isSettledDespiteLosses(status server.Status, isStopped, losesData func(domain string) bool) bool {
 	for _, destination := range status.Destinations {
 		var ignoredCount uint64
 		if isStopped(destination.Domain) {
@@ -34,7 +34,7 @@ func isSettledDespiteLosses(status relay.Status, isStopped, losesData func(domai
 }
 
 // shareJoinFiles returns the files of the one host that has any.
-func (r *runner) shareJoinFiles(ctx context.Context, files []relay.JoinFile) (shared []relay.JoinFile, err error) {
+func (r *runner) shareJoinFiles(ctx context.Context, files []server.JoinFile) (shared []server.JoinFile, err error) {
 	var proposal []byte
 	if files != nil {
 		if proposal, err = json.Marshal(files); err != nil {

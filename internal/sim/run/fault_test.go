@@ -3,7 +3,7 @@ package run
 import (
 	"testing"
 
-	"example.org/vostok/relay"
+	"example.org/vostok/internal/relay/server"
 )
 
 func TestSettlingIgnoresOnlyDeliveriesThatALossExplains(t *testing.T) {
@@ -20,9 +20,9 @@ func TestSettlingIgnoresOnlyDeliveriesThatALossExplains(t *testing.T) {
 		{"restored.test", 1, 0, false},
 		{"intact.test", 2, 0, false},
 	} {
-		status := relay.Status{
+		status := server.Status{
 			QueuedDeliveries: 2, ReleasedAnnouncements: 1, HeldAnnouncements: test.heldCount,
-			Destinations: []relay.DestinationStatus{{Domain: test.domain, QueuedDeliveries: 2, DeferredDeliveries: test.deferredCount}},
+			Destinations: []server.DestinationStatus{{Domain: test.domain, QueuedDeliveries: 2, DeferredDeliveries: test.deferredCount}},
 		}
 		if actual := isSettledDespiteLosses(status, isStopped, losesData); actual != test.expected {
 			t.Errorf("isSettledDespiteLosses = %v for %+v", actual, test)

@@ -3,7 +3,7 @@ package run
 import (
 	"time"
 
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/population"
 )

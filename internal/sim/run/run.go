@@ -15,9 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/fault"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
@@ -26,7 +27,6 @@ import (
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/scenario"
 	"example.org/vostok/internal/testnet"
-	"example.org/vostok/relay"
 )
 
 const (
@@ -260,10 +260,10 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 			options.Replicated = append(options.Replicated, domain)
 		}
 	}
-	options.Seed = func(ctx context.Context, config relay.Config) error {
-		return relay.Seed(ctx, config, func(yield func(relay.Credentials) bool) {
+	options.Seed = func(ctx context.Context, config server.Config) error {
+		return server.Seed(ctx, config, func(yield func(server.Credentials) bool) {
 			for account := range r.users.ScanRelayAccounts(numbers[config.Domain]) {
-				if !yield(relay.Credentials{Address: account.Address.String(), Password: account.Password}) {
+				if !yield(server.Credentials{Address: account.Address.String(), Password: account.Password}) {
 					return
 				}
 			}

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/peer"
 	"example.org/vostok/internal/sim/population"

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/scenario"
 )

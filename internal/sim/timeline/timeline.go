@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/sim/check"
+	"example.org/vostok/internal/check"
 )
 
 const (

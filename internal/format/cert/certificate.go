@@ -1,0 +1,184 @@
+// Package cert implements OpenPGP certificates that carry a signed relay list.
+//
+// An [Identity] is an account's secret; [Identity.Certify] signs a [RelayList]
+// into a [Certificate]. [Parse] verifies a certificate from any source, and
+// [Merge] is the only way in which a stored certificate changes.
+//
+// The relay list is the notation relays@chatmail.at in the direct key
+// signature, as in Delta Chat, and its version is that signature's creation
+// time. Verification never consults a clock, so two receivers with the same
+// input always store the same list.
+package cert
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/ProtonMail/go-crypto/openpgp/packet"
+
+	"example.org/vostok/internal/format/pgppacket"
+)
+
+// Fingerprint identifies an account: the primary key's fingerprint in upper
+// case hexadecimal, 40 digits for a version 4 key and 64 for version 6.
+type Fingerprint string
+
+// NewFingerprint encodes a binary fingerprint.
+func NewFingerprint(binary []byte) Fingerprint {
+	return Fingerprint(strings.ToUpper(hex.EncodeToString(binary)))
+}
+
+// ParseFingerprint accepts hexadecimal digits in either case, with or without
+// spaces between them.
+func ParseFingerprint(text string) (Fingerprint, error) {
+	binary, err := hex.DecodeString(strings.Join(strings.Fields(text), ""))
+	if err != nil || (len(binary) != 20 && len(binary) != 32) {
+		return "", fmt.Errorf("fingerprint %q is not 40 or 64 hexadecimal digits", text)
+	}
+	return NewFingerprint(binary), nil
+}
+
+// String returns the hexadecimal digits.
+func (f Fingerprint) String() string { return string(f) }
+
+// Certificate is a verified OpenPGP certificate, reduced to the packets that
+// Vostok uses. It is immutable and safe for concurrent use; callers must not
+// modify the slices that it returns.
+type Certificate struct {
+	components
+	encoded     []byte
+	fingerprint Fingerprint
+}
+
+func newCertificate(parts components) *Certificate {
+	return &Certificate{
+		components:  parts,
+		encoded:     parts.encode(true),
+		fingerprint: NewFingerprint(parts.primary.Fingerprint),
+	}
+}
+
+// Bytes returns the binary encoding, which [ParseTrusted] reads back.
+func (c *Certificate) Bytes() []byte { return c.encoded }
+
+// CompactBytes returns the encoding without the User ID, which chatmail
+// clients do not use. Updates carry this form. The subkey must stay: after an
+// update without it, Delta Chat sends mail that the holder cannot decrypt
+// (journal/update-format.md).
+func (c *Certificate) CompactBytes() []byte { return c.encode(false) }
+
+// Fingerprint returns the primary key's fingerprint.
+func (c *Certificate) Fingerprint() Fingerprint { return c.fingerprint }
+
+// RelayList returns the signed relay list. It is the zero value if the
+// certificate has none, as with a GnuPG key.
+func (c *Certificate) RelayList() RelayList { return c.relayList }
+
+// Locator returns the value of the locator notation, or nil.
+func (c *Certificate) Locator() []byte {
+	if c.direct == nil {
+		return nil
+	}
+	return findNotation(c.direct.Signature, locatorNotation)
+}
+
+// PrimaryKey returns the primary key.
+func (c *Certificate) PrimaryKey() *packet.PublicKey { return c.primary }
+
+// SupportsSEIPDv2 reports whether the holder advertises version 2 of the
+// encrypted data packet.
+func (c *Certificate) SupportsSEIPDv2() bool {
+	if c.primary.Version == 6 {
+		return true
+	}
+	if c.direct != nil && (c.direct.SEIPDv1 || c.direct.SEIPDv2) {
+		return c.direct.SEIPDv2
+	}
+	return c.certification != nil && c.certification.SEIPDv2
+}
+
+// CanEncrypt reports whether [Certificate.EncryptionKey] succeeds.
+func (c *Certificate) CanEncrypt() bool {
+	_, err := c.EncryptionKey()
+	return err == nil
+}
+
+// EncryptionKey returns the newest encryption key that is not revoked. Expiry
+// is ignored, because the result must not depend on a clock.
+func (c *Certificate) EncryptionKey() (*packet.PublicKey, error) {
+	if c.revocation != nil {
+		return nil, fmt.Errorf("key %s is revoked", c.fingerprint)
+	}
+	for _, candidate := range c.subkeys {
+		if candidate.revocation == nil && allowsEncryption(candidate.key, candidate.binding) {
+			return candidate.key, nil
+		}
+	}
+	if allowsEncryption(c.primary, c.direct) || allowsEncryption(c.primary, c.certification) {
+		return c.primary, nil
+	}
+	return nil, fmt.Errorf("key %s has no valid encryption subkey", c.fingerprint)
+}
+
+// FindSigningKey returns the primary key or signing subkey that message names
+// as its issuer, or nil.
+func (c *Certificate) FindSigningKey(message *packet.Signature) *packet.PublicKey {
+	if c.revocation != nil {
+		return nil
+	}
+	if message.CheckKeyIdOrFingerprint(c.primary) {
+		return c.primary
+	}
+	for _, candidate := range c.subkeys {
+		if candidate.revocation == nil && candidate.binding.FlagSign && message.CheckKeyIdOrFingerprint(candidate.key) {
+			return candidate.key
+		}
+	}
+	return nil
+}
+
+func allowsEncryption(key *packet.PublicKey, binding *signature) bool {
+	return binding != nil && key.PubKeyAlgo.CanEncrypt() && (binding.FlagEncryptCommunications || binding.FlagEncryptStorage)
+}
+
+// Merge combines a stored certificate with an incoming one for the same key.
+// The relay list is replaced only by one with a strictly greater version; ties,
+// replays and certificates without a list leave it as it is. Subkeys and
+// revocations accumulate, so incoming may be as short as a primary key and a
+// direct key signature. A nil stored yields incoming. If nothing changed, the
+// result is stored itself.
+func Merge(stored, incoming *Certificate) (result *Certificate, changed bool, err error) {
+	if stored == nil {
+		return incoming, true, nil
+	}
+	if stored.fingerprint != incoming.fingerprint {
+		return nil, false, fmt.Errorf("cannot merge key %s into key %s", incoming.fingerprint, stored.fingerprint)
+	}
+	parts := stored.components
+	parts.addDirect(incoming.direct, incoming.relayList)
+	parts.addCertification(incoming.userID, incoming.certification)
+	parts.revocation = selectNewer(parts.revocation, incoming.revocation)
+	for _, candidate := range incoming.subkeys {
+		parts.addSubkey(candidate)
+	}
+	merged := newCertificate(parts)
+	if bytes.Equal(merged.encoded, stored.encoded) {
+		return stored, false, nil
+	}
+	return merged, true, nil
+}
+
+func (c *components) encode(includeUserID bool) []byte {
+	output := pgppacket.Append(make([]byte, 0, 768), pgppacket.TagPublicKey, c.primaryBody)
+	output = c.direct.appendTo(c.revocation.appendTo(output))
+	if includeUserID && c.certification != nil {
+		output = c.certification.appendTo(pgppacket.Append(output, pgppacket.TagUserID, c.userID))
+	}
+	for _, entry := range c.subkeys {
+		output = pgppacket.Append(output, pgppacket.TagPublicSubkey, entry.body)
+		output = entry.binding.appendTo(entry.revocation.appendTo(output))
+	}
+	return output[:len(output):len(output)]
+}

@@ -1,0 +1,92 @@
+package cert
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/ProtonMail/go-crypto/openpgp/packet"
+
+	"example.org/vostok/internal/format/pgppacket"
+)
+
+// maxSubkeys is the number of subkeys that a certificate retains, newest first.
+const maxSubkeys = 8
+
+// components holds the newest valid signature of each kind. Parsing and merging
+// both go through its add methods, so they apply the same precedence.
+type components struct {
+	primary       *packet.PublicKey
+	primaryBody   []byte
+	revocation    *signature
+	direct        *signature
+	relayList     RelayList
+	userID        []byte
+	certification *signature
+	subkeys       []subkey
+}
+
+// signature keeps the packet body beside the parsed form, so that encoding
+// preserves subpackets that the library does not know.
+type signature struct {
+	*packet.Signature
+	body []byte
+}
+
+type subkey struct {
+	key        *packet.PublicKey
+	body       []byte
+	binding    *signature
+	revocation *signature
+}
+
+// appendTo appends the signature packet, or nothing for a nil receiver.
+func (s *signature) appendTo(output []byte) []byte {
+	if s == nil {
+		return output
+	}
+	return pgppacket.Append(output, pgppacket.TagSignature, s.body)
+}
+
+// selectNewer returns candidate only if it is strictly newer than current.
+func selectNewer(current, candidate *signature) *signature {
+	if current == nil || (candidate != nil && candidate.CreationTime.After(current.CreationTime)) {
+		return candidate
+	}
+	return current
+}
+
+// addDirect offers a direct key signature with its relay list. A signature
+// without a usable list never displaces one with a list: the contact would
+// become unreachable.
+func (c *components) addDirect(candidate *signature, list RelayList) {
+	switch {
+	case list.Version > c.relayList.Version:
+		c.direct, c.relayList = candidate, list
+	case c.relayList.Version == 0:
+		c.direct = selectNewer(c.direct, candidate)
+	}
+}
+
+func (c *components) addCertification(userID []byte, candidate *signature) {
+	if selectNewer(c.certification, candidate) != c.certification {
+		c.userID, c.certification = userID, candidate
+	}
+}
+
+// addSubkey replaces c.subkeys instead of modifying it, because a merged
+// certificate starts as a shallow copy of the stored one.
+func (c *components) addSubkey(candidate subkey) {
+	subkeys := slices.Clone(c.subkeys)
+	index := slices.IndexFunc(subkeys, func(entry subkey) bool { return bytes.Equal(entry.body, candidate.body) })
+	if index >= 0 {
+		subkeys[index].binding = selectNewer(subkeys[index].binding, candidate.binding)
+		subkeys[index].revocation = selectNewer(subkeys[index].revocation, candidate.revocation)
+	} else {
+		subkeys = append(subkeys, candidate)
+		slices.SortFunc(subkeys, func(left, right subkey) int {
+			return cmp.Or(right.key.CreationTime.Compare(left.key.CreationTime), bytes.Compare(left.body, right.body))
+		})
+	}
+	c.subkeys = subkeys[:min(len(subkeys), maxSubkeys)]
+}

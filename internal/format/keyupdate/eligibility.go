@@ -1,0 +1,64 @@
+// Package keyupdate builds the messages that announce a relay list.
+//
+// [SelectEligible] picks the recipients. [BuildChunks] encrypts one
+// [SessionKey] to each of their addresses, and [BuildPayloads] encrypts the
+// certificate under that key. The two are independent, so a later change
+// replaces the payloads alone. A relay calls [Assemble] to join any subset of a
+// chunk's key packets with the payload into a message that Delta Chat accepts.
+//
+// The package does no I/O; callers supply time and randomness.
+package keyupdate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
+)
+
+const (
+	// MaxContacts is the greatest number of contacts that get an update.
+	MaxContacts = 5000
+	// MaxContactAge is the longest time since a contact was last seen for which
+	// it stays eligible: three years, counting a leap day.
+	MaxContactAge = (3*365 + 1) * 24 * time.Hour
+)
+
+// Contact is a candidate for an update.
+type Contact struct {
+	Fingerprint cert.Fingerprint
+	// Certificate is the stored, verified encoding. SelectEligible does not read it.
+	Certificate []byte
+	// Addresses are the contact's current addresses.
+	Addresses []address.Address
+	LastSeen  time.Time
+	Blocked   bool
+}
+
+// SelectEligible returns the MaxContacts most recently seen candidates that are
+// not blocked, have an address, and were seen within MaxContactAge of now. The
+// result is sorted by fingerprint, so it depends on neither the order of
+// candidates nor, beyond eligibility, on activity.
+func SelectEligible(candidates []Contact, now time.Time) []Contact {
+	oldest := now.Add(-MaxContactAge)
+	eligible := make([]Contact, 0, len(candidates))
+	for _, candidate := range candidates {
+		if !candidate.Blocked && len(candidate.Addresses) > 0 && !candidate.LastSeen.Before(oldest) {
+			eligible = append(eligible, candidate)
+		}
+	}
+	if len(eligible) > MaxContacts {
+		slices.SortFunc(eligible, func(left, right Contact) int {
+			return cmp.Or(right.LastSeen.Compare(left.LastSeen), compareFingerprints(left, right))
+		})
+		eligible = eligible[:MaxContacts]
+	}
+	slices.SortFunc(eligible, compareFingerprints)
+	return eligible
+}
+
+func compareFingerprints(left, right Contact) int {
+	return cmp.Compare(left.Fingerprint, right.Fingerprint)
+}

@@ -1,0 +1,53 @@
+package pgpmime
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
+)
+
+// Gossip is a certificate that a message carries for a third party.
+type Gossip struct {
+	// Address is the sender's claim. Only the certificate's relay list is signed.
+	Address     address.Address
+	Certificate *cert.Certificate
+}
+
+// AppendAutocryptHeader appends the Autocrypt header that carries the encoded
+// certificate. Delta Chat ignores it unless from equals the outer From.
+func AppendAutocryptHeader(output []byte, from address.Address, certificate []byte) []byte {
+	return appendKeyHeader(output, "Autocrypt", from, certificate)
+}
+
+func appendKeyHeader(output []byte, name string, owner address.Address, certificate []byte) []byte {
+	return appendBase64Lines(fmt.Appendf(output, "%s: addr=%s; keydata=\r\n", name, owner), certificate, " ")
+}
+
+// parseKeyHeader reads an Autocrypt or Autocrypt-Gossip header. The address is
+// empty if it is missing or invalid, since the certificate is valid without it.
+func parseKeyHeader(value string) (Gossip, error) {
+	var result Gossip
+	var keyData string
+	for attribute := range strings.SplitSeq(value, ";") {
+		name, content, _ := strings.Cut(attribute, "=")
+		switch strings.TrimSpace(name) {
+		case "addr":
+			result.Address, _ = address.Parse(strings.TrimSpace(content))
+		case "keydata":
+			keyData = strings.Join(strings.Fields(content), "")
+		}
+	}
+	if keyData == "" {
+		return Gossip{}, errors.New("header has no keydata attribute")
+	}
+	encoded, err := base64.StdEncoding.DecodeString(keyData)
+	if err != nil {
+		return Gossip{}, fmt.Errorf("keydata: %w", err)
+	}
+	result.Certificate, err = cert.Parse(encoded)
+	return result, err
+}

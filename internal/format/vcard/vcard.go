@@ -1,0 +1,153 @@
+// Package vcard reads and writes contacts as vCards with an OpenPGP key, in the
+// form that Delta Chat shares (RFC 6350) and that address books save (RFC 2426).
+package vcard
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/ProtonMail/go-crypto/openpgp/armor"
+	govcard "github.com/emersion/go-vcard"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
+)
+
+const (
+	revisionLayout = "20060102T150405Z"
+	keyURIPrefix   = "data:application/pgp-keys;base64,"
+)
+
+// Card is one contact.
+type Card struct {
+	// Name is the display name, without control characters. It may be empty.
+	Name string
+	// Address is the preferred EMAIL. Parse leaves it empty only if the
+	// certificate has a relay list, which takes precedence anyway.
+	Address address.Address
+	// Certificate is verified and has an encryption key.
+	Certificate *cert.Certificate
+	// Revision is the REV property, or the zero time.
+	Revision time.Time
+}
+
+// Addresses returns the signed relay list or, without one, the card's address.
+func (c Card) Addresses() []address.Address {
+	if list := c.Certificate.RelayList(); len(list.Addresses) > 0 {
+		return list.Addresses
+	}
+	return []address.Address{c.Address}
+}
+
+// Format returns card as a version 4 vCard. Lines are not folded, as in Delta
+// Chat's own cards.
+func Format(card Card) []byte {
+	email := card.Addresses()[0]
+	escaper := strings.NewReplacer(`\`, `\\`, ",", `\,`)
+	output := fmt.Appendf(nil, "BEGIN:VCARD\r\nVERSION:4.0\r\nEMAIL:%s\r\nFN:%s\r\nKEY:%s%s\r\n",
+		email, escaper.Replace(cmp.Or(sanitizeName(card.Name), email.String())),
+		keyURIPrefix, base64.StdEncoding.EncodeToString(card.Certificate.Bytes()))
+	if !card.Revision.IsZero() {
+		output = fmt.Appendf(output, "REV:%s\r\n", card.Revision.UTC().Format(revisionLayout))
+	}
+	return append(output, "END:VCARD\r\n"...)
+}
+
+func sanitizeName(name string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToValidUTF8(name, "\uFFFD"), func(character rune) bool {
+		return unicode.IsControl(character) || unicode.IsSpace(character)
+	}), " ")
+}
+
+// parseCard returns the name even with an error, to identify the card.
+func parseCard(text []byte) (Card, error) {
+	fields, err := govcard.NewDecoder(bytes.NewReader(text)).Decode()
+	if err != nil {
+		return Card{}, err
+	}
+	card := Card{Name: sanitizeName(strings.ReplaceAll(fields.PreferredValue(govcard.FieldFormattedName), `\;`, ";"))}
+	if card.Certificate, err = selectCertificate(fields[govcard.FieldKey]); err != nil {
+		return card, err
+	}
+	email := strings.TrimPrefix(strings.TrimSpace(fields.PreferredValue(govcard.FieldEmail)), "mailto:")
+	if card.Address, err = address.Parse(email); err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
+		return card, fmt.Errorf("the key has no relay list and EMAIL is unusable: %w", err)
+	}
+	card.Revision, err = parseRevision(strings.TrimSpace(fields.Value(govcard.FieldRevision)))
+	return card, err
+}
+
+// selectCertificate returns the first usable key, or the first key's error.
+func selectCertificate(keys []*govcard.Field) (*cert.Certificate, error) {
+	var firstError error
+	for _, key := range keys {
+		certificate, err := parseKey(strings.TrimSpace(key.Value))
+		if err == nil {
+			return certificate, nil
+		}
+		firstError = cmp.Or(firstError, fmt.Errorf("KEY: %w", err))
+	}
+	return nil, cmp.Or(firstError, errors.New("no KEY property, so mail to this contact cannot be encrypted"))
+}
+
+// parseKey accepts a data URI, bare base64 and armor, also inside the base64.
+func parseKey(value string) (*cert.Certificate, error) {
+	const armorPrefix = "-----BEGIN PGP"
+	data := []byte(value)
+	var err error
+	if !strings.HasPrefix(value, armorPrefix) {
+		if _, encoded, isDataURI := strings.Cut(value, "base64,"); isDataURI {
+			value = encoded
+		} else if strings.Contains(value, ":") {
+			return nil, errors.New("the value is a link, expected the key itself")
+		}
+		if data, err = base64.StdEncoding.DecodeString(strings.Join(strings.Fields(value), "")); err != nil {
+			return nil, err
+		}
+	}
+	if bytes.HasPrefix(data, []byte(armorPrefix)) {
+		if data, err = decodeArmor(data); err != nil {
+			return nil, fmt.Errorf("invalid armor: %w", err)
+		}
+	}
+	certificate, err := cert.Parse(data)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := certificate.EncryptionKey(); err != nil {
+		return nil, err
+	}
+	return certificate, nil
+}
+
+func decodeArmor(armored []byte) ([]byte, error) {
+	block, err := armor.Decode(bytes.NewReader(armored))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(block.Body)
+}
+
+// parseRevision accepts the basic and the extended form of ISO 8601. A time
+// without a zone is UTC.
+func parseRevision(value string) (time.Time, error) {
+	if value == "" {
+		return time.Time{}, nil
+	}
+	for _, layout := range []string{
+		"20060102T150405Z0700", "20060102T150405Z07", "20060102T150405", "20060102",
+		time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly,
+	} {
+		if revision, err := time.Parse(layout, value); err == nil {
+			return revision.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("REV %.40q is not an ISO 8601 time such as 20270108T120000Z", value)
+}

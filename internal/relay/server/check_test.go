@@ -1,0 +1,53 @@
+package server_test
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay/relaytest"
+)
+
+func TestCheckNamesEachFault(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{})
+	const dkimName = "vostok._domainkey.relay1.test"
+	for name, test := range map[string]struct {
+		breakNetwork func(*network.File)
+		// expected has a part of the message of each check that is not ok.
+		expected map[string]string
+	}{
+		"correct": {func(*network.File) {}, nil},
+		"reformatted key": {func(file *network.File) {
+			file.TXTRecords[dkimName] = strings.Replace(file.TXTRecords[dkimName], "p=M", "p= M", 1) + "; h=sha256"
+		}, nil},
+		"missing key":   {func(file *network.File) { delete(file.TXTRecords, dkimName) }, map[string]string{"dkim": "publish"}},
+		"truncated key": {func(file *network.File) { file.TXTRecords[dkimName] = file.TXTRecords[dkimName][:255] }, map[string]string{"dkim": "not exactly"}},
+		"other host's certificate": {
+			func(file *network.File) {
+				file.Relays[0].SMTPPort, file.Relays[0].HTTPSPort = file.Relays[1].SMTPPort, file.Relays[1].HTTPSPort
+			},
+			map[string]string{"smtp": "not relay1.test", "https": "not relay1.test"},
+		},
+		"wrong protocol":    {func(file *network.File) { file.Relays[0].IMAPPort = file.Relays[0].SubmissionPort }, map[string]string{"imap": "greeting"}},
+		"missing port":      {func(file *network.File) { file.Relays[0].SubmissionPort = 0 }, map[string]string{"submission": "firewall"}},
+		"few record relays": {func(file *network.File) { file.Relays = file.Relays[:2] }, map[string]string{"records": "expected 3"}},
+	} {
+		file, err := network.ReadFile(relays.NetworkFile())
+		requireNoError(t, err)
+		test.breakNetwork(&file)
+		broken, err := network.FromFile(file)
+		requireNoError(t, err)
+		actual := map[string]string{}
+		for _, finding := range server.Check(t.Context(), relays.Config(0), broken) {
+			if finding.Severity != server.SeverityOK {
+				actual[finding.Check] = finding.Message
+			}
+		}
+		if !maps.EqualFunc(actual, test.expected, strings.Contains) {
+			t.Errorf("%s: findings are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/outbox"
+	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/records"
+	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/store"
+)
+
+// services is everything that acts on the store. It is built from the store
+// alone, so stopping one set and starting another loses nothing.
+type services struct {
+	gate      *admission.Gate
+	shutdown  *shutdown.Service
+	accounts  *account.Service
+	mailboxes *mailbox.Service
+	peers     *peer.Service
+	transport *federation.Transport
+	slots     *queue.Slots
+	queue     *queue.Queue
+	outbox    *outbox.Service
+	drains    *drain.Service
+	records   *records.Service
+
+	cancel     context.CancelFunc
+	sockets    []net.Listener
+	servers    map[network.Service]protocolServer
+	goroutines sync.WaitGroup
+}
+
+// protocolServer serves the connections of one socket until it is closed.
+type protocolServer interface {
+	Serve(net.Listener) error
+	io.Closer
+}
+
+// activateServices starts the services on database, and makes them the current ones.
+func (s *Server) activateServices(ctx context.Context, database *store.Store, attach func(network.Service) net.Listener) (err error) {
+	s.servicesMutex.Lock()
+	defer s.servicesMutex.Unlock()
+	s.store = database
+	s.services, err = s.startServices(ctx, attach)
+	return err
+}
+
+// deactivateServices stops the current services, if there are any.
+func (s *Server) deactivateServices() error {
+	s.servicesMutex.Lock()
+	set := s.services
+	s.services = nil
+	s.servicesMutex.Unlock()
+	if set == nil {
+		return nil
+	}
+	return set.stop()
+}
+
+// useServices calls use while the services run; use may also read s.store. On a
+// node that is not the leader it returns an error that wraps [ErrNotLeader].
+func (s *Server) useServices(use func(*services) error) error {
+	s.servicesMutex.RLock()
+	defer s.servicesMutex.RUnlock()
+	if s.services == nil {
+		return s.describeMissingServices()
+	}
+	return use(s.services)
+}
+
+// startServices builds the services and serves the listeners that attach returns.
+func (s *Server) startServices(ctx context.Context, attach func(network.Service) net.Listener) (*services, error) {
+	set, err := s.buildServices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Every result handler is registered by the time that the servers exist.
+	set.servers = s.buildProtocolServers(set)
+	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	for name, run := range map[string]func(context.Context) error{
+		"certificate": s.certificates.Attach(ctx, s.store),
+		"retention":   set.mailboxes.Run,
+		"queue":       set.queue.Run,
+		"outbox":      set.outbox.Run,
+		"records":     set.records.Run,
+		"shutdown":    set.shutdown.Run,
+		"drain":       set.drains.Run,
+	} {
+		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
+	}
+	for service, server := range set.servers {
+		socket := set.gate.LimitListener(attach(service), buildRefusal(service, s.tlsConfig))
+		// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
+		switch service {
+		case network.IMAP:
+			socket = tls.NewListener(socket, s.tlsConfig)
+		case network.HTTPS:
+			socket = tls.NewListener(set.gate.PaceListener(socket), s.addChallenges(set.peers.BuildServerConfig()))
+		}
+		set.sockets = append(set.sockets, socket)
+		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })
+	}
+	return set, nil
+}
+
+func (s *Server) buildServices(ctx context.Context) (*services, error) {
+	set := &services{gate: admission.New(s.store, s.options.Clock, s.config.Limits.getAdmissionLimits())}
+	s.buildMailboxServices(set)
+	if err := s.buildDeliveryServices(ctx, set); err != nil {
+		return nil, err
+	}
+	s.buildDrainServices(set)
+	s.buildReleaseServices(set)
+	return set, nil
+}
+
+// startGoroutine runs a function that must not return before ctx is done.
+func (set *services) startGoroutine(ctx context.Context, logger *slog.Logger, name string, run func() error) {
+	set.goroutines.Go(func() {
+		if err := run(); ctx.Err() == nil {
+			logger.Error("service stopped unexpectedly", "service", name, "error", err)
+		}
+	})
+}
+
+// stop drops all connections and waits for the background work to end.
+func (set *services) stop() error {
+	set.cancel()
+	for _, socket := range set.sockets {
+		socket.Close()
+	}
+	set.goroutines.Wait()
+	var errs []error
+	for _, server := range set.servers {
+		errs = append(errs, server.Close())
+	}
+	set.transport.Close()
+	set.peers.Close()
+	return errors.Join(errs...)
+}

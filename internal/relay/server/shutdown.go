@@ -1,0 +1,129 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/notice"
+)
+
+const (
+	adminShutdownPath = "/v1/shutdown"
+	adminForwardPath  = "/v1/forward"
+)
+
+// ShutdownNotice is the date on which a relay closes, with the relays that its
+// users can move to.
+type ShutdownNotice = api.ShutdownNotice
+
+// ShutdownResult describes a published notice.
+type ShutdownResult struct {
+	// Notice is nil after a withdrawal.
+	Notice *ShutdownNotice `json:"notice"`
+	// Warnings are reasons to choose another date or other suggestions.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// SetShutdown publishes a shutdown notice, closes sign-ups and mails the notice
+// to every account. A nil notice withdraws the current one in the same way. The
+// relay does not stop by itself.
+func (s *Server) SetShutdown(ctx context.Context, shutdown *ShutdownNotice) (result ShutdownResult, err error) {
+	if shutdown != nil {
+		if result, err = s.reviewNotice(ctx, *shutdown); err != nil {
+			return result, err
+		}
+	}
+	return result, s.useServices(func(set *services) error { return set.shutdown.SetNotice(ctx, result.Notice) })
+}
+
+// SetShutdown calls [Server.SetShutdown] on the relay that runs in directory.
+func SetShutdown(ctx context.Context, directory string, shutdown *ShutdownNotice) (ShutdownResult, error) {
+	return postAdmin[ShutdownResult](ctx, directory, adminShutdownPath, shutdown)
+}
+
+// reviewNotice validates and normalizes a notice.
+func (s *Server) reviewNotice(ctx context.Context, shutdown ShutdownNotice) (result ShutdownResult, err error) {
+	remaining, drain := shutdown.Date.Sub(s.options.Clock.Now()), s.config.Retention.Drain
+	shutdown.Date = shutdown.Date.UTC().Truncate(time.Second)
+	switch shutdown.SuggestedRelays, err = parseRelays(shutdown.SuggestedRelays); {
+	case err != nil:
+		return result, fmt.Errorf("suggested relay: %w", err)
+	case len(shutdown.SuggestedRelays) > notice.MaxSuggestions:
+		return result, fmt.Errorf("notice suggests %d relays, the limit is %d", len(shutdown.SuggestedRelays), notice.MaxSuggestions)
+	case slices.Contains(shutdown.SuggestedRelays, s.config.Domain):
+		return result, fmt.Errorf("notice suggests %s, the relay that shuts down", s.config.Domain)
+	case remaining <= 0:
+		return result, fmt.Errorf("date %s is not in the future", shutdown.Date.Format(time.RFC3339))
+	case remaining < time.Duration(drain):
+		result.Warnings = append(result.Warnings, fmt.Sprintf(
+			"the date leaves %.1f days, less than a full drain of %s: mail to old addresses stops being forwarded early", remaining.Hours()/24, drain))
+	}
+	if len(shutdown.SuggestedRelays) == 0 {
+		result.Warnings = append(result.Warnings, "the notice suggests no relay, so every user has to find one")
+	}
+	for _, finding := range checkOtherRelays(ctx, s.options.Network, shutdown.SuggestedRelays, true) {
+		result.Warnings = append(result.Warnings, finding.Error())
+	}
+	result.Notice = &shutdown
+	return result, nil
+}
+
+// Forward is an operator's order to drain one address.
+type Forward struct {
+	Address string `json:"address"`
+	// ForwardTo has one to five addresses. If it is empty, the drain stops and
+	// the account stays.
+	ForwardTo []string `json:"forward_to"`
+	// EndsAt is set in a result, unless the drain has stopped.
+	EndsAt time.Time `json:"ends_at,omitzero"`
+}
+
+// SetForward starts, redirects or stops the drain of an account whose client
+// cannot ask for one. Like any drain, it ends with the address's retirement.
+func (s *Server) SetForward(ctx context.Context, forward Forward) (Forward, error) {
+	owner, err := address.Parse(forward.Address)
+	if err != nil {
+		return Forward{}, err
+	}
+	var targets []address.Address
+	for _, text := range forward.ForwardTo {
+		target, err := address.Parse(text)
+		if err != nil {
+			return Forward{}, err
+		}
+		if target == owner {
+			return Forward{}, fmt.Errorf("%s cannot forward to itself", owner)
+		}
+		targets = append(targets, target)
+	}
+	var status api.DrainStatus
+	err = s.useServices(func(set *services) (err error) {
+		status, err = set.drains.Override(ctx, owner, targets)
+		return err
+	})
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return Forward{}, fmt.Errorf("%s: %s", owner, refusal.Message)
+	}
+	result := Forward{Address: owner.String(), ForwardTo: []string{}}
+	for _, target := range status.ForwardTo {
+		result.ForwardTo = append(result.ForwardTo, target.String())
+		result.EndsAt = s.options.Clock.Now().Add(time.Duration(status.EndsIn)).UTC().Round(time.Second)
+	}
+	return result, err
+}
+
+// SetForward calls [Server.SetForward] on the relay that runs in directory.
+func SetForward(ctx context.Context, directory string, forward Forward) (Forward, error) {
+	return postAdmin[Forward](ctx, directory, adminForwardPath, forward)
+}
+
+func (s *Server) handleShutdown(mux *http.ServeMux) {
+	handleAdminPost(mux, adminShutdownPath, s.SetShutdown)
+	handleAdminPost(mux, adminForwardPath, s.SetForward)
+}

@@ -1,0 +1,175 @@
+package server_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/letsencrypt/pebble/v2/ca"
+	"github.com/letsencrypt/pebble/v2/db"
+	"github.com/letsencrypt/pebble/v2/va"
+	"github.com/letsencrypt/pebble/v2/wfe"
+	"github.com/miekg/dns"
+
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay/relaytest"
+)
+
+// startResolver returns the address of a DNS server that maps every name to loopback.
+func startResolver(t *testing.T) string {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	go dns.ActivateAndServe(socket, nil, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) { //nolint:errcheck // It ends with the socket.
+		reply := new(dns.Msg).SetReply(query)
+		if question := query.Question[0]; question.Qtype == dns.TypeA {
+			reply.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: question.Name, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: net.IPv4(127, 0, 0, 1)}}
+		}
+		_ = writer.WriteMsg(reply)
+	}))
+	return socket.Addr().String()
+}
+
+// acmeAuthority is Pebble, the test authority of Let's Encrypt. It validates the
+// challenges for real.
+type acmeAuthority struct {
+	server *httptest.Server
+	roots  *x509.CertPool
+	// settings make a relay use it.
+	settings server.TLSConfig
+}
+
+func startAuthority(t *testing.T, validity time.Duration, challengePort int) acmeAuthority {
+	t.Setenv("PEBBLE_VA_NOSLEEP", "1")
+	t.Setenv("PEBBLE_WFE_NONCEREJECT", "0")
+	t.Setenv("PEBBLE_AUTHZREUSE", "0")
+	logger, database := log.New(io.Discard, "", 0), db.NewMemoryStore()
+	issuer := ca.New(logger, database, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {ValidityPeriod: uint64(validity.Seconds())}})
+	validator := va.New(logger, 0, challengePort, false, startResolver(t), database)
+	frontEnd := wfe.New(logger, database, validator, issuer, []string{"pebble.test"}, false, false, 0, 0)
+	// Without renewal information (RFC 9773), a renewal starts after two thirds of
+	// the validity instead of at random. One that a test interrupts would delay
+	// the next by a minute, in all relays of this process.
+	mux := http.NewServeMux()
+	handler := frontEnd.Handler()
+	mux.Handle("/", handler)
+	mux.HandleFunc(wfe.DirectoryPath, func(writer http.ResponseWriter, request *http.Request) {
+		directory := httptest.NewRecorder()
+		handler.ServeHTTP(directory, request)
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(writer, strings.Replace(directory.Body.String(), `"renewalInfo"`, `"unused"`, 1)) // The client reports a failure.
+	})
+	authority := acmeAuthority{server: httptest.NewTLSServer(mux), roots: x509.NewCertPool()}
+	t.Cleanup(authority.server.Close)
+	authority.roots.AddCert(issuer.GetRootCert(0).Cert)
+	authority.settings = server.TLSConfig{ACMEDirectory: authority.server.URL + wfe.DirectoryPath, ACMECAFile: filepath.Join(t.TempDir(), "acme.pem")}
+	rootsPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.server.Certificate().Raw})
+	requireNoError(t, os.WriteFile(authority.settings.ACMECAFile, rootsPEM, 0o600))
+	return authority
+}
+
+// acmeTest is a one-node relay with its authority.
+type acmeTest struct {
+	*relaytest.Network
+	acmeAuthority
+}
+
+func startACMETest(t *testing.T, validity time.Duration) acmeTest {
+	// The relay and the authority need each other's ports, so the relay starts
+	// with its files first.
+	relays := relaytest.Start(t, 1, relaytest.Options{TimeScale: 2000, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	relays.Stop(0)
+	authority := startAuthority(t, validity, relays.Addr(0, network.HTTPS).Port)
+	relays.Reconfigure(0, func(config *server.Config) { config.TLS = authority.settings })
+	t.Cleanup(func() { relays.Stop(0) })
+	return acmeTest{relays, authority}
+}
+
+// fetchSerial returns the serial number of a service's certificate, or "" if
+// roots do not verify it.
+func fetchSerial(relays *relaytest.Network, service network.Service, roots *x509.CertPool) string {
+	return fetchSerialAt(relays.Addr(0, service), roots)
+}
+
+func fetchSerialAt(socket net.Addr, roots *x509.CertPool) string {
+	connection, err := tls.Dial("tcp", socket.String(), &tls.Config{ServerName: "relay1.test", RootCAs: roots})
+	if err != nil {
+		return ""
+	}
+	defer connection.Close()
+	return connection.ConnectionState().PeerCertificates[0].SerialNumber.String()
+}
+
+func (a acmeTest) waitForNewSerial(previous string) (serial string) {
+	a.WaitUntil("the relay has a new certificate", func() bool {
+		serial = fetchSerial(a.Network, network.HTTPS, a.roots)
+		return serial != "" && serial != previous
+	})
+	return serial
+}
+
+func TestACMECertificateServesAllPortsAndSurvivesRestart(t *testing.T) {
+	test := startACMETest(t, 90*day)
+	expected := test.waitForNewSerial("")
+	test.server.Close()
+	test.Restart(0)
+	for _, service := range []network.Service{network.HTTPS, network.IMAP, network.Submission} {
+		if serial := fetchSerial(test.Network, service, test.roots); serial != expected {
+			t.Errorf("%s has certificate %q, expected %q", service, serial, expected)
+		}
+	}
+}
+
+func TestACMECertificateIsRenewed(t *testing.T) {
+	test := startACMETest(t, 6*time.Second)
+	test.waitForNewSerial(test.waitForNewSerial(""))
+}
+
+func TestPublicAuthorityIsRefusedOnLocalNetwork(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	relays.Stop(0)
+	config := relays.Config(0)
+	config.TLS.ACMEDirectory = "https://127.0.0.1:" + strconv.Itoa(relays.Addr(0, network.HTTPS).Port)
+	_, err := server.Start(t.Context(), config, server.Options{Network: relays.Network()})
+	requireErrorText(t, err, "local network")
+}
+
+func TestReplacedCertificateFilesAreLoaded(t *testing.T) {
+	t.Parallel()
+	var logs lockedBuffer
+	relays := relaytest.Start(t, 1, relaytest.Options{Logger: slog.New(slog.NewTextHandler(&logs, nil))})
+	authority, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority.CertificatePEM())
+	certificatePEM, keyPEM, err := authority.Issue(relays.Domain(0))
+	requireNoError(t, err)
+	config := relays.Config(0)
+
+	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.CertificateFile), certificatePEM, 0o600))
+	relays.WaitUntil("the relay finds that the key does not match", func() bool {
+		relays.Clock().Jump(time.Minute)
+		return strings.Contains(logs.String(), "keeping the previous one")
+	})
+	relays.CreateAccount(0)
+	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), keyPEM, 0o600))
+	relays.WaitUntil("the relay serves the new certificate", func() bool {
+		relays.Clock().Jump(time.Minute)
+		return fetchSerial(relays, network.IMAP, roots) != ""
+	})
+}
