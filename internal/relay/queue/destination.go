@@ -53,8 +53,8 @@ func (d *destination) rewindCursor(class envelope.Class, id cursorID, key store.
 	}
 }
 
-// getDestination creates the destination if needed. The caller holds q.mutex.
-func (q *Queue) getDestination(domain string) *destination {
+// ensureDestination creates the destination if needed. The caller holds q.mutex.
+func (q *Queue) ensureDestination(domain string) *destination {
 	d := q.destinations[domain]
 	if d == nil {
 		d = &destination{domain: domain, wake: make(chan struct{}, 1)}
@@ -77,7 +77,7 @@ func (d *destination) isIdle() bool {
 func (q *Queue) addPending(domain string, recipientCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	d := q.getDestination(domain)
+	d := q.ensureDestination(domain)
 	d.pendingCount += recipientCount
 	q.removeIfUnused(d)
 }
@@ -86,7 +86,7 @@ func (q *Queue) addPending(domain string, recipientCount int) {
 func (q *Queue) addDeferred(domain string, recipientCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.getDestination(domain).deferredCount += recipientCount
+	q.ensureDestination(domain).deferredCount += recipientCount
 }
 
 func (q *Queue) setLastDeferral(domain, reason string) {
@@ -101,7 +101,7 @@ func (q *Queue) setLastDeferral(domain, reason string) {
 func (q *Queue) markReady(e *entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	d := q.getDestination(e.domain)
+	d := q.ensureDestination(e.domain)
 	first, isSlotAwaited := cursorSend, e.Class == envelope.Update && d.hasUnsent(envelope.Update)
 	if q.tryBuffer(d, e) {
 		first++
@@ -121,6 +121,8 @@ func (q *Queue) markReady(e *entry) {
 type Stats struct {
 	// PendingDeliveries counts the recipients without a final result.
 	PendingDeliveries int `json:"pending_deliveries"`
+	// PendingForwards counts those of them that a drain has forwarded.
+	PendingForwards int `json:"pending_forwards"`
 	// Destinations have pending deliveries, and are sorted by most first.
 	Destinations []DestinationStats `json:"destinations"`
 }
@@ -152,6 +154,7 @@ func (q *Queue) Stats() Stats {
 		}
 	}
 	q.mutex.Unlock()
+	stats.PendingForwards = stats.PendingDeliveries
 	slices.SortFunc(stats.Destinations, func(a, b DestinationStats) int {
 		return cmp.Or(cmp.Compare(b.PendingDeliveries, a.PendingDeliveries), cmp.Compare(a.Domain, b.Domain))
 	})

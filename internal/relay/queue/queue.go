@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -142,6 +143,8 @@ type Options struct {
 // except HandleResults.
 type Queue struct {
 	options   Options
+	epoch     uint64
+	watchers  watchers
 	handlers  map[Kind]ResultHandler
 	wakeRetry chan struct{}
 	// largeBatches has one element for each batch in flight that may exceed
@@ -167,6 +170,7 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		largeBatches: make(chan struct{}, maxLargeBatches),
 		destinations: map[string]*destination{},
 	}
+	q.epoch, q.handlers[kindTracked] = rand.Uint64()|1, q.recordProgress
 	readAt := options.Clock.Now()
 	err := options.Store.View(ctx, func(reader store.Reader) error {
 		return scanEntries(reader, store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(e *entry) bool {
