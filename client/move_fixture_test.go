@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/engine"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -236,18 +237,18 @@ func (f *moveFixture) fetchLists(contact seededContact) (lists []cert.RelayList)
 // seedUser returns a user on the first relay who has seen contacts[i] i hours ago.
 func (f *moveFixture) seedUser(contacts []seededContact) (*recordingDevice, api.Credentials) {
 	login := f.CreateAccount(0)
-	profile := client.SeedProfile{
+	profile := engine.SeedProfile{
 		Identity:    certtest.NewUser(f.t, login.Address).Identity,
 		Credentials: []api.Credentials{login},
 		Version:     uint32(f.Clock().Now().Unix()),
 	}
 	for index, contact := range contacts {
 		lastSeen := f.Clock().Now().Add(-time.Duration(index) * time.Hour)
-		profile.Contacts = append(profile.Contacts, client.SeedContact{
+		profile.Contacts = append(profile.Contacts, engine.SeedContact{
 			Certificate: contact.Certificate.Bytes(), Fingerprint: contact.Certificate.Fingerprint(), List: contact.Certificate.RelayList(), LastSeen: lastSeen,
 		})
 	}
 	return f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
-		return client.Seed(directory, profile, options)
+		return engine.Seed(directory, profile, options)
 	}), login
 }

@@ -15,6 +15,7 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/engine"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/sim/population"
 )
@@ -105,7 +106,7 @@ func (h *Host) createProfile(id DeviceID, options client.Options) (*client.Clien
 	if err != nil {
 		return nil, err
 	}
-	profile := client.SeedProfile{
+	profile := engine.SeedProfile{
 		Identity: identity, Version: population.InitialVersion,
 		DeviceID: formatDeviceID(id.Device), RecordRelays: h.users.ListRecordRelays(user),
 	}
@@ -122,7 +123,7 @@ func (h *Host) createProfile(id DeviceID, options client.Options) (*client.Clien
 		if err != nil {
 			return nil, err
 		}
-		profile.Contacts = append(profile.Contacts, client.SeedContact{
+		profile.Contacts = append(profile.Contacts, engine.SeedContact{
 			Fingerprint: certificate.fingerprint,
 			Certificate: certificate.data,
 			List:        h.users.GetInitialList(contact),
@@ -132,7 +133,7 @@ func (h *Host) createProfile(id DeviceID, options client.Options) (*client.Clien
 		})
 	}
 	options.Name = formatUserName(user)
-	seeded, err := client.Seed(h.settings.GetProfileDirectory(id), profile, options)
+	seeded, err := engine.Seed(h.settings.GetProfileDirectory(id), profile, options)
 	if err != nil {
 		return nil, fmt.Errorf("seed the profile: %w", err)
 	}

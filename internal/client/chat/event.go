@@ -1,0 +1,45 @@
+package chat
+
+import (
+	"example.org/vostok/internal/client/profile"
+)
+
+// MessageStored is the event for a new incoming chat message. A second copy of
+// the message causes none.
+type MessageStored struct {
+	Message Message
+	// Mailbox is where the first copy was found.
+	Mailbox profile.Address
+}
+
+// MessageSynced is the event for a message that the user sent on another device.
+type MessageSynced struct{ Message Message }
+
+// MessageQueued is the event for an outgoing message that Send has saved.
+type MessageQueued struct{ Message Message }
+
+// MessageSubmitted is the event for an outgoing message that the user's relay
+// has accepted. It recurs when an undelivered message is sent again.
+type MessageSubmitted struct {
+	Message    Message
+	Recipients []profile.Address
+}
+
+// MessageFailed is the event for an outgoing message that every address of its
+// recipients has refused. Message.Failure says why.
+type MessageFailed struct{ Message Message }
+
+// IsEvent marks the type as an Event.
+func (MessageStored) IsEvent() {}
+
+// IsEvent marks the type as an Event.
+func (MessageSynced) IsEvent() {}
+
+// IsEvent marks the type as an Event.
+func (MessageQueued) IsEvent() {}
+
+// IsEvent marks the type as an Event.
+func (MessageSubmitted) IsEvent() {}
+
+// IsEvent marks the type as an Event.
+func (MessageFailed) IsEvent() {}

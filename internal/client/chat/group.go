@@ -1,0 +1,278 @@
+package chat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+// MaxGroupMembers is the greatest size of a group, the user included.
+const MaxGroupMembers = group.MaxMembers
+
+var (
+	// ErrGroupNotFound means that no group matches a query or an ID.
+	ErrGroupNotFound = errors.New("no such group")
+	// ErrAmbiguousGroup means that several groups match a query.
+	ErrAmbiguousGroup = errors.New("several groups match")
+	// ErrNotMember means that the user has left the group or was removed.
+	ErrNotMember = errors.New("you are not a member of the group")
+
+	errEmptyGroupName = errors.New("group name is empty")
+)
+
+// Group is a group chat. Every member can change its name and its members.
+type Group struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	// Members includes the user, unless the user has left or was removed.
+	Members []profile.Fingerprint `json:"members"`
+}
+
+func newGroup(state *group.Group) Group {
+	return Group{ID: state.ID, Name: state.Name, Members: state.ListMembers()}
+}
+
+// CreateGroup creates a group of the user and the given contacts. They and the
+// user's other devices learn of it with its first message.
+func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Group, error) {
+	state, now := &group.Group{ID: group.NewID()}, c.Clock.Now()
+	if state.Rename(profile.NormalizeName(name), now); state.Name == "" {
+		return Group{}, errEmptyGroupName
+	}
+	state.SetMember(c.Fingerprint(), false, now)
+	err := c.Store.Update(context.Background(), func(tx *store.Tx) error {
+		for _, member := range members {
+			if _, err := addMember(tx, state, member, now); err != nil {
+				return err
+			}
+		}
+		return tx.PutGroup(state)
+	})
+	if err != nil {
+		return Group{}, err
+	}
+	return newGroup(state), nil
+}
+
+func addMember(tx *store.Tx, state *group.Group, fingerprint profile.Fingerprint, now time.Time) (store.Contact, error) {
+	contact, err := contacts.RequireContact(tx, fingerprint)
+	if err != nil {
+		return contact, err
+	}
+	state.SetMember(fingerprint, false, now)
+	if !state.HasMember(fingerprint) || len(state.ListMembers()) > MaxGroupMembers {
+		return contact, fmt.Errorf("group %q is full: the limit is %d members", state.Name, MaxGroupMembers)
+	}
+	return contact, nil
+}
+
+// ListGroups returns all groups, ordered by name and then by ID.
+func (c *Service) ListGroups() ([]Group, error) {
+	states, err := profile.Read(c.Profile, (*store.Tx).ListGroups)
+	if err != nil {
+		return nil, err
+	}
+	groups := make([]Group, len(states))
+	for index, state := range states {
+		groups[index] = newGroup(state)
+	}
+	slices.SortStableFunc(groups, func(first, second Group) int { return cmp.Compare(first.Name, second.Name) })
+	return groups, nil
+}
+
+// GetGroup returns the group with the given ID, or ErrGroupNotFound.
+func (c *Service) GetGroup(id string) (Group, error) {
+	state, err := profile.Read(c.Profile, func(tx *store.Tx) (*group.Group, error) { return RequireGroup(tx, id) })
+	if err != nil {
+		return Group{}, err
+	}
+	return newGroup(state), nil
+}
+
+// FindGroup returns the group that query names: by ID, or by name in any letter
+// case. It returns ErrAmbiguousGroup if several have the name.
+func (c *Service) FindGroup(query string) (Group, error) {
+	if match, err := c.GetGroup(query); !errors.Is(err, ErrGroupNotFound) {
+		return match, err
+	}
+	groups, err := c.ListGroups()
+	matches := slices.DeleteFunc(groups, func(entry Group) bool { return !strings.EqualFold(entry.Name, profile.NormalizeName(query)) })
+	switch {
+	case err != nil:
+		return Group{}, err
+	case len(matches) == 0:
+		return Group{}, fmt.Errorf("%w: %q", ErrGroupNotFound, query)
+	case len(matches) > 1:
+		return Group{}, fmt.Errorf("%w %q (%d, among them %s and %s)", ErrAmbiguousGroup, query, len(matches), matches[0].ID, matches[1].ID)
+	}
+	return matches[0], nil
+}
+
+// AddGroupMember adds a contact to a group. Like the other changes of a group, it
+// sends a message to the members, in the way that SendDraft does.
+func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
+	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group) (string, map[string]string, error) {
+		if state.HasMember(member) {
+			return "", nil, fmt.Errorf("%s is already a member of %q", member, state.Name)
+		}
+		contact, err := addMember(tx, state, member, c.Clock.Now())
+		return "Added " + describeMember(contact) + ".", group.BuildMemberHeaders(member, false), err
+	})
+}
+
+// RemoveGroupMember removes a member, who is told so. With the user's own
+// fingerprint, it leaves the group.
+func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
+	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group) (string, map[string]string, error) {
+		if !state.HasMember(member) {
+			return "", nil, fmt.Errorf("%s is not a member of %q", member, state.Name)
+		}
+		state.SetMember(member, true, c.Clock.Now())
+		headers := group.BuildMemberHeaders(member, true)
+		if member == c.Fingerprint() {
+			return "I left the group.", headers, nil
+		}
+		contact, _, err := tx.GetContact(member)
+		contact.Fingerprint = member
+		return "Removed " + describeMember(contact) + ".", headers, err
+	})
+}
+
+// describeMember does not use the contact's name, which is private to the user.
+func describeMember(contact store.Contact) string {
+	if len(contact.Addresses) > 0 {
+		return contact.Addresses[0].String()
+	}
+	return contact.Fingerprint.String()
+}
+
+// RenameGroup sets the name of a group.
+func (c *Service) RenameGroup(ctx context.Context, id, name string) (Group, error) {
+	return c.changeGroup(ctx, id, func(_ *store.Tx, state *group.Group) (string, map[string]string, error) {
+		headers := group.BuildRenameHeaders(state.Name)
+		if state.Rename(profile.NormalizeName(name), c.Clock.Now()); state.Name == "" {
+			return "", nil, errEmptyGroupName
+		}
+		return fmt.Sprintf("Renamed the group to %q.", state.Name), headers, nil
+	})
+}
+
+// changeGroup stores a change together with its message, which goes to the
+// members from before and after the change.
+func (c *Service) changeGroup(ctx context.Context, id string, change func(*store.Tx, *group.Group) (text string, headers map[string]string, err error)) (result Group, err error) {
+	err = c.Store.Update(ctx, func(tx *store.Tx) error {
+		state, err := c.requireMembership(tx, id)
+		if err != nil {
+			return err
+		}
+		previousMembers := state.ListMembers()
+		text, headers, err := change(tx, state)
+		if err != nil {
+			return err
+		}
+		result = newGroup(state)
+		if _, err := c.queueMessage(tx, Draft{Group: id, Text: text}, headers, slices.Concat(previousMembers, result.Members)); err != nil {
+			return err
+		}
+		return tx.PutGroup(state)
+	})
+	if err != nil {
+		return Group{}, err
+	}
+	c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
+	return result, nil
+}
+
+// RequireGroup returns a stored group, or ErrGroupNotFound.
+func RequireGroup(tx *store.Tx, id string) (*group.Group, error) {
+	state, found, err := tx.GetGroup(id)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: %q", ErrGroupNotFound, id)
+	}
+	return state, err
+}
+
+func (c *Service) requireMembership(tx *store.Tx, id string) (*group.Group, error) {
+	state, err := RequireGroup(tx, id)
+	if err == nil && !state.HasMember(c.Fingerprint()) {
+		err = fmt.Errorf("%w %q", ErrNotMember, state.Name)
+	}
+	return state, err
+}
+
+// applyGroupHeaders merges the group that a received message carries, and
+// returns its ID, which is empty for a one-to-one message.
+func (c *Service) applyGroupHeaders(tx *store.Tx, received *pgpmime.Received) (string, error) {
+	sender := received.Sender.Fingerprint()
+	view := group.Decode(received.Message, sender)
+	if view == nil {
+		return "", nil
+	}
+	view.Name = profile.NormalizeName(view.Name)
+	state, found, err := tx.GetGroup(view.ID)
+	if err != nil {
+		return "", err
+	}
+	if !found {
+		state = &group.Group{ID: view.ID}
+	}
+	state.Merge(view, sender, c.Fingerprint())
+	for _, member := range state.Members {
+		if !member.Removed && member.Fingerprint != sender {
+			if err := c.createMemberContact(tx, member); err != nil {
+				return "", err
+			}
+		}
+	}
+	if sender == c.Fingerprint() {
+		if err := c.markMembersSeen(tx, state.ListMembers()); err != nil {
+			return "", err
+		}
+	}
+	return state.ID, tx.PutGroup(state)
+}
+
+// createMemberContact turns the gossiped certificate of a member into a contact.
+// The contact is not yet seen, so a stranger cannot push the user's contacts out
+// of an announcement by inventing members.
+func (c *Service) createMemberContact(tx *store.Tx, member group.Member) error {
+	encoded, isCached, err := tx.GetCachedCertificate(member.Fingerprint)
+	if err != nil || !isCached {
+		return err
+	}
+	certificate, err := cert.ParseTrusted(encoded)
+	if err != nil || (member.Address == "" && len(certificate.RelayList().Addresses) == 0) {
+		return err
+	}
+	_, err = c.Contacts.MergeCertificate(tx, certificate, contacts.SourceGossip, func(contact *store.Contact) {
+		contacts.RecordSighting(contact, member.Address, time.Time{})
+	})
+	return err
+}
+
+// markMembersSeen is called when the user writes to a group. Members who were
+// never seen then hold the user's addresses, and so need the user's updates.
+func (c *Service) markMembersSeen(tx *store.Tx, members []profile.Fingerprint) error {
+	for _, member := range members {
+		contact, found, err := tx.GetContact(member)
+		if found && contact.LastSeen.IsZero() {
+			contact.LastSeen = c.Clock.Now()
+			err = tx.PutContact(contact)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package chat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// ErrMessageNotFound means that no message has the given ID.
+var ErrMessageNotFound = errors.New("no such message")
+
+// MessageState is the stage of a chat message.
+type MessageState = store.MessageState
+
+// The values of MessageState.
+const (
+	// MessageStateReceived is the state of every incoming message.
+	MessageStateReceived = store.MessageReceived
+	// MessageStateQueued means that the message is saved, and that Sync and Run
+	// try to submit it.
+	MessageStateQueued = store.MessageQueued
+	// MessageStateSubmitted means that the user's relay has accepted it.
+	MessageStateSubmitted = store.MessageSubmitted
+	// MessageStateFailed means that every known address has refused it. It is
+	// queued again if the recipient turns out to have another.
+	MessageStateFailed = store.MessageFailed
+)
+
+// Message is a chat message, incoming or outgoing.
+type Message struct {
+	// ID grows in the order in which this device stored its messages.
+	ID int64 `json:"id"`
+	// MessageID is chosen by the sender, and is the same on every device.
+	MessageID string `json:"message_id"`
+	// Contact is the verified sender of an incoming message, and the recipient
+	// of an outgoing one. It is empty for an outgoing group message.
+	Contact profile.Fingerprint `json:"contact"`
+	// Group is the ID of the message's group, or empty in a one-to-one chat.
+	Group    string `json:"group,omitempty"`
+	Outgoing bool   `json:"outgoing"`
+	// From is the address that the sender used. It is empty until an outgoing
+	// message is submitted.
+	From profile.Address `json:"from,omitempty"`
+	// Text of an incoming message is untrusted, and may hold control characters.
+	Text string `json:"text"`
+	// Attachments describes the files. ReadAttachment returns their content.
+	Attachments []Attachment `json:"attachments,omitempty"`
+	State       MessageState `json:"state"`
+	// Failure is the reason for MessageStateFailed.
+	Failure string `json:"failure,omitempty"`
+	// SentAt is by the sender's clock, StoredAt by this device's.
+	SentAt   time.Time `json:"sent_at"`
+	StoredAt time.Time `json:"stored_at"`
+}
+
+// NewMessage converts a stored row.
+func NewMessage(row store.Message) Message {
+	return Message{
+		ID:          row.ID,
+		MessageID:   row.MessageID,
+		Contact:     row.Contact,
+		Group:       row.Group,
+		Attachments: row.Details.Attachments,
+		Outgoing:    row.Outgoing,
+		From:        row.From,
+		Text:        row.Text,
+		State:       row.State,
+		Failure:     row.Failure,
+		SentAt:      row.SentAt,
+		StoredAt:    row.StoredAt,
+	}
+}
+
+// MessageQuery selects messages. The zero value selects all.
+type MessageQuery struct {
+	// Contact, if not empty, selects the one-to-one chat with a contact.
+	Contact profile.Fingerprint
+	// Group, if not empty, selects the messages of a group.
+	Group string
+	// IncomingOnly leaves out the user's own messages.
+	IncomingOnly bool
+	// AfterID selects the messages with a greater ID.
+	AfterID int64
+	// BeforeID, if positive, selects the messages with a smaller ID.
+	BeforeID int64
+	// Limit, if positive, selects only that many of the newest matches.
+	Limit int
+}
+
+// maxPreallocatedMessages bounds the memory that a range of IDs reserves.
+const maxPreallocatedMessages = 2048
+
+// ListMessages returns the messages that query selects, oldest first.
+func (c *Service) ListMessages(query MessageQuery) ([]Message, error) {
+	messages := []Message{}
+	if span := query.BeforeID - query.AfterID; query.BeforeID > 0 && span > 0 && span <= maxPreallocatedMessages {
+		messages = make([]Message, 0, span)
+	}
+	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
+		return tx.ScanMessages(store.MessageFilter(query), func(row store.Message) error {
+			messages = append(messages, NewMessage(row))
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(messages)
+	return messages, nil
+}
+
+// GetMessage returns the message with the given ID, or ErrMessageNotFound.
+func (c *Service) GetMessage(id int64) (Message, error) {
+	row, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Message, error) { return requireMessage(tx, id) })
+	return NewMessage(row), err
+}
+
+func requireMessage(tx *store.Tx, id int64) (store.Message, error) {
+	message, found, err := tx.GetMessage(id)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: %d", ErrMessageNotFound, id)
+	}
+	return message, err
+}

@@ -1,0 +1,26 @@
+// Package chat composes, stores and applies chat messages and groups.
+package chat
+
+import (
+	"context"
+
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*profile.Profile
+	Contacts *contacts.Service
+	Hooks    Hooks
+}
+
+// Hooks are the calls into packages that import this one.
+type Hooks struct {
+	SubmitOutgoing   func(ctx context.Context) error
+	PlanRepair       func(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error
+	ApplyAccountSync func(tx *store.Tx, incoming *IncomingMail) error
+	ApplyContactSync func(tx *store.Tx, incoming *IncomingMail) error
+}

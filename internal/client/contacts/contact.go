@@ -1,0 +1,257 @@
+package contacts
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/vcard"
+)
+
+const (
+	// minFingerprintPrefix is the least number of digits that FindContact takes
+	// as the start of a fingerprint.
+	minFingerprintPrefix = 8
+)
+
+var (
+	// ErrContactNotFound means that no contact matches a query or a fingerprint.
+	ErrContactNotFound = errors.New("no such contact")
+	// ErrAmbiguousContact means that several contacts match a query.
+	ErrAmbiguousContact = errors.New("several contacts match")
+)
+
+// Contact is a user whose key the profile holds.
+type Contact struct {
+	Fingerprint profile.Fingerprint `json:"fingerprint"`
+	// Name comes from a vCard or from the contact's first message. It is not
+	// verified, and may be empty.
+	Name string `json:"name"`
+	// Addresses is the contact's signed relay list, newest first. For a key
+	// without one, it is the address that the contact was imported with or
+	// last wrote from.
+	Addresses []profile.Address `json:"addresses"`
+	// Version is the version of the relay list, or 0 if the key has none. It
+	// never decreases.
+	Version uint32 `json:"version"`
+	// LastSeen is when the last chat message from the contact arrived, or the
+	// time of the vCard if that is later.
+	LastSeen time.Time `json:"last_seen"`
+	Blocked  bool      `json:"blocked"`
+}
+
+func newContact(row store.Contact) Contact {
+	return Contact{
+		Fingerprint: row.Fingerprint,
+		Name:        row.Name,
+		Addresses:   row.Addresses,
+		Version:     row.Version,
+		LastSeen:    row.LastSeen,
+		Blocked:     row.Blocked,
+	}
+}
+
+// ExportContact returns the user's own vCard, with the current relay list.
+func (c *Service) ExportContact() ([]byte, error) {
+	certificate, err := profile.Read(c.Profile, profile.GetOwnCertificate)
+	if err != nil {
+		return nil, err
+	}
+	return vcard.Format(vcard.Card{
+		Name:        c.Name,
+		Address:     certificate.RelayList().Addresses[0],
+		Certificate: certificate,
+		Revision:    c.Clock.Now(),
+	}), nil
+}
+
+// ImportResult is the outcome of ImportContacts.
+type ImportResult struct {
+	// Contacts has one entry per usable card, new or not, in the file's order.
+	Contacts []Contact
+	// Rejected has one error per card that was left out.
+	Rejected []error
+}
+
+// ImportContacts stores the contacts of a vCard file, in one transaction. An
+// unusable card blocks no other. A contact counts as seen at the card's REV, or
+// else now. A card with an older relay list leaves the stored list as it is.
+func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
+	cards, cardErrors, err := vcard.Parse(reader)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	result := ImportResult{Rejected: cardErrors}
+	now := c.Clock.Now()
+	err = c.Store.Update(context.Background(), func(tx *store.Tx) error {
+		var fingerprints []profile.Fingerprint
+		for _, card := range cards {
+			if card.Certificate.Fingerprint() == c.Fingerprint() {
+				result.Rejected = append(result.Rejected, fmt.Errorf("card %q holds this profile's own key", card.Name))
+				continue
+			}
+			seenAt := card.Revision
+			if seenAt.IsZero() || seenAt.After(now) {
+				seenAt = now
+			}
+			contact, err := c.MergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
+				if name := profile.NormalizeName(card.Name); name != "" && name != contact.Name {
+					c.setName(contact, name)
+				}
+				RecordSighting(contact, card.Address, seenAt)
+			})
+			if err != nil {
+				return err
+			}
+			result.Contacts = append(result.Contacts, newContact(contact))
+			fingerprints = append(fingerprints, contact.Fingerprint)
+		}
+		return c.Hooks.QueueContactChanges(tx, fingerprints...)
+	})
+	if err != nil {
+		return ImportResult{}, err
+	}
+	return result, nil
+}
+
+// ListContacts returns all contacts, blocked ones included, ordered by name and
+// then by fingerprint.
+func (c *Service) ListContacts() ([]Contact, error) {
+	contacts := []Contact{}
+	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
+		return tx.ScanContacts(func(row store.Contact) error {
+			contacts = append(contacts, newContact(row))
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(contacts, func(first, second Contact) int {
+		return cmp.Or(cmp.Compare(first.Name, second.Name), cmp.Compare(first.Fingerprint, second.Fingerprint))
+	})
+	return contacts, nil
+}
+
+// GetContact returns the contact with the given fingerprint, or
+// ErrContactNotFound.
+func (c *Service) GetContact(fingerprint profile.Fingerprint) (Contact, error) {
+	row, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Contact, error) { return RequireContact(tx, fingerprint) })
+	return newContact(row), err
+}
+
+// RequireContact returns a stored contact, or ErrContactNotFound.
+func RequireContact(tx *store.Tx, fingerprint profile.Fingerprint) (store.Contact, error) {
+	contact, found, err := tx.GetContact(fingerprint)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: %q", ErrContactNotFound, fingerprint)
+	}
+	return contact, err
+}
+
+// FindContact returns the contact that query names: by fingerprint, by current
+// or former address, by name, or by the first 8 or more digits of the
+// fingerprint. Letter case makes no difference.
+//
+// Anyone can claim any name or address, so FindContact never picks among several
+// matches: it returns ErrAmbiguousContact, unless only one is not blocked.
+func (c *Service) FindContact(query string) (Contact, error) {
+	if fingerprint, err := cert.ParseFingerprint(query); err == nil {
+		return c.GetContact(fingerprint)
+	}
+	isMatch := newContactMatcher(query)
+	var matches, blockedMatches []Contact
+	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
+		return tx.ScanContacts(func(row store.Contact) error {
+			switch {
+			case !isMatch(row):
+			case row.Blocked:
+				blockedMatches = append(blockedMatches, newContact(row))
+			default:
+				matches = append(matches, newContact(row))
+			}
+			return nil
+		})
+	})
+	if len(matches) == 0 {
+		matches = blockedMatches
+	}
+	switch {
+	case err != nil:
+		return Contact{}, err
+	case len(matches) == 0:
+		return Contact{}, fmt.Errorf("%w: %q", ErrContactNotFound, query)
+	case len(matches) > 1:
+		return Contact{}, fmt.Errorf("%w %q (%d, among them %s and %s)",
+			ErrAmbiguousContact, query, len(matches), matches[0].Fingerprint, matches[1].Fingerprint)
+	}
+	return matches[0], nil
+}
+
+func newContactMatcher(query string) func(store.Contact) bool {
+	// An address never matches a name, so that no name can stand in for one.
+	if parsed, err := address.Parse(query); err == nil {
+		return func(contact store.Contact) bool {
+			return slices.Contains(contact.Addresses, parsed) || slices.Contains(contact.FormerAddresses, parsed)
+		}
+	}
+	name := profile.NormalizeName(query)
+	prefix := strings.ToUpper(strings.ReplaceAll(name, " ", ""))
+	return func(contact store.Contact) bool {
+		return name != "" && strings.EqualFold(contact.Name, name) ||
+			len(prefix) >= minFingerprintPrefix && strings.HasPrefix(contact.Fingerprint.String(), prefix)
+	}
+}
+
+// Block discards the contact's future messages and leaves the contact out of the
+// user's announcements. The contact's own relay list is still followed.
+func (c *Service) Block(fingerprint profile.Fingerprint) error {
+	return c.editContact(fingerprint, func(contact *store.Contact) { c.setBlocked(contact, true) })
+}
+
+// Unblock reverses Block. Messages that were discarded meanwhile stay lost.
+func (c *Service) Unblock(fingerprint profile.Fingerprint) error {
+	return c.editContact(fingerprint, func(contact *store.Contact) { c.setBlocked(contact, false) })
+}
+
+// RenameContact sets the name of a contact.
+func (c *Service) RenameContact(fingerprint profile.Fingerprint, name string) error {
+	return c.editContact(fingerprint, func(contact *store.Contact) { c.setName(contact, profile.NormalizeName(name)) })
+}
+
+func (c *Service) editContact(fingerprint profile.Fingerprint, edit func(*store.Contact)) error {
+	return c.Store.Update(context.Background(), func(tx *store.Tx) error {
+		contact, err := RequireContact(tx, fingerprint)
+		if err != nil {
+			return err
+		}
+		edit(&contact)
+		if err := tx.PutContact(contact); err != nil {
+			return err
+		}
+		return c.Hooks.QueueContactChanges(tx, fingerprint)
+	})
+}
+
+func (c *Service) setBlocked(contact *store.Contact, blocked bool) {
+	contact.Blocked, contact.BlockRevision = blocked, c.computeNextRevision(contact.BlockRevision)
+}
+
+func (c *Service) setName(contact *store.Contact, name string) {
+	contact.Name, contact.NameRevision = name, c.computeNextRevision(contact.NameRevision)
+}
+
+// computeNextRevision makes an edit win over the one that it replaces whatever
+// the clocks say, and over a concurrent one if it is later.
+func (c *Service) computeNextRevision(previous int64) int64 {
+	return max(previous+1, c.Clock.Now().UnixMilli())
+}

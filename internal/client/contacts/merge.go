@@ -1,0 +1,128 @@
+package contacts
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+)
+
+// maxFormerAddresses bounds the addresses that FindContact remembers per contact.
+const maxFormerAddresses = 10
+
+// MergeCertificate is the only path by which a verified certificate enters the
+// profile, whatever its source.
+//
+// With an edit function, the holder becomes a contact, and edit sets what else
+// the source says about them. Without one, as for updates and gossip, the
+// certificate of a stranger is only cached, so that it wins over an older vCard
+// that is imported later. The result is the zero Contact in that case.
+func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, source CertificateSource, edit func(*store.Contact)) (store.Contact, error) {
+	fingerprint := incoming.Fingerprint()
+	if fingerprint == c.Fingerprint() {
+		return store.Contact{}, nil
+	}
+	contact, isContact, err := tx.GetContact(fingerprint)
+	if err != nil {
+		return contact, err
+	}
+	encoded := contact.Certificate
+	if !isContact {
+		if encoded, _, err = tx.GetCachedCertificate(fingerprint); err != nil {
+			return contact, err
+		}
+	}
+	var stored *cert.Certificate
+	if encoded != nil {
+		if stored, err = cert.ParseTrusted(encoded); err != nil {
+			return contact, fmt.Errorf("stored certificate %s: %w", fingerprint, err)
+		}
+	}
+	merged, changed, err := cert.Merge(stored, incoming)
+	if err != nil {
+		// The sender controls incoming, so it must not fail the transaction.
+		c.Logger.Warn("certificate not merged", "source", source, "error", err)
+		merged, changed = stored, false
+	}
+
+	switch {
+	case edit == nil && !changed:
+		return contact, nil
+	case edit == nil && !isContact:
+		return contact, tx.PutCachedCertificate(fingerprint, merged.Bytes())
+	case !isContact && stored != nil:
+		if err := tx.DeleteCachedCertificate(fingerprint); err != nil {
+			return contact, err
+		}
+	}
+
+	previous := contact
+	setCertificate(&contact, merged)
+	if edit != nil {
+		edit(&contact)
+	}
+	if err := tx.PutContact(contact); err != nil {
+		return contact, err
+	}
+	if isContact && !changed && slices.Equal(previous.Addresses, contact.Addresses) {
+		return contact, nil
+	}
+	c.EmitOnCommit(tx, ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
+	if err := notifyIfUpdateIsUndelivered(tx); err != nil {
+		return contact, err
+	}
+	if source == SourceLookup {
+		if err := c.Hooks.QueueContactChanges(tx, fingerprint); err != nil {
+			return contact, err
+		}
+	}
+	if !isContact {
+		return contact, nil
+	}
+	return contact, c.Hooks.RequeueUndelivered(tx, fingerprint)
+}
+
+// notifyIfUpdateIsUndelivered wakes Run if the user's own update may have to be
+// redirected. Waking it for every contact that moves would cost more than the
+// contact's update does.
+func notifyIfUpdateIsUndelivered(tx *store.Tx) error {
+	if tx.HasNotified(store.AllTopics) {
+		return nil
+	}
+	tracker, err := LoadTracker(tx)
+	if err == nil && len(tracker.Targets) > 0 {
+		tx.NotifyWatcher()
+	}
+	return err
+}
+
+// RecordSighting advances LastSeen. A contact without a relay list is reached at
+// the address of the latest sighting.
+func RecordSighting(contact *store.Contact, seenAddress profile.Address, seenAt time.Time) {
+	isLatest := !seenAt.Before(contact.LastSeen)
+	if isLatest {
+		contact.LastSeen = seenAt
+	}
+	if contact.Version == 0 && seenAddress != "" && (isLatest || len(contact.Addresses) == 0) {
+		setAddresses(contact, []profile.Address{seenAddress})
+	}
+}
+
+// setCertificate sets the fields of contact that follow from certificate.
+func setCertificate(contact *store.Contact, certificate *cert.Certificate) {
+	list := certificate.RelayList()
+	contact.Fingerprint, contact.Certificate, contact.Version = certificate.Fingerprint(), certificate.Bytes(), list.Version
+	if len(list.Addresses) > 0 {
+		setAddresses(contact, list.Addresses)
+	}
+}
+
+func setAddresses(contact *store.Contact, addresses []profile.Address) {
+	former := slices.DeleteFunc(slices.Concat(contact.Addresses, contact.FormerAddresses), func(entry profile.Address) bool {
+		return slices.Contains(addresses, entry)
+	})
+	contact.Addresses, contact.FormerAddresses = addresses, former[:min(len(former), maxFormerAddresses)]
+}

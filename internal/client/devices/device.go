@@ -1,0 +1,305 @@
+package devices
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/crashpoint"
+)
+
+// MaxDevices is the greatest number of linked devices, link files included.
+const MaxDevices = 16
+
+const (
+	// linkStateName holds the ID of the reserved device. Only a link file has it.
+	linkStateName   = "link"
+	linkStateFormat = 1
+
+	// unlinkPrefix starts an entry of MailboxProgress.DeviceLinks that records an
+	// unlink. The other entries are device IDs, which cannot hold it.
+	unlinkPrefix = "!"
+)
+
+var (
+	// ErrDeviceRemoved means that another device has removed this one.
+	ErrDeviceRemoved = errors.New("this device was removed from the account")
+	// ErrDeviceNotFound means that no linked device matches a query.
+	ErrDeviceNotFound = errors.New("no such device")
+)
+
+// Device is an installation that shares the user's key and mailboxes.
+type Device struct {
+	ID       profile.DeviceID `json:"id"`
+	Name     string           `json:"name"`
+	LinkedAt time.Time        `json:"linked_at"`
+	// Current is true for the device of this profile.
+	Current bool `json:"current"`
+	// Reserved is true for a link file that no device is known to have imported.
+	Reserved bool `json:"reserved"`
+}
+
+// ListDevices returns the linked devices, oldest first, as of the last Sync.
+func (c *Service) ListDevices() ([]Device, error) {
+	a, err := c.Records.ReadAccount()
+	if err != nil {
+		return nil, err
+	}
+	devices := []Device{}
+	for _, device := range a.State.Devices {
+		if !device.Unlinked {
+			devices = append(devices, Device{
+				ID: device.ID, Name: device.Name, LinkedAt: device.LinkedAt.Time(),
+				Current: device.ID == c.DeviceID, Reserved: device.Reserved,
+			})
+		}
+	}
+	slices.SortStableFunc(devices, func(first, second Device) int { return first.LinkedAt.Compare(second.LinkedAt) })
+	return devices, nil
+}
+
+// ExportDevice writes a link file, from which ImportDevice creates another device.
+// The file holds the secret key, the passwords and all messages, unencrypted, and
+// only the user can read it. It replaces only an empty file or an earlier link file.
+//
+// The relays keep all later mail for the new device, until it is imported or its
+// reservation is removed with RemoveDevice.
+func (c *Service) ExportDevice(ctx context.Context, path string) error {
+	reservation := account.Device{ID: profile.GenerateDeviceID(), LinkedAt: account.NewTimestamp(c.Clock.Now()), Reserved: true}
+	// The reservation precedes the copy: from here on, this device acknowledges
+	// no mail before the relay keeps it for the new one.
+	err := c.updateDevices(ctx, func(state *account.State) error {
+		if len(state.ListLinkedDevices()) >= MaxDevices {
+			return fmt.Errorf("the account has %d devices, which is the limit; remove one first", MaxDevices)
+		}
+		state.PutDevice(reservation)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	crashpoint.Reach("client.device.after-reserve")
+	err = c.Store.Export(ctx, path, func(tx *store.Tx) error {
+		return tx.PutState(linkStateName, store.State{Format: linkStateFormat, Value: []byte(reservation.ID)})
+	})
+	if err != nil {
+		reservation.Unlinked = true
+		return errors.Join(fmt.Errorf("write link file: %w", err), c.updateDevices(context.WithoutCancel(ctx), func(state *account.State) error {
+			state.PutDevice(reservation)
+			return nil
+		}))
+	}
+	c.publishDevices(ctx)
+	return nil
+}
+
+// Import creates the store in directory from the output of ExportDevice.
+func (c *Service) Import(ctx context.Context, directory string, linkFile io.Reader, deviceName string) error {
+	var err error
+	c.Store, err = store.Import(ctx, directory, linkFile, func(tx *store.Tx) error {
+		reservedID, found, err := tx.GetState(linkStateName)
+		if err != nil || !found || reservedID.Format != linkStateFormat {
+			return cmp.Or(err, store.ErrNotExport)
+		}
+		if err := errors.Join(tx.DeleteState(linkStateName), c.Load(tx)); err != nil {
+			return err
+		}
+		c.DeviceID = profile.GenerateDeviceID()
+		stored, err := records.LoadAccount(tx)
+		if err != nil {
+			return err
+		}
+		now := account.NewTimestamp(c.Clock.Now())
+		stored.State.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: now, Name: profile.NormalizeName(deviceName)})
+		stored.State.PutDevice(account.Device{ID: profile.DeviceID(reservedID.Value), LinkedAt: now, Unlinked: true})
+		// The rest of the progress describes the exporting device's clock and requests.
+		stored.Progress = announce.Progress{Drains: stored.Progress.Drains}
+		return errors.Join(c.Save(tx), c.Records.SaveAccount(tx, stored), tx.ResetAcknowledgements())
+	})
+	if err != nil {
+		return err
+	}
+	crashpoint.Reach("client.device.after-import")
+	c.publishDevices(ctx)
+	return nil
+}
+
+// RemoveDevice unlinks the device that query names, by ID, by the start of its ID
+// or by name, so that the relays keep no more mail for it. The device stops when
+// it learns of this, but it still holds the key: removal does not lock out a thief.
+func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error) {
+	devices, err := c.ListDevices()
+	query = profile.NormalizeName(query)
+	matches := slices.DeleteFunc(devices, func(device Device) bool {
+		return query == "" || (!strings.HasPrefix(string(device.ID), strings.ToLower(query)) && !strings.EqualFold(device.Name, query))
+	})
+	switch {
+	case err != nil:
+		return Device{}, err
+	case len(matches) == 0:
+		return Device{}, fmt.Errorf("%w: %q", ErrDeviceNotFound, query)
+	case len(matches) > 1:
+		return Device{}, fmt.Errorf("%d devices match %q; name one by its ID", len(matches), query)
+	case matches[0].Current:
+		return Device{}, errors.New("a device cannot remove itself; remove it on another device")
+	}
+	removed := matches[0]
+	err = c.updateDevices(ctx, func(state *account.State) error {
+		state.PutDevice(account.Device{ID: removed.ID, LinkedAt: account.NewTimestamp(removed.LinkedAt), Unlinked: true})
+		return nil
+	})
+	if err != nil {
+		return Device{}, err
+	}
+	c.publishDevices(ctx)
+	return removed, nil
+}
+
+// updateDevices refuses to edit the devices of an account that this one has left.
+func (c *Service) updateDevices(ctx context.Context, edit func(*account.State) error) error {
+	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+		if !slices.Contains(a.State.ListLinkedDevices(), c.DeviceID) {
+			return ErrDeviceRemoved
+		}
+		return edit(a.State)
+	})
+}
+
+// SeedSiblings adds devices that are as old as the account.
+func (c *Service) SeedSiblings(tx *store.Tx, siblings []profile.DeviceID) error {
+	if len(siblings) == 0 {
+		return nil
+	}
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return err
+	}
+	for _, id := range siblings {
+		stored.State.PutDevice(account.Device{ID: id, LinkedAt: stored.State.Changes[0].Time})
+	}
+	return c.Records.SaveAccount(tx, stored)
+}
+
+// publishDevices tells the relays and the siblings about a change of the devices.
+// Sync and Run make up for what fails.
+func (c *Service) publishDevices(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	requests.Go(func() {
+		_, err := c.Moves.ReconcileAnnouncements(ctx, false)
+		c.LogFailure(ctx, "publish devices", err)
+	})
+	c.linkDevicesOnAllMailboxes(ctx)
+}
+
+func (c *Service) linkDevicesOnAllMailboxes(ctx context.Context) {
+	mailboxes, err := profile.Read(c.Profile, (*store.Tx).ListMailboxes)
+	c.LogFailure(ctx, "link devices", err)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, mailbox := range mailboxes {
+		requests.Go(func() {
+			_, _, err := c.ApplyDeviceLinks(ctx, mailbox)
+			c.LogFailure(ctx, "link devices", err)
+		})
+	}
+}
+
+// CheckDeviceLinked returns ErrDeviceRemoved if this device was removed. It then
+// also withdraws the links that it renewed before it knew.
+func (c *Service) CheckDeviceLinked(ctx context.Context) error {
+	a, err := c.Records.ReadAccount()
+	if err != nil || slices.Contains(a.State.ListLinkedDevices(), c.DeviceID) {
+		return err
+	}
+	c.linkDevicesOnAllMailboxes(ctx)
+	return ErrDeviceRemoved
+}
+
+// ApplyDeviceLinks makes the relay of mailbox keep mail for exactly the linked
+// devices. It returns the progress that is safe to acknowledge afterwards, or nil
+// if this device or the mailbox is gone.
+//
+// No device acknowledges before it has linked every device that it knows, and a
+// new device is known to the one that exported it. So no mail is deleted before
+// the new device is linked, even in a mailbox that a third device has created
+// without knowing of it.
+// The second result lists the other linked devices.
+func (c *Service) ApplyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (*store.MailboxProgress, []profile.DeviceID, error) {
+	var progress store.MailboxProgress
+	var found bool
+	stored, err := profile.Read(c.Profile, func(tx *store.Tx) (stored *records.StoredAccount, err error) {
+		if progress, found, err = tx.GetMailboxProgress(mailbox.Address); err != nil {
+			return nil, err
+		}
+		return records.LoadAccount(tx)
+	})
+	if err != nil || !found {
+		return nil, nil, err
+	}
+	linked := stored.State.ListLinkedDevices()
+	// Links go first, so that a reservation ends only after its device is linked.
+	var entries []string
+	for _, id := range linked {
+		// The first acknowledgement links an only device.
+		if id != c.DeviceID || len(stored.State.Devices) > 1 {
+			entries = append(entries, string(id))
+		}
+	}
+	for _, device := range stored.State.Devices {
+		if device.Unlinked {
+			entries = append(entries, unlinkPrefix+string(device.ID))
+		}
+	}
+	if !slices.Equal(entries, progress.DeviceLinks) {
+		if err := c.sendDeviceLinks(ctx, mailbox, entries, progress.DeviceLinks); err != nil {
+			return nil, nil, fmt.Errorf("link devices on %s: %w", mailbox.Address.Domain(), err)
+		}
+	}
+	if !slices.Contains(linked, c.DeviceID) {
+		return nil, nil, nil
+	}
+	return &progress, slices.DeleteFunc(linked, func(id profile.DeviceID) bool { return id == c.DeviceID }), nil
+}
+
+func (c *Service) sendDeviceLinks(ctx context.Context, mailbox store.Mailbox, entries, confirmed []string) error {
+	for _, entry := range entries {
+		if slices.Contains(confirmed, entry) {
+			continue
+		}
+		err := CallDeviceAPI(ctx, func(ctx context.Context) error {
+			if id, isUnlink := strings.CutPrefix(entry, unlinkPrefix); isUnlink {
+				return c.API.DeleteDevice(ctx, profile.GetCredentials(mailbox), profile.DeviceID(id))
+			}
+			return c.API.PutDevice(ctx, profile.GetCredentials(mailbox), profile.DeviceID(entry), api.DeviceCursor{})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	crashpoint.Reach("client.device.after-link")
+	return c.Store.Update(ctx, func(tx *store.Tx) error { return tx.SetDeviceLinks(mailbox.Address, entries) })
+}
+
+// CallDeviceAPI runs a request about devices. A stock relay has no such API and
+// expires mail by age, so it needs none.
+func CallDeviceAPI(ctx context.Context, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, profile.APITimeout)
+	defer cancel()
+	if err := request(ctx); !errors.Is(err, api.ErrUnsupported) {
+		return err
+	}
+	return nil
+}

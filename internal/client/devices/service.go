@@ -1,0 +1,15 @@
+// Package devices links and unlinks the devices of an account.
+package devices
+
+import (
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*profile.Profile
+	Records *records.Service
+	Moves   *move.Service
+}

@@ -1,0 +1,55 @@
+// Package engine connects the parts of a device, and runs them once (Sync) or
+// continuously (Run). The public package client is its facade.
+package engine
+
+import (
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/devices"
+	"example.org/vostok/internal/client/drains"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/outgoing"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+)
+
+// Client is an open profile. It is safe for concurrent use.
+type Client struct {
+	*profile.Profile
+	Records  *records.Service
+	Contacts *contacts.Service
+	Chat     *chat.Service
+	Outgoing *outgoing.Service
+	Moves    *move.Service
+	Drains   *drains.Service
+	Devices  *devices.Service
+}
+
+// newClient connects the services of a Client that has no store yet.
+func newClient(options profile.Options) *Client {
+	c := &Client{Profile: profile.New(options)}
+	c.Records = &records.Service{Profile: c.Profile}
+	c.Contacts = &contacts.Service{Profile: c.Profile}
+	c.Chat = &chat.Service{Profile: c.Profile, Contacts: c.Contacts}
+	c.Outgoing = &outgoing.Service{Profile: c.Profile, Contacts: c.Contacts}
+	c.Moves = &move.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing}
+	c.Drains = &drains.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing, Moves: c.Moves}
+	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
+	c.Records.Hooks = records.Hooks{
+		ReconcileAnnouncements: c.Moves.ReconcileAnnouncements,
+	}
+	c.Contacts.Hooks = contacts.Hooks{
+		QueueContactChanges: c.Outgoing.QueueContactChanges,
+		RequeueUndelivered:  c.Outgoing.RequeueUndelivered,
+	}
+	c.Chat.Hooks = chat.Hooks{
+		SubmitOutgoing:   c.Outgoing.SubmitOutgoing,
+		PlanRepair:       c.PlanRepair,
+		ApplyAccountSync: c.Moves.ApplyAccountSync,
+		ApplyContactSync: c.Outgoing.ApplyContactSync,
+	}
+	c.Moves.Hooks = move.Hooks{
+		ReconcileChange: c.ReconcileChange,
+	}
+	return c
+}

@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/vcard"
+)
+
+func TestImportSetsLastSeenFromRevision(t *testing.T) {
+	d := newOfflineDevice(t)
+	dated, undated, future := certtest.NewUser(t, "a@relay.test"), certtest.NewUser(t, "b@relay.test"), certtest.NewUser(t, "c@relay.test")
+	start := d.Clock.Now().Truncate(time.Second)
+	revision := start.AddDate(-4, 0, 0)
+	result := d.importCards(
+		vcard.Card{Certificate: dated.Certificate, Revision: revision},
+		vcard.Card{Certificate: dated.Certificate, Revision: revision.AddDate(-1, 0, 0)},
+		vcard.Card{Certificate: d.user.Certificate},
+		vcard.Card{Certificate: undated.Certificate},
+		vcard.Card{Certificate: future.Certificate, Revision: start.AddDate(10, 0, 0)})
+	if len(result.Contacts) != 4 || len(result.Rejected) != 1 {
+		t.Errorf("result = %+v, expected only the own card to be rejected", result)
+	}
+	if lastSeen := d.mustGetContact(dated).LastSeen; !lastSeen.Equal(revision) {
+		t.Errorf("last seen = %v, expected %v", lastSeen, revision)
+	}
+	for _, user := range []certtest.User{undated, future} {
+		if lastSeen := d.mustGetContact(user).LastSeen; lastSeen.Before(start) || lastSeen.After(d.Clock.Now()) {
+			t.Errorf("%s: last seen = %v, expected the time of the import", user.Address, lastSeen)
+		}
+	}
+}
+
+func TestKeyWithoutRelayListUsesAddressOfCard(t *testing.T) {
+	d := newOfflineDevice(t)
+	_, certificate := certtest.NewPlainKey(t, "plain@relay.test")
+	contact := d.importCards(vcard.Card{Address: "plain@relay.test", Certificate: certificate}).Contacts[0]
+	if contact.Version != 0 || len(contact.Addresses) != 1 || contact.Addresses[0] != "plain@relay.test" {
+		t.Errorf("contact = %+v", contact)
+	}
+}
+
+func TestFindContact(t *testing.T) {
+	alice, impostor := certtest.NewUser(t, "alice@old.test"), certtest.NewUser(t, "impostor@relay.test")
+	d := newOfflineDevice(t, alice, impostor)
+	d.receiveMail(d.buildUpdate(alice.Certify(t, certtest.InitialVersion+1, "moved@new.test")))
+	requireNoError(t, d.RenameContact(impostor.Identity.Fingerprint(), "moved@new.test"))
+	fingerprint := alice.Identity.Fingerprint()
+	lowerCase := strings.ToLower(fingerprint.String())
+	for _, query := range []string{" ALICE ", "Moved@New.Test", "alice@old.test", lowerCase, lowerCase[:8]} {
+		if contact, err := d.FindContact(query); err != nil || contact.Fingerprint != fingerprint {
+			t.Errorf("FindContact(%q) = %+v, %v", query, contact, err)
+		}
+	}
+	for _, query := range []string{"", "bob", lowerCase[:7], strings.Repeat("0", 40)} {
+		if _, err := d.FindContact(query); !errors.Is(err, contacts.ErrContactNotFound) {
+			t.Errorf("FindContact(%q) returned %v", query, err)
+		}
+	}
+
+	requireNoError(t, d.RenameContact(impostor.Identity.Fingerprint(), "Alice"))
+	if _, err := d.FindContact("alice"); !errors.Is(err, contacts.ErrAmbiguousContact) {
+		t.Errorf("two equal names: %v", err)
+	}
+	requireNoError(t, d.Block(impostor.Identity.Fingerprint()))
+	if contact, err := d.FindContact("alice"); err != nil || contact.Fingerprint != fingerprint {
+		t.Errorf("after Block: %+v, %v", contact, err)
+	}
+}
+
+func TestQueueDraftRefusesInvalidInput(t *testing.T) {
+	peer := certtest.NewUser(t, "peer@relay.test")
+	d := newOfflineDevice(t, peer)
+	for expected, text := range map[string]string{"empty": " \n", "UTF-8": "\xff", "limit": strings.Repeat("x", chat.MaxTextSize+1)} {
+		if _, err := d.QueueDraft(t.Context(), chat.Draft{Contact: peer.Identity.Fingerprint(), Text: text}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected %q", err, expected)
+		}
+	}
+	if _, err := d.QueueDraft(t.Context(), chat.Draft{Contact: "unknown", Text: "text"}); !errors.Is(err, contacts.ErrContactNotFound) {
+		t.Errorf("unknown contact: %v", err)
+	}
+}

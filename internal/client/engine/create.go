@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/locator"
+)
+
+// Create generates a key, creates an address on relay, and stores both in a new
+// profile in directory. relay is a domain, a URL or a dcaccount: link. Only the
+// user can read the profile's files.
+func Create(ctx context.Context, directory, relay string, options profile.Options) (*Client, error) {
+	domain, err := address.ParseRelay(relay)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.CheckNoProfile(directory); err != nil {
+		return nil, err
+	}
+
+	c := newClient(options)
+	c.DeviceID = profile.GenerateDeviceID()
+	login := profile.GenerateCredentials(domain)
+	requestContext, cancel := context.WithTimeout(ctx, profile.APITimeout)
+	defer cancel()
+	info, _, err := c.Moves.EnsureAccount(requestContext, login, c.DeviceID)
+	c.HTTPTransport.CloseIdleConnections()
+	if err != nil {
+		return nil, fmt.Errorf("create an address on %s: %w", domain, err)
+	}
+	// The earlier of two clocks: a key or a version that is dated too early
+	// does no harm, but one dated too late cannot be superseded.
+	now := c.Clock.Now()
+	if info.Time.Unix() > 0 && info.Time.Before(now) {
+		now = info.Time
+	}
+	if c.Identity, err = cert.Generate(rand.Reader, now); err != nil {
+		return nil, err
+	}
+	err = c.CreateStore(ctx, directory, func(tx *store.Tx) error {
+		mailboxes := []store.Mailbox{{Address: login.Address, Password: login.Password}}
+		recordRelays := announce.DrawRecordRelays(info.RecordRelays, []string{domain}, locator.MaxRelays)
+		if err := c.Records.InitializeAccount(tx, mailboxes, recordRelays, uint32(now.Unix())); err != nil {
+			return err
+		}
+		return tx.SetAcknowledgedCursor(login.Address, store.Cursor{}, c.Clock.Now())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Open opens the profile in directory, without using the network.
+func Open(directory string, options profile.Options) (*Client, error) {
+	c := newClient(options)
+	var err error
+	if c.Store, err = store.Open(directory); err != nil {
+		return nil, err
+	}
+	if err := c.Store.View(context.Background(), c.Load); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// ImportDevice creates a profile in directory from the output of ExportDevice.
+// deviceName is for ListDevices. It works without a network: Sync or Run then
+// introduces the device to its relays and siblings.
+//
+// Each import of one file creates a device of its own, but only the first is sure
+// to get the mail that arrived between the export and the import.
+func ImportDevice(ctx context.Context, directory string, linkFile io.Reader, deviceName string, options profile.Options) (*Client, error) {
+	c := newClient(options)
+	if err := c.Devices.Import(ctx, directory, linkFile, deviceName); err != nil {
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/parallel"
+)
+
+// receiveBatch decrypts batch in parallel, and then stores its effects and the
+// new cursor in one transaction. batch is not empty, and is sorted by UID.
+func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidValidity uint32, batch []fetch.Message) error {
+	mails := make([]chat.IncomingMail, len(batch))
+	parallel.ForEach(len(batch), func(index int) { mails[index] = c.Chat.DecodeMail(batch[index]) })
+
+	for _, message := range batch {
+		c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw})
+	}
+	crashpoint.Reach("client.fetch.before-store")
+	err := c.Store.Update(ctx, func(tx *store.Tx) error {
+		// Another process may have stored some of the batch meanwhile.
+		lastUID, err := getLastStoredUID(tx, mailbox, uidValidity)
+		if err != nil {
+			return err
+		}
+		needsCopies, err := c.Outgoing.IsCopyRequired(tx, mailbox)
+		if err != nil {
+			return err
+		}
+		for index := range mails {
+			incoming := &mails[index]
+			if incoming.UID <= lastUID {
+				continue
+			}
+			tx.OnCommit(func() {
+				c.Emit(profile.MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.Err})
+			})
+			if err := c.applyMail(tx, mailbox, incoming); err != nil {
+				return err
+			}
+			if incoming.Err != nil {
+				c.Logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.Err)
+			} else if needsCopies && incoming.Report == nil && !incoming.IsNotice {
+				if err := tx.QueueMailCopy(incoming.Raw); err != nil {
+					return err
+				}
+			}
+		}
+		if last := batch[len(batch)-1]; last.UID > lastUID {
+			return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: last.UID}, last.ComputeDigest())
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	crashpoint.Reach("client.fetch.after-store")
+	return nil
+}
+
+// applyMail stores the effects of one mail. It returns an error only if the
+// profile fails; what is wrong with the mail goes into incoming.err.
+func (c *Client) applyMail(tx *store.Tx, mailbox profile.Address, incoming *chat.IncomingMail) error {
+	if errors.Is(incoming.Err, pgpmime.ErrNotEncrypted) {
+		isNotice, err := c.applyNotice(tx, mailbox, incoming.Raw)
+		if isNotice {
+			incoming.Err, incoming.IsNotice = nil, true
+		}
+		return err
+	}
+	if incoming.Err != nil {
+		return nil
+	}
+	if incoming.Report != nil {
+		return c.Outgoing.ApplyReport(tx, *incoming.Report)
+	}
+	if incoming.Received == nil {
+		_, err := c.Records.ApplyReceipt(tx, incoming.OuterID)
+		return err
+	}
+	if incoming.Received.Kind == pgpmime.KindUnverified {
+		if err := c.Chat.VerifyWithStoredKeys(tx, incoming); err != nil {
+			return err
+		}
+	}
+	received := incoming.Received
+	if received.Certificate != nil && (received.Sender == nil || received.Sender.Fingerprint() != received.Certificate.Fingerprint()) {
+		if _, err := c.Contacts.MergeCertificate(tx, received.Certificate, contacts.SourceUpdate, nil); err != nil {
+			return err
+		}
+	}
+	switch received.Kind {
+	case pgpmime.KindChat:
+		return c.Chat.ApplyChat(tx, mailbox, incoming)
+	case pgpmime.KindUnverified:
+		incoming.Err = chat.ErrUnverified
+	}
+	return nil
+}

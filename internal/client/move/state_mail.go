@@ -1,0 +1,77 @@
+package move
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/outgoing"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+// BuildStateMail returns a mail with state and without recipients.
+func (c *Service) BuildStateMail(state *account.State) (outgoing.Mail, error) {
+	encoded, err := state.MarshalCompressed()
+	if err != nil {
+		return outgoing.Mail{}, err
+	}
+	return profile.Read(c.Profile, func(tx *store.Tx) (outgoing.Mail, error) {
+		return c.Outgoing.NewMail(tx, pgpmime.Message{
+			MessageID:   pgpmime.NewMessageID(),
+			Date:        c.Clock.Now(),
+			Headers:     map[string]string{chat.HeaderAccountSync: "1"},
+			Attachments: []pgpmime.Attachment{{FileName: "account", MediaType: "application/octet-stream", Data: encoded}},
+		})
+	})
+}
+
+// mailAccountState tells the siblings by mail what the account record cannot,
+// because a stock relay keeps no copy of it.
+func (c *Service) mailAccountState(ctx context.Context, a *announce.Account) error {
+	if !announce.NeedsStateMail(a) {
+		return nil
+	}
+	mail, err := c.BuildStateMail(a.State)
+	if err != nil {
+		return err
+	}
+	// A sibling may know only the addresses that are draining.
+	var addresses []profile.Address
+	for _, mailbox := range a.ListMailboxes() {
+		addresses = append(addresses, mailbox.Address)
+	}
+	mail.AddRecipient(mail.Certificate, addresses)
+	if _, _, err := c.Outgoing.SubmitMail(ctx, mail); err != nil {
+		return profile.RelayFailure{Err: fmt.Errorf("send the relay list to your other devices: %w", err)}
+	}
+	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+		stored.Progress.MailedDigest = a.State.Digest()
+		return nil
+	})
+}
+
+// ApplyAccountSync merges the state in a mail that the user's key has signed.
+func (c *Service) ApplyAccountSync(tx *store.Tx, incoming *chat.IncomingMail) error {
+	attachments := incoming.Received.Attachments
+	if len(attachments) != 1 {
+		incoming.Err = fmt.Errorf("account state from another device has %d attachments, expected 1", len(attachments))
+		return nil
+	}
+	var state *account.State
+	if state, incoming.Err = account.ParseCompressed(attachments[0].Data); incoming.Err != nil {
+		return nil
+	}
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return err
+	}
+	announce.ApplyStateMail(&stored.Account, state, c.Records.GetCorrectedTime(&stored.Account))
+	tx.NotifyWatcher()
+	return c.Records.SaveAccount(tx, stored)
+}

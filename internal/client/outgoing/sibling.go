@@ -1,0 +1,244 @@
+package outgoing
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/parallel"
+)
+
+// The user's devices learn each other's contacts and sent messages from mail
+// that is signed by and encrypted to the user's own key.
+const (
+	ContactSyncFormat = "1"
+
+	// maxSyncedContacts keeps a mail near 1 MB with Ed25519 keys, and
+	// maxSyncedSize keeps it within the relays' limit with any keys.
+	maxSyncedContacts = 500
+	maxSyncedSize     = 8 << 20
+)
+
+// SyncedContact is the whole state of a contact. Merging is commutative and
+// idempotent, so mail may be repeated and reordered.
+type SyncedContact struct {
+	Certificate []byte `json:"certificate"`
+	// Address counts only for a certificate without a relay list.
+	Address       profile.Address `json:"address,omitempty"`
+	LastSeen      time.Time       `json:"last_seen,omitzero"`
+	Name          string          `json:"name,omitempty"`
+	NameRevision  int64           `json:"name_revision,omitempty"`
+	Blocked       bool            `json:"blocked,omitempty"`
+	BlockRevision int64           `json:"block_revision,omitempty"`
+}
+
+func newSyncedContact(contact store.Contact) SyncedContact {
+	synced := SyncedContact{
+		Certificate: contact.Certificate, LastSeen: contact.LastSeen,
+		Name: contact.Name, NameRevision: contact.NameRevision,
+		Blocked: contact.Blocked, BlockRevision: contact.BlockRevision,
+	}
+	if contact.Version == 0 && len(contact.Addresses) > 0 {
+		synced.Address = contact.Addresses[0]
+	}
+	return synced
+}
+
+// mergeInto breaks ties by the greater name, and in favour of blocking.
+func (s SyncedContact) mergeInto(contact *store.Contact) {
+	contacts.RecordSighting(contact, s.Address, s.LastSeen)
+	if cmp.Or(cmp.Compare(s.NameRevision, contact.NameRevision), cmp.Compare(s.Name, contact.Name)) > 0 {
+		contact.Name, contact.NameRevision = s.Name, s.NameRevision
+	}
+	if s.BlockRevision > contact.BlockRevision || (s.BlockRevision == contact.BlockRevision && s.Blocked) {
+		contact.Blocked, contact.BlockRevision = s.Blocked, s.BlockRevision
+	}
+}
+
+// hasSiblings reports whether the user has another device, or a link file that
+// is not yet imported.
+func (c *Service) hasSiblings(tx *store.Tx) (bool, error) {
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(stored.State.ListLinkedDevices(), func(id profile.DeviceID) bool { return id != c.DeviceID }), nil
+}
+
+// QueueContactChanges is called for the changes of contacts that only this device
+// has seen. Changes that came by mail reach every device by themselves.
+func (c *Service) QueueContactChanges(tx *store.Tx, fingerprints ...profile.Fingerprint) error {
+	// A held announcement may have to add or drop these recipients.
+	tx.NotifyWatcher()
+	if hasSiblings, err := c.hasSiblings(tx); err != nil || !hasSiblings {
+		return err
+	}
+	for _, contact := range fingerprints {
+		if err := tx.QueueContactChange(contact); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// submitContactChanges sends the queued contact changes to the user's addresses.
+func (c *Service) submitContactChanges(ctx context.Context) error {
+	for {
+		var mail Mail
+		changes, err := profile.Read(c.Profile, func(tx *store.Tx) (changes []store.ContactChange, err error) {
+			mail, changes, err = c.prepareContactSync(tx)
+			return changes, err
+		})
+		if err != nil || len(changes) == 0 {
+			return err
+		}
+		via, _, err := c.SubmitMail(ctx, mail)
+		if err != nil {
+			return fmt.Errorf("send contacts to your other devices: %w", err)
+		}
+		crashpoint.Reach("client.sibling.after-submit")
+		err = c.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error {
+			for _, change := range changes {
+				if err := tx.SetContactChangeSubmitted(change.ID, via); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// prepareContactSync returns the next mail and the changes that it covers.
+func (c *Service) prepareContactSync(tx *store.Tx) (mail Mail, changes []store.ContactChange, err error) {
+	if changes, err = tx.ListQueuedContactChanges(maxSyncedContacts); err != nil || len(changes) == 0 {
+		return mail, nil, err
+	}
+	var synced []SyncedContact
+	for size := 0; len(synced) < len(changes) && size < maxSyncedSize; {
+		contact, err := contacts.RequireContact(tx, changes[len(synced)].Contact)
+		if err != nil {
+			return mail, nil, err
+		}
+		synced, size = append(synced, newSyncedContact(contact)), size+len(contact.Certificate)
+	}
+	encoded, err := json.Marshal(synced)
+	if err != nil {
+		return mail, nil, err
+	}
+	mail, err = c.NewMail(tx, pgpmime.Message{
+		MessageID:   pgpmime.NewMessageID(),
+		Date:        c.Clock.Now(),
+		Headers:     map[string]string{chat.HeaderContactSync: ContactSyncFormat},
+		Attachments: []pgpmime.Attachment{{FileName: "contacts.json", MediaType: "application/json", Data: encoded}},
+	})
+	if err != nil {
+		return mail, nil, err
+	}
+	mail.addOwnDevices()
+	return mail, changes[:len(synced)], nil
+}
+
+// ApplyContactSync merges the contacts in a mail that the user's key has signed.
+func (c *Service) ApplyContactSync(tx *store.Tx, incoming *chat.IncomingMail) error {
+	received := incoming.Received
+	if format := received.Headers[chat.HeaderContactSync]; format != ContactSyncFormat || len(received.Attachments) != 1 {
+		incoming.Err = fmt.Errorf("contacts from another device have format %q, but this program reads %q", format, ContactSyncFormat)
+		return nil
+	}
+	var synced []SyncedContact
+	if incoming.Err = json.Unmarshal(received.Attachments[0].Data, &synced); incoming.Err != nil {
+		return nil
+	}
+	certificates, parseErrors := make([]*cert.Certificate, len(synced)), make([]error, len(synced))
+	parallel.ForEach(len(synced), func(index int) {
+		certificates[index], parseErrors[index] = cert.Parse(synced[index].Certificate)
+	})
+	incoming.Err = errors.Join(parseErrors...)
+	for index, contact := range synced {
+		if parseErrors[index] != nil {
+			continue
+		}
+		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, contact.mergeInto); err != nil {
+			return err
+		}
+	}
+	// A held announcement may have to drop a contact who is now blocked.
+	tx.NotifyWatcher()
+	return nil
+}
+
+// IsCopyRequired reports whether the mail of a mailbox must be copied to a current
+// one: its relay does not forward, and may expire the mail before a sibling has
+// fetched it.
+func (c *Service) IsCopyRequired(tx *store.Tx, owner profile.Address) (bool, error) {
+	mailboxes, err := tx.ListMailboxes()
+	if err != nil || !slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Address == owner && mailbox.Draining }) {
+		return false, err
+	}
+	stored, err := records.LoadAccount(tx)
+	if err != nil || stored.Progress.Drains[owner].Forwarding {
+		return false, err
+	}
+	return c.hasSiblings(tx)
+}
+
+// uploadMailCopies appends the queued copies to the first current mailbox that
+// takes them.
+func (c *Service) uploadMailCopies(ctx context.Context) error {
+	if mail, err := profile.Read(c.Profile, getNextMailCopy); err != nil || mail.ID == 0 {
+		return err
+	}
+	mailboxes, err := profile.Read(c.Profile, listCurrentMailboxes)
+	for _, mailbox := range mailboxes {
+		if err = c.uploadMailCopiesTo(ctx, mailbox); err == nil {
+			break
+		}
+		err = fmt.Errorf("copy mail to %s: %w", mailbox.Address, err)
+	}
+	return err
+}
+
+// getNextMailCopy returns ID 0 at the end of the queue.
+func getNextMailCopy(tx *store.Tx) (store.MailCopy, error) {
+	mail, _, err := tx.GetNextMailCopy()
+	return mail, err
+}
+
+func (c *Service) uploadMailCopiesTo(ctx context.Context, mailbox store.Mailbox) error {
+	session, err := fetch.Dial(ctx, c.Network, mailbox.Address, mailbox.Password)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	for {
+		mail, err := profile.Read(c.Profile, getNextMailCopy)
+		if err != nil || mail.ID == 0 {
+			return err
+		}
+		if err := session.Append(ctx, mail.Raw); errors.Is(err, fetch.ErrMessageRefused) {
+			c.Logger.Warn("mail not copied; other devices must fetch it from the old address", "error", err)
+		} else if err != nil {
+			return err
+		}
+		crashpoint.Reach("client.sibling.after-copy")
+		if err := c.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteMailCopy(mail.ID) }); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package profile
+
+import (
+	"time"
+
+	"example.org/vostok/internal/client/announce"
+)
+
+// AnnouncementOptions are the timers of announcements. Zero fields take their
+// defaults. All devices of an account should use the same values.
+type AnnouncementOptions struct {
+	// Hold is the time from the last change of a burst until the relay releases
+	// the updates. The default is 12 minutes.
+	Hold time.Duration
+	// MaxHold limits the time from the first change of a burst to the release.
+	// The default is 5/3 of Hold.
+	MaxHold time.Duration
+	// FailoverGrace is how long after MaxHold an unreachable relay is still
+	// trusted to have delivered. The default is 4 minutes.
+	FailoverGrace time.Duration
+	// LookupDelay is how long delivery to a contact has to fail before the
+	// device looks for a newer relay list. The default is 5 minutes.
+	LookupDelay time.Duration
+}
+
+// GetTimers returns the announcement timers, with defaults for zero values.
+func (c *Profile) GetTimers() announce.Timers {
+	options := c.Options.Announcement
+	return announce.Timers{Hold: options.Hold, MaxHold: options.MaxHold, FailoverGrace: options.FailoverGrace}
+}
+
+// DirectReadTimeout limits a read from a record relay, in real time.
+const DirectReadTimeout = 5 * time.Second
+
+// AccountRequestTimeout limits a request about the account, in real time.
+const AccountRequestTimeout = 15 * time.Second

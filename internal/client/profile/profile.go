@@ -1,0 +1,139 @@
+// Package profile has what all parts of a device share: the open store, the key, the
+// connections, events and retried tasks.
+package profile
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/client/submit"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/network"
+)
+
+// Address is a mail address in lower case.
+type Address = address.Address
+
+// Fingerprint identifies a user's OpenPGP key, and with it the user. It stays
+// the same when the user's addresses change.
+type Fingerprint = cert.Fingerprint
+
+// Network says how relays are reached and which certificates are trusted.
+type Network = network.Network
+
+// Clock is the time that protocol timers run on.
+type Clock = clock.Clock
+
+// LoadNetwork returns the local network that a network.json file describes.
+func LoadNetwork(path string) (*Network, error) { return network.Load(path) }
+
+// Options configure a Client. The zero value uses the internet.
+type Options struct {
+	// Name is the user's display name. Only Create and Seed read it.
+	Name string
+	// Network defaults to the internet.
+	Network *Network
+	// Clock defaults to the clock of Network.
+	Clock *Clock
+	// Logger receives failures that are retried. The default discards them.
+	Logger *slog.Logger
+	// OnEvent is called after each change that this Client made has become
+	// durable: one call at a time, in the order of the changes. It delays
+	// further changes while it runs. It may call methods that only read the
+	// profile; any other call must be left to another goroutine.
+	OnEvent func(Event)
+	// WrapHTTPTransport wraps the transport of all requests to relay APIs.
+	WrapHTTPTransport func(http.RoundTripper) http.RoundTripper
+	// Announcement holds the timers of relay list announcements.
+	Announcement AnnouncementOptions
+}
+
+// Profile is an open profile. It is safe for concurrent use.
+type Profile struct {
+	Options Options
+	Network *network.Network
+	Clock   *clock.Clock
+	Logger  *slog.Logger
+
+	Store    *store.Store
+	Identity *cert.Identity
+	DeviceID api.ID
+	Name     string
+
+	HTTPTransport *http.Transport
+	API           *api.Client
+	Submitter     *submit.Submitter
+
+	// siblingWrites has an element after the record watcher has changed the account state.
+	SiblingWrites chan struct{}
+
+	// eventMutex is held during Options.OnEvent.
+	eventMutex sync.Mutex
+}
+
+// New returns a Client without a profile.
+func New(options Options) *Profile {
+	c := &Profile{Options: options, Network: options.Network, Clock: options.Clock, Logger: options.Logger, SiblingWrites: make(chan struct{}, 1)}
+	if c.Network == nil {
+		c.Network = network.Public(network.PublicOptions{})
+	}
+	if c.Clock == nil {
+		c.Clock = c.Network.Clock()
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	c.HTTPTransport = c.Network.NewHTTPTransport()
+	var transport http.RoundTripper = c.HTTPTransport
+	if options.WrapHTTPTransport != nil {
+		transport = options.WrapHTTPTransport(transport)
+	}
+	c.API = api.NewClient(transport)
+	c.Submitter = submit.New(c.Network)
+	return c
+}
+
+// Close releases the profile and the connections. Calls in progress, Run among
+// them, must have returned.
+func (c *Profile) Close() error {
+	c.Submitter.Close()
+	c.HTTPTransport.CloseIdleConnections()
+	return c.Store.Close()
+}
+
+// Fingerprint returns the fingerprint of the user's key.
+func (c *Profile) Fingerprint() Fingerprint { return c.Identity.Fingerprint() }
+
+// ListAddresses returns the user's current addresses, newest first. There is
+// always at least one.
+func (c *Profile) ListAddresses() ([]Address, error) {
+	certificate, err := Read(c, GetOwnCertificate)
+	if err != nil {
+		return nil, err
+	}
+	return certificate.RelayList().Addresses, nil
+}
+
+// Read returns the result of read on a snapshot of the profile.
+func Read[Result any](c *Profile, read func(*store.Tx) (Result, error)) (result Result, err error) {
+	err = c.Store.View(context.Background(), func(tx *store.Tx) (err error) {
+		result, err = read(tx)
+		return err
+	})
+	return result, err
+}
+
+// GetOwnCertificate returns the user's current certificate.
+func GetOwnCertificate(tx *store.Tx) (*cert.Certificate, error) {
+	encoded, err := tx.GetOwnCertificate()
+	if err != nil {
+		return nil, err
+	}
+	return cert.ParseTrusted(encoded)
+}

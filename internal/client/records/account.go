@@ -1,0 +1,181 @@
+package records
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+)
+
+const (
+	accountStateName   = "account"
+	progressStateName  = "account_progress"
+	accountStateFormat = 1
+)
+
+// StoredAccount is the account as loaded in one transaction.
+type StoredAccount struct {
+	announce.Account
+	// The fields below are as loaded, so that saveAccount writes and reports
+	// only what changed.
+	encodedState, encodedProgress []byte
+	version                       uint32
+	mailboxes                     []announce.Mailbox
+	stage                         announce.Stage
+	devices                       []account.Device
+}
+
+// LoadAccount reads the stored account state.
+func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
+	var stored StoredAccount
+	var err error
+	if stored.encodedState, err = tx.RequireState(accountStateName, accountStateFormat); err != nil {
+		return nil, err
+	}
+	if stored.encodedProgress, err = tx.RequireState(progressStateName, accountStateFormat); err != nil {
+		return nil, err
+	}
+	if stored.State, err = account.Parse(stored.encodedState); err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(stored.encodedProgress, &stored.Progress); err != nil {
+		return nil, fmt.Errorf("decode account progress: %w", err)
+	}
+	stored.version, stored.mailboxes = stored.State.Version(), stored.ListMailboxes()
+	stored.stage, _ = announce.FindCarrier(stored.State)
+	stored.devices = slices.Clone(stored.State.Devices)
+	return &stored, nil
+}
+
+// SaveAccount writes what changed since loadAccount, and keeps the published
+// certificate and mailboxes in step with it.
+func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
+	encodedState, stateErr := stored.State.Marshal()
+	encodedProgress, progressErr := json.Marshal(stored.Progress)
+	if err := errors.Join(stateErr, progressErr); err != nil {
+		return fmt.Errorf("encode account: %w", err)
+	}
+	if err := putChangedState(tx, accountStateName, stored.encodedState, encodedState); err != nil {
+		return err
+	}
+	if err := putChangedState(tx, progressStateName, stored.encodedProgress, encodedProgress); err != nil {
+		return err
+	}
+	if !slices.Equal(stored.State.Devices, stored.devices) {
+		tx.NotifyWatcher()
+	}
+	version := stored.State.Version()
+	if version != stored.version || !slices.Equal(stored.ListMailboxes(), stored.mailboxes) {
+		if err := c.publishAccount(tx, &stored.Account); err != nil {
+			return err
+		}
+	}
+	if stage, _ := announce.FindCarrier(stored.State); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
+		tx.NotifyWatcher()
+		c.EmitOnCommit(tx, AnnouncementChanged{Version: version, State: ChangeState(stage)})
+	}
+	return nil
+}
+
+func putChangedState(tx *store.Tx, name string, previous, value []byte) error {
+	if bytes.Equal(previous, value) {
+		return nil
+	}
+	return tx.PutState(name, store.State{Format: accountStateFormat, Value: value})
+}
+
+func (c *Service) publishAccount(tx *store.Tx, a *announce.Account) error {
+	certificate, err := c.Certify(a.State)
+	if err != nil {
+		return err
+	}
+	var mailboxes []store.Mailbox
+	for _, mailbox := range a.ListMailboxes() {
+		mailboxes = append(mailboxes, store.Mailbox{Address: mailbox.Address, Password: mailbox.Password, Draining: mailbox.Draining})
+	}
+	return tx.PublishAccount(certificate.Bytes(), mailboxes)
+}
+
+// Certify returns the certificate of state. Every device computes the same one.
+func (c *Service) Certify(state *account.State) (*cert.Certificate, error) {
+	return c.Identity.Certify(cert.RelayList{Addresses: state.ListAddresses(), Version: state.Version()}, c.deriveLocator(state).Marshal())
+}
+
+// InitializeAccount stores the state of a new profile whose relay list is
+// mailboxes, with the given version. It needs no announcement.
+func (c *Service) InitializeAccount(tx *store.Tx, mailboxes []store.Mailbox, recordRelays []string, version uint32) error {
+	var logins []api.Credentials
+	for _, mailbox := range mailboxes {
+		logins = append(logins, profile.GetCredentials(mailbox))
+	}
+	created := time.Unix(int64(version), 0)
+	state, err := account.New(logins, recordRelays, created)
+	if err != nil {
+		return err
+	}
+	state.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: account.NewTimestamp(created)})
+	stored := &StoredAccount{Account: announce.Account{State: state}}
+	announce.SkipFirstLocator(&stored.Account, c.Clock.Now())
+	return c.SaveAccount(tx, stored)
+}
+
+// UpdateAccount calls edit with the account and the corrected time, and stores
+// the result, all in one transaction.
+func (c *Service) UpdateAccount(ctx context.Context, edit func(tx *store.Tx, a *announce.Account, now time.Time) error) error {
+	return c.Store.Update(ctx, func(tx *store.Tx) error {
+		stored, err := LoadAccount(tx)
+		if err != nil {
+			return err
+		}
+		if err := edit(tx, &stored.Account, c.GetCorrectedTime(&stored.Account)); err != nil {
+			return err
+		}
+		return c.SaveAccount(tx, stored)
+	})
+}
+
+// ReadAccount returns a copy of the stored account.
+func (c *Service) ReadAccount() (*announce.Account, error) {
+	stored, err := profile.Read(c.Profile, LoadAccount)
+	if err != nil {
+		return nil, err
+	}
+	return &stored.Account, nil
+}
+
+// GetCorrectedTime returns the device's time plus its measured offset.
+func (c *Service) GetCorrectedTime(a *announce.Account) time.Time {
+	return c.Clock.Now().Add(a.Progress.ClockOffset)
+}
+
+// ConvertToDeviceTime reverses the correction of getCorrectedTime. The zero
+// time stays zero.
+func ConvertToDeviceTime(a *announce.Account, corrected time.Time) time.Time {
+	if corrected.IsZero() {
+		return corrected
+	}
+	return corrected.Add(-a.Progress.ClockOffset)
+}
+
+// ApplyReceipt records a fetched message if its outer Message-ID is that of a
+// receipt from an outbox relay.
+func (c *Service) ApplyReceipt(tx *store.Tx, outerMessageID string) (isReceipt bool, err error) {
+	if _, _, ok := api.ParseReceiptID(outerMessageID); !ok {
+		return false, nil
+	}
+	stored, err := LoadAccount(tx)
+	if err != nil || !stored.State.ApplyReceipt(outerMessageID) {
+		return false, err
+	}
+	return true, c.SaveAccount(tx, stored)
+}

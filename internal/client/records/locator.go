@@ -1,0 +1,144 @@
+package records
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/locator"
+)
+
+const locatorLockName = "locator"
+
+// RecordRelaysReplaced is the event for a new version of the user's certificate
+// that names other record relays. It has the same addresses and is not announced.
+type RecordRelaysReplaced struct {
+	Addresses    []profile.Address
+	Version      uint32
+	RecordRelays []string
+}
+
+// IsEvent marks the type as an Event.
+func (RecordRelaysReplaced) IsEvent() {}
+
+func (c *Service) deriveLocator(state *account.State) locator.Owner {
+	return locator.Derive(c.Identity, state.LocatorEpoch(), state.ListRecordRelays())
+}
+
+// ReconcileLocator keeps the current certificate on the record relays and
+// replaces the dead ones. It returns when the next step is due, or zero.
+func (c *Service) ReconcileLocator(ctx context.Context, force bool) (next time.Time, err error) {
+	unlock, err := c.Store.Lock(ctx, locatorLockName)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
+	// One round each to write, to replace, and to write to the replacements.
+	for range 3 {
+		a, err := c.ReadAccount()
+		if err != nil {
+			return time.Time{}, err
+		}
+		now := c.GetCorrectedTime(a)
+		hosts, nextWrite := announce.PlanLocatorWrites(a, c.GetTimers(), force, now)
+		switch replaceAt := announce.ComputeReplacementTime(a, now); {
+		case len(hosts) > 0:
+			err = c.writeLocator(ctx, a, hosts)
+		case !replaceAt.IsZero() && !now.Before(replaceAt):
+			err = c.replaceRecordRelays(ctx, a)
+		default:
+			return ConvertToDeviceTime(a, clock.Earliest(nextWrite, replaceAt)), nil
+		}
+		if err != nil {
+			return time.Time{}, err
+		}
+		force = false
+	}
+	return c.Clock.Now(), nil
+}
+
+func (c *Service) writeLocator(ctx context.Context, a *announce.Account, hosts []string) error {
+	certificate, err := c.Certify(a.State)
+	if err != nil {
+		return err
+	}
+	owner := c.deriveLocator(a.State)
+	sealed, err := owner.Seal(certificate, c.GetCorrectedTime(a))
+	if err != nil {
+		return err
+	}
+	var operations []api.RecordOperation
+	for _, host := range hosts {
+		operations = append(operations, api.RecordOperation{Relay: host, Key: owner.Key, Write: &sealed})
+	}
+	crashpoint.Reach("client.locator.before-write")
+	results, err := c.NewRecordProxy().Exchange(ctx, a, operations)
+	if err != nil {
+		return profile.RelayFailure{Err: fmt.Errorf("write locator record: %w", err)}
+	}
+	return c.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, now time.Time) error {
+		for index, result := range results {
+			var failure error
+			// A conflict means that a sibling has written this list or a newer one.
+			if result.Error != nil && result.Error.Code != api.CodeConflict {
+				failure = result.Error
+			}
+			announce.ApplyLocatorWrite(stored, hosts[index], a.State.Version(), failure, now)
+		}
+		return nil
+	})
+}
+
+func (c *Service) replaceRecordRelays(ctx context.Context, a *announce.Account) error {
+	var suggestions []string
+	for _, mailbox := range a.State.ListAddresses() {
+		requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+		info, err := c.API.GetInfo(requestCtx, mailbox.Domain())
+		cancel()
+		if err == nil {
+			suggestions = append(suggestions, info.RecordRelays...)
+		}
+	}
+	id, err := account.NewID(rand.Reader)
+	if err != nil {
+		return err
+	}
+	// The change's time becomes a version, so a wrong clock must not set it.
+	offset := a.Progress.ClockOffset
+	if len(suggestions) > 0 {
+		offset = c.SelectClockOffset(ctx, a, make(map[string]time.Duration))
+	}
+	// A replacement that is concurrent with a sibling's move would be announced,
+	// so the siblings' changes are merged first.
+	if a.State.HasSiblings() && announce.SelectRecordRelays(a, suggestions, "") != nil {
+		if _, err := c.Hooks.ReconcileAnnouncements(ctx, true); err != nil {
+			return err
+		}
+	}
+	return c.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
+		isClockStable := (offset - stored.Progress.ClockOffset).Abs() < clockTolerance
+		if stored.Progress.SetClockOffset(offset); !isClockStable {
+			return nil // The length of the outage was measured across a step.
+		}
+		now := c.GetCorrectedTime(stored)
+		stored.Progress.RecordRelaysCheckedAt = now
+		state, relays := stored.State, announce.SelectRecordRelays(stored, suggestions, "")
+		if relays == nil || !state.CanReplaceRecordRelays() {
+			return nil
+		}
+		if err := state.ReplaceRecordRelays(id, account.NewTimestamp(now), relays); err != nil {
+			return err
+		}
+		tx.NotifyWatcher()
+		c.EmitOnCommit(tx, RecordRelaysReplaced{Addresses: state.ListAddresses(), Version: state.Version(), RecordRelays: relays})
+		return nil
+	})
+}
