@@ -3,13 +3,26 @@ package store
 import (
 	"context"
 	"fmt"
-	"strings"
 )
 
-// schema creates the current version. Reaching it through migrations would be
-// slow, because SQLite parses the whole schema again for each
-// ALTER TABLE. Times are Unix milliseconds, with 0 for none.
-const schema = `
+// schemaVersion is the version that this program writes, and baseSchemaVersion the
+// oldest that it upgrades.
+const (
+	schemaVersion     = 3
+	baseSchemaVersion = 2
+)
+
+// migrations upgrade baseSchema to schemaVersion, in order and in one transaction.
+// A new profile goes through them too. Each is in a file of its own.
+var migrations = []func(*Tx) error{
+	migrateChat,
+	migrateRelease,
+	migrateLedger,
+}
+
+// baseSchema creates baseSchemaVersion, and never changes. Times are Unix
+// milliseconds, with 0 for none.
+const baseSchema = `
 CREATE TABLE state (
 	name   TEXT PRIMARY KEY,
 	format INTEGER NOT NULL,
@@ -68,9 +81,6 @@ CREATE TABLE messages (
 ) STRICT;
 CREATE INDEX messages_by_contact ON messages (contact);
 CREATE INDEX queued_messages ON messages (id) WHERE state = 'queued';
-` + tablesOfVersion2
-
-const tablesOfVersion2 = `
 CREATE INDEX messages_by_group ON messages (group_id) WHERE group_id != '';
 
 CREATE TABLE attachments (
@@ -111,44 +121,35 @@ CREATE TABLE mail_copies (
 ) STRICT;
 `
 
-// migrations[n] upgrades a database from schema version n+1 to n+2. A released
-// entry never changes.
-var migrations = [...]string{`
-ALTER TABLE contacts ADD COLUMN name_revision INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE contacts ADD COLUMN block_revision INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE mailboxes ADD COLUMN closing INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE mailboxes ADD COLUMN failure_count INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE mailboxes ADD COLUMN digest TEXT NOT NULL DEFAULT '';
-ALTER TABLE mailboxes ADD COLUMN device_links TEXT NOT NULL DEFAULT '';
-ALTER TABLE messages ADD COLUMN group_id TEXT NOT NULL DEFAULT '';
-ALTER TABLE messages ADD COLUMN details TEXT NOT NULL DEFAULT '';
-` + tablesOfVersion2 + `
-INSERT INTO deliveries (message, contact, queued) SELECT id, contact, 1 FROM messages WHERE state = 'queued';
-`}
-
-const schemaVersion = len(migrations) + 1
-
 func (tx *Tx) getSchemaVersion() (int, error) {
 	version, _, err := getRow(tx, decodeColumn[int], "PRAGMA user_version")
 	return version, err
 }
 
+// executeScript runs statements that take no arguments, without caching them.
+func (tx *Tx) executeScript(script string) error {
+	_, err := tx.store.connection.ExecContext(context.Background(), script)
+	return wrapDatabaseError(err)
+}
+
 func (tx *Tx) upgradeSchema() error {
 	version, err := tx.getSchemaVersion()
-	if err != nil {
+	switch {
+	case err != nil || version == schemaVersion:
 		return err
+	case version == 0:
+		err = tx.executeScript(baseSchema)
+	case version != baseSchemaVersion:
+		return fmt.Errorf("profile in %s has schema version %d, but this program supports %d to %d: use another version of vostok",
+			tx.store.directory, version, baseSchemaVersion, schemaVersion)
 	}
-	if version < 0 || version > schemaVersion {
-		return fmt.Errorf("profile in %s has schema version %d, but this program supports up to %d: upgrade vostok",
-			tx.store.directory, version, schemaVersion)
+	for _, migrate := range migrations {
+		if err == nil {
+			err = migrate(tx)
+		}
 	}
-	script := schema
-	if version > 0 {
-		script = strings.Join(migrations[version-1:], "")
-	}
-	script += fmt.Sprintf("PRAGMA user_version = %d;", schemaVersion)
-	if _, err := tx.store.connection.ExecContext(context.Background(), script); err != nil {
+	if err != nil {
 		return fmt.Errorf("upgrade profile from schema version %d to %d: %w", version, schemaVersion, err)
 	}
-	return nil
+	return tx.executeScript(fmt.Sprintf("PRAGMA user_version = %d", schemaVersion))
 }

@@ -96,9 +96,15 @@ func Import(ctx context.Context, directory string, source io.Reader, edit func(*
 	if err := createPrivateDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create profile: %w", err)
 	}
-	// A failed Create leaves a database without a schema.
+	// A failed Create leaves a database without a schema. SQLite would replay the
+	// log of a deleted database into the new one.
 	path := filepath.Join(directory, databaseFileName)
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, suffix := range []string{"-wal", "-shm", "-journal", ""} {
+		if err := os.Remove(path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	if err := atomicfile.SyncDirectory(directory); err != nil {
 		return nil, err
 	}
 	fill := func(target *os.File) error {

@@ -265,47 +265,6 @@ func TestWatcherSeesCommitOfNotifyingTransaction(t *testing.T) {
 	}
 }
 
-func TestOpenUpgradesFirstSchemaAndKeepsQueuedMessage(t *testing.T) {
-	directory := t.TempDir()
-	old, err := connect(directory, databaseFileName)
-	if err != nil {
-		t.Fatal(err)
-	}
-	firstSchema, err := os.ReadFile("testdata/schema-1.sql")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, err = old.connection.ExecContext(t.Context(), string(firstSchema)+`
-		INSERT INTO messages VALUES (1, 'A', 1, 'id', 'queued', '', '', 1, 1, 'text');`)
-	if err := errors.Join(err, old.Close()); err != nil {
-		t.Fatal(err)
-	}
-	mustUpdate(t, openStore(t, directory), func(tx *Tx) error {
-		message, _, messageErr := tx.GetNextQueuedMessage(0)
-		deliveries, err := tx.ListDeliveries(1)
-		if message.Text != "text" || len(deliveries) != 1 || !deliveries[0].Queued || deliveries[0].Contact != "A" {
-			t.Errorf("message = %+v, deliveries = %+v", message, deliveries)
-		}
-		return errors.Join(messageErr, err)
-	})
-	upgraded, created := describeSchema(t, openStore(t, directory)), describeSchema(t, createStore(t, t.TempDir()))
-	if len(created) == 0 || !slices.Equal(upgraded, created) {
-		t.Errorf("the upgraded schema is %q, expected %q", upgraded, created)
-	}
-}
-
-// describeSchema lists the definition of every column and index.
-func describeSchema(t *testing.T, s *Store) (lines []string) {
-	t.Helper()
-	mustUpdate(t, s, func(tx *Tx) (err error) {
-		lines, err = listRows(tx, decodeColumn[string], `
-			SELECT concat_ws(' ', s.name, c.cid, c.name, c.type, c."notnull", c.dflt_value, c.pk) FROM sqlite_schema s, pragma_table_info(s.name) c
-			UNION SELECT concat_ws(' ', name, sql) FROM sqlite_schema WHERE type = 'index' ORDER BY 1`)
-		return err
-	})
-	return lines
-}
-
 // insertDeliveries stores count submitted messages, one per minute from start.
 func insertDeliveries(tx *Tx, count int, start time.Time, edit func(*Delivery)) error {
 	for index := range count {
