@@ -5,10 +5,8 @@
 package httpd
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
 	"net/http"
 
@@ -17,10 +15,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
-	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/outbox"
-	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -37,14 +32,13 @@ type Options struct {
 	Gate      *admission.Gate
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
-	Outbox    *outbox.Service
-	Drains    *drain.Service
-	Records   *records.Service
 	Clock     *clock.Clock
 	Logger    *slog.Logger
 	// Limits and RecordRelays are reported to clients.
 	Limits       api.Limits
 	RecordRelays []string
+	// Routes are served beside those of the account and its devices.
+	Routes []Route
 }
 
 // Handler is the http.Handler of every path below api.PathPrefix.
@@ -53,49 +47,44 @@ type Handler struct {
 	mux     *http.ServeMux
 }
 
-// endpoint serves one request of the authenticated owner. A nil result means a
-// response without a body.
-type endpoint func(request *http.Request, owner address.Address) (result any, err error)
+// Route is one endpoint of the API.
+type Route struct {
+	// Pattern is as for http.ServeMux.
+	Pattern string
+	Access  Access
+	// Serve answers one request of the authenticated owner. The result is encoded
+	// as JSON, and nil means a response without a body. The client sees the text
+	// of an [*api.Error].
+	Serve func(request *http.Request, owner address.Address) (result any, err error)
+}
 
-// access says who may call an endpoint.
-type access int
+// Access says who may call a Route.
+type Access int
 
 const (
-	accessPublic access = iota
-	// accessActive requires the login of an account that is not retired.
-	accessActive
-	// accessAny also admits a retired account.
-	accessAny
+	// AccessPublic requires no login.
+	AccessPublic Access = iota
+	// AccessActive requires the login of an account that is not retired.
+	AccessActive
+	// AccessAny also admits a retired account.
+	AccessAny
 )
 
 // New returns the handler.
 func New(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
-	for _, route := range []struct {
-		pattern string
-		access  access
-		serve   endpoint
-	}{
-		{"GET " + api.PathInfo, accessPublic, h.getInfo},
-		{"PUT " + api.PathAccount, accessActive, h.putAccount},
-		{"PUT " + api.PathDevices + "{id}", accessAny, h.putDevice},
-		{"DELETE " + api.PathDevices + "{id}", accessAny, h.deleteDevice},
-		{"PUT " + api.PathDrain, accessActive, h.putDrain},
-		{"GET " + api.PathDrain, accessAny, h.getDrain},
-		{"DELETE " + api.PathDrain, accessActive, h.deleteDrain},
-		{"PUT " + api.PathAnnouncements + "{id}", accessActive, h.putAnnouncement},
-		{"PATCH " + api.PathAnnouncements + "{id}", accessActive, h.patchAnnouncement},
-		{"DELETE " + api.PathAnnouncements + "{id}", accessAny, h.deleteAnnouncement},
-		{"GET " + api.PathAnnouncements + "{id}", accessAny, h.getAnnouncement},
-		{"GET " + api.PathRecords + "{key}", accessPublic, h.getRecord},
-		{"POST " + api.PathRecordExchange, accessAny, h.postRecordExchange},
-		{"/", accessPublic, rejectUnknownPath},
-	} {
-		h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			owner, err := h.authenticate(request, route.access)
+	for _, route := range append([]Route{
+		{"GET " + api.PathInfo, AccessPublic, h.getInfo},
+		{"PUT " + api.PathAccount, AccessActive, h.putAccount},
+		{"PUT " + api.PathDevices + "{id}", AccessAny, h.putDevice},
+		{"DELETE " + api.PathDevices + "{id}", AccessAny, h.deleteDevice},
+		{"/", AccessPublic, rejectUnknownPath},
+	}, options.Routes...) {
+		h.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
+			owner, err := h.authenticate(request, route.Access)
 			var result any
 			if err == nil {
-				result, err = route.serve(request, owner)
+				result, err = route.Serve(request, owner)
 			}
 			h.writeResponse(writer, request, result, err)
 		})
@@ -114,8 +103,8 @@ func rejectUnknownPath(request *http.Request, _ address.Address) (any, error) {
 }
 
 // authenticate creates the account at its first login, as IMAP and SMTP do.
-func (h *Handler) authenticate(request *http.Request, required access) (address.Address, error) {
-	if required == accessPublic {
+func (h *Handler) authenticate(request *http.Request, required Access) (address.Address, error) {
+	if required == AccessPublic {
 		return "", nil
 	}
 	user, password, found := request.BasicAuth()
@@ -127,7 +116,7 @@ func (h *Handler) authenticate(request *http.Request, required access) (address.
 		return "", api.Errorf(api.CodeUnauthorized, "user name: %v", err)
 	}
 	ctx := account.WithRemoteAddress(request.Context(), request.RemoteAddr)
-	if required == accessActive {
+	if required == AccessActive {
 		return owner, h.options.Accounts.Authenticate(ctx, owner, password)
 	}
 	_, err = h.options.Accounts.Login(ctx, owner, password)
@@ -173,38 +162,4 @@ func (h *Handler) classifyError(request *http.Request, err error) *api.Error {
 		h.options.Logger.Error("API request failed", "route", request.Pattern, "error", err)
 	}
 	return api.Errorf(api.CodeUnavailable, "temporary failure; repeat the request later")
-}
-
-// decodeBody reads a body of at most limit bytes. An empty body is the
-// zero value.
-func decodeBody[Body any](request *http.Request, limit int64) (body Body, err error) {
-	data, err := readBody(request, limit)
-	if err != nil {
-		return body, err
-	}
-	return parseBody[Body](data)
-}
-
-func readBody(request *http.Request, limit int64) ([]byte, error) {
-	var buffer bytes.Buffer
-	if request.ContentLength <= limit {
-		buffer.Grow(int(min(max(request.ContentLength, 0), maxPreallocatedBodySize)) + bytes.MinRead)
-		if _, err := buffer.ReadFrom(io.LimitReader(request.Body, limit+1)); err != nil {
-			return nil, api.Errorf(api.CodeUnavailable, "request body is incomplete")
-		}
-	}
-	if max(request.ContentLength, int64(buffer.Len())) > limit {
-		return nil, api.Errorf(api.CodeTooLarge, "request body exceeds %d bytes", limit)
-	}
-	return buffer.Bytes(), nil
-}
-
-func parseBody[Body any](data []byte) (body Body, err error) {
-	if len(data) == 0 {
-		return body, nil
-	}
-	if err := api.DecodeBody(data, &body); err != nil {
-		return body, api.Errorf(api.CodeInvalidRequest, "request body: %.300v", err.Error())
-	}
-	return body, nil
 }

@@ -7,31 +7,45 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/records"
 )
 
-func (h *Handler) getRecord(request *http.Request, _ address.Address) (any, error) {
+// RecordAPI serves the signed records.
+type RecordAPI struct {
+	Records *records.Service
+}
+
+// ListRoutes returns the endpoints.
+func (h RecordAPI) ListRoutes() []Route {
+	return []Route{
+		{"GET " + api.PathRecords + "{key}", AccessPublic, h.getRecord},
+		{"POST " + api.PathRecordExchange, AccessAny, h.postRecordExchange},
+	}
+}
+
+func (h RecordAPI) getRecord(request *http.Request, _ address.Address) (any, error) {
 	key, err := record.ParseKey(request.PathValue("key"))
 	if err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
 	query := request.URL.Query()
 	if !query.Has(api.QueryAfter) {
-		stored, err := h.options.Records.Get(request.Context(), key)
+		stored, err := h.Records.Get(request.Context(), key)
 		return api.RecordResult{Record: stored}, err
 	}
 	knownSequence, err := strconv.ParseUint(query.Get(api.QueryAfter), 10, 64)
 	if err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "query parameter %s is not a sequence number", api.QueryAfter)
 	}
-	return h.options.Records.Wait(request.Context(), key, knownSequence)
+	return h.Records.Wait(request.Context(), key, knownSequence)
 }
 
-func (h *Handler) postRecordExchange(request *http.Request, owner address.Address) (any, error) {
+func (h RecordAPI) postRecordExchange(request *http.Request, owner address.Address) (any, error) {
 	operations, err := decodeOperations(request)
 	if err != nil {
 		return nil, err
 	}
-	results, err := h.options.Records.Exchange(request.Context(), owner, operations)
+	results, err := h.Records.Exchange(request.Context(), owner, operations)
 	return api.RecordResults{Results: results}, err
 }
 

@@ -79,22 +79,6 @@ type OutboundConfig struct {
 	PrivateNetworks []netip.Prefix `toml:"private_networks" comment:"Private ranges that the relay may connect to, such as ['10.1.0.0/16']. It connects to no others."`
 }
 
-// LimitsConfig holds the limits on sizes, connections and logins. A client is an
-// IPv4 address or an IPv6 /64 network.
-type LimitsConfig struct {
-	MessageBytes     int64 `toml:"message_bytes" comment:"Larger messages are refused."`
-	ChatQuotaBytes   int64 `toml:"chat_quota_bytes" comment:"A mailbox with this much chat defers new chat. Nothing is evicted."`
-	UpdateQuotaBytes int64 `toml:"update_quota_bytes" comment:"The same for relay list updates, shared fairly among sending relays."`
-
-	Accounts             int            `toml:"accounts" comment:"Sign-ups close at this many active accounts. 0 closes them now."`
-	Connections          int            `toml:"connections" comment:"Open connections on all ports. Keep it below the limit of file descriptors."`
-	RecipientsPerHour    int            `toml:"recipients_per_hour" comment:"Recipients of the mail and the updates of one account. More are deferred."`
-	ConnectionsPerClient int            `toml:"connections_per_client" comment:"A client is an IPv4 address or an IPv6 /64 network."`
-	SignUpsPerHour       int            `toml:"sign_ups_per_hour" comment:"New accounts from one client."`
-	FailedLoginsPerHour  int            `toml:"failed_logins_per_hour" comment:"Past this many wrong passwords, a client's logins are deferred."`
-	ExemptNetworks       []netip.Prefix `toml:"exempt_networks" comment:"The limits per client do not apply to these, such as a reverse proxy."`
-}
-
 // OutboxConfig holds the timers of the announcement outbox. Clients choose the
 // hold time of each announcement.
 type OutboxConfig struct {
@@ -155,18 +139,13 @@ func (d *Duration) UnmarshalText(text []byte) error {
 func NewConfig(directory, domain string) Config {
 	defaults := mailbox.DefaultLimits()
 	return Config{
-		Directory: directory,
-		Version:   configVersion,
-		Domain:    domain,
-		Listen:    ListenConfig{SMTP: ":25", Submission: ":465", IMAP: ":993", HTTPS: ":443"},
-		TLS:       TLSConfig{CertificateFile: "tls.crt", KeyFile: "tls.key"},
-		DKIM:      DKIMConfig{Selector: mailauth.DefaultSelector, KeyFile: "dkim.key"},
-		Limits: LimitsConfig{
-			MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes,
-			Accounts: 1_000_000, Connections: 500_000, RecipientsPerHour: 250_000,
-			ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000,
-			ExemptNetworks: listPrivateNetworks(),
-		},
+		Directory:  directory,
+		Version:    configVersion,
+		Domain:     domain,
+		Listen:     ListenConfig{SMTP: ":25", Submission: ":465", IMAP: ":993", HTTPS: ":443"},
+		TLS:        TLSConfig{CertificateFile: "tls.crt", KeyFile: "tls.key"},
+		DKIM:       DKIMConfig{Selector: mailauth.DefaultSelector, KeyFile: "dkim.key"},
+		Limits:     newLimitsConfig(),
 		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
 		Records:    RecordsConfig{QuotaBytes: 2 << 30},
 		Outbox:     OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
@@ -240,11 +219,7 @@ func (c *Config) validate() error {
 		}
 	}
 	return errors.Join(
-		checkPositive("limits.connections", c.Limits.Connections),
-		checkPositive("limits.recipients_per_hour", c.Limits.RecipientsPerHour),
-		checkPositive("limits.connections_per_client", c.Limits.ConnectionsPerClient),
-		checkPositive("limits.sign_ups_per_hour", c.Limits.SignUpsPerHour),
-		checkPositive("limits.failed_logins_per_hour", c.Limits.FailedLoginsPerHour),
+		c.Limits.validate(),
 		checkPositive("records.quota_bytes", c.Records.QuotaBytes),
 		checkListenAddress("listen.smtp", c.Listen.SMTP),
 		checkListenAddress("listen.submission", c.Listen.Submission),
@@ -253,9 +228,6 @@ func (c *Config) validate() error {
 		c.TLS.validate(),
 		checkNotEmpty("dkim.selector", c.DKIM.Selector),
 		checkNotEmpty("dkim.key_file", c.DKIM.KeyFile),
-		checkPositive("limits.message_bytes", c.Limits.MessageBytes),
-		checkPositive("limits.chat_quota_bytes", c.Limits.ChatQuotaBytes),
-		checkPositive("limits.update_quota_bytes", c.Limits.UpdateQuotaBytes),
 		checkDuration("outbox.restart_grace", c.Outbox.RestartGrace),
 		checkDuration("federation.batch_delay", c.Federation.BatchDelay),
 		checkDuration("retention.drain", c.Retention.Drain),

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,9 +12,77 @@ import (
 	"net/netip"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/mailbox"
 )
+
+const (
+	// minMemoryBytes is the least value of LimitsConfig.MemoryBytes.
+	minMemoryBytes = 256 << 20
+	// Buffers get a quarter of the memory, up to maxBufferBytes. More would only
+	// lengthen the queue before the store.
+	maxBufferBytes = 512 << 20
+)
+
+// LimitsConfig holds the limits on sizes, connections and logins. A client is an
+// IPv4 address or an IPv6 /64 network.
+type LimitsConfig struct {
+	MessageBytes     int64 `toml:"message_bytes" comment:"Larger messages are refused."`
+	ChatQuotaBytes   int64 `toml:"chat_quota_bytes" comment:"A mailbox with this much chat defers new chat. Nothing is evicted."`
+	UpdateQuotaBytes int64 `toml:"update_quota_bytes" comment:"The same for relay list updates, shared fairly among sending relays."`
+	MemoryBytes      int64 `toml:"memory_bytes" comment:"The memory that the relay fits itself into. 0 means that of the machine, or the limit of its container or service."`
+
+	Accounts             int            `toml:"accounts" comment:"Sign-ups close at this many active accounts. 0 closes them now."`
+	Connections          int            `toml:"connections" comment:"Open connections on all ports. Keep it below the limit of file descriptors."`
+	RecipientsPerHour    int            `toml:"recipients_per_hour" comment:"Recipients of the mail and the updates of one account. More are deferred."`
+	ConnectionsPerClient int            `toml:"connections_per_client" comment:"A client is an IPv4 address or an IPv6 /64 network."`
+	SignUpsPerHour       int            `toml:"sign_ups_per_hour" comment:"New accounts from one client."`
+	FailedLoginsPerHour  int            `toml:"failed_logins_per_hour" comment:"Past this many wrong passwords, a client's logins are deferred."`
+	ExemptNetworks       []netip.Prefix `toml:"exempt_networks" comment:"The limits per client do not apply to these, such as a reverse proxy."`
+}
+
+func newLimitsConfig() LimitsConfig {
+	defaults := mailbox.DefaultLimits()
+	return LimitsConfig{
+		MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes,
+		Accounts: 1_000_000, Connections: 500_000, RecipientsPerHour: 250_000,
+		ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000,
+		ExemptNetworks: listPrivateNetworks(),
+	}
+}
+
+func (l LimitsConfig) validate() error {
+	if l.MemoryBytes != 0 && l.MemoryBytes < minMemoryBytes {
+		return fmt.Errorf("limits.memory_bytes is %d, expected 0 or at least %d", l.MemoryBytes, minMemoryBytes)
+	}
+	return errors.Join(
+		checkPositive("limits.connections", l.Connections),
+		checkPositive("limits.recipients_per_hour", l.RecipientsPerHour),
+		checkPositive("limits.connections_per_client", l.ConnectionsPerClient),
+		checkPositive("limits.sign_ups_per_hour", l.SignUpsPerHour),
+		checkPositive("limits.failed_logins_per_hour", l.FailedLoginsPerHour),
+		checkPositive("limits.message_bytes", l.MessageBytes),
+		checkPositive("limits.chat_quota_bytes", l.ChatQuotaBytes),
+		checkPositive("limits.update_quota_bytes", l.UpdateQuotaBytes),
+	)
+}
+
+// GetMemoryBytes returns MemoryBytes, or else what the process may use.
+func (l LimitsConfig) GetMemoryBytes() int64 {
+	if l.MemoryBytes != 0 {
+		return l.MemoryBytes
+	}
+	return governor.DetectMemoryBytes()
+}
+
+// buildAdmissionServices builds what the other services charge their work to.
+func (s *Server) buildAdmissionServices(set *services) {
+	set.memory = budget.New(min(s.config.Limits.GetMemoryBytes()/4, maxBufferBytes))
+	set.gate = admission.New(s.store, s.options.Clock, s.config.Limits.getAdmissionLimits())
+}
 
 // listPrivateNetworks returns the loopback and private ranges (RFC 1918, RFC 4193).
 func listPrivateNetworks() (networks []netip.Prefix) {

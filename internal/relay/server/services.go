@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -12,8 +11,10 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/outbox"
 	"example.org/vostok/internal/relay/peer"
@@ -26,6 +27,7 @@ import (
 // services is everything that acts on the store. It is built from the store
 // alone, so stopping one set and starting another loses nothing.
 type services struct {
+	memory    *budget.Budget
 	gate      *admission.Gate
 	shutdown  *shutdown.Service
 	accounts  *account.Service
@@ -37,6 +39,9 @@ type services struct {
 	outbox    *outbox.Service
 	drains    *drain.Service
 	records   *records.Service
+
+	// routes are the API endpoints. Each service adds its own when it is built.
+	routes []httpd.Route
 
 	cancel     context.CancelFunc
 	sockets    []net.Listener
@@ -103,14 +108,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
 	for service, server := range set.servers {
-		socket := set.gate.LimitListener(attach(service), buildRefusal(service, s.tlsConfig))
-		// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
-		switch service {
-		case network.IMAP:
-			socket = tls.NewListener(socket, s.tlsConfig)
-		case network.HTTPS:
-			socket = tls.NewListener(set.gate.PaceListener(socket), s.addChallenges(set.peers.BuildServerConfig()))
-		}
+		socket := s.wrapListener(set, service, attach(service))
 		set.sockets = append(set.sockets, socket)
 		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })
 	}
@@ -118,7 +116,8 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 }
 
 func (s *Server) buildServices(ctx context.Context) (*services, error) {
-	set := &services{gate: admission.New(s.store, s.options.Clock, s.config.Limits.getAdmissionLimits())}
+	set := &services{}
+	s.buildAdmissionServices(set)
 	s.buildMailboxServices(set)
 	if err := s.buildDeliveryServices(ctx, set); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
 )
@@ -23,5 +24,6 @@ func (s *Server) buildDrainServices(set *services) {
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: timeSource, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain),
 	})
+	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
 	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: timeSource, Logger: logger})
 }

@@ -44,11 +44,24 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 	}
 }
 
+// wrapListener adds the limits and TLS to the socket of service.
+func (s *Server) wrapListener(set *services, service network.Service, attached net.Listener) net.Listener {
+	socket := set.gate.LimitListener(attached, buildRefusal(service, s.tlsConfig))
+	// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
+	switch service {
+	case network.IMAP:
+		socket = tls.NewListener(socket, s.tlsConfig)
+	case network.HTTPS:
+		socket = tls.NewListener(set.gate.PaceListener(socket), s.addChallenges(set.peers.BuildServerConfig()))
+	}
+	return socket
+}
+
 func (s *Server) buildHTTPHandler(set *services) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.PathPrefix+"/", httpd.New(httpd.Options{
-		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Outbox: set.outbox, Drains: set.drains,
-		Records: set.records, Clock: s.options.Clock, Logger: s.options.Logger,
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,
+		Clock: s.options.Clock, Logger: s.options.Logger,
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
 		RecordRelays: s.config.listRecordRelays(s.options.Network), Gate: set.gate,
 	}))

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/outbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/records"
@@ -19,4 +20,6 @@ func (s *Server) buildReleaseServices(set *services) {
 		Domain: domain, Store: s.store, Peers: set.peers, Clock: timeSource, Logger: logger,
 		VoucherQuotaBytes: s.config.Records.QuotaBytes,
 	})
+	set.routes = append(set.routes, httpd.AnnouncementAPI{Outbox: set.outbox, Gate: set.gate}.ListRoutes()...)
+	set.routes = append(set.routes, httpd.RecordAPI{Records: set.records}.ListRoutes()...)
 }

@@ -1,0 +1,68 @@
+package httpd
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strconv"
+
+	"example.org/vostok/internal/api"
+)
+
+func parseID(request *http.Request) (api.ID, error) {
+	id, err := api.ParseID(request.PathValue("id"))
+	if err != nil {
+		return "", api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	return id, nil
+}
+
+func decodeIDAndBody[Body any](request *http.Request, limit int64) (id api.ID, body Body, err error) {
+	if id, err = parseID(request); err == nil {
+		body, err = decodeBody[Body](request, limit)
+	}
+	return id, body, err
+}
+
+func parseVersion(request *http.Request, parameter string) (uint32, error) {
+	text := request.URL.Query().Get(parameter)
+	version, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, api.Errorf(api.CodeInvalidRequest, "query parameter %s is %.40q, expected a 32-bit number", parameter, text)
+	}
+	return uint32(version), nil
+}
+
+// decodeBody reads a body of at most limit bytes. An empty body is the
+// zero value.
+func decodeBody[Body any](request *http.Request, limit int64) (body Body, err error) {
+	data, err := readBody(request, limit)
+	if err != nil {
+		return body, err
+	}
+	return parseBody[Body](data)
+}
+
+func readBody(request *http.Request, limit int64) ([]byte, error) {
+	var buffer bytes.Buffer
+	if request.ContentLength <= limit {
+		buffer.Grow(int(min(max(request.ContentLength, 0), maxPreallocatedBodySize)) + bytes.MinRead)
+		if _, err := buffer.ReadFrom(io.LimitReader(request.Body, limit+1)); err != nil {
+			return nil, api.Errorf(api.CodeUnavailable, "request body is incomplete")
+		}
+	}
+	if max(request.ContentLength, int64(buffer.Len())) > limit {
+		return nil, api.Errorf(api.CodeTooLarge, "request body exceeds %d bytes", limit)
+	}
+	return buffer.Bytes(), nil
+}
+
+func parseBody[Body any](data []byte) (body Body, err error) {
+	if len(data) == 0 {
+		return body, nil
+	}
+	if err := api.DecodeBody(data, &body); err != nil {
+		return body, api.Errorf(api.CodeInvalidRequest, "request body: %.300v", err.Error())
+	}
+	return body, nil
+}
