@@ -171,7 +171,7 @@ func prepareRestoredStore(ctx context.Context, directory string) (totals mailbox
 		return totals, err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	if err := errors.Join(checkDomain(ctx, database, config.Domain), database.Verify(ctx)); err != nil {
+	if err := errors.Join(prepareStore(ctx, database, config.Domain), database.Verify(ctx)); err != nil {
 		return totals, err
 	}
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: config.Domain})

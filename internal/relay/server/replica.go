@@ -59,7 +59,7 @@ func (s *Server) startNode(membership replica.Membership, clusterSocket net.List
 	options.Membership, options.Listener, options.IsFounder = membership, clusterSocket, isFounder
 	options.Serve = func(service network.Service, connection net.Conn) { queues[service].Offer(connection) }
 	options.Lead = func(ctx context.Context, database *store.Store) error {
-		if err := checkDomain(ctx, database, s.config.Domain); err != nil {
+		if err := prepareStore(ctx, database, s.config.Domain); err != nil {
 			return err
 		}
 		if err := s.activateServices(ctx, database, func(service network.Service) net.Listener { return queues[service].Attach() }); err != nil {

@@ -27,7 +27,7 @@ func openStore(ctx context.Context, config Config, options Options) (*store.Stor
 		err = fmt.Errorf("the store in %s belongs to a three-node relay; it needs its %s, or `vostok relay node detach`", config.Directory, membershipFileName)
 	}
 	if err == nil {
-		err = checkDomain(ctx, database, config.Domain)
+		err = prepareStore(ctx, database, config.Domain)
 	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -41,6 +41,14 @@ func describeStoreError(config Config, err error) error {
 		return fmt.Errorf("another process is using the relay in %s: %w", config.Directory, err)
 	}
 	return err
+}
+
+// prepareStore makes database ready for the services of the relay at domain.
+func prepareStore(ctx context.Context, database *store.Store, domain string) error {
+	if err := checkDomain(ctx, database, domain); err != nil {
+		return err
+	}
+	return database.Migrate(ctx, listMigrations(domain))
 }
 
 // checkDomain records domain in a new store, and refuses one of another domain.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 )
 
@@ -12,8 +13,14 @@ const maxCachedReferenceCounts = 800_000
 // zero and never reused.
 type BlobID uint64
 
-// sharedBlobFlag is set in the IDs that PutSharedBlob creates.
-const sharedBlobFlag BlobID = 1
+const (
+	// sharedBlobFlag is set in the IDs that PutSharedBlob creates.
+	sharedBlobFlag BlobID = 1
+	// chunkedBlobFlag is set in the IDs that WriteBody creates.
+	chunkedBlobFlag BlobID = 1 << 55
+)
+
+func (id BlobID) isChunked() bool { return id&chunkedBlobFlag != 0 }
 
 func (id BlobID) isShared() bool { return id&sharedBlobFlag != 0 }
 
@@ -38,7 +45,7 @@ func (tx *Tx) putBlob(data []byte, referenceCount int, flag BlobID) (BlobID, err
 		return 0, err
 	}
 	if flag.isShared() {
-		if id, found := tx.blobs.findID(data); found {
+		if id, found := tx.cache.findID(data); found {
 			// The count is zero if the blob has been deleted since it was cached.
 			if current, err := tx.getReferenceCount(id); err != nil {
 				return 0, err
@@ -48,22 +55,22 @@ func (tx *Tx) putBlob(data []byte, referenceCount int, flag BlobID) (BlobID, err
 			}
 		}
 	}
-	number, err := tx.NextID(tableBlobs)
+	id, err := tx.allocateBlobID(flag)
 	if err != nil {
 		return 0, err
 	}
-	id := BlobID(number<<1) | flag
-	tx.Set(buildBlobKey(id), data)
+	tx.setBlobData(id, data)
 	tx.setReferenceCount(id, uint64(referenceCount))
 	if id.isShared() {
 		// Until the commit, the ID can still be given to other data.
-		blobs, committed := tx.blobs, bytes.Clone(data)
+		blobs, committed := tx.cache, bytes.Clone(data)
 		tx.OnCommit(func() { blobs.put(id, committed) })
 	}
 	return id, nil
 }
 
-// RetainBlob adds count references to an existing blob.
+// RetainBlob adds count references to an existing blob, or to a body that
+// WriteBody has returned.
 func (tx *Tx) RetainBlob(id BlobID, count int) error {
 	return tx.addBlobReferences(id, int64(count))
 }
@@ -82,14 +89,19 @@ func (tx *Tx) addBlobReferences(id BlobID, delta int64) error {
 		return err
 	}
 	next := int64(current) + delta
-	if current == 0 || next < 0 {
+	if current == 0 && delta > 0 {
+		if wasPending, err := tx.adoptBody(id); err != nil {
+			return err
+		} else if !wasPending {
+			return fmt.Errorf("retain blob %d: %w", id, ErrBlobNotFound)
+		}
+	}
+	if next < 0 {
 		return fmt.Errorf("blob %d has %d references, cannot add %d", id, current, delta)
 	}
 	tx.setReferenceCount(id, uint64(next))
 	if next == 0 {
-		tx.Delete(buildBlobKey(id))
-		blobs := tx.blobs
-		tx.OnCommit(func() { blobs.remove(id) })
+		return tx.deleteBlob(id)
 	}
 	return nil
 }
@@ -114,32 +126,27 @@ func (tx *Tx) setReferenceCount(id BlobID, count uint64) {
 	}
 }
 
-// GetBlob implements Reader. It adds nothing to the cache, because the blob may
-// not be committed.
-func (tx *Tx) GetBlob(id BlobID) ([]byte, error) {
-	if data, found := tx.blobs.get(id); found {
-		return data, nil
-	}
-	return readBlob(tx.BypassCache(), id)
+func (tx *Tx) allocateBlobID(flags BlobID) (BlobID, error) {
+	number, err := tx.NextID(tableBlobs)
+	return BlobID(number<<1) | flags, err
 }
 
-func (r viewReader) GetBlob(id BlobID) ([]byte, error) {
-	if data, found := r.blobs.get(id); found {
-		return data, nil
-	}
-	data, err := readBlob(r, id)
-	if err == nil && id.isShared() {
-		r.blobs.put(id, data)
-	}
-	return data, err
-}
+func (tx *Tx) setBlobData(id BlobID, data []byte) { tx.Set(buildBlobKey(id), data) }
 
-func readBlob(reader Reader, id BlobID) ([]byte, error) {
-	data, found, err := reader.Get(buildBlobKey(id))
-	if err == nil && !found {
-		err = fmt.Errorf("blob %d does not exist", id)
+func (tx *Tx) deleteBlob(id BlobID) error {
+	if !id.isChunked() {
+		tx.Delete(buildBlobKey(id))
+		if cache := tx.cache; id.isShared() {
+			tx.OnCommit(func() { cache.remove(id) })
+		}
+		return nil
 	}
-	return data, err
+	list, err := readChunkList(tx.BypassCache(), id)
+	for _, chunk := range list.chunks {
+		err = errors.Join(err, tx.deleteBlob(chunk))
+	}
+	tx.Delete(buildChunkListKey(id))
+	return err
 }
 
 func buildBlobKey(id BlobID) Key { return NewKey(tableBlobs).AppendUint64(uint64(id)) }

@@ -161,7 +161,8 @@ func (s *Store) executeRequest(pending *request) {
 	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil || s.logFailure != nil {
 		return
 	}
-	tx := &Tx{overlay: s.overlay, blobs: s.blobs, space: s.space}
+	tx := &Tx{overlay: s.overlay, space: s.space}
+	tx.blobReader = blobReader{rows: uncachedReader{tx}, cache: s.blobs}
 	if pending.err = s.callFunction(pending.function, tx); pending.err == nil {
 		pending.callbacks = tx.callbacks
 	}

@@ -23,8 +23,8 @@ import (
 )
 
 // formatVersion is the version of the table layout that this package reads
-// and writes.
-const formatVersion = 2
+// and writes. It also opens the previous one; see [Store.Migrate].
+const formatVersion, previousFormatVersion = 3, 2
 
 const (
 	defaultCacheBytes    = 64 << 20
@@ -163,18 +163,10 @@ type archiveMarker struct{ pebble.ArchiveCleaner }
 
 // checkFormatVersion stamps a new database and refuses one of another version.
 func checkFormatVersion(db *pebble.DB) error {
-	key := NewKey(tableFormat)
-	value, found, err := pebbleReader{db}.Get(key)
-	if err != nil {
+	if version, err := readFormatVersion(pebbleReader{db}); err != nil || version != 0 {
 		return err
 	}
-	if !found {
-		return db.Set(key, []byte{formatVersion}, pebble.Sync)
-	}
-	if len(value) != 1 || value[0] != formatVersion {
-		return fmt.Errorf("format version is %v, and this program supports version %d", value, formatVersion)
-	}
-	return nil
+	return db.Set(NewKey(tableFormat), []byte{formatVersion}, pebble.Sync)
 }
 
 // Close waits for the calls in progress and closes the database. A second call

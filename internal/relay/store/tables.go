@@ -10,6 +10,8 @@ const (
 	tableBlobs
 	tableBlobReferences
 	tablePosition
+	tableChunkLists
+	tablePendingBodies
 )
 
 // Each package owns the 16 table numbers that start at its constant, and names

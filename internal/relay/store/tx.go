@@ -6,8 +6,8 @@ package store
 // Get is served from a cache, and only the last write of a key in a group
 // reaches the disk, so small rows that change often are cheap.
 type Tx struct {
+	blobReader
 	overlay   *overlay
-	blobs     *blobCache
 	space     *spaceMonitor
 	callbacks []func()
 }

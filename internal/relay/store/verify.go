@@ -15,9 +15,13 @@ func (s *Store) Verify(ctx context.Context) error {
 			switch Table(key[0]) {
 			case tableBlobs:
 				blobCount++
-			case tableBlobReferences:
+			case tableChunkLists:
+				var list chunkList
+				list, err = readChunkList(reader, parseBlobKey(key))
+				blobCount += 1 - len(list.chunks)
+			case tableBlobReferences, tablePendingBodies:
 				referencedCount++
-				_, err = readBlob(reader, parseBlobKey(key))
+				_, err = reader.GetBlob(parseBlobKey(key))
 			}
 			return ctx.Err() == nil, err
 		})

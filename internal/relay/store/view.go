@@ -23,12 +23,34 @@ type Reader interface {
 	// GetBlob returns the contents of a blob. The caller must not modify them.
 	// The reader must see a reference to the blob.
 	GetBlob(id BlobID) ([]byte, error)
+	// GetBlobRange is GetBlob for length bytes at offset, which must be inside
+	// the blob.
+	GetBlobRange(id BlobID, offset, length int64) ([]byte, error)
+	// GetBlobSize returns the length of a blob.
+	GetBlobSize(id BlobID) (int64, error)
+}
+
+// rowReader is the part of Reader that blobs are built on.
+type rowReader interface {
+	Get(key []byte) (value []byte, found bool, err error)
 }
 
 // View runs function on the state as of the last completed fsync. It sees every
 // Update that has returned or whose OnCommit callbacks have started, and never
 // a write that a power loss could undo. It does not block writers.
 func (s *Store) View(ctx context.Context, function func(Reader) error) error {
+	return s.view(ctx, true, function)
+}
+
+// ViewLocal is View without the Raft round that confirms the leadership. It sees
+// every write of this node, and only durable ones, but a deposed leader misses
+// its successor's. Use it for background work and for immutable data, and not to
+// tell a client that something is absent or current.
+func (s *Store) ViewLocal(ctx context.Context, function func(Reader) error) error {
+	return s.view(ctx, false, function)
+}
+
+func (s *Store) view(ctx context.Context, needsConfirmation bool, function func(Reader) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -37,7 +59,7 @@ func (s *Store) View(ctx context.Context, function func(Reader) error) error {
 	}
 	defer s.operations.Done()
 	s.mutex.Lock()
-	if log := s.log; log != nil {
+	if log := s.log; log != nil && needsConfirmation {
 		s.mutex.Unlock()
 		if err := log.Confirm(ctx); err != nil {
 			return err
@@ -52,13 +74,14 @@ func (s *Store) View(ctx context.Context, function func(Reader) error) error {
 			s.logger.Error("cannot close snapshot", "error", err)
 		}
 	}()
-	return function(viewReader{pebbleReader{current.state}, s.blobs})
+	rows := pebbleReader{current.state}
+	return function(viewReader{rows, blobReader{rows: rows, cache: s.blobs, isCommitted: true}})
 }
 
 // viewReader implements Reader on a snapshot.
 type viewReader struct {
 	pebbleReader
-	blobs *blobCache
+	blobReader
 }
 
 // snapshot is a reference-counted Pebble snapshot. Readers need one because

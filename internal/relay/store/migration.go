@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"fmt"
+)
+
+// Migration rewrites one package's rows from store format 2 to format 3.
+type Migration struct {
+	// Name identifies the Migration's stored cursor, and never changes.
+	Name string
+	// Step converts a bounded number of rows, and returns the cursor for its
+	// next call, or an empty one when it has finished. The first cursor is
+	// empty. The cursor commits with the rows, so no step is repeated.
+	Step func(tx *Tx, cursor []byte) (next []byte, err error)
+}
+
+// Migrate brings a store of the previous format to the current one, with
+// migrations in order. It continues an interrupted call, and does nothing for a
+// store of the current format. Call it before any other use of the rows.
+func (s *Store) Migrate(ctx context.Context, migrations []Migration) error {
+	err := s.Update(ctx, func(tx *Tx) error {
+		version, err := readFormatVersion(tx)
+		if err != nil || version == formatVersion {
+			return err
+		}
+		// The previous release refuses the store from here on.
+		tx.Set(NewKey(tableFormat), []byte{formatVersion})
+		for _, migration := range migrations {
+			tx.Set(buildMigrationKey(migration), nil)
+		}
+		return nil
+	})
+	for _, migration := range migrations {
+		for isPending := true; isPending && err == nil; {
+			err = s.Update(ctx, func(tx *Tx) (err error) {
+				isPending, err = runMigrationStep(tx, migration)
+				return err
+			})
+		}
+	}
+	return err
+}
+
+func runMigrationStep(tx *Tx, migration Migration) (isPending bool, err error) {
+	key := buildMigrationKey(migration)
+	cursor, found, err := tx.Get(key)
+	if err != nil || !found {
+		return false, err
+	}
+	if cursor, err = migration.Step(tx, cursor); err != nil {
+		return false, fmt.Errorf("migrate %s to store format %d: %w", migration.Name, formatVersion, err)
+	}
+	if len(cursor) == 0 {
+		tx.Delete(key)
+	} else {
+		tx.Set(key, cursor)
+	}
+	return len(cursor) > 0, nil
+}
+
+func buildMigrationKey(migration Migration) Key {
+	return NewKey(tableFormat).AppendString(migration.Name)
+}
+
+// readFormatVersion returns 0 for a new store, and refuses an unsupported version.
+func readFormatVersion(reader rowReader) (byte, error) {
+	value, found, err := reader.Get(NewKey(tableFormat))
+	if err != nil || !found {
+		return 0, err
+	}
+	if len(value) != 1 || value[0] < previousFormatVersion || value[0] > formatVersion {
+		return 0, fmt.Errorf("format version is %v, and this program supports versions %d and %d", value, previousFormatVersion, formatVersion)
+	}
+	return value[0], nil
+}

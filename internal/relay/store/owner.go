@@ -1,0 +1,21 @@
+package store
+
+import "context"
+
+// Owner names who is charged for a request: an account, a client prefix, a peer
+// or a destination, with a prefix for its kind, such as "peer:example.org".
+// Owners share commit time equally. The empty Owner is the relay itself.
+type Owner string
+
+type ownerKey struct{}
+
+// WithOwner returns a context whose writes are charged to owner.
+func WithOwner(ctx context.Context, owner Owner) context.Context {
+	return context.WithValue(ctx, ownerKey{}, owner)
+}
+
+// GetOwner returns the Owner that WithOwner put in ctx, or the empty one.
+func GetOwner(ctx context.Context) Owner {
+	owner, _ := ctx.Value(ownerKey{}).(Owner)
+	return owner
+}
