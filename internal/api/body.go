@@ -12,21 +12,30 @@ import (
 	"example.org/vostok/internal/address"
 )
 
-// A request body is a JSON document. The chunks of an announcement or amendment
-// may follow it in binary form, after chunksSeparator, which JSON cannot contain.
+// A request body is a JSON document. The groups of an upload, or the chunks of an
+// announcement or amendment, may follow it in binary form, after chunksSeparator,
+// which JSON cannot contain.
 const (
 	chunksSeparator = 0
 	chunksVersion   = 1
 
 	mediaTypeJSON   = "application/json"
 	mediaTypeChunks = "application/vnd.vostok.announcement"
+	mediaTypeUpload = "application/vnd.vostok.upload"
 )
 
-var errTruncatedChunks = errors.New("binary chunks are truncated")
+var errTruncatedBody = errors.New("binary part of the body is truncated")
 
 func encodeBody(body any) (encoded []byte, mediaType string, err error) {
 	var chunks []Chunk
 	switch value := body.(type) {
+	case Upload:
+		encoded, err = json.Marshal(value)
+		encoded = append(encoded, chunksSeparator, chunksVersion)
+		for _, group := range value.Groups {
+			encoded = AppendGroup(encoded, group)
+		}
+		return encoded, mediaTypeUpload, err
 	case Announcement:
 		chunks, value.Recipients.Chunks = value.Recipients.Chunks, nil
 		body = value
@@ -53,8 +62,14 @@ func DecodeBody(data []byte, body any) error {
 	if err := json.Unmarshal(document, body); err != nil || !hasChunks {
 		return err
 	}
+	encodedChunks, isSupported := bytes.CutPrefix(encodedChunks, []byte{chunksVersion})
+	if !isSupported {
+		return fmt.Errorf("binary chunks do not start with version %d", chunksVersion)
+	}
 	var recipients *Recipients
 	switch value := body.(type) {
+	case *Upload:
+		return value.decodeGroups(encodedChunks)
 	case *Announcement:
 		recipients = &value.Recipients
 	case *Amendment:
@@ -62,10 +77,6 @@ func DecodeBody(data []byte, body any) error {
 	}
 	if recipients == nil {
 		return errors.New("binary chunks follow a document without recipients")
-	}
-	encodedChunks, isSupported := bytes.CutPrefix(encodedChunks, []byte{chunksVersion})
-	if !isSupported {
-		return fmt.Errorf("binary chunks do not start with version %d", chunksVersion)
 	}
 	// One chunk past the limit suffices for Validate to report it.
 	for len(encodedChunks) > 0 && len(recipients.Chunks) <= MaxChunks {
@@ -88,8 +99,7 @@ func AppendChunk(encoded []byte, chunk Chunk) []byte {
 	encoded = slices.Grow(encoded, typicalRecipientBytes*len(chunk.Recipients))
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(chunk.SEIPDVersion)), uint64(len(chunk.Recipients)))
 	for _, recipient := range chunk.Recipients {
-		encoded = append(binary.AppendUvarint(encoded, uint64(len(recipient.Address))), recipient.Address...)
-		encoded = append(binary.AppendUvarint(encoded, uint64(len(recipient.KeyPacket))), recipient.KeyPacket...)
+		encoded = appendField(appendField(encoded, recipient.Address), recipient.KeyPacket)
 	}
 	return encoded
 }
@@ -97,30 +107,45 @@ func AppendChunk(encoded []byte, chunk Chunk) []byte {
 // ReadChunk reverses AppendChunk, and returns the bytes that follow the chunk.
 // It does not check the addresses. Key packets are slices of encoded.
 func ReadChunk(encoded []byte) (chunk Chunk, remaining []byte, err error) {
-	readNumber := func() uint64 {
-		number, length := binary.Uvarint(encoded)
-		if length <= 0 {
-			err = errTruncatedChunks
-			return 0
-		}
-		encoded = encoded[length:]
-		return number
-	}
-	readField := func() (field []byte) {
-		if length := readNumber(); length <= uint64(len(encoded)) {
-			field, encoded = encoded[:length:length], encoded[length:]
-		} else {
-			err = errTruncatedChunks
-		}
-		return field
-	}
-	version, recipientCount := readNumber(), readNumber()
+	reader := fieldReader{remaining: encoded}
+	version, recipientCount := reader.readNumber(), reader.readNumber()
 	if recipientCount > MaxChunkRecipients {
 		return Chunk{}, nil, fmt.Errorf("recipients has %d entries, expected 1 to %d", recipientCount, MaxChunkRecipients)
 	}
 	chunk = Chunk{SEIPDVersion: int(min(version, math.MaxInt32)), Recipients: make([]Recipient, recipientCount)}
 	for index := range chunk.Recipients {
-		chunk.Recipients[index] = Recipient{Address: address.Address(readField()), KeyPacket: readField()}
+		chunk.Recipients[index] = Recipient{Address: address.Address(reader.readField()), KeyPacket: reader.readField()}
 	}
-	return chunk, encoded, err
+	return chunk, reader.remaining, reader.err
 }
+
+func appendField[Field ~string | ~[]byte](encoded []byte, field Field) []byte {
+	return append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
+}
+
+// fieldReader reads the binary part of a body. After an error it returns zero values.
+type fieldReader struct {
+	remaining []byte
+	err       error
+}
+
+func (r *fieldReader) readNumber() uint64 {
+	number, length := binary.Uvarint(r.remaining)
+	if length <= 0 {
+		r.remaining, r.err = nil, errTruncatedBody
+		return 0
+	}
+	r.remaining = r.remaining[length:]
+	return number
+}
+
+func (r *fieldReader) readBytes(length uint64) (field []byte) {
+	if length > uint64(len(r.remaining)) {
+		r.remaining, r.err = nil, errTruncatedBody
+		return nil
+	}
+	field, r.remaining = r.remaining[:length:length], r.remaining[length:]
+	return field
+}
+
+func (r *fieldReader) readField() []byte { return r.readBytes(r.readNumber()) }

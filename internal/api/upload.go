@@ -1,0 +1,237 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
+)
+
+// PathUploads takes a PUT with an [Upload], and a GET. Both return an [UploadList].
+const PathUploads = PathPrefix + "/uploads"
+
+// QueryGroups is the query parameter of GET PathUploads that asks for
+// UploadStatus.Groups.
+const QueryGroups = "groups"
+
+// Limits of an upload, which also hold for the sum of its repetitions.
+const (
+	// MaxUploadRecipients leaves room above 5,000 contacts with MaxAddresses each,
+	// for devices whose contacts differ.
+	MaxUploadRecipients = 50_000
+	// MaxUploadGroups limits the groups that still have recipients.
+	MaxUploadGroups = 1024
+	// LeaseRelayCount is the number of record relays that a lease needs.
+	LeaseRelayCount = 3
+)
+
+// KeyID determines a group's session key, together with the account's secret.
+type KeyID [16]byte
+
+// Upload gives a relay the updates for one version of the relay list. Repeating a
+// stored version adds the recipients that the relay neither holds nor knows as
+// delivered, keeps the greater release record, and can shorten the hold.
+type Upload struct {
+	Version uint32 `json:"version"`
+	// Hold is the time from this request until the upload is due.
+	Hold Duration `json:"hold"`
+	// IsStandby makes it due a minute later.
+	IsStandby bool `json:"standby,omitempty"`
+	// RecordRelays has LeaseRelayCount domains, or none for a release without a lease.
+	RecordRelays []string `json:"record_relays,omitempty"`
+	// Release is the account's release record for Version, signed by ReleaseKey.
+	ReleaseKey record.Key    `json:"release_key"`
+	Release    record.Record `json:"release"`
+	// ProgressSeed signs the progress record of Version, and EncryptionKey encrypts
+	// both records. Each has 32 bytes.
+	ProgressSeed  []byte `json:"progress_seed"`
+	EncryptionKey []byte `json:"encryption_key"`
+	// Groups follow the JSON document in binary form.
+	Groups []Group `json:"-"`
+}
+
+// Group is one payload with the recipients who can decrypt it.
+type Group struct {
+	KeyID KeyID
+	// SEIPDVersion is 1 or 2.
+	SEIPDVersion int
+	// Payload is valid only in mail from the relay that gets the upload.
+	Payload []byte
+	// Recipients are sorted by domain.
+	Recipients []TaggedRecipient
+}
+
+// TaggedRecipient is one address with the PKESK packet that its owner can decrypt.
+type TaggedRecipient struct {
+	Address address.Address
+	Tag     release.Tag
+	// Counter is the number of times that the address was reopened.
+	Counter   uint32
+	KeyPacket []byte
+}
+
+// GetDeliveryTag returns the tag that a progress record shows after the delivery.
+func (r TaggedRecipient) GetDeliveryTag() release.Tag { return r.Tag.WithCounter(r.Counter) }
+
+// UploadList has the account's uploads that still hold recipients, and its newest
+// one, in ascending order of their versions.
+type UploadList struct {
+	Uploads []UploadStatus `json:"uploads"`
+}
+
+// UploadStatus is what a holder knows about one version.
+type UploadStatus struct {
+	Version uint32 `json:"version"`
+	// ReleaseIn is what is left of the hold, without the delay of a standby.
+	ReleaseIn Duration `json:"release_in"`
+	IsStandby bool     `json:"standby,omitempty"`
+	// OverdueBy is how long the upload has been due with held recipients and
+	// without a new delivery.
+	OverdueBy Duration `json:"overdue_by,omitempty"`
+	// Revision and Skip are from the greatest known release record of Version.
+	Revision uint32         `json:"revision,omitempty"`
+	Skip     release.TagSet `json:"skip,omitempty"`
+	// RecipientCount counts the recipients that this relay has ever accepted.
+	RecipientCount int `json:"recipient_count"`
+	// Held and Delivered have delivery tags. Delivered includes other holders' deliveries.
+	Held      release.TagSet `json:"held,omitempty"`
+	Delivered release.TagSet `json:"delivered,omitempty"`
+	// Down says for how long the relays of held or delivered recipients have been
+	// unreachable. It leaves out a closed relay that has forwarded all it got.
+	Down map[string]Duration `json:"down,omitempty"`
+	// Exceptions has the held recipients whose last attempt was deferred or refused.
+	Exceptions []UndeliveredRecipient `json:"exceptions,omitempty"`
+	// Losses has the deliveries that a recipient's relay no longer has.
+	Losses []Loss `json:"losses,omitempty"`
+	// LeaseCount counts the times that this relay has sent. ForcedCount of them had
+	// no lease, and TakeoverCount replaced the expired claim of another holder.
+	LeaseCount    int `json:"lease_count,omitempty"`
+	ForcedCount   int `json:"forced_count,omitempty"`
+	TakeoverCount int `json:"takeover_count,omitempty"`
+	// Groups has the held recipients for QueryGroups, each as [AppendGroup] encodes it.
+	Groups [][]byte `json:"groups,omitempty"`
+}
+
+// Loss says that the relay of Domain has lost mail that it had confirmed.
+type Loss struct {
+	Domain string `json:"domain"`
+	// ID is the same in every report of this loss.
+	ID string `json:"id"`
+}
+
+// CountRecipients returns the number of recipients in all groups.
+func (u Upload) CountRecipients() (count int) {
+	for _, group := range u.Groups {
+		count += len(group.Recipients)
+	}
+	return count
+}
+
+// Validate checks the limits and required fields. It neither verifies the release
+// record nor parses packets.
+func (u Upload) Validate() error {
+	switch {
+	case u.Version == 0:
+		return errors.New("version is missing")
+	case len(u.ProgressSeed) != 32 || len(u.EncryptionKey) != 32:
+		return fmt.Errorf("progress_seed has %d bytes and encryption_key %d, expected 32", len(u.ProgressSeed), len(u.EncryptionKey))
+	case len(u.RecordRelays) != 0 && len(u.RecordRelays) != LeaseRelayCount:
+		return fmt.Errorf("record_relays has %d entries, expected 0 or %d", len(u.RecordRelays), LeaseRelayCount)
+	case len(u.Groups) > MaxUploadGroups:
+		return fmt.Errorf("the upload has more than %d groups", MaxUploadGroups)
+	case u.CountRecipients() > MaxUploadRecipients:
+		return fmt.Errorf("the upload has more than %d recipients", MaxUploadRecipients)
+	}
+	for index, domain := range u.RecordRelays {
+		if parsed, err := address.ParseDomain(domain); err != nil || parsed != domain || slices.Contains(u.RecordRelays[:index], domain) {
+			return fmt.Errorf("record_relays[%d] is %.80q, expected a normalized domain that occurs once", index, domain)
+		}
+	}
+	for groupIndex, group := range u.Groups {
+		for index := 1; index < len(group.Recipients); index++ {
+			if group.Recipients[index].Address.Domain() < group.Recipients[index-1].Address.Domain() {
+				return fmt.Errorf("groups[%d].recipients[%d] is not sorted by domain", groupIndex, index)
+			}
+		}
+	}
+	return validateHold("hold", u.Hold)
+}
+
+// AppendGroup appends the binary form of group, which relays also store.
+func AppendGroup(encoded []byte, group Group) []byte {
+	const typicalRecipientBytes = 136
+	encoded = slices.Grow(encoded, len(group.Payload)+typicalRecipientBytes*len(group.Recipients))
+	encoded = binary.AppendUvarint(append(encoded, group.KeyID[:]...), uint64(group.SEIPDVersion))
+	encoded = binary.AppendUvarint(appendField(encoded, group.Payload), uint64(len(group.Recipients)))
+	for _, recipient := range group.Recipients {
+		encoded = binary.AppendUvarint(release.AppendTag(encoded, recipient.Tag), uint64(recipient.Counter))
+		encoded = appendField(appendField(encoded, recipient.Address), recipient.KeyPacket)
+	}
+	return encoded
+}
+
+// ReadGroup reverses AppendGroup, and returns the bytes that follow the group. It
+// does not check the addresses. The payload and key packets are slices of encoded.
+func ReadGroup(encoded []byte) (group Group, remaining []byte, err error) {
+	const minRecipientBytes = release.TagSize + 3
+	reader := fieldReader{remaining: encoded}
+	copy(group.KeyID[:], reader.readBytes(uint64(len(group.KeyID))))
+	group.SEIPDVersion, group.Payload = int(min(reader.readNumber(), math.MaxInt32)), reader.readField()
+	recipientCount := reader.readNumber()
+	if recipientCount > MaxUploadRecipients {
+		return Group{}, nil, fmt.Errorf("recipients has %d entries, the limit is %d", recipientCount, MaxUploadRecipients)
+	}
+	if recipientCount*minRecipientBytes > uint64(len(reader.remaining)) {
+		return Group{}, nil, errTruncatedBody
+	}
+	group.Recipients = make([]TaggedRecipient, recipientCount)
+	for index := range group.Recipients {
+		var tag [release.TagSize]byte
+		copy(tag[:], reader.readBytes(release.TagSize))
+		group.Recipients[index] = TaggedRecipient{
+			Tag: release.DecodeTag(tag[:]), Counter: uint32(reader.readNumber()),
+			Address: address.Address(reader.readField()), KeyPacket: reader.readField(),
+		}
+	}
+	return group, reader.remaining, reader.err
+}
+
+// decodeGroups stops one step past the limits, which suffices for Validate.
+func (u *Upload) decodeGroups(encoded []byte) error {
+	for recipientCount := 0; len(encoded) > 0 && len(u.Groups) <= MaxUploadGroups && recipientCount <= MaxUploadRecipients; {
+		group, remaining, err := ReadGroup(encoded)
+		for index := 0; index < len(group.Recipients) && err == nil; index++ {
+			recipient := &group.Recipients[index]
+			recipient.Address, err = address.Parse(string(recipient.Address))
+		}
+		if err != nil {
+			return fmt.Errorf("groups[%d]: %w", len(u.Groups), err)
+		}
+		u.Groups, encoded, recipientCount = append(u.Groups, group), remaining, recipientCount+len(group.Recipients)
+	}
+	return nil
+}
+
+// PutUpload stores upload on the relay of login.
+func (c *Client) PutUpload(ctx context.Context, login Credentials, upload Upload) (list UploadList, err error) {
+	err = c.send(ctx, newRequest(login, http.MethodPut, PathUploads, upload), &list)
+	return list, err
+}
+
+// ListUploads returns the uploads on the relay of login. A relay from before
+// uploads existed answers with CodeInvalidRequest.
+func (c *Client) ListUploads(ctx context.Context, login Credentials, includesGroups bool) (list UploadList, err error) {
+	path := PathUploads
+	if includesGroups {
+		path += "?" + QueryGroups + "=1"
+	}
+	err = c.send(ctx, newRequest(login, http.MethodGet, path, nil), &list)
+	return list, err
+}

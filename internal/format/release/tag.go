@@ -1,0 +1,143 @@
+package release
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"slices"
+
+	"example.org/vostok/internal/address"
+)
+
+// TagSize is the size of an encoded Tag, in bytes.
+const TagSize = 5
+
+// Tag stands for one address in the records of one account. Its value has 40 bits.
+type Tag uint64
+
+// Tagger computes the tags of one account. It is not safe for concurrent use.
+type Tagger struct {
+	mac    hash.Hash
+	buffer []byte
+}
+
+// NewTagger returns the Tagger for an account's tag secret.
+func NewTagger(secret [32]byte) *Tagger { return &Tagger{mac: hmac.New(sha256.New, secret[:])} }
+
+// ComputeTag returns the first five bytes of the HMAC of mailbox.
+func (t *Tagger) ComputeTag(mailbox address.Address) Tag {
+	t.mac.Reset()
+	t.buffer = append(t.buffer[:0], mailbox...)
+	t.mac.Write(t.buffer)
+	t.buffer = t.mac.Sum(t.buffer[:0])
+	return DecodeTag(t.buffer)
+}
+
+// WithCounter returns the tag that proves a delivery after the address was
+// reopened counter times. Skip lists always use the tag without a counter.
+func (t Tag) WithCounter(counter uint32) Tag {
+	if counter == 0 {
+		return t
+	}
+	digest := sha256.Sum256(binary.BigEndian.AppendUint32(AppendTag(nil, t), counter))
+	return DecodeTag(digest[:])
+}
+
+// AppendTag appends the TagSize bytes of tag in big-endian order.
+func AppendTag(encoded []byte, tag Tag) []byte {
+	return binary.BigEndian.AppendUint32(append(encoded, byte(tag>>32)), uint32(tag))
+}
+
+// DecodeTag reads the first TagSize bytes of encoded, which must have that many.
+func DecodeTag(encoded []byte) Tag {
+	return Tag(encoded[0])<<32 | Tag(binary.BigEndian.Uint32(encoded[1:]))
+}
+
+// TagSet is an immutable set: its tags are ascending and distinct. In JSON it is
+// the base64 of the concatenated tags.
+type TagSet []Tag
+
+// NewTagSet returns the set of tags, and reorders the argument.
+func NewTagSet(tags []Tag) TagSet {
+	slices.Sort(tags)
+	return slices.Compact(tags)
+}
+
+// Contains reports whether tag is in the set.
+func (s TagSet) Contains(tag Tag) bool {
+	_, found := slices.BinarySearch(s, tag)
+	return found
+}
+
+// Includes reports whether every tag of other is in the set.
+func (s TagSet) Includes(other TagSet) bool {
+	index := 0
+	for _, tag := range other {
+		for index < len(s) && s[index] < tag {
+			index++
+		}
+		if index == len(s) || s[index] != tag {
+			return false
+		}
+	}
+	return true
+}
+
+// Union returns the tags that are in either set. The result may be one of them.
+func (s TagSet) Union(other TagSet) TagSet {
+	switch {
+	case s.Includes(other):
+		return s
+	case other.Includes(s):
+		return other
+	}
+	return NewTagSet(slices.Concat(s, other))
+}
+
+// Subtract returns the tags that are not in other.
+func (s TagSet) Subtract(other TagSet) TagSet {
+	return slices.DeleteFunc(slices.Clone(s), other.Contains)
+}
+
+// Append appends the concatenated tags to encoded.
+func (s TagSet) Append(encoded []byte) []byte {
+	encoded = slices.Grow(encoded, TagSize*len(s))
+	for _, tag := range s {
+		encoded = AppendTag(encoded, tag)
+	}
+	return encoded
+}
+
+// ParseTagSet reverses [TagSet.Append].
+func ParseTagSet(encoded []byte) (TagSet, error) {
+	if len(encoded)%TagSize != 0 {
+		return nil, fmt.Errorf("tag set has %d bytes, expected a multiple of %d", len(encoded), TagSize)
+	}
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	set := make(TagSet, len(encoded)/TagSize)
+	for index := range set {
+		if set[index] = DecodeTag(encoded[index*TagSize:]); index > 0 && set[index] <= set[index-1] {
+			return nil, fmt.Errorf("tag %d of the set is not greater than its predecessor", index)
+		}
+	}
+	return set, nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s TagSet) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, s.Append(nil)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *TagSet) UnmarshalText(text []byte) error {
+	encoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err == nil {
+		*s, err = ParseTagSet(encoded)
+	}
+	return err
+}
