@@ -209,7 +209,7 @@ func (f *moveFixture) seedContacts(count, relayCount int) []seededContact {
 	accounts := make([][]server.Credentials, relayCount)
 	for index := range contacts {
 		owner := address.Address(fmt.Sprintf("user%05d@%s", index, f.Domain(index%relayCount)))
-		login := api.Credentials{Address: owner, Password: "a-long-generated-password-0123456789"}
+		login := api.Credentials{Address: owner, Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}
 		contacts[index] = seededContact{User: certtest.NewUser(f.t, owner), login: login}
 		accounts[index%relayCount] = append(accounts[index%relayCount], server.Credentials{Address: owner.String(), Password: login.Password})
 	}

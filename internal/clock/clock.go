@@ -6,6 +6,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -41,9 +42,14 @@ type Clock struct {
 	scale  float64
 	origin time.Time
 	offset atomic.Int64
+	// steps is the part of offset that Step has added.
+	steps atomic.Int64
+	// source is set in a clock from NewSteady, and start is then its first reading.
+	source *Clock
+	start  Mark
 
 	mutex  sync.Mutex
-	jumped chan struct{} // closed and replaced by every Jump
+	jumped chan struct{} // closed and replaced by every Jump and Step
 }
 
 // System returns a clock that starts equal to the system clock.
@@ -69,8 +75,28 @@ func New(settings Settings) *Clock {
 	return c
 }
 
+// NewSteady returns a clock that reads start now, and then measures the time that
+// passes on c. It follows Jump, and ignores Step and any change of the system's
+// wall clock.
+func (c *Clock) NewSteady(start time.Time) *Clock {
+	return &Clock{scale: c.scale, source: c, start: Mark{start.Round(0).Add(-c.sumJumps()), time.Now()}}
+}
+
+// sumJumps returns the offset without the steps.
+func (c *Clock) sumJumps() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Duration(c.offset.Load() - c.steps.Load())
+}
+
+// getSource returns the clock whose jumps c follows.
+func (c *Clock) getSource() *Clock { return cmp.Or(c.source, c) }
+
 // Now returns the current time, without a monotonic reading.
 func (c *Clock) Now() time.Time {
+	if c.source != nil {
+		return c.start.reading.Add(c.MeasureElapsed(c.start) + c.source.sumJumps())
+	}
 	now := time.Now().Round(0)
 	if c.scale != 1 {
 		now = c.origin.Add(time.Duration(float64(now.Sub(c.origin)) * c.scale))
@@ -94,9 +120,16 @@ func (c *Clock) ShortenTimeout(timeout time.Duration) time.Duration {
 }
 
 // Jump steps the clock by duration, and ends the waits whose deadline it passes.
-func (c *Clock) Jump(duration time.Duration) {
+// It stands for the passage of that much time.
+func (c *Clock) Jump(duration time.Duration) { c.getSource().addOffset(duration, 0) }
+
+// Step is Jump for a wall clock that is set wrongly, or corrected: no time passes.
+func (c *Clock) Step(duration time.Duration) { c.getSource().addOffset(duration, duration) }
+
+func (c *Clock) addOffset(duration, step time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.steps.Add(int64(step))
 	c.offset.Add(int64(duration))
 	close(c.jumped)
 	c.jumped = make(chan struct{})
@@ -143,9 +176,10 @@ func (c *Clock) WaitUntilFrom(ctx context.Context, latest, deadline time.Time, w
 		var jumped <-chan struct{}
 		var expired <-chan time.Time
 		if !deadline.IsZero() {
-			c.mutex.Lock()
-			jumped = c.jumped
-			c.mutex.Unlock()
+			source := c.getSource()
+			source.mutex.Lock()
+			jumped = source.jumped
+			source.mutex.Unlock()
 			now := c.Now()
 			remaining := deadline.Sub(now)
 			if remaining <= 0 || (wake != nil && latest.Sub(now) > time.Minute) {

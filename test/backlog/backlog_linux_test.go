@@ -54,7 +54,7 @@ func requireNoError(b *testing.B, err error) {
 func buildLogin(relayIndex, accountIndex int) api.Credentials {
 	return api.Credentials{
 		Address:  address.Address(fmt.Sprintf("user%d@relay%d.test", accountIndex, relayIndex+1)),
-		Password: "a-generated-benchmark-password",
+		Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF",
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 // password is that of every account that the harness itself uses.
-const password = "a-generated-password-of-sufficient-length"
+const password = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
 
 const keyPacketTag, payloadTag = 1, 18
 

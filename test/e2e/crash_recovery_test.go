@@ -29,7 +29,7 @@ func runForEachPoint(t *testing.T, points []string, run func(t *testing.T, point
 }
 
 func (c *crashTest) createAccount(owner address.Address) api.Credentials {
-	login := api.Credentials{Address: owner, Password: "a generated password of the user"}
+	login := api.Credentials{Address: owner, Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}
 	_, err := api.NewClient(c.network.NewHTTPTransport()).CreateAccount(c.t.Context(), login)
 	requireNoError(c.t, err)
 	return login

@@ -34,7 +34,7 @@ import (
 
 const (
 	domain      = "relay1.test"
-	password    = "a-generated-benchmark-password"
+	password    = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
 	workerCount = 256
 )
 

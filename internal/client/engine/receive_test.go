@@ -27,7 +27,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-const offlineDevicePassword = "a generated password of the owner"
+const offlineDevicePassword = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
 
 // offlineDevice is a Client without relays, to which tests hand mail directly.
 type offlineDevice struct {

@@ -24,15 +24,8 @@ import (
 
 const tableAccounts = store.TableAccount // local part -> Account
 
-const rowVersion = 2
-
-const (
-	// loginResolution bounds the writes caused by logins to one per account in
-	// this period.
-	loginResolution = 24 * time.Hour
-	// inactivityGap is the time without a login that restarts ActiveSince.
-	inactivityGap = 30 * 24 * time.Hour
-)
+// Rows of version 2 end before the restriction.
+const rowVersion, unrestrictedRowVersion = 3, 2
 
 // ErrDenied matches every error for which a retry with the same credentials
 // cannot succeed. The text of such an error is safe to show to the peer.
@@ -43,6 +36,7 @@ var (
 	ErrWrongPassword = fmt.Errorf("%w: wrong password, or the address is taken", ErrDenied)
 	ErrRetired       = fmt.Errorf("%w: the address is retired", ErrDenied)
 	ErrExists        = fmt.Errorf("%w: the address is taken", ErrDenied)
+	ErrRestricted    = fmt.Errorf("%w: the operator of this relay has disabled the account", ErrDenied)
 )
 
 // State is the stage of an account's life. Its values are stored on disk.
@@ -58,12 +52,27 @@ const (
 	Deleted
 )
 
-// Account is the stored state of one address.
+// Restriction is what an operator has imposed on an account. Its values are stored
+// on disk.
+type Restriction byte
+
+// The restrictions.
+const (
+	Unrestricted Restriction = iota
+	// Suspended accounts cannot log in. They keep receiving mail.
+	Suspended
+	// Banned accounts can neither log in nor receive mail.
+	Banned
+)
+
+// Account is the stored state of one address. Its times are readings of the
+// service's clock.
 type Account struct {
-	Address address.Address
-	State   State
-	// Nonce is random. It differs when the address is created again on a relay
-	// that lost its disk.
+	Address     address.Address
+	State       State
+	Restriction Restriction
+	// Nonce determines the mailbox's UIDVALIDITY. It differs when the address is
+	// created again on a relay that lost its disk.
 	Nonce uint32
 	// LastLogin is accurate to one day.
 	LastLogin time.Time
@@ -77,13 +86,17 @@ type Account struct {
 	drainOrderKey []byte
 }
 
+// IsReceiving reports whether the account accepts mail.
+func (a Account) IsReceiving() bool { return a.State == Active && a.Restriction != Banned }
+
 // GetDrainOrderKey returns the key that verifies the account's drain orders. It
-// is empty if the password is too short for one.
+// is empty unless the password is a generated one.
 func (a Account) GetDrainOrderKey() []byte { return a.drainOrderKey }
 
 // Dependencies are the collaborators of a Service. Only Gate is optional.
 type Dependencies struct {
-	Store  *store.Store
+	Store *store.Store
+	// Clock is the relay's expiry clock.
 	Clock  *clock.Clock
 	Domain string
 	Gate   Gate
@@ -96,8 +109,12 @@ type Service struct {
 	domain string
 	hasher *hasher
 
-	stateHooks []func(*store.Tx, address.Address)
-	gate       Gate
+	clients clientLocks
+
+	createHooks []func(*store.Tx, *Account) error
+	stateHooks  []func(*store.Tx, address.Address)
+	loginHooks  []func(*store.Tx, Account)
+	gate        Gate
 }
 
 // New returns a Service.
@@ -110,76 +127,6 @@ func New(dependencies Dependencies) *Service {
 
 // Domain returns the domain of all accounts.
 func (s *Service) Domain() string { return s.domain }
-
-// Authenticate checks the password of an active account, and creates the
-// account durably if the address was never used. An error that does not match
-// ErrDenied is temporary.
-func (s *Service) Authenticate(ctx context.Context, owner address.Address, password string) error {
-	account, err := s.Login(ctx, owner, password)
-	if err == nil && account.State != Active {
-		return ErrRetired
-	}
-	return err
-}
-
-// Login is like Authenticate, but also accepts a retired account. Use it for
-// operations that fetch or acknowledge mail.
-func (s *Service) Login(ctx context.Context, owner address.Address, password string) (Account, error) {
-	if err := s.gate.AdmitLogin(ctx); err != nil {
-		return Account{}, err
-	}
-	var account Account
-	var found bool
-	err := s.store.View(ctx, func(reader store.Reader) (err error) {
-		account, found, err = s.Get(reader, owner)
-		return err
-	})
-	if err != nil {
-		return Account{}, err
-	}
-	if !found {
-		if err := s.signUp(ctx, owner, password); err != nil && !errors.Is(err, ErrExists) {
-			return Account{}, err
-		}
-		return s.Login(ctx, owner, password)
-	}
-	if account.State == Deleted {
-		return Account{}, ErrRetired
-	}
-	if err := s.hasher.checkPassword(ctx, account.verifier, password); err != nil {
-		if errors.Is(err, ErrWrongPassword) {
-			s.gate.RecordWrongPassword(ctx)
-		}
-		return Account{}, err
-	}
-	if s.clock.Now().Sub(account.LastLogin) < loginResolution {
-		return account, nil
-	}
-	return account, s.store.Update(ctx, func(tx *store.Tx) error {
-		return s.modifyAccount(tx, owner, s.recordLogin)
-	})
-}
-
-func (s *Service) recordLogin(account *Account) {
-	now := s.clock.Now()
-	if now.Sub(account.LastLogin) > inactivityGap {
-		account.ActiveSince = now
-	}
-	account.LastLogin = now
-}
-
-// signUp hashes outside the transaction, because a slow hash would delay all
-// other writes.
-func (s *Service) signUp(ctx context.Context, owner address.Address, password string) error {
-	if err := s.gate.AdmitSignUp(ctx); err != nil {
-		return err
-	}
-	account, err := s.buildAccount(ctx, owner, password)
-	if err != nil {
-		return err
-	}
-	return s.store.Update(ctx, func(tx *store.Tx) error { return s.insertAccount(tx, account) })
-}
 
 // Create adds an account, or returns ErrExists. It hashes the password inside
 // the transaction, so it is meant for bulk loading with generated passwords.
@@ -195,16 +142,30 @@ func (s *Service) buildAccount(ctx context.Context, owner address.Address, passw
 	if err := s.CheckNewAddress(owner); err != nil {
 		return Account{}, err
 	}
-	verifier, err := s.hasher.newVerifier(ctx, password)
-	if err != nil {
-		return Account{}, err
+	if len(password) < minPasswordLength || len(password) > maxPasswordLength {
+		return Account{}, fmt.Errorf("%w: the password must have %d to %d bytes", ErrDenied, minPasswordLength, maxPasswordLength)
 	}
 	now := s.clock.Now()
-	account := Account{Address: owner, Nonce: rand.Uint32(), LastLogin: now, ActiveSince: now, verifier: verifier}
-	if len(password) >= generatedPasswordLength {
-		account.drainOrderKey = drainorder.DerivePublicKey(api.Credentials{Address: owner, Password: password})
+	account := Account{Address: owner, Nonce: rand.Uint32(), LastLogin: now, ActiveSince: now}
+	return account, s.setPassword(ctx, &account, password)
+}
+
+func (s *Service) setPassword(ctx context.Context, account *Account, password string) (err error) {
+	if account.drainOrderKey = nil; isGenerated(password) {
+		account.drainOrderKey = drainorder.DerivePublicKey(api.Credentials{Address: account.Address, Password: password})
 	}
-	return account, nil
+	account.verifier, err = s.hasher.newVerifier(ctx, password)
+	return err
+}
+
+// Register is Create for an operator: it passes no Gate, and hashes outside the
+// transaction, where a slow hash would delay all other writes.
+func (s *Service) Register(ctx context.Context, owner address.Address, password string) error {
+	account, err := s.buildAccount(ctx, owner, password)
+	if err != nil {
+		return err
+	}
+	return s.store.Update(ctx, func(tx *store.Tx) error { return s.insertAccount(tx, account) })
 }
 
 func (s *Service) insertAccount(tx *store.Tx, account Account) error {
@@ -214,6 +175,11 @@ func (s *Service) insertAccount(tx *store.Tx, account Account) error {
 	}
 	if found {
 		return ErrExists
+	}
+	for _, hook := range s.createHooks {
+		if err := hook(tx, &account); err != nil {
+			return err
+		}
 	}
 	putAccount(tx, account)
 	return tx.AddUint(buildCountKey(account.State), 1)
@@ -243,7 +209,7 @@ func IsReserved(local string) bool {
 	}, local)
 }
 
-// Retire makes the address refuse mail forever. It does nothing to an account
+// Retire makes the address refuse mail. It does nothing to an account
 // that is missing, retired or deleted.
 func (s *Service) Retire(tx *store.Tx, owner address.Address) error {
 	return s.modifyAccount(tx, owner, func(account *Account) {
@@ -251,6 +217,16 @@ func (s *Service) Retire(tx *store.Tx, owner address.Address) error {
 			account.State, account.RetiredAt = Retired, s.clock.Now()
 		}
 	})
+}
+
+// Reactivate undoes Retire.
+func (s *Service) Reactivate(tx *store.Tx, owner address.Address) error {
+	return s.modifyAccount(tx, owner, func(account *Account) { account.State, account.RetiredAt = Active, time.Time{} })
+}
+
+// Restrict replaces the restriction of an account, unless it is missing or deleted.
+func (s *Service) Restrict(tx *store.Tx, owner address.Address, restriction Restriction) error {
+	return s.modifyAccount(tx, owner, func(account *Account) { account.Restriction = restriction })
 }
 
 // Delete erases everything about the account except that its address was used.
@@ -266,20 +242,35 @@ func (s *Service) modifyAccount(tx *store.Tx, owner address.Address, modify func
 	if err != nil || !found || account.State == Deleted {
 		return err
 	}
-	previous := account.State
+	previous := account
 	modify(&account)
 	putAccount(tx, account)
-	if account.State == previous {
+	if account.State == previous.State && account.Restriction == previous.Restriction {
+		for _, hook := range s.loginHooks {
+			hook(tx, account)
+		}
 		return nil
 	}
 	for _, hook := range s.stateHooks {
 		hook(tx, owner)
 	}
-	return errors.Join(tx.AddUint(buildCountKey(previous), -1), tx.AddUint(buildCountKey(account.State), 1))
+	return errors.Join(tx.AddUint(buildCountKey(previous.State), -1), tx.AddUint(buildCountKey(account.State), 1))
 }
 
-// OnStateChange registers hook to run in the transaction that retires or
-// deletes an account. Call it before the first transaction.
+// OnCreate registers hook to run before an account is stored. It may set the
+// Nonce. Call it before the first transaction.
+func (s *Service) OnCreate(hook func(tx *store.Tx, account *Account) error) {
+	s.createHooks = append(s.createHooks, hook)
+}
+
+// OnLogin registers hook to run in each transaction that may have advanced an
+// account's LastLogin. Call it before the first transaction.
+func (s *Service) OnLogin(hook func(tx *store.Tx, account Account)) {
+	s.loginHooks = append(s.loginHooks, hook)
+}
+
+// OnStateChange registers hook to run in the transaction that changes the State or
+// the Restriction of an account. Call it before the first transaction.
 func (s *Service) OnStateChange(hook func(tx *store.Tx, owner address.Address)) {
 	s.stateHooks = append(s.stateHooks, hook)
 }
@@ -320,16 +311,20 @@ func putAccount(tx *store.Tx, account Account) {
 		PutUint(uint64(account.State)).PutUint(uint64(account.Nonce)).
 		PutTime(account.LastLogin).PutTime(account.ActiveSince).PutTime(account.RetiredAt).
 		PutUint(uint64(account.verifier.scheme)).PutBytes(account.verifier.salt).PutBytes(account.verifier.digest).
-		PutBytes(account.drainOrderKey).Bytes())
+		PutBytes(account.drainOrderKey).PutUint(uint64(account.Restriction)).Bytes())
 }
 
 func decodeAccount(owner address.Address, value []byte) (Account, error) {
-	row := store.NewDecoder(value, rowVersion)
+	version := store.SelectVersion(value, unrestrictedRowVersion, rowVersion)
+	row := store.NewDecoder(value, version)
 	account := Account{
 		Address: owner, State: State(row.ReadUint()), Nonce: uint32(row.ReadUint()),
 		LastLogin: row.ReadTime(), ActiveSince: row.ReadTime(), RetiredAt: row.ReadTime(),
 		verifier:      verifier{scheme: scheme(row.ReadUint()), salt: row.ReadBytes(), digest: row.ReadBytes()},
 		drainOrderKey: row.ReadBytes(),
+	}
+	if version == rowVersion {
+		account.Restriction = Restriction(row.ReadUint())
 	}
 	if err := row.Finish(); err != nil {
 		return Account{}, fmt.Errorf("read account: %w", err)

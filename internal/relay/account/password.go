@@ -2,23 +2,25 @@ package account
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/sync/semaphore"
+
+	"example.org/vostok/internal/relay/store"
 )
 
 // Password lengths in bytes.
 const (
 	minPasswordLength = 9
 	maxPasswordLength = 1024
-	// generatedPasswordLength is that of 128 random bits in base64. A password
-	// this long is taken to be generated, so a slow hash would add nothing.
-	generatedPasswordLength = 22
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	argon2Iterations    = 2
 	argon2MemoryKiB     = 19 * 1024
 	maxConcurrentHashes = 2 // bounds the memory and the cores that logins take
+	// confirmationGenerationSize bounds the remembered passwords to about 20 MiB.
+	confirmationGenerationSize = 200_000
 )
 
 // scheme identifies a password hash with its parameters. Its values are stored
@@ -44,31 +48,119 @@ type verifier struct {
 	digest []byte
 }
 
-type hasher struct{ slots *semaphore.Weighted }
-
-func newHasher() *hasher { return &hasher{semaphore.NewWeighted(maxConcurrentHashes)} }
-
-func (h *hasher) newVerifier(ctx context.Context, password string) (verifier, error) {
-	if len(password) < minPasswordLength || len(password) > maxPasswordLength {
-		return verifier{}, fmt.Errorf("%w: the password must have %d to %d bytes", ErrDenied, minPasswordLength, maxPasswordLength)
+// isGenerated reports whether password has the form of a program's random one, of
+// at least 128 bits, to which a slow hash would add nothing. Length alone proves
+// nothing, since people write long passphrases too.
+func isGenerated(password string) bool {
+	const (
+		base32Digits, base32Length = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", 26 // as from Vostok
+		alphanumericLength         = 40                                     // Delta Chat draws 50
+		minDistinctCount           = 11
+	)
+	var isPresent [256]bool
+	distinctCount, classChangeCount, previousClass := 0, 0, 0
+	for _, character := range []byte(password) {
+		class := slices.IndexFunc([]string{"09", "AZ", "az"}, func(bounds string) bool { return bounds[0] <= character && character <= bounds[1] })
+		if class < 0 {
+			return false
+		}
+		if class != previousClass {
+			previousClass, classChangeCount = class, classChangeCount+1
+		}
+		if !isPresent[character] {
+			isPresent[character], distinctCount = true, distinctCount+1
+		}
 	}
-	result := verifier{scheme: schemeArgon2id, salt: make([]byte, saltLength)}
-	if len(password) >= generatedPasswordLength {
-		result.scheme = schemeSHA256
+	if distinctCount < minDistinctCount {
+		return false
 	}
-	_, err := rand.Read(result.salt)
-	if err == nil {
+	if strings.Trim(password, base32Digits) == "" {
+		// Words in capitals have few of these, and 26 random digits have twelve.
+		rareCount := 0
+		for _, rare := range "234567FJKQVWXYZ" {
+			rareCount += strings.Count(password, string(rare))
+		}
+		return len(password) >= base32Length && rareCount >= 3 && strings.ContainsAny(password, "234567JQXZ")
+	}
+	// The class changes at 62% of the positions of a random password, and at most
+	// twice per word of a passphrase.
+	return len(password) >= alphanumericLength && classChangeCount*5 >= len(password)*2
+}
+
+func selectScheme(password string) scheme {
+	if isGenerated(password) {
+		return schemeSHA256
+	}
+	return schemeArgon2id
+}
+
+// hasher computes password hashes. It remembers the passwords that a slow hash has
+// confirmed, as keyed digests, so that only the first login of an app is slow.
+type hasher struct {
+	slots *semaphore.Weighted
+	key   []byte
+
+	mutex               sync.Mutex
+	confirmed, previous map[[sha256.Size]byte]bool
+}
+
+func newHasher() *hasher {
+	return &hasher{slots: semaphore.NewWeighted(maxConcurrentHashes), key: []byte(rand.Text())}
+}
+
+func (h *hasher) newVerifier(ctx context.Context, password string) (result verifier, err error) {
+	result = verifier{scheme: selectScheme(password), salt: make([]byte, saltLength)}
+	if _, err = rand.Read(result.salt); err == nil {
 		result.digest, err = h.computeDigest(ctx, result, password)
+	}
+	if err == nil {
+		h.recordConfirmation(result, password)
 	}
 	return result, err
 }
 
 func (h *hasher) checkPassword(ctx context.Context, expected verifier, password string) error {
+	if h.isConfirmed(expected, password) {
+		return nil
+	}
 	digest, err := h.computeDigest(ctx, expected, password)
-	if err == nil && subtle.ConstantTimeCompare(digest, expected.digest) != 1 {
+	if err != nil {
+		return err
+	}
+	if subtle.ConstantTimeCompare(digest, expected.digest) != 1 {
 		return ErrWrongPassword
 	}
-	return err
+	h.recordConfirmation(expected, password)
+	return nil
+}
+
+func (h *hasher) computeConfirmation(expected verifier, password string) [sha256.Size]byte {
+	mac := hmac.New(sha256.New, h.key)
+	mac.Write(store.NewEncoder(1).PutBytes(expected.digest).PutString(password).Bytes())
+	return [sha256.Size]byte(mac.Sum(nil))
+}
+
+func (h *hasher) isConfirmed(expected verifier, password string) bool {
+	if expected.scheme == schemeSHA256 {
+		return false
+	}
+	confirmation := h.computeConfirmation(expected, password)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.confirmed[confirmation] || h.previous[confirmation]
+}
+
+func (h *hasher) recordConfirmation(expected verifier, password string) {
+	if expected.scheme == schemeSHA256 {
+		return
+	}
+	confirmation := h.computeConfirmation(expected, password)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.confirmed == nil || len(h.confirmed) >= confirmationGenerationSize {
+		h.confirmed, h.previous = map[[sha256.Size]byte]bool{}, h.confirmed
+	}
+	h.confirmed[confirmation] = true
 }
 
 func (h *hasher) computeDigest(ctx context.Context, parameters verifier, password string) ([]byte, error) {

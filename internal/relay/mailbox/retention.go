@@ -201,3 +201,15 @@ func (s *Service) deleteAccount(tx *store.Tx, current *state) error {
 	s.saveState(tx, current)
 	return s.accounts.Delete(tx, current.owner)
 }
+
+// GetLatestActivity returns an upper bound of the times in a store that has no
+// expiry clock yet, or zero for a new store.
+func GetLatestActivity(reader store.Reader) (time.Time, error) {
+	value, found, err := reader.Get(store.NewKey(tableSweep))
+	if err != nil || !found {
+		return time.Time{}, err
+	}
+	row := store.NewDecoder(value, 1)
+	lastSweep, _ := row.ReadTime(), row.ReadTime()
+	return lastSweep.Add(sweepInterval), row.Finish()
+}

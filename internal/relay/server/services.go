@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
@@ -22,23 +23,26 @@ import (
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 // services is everything that acts on the store. It is built from the store
 // alone, so stopping one set and starting another loses nothing.
 type services struct {
-	memory    *budget.Budget
-	gate      *admission.Gate
-	shutdown  *shutdown.Service
-	accounts  *account.Service
-	mailboxes *mailbox.Service
-	peers     *peer.Service
-	transport *federation.Transport
-	slots     *queue.Slots
-	queue     *queue.Queue
-	outbox    *outbox.Service
-	drains    *drain.Service
-	records   *records.Service
+	memory *budget.Budget
+	// expiryClock is the time by which stored data expires; see package uptime.
+	expiryClock *clock.Clock
+	gate        *admission.Gate
+	shutdown    *shutdown.Service
+	accounts    *account.Service
+	mailboxes   *mailbox.Service
+	peers       *peer.Service
+	transport   *federation.Transport
+	slots       *queue.Slots
+	queue       *queue.Queue
+	outbox      *outbox.Service
+	drains      *drain.Service
+	records     *records.Service
 
 	// routes are the API endpoints. Each service adds its own when it is built.
 	routes []httpd.Route
@@ -98,6 +102,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for name, run := range map[string]func(context.Context) error{
 		"certificate": s.certificates.Attach(ctx, s.store),
+		"uptime":      func(ctx context.Context) error { return uptime.Run(ctx, s.store, set.expiryClock, s.options.Logger) },
 		"retention":   set.mailboxes.Run,
 		"queue":       set.queue.Run,
 		"outbox":      set.outbox.Run,
@@ -117,6 +122,9 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 
 func (s *Server) buildServices(ctx context.Context) (*services, error) {
 	set := &services{}
+	if err := s.resumeExpiryClock(ctx, set); err != nil {
+		return nil, err
+	}
 	s.buildAdmissionServices(set)
 	s.buildMailboxServices(set)
 	if err := s.buildDeliveryServices(ctx, set); err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"example.org/vostok/internal/relay/account"
@@ -8,6 +9,8 @@ import (
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 func (s *Server) buildMailboxServices(set *services) {
@@ -26,4 +29,18 @@ func (s *Server) buildDrainServices(set *services) {
 	})
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
 	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: timeSource, Logger: logger})
+}
+
+func (s *Server) resumeExpiryClock(ctx context.Context, set *services) error {
+	return s.store.View(ctx, func(reader store.Reader) error {
+		last, err := uptime.Load(reader)
+		if err == nil && last.Time.IsZero() {
+			var bound time.Time
+			if bound, err = mailbox.GetLatestActivity(reader); s.options.Clock.Now().After(bound) {
+				last.Time = bound
+			}
+		}
+		set.expiryClock = uptime.Resume(s.options.Clock, last.Time)
+		return err
+	})
 }

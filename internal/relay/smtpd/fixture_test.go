@@ -32,7 +32,7 @@ import (
 )
 
 const (
-	testPassword    = "a-long-generated-password-0123456789"
+	testPassword    = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
 	maxMessageBytes = 64 << 10
 
 	alice address.Address = "alice@one.test"

@@ -18,7 +18,7 @@ import (
 // Domain is the domain of every Fixture, and Password that of every account.
 const (
 	Domain   = "relay.test"
-	Password = "a-generated-test-password"
+	Password = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
 )
 
 // T is the part of testing.T that rapid.T also has.

@@ -1,0 +1,189 @@
+package account
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// LoginResolution is the accuracy of LastLogin. It bounds the writes caused by
+	// logins to one per account in this period.
+	LoginResolution = 24 * time.Hour
+	// inactivityGap is the time without a login that restarts ActiveSince.
+	inactivityGap  = 30 * 24 * time.Hour
+	ipv6ClientBits = 64
+)
+
+// Authenticate checks the password of an active account, and creates the
+// account durably if the address was never used. An error that does not match
+// ErrDenied is temporary.
+func (s *Service) Authenticate(ctx context.Context, owner address.Address, password string) error {
+	account, err := s.Login(ctx, owner, password)
+	if err == nil && account.State != Active {
+		return ErrRetired
+	}
+	return err
+}
+
+// Login is like Authenticate, but also accepts a retired account. Use it for
+// operations that fetch or acknowledge mail.
+func (s *Service) Login(ctx context.Context, owner address.Address, password string) (account Account, err error) {
+	if err := s.gate.AdmitLogin(ctx); err != nil {
+		return Account{}, err
+	}
+	var found bool
+	err = s.store.View(ctx, func(reader store.Reader) (err error) {
+		account, found, err = s.Get(reader, owner)
+		return err
+	})
+	if err != nil {
+		return Account{}, err
+	}
+	if !found {
+		if account, err = s.signUp(ctx, owner, password); errors.Is(err, ErrExists) {
+			return s.Login(ctx, owner, password)
+		}
+		return account, err
+	}
+	if account.State == Deleted {
+		return Account{}, ErrRetired
+	}
+	checked := account.verifier
+	if err := s.checkPassword(ctx, &account, password); err != nil {
+		return Account{}, err
+	}
+	if account.Restriction != Unrestricted {
+		return Account{}, ErrRestricted
+	}
+	if account.verifier.scheme == checked.scheme && s.clock.Now().Sub(account.LastLogin) < LoginResolution {
+		return account, nil
+	}
+	return account, s.store.Update(ctx, func(tx *store.Tx) error {
+		return s.modifyAccount(tx, owner, func(stored *Account) {
+			stored.verifier, stored.drainOrderKey = account.verifier, account.drainOrderKey
+			s.recordLogin(stored)
+		})
+	})
+}
+
+// CheckAccess returns an error that matches ErrDenied if owner could no longer log
+// in. A connection calls it before it acts for an account that has logged in earlier.
+func (s *Service) CheckAccess(reader store.Reader, owner address.Address) error {
+	account, found, err := s.Get(reader, owner)
+	switch {
+	case err != nil:
+		return err
+	case !found || account.State == Deleted:
+		return ErrRetired
+	case account.Restriction != Unrestricted:
+		return ErrRestricted
+	}
+	return nil
+}
+
+// checkPassword also replaces a hash that is of the wrong scheme for the password.
+//
+// Each client has one check at a time. Its parallel guesses therefore all count
+// against its limit, and its slow hashes take turns with those of other clients.
+func (s *Service) checkPassword(ctx context.Context, account *Account, password string) error {
+	needsRehash := (account.verifier.scheme == schemeSHA256) != isGenerated(password)
+	unlock, err := s.clients.lock(ctx, account.verifier.scheme != schemeSHA256)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := s.gate.AdmitLogin(ctx); err != nil {
+		return err
+	}
+	if err = s.hasher.checkPassword(ctx, account.verifier, password); errors.Is(err, ErrWrongPassword) {
+		s.gate.RecordWrongPassword(ctx)
+	}
+	if err != nil || !needsRehash {
+		return err
+	}
+	return s.setPassword(ctx, account, password)
+}
+
+// RecordActivity advances LastLogin for an account whose connection stays open.
+func (s *Service) RecordActivity(tx *store.Tx, owner address.Address) error {
+	return s.modifyAccount(tx, owner, s.recordLogin)
+}
+
+func (s *Service) recordLogin(account *Account) {
+	now := s.clock.Now()
+	if now.Sub(account.LastLogin) > inactivityGap {
+		account.ActiveSince = now
+	}
+	account.LastLogin = now
+}
+
+func (s *Service) signUp(ctx context.Context, owner address.Address, password string) (Account, error) {
+	if err := s.gate.AdmitSignUp(ctx); err != nil {
+		return Account{}, err
+	}
+	unlock, err := s.clients.lock(ctx, !isGenerated(password))
+	if err != nil {
+		return Account{}, err
+	}
+	account, err := s.buildAccount(ctx, owner, password)
+	if unlock(); err != nil {
+		return Account{}, err
+	}
+	return account, s.store.Update(ctx, func(tx *store.Tx) error { return s.insertAccount(tx, account) })
+}
+
+// clientLocks has two locks per client, for fast and for slow hashes, so that the
+// users of a shared IP address do not wait behind one another's slow hashes.
+type clientLocks struct {
+	mutex sync.Mutex
+	locks map[clientKey]*clientLock
+}
+
+type clientKey struct {
+	client netip.Prefix
+	isSlow bool
+}
+
+type clientLock struct {
+	held      chan struct{}
+	userCount int
+}
+
+func (c *clientLocks) lock(ctx context.Context, isSlow bool) (unlock func(), err error) {
+	key := clientKey{isSlow: isSlow}
+	if remote, err := netip.ParseAddrPort(GetRemoteAddress(ctx)); err == nil {
+		ip := remote.Addr().Unmap().WithZone("")
+		key.client = netip.PrefixFrom(ip, min(ip.BitLen(), ipv6ClientBits)).Masked()
+	}
+	entry := c.addUser(key, 1)
+	select {
+	case entry.held <- struct{}{}:
+		return func() { <-entry.held; c.addUser(key, -1) }, nil
+	case <-ctx.Done():
+		c.addUser(key, -1)
+		return nil, ctx.Err()
+	}
+}
+
+func (c *clientLocks) addUser(key clientKey, delta int) *clientLock {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.locks[key]
+	if entry == nil {
+		if c.locks == nil {
+			c.locks = map[clientKey]*clientLock{}
+		}
+		entry = &clientLock{held: make(chan struct{}, 1)}
+		c.locks[key] = entry
+	}
+	if entry.userCount += delta; entry.userCount == 0 {
+		delete(c.locks, key)
+	}
+	return entry
+}

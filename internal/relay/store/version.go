@@ -1,0 +1,10 @@
+package store
+
+// SelectVersion returns the version with which to decode a row that may have any
+// from oldest to newest: its own, or newest, so that [NewDecoder] refuses it.
+func SelectVersion(value []byte, oldest, newest byte) byte {
+	if len(value) > 0 && oldest <= value[0] && value[0] <= newest {
+		return value[0]
+	}
+	return newest
+}
