@@ -58,6 +58,7 @@ func (s *Server) wrapListener(set *services, service network.Service, attached n
 }
 
 func (s *Server) buildHTTPHandler(set *services) http.Handler {
+	set.routes = append(set.routes, httpd.ProgressAPI{Store: s.store, Queue: set.queue, Clock: s.options.Clock}.ListRoutes()...)
 	mux := http.NewServeMux()
 	mux.Handle(api.PathPrefix+"/", httpd.New(httpd.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,

@@ -9,6 +9,7 @@ import (
 	"github.com/emersion/go-smtp"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/account"
@@ -118,12 +119,18 @@ func (s *submissionSession) Data(reader io.Reader) error {
 		}
 	}
 	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}
-	err = s.server.options.Store.UpdateUrgently(s.server.ctx, func(tx *store.Tx) error {
-		return s.server.options.Queue.Enqueue(tx, message, origin)
+	var ticket queue.Ticket
+	err = s.server.options.Store.UpdateUrgently(s.server.ctx, func(tx *store.Tx) (err error) {
+		ticket, err = s.server.options.Queue.Append(tx, message, queue.Terms{Owner: s.login, IsTracked: true, Origin: origin})
+		return err
 	})
+	if errors.Is(err, queue.ErrLimited) {
+		return newReply(452, 3, 1, err.Error())
+	}
 	if err != nil {
 		return s.server.reportInternalError(err)
 	}
 	crashpoint.Reach("relay.submission.after-commit")
-	return nil
+	// The library takes the text of any reply, a positive one too, as an error.
+	return newReply(250, 0, 0, api.FormatSubmissionReply(api.Ticket(ticket.String())))
 }

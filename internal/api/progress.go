@@ -1,0 +1,120 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"example.org/vostok/internal/address"
+)
+
+// PathProgress takes a POST with a [ProgressRequest] from an account. It changes
+// nothing that the relay stores.
+const PathProgress = PathPrefix + "/progress"
+
+// The limits of a ProgressRequest.
+const (
+	MaxProgressTickets = 512
+	MaxProgressDomains = 512
+	maxTicketLength    = 64
+)
+
+// ticketLabel precedes the ticket in the reply to a submission.
+const ticketLabel = "vostok-ticket="
+
+// Ticket names a submitted message on the relay that accepted it. It is opaque to
+// the device.
+type Ticket string
+
+// FormatSubmissionReply returns the text of the 250 reply that carries ticket.
+func FormatSubmissionReply(ticket Ticket) string {
+	return "OK: queued, " + ticketLabel + string(ticket)
+}
+
+// ParseSubmissionReply returns the ticket in the text of a 250 reply. It is empty
+// for a relay that reports no progress.
+func ParseSubmissionReply(text string) Ticket {
+	for word := range strings.FieldsSeq(text) {
+		if ticket, found := strings.CutPrefix(word, ticketLabel); found && len(ticket) <= maxTicketLength {
+			return Ticket(ticket)
+		}
+	}
+	return ""
+}
+
+// ProgressRequest asks what has become of the account's mail.
+type ProgressRequest struct {
+	Tickets []Ticket `json:"tickets,omitempty"`
+	// Domains are the destinations whose state is requested. The relay starts to
+	// check those that it has not heard from lately.
+	Domains []string `json:"domains,omitempty"`
+	// KnownIncidents is the Incidents of the last report that the device has applied.
+	KnownIncidents string `json:"known_incidents,omitempty"`
+}
+
+// Validate checks the limits.
+func (r ProgressRequest) Validate() error {
+	if len(r.Tickets) > MaxProgressTickets || len(r.Domains) > MaxProgressDomains {
+		return fmt.Errorf("request has %d tickets and %d domains, the limits are %d and %d",
+			len(r.Tickets), len(r.Domains), MaxProgressTickets, MaxProgressDomains)
+	}
+	for index, text := range r.Domains {
+		if domain, err := address.ParseDomain(text); err != nil || domain != text {
+			return fmt.Errorf("domains[%d]: %.80q is not a normalized domain", index, text)
+		}
+	}
+	return nil
+}
+
+// ProgressReport answers a ProgressRequest.
+type ProgressReport struct {
+	// Epoch is as in Info.
+	Epoch string `json:"epoch,omitempty"`
+	// Messages has an entry for each requested ticket.
+	Messages map[Ticket]MessageProgress `json:"messages,omitempty"`
+	// Destinations has an entry for each requested domain.
+	Destinations map[string]Destination `json:"destinations,omitempty"`
+	// Incidents changes when a loss or a long outage affects other mail of the
+	// account than before. It is empty while none is affected.
+	Incidents string `json:"incidents,omitempty"`
+	// Losses has the domains that confirmed a message and then lost it. It is left
+	// out if Incidents equals the request's KnownIncidents.
+	Losses map[Ticket][]string `json:"losses,omitempty"`
+}
+
+// MessageProgress is the state of one submission. Unless IsUnknown is set, a
+// recipient's relay has stored the message if no field names them or their domain.
+type MessageProgress struct {
+	// IsUnknown means that the sender's relay has lost the message or its record.
+	IsUnknown bool `json:"is_unknown,omitempty"`
+	// Pending domains have not confirmed the message, and Lost ones have lost it.
+	Pending    []string                      `json:"pending,omitempty"`
+	Lost       []string                      `json:"lost,omitempty"`
+	Exceptions map[address.Address]Exception `json:"exceptions,omitempty"`
+}
+
+// Exception is the negative reply of a recipient's relay.
+type Exception struct {
+	// IsRefused is false while the sender's relay keeps trying.
+	IsRefused bool   `json:"is_refused,omitempty"`
+	Reason    string `json:"reason"`
+}
+
+// Destination is what a relay knows of another. With neither IsConnected nor
+// DownFor, it has not found out yet.
+type Destination struct {
+	IsConnected bool `json:"is_connected,omitempty"`
+	// DownFor is how long every attempt to reach it has failed.
+	DownFor *Duration `json:"down_for,omitempty"`
+	// ForwardedAllAgo is the time since a closing relay last said that its drains
+	// had forwarded everything.
+	ForwardedAllAgo *Duration `json:"forwarded_all_ago,omitempty"`
+}
+
+// GetProgress asks the relay of login about submitted mail and its destinations.
+func (c *Client) GetProgress(ctx context.Context, login Credentials, query ProgressRequest) (ProgressReport, error) {
+	var report ProgressReport
+	err := c.send(ctx, newRequest(login, http.MethodPost, PathProgress, query), &report)
+	return report, err
+}

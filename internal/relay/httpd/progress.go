@@ -1,0 +1,114 @@
+package httpd
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// maxProgressBodySize fits the longest valid api.ProgressRequest.
+const maxProgressBodySize = 192 << 10
+
+// ProgressAPI tells an account what has become of its submissions.
+type ProgressAPI struct {
+	Store *store.Store
+	Queue *queue.Queue
+	Clock *clock.Clock
+}
+
+// ListRoutes returns the endpoint.
+func (h ProgressAPI) ListRoutes() []Route {
+	return []Route{{Pattern: "POST " + api.PathProgress, Access: AccessAny, Serve: h.postProgress}}
+}
+
+func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) (any, error) {
+	query, err := decodeBody[api.ProgressRequest](request, maxProgressBodySize)
+	if err != nil {
+		return nil, err
+	}
+	if err := query.Validate(); err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	report := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress), Destinations: h.describeDestinations(query.Domains)}
+	err = h.Store.View(request.Context(), func(reader store.Reader) (err error) {
+		for _, ticket := range query.Tickets {
+			if report.Messages[ticket], err = h.describeMessage(reader, owner, ticket); err != nil {
+				return err
+			}
+		}
+		report.Incidents, report.Losses, err = h.listLosses(reader, owner)
+		return err
+	})
+	if report.Incidents == query.KnownIncidents {
+		report.Losses = nil
+	}
+	return report, err
+}
+
+func (h ProgressAPI) describeMessage(reader store.Reader, owner address.Address, text api.Ticket) (api.MessageProgress, error) {
+	ticket, err := queue.ParseTicket(string(text))
+	if err != nil {
+		return api.MessageProgress{IsUnknown: true}, nil
+	}
+	progress, err := h.Queue.GetProgress(reader, owner, ticket)
+	if errors.Is(err, queue.ErrUnknownTicket) {
+		return api.MessageProgress{IsUnknown: true}, nil
+	}
+	described := api.MessageProgress{
+		Pending: progress.Pending, Lost: slices.Concat(progress.Lost, progress.Skipped),
+		Exceptions: make(map[address.Address]api.Exception, len(progress.Exceptions)),
+	}
+	for recipient, result := range progress.Exceptions {
+		described.Exceptions[recipient] = api.Exception{IsRefused: result.Status == envelope.Refused, Reason: result.String()}
+	}
+	return described, err
+}
+
+// listLosses also returns a digest of the affected tickets and their losses.
+func (h ProgressAPI) listLosses(reader store.Reader, owner address.Address) (incidents string, losses map[api.Ticket][]string, err error) {
+	tickets, err := h.Queue.ListAffected(reader, owner)
+	if err != nil || len(tickets) == 0 {
+		return "", nil, err
+	}
+	digest, losses := sha256.New(), make(map[api.Ticket][]string)
+	for _, ticket := range tickets {
+		progress, err := h.Queue.GetProgress(reader, owner, ticket)
+		if err != nil && !errors.Is(err, queue.ErrUnknownTicket) {
+			return "", nil, err
+		}
+		fmt.Fprintln(digest, ticket, progress.Lost, len(progress.Down))
+		if len(progress.Lost) > 0 {
+			losses[api.Ticket(ticket.String())] = progress.Lost
+		}
+	}
+	return fmt.Sprintf("%.12x", digest.Sum(nil)), losses, nil
+}
+
+func (h ProgressAPI) describeDestinations(domains []string) map[string]api.Destination {
+	h.Queue.Probe(domains...)
+	now := h.Clock.Now()
+	computeAge := func(instant time.Time) *api.Duration {
+		if instant.IsZero() {
+			return nil
+		}
+		return new(api.Duration(now.Sub(instant)))
+	}
+	destinations := make(map[string]api.Destination, len(domains))
+	for _, domain := range domains {
+		state := h.Queue.GetDestination(domain)
+		destinations[domain] = api.Destination{
+			IsConnected: state.IsConnected, DownFor: computeAge(state.DownSince), ForwardedAllAgo: computeAge(state.ForwardedAllAt),
+		}
+	}
+	return destinations
+}
