@@ -87,6 +87,9 @@ func (c *Certificate) Locator() []byte {
 // PrimaryKey returns the primary key.
 func (c *Certificate) PrimaryKey() *packet.PublicKey { return c.primary }
 
+// UserID returns the User ID with the newest self-signature, or "".
+func (c *Certificate) UserID() string { return string(c.userID) }
+
 // SupportsSEIPDv2 reports whether the holder advertises version 2 of the
 // encrypted data packet.
 func (c *Certificate) SupportsSEIPDv2() bool {
@@ -97,50 +100,6 @@ func (c *Certificate) SupportsSEIPDv2() bool {
 		return c.direct.SEIPDv2
 	}
 	return c.certification != nil && c.certification.SEIPDv2
-}
-
-// CanEncrypt reports whether [Certificate.EncryptionKey] succeeds.
-func (c *Certificate) CanEncrypt() bool {
-	_, err := c.EncryptionKey()
-	return err == nil
-}
-
-// EncryptionKey returns the newest encryption key that is not revoked. Expiry
-// is ignored, because the result must not depend on a clock.
-func (c *Certificate) EncryptionKey() (*packet.PublicKey, error) {
-	if c.revocation != nil {
-		return nil, fmt.Errorf("key %s is revoked", c.fingerprint)
-	}
-	for _, candidate := range c.subkeys {
-		if candidate.revocation == nil && allowsEncryption(candidate.key, candidate.binding) {
-			return candidate.key, nil
-		}
-	}
-	if allowsEncryption(c.primary, c.direct) || allowsEncryption(c.primary, c.certification) {
-		return c.primary, nil
-	}
-	return nil, fmt.Errorf("key %s has no valid encryption subkey", c.fingerprint)
-}
-
-// FindSigningKey returns the primary key or signing subkey that message names
-// as its issuer, or nil.
-func (c *Certificate) FindSigningKey(message *packet.Signature) *packet.PublicKey {
-	if c.revocation != nil {
-		return nil
-	}
-	if message.CheckKeyIdOrFingerprint(c.primary) {
-		return c.primary
-	}
-	for _, candidate := range c.subkeys {
-		if candidate.revocation == nil && candidate.binding.FlagSign && message.CheckKeyIdOrFingerprint(candidate.key) {
-			return candidate.key
-		}
-	}
-	return nil
-}
-
-func allowsEncryption(key *packet.PublicKey, binding *signature) bool {
-	return binding != nil && key.PubKeyAlgo.CanEncrypt() && (binding.FlagEncryptCommunications || binding.FlagEncryptStorage)
 }
 
 // Merge combines a stored certificate with an incoming one for the same key.
@@ -159,7 +118,7 @@ func Merge(stored, incoming *Certificate) (result *Certificate, changed bool, er
 	parts := stored.components
 	parts.addDirect(incoming.direct, incoming.relayList)
 	parts.addCertification(incoming.userID, incoming.certification)
-	parts.revocation = selectNewer(parts.revocation, incoming.revocation)
+	parts.revocation = selectStricter(parts.revocation, incoming.revocation)
 	for _, candidate := range incoming.subkeys {
 		parts.addSubkey(candidate)
 	}

@@ -10,8 +10,20 @@ import (
 	"example.org/vostok/internal/format/pgppacket"
 )
 
-// maxSubkeys is the number of subkeys that a certificate retains, newest first.
-const maxSubkeys = 8
+// subkeyClass is the purpose for which a subkey is retained. Each class has its
+// own limit, so rotating keys evict neither a permanent one nor a revocation.
+type subkeyClass int
+
+const (
+	classRevoked subkeyClass = iota
+	classPermanentEncryption
+	classExpiringEncryption
+	classOther
+)
+
+// maxSubkeys is the number of subkeys of each class that a certificate retains,
+// newest first.
+var maxSubkeys = [...]int{classRevoked: 32, classPermanentEncryption: 4, classExpiringEncryption: 4, classOther: 8}
 
 // components holds the newest valid signature of each kind. Parsing and merging
 // both go through its add methods, so they apply the same precedence.
@@ -33,11 +45,24 @@ type signature struct {
 	body []byte
 }
 
+// subkey has a binding, a revocation or both.
 type subkey struct {
 	key        *packet.PublicKey
 	body       []byte
 	binding    *signature
 	revocation *signature
+}
+
+func (s subkey) classify() subkeyClass {
+	switch {
+	case s.revocation != nil:
+		return classRevoked
+	case !allowsEncryption(s.key, s.binding):
+		return classOther
+	case getExpiry(s.key, s.binding) == noExpiry:
+		return classPermanentEncryption
+	}
+	return classExpiringEncryption
 }
 
 // appendTo appends the signature packet, or nothing for a nil receiver.
@@ -78,15 +103,23 @@ func (c *components) addCertification(userID []byte, candidate *signature) {
 // certificate starts as a shallow copy of the stored one.
 func (c *components) addSubkey(candidate subkey) {
 	subkeys := slices.Clone(c.subkeys)
-	index := slices.IndexFunc(subkeys, func(entry subkey) bool { return bytes.Equal(entry.body, candidate.body) })
+	// Signatures cover the key material and not the packet, to which anyone can
+	// append bytes. So the fingerprint identifies a subkey.
+	index := slices.IndexFunc(subkeys, func(entry subkey) bool { return bytes.Equal(entry.key.Fingerprint, candidate.key.Fingerprint) })
 	if index >= 0 {
 		subkeys[index].binding = selectNewer(subkeys[index].binding, candidate.binding)
-		subkeys[index].revocation = selectNewer(subkeys[index].revocation, candidate.revocation)
+		subkeys[index].revocation = selectStricter(subkeys[index].revocation, candidate.revocation)
 	} else {
 		subkeys = append(subkeys, candidate)
-		slices.SortFunc(subkeys, func(left, right subkey) int {
-			return cmp.Or(right.key.CreationTime.Compare(left.key.CreationTime), bytes.Compare(left.body, right.body))
-		})
 	}
-	c.subkeys = subkeys[:min(len(subkeys), maxSubkeys)]
+	slices.SortFunc(subkeys, func(left, right subkey) int {
+		return cmp.Or(right.key.CreationTime.Compare(left.key.CreationTime),
+			cmp.Compare(getExpiry(left.key, left.binding), getExpiry(right.key, right.binding)), bytes.Compare(left.body, right.body))
+	})
+	var counts [len(maxSubkeys)]int
+	c.subkeys = slices.DeleteFunc(subkeys, func(entry subkey) bool {
+		class := entry.classify()
+		counts[class]++
+		return counts[class] > maxSubkeys[class]
+	})
 }

@@ -13,10 +13,9 @@ import (
 const (
 	// MaxSize is the greatest size of a certificate that Parse accepts, in bytes.
 	MaxSize = 256 << 10
-	// maxSelfSignatures bounds the verification work for one certificate.
+	// maxSelfSignatures bounds the hashing for one certificate.
 	maxSelfSignatures = 100
-	// maxKeySize bounds the cost of one verification. It is in bytes, and
-	// admits RSA-16384 and the post-quantum algorithms.
+	// maxKeySize is in bytes, and admits RSA-16384 and the post-quantum algorithms.
 	maxKeySize = 4096
 )
 
@@ -24,10 +23,15 @@ const (
 // without a valid self-signature are dropped; if none remains, Parse fails. The
 // result may lack a relay list or an encryption key.
 func Parse(data []byte) (*Certificate, error) {
+	return ParseWithin(data, new(CertificateBudget))
+}
+
+// ParseWithin is Parse with a budget that several certificates can share.
+func ParseWithin(data []byte, budget *Budget) (*Certificate, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("certificate has %d bytes, the limit is %d", len(data), MaxSize)
 	}
-	return (&parser{verify: true}).parse(data)
+	return (&parser{verify: true, budget: budget}).parse(data)
 }
 
 // ParseTrusted reads the output of [Certificate.Bytes] without verifying
@@ -39,6 +43,7 @@ func ParseTrusted(data []byte) (*Certificate, error) {
 // parser reads a transferable public key (RFC 9580, section 10.1).
 type parser struct {
 	verify         bool
+	budget         *Budget
 	parts          components
 	signatureCount int
 	// subject is the packet to which the following signatures apply.
@@ -66,8 +71,8 @@ func (p *parser) readPackets(data []byte) error {
 		}
 		switch next.Tag {
 		case pgppacket.TagSignature:
-			if p.readSignature(next); p.verify && p.signatureCount > maxSelfSignatures {
-				return fmt.Errorf("more than %d self-signatures", maxSelfSignatures)
+			if err := p.readSignature(next); err != nil {
+				return err
 			}
 		case pgppacket.TagPublicKey:
 			return errors.New("more than one primary key")
@@ -93,9 +98,23 @@ func (p *parser) readPrimaryKey(data []byte) (rest []byte, err error) {
 	if p.subject.Tag != pgppacket.TagPublicKey {
 		return nil, fmt.Errorf("first packet has type %d, expected a public key", p.subject.Tag)
 	}
-	p.parts.primaryBody = p.subject.Body
-	p.parts.primary, err = decodePublicKey(p.subject)
+	p.parts.primary, p.parts.primaryBody, err = p.readKey(p.subject)
 	return rest, err
+}
+
+// readKey returns a key with its packet body. From untrusted input, it refuses
+// obsolete algorithms and drops the bytes that no signature covers.
+func (p *parser) readKey(encoded pgppacket.Packet) (*packet.PublicKey, []byte, error) {
+	key, err := decodePublicKey(encoded)
+	if err != nil || !p.verify {
+		return key, encoded.Body, err
+	}
+	var canonical bytes.Buffer
+	if err := errors.Join(checkAlgorithm(key), key.Serialize(&canonical)); err != nil {
+		return nil, nil, err
+	}
+	encoded, _, err = pgppacket.Cut(canonical.Bytes())
+	return key, encoded.Body, err
 }
 
 func decodePublicKey(encoded pgppacket.Packet) (*packet.PublicKey, error) {
@@ -115,27 +134,29 @@ func decodePublicKey(encoded pgppacket.Packet) (*packet.PublicKey, error) {
 
 // setSubject completes the previous subject and starts the next one.
 func (p *parser) setSubject(next pgppacket.Packet) {
-	if p.pendingSubkey.binding != nil {
+	if p.pendingSubkey.binding != nil || p.pendingSubkey.revocation != nil {
 		p.parts.addSubkey(p.pendingSubkey)
 	}
 	p.subject, p.pendingSubkey = next, subkey{}
 	if next.Tag == pgppacket.TagPublicSubkey {
 		// A subkey with an unsupported algorithm does not invalidate the others.
-		if key, err := decodePublicKey(next); err == nil {
-			p.pendingSubkey = subkey{key: key, body: next.Body}
+		if key, body, err := p.readKey(next); err == nil {
+			p.pendingSubkey = subkey{key: key, body: body}
 		}
 	}
 }
 
 // readSignature ignores signatures that are malformed, invalid, by another key
-// or of a type that does not fit the subject.
-func (p *parser) readSignature(encoded pgppacket.Packet) {
+// or of a type that does not fit the subject. It fails only at a limit.
+func (p *parser) readSignature(encoded pgppacket.Packet) error {
 	decoded, err := encoded.Decode()
 	parsed, isSignature := decoded.(*packet.Signature)
 	if err != nil || !isSignature || !parsed.CheckKeyIdOrFingerprint(p.parts.primary) {
-		return
+		return nil //nolint:nilerr // The other signatures remain usable.
 	}
-	p.signatureCount++
+	if err := p.chargeSignature(parsed); err != nil {
+		return err
+	}
 	primary, candidate := p.parts.primary, &signature{Signature: parsed, body: encoded.Body}
 	switch parsed.SigType {
 	case packet.SigTypeDirectSignature:
@@ -144,7 +165,7 @@ func (p *parser) readSignature(encoded pgppacket.Packet) {
 		}
 	case packet.SigTypeKeyRevocation:
 		if !p.verify || primary.VerifyRevocationSignature(parsed) == nil {
-			p.parts.revocation = selectNewer(p.parts.revocation, candidate)
+			p.parts.revocation = selectStricter(p.parts.revocation, candidate)
 		}
 	case packet.SigTypeGenericCert, packet.SigTypePersonaCert, packet.SigTypeCasualCert, packet.SigTypePositiveCert:
 		if p.subject.Tag == pgppacket.TagUserID && (!p.verify || primary.VerifyUserIdSignature(string(p.subject.Body), primary, parsed) == nil) {
@@ -156,7 +177,51 @@ func (p *parser) readSignature(encoded pgppacket.Packet) {
 		}
 	case packet.SigTypeSubkeyRevocation:
 		if key := p.pendingSubkey.key; key != nil && (!p.verify || primary.VerifySubkeyRevocationSignature(parsed, key) == nil) {
-			p.pendingSubkey.revocation = selectNewer(p.pendingSubkey.revocation, candidate)
+			p.pendingSubkey.revocation = selectStricter(p.pendingSubkey.revocation, candidate)
 		}
 	}
+	return nil
+}
+
+func (p *parser) chargeSignature(parsed *packet.Signature) error {
+	if !p.verify {
+		return nil
+	}
+	if p.signatureCount++; p.signatureCount > maxSelfSignatures {
+		return fmt.Errorf("more than %d self-signatures", maxSelfSignatures)
+	}
+	if parsed.EmbeddedSignature != nil && p.pendingSubkey.key != nil {
+		if err := p.budget.Charge(p.pendingSubkey.key); err != nil {
+			return err
+		}
+	}
+	return p.budget.Charge(p.parts.primary)
+}
+
+// Revocation is an unverified revocation certificate: a lone signature, which
+// OpenPGP programs save when they create a key (RFC 9580, section 10.1.2).
+type Revocation struct {
+	// KeyID names the primary key.
+	KeyID   uint64
+	encoded []byte
+}
+
+// ParseRevocation returns false if data does not start with a key revocation.
+func ParseRevocation(data []byte) (Revocation, bool) {
+	first, _, err := pgppacket.Cut(data)
+	if err != nil || first.Tag != pgppacket.TagSignature {
+		return Revocation{}, false
+	}
+	decoded, err := first.Decode()
+	parsed, isSignature := decoded.(*packet.Signature)
+	if err != nil || !isSignature || parsed.SigType != packet.SigTypeKeyRevocation || parsed.IssuerKeyId == nil {
+		return Revocation{}, false
+	}
+	return Revocation{KeyID: *parsed.IssuerKeyId, encoded: first.Raw}, true
+}
+
+// Verify checks the revocation against the primary key of holder, and returns a
+// certificate for [Merge] that carries it.
+func (r Revocation) Verify(holder *Certificate) (*Certificate, error) {
+	return Parse(append(pgppacket.Append(nil, pgppacket.TagPublicKey, holder.primaryBody), r.encoded...))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
@@ -19,12 +20,16 @@ func FuzzParseRecipientEqualsTheFullParser(f *testing.F) {
 	f.Add(user.Certificate.CompactBytes())
 	f.Add(takePackets(f, user.Certificate.Bytes(), 2))
 	f.Add(plain.Bytes())
-	config := &packet.Config{Algorithm: packet.PubKeyAlgoEdDSA}
+	config, farFuture := &packet.Config{Algorithm: packet.PubKeyAlgoEdDSA}, time.Unix(1<<40, 0)
 	for _, edit := range []func(*openpgp.Entity) error{
 		func(*openpgp.Entity) error { return nil },
 		func(entity *openpgp.Entity) error { return entity.Revoke(packet.KeyCompromised, "", nil) },
 		func(entity *openpgp.Entity) error { return entity.Subkeys[0].Revoke(packet.KeyCompromised, "", nil) },
 		func(entity *openpgp.Entity) error { return entity.AddEncryptionSubkey(config) },
+		func(entity *openpgp.Entity) error {
+			entity.Subkeys = nil
+			return entity.AddEncryptionSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA, KeyLifetimeSecs: 60})
+		},
 		func(entity *openpgp.Entity) error { entity.Subkeys = nil; return entity.AddSigningSubkey(config) },
 	} {
 		entity, _ := certtest.NewPlainKey(f, "carol@mail.test")
@@ -44,13 +49,13 @@ func FuzzParseRecipientEqualsTheFullParser(f *testing.F) {
 		if err != nil {
 			return
 		}
-		expected, expectedErr := parsed.EncryptionKey()
+		expected, expectedErr := parsed.GetRecipient()
 		actual, err := cert.ParseRecipient(parsed.Bytes())
 		if (err == nil) != (expectedErr == nil) {
 			t.Fatalf("error is %v, expected %v", err, expectedErr)
 		}
-		if err == nil && (!bytes.Equal(actual.Key.Fingerprint, expected.Fingerprint) || actual.SupportsSEIPDv2 != parsed.SupportsSEIPDv2()) {
-			t.Fatalf("recipient is %+v, expected key %X and SEIPD v2 %t", actual, expected.Fingerprint, parsed.SupportsSEIPDv2())
+		if err == nil && (!bytes.Equal(actual.Key.Fingerprint, expected.Key.Fingerprint) || (actual.CheckExpiry(farFuture) == nil) != (expected.CheckExpiry(farFuture) == nil) || actual.SupportsSEIPDv2 != parsed.SupportsSEIPDv2()) {
+			t.Fatalf("recipient is %+v, expected key %X and SEIPD v2 %t", actual, expected.Key.Fingerprint, parsed.SupportsSEIPDv2())
 		}
 	})
 }

@@ -29,7 +29,7 @@ func appendKeyHeader(output []byte, name string, owner address.Address, certific
 
 // parseKeyHeader reads an Autocrypt or Autocrypt-Gossip header. The address is
 // empty if it is missing or invalid, since the certificate is valid without it.
-func parseKeyHeader(value string) (Gossip, error) {
+func parseKeyHeader(value string, budget *cert.Budget) (Gossip, error) {
 	var result Gossip
 	var keyData string
 	for attribute := range strings.SplitSeq(value, ";") {
@@ -48,6 +48,6 @@ func parseKeyHeader(value string) (Gossip, error) {
 	if err != nil {
 		return Gossip{}, fmt.Errorf("keydata: %w", err)
 	}
-	result.Certificate, err = cert.Parse(encoded)
+	result.Certificate, err = cert.ParseWithin(encoded, budget)
 	return result, err
 }

@@ -2,27 +2,38 @@ package pgpmime
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
-	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+	"github.com/ProtonMail/go-crypto/openpgp/s2k"
 	gomessage "github.com/emersion/go-message"
 	gomail "github.com/emersion/go-message/mail"
+	"github.com/emersion/go-message/textproto"
 
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/pgppacket"
 )
 
+// The work for one message is bounded, and grows no faster than its size.
 const (
-	maxSignatureCount = 8
-	maxGossipCount    = MaxKeyPackets
+	maxGossipCount = MaxKeyPackets
+	// maxExpansion is above the greatest ratio of Deflate, 1,032. Only BZip2 can
+	// exceed it.
+	maxExpansion = 1100
+	// A message has cert.CertificateBudget, and one more unit for each
+	// bytesPerBudgetUnit, up to maxBudget. Gossip needs under half of that.
+	bytesPerBudgetUnit             = 48
+	maxBudget          cert.Budget = 30_000
 )
 
-// ErrNoKeyPacket means that the message is not encrypted to the identity.
-var ErrNoKeyPacket = errors.New("message has no key packet for this identity")
+var (
+	// ErrNoKeyPacket means that the message is not encrypted to the identity.
+	ErrNoKeyPacket = errors.New("message has no key packet for this identity")
+	// ErrTooLarge means that the content decompresses to more than the limit.
+	ErrTooLarge = errors.New("decompressed size exceeds the limit")
+)
 
 // Kind says what a receiver may do with a message.
 type Kind int
@@ -34,59 +45,137 @@ const (
 	// certificate counts.
 	KindUpdate
 	// KindUnverified is any other message. Its signature is missing, invalid,
-	// by an unknown key or meant for other recipients, so anybody may have
-	// written it.
+	// by an unknown, revoked or expired key, or meant for other recipients, so
+	// anybody may have written it.
 	KindUnverified
 )
 
 // Received is a decrypted message.
 type Received struct {
 	Kind Kind
-	// Message is the inner content, and is empty for KindUpdate. Gossip is set
-	// only for KindChat. If the inner header lacks From, MessageID or Date, the
-	// outer one supplies it.
+	// Message is the inner content. It is empty for KindUpdate, and has only the
+	// header fields for KindUnverified. If the inner header lacks From, MessageID
+	// or Date, the outer one supplies it.
 	Message
 	// Sender is the certificate that verified the signature, for KindChat only.
 	Sender *cert.Certificate
-	// Certificate is the verified certificate from the inner Autocrypt header,
+	// Certificate is the verified certificate from the Autocrypt header,
 	// or nil. It is safe to merge for every Kind, being signed by its own key.
 	Certificate *cert.Certificate
 	// KeyPacketCount is the number of key packets in the message.
 	KeyPacketCount int
+	// SignatureError is the reason for KindUnverified.
+	SignatureError error
+
+	signature *packet.Signature
 }
 
-// LookupFunc returns the stored certificate with the fingerprint, or nil.
-type LookupFunc func(cert.Fingerprint) *cert.Certificate
+// CheckSender fails if stored, which is Sender merged with what else is known of
+// it, shows that the signing key was revoked or had expired. A stolen key's
+// message would leave the revocation out. It does no cryptography.
+func (r *Received) CheckSender(stored *cert.Certificate) error {
+	_, err := stored.FindSigningKey(r.signature)
+	return err
+}
 
-// Decrypt reads a chat message, a whole chunk or a slice. It calls lookup, which
-// may be nil, only for a signed message whose own Autocrypt header does not hold
-// the signing key. Every error is permanent: it depends on the arguments alone.
+// DecryptOptions adjust [DecryptWithOptions].
+type DecryptOptions struct {
+	// Lookup may be nil. It is called only for a signed message whose Autocrypt
+	// header does not hold the signing key.
+	Lookup LookupFunc
+	// MaxSize limits the decompressed content, in bytes. The default is
+	// MaxMessageSize.
+	MaxSize int
+	// Passwords are tried on a message that is encrypted to a password.
+	Passwords []string
+}
+
+// Decrypt reads a chat message, a whole chunk or a slice. lookup may be nil.
+// Every error is permanent: it depends on the arguments alone.
 func Decrypt(identity *cert.Identity, raw []byte, lookup LookupFunc) (*Received, error) {
-	return decryptMessage(identity, raw, lookup, MaxMessageSize)
+	return DecryptWithOptions(identity, raw, DecryptOptions{Lookup: lookup})
 }
 
 // DecryptSmall is Decrypt without a lookup, and fails if the content decompresses
 // to more than maxSize bytes.
 func DecryptSmall(identity *cert.Identity, raw []byte, maxSize int) (*Received, error) {
-	return decryptMessage(identity, raw, nil, maxSize)
+	return DecryptWithOptions(identity, raw, DecryptOptions{MaxSize: maxSize})
 }
 
-func decryptMessage(identity *cert.Identity, raw []byte, lookup LookupFunc, maxSize int) (*Received, error) {
-	envelope, plaintext, err := decryptEnvelope(identity, raw, maxSize)
+// DecryptWithOptions is the general form of Decrypt.
+func DecryptWithOptions(identity *cert.Identity, raw []byte, options DecryptOptions) (received *Received, err error) {
+	// A panic in a parser would recur at every fetch, and block all later mail.
+	defer func() {
+		if cause := recover(); cause != nil {
+			received, err = nil, fmt.Errorf("malformed message: %v", cause)
+		}
+	}()
+	envelope, err := parseEnvelope(raw)
 	if err != nil {
 		return nil, err
 	}
-	innerHeader, body, err := cutHeader(plaintext.content, maxInnerHeaderSize)
+	sessionKey := findSessionKey(identity, envelope.keyPackets)
+	if sessionKey == nil {
+		sessionKey = findPasswordKey(options.Passwords, envelope.keyPackets[0])
+	}
+	if sessionKey == nil {
+		return nil, ErrNoKeyPacket
+	}
+	packets, err := decryptPayload(envelope.payload, sessionKey)
 	if err != nil {
+		return nil, fmt.Errorf("decrypt payload: %w", err)
+	}
+	search := signerSearch{
+		signedContent: &signedContent{maxSize: min(cmp.Or(options.MaxSize, MaxMessageSize), maxExpansion*len(raw))},
+		recipient:     identity.Fingerprint(),
+		lookup:        options.Lookup,
+		budget:        new(min(cert.CertificateBudget+cert.Budget(len(raw)/bytesPerBudgetUnit), maxBudget)),
+	}
+	if received, err = readPlaintext(packets, envelope.header, search); err != nil {
 		return nil, fmt.Errorf("decrypted message: %w", err)
 	}
-	header := gomessage.Header{Header: innerHeader}
-	received := &Received{Kind: KindUnverified, KeyPacketCount: len(envelope.keyPackets)}
+	received.KeyPacketCount = len(envelope.keyPackets)
+	return received, nil
+}
+
+// readEntity returns the signed MIME entity of packets, and the header of the
+// multipart/signed around it, which is empty if there is none.
+func (s *signedContent) readEntity(packets []byte) (header gomessage.Header, body []byte, wrapper textproto.Header, err error) {
+	if err := s.readPackets(packets, true); err != nil {
+		return header, nil, wrapper, err
+	}
+	if s.content == nil {
+		return header, nil, wrapper, errors.New("no literal data packet")
+	}
+	header.Header, body, err = cutHeader(s.content, maxInnerHeaderSize)
+	mediaType, parameters, _ := header.ContentType()
+	if err != nil || mediaType != "multipart/signed" || len(s.signatures) > 0 {
+		return header, body, wrapper, err
+	}
+	wrapper = header.Header
+	if err = s.unwrapDetachedSignature(body, parameters["boundary"]); err == nil {
+		header.Header, body, err = cutHeader(s.content, maxInnerHeaderSize)
+	}
+	return header, body, wrapper, err
+}
+
+func readPlaintext(packets []byte, outer textproto.Header, search signerSearch) (*Received, error) {
+	header, body, wrapper, err := search.readEntity(packets)
+	if err != nil {
+		return nil, err
+	}
+	// Mail programs without header protection leave these fields outside.
+	for _, name := range []string{"From", "Message-Id", "Date", "Autocrypt"} {
+		if value := cmp.Or(wrapper.Get(name), outer.Get(name)); value != "" && !header.Has(name) {
+			header.Set(name, value)
+		}
+	}
+	received := &Received{Kind: KindUnverified}
 	var certificateError error
 	if values := header.Values("Autocrypt"); len(values) > 0 {
 		var carried Gossip
-		carried, certificateError = parseKeyHeader(values[len(values)-1])
-		received.Certificate = carried.Certificate
+		carried, certificateError = parseKeyHeader(values[len(values)-1], search.budget)
+		received.Certificate, search.carried = carried.Certificate, carried.Certificate
 	}
 	if mediaType, _, _ := header.ContentType(); mediaType == "multipart/report" {
 		if certificateError != nil {
@@ -96,60 +185,45 @@ func decryptMessage(identity *cert.Identity, raw []byte, lookup LookupFunc, maxS
 		return received, nil
 	}
 
-	if received.Sender = plaintext.findSigner(identity, received.Certificate, lookup); received.Sender != nil {
-		received.Kind = KindChat
-		received.Gossip = readGossip(header)
-	}
-	for _, name := range []string{"From", "Message-Id", "Date"} {
-		if !header.Has(name) {
-			header.Set(name, envelope.header.Get(name))
-		}
-	}
 	received.readHeader(gomail.Header{Header: header})
-	// For an unknown character set or transfer encoding, New returns both an
-	// error and an entity whose body is readable as it is.
-	entity, err := gomessage.New(header, bytes.NewReader(body))
-	if entity != nil {
-		err = (&bodyReader{message: &received.Message}).readEntity(entity, 0)
+	if received.Sender, received.signature, received.SignatureError = search.findSigner(); received.SignatureError != nil {
+		return received, nil //nolint:nilerr // Its certificate is still of use.
 	}
-	if err != nil {
-		return nil, fmt.Errorf("decrypted message: %w", err)
-	}
-	return received, nil
+	received.Kind, received.Gossip = KindChat, readGossip(header, search.budget)
+	return received, received.readBody(header, body)
 }
 
-func readGossip(header gomessage.Header) []Gossip {
+func readGossip(header gomessage.Header, budget *cert.Budget) []Gossip {
 	var result []Gossip
 	values := header.Values("Autocrypt-Gossip")
 	for _, value := range values[:min(len(values), maxGossipCount)] {
-		if gossip, err := parseKeyHeader(value); err == nil {
+		if gossip, err := parseKeyHeader(value, budget); err == nil {
 			result = append(result, gossip)
 		}
 	}
 	return result
 }
 
-func decryptEnvelope(identity *cert.Identity, raw []byte, maxSize int) (*parsedEnvelope, *signedContent, error) {
-	envelope, err := parseEnvelope(raw)
-	if err != nil {
-		return nil, nil, err
+// findPasswordKey accepts only the form that EncryptWithPassword and Delta Chat
+// write: version 6 with a salted password. The sender would choose the cost of
+// any stretching.
+func findPasswordKey(passwords []string, keyPacket pgppacket.Packet) *packet.EncryptedKey {
+	const s2kTypeOffset = 5 // RFC 9580, section 5.3.2.
+	body := keyPacket.Body
+	if keyPacket.Tag != pgppacket.TagSymmetricEncryptedKey || len(body) <= s2kTypeOffset || body[0] != 6 || s2k.Mode(body[s2kTypeOffset]) != s2k.SaltedS2K {
+		return nil
 	}
-	sessionKey := findSessionKey(identity, envelope.keyPackets)
-	if sessionKey == nil {
-		return nil, nil, ErrNoKeyPacket
+	decoded, err := keyPacket.Decode()
+	encrypted, isKey := decoded.(*packet.SymmetricKeyEncrypted)
+	if err != nil || !isKey {
+		return nil
 	}
-	packets, err := decryptPayload(envelope.payload, sessionKey)
-	if err != nil {
-		return nil, nil, fmt.Errorf("decrypt payload: %w", err)
+	for _, password := range passwords {
+		if key, cipher, err := encrypted.Decrypt([]byte(password)); err == nil {
+			return &packet.EncryptedKey{Version: 6, CipherFunc: cipher, Key: key}
+		}
 	}
-	plaintext := &signedContent{maxSize: maxSize}
-	if err := plaintext.readPackets(packets, true); err != nil {
-		return nil, nil, fmt.Errorf("decrypted message: %w", err)
-	}
-	if plaintext.content == nil {
-		return nil, nil, errors.New("decrypted message has no literal data packet")
-	}
-	return envelope, plaintext, nil
+	return nil
 }
 
 // findSessionKey tries each key packet. One that names another key fails
@@ -189,112 +263,4 @@ func decryptPayload(payload pgppacket.Packet, sessionKey *packet.EncryptedKey) (
 		return nil, err
 	}
 	return output.Bytes(), nil
-}
-
-// signedContent is the literal data of a message with its unverified signatures.
-type signedContent struct {
-	content    []byte
-	signatures []*packet.Signature
-	// maxSize limits the decompressed packets, in bytes.
-	maxSize int
-}
-
-func (s *signedContent) readPackets(data []byte, allowCompression bool) error {
-	for len(data) > 0 {
-		next, rest, err := pgppacket.Cut(data)
-		if err != nil {
-			return err
-		}
-		switch data = rest; {
-		case next.Tag == pgppacket.TagLiteralData && s.content == nil:
-			err = s.readLiteral(next.Body)
-		case next.Tag == pgppacket.TagCompressedData && allowCompression:
-			allowCompression = false
-			err = s.readCompressed(next)
-		case next.Tag == pgppacket.TagSignature:
-			s.readSignature(next)
-		case next.Tag != pgppacket.TagOnePassSignature && next.Tag != pgppacket.TagPadding && next.Tag != pgppacket.TagMarker:
-			err = fmt.Errorf("unexpected packet of type %d", next.Tag)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readLiteral skips the format, file name and date (RFC 9580, section 5.9).
-func (s *signedContent) readLiteral(body []byte) error {
-	if len(body) < len(literalHeader) || len(body) < len(literalHeader)+int(body[1]) {
-		return errors.New("literal data packet is truncated")
-	}
-	s.content = body[len(literalHeader)+int(body[1]):]
-	return nil
-}
-
-func (s *signedContent) readCompressed(encoded pgppacket.Packet) error {
-	decoded, err := encoded.Decode()
-	if err != nil {
-		return err
-	}
-	packets, err := io.ReadAll(io.LimitReader(decoded.(*packet.Compressed).Body, int64(s.maxSize)+1))
-	if err != nil {
-		return fmt.Errorf("decompress: %w", err)
-	}
-	if len(packets) > s.maxSize {
-		return fmt.Errorf("decompressed size exceeds %d bytes", s.maxSize)
-	}
-	return s.readPackets(packets, false)
-}
-
-// readSignature drops a signature that cannot be parsed, which leaves the
-// message unverified.
-func (s *signedContent) readSignature(encoded pgppacket.Packet) {
-	if len(s.signatures) == maxSignatureCount {
-		return
-	}
-	decoded, err := encoded.Decode()
-	if signature, isSignature := decoded.(*packet.Signature); err == nil && isSignature {
-		s.signatures = append(s.signatures, signature)
-	}
-}
-
-// findSigner returns the certificate that verifies a signature, or nil.
-func (s *signedContent) findSigner(identity *cert.Identity, carried *cert.Certificate, lookup LookupFunc) *cert.Certificate {
-	for _, signature := range s.signatures {
-		signer := carried
-		if (signer == nil || signer.FindSigningKey(signature) == nil) && lookup != nil {
-			signer = lookup(cert.NewFingerprint(signature.IssuerFingerprint))
-		}
-		if signer != nil && isIntendedFor(signature, identity, signer) && s.verifySignature(signature, signer) {
-			return signer
-		}
-	}
-	return nil
-}
-
-// isIntendedFor accepts a signature that names no recipients, and the
-// account's own messages.
-func isIntendedFor(signature *packet.Signature, identity *cert.Identity, signer *cert.Certificate) bool {
-	return len(signature.IntendedRecipients) == 0 || signer.Fingerprint() == identity.Fingerprint() ||
-		slices.ContainsFunc(signature.IntendedRecipients, func(recipient *packet.Recipient) bool {
-			return cert.NewFingerprint(recipient.Fingerprint) == identity.Fingerprint()
-		})
-}
-
-func (s *signedContent) verifySignature(signature *packet.Signature, signer *cert.Certificate) bool {
-	key := signer.FindSigningKey(signature)
-	digest, err := signature.PrepareVerify()
-	if key == nil || err != nil || (&packet.Config{}).RejectMessageHashAlgorithm(signature.Hash) {
-		return false
-	}
-	switch signature.SigType {
-	case packet.SigTypeBinary:
-		digest.Write(s.content)
-	case packet.SigTypeText:
-		openpgp.NewCanonicalTextHash(digest).Write(s.content)
-	default:
-		return false
-	}
-	return key.VerifySignature(digest, signature) == nil
 }

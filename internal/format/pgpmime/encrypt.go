@@ -43,7 +43,11 @@ func Encrypt(identity *cert.Identity, certificate *cert.Certificate, recipients 
 	sessionKey := generateSessionKey()
 	var keyPackets [][]byte
 	for _, recipient := range recipients {
-		keyPacket, err := EncryptSessionKey(sessionKey, version, recipient, rand.Reader)
+		key, err := recipient.SelectEncryptionKey(message.getEncryptionTime())
+		if err != nil {
+			return nil, err
+		}
+		keyPacket, err := BuildKeyPacket(sessionKey, version, key, rand.Reader)
 		if err != nil {
 			return nil, err
 		}
@@ -125,13 +129,14 @@ func NewLiteralPacket(content []byte) []byte {
 }
 
 // EncryptSessionKey returns an anonymous key packet from which recipient can
-// recover sessionKey, for a payload with the given SEIPD version (1 or 2).
+// recover sessionKey, for a payload with the given SEIPD version (1 or 2). It
+// uses the key that expires last.
 func EncryptSessionKey(sessionKey []byte, seipdVersion int, recipient *cert.Certificate, random io.Reader) ([]byte, error) {
-	key, err := recipient.EncryptionKey()
+	selected, err := recipient.GetRecipient()
 	if err != nil {
 		return nil, err
 	}
-	return BuildKeyPacket(sessionKey, seipdVersion, key, random)
+	return BuildKeyPacket(sessionKey, seipdVersion, selected.Key, random)
 }
 
 // BuildKeyPacket is EncryptSessionKey for a recipient's encryption key.

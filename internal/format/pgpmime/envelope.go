@@ -9,9 +9,12 @@ package pgpmime
 import (
 	"bufio"
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"mime"
+	"mime/quotedprintable"
 	"strings"
 	"time"
 
@@ -30,6 +33,8 @@ const (
 	MaxKeyPackets = 2000
 
 	maxOuterHeaderSize = 256 << 10
+	// maxFieldCount leaves room for one gossip field per key packet.
+	maxFieldCount = MaxKeyPackets + 1000
 	// outerBoundary cannot occur in armor, because base64 has no hyphen.
 	outerBoundary = "pgp-mime"
 )
@@ -133,16 +138,16 @@ func (e *parsedEnvelope) read(raw []byte) error {
 	e.header = header
 	parts, err := splitTwoParts(body, parameters["boundary"])
 	if err != nil {
-		return err
+		return fmt.Errorf("multipart/encrypted %w", err)
 	}
-	_, _, control, err := splitEntity(parts[0], "application/pgp-encrypted")
+	control, err := readPart(parts[0], "application/pgp-encrypted")
 	if err != nil {
 		return err
 	}
 	if string(bytes.TrimSpace(control)) != "Version: 1" {
 		return errors.New(`first part is not "Version: 1"`)
 	}
-	_, _, armored, err := splitEntity(parts[1], "application/octet-stream")
+	armored, err := readPart(parts[1], "application/octet-stream")
 	if err != nil {
 		return err
 	}
@@ -161,9 +166,11 @@ func (e *parsedEnvelope) readPackets(data []byte) error {
 			return err
 		case next.Tag == pgppacket.TagPublicKeyEncryptedKey || next.Tag == pgppacket.TagSymmetricEncryptedKey:
 			e.keyPackets, data = append(e.keyPackets, next), rest
+		case next.Tag == pgppacket.TagMarker:
+			data = rest
 		case next.Tag != pgppacket.TagEncryptedData:
 			return fmt.Errorf("found a packet of type %d, expected a session key or encrypted data", next.Tag)
-		case len(rest) > 0:
+		case len(rest) > 0 && !isPadding(rest):
 			return fmt.Errorf("%d bytes follow the encrypted data", len(rest))
 		case len(e.keyPackets) == 0:
 			return errors.New("no key packet precedes the encrypted data")
@@ -175,13 +182,37 @@ func (e *parsedEnvelope) readPackets(data []byte) error {
 	return fmt.Errorf("more than %d key packets", MaxKeyPackets)
 }
 
+// isPadding reports whether data is one padding packet (RFC 9580, section 10.3).
+func isPadding(data []byte) bool {
+	first, rest, err := pgppacket.Cut(data)
+	return err == nil && first.Tag == pgppacket.TagPadding && len(rest) == 0
+}
+
+// readPart returns the body of entity without its transfer encoding.
+func readPart(entity []byte, expectedType string) ([]byte, error) {
+	header, _, body, err := splitEntity(entity, expectedType)
+	if err != nil {
+		return nil, err
+	}
+	switch strings.ToLower(header.Get("Content-Transfer-Encoding")) {
+	case "base64":
+		return base64.StdEncoding.AppendDecode(nil, body)
+	case "quoted-printable":
+		return io.ReadAll(quotedprintable.NewReader(bytes.NewReader(body)))
+	}
+	return body, nil
+}
+
 // cutHeader parses the header of a MIME entity and returns the body without
 // copying it.
 func cutHeader(entity []byte, maxSize int) (textproto.Header, []byte, error) {
-	size := 0
+	size, fieldCount := 0, 0
 	for line := range bytes.Lines(entity) {
-		if size += len(line); size > maxSize {
-			return textproto.Header{}, nil, fmt.Errorf("header exceeds %d bytes", maxSize)
+		if line[0] != ' ' && line[0] != '\t' {
+			fieldCount++
+		}
+		if size += len(line); size > maxSize || fieldCount > maxFieldCount {
+			return textproto.Header{}, nil, fmt.Errorf("header exceeds %d bytes or %d fields", maxSize, maxFieldCount)
 		}
 		if string(line) == "\r\n" || string(line) == "\n" {
 			header, err := textproto.ReadHeader(bufio.NewReaderSize(bytes.NewReader(entity[:size]), 256))
@@ -206,7 +237,7 @@ func splitEntity(entity []byte, expectedType string) (header textproto.Header, p
 // copying it.
 func splitTwoParts(body []byte, boundary string) (parts [2][]byte, err error) {
 	if boundary == "" {
-		return parts, errors.New("multipart/encrypted has no boundary")
+		return parts, errors.New("has no boundary")
 	}
 	delimiter := []byte("--" + boundary)
 	partIndex, partStart, offset := -1, 0, 0
@@ -233,5 +264,5 @@ func splitTwoParts(body []byte, boundary string) (parts [2][]byte, err error) {
 			break
 		}
 	}
-	return parts, errors.New("multipart/encrypted does not have exactly two complete parts")
+	return parts, errors.New("does not have exactly two complete parts")
 }

@@ -9,8 +9,8 @@ import (
 	"maps"
 	"mime"
 	"net/mail"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,29 +22,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 )
 
-const (
-	maxInnerHeaderSize = 4 << 20
-	maxPartCount       = 200
-	maxPartDepth       = 10
-)
-
-// Delta Chat hides everything after a line that starts with "--", as a mail
-// footer, unless a zero-width space separates the hyphens. Adding and removing
-// exactly one such space keeps every text intact.
-var (
-	footerMark        = regexp.MustCompile("(?m)^-(\u200B*-)")
-	escapedFooterMark = regexp.MustCompile("(?m)^-\u200B(\u200B*-)")
-)
-
-func encodeText(text string) []byte {
-	text = footerMark.ReplaceAllString(strings.ReplaceAll(text, "\r\n", "\n"), "-\u200B${1}")
-	return []byte(strings.ReplaceAll(text, "\n", "\r\n"))
-}
-
-func decodeText(data []byte) string {
-	text := strings.ToValidUTF8(strings.ReplaceAll(string(data), "\r\n", "\n"), "\uFFFD")
-	return escapedFooterMark.ReplaceAllString(text, "-${1}")
-}
+const maxInnerHeaderSize = 4 << 20
 
 // Message is the content of a chat message. All of it is encrypted and signed;
 // From, MessageID and Date are repeated in cleartext.
@@ -58,14 +36,38 @@ type Message struct {
 	// MessageID has no angle brackets. See NewMessageID.
 	MessageID string
 	Date      time.Time
+	// EncryptedAt is the time at which the recipients' keys must be valid, if that
+	// is later than Date. It is not transmitted.
+	EncryptedAt time.Time
+	// InReplyTo is the Message-ID that a reaction refers to, and otherwise that of
+	// a quoted message or of the chat's previous one.
+	InReplyTo string
+	// Previous is the Message-ID of the chat's previous message, as the sender saw
+	// it: the last entry of References.
+	Previous string
+	// Timer is the chat's time after which messages disappear, in seconds, or 0.
+	Timer uint32
 	// Text has LF line ends.
 	Text string
+	// IsReaction means that Text is a reaction to InReplyTo (RFC 9078).
+	IsReaction bool
+	// Decrypt separates what Delta Chat adds to a text: the quoted message, the
+	// sender's bio and the mark of a forwarded message. Encrypt ignores them.
+	Quote, Bio  string
+	IsForwarded bool
 	// Headers holds the fields whose names start with "Chat-", "Vostok-" or
 	// "Secure-Join", except Chat-Version. Decrypt returns the names in lower case.
 	Headers map[string]string
 	// Gossip holds the certificates of third parties.
 	Gossip      []Gossip
 	Attachments []Attachment
+}
+
+func (m Message) getEncryptionTime() time.Time {
+	if m.EncryptedAt.After(m.Date) {
+		return m.EncryptedAt
+	}
+	return m.Date
 }
 
 // Attachment is a file in a message.
@@ -79,6 +81,14 @@ type Attachment struct {
 // NewMessageID returns a random Message-ID that names no relay.
 func NewMessageID() string {
 	return strings.ToLower(rand.Text()) + "@localhost"
+}
+
+// SplitMessageIDs returns the Message-IDs of a header value, without angle
+// brackets. Delta Chat encloses a whole list in one pair.
+func SplitMessageIDs(value string) []string {
+	return strings.FieldsFunc(value, func(character rune) bool {
+		return character <= ' ' || character > '~' || character == '<' || character == '>'
+	})
 }
 
 func isExtensionHeader(lowerCaseName string) bool {
@@ -119,6 +129,17 @@ func (m Message) buildHeader() (gomessage.Header, error) {
 	}
 	header.SetDate(m.Date.UTC())
 	header.SetMessageID(messageID)
+	for _, field := range [][2]string{{"In-Reply-To", m.InReplyTo}, {"References", m.Previous}} {
+		if id := sanitizeMessageID(field[1]); id != "" {
+			header.Set(field[0], "<"+id+">")
+		}
+	}
+	if m.Timer > 0 {
+		header.Set("Ephemeral-Timer", strconv.FormatUint(uint64(m.Timer), 10))
+	}
+	if m.IsReaction {
+		header.Set("Content-Disposition", "reaction")
+	}
 	header.Set("Subject", "Chat message")
 	header.Set("Chat-Version", "1.0")
 	for _, name := range slices.Sorted(maps.Keys(m.Headers)) {
@@ -189,6 +210,15 @@ func (m *Message) readHeader(header gomail.Header) {
 	}
 	m.MessageID = sanitizeMessageID(header.Get("Message-Id"))
 	m.Date, _ = header.Date()
+	if ids := SplitMessageIDs(header.Get("In-Reply-To")); len(ids) > 0 {
+		m.InReplyTo = ids[0]
+	}
+	if ids := SplitMessageIDs(header.Get("References")); len(ids) > 0 {
+		m.Previous = ids[len(ids)-1]
+	}
+	if seconds, err := strconv.ParseUint(header.Get("Ephemeral-Timer"), 10, 32); err == nil {
+		m.Timer = uint32(seconds)
+	}
 	for fields := header.Fields(); fields.Next(); {
 		if name := strings.ToLower(fields.Key()); isExtensionHeader(name) {
 			if m.Headers == nil {
@@ -197,51 +227,4 @@ func (m *Message) readHeader(header gomail.Header) {
 			m.Headers[name], _ = fields.Text()
 		}
 	}
-}
-
-// bodyReader collects the text and the attachments of a MIME tree.
-type bodyReader struct {
-	message   *Message
-	partCount int
-	hasText   bool
-}
-
-func (r *bodyReader) readEntity(entity *gomessage.Entity, depth int) error {
-	if r.partCount++; r.partCount > maxPartCount || depth > maxPartDepth {
-		return fmt.Errorf("message exceeds %d MIME parts or %d levels", maxPartCount, maxPartDepth)
-	}
-	parts := entity.MultipartReader()
-	if parts == nil {
-		return r.readLeaf(entity)
-	}
-	for {
-		part, err := parts.NextPart()
-		if errors.Is(err, io.EOF) && part == nil {
-			return nil
-		}
-		if part == nil {
-			return err
-		}
-		if err := r.readEntity(part, depth+1); err != nil {
-			return err
-		}
-	}
-}
-
-func (r *bodyReader) readLeaf(entity *gomessage.Entity) error {
-	data, err := io.ReadAll(entity.Body)
-	if err != nil {
-		return err
-	}
-	mediaType, _, _ := entity.Header.ContentType()
-	disposition, _, _ := entity.Header.ContentDisposition()
-	fileName, _ := (&gomail.AttachmentHeader{Header: entity.Header}).Filename()
-	switch isFile := disposition == "attachment" || fileName != ""; {
-	case isFile || !strings.HasPrefix(mediaType, "text/"):
-		r.message.Attachments = append(r.message.Attachments, Attachment{FileName: fileName, MediaType: mediaType, Data: data})
-	case mediaType == "text/plain" && !r.hasText:
-		r.hasText = true
-		r.message.Text = decodeText(data)
-	}
-	return nil
 }

@@ -97,9 +97,12 @@ func TestMessageRoundTrip(t *testing.T) {
 	_, version1Only := certtest.NewPlainKey(t, "dave@mail.test")
 	rapid.Check(t, func(t *rapid.T) {
 		message := f.message
-		message.Text = strings.ReplaceAll(rapid.OneOf(rapid.String(), rapid.StringOf(rapid.RuneFrom([]rune("-\n\u200B ")))).Draw(t, "text"), "\r", "")
+		message.Text = strings.ReplaceAll(rapid.OneOf(rapid.String(), rapid.StringOf(rapid.RuneFrom([]rune("->\n\u200B ")))).Draw(t, "text"), "\r", "")
 		message.FromName = rapid.SampledFrom([]string{"", "Alice", `Älice, "A." <a@b>`}).Draw(t, "name")
 		message.Headers = map[string]string{"chat-group-name": rapid.SampledFrom([]string{"Team", "Grüße", "a\r\nAutocrypt: b"}).Draw(t, "group_name")}
+		if rapid.Bool().Draw(t, "is_reply") {
+			message.InReplyTo, message.Previous, message.Timer = "a@localhost", "b@localhost", 60
+		}
 		if rapid.Bool().Draw(t, "has_attachment") {
 			message.Attachments = []Attachment{{
 				FileName:  rapid.SampledFrom([]string{"a.txt", `ü "b".bin`}).Draw(t, "file_name"),
@@ -167,8 +170,8 @@ func TestForgedMessagesAreUnverified(t *testing.T) {
 func TestLookupVerifiesCompressedMessageWithoutAutocrypt(t *testing.T) {
 	f := newFixture(t)
 	packets := f.signAs(t, f.alice, f.bob, []byte("Content-Type: text/plain; charset=iso-8859-1\r\n\r\ngr\xfc\xdfe"))
-	received := decryptAs(t, f.bob, f.encryptPackets(t, f.bob, 1, compressPackets(t, packets)), func(fingerprint cert.Fingerprint) *cert.Certificate {
-		return map[cert.Fingerprint]*cert.Certificate{f.alice.Identity.Fingerprint(): f.alice.Certificate}[fingerprint]
+	received := decryptAs(t, f.bob, f.encryptPackets(t, f.bob, 1, compressPackets(t, packets)), func(issuer Issuer) []*cert.Certificate {
+		return map[cert.Fingerprint][]*cert.Certificate{f.alice.Identity.Fingerprint(): {f.alice.Certificate}}[issuer.Fingerprint]
 	})
 	if received.Kind != KindChat || received.Text != "grüße" || received.MessageID != "outer@localhost" || received.From != f.alice.Address {
 		t.Errorf("received %+v", received)
@@ -220,7 +223,7 @@ func TestDecryptEnforcesLimits(t *testing.T) {
 		"packet of type 8":   compressPackets(t, compressPackets(t, literal)),
 		"packet of type 11":  slices.Concat(literal, literal),
 		"no literal data":    nil,
-		"MIME parts":         NewLiteralPacket([]byte("Content-Type: multipart/mixed; boundary=b\r\n\r\n" + strings.Repeat("--b\r\n\r\nx\r\n", 300) + "--b--\r\n")),
+		"MIME parts":         f.signAs(t, f.alice, f.bob, []byte(string(AppendAutocryptHeader(nil, f.alice.Address, f.alice.Certificate.Bytes()))+"Content-Type: multipart/mixed; boundary=b\r\n\r\n"+strings.Repeat("--b\r\n\r\nx\r\n", 300)+"--b--\r\n")),
 		"unusable Autocrypt": NewLiteralPacket([]byte("Autocrypt: keydata=AAAA\r\nContent-Type: multipart/report\r\n\r\n")),
 	} {
 		if _, err := Decrypt(f.bob.Identity, f.encryptPackets(t, f.bob, 2, packets), nil); err == nil || !strings.Contains(err.Error(), expected) {
@@ -240,7 +243,11 @@ func TestCheckEncrypted(t *testing.T) {
 		"own message":  valid,
 		"LF line ends": strings.ReplaceAll(valid, "\r\n", "\n"),
 		"armor header": strings.Replace(valid, armorBegin+"\r\n", armorBegin+"\r\nComment: x\r\n", 1),
-		"preamble":     strings.Replace(valid, "\r\n\r\n--", "\r\n\r\nThis is PGP/MIME.\r\n--", 1),
+		"marker and padding": string(Envelope{
+			KeyPackets: append([][]byte{pgppacket.Append(nil, pgppacket.TagMarker, []byte("PGP"))}, keyPackets...),
+			Payload:    pgppacket.Append(slices.Clone(payload), pgppacket.TagPadding, make([]byte, 9)),
+		}.Encode()),
+		"preamble": strings.Replace(valid, "\r\n\r\n--", "\r\n\r\nThis is PGP/MIME.\r\n--", 1),
 	} {
 		if err := CheckEncrypted([]byte(raw)); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -299,7 +306,7 @@ func FuzzDecryptMessage(f *testing.F) {
 func FuzzDecryptPackets(f *testing.F) {
 	users := newFixture(f)
 	for _, seipdVersion := range []int{1, 2} {
-		keyPackets, payload, err := SplitPackets(users.encryptPackets(f, users.bob, seipdVersion, NewLiteralPacket([]byte("\r\ntext"))))
+		keyPackets, payload, err := SplitPackets(users.encryptPackets(f, users.bob, seipdVersion, NewLiteralPacket([]byte("Chat-Text: text\r\n\r\n"))))
 		if err != nil {
 			f.Fatal(err)
 		}
@@ -310,8 +317,8 @@ func FuzzDecryptPackets(f *testing.F) {
 			KeyPackets: [][]byte{pgppacket.Append(nil, pgppacket.TagPublicKeyEncryptedKey, keyBody)},
 			Payload:    pgppacket.Append(nil, pgppacket.TagEncryptedData, payloadBody),
 		}
-		if received, err := Decrypt(users.bob.Identity, envelope.Encode(), nil); err == nil && received.Text != "text" {
-			t.Fatalf("forged text %q", received.Text)
+		if received, err := Decrypt(users.bob.Identity, envelope.Encode(), nil); err == nil && received.Headers["chat-text"] != "text" {
+			t.Fatalf("forged header %q", received.Headers)
 		}
 	})
 }

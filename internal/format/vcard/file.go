@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgppacket"
 	"example.org/vostok/internal/parallel"
 )
 
@@ -40,7 +43,8 @@ func (e *CardError) Error() string {
 func (e *CardError) Unwrap() error { return e.Err }
 
 // Parse reads all cards of a file, in order. It accepts a byte-order mark, any
-// line ends and folded lines. Each unusable card yields a *[CardError] in
+// line ends, folded lines and the encodings of version 2.1. A file that holds one
+// OpenPGP key or revocation instead counts as one card. Each unusable card yields a *[CardError] in
 // cardErrors and blocks no other. err is set only if the file as a whole cannot
 // be read, exceeds a limit or holds no card.
 func Parse(reader io.Reader) (cards []Card, cardErrors []error, err error) {
@@ -54,6 +58,13 @@ func Parse(reader io.Reader) (cards []Card, cardErrors []error, err error) {
 	entries, err := splitCards(text)
 	if err != nil {
 		return nil, nil, err
+	}
+	if len(entries) == 0 {
+		card, err := parseKeyFile(text)
+		if err != nil {
+			return nil, nil, err
+		}
+		return []Card{card}, nil, nil
 	}
 	parallel.ForEach(len(entries), func(index int) {
 		if entry := &entries[index]; entry.isComplete {
@@ -88,7 +99,7 @@ type fileEntry struct {
 func splitCards(text []byte) ([]fileEntry, error) {
 	var entries []fileEntry
 	var current *fileEntry
-	lineNumber := 0
+	lineNumber, isQuotedPrintable := 0, false
 	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	for line := range bytes.SplitSeq(text, []byte("\n")) {
 		lineNumber++
@@ -100,29 +111,74 @@ func splitCards(text []byte) ([]fileEntry, error) {
 			}
 			entries = append(entries, fileEntry{line: lineNumber, text: []byte("BEGIN:VCARD")})
 			current = &entries[len(entries)-1]
-		case current == nil || len(line) == 0:
+		case current == nil:
 		case bytes.EqualFold(keyword, []byte("END:VCARD")):
 			current.text, current.isComplete = append(current.text, "\nEND:VCARD\n"...), true
 			current = nil
+		case isQuotedPrintable && bytes.HasSuffix(current.text, []byte("=")):
+			current.text = append(current.text[:len(current.text)-1], line...) // A soft line break.
+		case len(line) == 0:
 		case line[0] == ' ' || line[0] == '\t':
 			current.text = append(current.text, line[1:]...)
+		case !bytes.Contains(line, []byte(":")):
+			current.text = append(current.text, line...) // Version 2.1 need not indent base64.
 		default:
-			current.text = append(append(current.text, '\n'), nameBareParameter(line)...)
+			head, value, _ := bytes.Cut(line, []byte(":"))
+			head = nameBareParameters(head)
+			isQuotedPrintable = bytes.Contains(bytes.ToUpper(head), []byte("ENCODING="+quotedPrintable))
+			current.text = append(append(append(append(current.text, '\n'), head...), ':'), value...)
 		}
-	}
-	if len(entries) == 0 {
-		return nil, errors.New("file is not a vCard: it has no BEGIN:VCARD line")
 	}
 	return entries, nil
 }
 
-// nameBareParameter rewrites "EMAIL;HOME:", which older address books write, to
-// "EMAIL;TYPE=HOME:". The decoder would read the value as the parameter's.
-func nameBareParameter(line []byte) []byte {
-	head, _, hasValue := bytes.Cut(line, []byte(":"))
-	start := bytes.LastIndexByte(head, ';') + 1
-	if !hasValue || start == 0 || bytes.Contains(head[start:], []byte("=")) {
-		return line
+// nameBareParameters rewrites "EMAIL;PREF;INTERNET", as in version 2.1, to
+// "EMAIL;TYPE=PREF;TYPE=INTERNET". The decoder reads only named parameters.
+func nameBareParameters(head []byte) []byte {
+	if bytes.Contains(head, []byte(`"`)) {
+		return head // Later versions quote values, which may hold semicolons.
 	}
-	return slices.Concat(line[:start], []byte("TYPE="), line[start:])
+	parameters := bytes.Split(head, []byte(";"))
+	for index, parameter := range parameters {
+		switch {
+		case index == 0 || bytes.Contains(parameter, []byte("=")):
+		case bytes.EqualFold(parameter, []byte(quotedPrintable)):
+			parameters[index] = []byte("ENCODING=" + quotedPrintable)
+		default:
+			parameters[index] = append([]byte("TYPE="), parameter...)
+		}
+	}
+	return bytes.Join(parameters, []byte(";"))
+}
+
+// parseKeyFile reads what "gpg --export" and "gpg --gen-revoke" write. The User ID
+// supplies the name and the address.
+func parseKeyFile(data []byte) (card Card, err error) {
+	// GnuPG puts a colon before the armor of the revocations that it saves.
+	if start := bytes.Index(data, []byte(armorPrefix)); start >= 0 {
+		if bytes.Count(data, []byte(armorPrefix)) > 1 {
+			return card, errors.New("file has several OpenPGP blocks, expected one key per file")
+		}
+		if data, err = decodeArmor(data[start:]); err != nil {
+			return card, fmt.Errorf("invalid armor: %w", err)
+		}
+	} else if first, _, err := pgppacket.Cut(data); err != nil || (first.Tag != pgppacket.TagPublicKey && first.Tag != pgppacket.TagSignature) {
+		return card, errors.New("file is not a vCard or an OpenPGP key: it has no BEGIN:VCARD line")
+	}
+	if revocation, isRevocation := cert.ParseRevocation(data); isRevocation {
+		return Card{Revocation: &revocation}, nil
+	}
+	if card.Certificate, err = parseCertificate(data); err != nil {
+		return card, err
+	}
+	name, email, hasName := strings.Cut(card.Certificate.UserID(), "<")
+	if !hasName {
+		name, email = "", name
+	}
+	card.Name = sanitizeName(name)
+	card.Address, err = address.Parse(strings.TrimSuffix(strings.TrimSpace(email), ">"))
+	if err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
+		return card, fmt.Errorf("the key has no relay list and its User ID has no address: %w", err)
+	}
+	return card, nil
 }

@@ -22,6 +22,7 @@ import (
 
 const (
 	revisionLayout = "20060102T150405Z"
+	armorPrefix    = "-----BEGIN PGP"
 	keyURIPrefix   = "data:application/pgp-keys;base64,"
 )
 
@@ -32,8 +33,11 @@ type Card struct {
 	// Address is the preferred EMAIL. Parse leaves it empty only if the
 	// certificate has a relay list, which takes precedence anyway.
 	Address address.Address
-	// Certificate is verified and has an encryption key.
+	// Certificate is verified, and has an encryption key or a revocation. It is nil
+	// only if Revocation is set.
 	Certificate *cert.Certificate
+	// Revocation is set for a file that holds nothing but a key's revocation.
+	Revocation *cert.Revocation
 	// Revision is the REV property, or the zero time.
 	Revision time.Time
 }
@@ -72,12 +76,14 @@ func parseCard(text []byte) (Card, error) {
 	if err != nil {
 		return Card{}, err
 	}
-	card := Card{Name: sanitizeName(strings.ReplaceAll(fields.PreferredValue(govcard.FieldFormattedName), `\;`, ";"))}
+	var card Card
+	if card.Name, err = readName(fields); err != nil {
+		return card, err
+	}
 	if card.Certificate, err = selectCertificate(fields[govcard.FieldKey]); err != nil {
 		return card, err
 	}
-	email := strings.TrimPrefix(strings.TrimSpace(fields.PreferredValue(govcard.FieldEmail)), "mailto:")
-	if card.Address, err = address.Parse(email); err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
+	if card.Address, err = readEmail(fields); err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
 		return card, fmt.Errorf("the key has no relay list and EMAIL is unusable: %w", err)
 	}
 	card.Revision, err = parseRevision(strings.TrimSpace(fields.Value(govcard.FieldRevision)))
@@ -88,7 +94,11 @@ func parseCard(text []byte) (Card, error) {
 func selectCertificate(keys []*govcard.Field) (*cert.Certificate, error) {
 	var firstError error
 	for _, key := range keys {
-		certificate, err := parseKey(strings.TrimSpace(key.Value))
+		var certificate *cert.Certificate
+		value, err := decodeValue(key)
+		if err == nil {
+			certificate, err = parseKey(value)
+		}
 		if err == nil {
 			return certificate, nil
 		}
@@ -99,7 +109,6 @@ func selectCertificate(keys []*govcard.Field) (*cert.Certificate, error) {
 
 // parseKey accepts a data URI, bare base64 and armor, also inside the base64.
 func parseKey(value string) (*cert.Certificate, error) {
-	const armorPrefix = "-----BEGIN PGP"
 	data := []byte(value)
 	var err error
 	if !strings.HasPrefix(value, armorPrefix) {
@@ -117,11 +126,16 @@ func parseKey(value string) (*cert.Certificate, error) {
 			return nil, fmt.Errorf("invalid armor: %w", err)
 		}
 	}
+	return parseCertificate(data)
+}
+
+// parseCertificate accepts a key that cannot encrypt only for its revocation.
+func parseCertificate(data []byte) (*cert.Certificate, error) {
 	certificate, err := cert.Parse(data)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := certificate.EncryptionKey(); err != nil {
+	if _, err := certificate.GetRecipient(); err != nil && !certificate.HasRevocation() {
 		return nil, err
 	}
 	return certificate, nil

@@ -65,7 +65,14 @@ func TestSavedVariantsEqualTheCleanCard(t *testing.T) {
 		"extended time":       replace("20260304T050607Z", "2026-03-04T06:06:07+01:00"),
 		"armored key":         replace(keyURIPrefix+key, strings.ReplaceAll(armored.String(), "\n", `\n`)),
 		"armor inside base64": replace(key, base64.StdEncoding.EncodeToString([]byte(armored.String()))),
-		"link before the key": replace("KEY:", "KEY:https://keys.test/alice\r\nKEY:"),
+		"version 2.1": replace("4.0", "2.1", "EMAIL:", "EMAIL;HOME:other@mail.test\r\nEMAIL;PREF;INTERNET:",
+			"FN:Älice", "FN;CHARSET=UTF-8;ENCODING=QUOTED-PRINTABLE:=C3=\r\n=84l=\r\nice"),
+		"bare quoted-printable":   replace("FN:Ä", "FN;QUOTED-PRINTABLE;CHARSET=ISO-8859-1:=C4"),
+		"declared Windows-1252":   replace("FN:Ä", "FN;CHARSET=Windows-1252:\xC4"),
+		"base64 without indent":   replace("KEY:"+keyURIPrefix+key, "KEY;PGP;BASE64:\r\n"+key[:72]+"\r\n"+key[72:]+"\r\n"),
+		"structured name alone":   replace(`FN:Älice\, A\\nn; B`, `N:B;Älice\,;A\\nn\;;;`),
+		"preference by parameter": replace("EMAIL:", "EMAIL;PREF=2:other@mail.test\r\nEMAIL;PREF=1:"),
+		"link before the key":     replace("KEY:", "KEY:https://keys.test/alice\r\nKEY:"),
 	} {
 		cards, cardErrors, err := Parse(strings.NewReader(text))
 		if err != nil || len(cardErrors) > 0 || len(cards) != 1 {
@@ -87,6 +94,8 @@ func TestBadCardIsReportedAndBlocksNoOther(t *testing.T) {
 		"is a link":            "BEGIN:VCARD\r\nKEY:https://keys.test/bob\r\nEND:VCARD\r\n",
 		"END:VCARD is missing": "BEGIN:VCARD\r\nFN:Bob\r\n",
 		"ISO 8601":             strings.Replace(valid, "20260304T050607Z", "yesterday", 1),
+		"not UTF-8":            strings.Replace(valid, "Ä", "\xC4", 1),
+		"unknown CHARSET":      strings.Replace(valid, "FN:", "FN;CHARSET=none:", 1),
 		"EMAIL is unusable":    strings.Replace(plain, "EMAIL:", "NOTE:", 1),
 	} {
 		cards, cardErrors, err := Parse(strings.NewReader(valid + bad + "\uFEFF" + plain))
@@ -116,7 +125,9 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, name string) {
 		cards, _, _ := Parse(bytes.NewReader(data))
 		for _, card := range cards {
-			card.Name = name
+			if card.Name = name; card.Certificate == nil {
+				continue
+			}
 			encoded := Format(card)
 			again, cardErrors, err := Parse(bytes.NewReader(encoded))
 			if len(again) != 1 || !bytes.Equal(Format(again[0]), encoded) || bytes.Contains(encoded, []byte("\x1b")) {
