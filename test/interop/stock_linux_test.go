@@ -2,9 +2,11 @@ package interop
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/mail"
 	"os"
 	"regexp"
@@ -101,7 +103,11 @@ func (n mixedNetwork) waitForStockMail(mailbox address.Address, count int) (mess
 		return len(paths) >= count
 	})
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
+		compressed, err := os.ReadFile(path)
+		requireNoError(n.t, err)
+		reader, err := gzip.NewReader(bytes.NewReader(compressed))
+		requireNoError(n.t, err)
+		content, err := io.ReadAll(reader)
 		requireNoError(n.t, err)
 		messages = append(messages, bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n")))
 	}
@@ -198,8 +204,11 @@ func TestStockRelayRefusesAnInvalidSignature(t *testing.T) {
 	t.Parallel()
 	n := startMixedNetwork(t)
 	sender, recipient := n.CreateAccount(0), generateLogin(stockDomain).Address
-	requireNoError(t, n.SubmitMail(sender, relaytest.NewMail(t, sender.Address), recipient))
-	signed := n.waitForStockMail(recipient, 1)[0]
+	// A stock relay removes the signature at delivery.
+	observer := n.CreateAccount(1)
+	requireNoError(t, n.SubmitMail(sender, relaytest.NewMail(t, sender.Address), observer.Address))
+	n.WaitUntilSettled()
+	signed := n.FetchMail(observer)[0]
 	signed = signed[bytes.Index(signed, []byte("DKIM-Signature:")):]
 	for subject, isValid := range map[string]bool{"Subject: [...]": true, "Subject: altered": false} {
 		connection, err := n.Network.Network().Dial(t.Context(), stockDomain, network.SMTP)

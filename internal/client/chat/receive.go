@@ -1,83 +1,37 @@
 package chat
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"net/mail"
 	"strings"
 
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/contacts"
-	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
-var (
-	// ErrUnverified means that no known key has signed a message.
-	ErrUnverified = errors.New("message has no valid signature by a known key")
-	errTooLarge   = fmt.Errorf("message is larger than %d bytes", fetch.MaxMessageSize)
-)
-
-// IncomingMail is a fetched mail after the work that needs no transaction.
-type IncomingMail struct {
-	fetch.Message
-	// outerID is the cleartext Message-ID.
-	OuterID string
-	// received is nil if err is set, for a report, and for the receipt of an
-	// announcement.
-	Received *pgpmime.Received
-	// report is set for a delivery status notification.
-	Report *dsn.Report
-	// isNotice is set for a shutdown notice, once it is applied.
-	IsNotice bool
-	// err says why the mail is unusable. It never depends on the network or the
-	// disk, so reading the mail again would not help.
-	Err error
-}
-
-// DecodeMail decrypts and parses a fetched mail.
-func (c *Service) DecodeMail(message fetch.Message) IncomingMail {
-	incoming := IncomingMail{Message: message}
-	if message.Raw == nil {
-		incoming.Err = errTooLarge
-		return incoming
-	}
-	if outer, err := mail.ReadMessage(bytes.NewReader(message.Raw)); err == nil {
-		incoming.OuterID = outer.Header.Get("Message-Id")
-	}
-	if _, _, isReceipt := api.ParseReceiptID(incoming.OuterID); !isReceipt {
-		incoming.Received, incoming.Err = pgpmime.Decrypt(c.Identity, message.Raw, nil)
-	}
-	if errors.Is(incoming.Err, pgpmime.ErrNotEncrypted) {
-		if report, err := dsn.Parse(message.Raw); err == nil {
-			incoming.Report, incoming.Err = &report, nil
+// CheckSignature sets incoming.Err unless the signature of a message proves its
+// sender, given the revocations that the profile holds.
+func CheckSignature(tx *store.Tx, incoming *IncomingMail) error {
+	received := incoming.Received
+	reason := received.SignatureError
+	if received.Kind == pgpmime.KindChat {
+		stored, err := tx.GetKnownCertificate(received.Sender.Fingerprint())
+		if err != nil {
+			return err
 		}
-	}
-	return incoming
-}
-
-// VerifyWithStoredKeys decrypts a mail again whose own headers did not hold the
-// signing key. It runs in the transaction, because an earlier mail of the same
-// batch may have brought that key.
-func (c *Service) VerifyWithStoredKeys(tx *store.Tx, incoming *IncomingMail) (err error) {
-	received, decryptErr := pgpmime.Decrypt(c.Identity, incoming.Raw, func(fingerprint cert.Fingerprint) (certificate *cert.Certificate) {
-		contact, found, lookupErr := tx.GetContact(fingerprint)
-		if found {
-			certificate, lookupErr = cert.ParseTrusted(contact.Certificate)
+		merged, _, err := cert.Merge(stored, received.Sender)
+		if err != nil {
+			return err
 		}
-		err = errors.Join(err, lookupErr)
-		return certificate
-	})
-	if decryptErr == nil {
-		incoming.Received = received
+		reason = received.CheckSender(merged)
 	}
-	return err
+	if reason != nil {
+		incoming.Err = fmt.Errorf("%w: %w", ErrUnverified, reason)
+	}
+	return nil
 }
 
 // ApplyChat stores the effects of a message with a verified sender.

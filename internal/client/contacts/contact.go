@@ -21,6 +21,9 @@ const (
 	// minFingerprintPrefix is the least number of digits that FindContact takes
 	// as the start of a fingerprint.
 	minFingerprintPrefix = 8
+	// minUserRevision separates the revisions of a name from cards, which count up
+	// from 1, and those of the user, which therefore win on every device.
+	minUserRevision = 1 << 32
 )
 
 var (
@@ -84,7 +87,9 @@ type ImportResult struct {
 
 // ImportContacts stores the contacts of a vCard file, in one transaction. An
 // unusable card blocks no other. A contact counts as seen at the card's REV, or
-// else now. A card with an older relay list leaves the stored list as it is.
+// else now. A card with an older relay list leaves the stored list as it is, and no
+// card replaces a name that the user gave. The file may instead hold one OpenPGP key
+// or the revocation of a contact's key.
 func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 	cards, cardErrors, err := vcard.Parse(reader)
 	if err != nil {
@@ -95,6 +100,11 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 	err = c.Store.Update(context.Background(), func(tx *store.Tx) error {
 		var fingerprints []profile.Fingerprint
 		for _, card := range cards {
+			if card.Revocation != nil {
+				if card.Certificate, err = verifyRevocation(tx, *card.Revocation); err != nil {
+					return err
+				}
+			}
 			if card.Certificate.Fingerprint() == c.Fingerprint() {
 				result.Rejected = append(result.Rejected, fmt.Errorf("card %q holds this profile's own key", card.Name))
 				continue
@@ -104,9 +114,7 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 				seenAt = now
 			}
 			contact, err := c.MergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
-				if name := profile.NormalizeName(card.Name); name != "" && name != contact.Name {
-					c.setName(contact, name)
-				}
+				setCardName(contact, profile.NormalizeName(card.Name))
 				RecordSighting(contact, card.Address, seenAt)
 			})
 			if err != nil {
@@ -121,6 +129,20 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 		return ImportResult{}, err
 	}
 	return result, nil
+}
+
+// verifyRevocation returns the certificate that carries revocation.
+func verifyRevocation(tx *store.Tx, revocation cert.Revocation) (*cert.Certificate, error) {
+	holders, err := tx.ListSigners(revocation.KeyID)
+	if err != nil {
+		return nil, err
+	}
+	for _, holder := range holders {
+		if revoked, err := revocation.Verify(holder); err == nil {
+			return revoked, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the revocation is not signed by a contact's key (key ID %016X)", ErrContactNotFound, revocation.KeyID)
 }
 
 // ListContacts returns all contacts, blocked ones included, ordered by name and
@@ -247,7 +269,14 @@ func (c *Service) setBlocked(contact *store.Contact, blocked bool) {
 }
 
 func (c *Service) setName(contact *store.Contact, name string) {
-	contact.Name, contact.NameRevision = name, c.computeNextRevision(contact.NameRevision)
+	contact.Name, contact.NameRevision = name, max(c.computeNextRevision(contact.NameRevision), minUserRevision)
+}
+
+// setCardName sets the name from a card, unless the user has given one.
+func setCardName(contact *store.Contact, name string) {
+	if name != "" && name != contact.Name && contact.NameRevision < minUserRevision {
+		contact.Name, contact.NameRevision = name, contact.NameRevision+1
+	}
 }
 
 // computeNextRevision makes an edit win over the one that it replaces whatever

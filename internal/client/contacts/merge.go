@@ -59,6 +59,11 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 		}
 	}
 
+	if changed || !isContact {
+		if err := tx.IndexSigningSubkeys(merged); err != nil {
+			return contact, err
+		}
+	}
 	previous := contact
 	setCertificate(&contact, merged)
 	if edit != nil {

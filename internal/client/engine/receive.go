@@ -11,18 +11,18 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/parallel"
 )
 
-// receiveBatch decrypts batch in parallel, and then stores its effects and the
-// new cursor in one transaction. batch is not empty, and is sorted by UID.
+// receiveBatch stores the effects of batch, which is sorted by UID.
 func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidValidity uint32, batch []fetch.Message) error {
-	mails := make([]chat.IncomingMail, len(batch))
-	parallel.ForEach(len(batch), func(index int) { mails[index] = c.Chat.DecodeMail(batch[index]) })
-
 	for _, message := range batch {
 		c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw})
 	}
+	return c.Chat.DecodeBatch(batch, func(mails []chat.IncomingMail) error { return c.storeMails(ctx, mailbox, uidValidity, mails) })
+}
+
+// storeMails stores the effects of mails and the new cursor in one transaction.
+func (c *Client) storeMails(ctx context.Context, mailbox profile.Address, uidValidity uint32, mails []chat.IncomingMail) error {
 	crashpoint.Reach("client.fetch.before-store")
 	err := c.Store.Update(ctx, func(tx *store.Tx) error {
 		// Another process may have stored some of the batch meanwhile.
@@ -53,7 +53,7 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidV
 				}
 			}
 		}
-		if last := batch[len(batch)-1]; last.UID > lastUID {
+		if last := mails[len(mails)-1]; last.UID > lastUID {
 			return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: last.UID}, last.ComputeDigest())
 		}
 		return nil
@@ -85,22 +85,14 @@ func (c *Client) applyMail(tx *store.Tx, mailbox profile.Address, incoming *chat
 		_, err := c.Records.ApplyReceipt(tx, incoming.OuterID)
 		return err
 	}
-	if incoming.Received.Kind == pgpmime.KindUnverified {
-		if err := c.Chat.VerifyWithStoredKeys(tx, incoming); err != nil {
-			return err
-		}
-	}
 	received := incoming.Received
 	if received.Certificate != nil && (received.Sender == nil || received.Sender.Fingerprint() != received.Certificate.Fingerprint()) {
 		if _, err := c.Contacts.MergeCertificate(tx, received.Certificate, contacts.SourceUpdate, nil); err != nil {
 			return err
 		}
 	}
-	switch received.Kind {
-	case pgpmime.KindChat:
-		return c.Chat.ApplyChat(tx, mailbox, incoming)
-	case pgpmime.KindUnverified:
-		incoming.Err = chat.ErrUnverified
+	if err := chat.CheckSignature(tx, incoming); err != nil || incoming.Err != nil || received.Kind != pgpmime.KindChat {
+		return err
 	}
-	return nil
+	return c.Chat.ApplyChat(tx, mailbox, incoming)
 }

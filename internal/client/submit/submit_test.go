@@ -2,79 +2,156 @@ package submit
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/textproto"
+	"slices"
 	"strings"
 	"testing"
-
-	"github.com/emersion/go-smtp"
+	"testing/synctest"
+	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/watchdog"
 )
 
-// serveReplies answers RCPT with the code that is the recipient's local part,
-// and the end of the data with dataCode.
-func serveReplies(connection net.Conn, dataCode int) {
-	defer connection.Close()
-	fmt.Fprint(connection, "220 ready\r\n")
-	for lines := bufio.NewScanner(connection); lines.Scan(); {
-		switch line := lines.Text(); {
+var extensionSets = []string{"8BITMIME", "PIPELINING", "PIPELINING\r\n250-CHUNKING"}
+
+// scriptedServer answers RCPT with the code that is the recipient's local part, and
+// a message with the code that it starts with.
+type scriptedServer struct {
+	extensions string
+	// replyDelay is the round trip time, and bytesPerSecond, unless 0, the rate of
+	// the upload.
+	replyDelay     time.Duration
+	bytesPerSecond int
+	connection     net.Conn
+}
+
+func (s scriptedServer) Read(buffer []byte) (int, error) {
+	count, err := s.connection.Read(buffer)
+	if s.bytesPerSecond > 0 {
+		time.Sleep(time.Duration(count) * time.Second / time.Duration(s.bytesPerSecond))
+	}
+	return count, err
+}
+
+func (s scriptedServer) serve() {
+	type delayedReply struct {
+		text  string
+		dueAt time.Time
+	}
+	replies := make(chan delayedReply, 1000)
+	defer close(replies)
+	go func() {
+		for next := range replies {
+			time.Sleep(time.Until(next.dueAt))
+			fmt.Fprint(s.connection, next.text+"\r\n")
+		}
+	}()
+	input, reply := textproto.NewReader(bufio.NewReader(s)), "220 ready"
+	for {
+		if !strings.HasPrefix(reply, "000") {
+			replies <- delayedReply{reply, time.Now().Add(s.replyDelay)}
+		}
+		line, err := input.ReadLine()
+		var size int64
+		var content []byte
+		if _, scanError := fmt.Sscanf(line, "BDAT %d LAST", &size); scanError == nil {
+			content, err = io.ReadAll(io.LimitReader(input.R, size))
+		} else if line == "DATA" {
+			replies <- delayedReply{text: "354 continue"}
+			content, err = input.ReadDotBytes()
+		}
+		switch reply = "250 done"; {
+		case err != nil:
+			return
+		case len(content) >= 3:
+			reply = fmt.Sprintf("%s queued", content[:3])
+		case line == "EHLO [127.0.0.1]":
+			reply = "250-relay.test\r\n250-" + s.extensions + "\r\n250 AUTH PLAIN"
+		case strings.HasPrefix(line, "EHLO"):
+			reply = "504 need a fully-qualified hostname"
 		case strings.HasPrefix(line, "RCPT TO:<"):
-			fmt.Fprintf(connection, "%s reply\r\n", line[len("RCPT TO:<"):][:3])
-		case line == "DATA":
-			fmt.Fprint(connection, "354 continue\r\n")
-		case line == ".":
-			fmt.Fprintf(connection, "%d reply\r\n", dataCode)
+			reply = line[len("RCPT TO:<"):][:3] + " reply"
 		}
 	}
 }
 
-func TestRepliesAreClassified(t *testing.T) {
-	for _, test := range []struct {
-		recipients string
-		dataCode   int
-		expected   string
+func (s scriptedServer) openSession(t *testing.T) *session {
+	t.Helper()
+	var clientSide net.Conn
+	clientSide, s.connection = net.Pipe()
+	go s.serve()
+	opened, err := openSession(t.Context(), clientSide, api.Credentials{Address: "user@relay.test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(opened.close)
+	return opened
+}
+
+func newMail(recipientCodes string, contentCode, size int) Mail {
+	mail := Mail{Raw: append(fmt.Appendf(nil, "%03d\r\n", contentCode), bytes.Repeat([]byte(".1234567\r\n"), size/10)...)}
+	for code := range strings.FieldsSeq(recipientCodes) {
+		mail.Recipients = append(mail.Recipients, address.Address(code+"@relay.test"))
+	}
+	return mail
+}
+
+func TestEachMailOfABatchHasItsOwnResult(t *testing.T) {
+	tests := []struct {
+		recipientCodes string
+		contentCode    int
+		expected       error
 	}{
-		{"250", 250, "accepted"},
-		{"550 250", 250, "accepted"},
-		{"550 550", 250, "refused"},
-		{"", 250, "refused"},
-		{"250", 552, "refused"},
-		{"250 450", 250, "deferred"},
-		{"250", 451, "deferred"},
-		{"421", 250, "relay failure"},
-	} {
-		clientSide, serverSide := net.Pipe()
-		go serveReplies(serverSide, test.dataCode)
-		if _, err := bufio.NewReader(clientSide).ReadString('\n'); err != nil {
-			t.Fatal(err)
+		{"250", 250, nil}, {"550 250", 250, nil}, {"550 550", 554, ErrRefused}, {"", 554, ErrRefused}, {"250", 552, ErrRefused},
+		{"250 450", 250, ErrDeferred}, {"450", 554, ErrDeferred}, {"250", 451, ErrDeferred}, {"250", 250, nil},
+	}
+	var mails []Mail
+	for _, test := range tests {
+		mails = append(mails, newMail(test.recipientCodes, test.contentCode, 100))
+	}
+	for _, extensions := range extensionSets {
+		results, err := scriptedServer{extensions: extensions}.openSession(t).sendBatch(t.Context(), append(mails, newMail("421", 250, 100), mails[0]))
+		if len(results) != len(tests) || err == nil || errors.Is(err, ErrDeferred) {
+			t.Fatalf("%q: %d results before reply 421, error %v", extensions, len(results), err)
 		}
-		var recipients []address.Address
-		for code := range strings.FieldsSeq(test.recipients) {
-			recipients = append(recipients, address.Address(code+"@relay.test"))
-		}
-		s := session{connection: clientSide, client: smtp.NewClient(clientSide)}
-		refused, err := s.sendRecipients(recipients)
-		if err == nil {
-			err = s.sendData([]byte("body\r\n"))
-			if len(refused) != strings.Count(test.recipients, "550") {
-				t.Errorf("RCPT %q: refused = %v", test.recipients, refused)
+		for index, test := range tests {
+			result := results[index]
+			if !errors.Is(result.Err, test.expected) || len(result.Refused) != strings.Count(test.recipientCodes, "550") || (result.Reply == "queued") != (test.expected == nil) {
+				t.Errorf("%q, %+v: result is %+v", extensions, test, result)
 			}
 		}
-		clientSide.Close()
+	}
+}
 
-		actual := "relay failure"
-		switch {
-		case err == nil:
-			actual = "accepted"
-		case errors.Is(err, ErrRefused):
-			actual = "refused"
-		case errors.Is(err, ErrDeferred):
-			actual = "deferred"
+func TestChunkedBatchTakesOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 60 * time.Millisecond
+		opened, start := scriptedServer{extensions: extensionSets[2], replyDelay: roundTrip}.openSession(t), time.Now()
+		results, err := opened.sendBatch(t.Context(), slices.Repeat([]Mail{newMail("250 250", 250, 3000)}, 50))
+		if err != nil || len(results) != 50 || time.Since(start) != roundTrip {
+			t.Errorf("%d results after %v, error %v", len(results), time.Since(start), err)
 		}
-		if actual != test.expected {
-			t.Errorf("RCPT %q, DATA %d: %s (%v), expected %s", test.recipients, test.dataCode, actual, err, test.expected)
-		}
+	})
+}
+
+func TestTimeoutMeasuresProgress(t *testing.T) {
+	for _, extensions := range extensionSets[1:] {
+		synctest.Test(t, func(t *testing.T) {
+			opened := scriptedServer{extensions: extensions, bytesPerSecond: 125_000}.openSession(t)
+			if results, err := opened.sendBatch(t.Context(), []Mail{newMail("250", 250, 46_000_000)}); err != nil || results[0].Err != nil {
+				t.Fatalf("%q: upload at 1 Mbit/s gave %v, %v", extensions, results, err)
+			}
+			start := time.Now()
+			if _, err := opened.sendBatch(t.Context(), []Mail{newMail("250", 0, 100)}); !errors.Is(err, watchdog.ErrSilent) || time.Since(start) > 2*watchdog.Timeout {
+				t.Errorf("%q: a silent server gave %v after %v", extensions, err, time.Since(start))
+			}
+		})
 	}
 }

@@ -1,0 +1,112 @@
+package chat
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/mail"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/parallel"
+)
+
+// A mail is decoded together with others if its content has at most
+// sharedExpansion times its size plus sharedAllowance bytes. That bounds the memory
+// for a batch, however well its mail compresses.
+const (
+	sharedExpansion = 4
+	sharedAllowance = 32 << 10
+)
+
+var (
+	// ErrUnverified means that a message has no signature that proves its sender.
+	ErrUnverified = errors.New("message has no valid signature by a known key")
+	errTooLarge   = fmt.Errorf("message is larger than %d bytes", fetch.MaxMessageSize)
+)
+
+// IncomingMail is a fetched mail after the work that needs no transaction.
+type IncomingMail struct {
+	fetch.Message
+	// OuterID is the cleartext Message-ID.
+	OuterID string
+	// Received is nil if Err is set, for a report, and for the receipt of an
+	// announcement.
+	Received *pgpmime.Received
+	// Report is set for a delivery status notification.
+	Report *dsn.Report
+	// IsNotice is set for a shutdown notice, once it is applied.
+	IsNotice bool
+	// Err says why the mail is unusable. It never depends on the network or the
+	// disk, so reading the mail again would not help.
+	Err error
+}
+
+// needsSecondPass reports whether the mail must be decoded again by itself, with
+// the full size limit and the keys that earlier mail has brought.
+func (m *IncomingMail) needsSecondPass() bool {
+	return errors.Is(m.Err, pgpmime.ErrTooLarge) || (m.Received != nil && errors.Is(m.Received.SignatureError, pgpmime.ErrUnknownSigner))
+}
+
+// DecodeBatch decodes batch outside any transaction, and passes it to commit in
+// consecutive runs, usually one. commit must not keep its argument.
+func (c *Service) DecodeBatch(batch []fetch.Message, commit func([]IncomingMail) error) error {
+	mails := make([]IncomingMail, len(batch))
+	parallel.ForEach(len(batch), func(index int) {
+		mails[index] = c.decodeMail(batch[index], pgpmime.DecryptOptions{MaxSize: sharedExpansion*len(batch[index].Raw) + sharedAllowance})
+	})
+	for len(mails) > 0 {
+		if mails[0].needsSecondPass() {
+			var err error
+			if mails[0], err = c.decodeAlone(mails[0].Message); err != nil {
+				return err
+			}
+		}
+		length := 1
+		for length < len(mails) && !mails[length].needsSecondPass() {
+			length++
+		}
+		if err := commit(mails[:length]); err != nil {
+			return err
+		}
+		clear(mails[:length])
+		mails = mails[length:]
+	}
+	return nil
+}
+
+// decodeAlone returns an error only if the profile fails.
+func (c *Service) decodeAlone(message fetch.Message) (incoming IncomingMail, err error) {
+	incoming = c.decodeMail(message, pgpmime.DecryptOptions{Lookup: func(issuer pgpmime.Issuer) []*cert.Certificate {
+		signers, lookupErr := profile.Read(c.Profile, func(tx *store.Tx) ([]*cert.Certificate, error) { return tx.ListSigners(issuer.KeyID) })
+		err = errors.Join(err, lookupErr)
+		return signers
+	}})
+	return incoming, err
+}
+
+func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptions) IncomingMail {
+	incoming := IncomingMail{Message: message}
+	if message.Raw == nil {
+		incoming.Err = errTooLarge
+		return incoming
+	}
+	const maxHeaderSize = 256 << 10
+	if outer, err := mail.ReadMessage(bytes.NewReader(message.Raw[:min(len(message.Raw), maxHeaderSize)])); err == nil {
+		incoming.OuterID = outer.Header.Get("Message-Id")
+	}
+	if _, _, isReceipt := api.ParseReceiptID(incoming.OuterID); !isReceipt {
+		incoming.Received, incoming.Err = pgpmime.DecryptWithOptions(c.Identity, message.Raw, options)
+	}
+	if errors.Is(incoming.Err, pgpmime.ErrNotEncrypted) {
+		if report, err := dsn.Parse(message.Raw); err == nil {
+			incoming.Report, incoming.Err = &report, nil
+		}
+	}
+	return incoming
+}

@@ -1,0 +1,258 @@
+package submit
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/textproto"
+	"slices"
+	"strings"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/watchdog"
+)
+
+const (
+	// helloName is an address literal (RFC 5321, section 4.1.3): stock relays refuse
+	// a name without a domain, and the real one would identify the device.
+	helloName = "[127.0.0.1]"
+	// maxReplySize bounds one reply, in bytes.
+	maxReplySize = 64 << 10
+	// codeClosing ends the connection and says nothing about the message.
+	codeClosing = 421
+)
+
+// replyError is a negative reply (RFC 5321, section 4.2.1).
+type replyError struct {
+	code int
+	text string
+}
+
+func (e *replyError) Error() string { return fmt.Sprintf("SMTP error %d: %.300q", e.code, e.text) }
+
+// session is an authenticated connection. The SMTP library is not used, because
+// it neither pipelines nor measures progress.
+type session struct {
+	connection *watchdog.Connection
+	sender     address.Address
+	// input is the connection, limited to one reply.
+	input  io.LimitedReader
+	reader *textproto.Reader
+	writer *bufio.Writer
+
+	canPipeline, canChunk bool
+}
+
+func openSession(ctx context.Context, connection net.Conn, login api.Credentials) (*session, error) {
+	s := &session{connection: watchdog.New(connection), sender: login.Address}
+	s.input.R = s.connection
+	s.reader, s.writer = textproto.NewReader(bufio.NewReader(&s.input)), bufio.NewWriterSize(s.connection, 16<<10)
+	err := s.connection.Run(ctx, func() error {
+		if _, err := s.readReply(); err != nil {
+			return err
+		}
+		extensions, err := s.runCommand("EHLO " + helloName)
+		if err != nil {
+			return err
+		}
+		keywords := strings.Split(strings.ToUpper(extensions), "\n")
+		s.canPipeline = slices.Contains(keywords, "PIPELINING")
+		s.canChunk = s.canPipeline && slices.Contains(keywords, "CHUNKING")
+		_, err = s.runCommand("AUTH PLAIN " + base64.StdEncoding.EncodeToString([]byte("\x00"+login.Address.String()+"\x00"+login.Password)))
+		return err
+	})
+	if err != nil {
+		s.close()
+		return nil, fmt.Errorf("SMTP login: %w", err)
+	}
+	return s, nil
+}
+
+func (s *session) close() { s.connection.Close() }
+
+// readReply returns a *replyError for a negative reply that leaves the connection
+// usable.
+func (s *session) readReply() (string, error) {
+	s.input.N = maxReplySize
+	code, text, err := s.reader.ReadResponse(0)
+	switch {
+	case err != nil:
+		return "", err
+	case code == codeClosing:
+		return "", errors.New((&replyError{code, text}).Error())
+	case code >= 400:
+		return "", &replyError{code, text}
+	}
+	return text, nil
+}
+
+func (s *session) runCommand(line string) (string, error) {
+	if err := textproto.NewWriter(s.writer).PrintfLine("%s", line); err != nil {
+		return "", err
+	}
+	return s.readReply()
+}
+
+// classifyReply wraps a negative reply in ErrRefused or ErrDeferred. isFatal is
+// set for any other error.
+func classifyReply(err error) (isFatal bool, classified error) {
+	reply, isReply := errors.AsType[*replyError](err)
+	switch {
+	case !isReply:
+		return err != nil, err
+	case reply.code/100 == 5:
+		return false, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return false, fmt.Errorf("%w: %w", ErrDeferred, err)
+}
+
+// sendBatch returns the results that precede a failure of the connection or the
+// account.
+func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result, err error) {
+	send := s.sendWithData
+	if s.canChunk {
+		send = s.readChunkedResult
+	}
+	err = s.connection.Run(ctx, func() error {
+		exchange := func() error {
+			for _, mail := range mails {
+				result, err := send(mail)
+				if err != nil {
+					return err
+				}
+				results = append(results, result)
+			}
+			return nil
+		}
+		if s.canChunk {
+			return s.pipeline(func() { s.writeChunked(mails) }, exchange)
+		}
+		return exchange()
+	})
+	return results, err
+}
+
+// pipeline writes while it reads, since otherwise both sides could block on full
+// buffers (RFC 2920, section 3.1). A failed write shows as a failed read.
+func (s *session) pipeline(write func(), read func() error) error {
+	flushed := make(chan error, 1)
+	go func() {
+		write()
+		flushed <- s.writer.Flush()
+	}()
+	if err := read(); err != nil {
+		s.close()
+		<-flushed
+		return err
+	}
+	return <-flushed
+}
+
+func (s *session) listEnvelopeCommands(mail Mail) []string {
+	commands := []string{"MAIL FROM:<" + s.sender.String() + ">"}
+	for _, recipient := range mail.Recipients {
+		commands = append(commands, "RCPT TO:<"+recipient.String()+">")
+	}
+	return commands
+}
+
+func (s *session) writeChunked(mails []Mail) {
+	for _, mail := range mails {
+		// Servers differ in whether a refused BDAT ends the transaction.
+		fmt.Fprintf(s.writer, "RSET\r\n%s\r\nBDAT %d LAST\r\n", strings.Join(s.listEnvelopeCommands(mail), "\r\n"), len(mail.Raw))
+		_, _ = s.writer.Write(mail.Raw) // Flush returns the error.
+	}
+}
+
+// readEnvelopeResult calls getReply for MAIL and then for each RCPT. A refused
+// MAIL concerns the account, as with a rate limit, and so ends the batch.
+func readEnvelopeResult(mail Mail, getReply func() (string, error)) (result Result, err error) {
+	if _, err := getReply(); err != nil {
+		return result, fmt.Errorf("SMTP MAIL: %w", err)
+	}
+	refusal := fmt.Errorf("%w: it has no recipient", ErrRefused)
+	for _, recipient := range mail.Recipients {
+		_, err := getReply()
+		switch isFatal, err := classifyReply(err); {
+		case isFatal:
+			return result, err
+		case errors.Is(err, ErrRefused):
+			result.Refused, refusal = append(result.Refused, recipient), err
+		case err != nil:
+			result.Err = err
+		}
+	}
+	if len(result.Refused) == len(mail.Recipients) {
+		result.Err = refusal
+	}
+	return result, nil
+}
+
+// readFinalReply completes result with the reply to the content.
+func (s *session) readFinalReply(result Result) (Result, error) {
+	reply, err := s.readReply()
+	isFatal, err := classifyReply(err)
+	if isFatal {
+		return result, err
+	}
+	if result.Err = cmp.Or(result.Err, err); result.Err == nil {
+		result.Reply = reply
+	}
+	return result, nil
+}
+
+func (s *session) readChunkedResult(mail Mail) (Result, error) {
+	if _, err := s.readReply(); err != nil {
+		return Result{}, fmt.Errorf("SMTP RSET: %w", err)
+	}
+	result, err := readEnvelopeResult(mail, s.readReply)
+	if err != nil {
+		return result, err
+	}
+	return s.readFinalReply(result)
+}
+
+func (s *session) sendEnvelope(mail Mail) (result Result, err error) {
+	commands := s.listEnvelopeCommands(mail)
+	if !s.canPipeline {
+		return readEnvelopeResult(mail, func() (string, error) {
+			next := commands[0]
+			commands = commands[1:]
+			return s.runCommand(next)
+		})
+	}
+	err = s.pipeline(func() { fmt.Fprintf(s.writer, "%s\r\n", strings.Join(commands, "\r\n")) }, func() (err error) {
+		result, err = readEnvelopeResult(mail, s.readReply)
+		return err
+	})
+	return result, err
+}
+
+func (s *session) sendWithData(mail Mail) (Result, error) {
+	result, err := s.sendEnvelope(mail)
+	if err == nil && result.Err == nil {
+		_, err = s.runCommand("DATA")
+		if isFatal, refusal := classifyReply(err); !isFatal {
+			result.Err, err = refusal, nil
+		}
+	}
+	if err != nil {
+		return result, err
+	}
+	if result.Err != nil {
+		_, err = s.runCommand("RSET")
+		return result, err
+	}
+	content := textproto.NewWriter(s.writer).DotWriter()
+	_, err = content.Write(mail.Raw)
+	if err = errors.Join(err, content.Close()); err != nil {
+		return result, fmt.Errorf("SMTP DATA: %w", err)
+	}
+	return s.readFinalReply(result)
+}

@@ -1,0 +1,126 @@
+// Package watchdog closes a connection whose peer owes a reply and makes no
+// progress. No timeout covers a whole transfer, so a slow link is no failure.
+package watchdog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Timeout is the longest time without progress, in real time.
+	Timeout = 30 * time.Second
+
+	// Written bytes wait in socket buffers, where their progress is invisible. They
+	// extend the timeout by their transfer time at minRate, in bytes per second.
+	maxBufferedSize = 8 << 20
+	minRate         = 32 << 10
+	writeSize       = 64 << 10
+)
+
+// ErrSilent means that the peer made no progress.
+var ErrSilent = errors.New("server sent nothing")
+
+// Connection is a net.Conn that is watched during Run.
+type Connection struct {
+	net.Conn
+
+	mutex sync.Mutex
+	timer *time.Timer
+	// isArmed is set while the peer owes a reply.
+	isArmed bool
+	// flushedAt is when the written bytes have arrived at the latest.
+	flushedAt time.Time
+	isExpired bool
+}
+
+// New returns connection, not yet watched.
+func New(connection net.Conn) *Connection {
+	c := &Connection{Conn: connection}
+	c.timer = time.AfterFunc(Timeout, func() {
+		c.mutex.Lock()
+		c.isExpired = c.isArmed
+		c.mutex.Unlock()
+		connection.Close()
+	})
+	c.timer.Stop()
+	return c
+}
+
+// Run calls exchange, and closes the connection under it if ctx ends or progress
+// stops. Calls must not overlap.
+func (c *Connection) Run(ctx context.Context, exchange func() error) error {
+	stop := context.AfterFunc(ctx, func() { c.Conn.Close() })
+	defer stop()
+	c.SetArmed(true)
+	err := exchange()
+	c.SetArmed(false)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.flushedAt = time.Time{}
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case c.isExpired:
+		return fmt.Errorf("%w for %v: %w", ErrSilent, Timeout, err)
+	}
+	return err
+}
+
+// SetArmed suspends and resumes the watch within Run.
+func (c *Connection) SetArmed(isArmed bool) {
+	c.mutex.Lock()
+	c.isArmed = isArmed
+	c.timer.Stop()
+	c.mutex.Unlock()
+	c.recordProgress(0)
+}
+
+// CloseAfter closes the connection unless Run is called within delay.
+func (c *Connection) CloseAfter(delay time.Duration) { c.timer.Reset(delay) }
+
+// Close closes the connection.
+func (c *Connection) Close() error {
+	c.SetArmed(false)
+	return c.Conn.Close()
+}
+
+func (c *Connection) recordProgress(writtenSize int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isArmed {
+		return
+	}
+	now := time.Now()
+	allowance := max(c.flushedAt.Sub(now), 0) + time.Duration(writtenSize)*time.Second/minRate
+	allowance = min(allowance, maxBufferedSize/minRate*time.Second)
+	c.flushedAt = now.Add(allowance)
+	c.timer.Reset(Timeout + allowance)
+}
+
+func (c *Connection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 {
+		c.recordProgress(0)
+	}
+	return count, err
+}
+
+func (c *Connection) Write(data []byte) (total int, err error) {
+	for piece := range slices.Chunk(data, writeSize) {
+		count, err := c.Conn.Write(piece)
+		if total += count; err != nil {
+			return total, err
+		}
+		c.recordProgress(count)
+	}
+	return total, nil
+}
