@@ -67,6 +67,10 @@ func useConnection(ctx context.Context, relays *network.Network, domain string, 
 func SubmitMail(ctx context.Context, relays *network.Network, login api.Credentials, message []byte, recipients ...address.Address) error {
 	return useConnection(ctx, relays, login.Address.Domain(), network.Submission, func(connection net.Conn) error {
 		client := smtp.NewClient(connection)
+		// Stock relays refuse the library's default name.
+		if err := client.Hello("[127.0.0.1]"); err != nil {
+			return err
+		}
 		if err := client.Auth(sasl.NewPlainClient("", login.Address.String(), login.Password)); err != nil {
 			return err
 		}
