@@ -16,7 +16,8 @@ import (
 
 func (c *relayCommands) newNodeCommand() *cobra.Command {
 	return newParentCommand("node", "Run the relay as three nodes, so that it survives the loss of one",
-		c.newNodeGrowCommand(), c.newNodeJoinCommand(), c.newNodeListCommand(), c.newNodeReplaceCommand(), c.newNodeDetachCommand())
+		c.newNodeGrowCommand(), c.newNodeJoinCommand(), c.newNodeListCommand(), c.newNodeReplaceCommand(), c.newNodeAddressesCommand(),
+		c.newNodeCancelCommand(), c.newNodeShrinkCommand(), c.newNodeContinueCommand(), c.newNodeDetachCommand())
 }
 
 func (c *relayCommands) newNodeGrowCommand() *cobra.Command {
@@ -41,7 +42,7 @@ func (c *relayCommands) newNodeReplaceCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "replace NODE ADDRESS",
 		Short:   "Give a node's number to a new machine, and write its join file",
-		Long:    "Run this on another node. The old machine is refused from then on.",
+		Long:    "Run this on another node, while the third is running. The old machine is refused from then on.",
 		Example: "  vostok relay node replace 2 d.example.org:7400",
 		Args:    requireArguments("NODE", "ADDRESS"),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -63,7 +64,7 @@ func (c *relayCommands) writeJoinFiles(files ...server.JoinFile) error {
 	for _, file := range files {
 		path := filepath.Join(c.directory, fmt.Sprintf("node%d.join", file.Membership.Node))
 		if err := file.Write(path); err != nil {
-			return addHint(err, "get another join file with 'vostok relay node replace'")
+			return addHint(err, "repeat the replacement, or run 'vostok relay node cancel' and grow again")
 		}
 		paths = append(paths, path)
 	}
@@ -132,27 +133,4 @@ func printClusterStatus(w io.Writer, status server.ClusterStatus) {
 	} else {
 		fmt.Fprintln(w, "The relay is not redundant: stop no further node.")
 	}
-}
-
-func (c *relayCommands) newNodeDetachCommand() *cobra.Command {
-	var othersAreGone bool
-	command := &cobra.Command{
-		Use:   "detach --others-are-gone",
-		Short: "Turn this stopped node into a one-node relay",
-		Long: `Turn this stopped node into a one-node relay, when the others are lost. They must
-never start again, and whatever only they had is gone. If two nodes are left,
-replace the third instead.`,
-		Args: requireArguments(),
-		RunE: func(command *cobra.Command, _ []string) error {
-			if !othersAreGone {
-				return addUsageHint(command, errors.New("missing flag --others-are-gone"))
-			}
-			if err := server.Detach(c.directory); err != nil {
-				return err
-			}
-			return c.app.printResult(map[string]int{"nodes": 1}, func(w io.Writer) { fmt.Fprintln(w, "The relay has one node now.") })
-		},
-	}
-	command.Flags().BoolVar(&othersAreGone, "others-are-gone", false, "confirm that the other two nodes will never start again")
-	return command
 }

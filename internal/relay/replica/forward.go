@@ -102,7 +102,7 @@ func (n *Node) serveForwarded(connection net.Conn) error {
 }
 
 func (n *Node) signForwardHeader(nonce, header []byte) []byte {
-	mac := hmac.New(sha256.New, deriveKey(n.options.Membership.Secret, "forward"))
+	mac := hmac.New(sha256.New, deriveKey(n.GetMembership().Secret, "forward"))
 	mac.Write(nonce)
 	mac.Write(header)
 	return mac.Sum(nil)

@@ -36,6 +36,8 @@ type loop struct {
 	raft     *raft.RawNode
 	peerLogs map[uint64]peerLog
 	floor    voteFloor
+	// recoveryTicks counts the ticks before Raft has started.
+	recoveryTicks int
 	// silentTicks counts the ticks since the last message from the leader.
 	silentTicks int
 	// ticksUntilCampaign is 0 unless an early campaign is scheduled.
@@ -111,7 +113,7 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 		return answer, err
 	}
 	l.scheduleCampaign() // That node may complete a majority.
-	answer = peerLog{Term: l.log.hardState.GetTerm(), Last: l.log.getLastID()}
+	answer = peerLog{Term: l.log.hardState.GetTerm(), Last: l.log.getLastID(), HasVote: slices.Contains(l.log.applied.GetConfState().GetVoters(), l.node.id)}
 	if l.leadership != nil {
 		answer.Acknowledged.Index = l.raft.Status().Progress[id].Match
 		answer.Acknowledged.Term, _ = l.log.Term(answer.Acknowledged.Index) // 0 if compacted
@@ -122,6 +124,9 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 // recordPeerLog ends the recovery once both peers have answered.
 func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
 	l.scheduleCampaign() // That node may complete a majority.
+	if l.raft != nil && answer.HasVote && l.isSoleVoter() {
+		return errOutdatedFounder
+	}
 	if l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1 {
 		return nil
 	}
@@ -167,12 +172,12 @@ func (l *loop) isGrowing() bool { return len(l.log.applied.GetConfState().GetLea
 
 func (l *loop) tick() error {
 	if l.raft == nil {
-		return nil
+		return l.tickSoleVoter()
 	}
 	if err := l.tickElection(); err != nil {
 		return err
 	}
-	if l.leadership != nil && l.isGrowing() {
+	if l.leadership != nil && l.isGrowing() && !l.node.isCommandRunning.Load() {
 		l.promoteLearners()
 	}
 	return l.compactLog()

@@ -1,12 +1,14 @@
 package replica
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"reflect"
+	"strconv"
+	"strings"
 
 	"example.org/vostok/internal/atomicfile"
 )
@@ -32,18 +34,6 @@ type Member struct {
 // Members holds node n at index n-1.
 type Members [NodeCount]Member
 
-// merge takes over the later generations of other, and reports whether m changed.
-func (m *Members) merge(other Members) (changed bool) {
-	for index, member := range other {
-		// Two concurrent replacements of one node converge on one address.
-		if current := m[index]; member.Generation > current.Generation ||
-			member.Generation == current.Generation && member.Address > current.Address {
-			m[index], changed = member, true
-		}
-	}
-	return changed
-}
-
 // Membership is what a node knows of its cluster.
 type Membership struct {
 	Version int `json:"version"`
@@ -52,16 +42,42 @@ type Membership struct {
 	Members Members `json:"members"`
 	// Secret is shared by the nodes, and authenticates them to each other.
 	Secret []byte `json:"secret"`
+	// NextSecret replaces Secret as soon as another node is seen to use it.
+	NextSecret []byte `json:"next_secret,omitempty"`
+	// Retirement says why this machine is no longer a node, and is empty otherwise.
+	Retirement string `json:"retirement,omitempty"`
 }
 
 // NewMembership returns the membership of node 1 in a new cluster.
 func NewMembership(addresses [NodeCount]string) (Membership, error) {
-	membership := Membership{Version: membershipVersion, Node: 1, Secret: make([]byte, secretLength)}
-	_, _ = rand.Read(membership.Secret) // crypto/rand.Read never fails.
-	for index, address := range addresses {
-		membership.Members[index] = Member{Address: address, Generation: 1}
+	membership := Membership{Version: membershipVersion, Node: 1, Secret: generateSecret()}
+	for index := range membership.Members {
+		membership.Members[index].Generation = 1
 	}
-	return membership, membership.Validate()
+	return membership, membership.SetAddresses(addresses)
+}
+
+// SetAddresses gives the same machines other addresses, and validates them.
+func (m *Membership) SetAddresses(addresses [NodeCount]string) error {
+	for index, address := range addresses {
+		host, port, err := net.SplitHostPort(address)
+		if number, portErr := strconv.ParseUint(port, 10, 16); err == nil && (portErr != nil || number == 0) {
+			return fmt.Errorf("address %q of node %d: the port is %q, expected 1 to 65535", address, index+1, port)
+		}
+		if ip := net.ParseIP(host); ip.IsUnspecified() || ip == nil && strings.ContainsAny(host, " /@,") {
+			return fmt.Errorf("address %q of node %d: the other nodes cannot connect to the host %q", address, index+1, host)
+		}
+		m.Members[index].Address = strings.ToLower(address)
+	}
+	return m.Validate()
+}
+
+// ListAddresses returns the address of node n at index n-1.
+func (m Membership) ListAddresses() (addresses [NodeCount]string) {
+	for index, member := range m.Members {
+		addresses[index] = member.Address
+	}
+	return addresses
 }
 
 // ReadMembership reads the file that Write wrote.
@@ -124,3 +140,54 @@ func CheckNodeNumber(node uint64) error {
 
 // GetSelf returns the member that this node is.
 func (m Membership) GetSelf() Member { return m.Members[m.Node-1] }
+
+// GetMembership returns the current membership.
+func (n *Node) GetMembership() Membership {
+	n.membershipMutex.Lock()
+	defer n.membershipMutex.Unlock()
+	return n.options.Membership
+}
+
+// updateMembership stores what edit changes, and disconnects replaced machines.
+func (n *Node) updateMembership(edit func(*Membership)) error {
+	n.membershipMutex.Lock()
+	defer n.membershipMutex.Unlock()
+	previous := n.options.Membership
+	next := previous
+	if edit(&next); reflect.DeepEqual(next, previous) {
+		return nil
+	}
+	if err := next.Write(n.options.MembershipPath); err != nil {
+		return err
+	}
+	n.options.Membership = next
+	for id, remote := range n.peers {
+		if next.Members[id-1].Generation != previous.Members[id-1].Generation {
+			remote.inbound.replace(nil)
+			remote.outbound.replace(nil)
+		}
+	}
+	return nil
+}
+
+// mergeMembers records the replacements that a peer knows of, and its own
+// address. What it says of the address of any other node may be a typing error.
+// If this node has been replaced, it stops.
+func (n *Node) mergeMembers(received greeting) error {
+	if self := received.Members[n.id-1]; self.Generation > n.GetMembership().GetSelf().Generation {
+		err := errors.New(describeReplacement(n.id, self.Address))
+		n.cancel(err)
+		return err
+	}
+	return n.updateMembership(func(m *Membership) {
+		for index, member := range received.Members {
+			if known := m.Members[index].Generation; member.Generation > known || member.Generation == known && uint64(index+1) == received.Node {
+				m.Members[index] = member
+			}
+		}
+	})
+}
+
+func describeReplacement(id uint64, address string) string {
+	return fmt.Sprintf("node %d was replaced by the machine at %s", id, address)
+}

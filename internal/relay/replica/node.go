@@ -68,6 +68,8 @@ type Options struct {
 	Lead func(ctx context.Context, database *store.Store) error
 	// Serve takes a user's connection on the leader. It must not block for long.
 	Serve func(network.Service, net.Conn)
+	// CallHandlers serve [Node.Call], by the name of the call.
+	CallHandlers map[string]CallHandler
 }
 
 // Node is one of the three nodes of a relay. It is safe for concurrent use.
@@ -97,14 +99,19 @@ type Node struct {
 	stagingMutex sync.Mutex
 	// incomingSnapshot is the connection of the latest transfer to this node.
 	incomingSnapshot connectionSlot
-	// membershipMutex guards options.Membership.Members.
+	// membershipMutex guards options.Membership.
 	membershipMutex sync.Mutex
+	// isCommandRunning is set while this node replaces or retires others.
+	isCommandRunning atomic.Bool
 
 	closeErr error // set by the Raft loop as it ends
 }
 
 // Start opens the node's store and log, and returns without waiting for a peer.
 func Start(options Options) (*Node, error) {
+	if reason := options.Membership.Retirement; reason != "" {
+		return nil, errors.Join(fmt.Errorf("%s; its directory can be deleted", reason), options.Listener.Close())
+	}
 	options.applyDefaults()
 	n := &Node{
 		options: options, id: options.Membership.Node, logger: options.Store.Logger,
@@ -117,11 +124,8 @@ func Start(options Options) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	context.AfterFunc(n.ctx, func() { options.Listener.Close() })
-	var raftLoop *loop
-	var err error
-	if n.tlsConfig, err = buildTLSConfig(options.Membership.Secret); err == nil {
-		raftLoop, err = openLoop(n)
-	}
+	n.tlsConfig = n.buildTLSConfig()
+	raftLoop, err := openLoop(n)
 	if err != nil {
 		n.cancel(err)
 		return nil, err
@@ -167,60 +171,6 @@ func (n *Node) Close() error {
 	n.options.Listener.Close()
 	n.goroutines.Wait()
 	return n.closeErr
-}
-
-// Replace gives node number id to a new machine at address, and returns that
-// machine's membership. The other nodes learn of it from this node or from the
-// new machine, and from then on refuse the old one.
-func (n *Node) Replace(id uint64, address string) (Membership, error) {
-	if err := CheckNodeNumber(id); err != nil {
-		return Membership{}, err
-	}
-	if id == n.id {
-		return Membership{}, fmt.Errorf("node %d cannot replace itself; run this on another node", id)
-	}
-	replacement := n.GetMembership()
-	replacement.Node = id
-	replacement.Members[id-1] = Member{Address: address, Generation: replacement.GetSelf().Generation + 1}
-	if err := replacement.Validate(); err != nil {
-		return Membership{}, err
-	}
-	return replacement, n.mergeMembers(replacement.Members)
-}
-
-// GetMembership returns the current membership.
-func (n *Node) GetMembership() Membership {
-	n.membershipMutex.Lock()
-	defer n.membershipMutex.Unlock()
-	return n.options.Membership
-}
-
-// mergeMembers records the replacements in members, and disconnects the
-// machines that they replace. If this node is one of them, it stops.
-func (n *Node) mergeMembers(members Members) error {
-	n.membershipMutex.Lock()
-	defer n.membershipMutex.Unlock()
-	previous := n.options.Membership
-	merged := previous
-	if !merged.Members.merge(members) {
-		return nil
-	}
-	if self := merged.GetSelf(); self != previous.GetSelf() {
-		err := fmt.Errorf("node %d was replaced by the machine at %s", n.id, self.Address)
-		n.cancel(err)
-		return err
-	}
-	if err := merged.Write(n.options.MembershipPath); err != nil {
-		return err
-	}
-	n.options.Membership.Members = merged.Members
-	for id, remote := range n.peers {
-		if merged.Members[id-1] != previous.Members[id-1] {
-			remote.inbound.replace(nil)
-			remote.outbound.replace(nil)
-		}
-	}
-	return nil
 }
 
 // enqueue has the Raft loop call function. An error from function stops the node.

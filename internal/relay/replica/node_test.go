@@ -194,7 +194,7 @@ func TestReplacedMachineIsRefused(t *testing.T) {
 	c.put("key", "value")
 	leader, replaced, _ := c.waitUntilRedundant()
 	oldNode, socket := c.getNode(replaced), bindSocket(t)
-	membership, err := c.getNode(leader).Replace(replaced, socket.Addr().String())
+	membership, err := c.getNode(leader).Replace(t.Context(), replaced, socket.Addr().String())
 	requireNoError(t, err)
 	<-oldNode.Done()
 	if err := oldNode.Close(); err == nil || !strings.Contains(err.Error(), "was replaced") {

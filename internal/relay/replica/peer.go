@@ -165,7 +165,10 @@ func (n *Node) acceptGreeting(received greeting) error {
 	if n.peers[received.Node] == nil {
 		return fmt.Errorf("the other machine claims to be node %d", received.Node)
 	}
-	if err := n.mergeMembers(received.Members); err != nil {
+	if reason := n.GetMembership().Retirement; reason != "" {
+		return errors.New(reason)
+	}
+	if err := n.mergeMembers(received); err != nil {
 		return err
 	}
 	if index := received.Node - 1; received.Members[index] != n.GetMembership().Members[index] {
@@ -202,6 +205,8 @@ func (n *Node) servePeer(connection net.Conn) error {
 	switch kind := connectionKind(preamble[1]); kind {
 	case kindForward:
 		return n.serveForwarded(connection)
+	case kindCall:
+		return n.serveCall(connection)
 	case kindSnapshot:
 		defer closeWhenDone(n.ctx, connection)()
 		return n.receiveSnapshot(newChannel(connection, tls.Server, n.tlsConfig))

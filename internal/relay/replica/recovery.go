@@ -1,6 +1,11 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // Raft assumes that a node remembers its votes and the entries that it has
 // acknowledged. A disk that was restored from an old image breaks that, and
@@ -24,6 +29,8 @@ type peerLog struct {
 	// Acknowledged is set by a leader: the last entry that it believes the
 	// greeting node to have. Its Term is 0 if the leader has compacted it.
 	Acknowledged entryID `json:"acknowledged"`
+	// HasVote is false for a learner.
+	HasVote bool `json:"has_vote,omitempty"`
 }
 
 // voteFloor bounds what a node may have promised before it started.
@@ -64,4 +71,34 @@ func (f voteFloor) allows(message *raftpb.Message) bool {
 		return true
 	}
 	return message.GetTerm() > f.term && !(entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(f.last)
+}
+
+var errOutdatedFounder = errors.New("this disk is from before the other nodes got their votes, and has served without them; delete the store directory and start again")
+
+// isSoleVoter reports whether this node founded a cluster whose other nodes have
+// no vote, even by an entry that is not applied yet.
+func (l *loop) isSoleVoter() bool {
+	if !slices.Equal(l.log.applied.GetConfState().GetVoters(), []uint64{l.node.id}) {
+		return false
+	}
+	for index := l.log.applied.GetIndex() + 1; index <= l.log.getLastID().Index; index++ {
+		if entries, err := l.log.Entries(index, index+1, 0); err != nil || entries[0].GetType() != raftpb.EntryNormal {
+			return false
+		}
+	}
+	return true
+}
+
+// tickSoleVoter ends the recovery of a sole voter, whose learners may not exist
+// yet. Those that run get an election timeout to show that its disk is outdated.
+func (l *loop) tickSoleVoter() error {
+	if l.recoveryTicks++; l.recoveryTicks != electionTicks || !l.isSoleVoter() {
+		return nil
+	}
+	for _, answer := range l.peerLogs {
+		if answer.Term > l.log.hardState.GetTerm() || l.log.getLastID().isBefore(answer.Last) {
+			return nil
+		}
+	}
+	return l.startRaft()
 }

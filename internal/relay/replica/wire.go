@@ -3,16 +3,9 @@ package replica
 import (
 	"bufio"
 	"context"
-	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"math/big"
 	"net"
 	"time"
 
@@ -32,6 +25,8 @@ const (
 	kindSnapshot connectionKind = 'S'
 	// kindForward carries a user's connection to the leader.
 	kindForward connectionKind = 'F'
+	// kindCall carries one request to another node, and its reply.
+	kindCall connectionKind = 'C'
 )
 
 const (
@@ -40,43 +35,8 @@ const (
 	peerTimeout = 3 * time.Second
 	// maxFrameBytes is above the largest group of transactions.
 	maxFrameBytes = 1 << 30
-	// clusterServerName is the name in the certificate that all nodes share.
-	clusterServerName = "node.vostok.invalid"
-	bufferBytes       = 64 << 10
+	bufferBytes   = 64 << 10
 )
-
-func deriveKey(secret []byte, purpose string) []byte {
-	key, _ := hkdf.Key(sha256.New, secret, nil, "vostok replica "+purpose, sha256.Size) // It fails only for a longer key.
-	return key
-}
-
-// buildTLSConfig returns a configuration, for both ends, that accepts only a
-// peer who knows secret.
-func buildTLSConfig(secret []byte) (*tls.Config, error) {
-	key := ed25519.NewKeyFromSeed(deriveKey(secret, "tls"))
-	template := &x509.Certificate{
-		DNSNames: []string{clusterServerName}, NotAfter: time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC),
-		IsCA: true, BasicConstraintsValid: true,
-		// Ed25519 is deterministic, so with this every node creates the same bytes.
-		SerialNumber: big.NewInt(1),
-	}
-	template.Subject.CommonName = clusterServerName
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, fmt.Errorf("create the cluster's certificate: %w", err)
-	}
-	certificate, err := x509.ParseCertificate(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("parse the cluster's certificate: %w", err)
-	}
-	roots := x509.NewCertPool()
-	roots.AddCert(certificate)
-	return &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}},
-		RootCAs:      roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
-		ServerName: clusterServerName, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
-	}, nil
-}
 
 // dialPeer opens a connection of the given kind to node id.
 func (n *Node) dialPeer(ctx context.Context, id uint64, kind connectionKind) (net.Conn, error) {

@@ -12,7 +12,6 @@ import (
 	"strconv"
 
 	"example.org/vostok/internal/atomicfile"
-	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 )
 
@@ -24,6 +23,8 @@ const (
 	// acmeRootsFileName is tls.acme_ca_file on a node that has joined.
 	acmeRootsFileName = "acme-roots.pem"
 )
+
+var errOneNode = errors.New("the relay has one node; see `vostok relay node grow`")
 
 // NodeCount is the number of nodes of a replicated relay.
 const NodeCount = replica.NodeCount
@@ -158,9 +159,9 @@ func Grow(ctx context.Context, directory string, addresses [NodeCount]string) ([
 func (s *Server) ReplaceNode(id uint64, address string) (JoinFile, error) {
 	node := s.node.Load()
 	if node == nil {
-		return JoinFile{}, errors.New("the relay has one node; see `vostok relay node grow`")
+		return JoinFile{}, errOneNode
 	}
-	membership, err := node.Replace(id, address)
+	membership, err := node.Replace(context.Background(), id, address)
 	if err != nil {
 		return JoinFile{}, err
 	}
@@ -213,32 +214,9 @@ func Join(directory string, file JoinFile, configure func(*Config)) (Config, err
 	})
 }
 
-// Detach turns the stopped node in directory into a one-node relay. It is the
-// way back when the other nodes are lost. They must never start again, and
-// whatever only they had is gone.
-func Detach(directory string) error {
-	config, err := LoadConfig(directory)
-	if err != nil {
-		return err
-	}
-	if err := replica.Detach(buildReplicaOptions(config, Options{})); err != nil {
-		return describeStoreError(config, err)
-	}
-	// The lost nodes may have assigned UIDs that this one will assign again.
-	database, err := openStore(context.Background(), config, Options{})
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(database.Update(context.Background(), mailbox.ChangeUIDValidity), database.Close()); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(config.resolvePath(membershipFileName)); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(directory)
-}
-
 func (s *Server) addClusterRoutes(mux *http.ServeMux) {
+	handleAdminPost(mux, adminShrinkPath, s.Shrink)
+	handleAdminPost(mux, adminContinuePath, func(ctx context.Context, _ struct{}) (uint64, error) { return s.ContinueWithTwoNodes(ctx) })
 	mux.HandleFunc("POST "+adminGrowPath, func(writer http.ResponseWriter, request *http.Request) {
 		var addresses [NodeCount]string
 		copy(addresses[:], request.URL.Query()["address"])

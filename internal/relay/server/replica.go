@@ -74,8 +74,10 @@ func (s *Server) startNode(membership replica.Membership, clusterSocket net.List
 	}
 	s.node.Store(node)
 	go func() {
-		<-node.Done()
-		s.markDone()
+		// Shrink removes the node before it closes it.
+		if <-node.Done(); s.node.Load() == node {
+			s.markDone()
+		}
 	}()
 	for service, socket := range s.sockets {
 		go routeConnections(socket.Attach(), service, node)

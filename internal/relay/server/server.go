@@ -77,7 +77,7 @@ type Server struct {
 
 	done     <-chan struct{}
 	markDone func()
-	// lifecycleMutex serializes Grow and Close.
+	// lifecycleMutex serializes Grow, Shrink and Close.
 	lifecycleMutex sync.Mutex
 	closeOnce      sync.Once
 	closeErr       error

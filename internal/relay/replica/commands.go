@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// The operator's commands. Each refuses to end the majority or to split the relay.
+
+// The names of the calls that the commands make.
+const (
+	callPrepareSecret = "prepare-secret"
+	callRetire        = "retire"
+	callSkipPeer      = "skip-peer"
+)
+
+var errCommandRunning = errors.New("another node command is in progress")
+
+func (n *Node) listCommandHandlers() map[string]CallHandler {
+	return map[string]CallHandler{
+		callPrepareSecret: NewCallHandler(n.prepareSecret),
+		callRetire:        NewCallHandler(n.retire),
+		callSkipPeer:      NewCallHandler(n.skipPeer),
+	}
+}
+
+// Replace gives node number id to a new machine at address, and returns that
+// machine's membership. The two remaining nodes change their secret, so the old
+// machine is refused from then on.
+func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membership, error) {
+	if err := CheckNodeNumber(id); err != nil {
+		return Membership{}, err
+	}
+	if id == n.id {
+		return Membership{}, fmt.Errorf("node %d cannot replace itself; run this on another node", id)
+	}
+	if n.isCommandRunning.Swap(true) {
+		return Membership{}, errCommandRunning
+	}
+	defer n.isCommandRunning.Store(false)
+	next := n.GetMembership()
+	addresses := next.ListAddresses()
+	addresses[id-1] = address
+	if err := next.SetAddresses(addresses); err != nil {
+		return Membership{}, err
+	}
+	next.Members[id-1].Generation++
+	next.Secret, next.NextSecret = generateSecret(), nil
+	status := n.GetStatus()
+	if err := status.checkReplacement(id); err != nil {
+		return Membership{}, err
+	}
+	remaining := getThirdNode(n.id, id)
+	if err := n.Call(ctx, remaining, callPrepareSecret, next.Secret, nil); err != nil {
+		return Membership{}, err
+	}
+	if status.Nodes[id-1].Role != RoleUnreachable {
+		// If this fails, the old machine keeps running, and is refused.
+		_ = n.Call(ctx, id, callRetire, retirement{Reason: describeReplacement(id, address)}, nil)
+	}
+	if err := n.updateMembership(func(m *Membership) { *m = next }); err != nil {
+		return Membership{}, err
+	}
+	n.peers[remaining].inbound.replace(nil) // It learns of both changes when it reconnects.
+	next.Node = id
+	return next, nil
+}
+
+func getThirdNode(first, second uint64) uint64 { return 1 + 2 + 3 - first - second }
+
+// checkReplacement returns an error if the relay needs node id.
+func (s Status) checkReplacement(id uint64) error {
+	target, remaining := s.Nodes[id-1], s.Nodes[getThirdNode(s.Node, id)-1]
+	switch {
+	case remaining.Role != RoleUnreachable:
+	case target.Role != RoleUnreachable:
+		return fmt.Errorf("node %d is running, and is needed because node %d is unreachable; did you mean to replace node %d?", id, remaining.Node, remaining.Node)
+	default:
+		return fmt.Errorf("node %d is unreachable too; start it first, or see `vostok relay node cancel` (if the relay is growing) and `vostok relay node detach`", remaining.Node)
+	}
+	for _, node := range []NodeStatus{s.Nodes[s.Node-1], remaining} {
+		if target.hasVote() && !node.hasVote() {
+			return fmt.Errorf("node %d is running, and is needed while node %d has the role %q", id, node.Node, node.Role)
+		}
+	}
+	return nil
+}
+
+func (r Report) hasVote() bool { return r.Role == RoleLeader || r.Role == RoleFollower }
+
+func (n *Node) prepareSecret(_ context.Context, secret []byte) (struct{}, error) {
+	// Two replacements at once would each take the secret that the other has dropped.
+	if n.isCommandRunning.Load() {
+		return struct{}{}, errCommandRunning
+	}
+	return struct{}{}, n.updateMembership(func(m *Membership) { m.NextSecret = secret })
+}
+
+// retirement asks a node to stop, and never to start again.
+type retirement struct {
+	Reason string `json:"reason"`
+	// MaxTerm, unless 0, makes a node in a later term refuse.
+	MaxTerm uint64 `json:"max_term,omitempty"`
+}
+
+func (n *Node) retire(_ context.Context, request retirement) (_ struct{}, refusal error) {
+	err := n.call(func(l *loop) error {
+		if err := l.processReady(); err != nil {
+			return err
+		}
+		if term := l.log.hardState.GetTerm(); request.MaxTerm != 0 && term > request.MaxTerm {
+			refusal = fmt.Errorf("the leader has changed (term %d, expected %d); try again", term, request.MaxTerm)
+			return nil
+		}
+		if refusal = n.updateMembership(func(m *Membership) { m.Retirement = request.Reason }); refusal == nil {
+			for _, remote := range n.peers {
+				remote.inbound.replace(nil) // Raft gets no further message.
+			}
+		}
+		return nil
+	})
+	return struct{}{}, errors.Join(err, refusal)
+}
+
+// RetirePeers stops the other nodes permanently, and returns the numbers of those
+// that it could not reach. It runs on the leader. After a success, this node's log
+// has every confirmed write, and the other two can never form a majority: close
+// the node and call [Detach].
+func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable []uint64, err error) {
+	if n.isCommandRunning.Swap(true) {
+		return nil, errCommandRunning
+	}
+	// The flag stays set after a success, since it keeps learners from getting a vote.
+	defer func() { n.isCommandRunning.Store(err == nil) }()
+	var status raft.BasicStatus
+	var isSoleVoter bool
+	err = n.call(func(l *loop) error {
+		if l.raft != nil {
+			status, isSoleVoter = l.raft.BasicStatus(), l.isSoleVoter()
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case status.RaftState != raft.StateLeader:
+		return nil, ErrNotLeader
+	case onlyIfGrowing && !isSoleVoter:
+		return nil, errors.New("the relay has finished growing; see `vostok relay node shrink`")
+	}
+	request := retirement{Reason: fmt.Sprintf("this machine was removed when the relay shrank to node %d", n.id), MaxTerm: status.GetTerm()}
+	var failures []error
+	for _, id := range n.ListPeers() {
+		if err := n.Call(ctx, id, callRetire, request, nil); err != nil {
+			unreachable, failures = append(unreachable, id), append(failures, err)
+		}
+	}
+	if len(unreachable) == NodeCount-1 && !isSoleVoter {
+		return nil, fmt.Errorf("no other node has agreed to stop: %w", errors.Join(failures...))
+	}
+	return unreachable, nil
+}
+
+// ContinueWithout ends the wait of this node and its running peer for the third
+// node, whose number it returns. If the disk of either is outdated, writes that
+// only it and the third node had are lost.
+func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) {
+	status := n.GetStatus()
+	absent := slices.DeleteFunc(n.ListPeers(), func(id uint64) bool { return status.Nodes[id-1].Role != RoleUnreachable })
+	switch len(absent) {
+	case 0:
+		return 0, errors.New("all three nodes are running, so none is waiting")
+	case NodeCount - 1:
+		return 0, errors.New("both other nodes are unreachable; start one, or see `vostok relay node detach`")
+	}
+	missing = absent[0]
+	remaining := getThirdNode(n.id, missing)
+	for _, id := range []uint64{n.id, remaining} {
+		if status.Nodes[id-1].AppliedIndex == 0 {
+			return 0, fmt.Errorf("node %d has an empty disk, so the two nodes may lack confirmed writes; start node %d, or see `vostok relay node detach`", id, missing)
+		}
+	}
+	if err := n.Call(ctx, remaining, callSkipPeer, missing, nil); err != nil {
+		return 0, err
+	}
+	_, err = n.skipPeer(ctx, missing)
+	return missing, err
+}
+
+// skipPeer makes the recovery assume that node id has nothing that the others lack.
+func (n *Node) skipPeer(_ context.Context, id uint64) (struct{}, error) {
+	if n.peers[id] == nil {
+		return struct{}{}, fmt.Errorf("node %d is no peer of node %d", id, n.id)
+	}
+	return struct{}{}, n.call(func(l *loop) error {
+		if _, hasAnswered := l.peerLogs[id]; hasAnswered || l.raft != nil {
+			return nil
+		}
+		return l.recordPeerLog(id, peerLog{})
+	})
+}
+
+// ListRunningPeers returns the other nodes that answer at their addresses. Only
+// Membership, MembershipPath and Dial are read.
+func ListRunningPeers(ctx context.Context, options Options) (running []uint64) {
+	options.applyDefaults()
+	n := &Node{options: options, id: options.Membership.Node}
+	for _, id := range n.ListPeers() {
+		connection, err := n.dialPeer(ctx, id, kindStream)
+		if err != nil {
+			continue
+		}
+		socket := &timeoutConn{Conn: connection, readTimeout: peerTimeout, writeTimeout: peerTimeout}
+		// A machine with another secret counts too: it may have replaced this one.
+		if err := tls.Client(socket, n.buildTLSConfig()).HandshakeContext(ctx); err == nil || errors.Is(err, errOtherSecret) {
+			running = append(running, id)
+		}
+		connection.Close()
+	}
+	return running
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected it to contain %q", err, expected)
+	}
+}
+
+func (c *cluster) waitForRole(observer, id uint64, role Role) {
+	c.t.Helper()
+	c.waitUntil("a peer has the role "+string(role), func() bool { return c.getNode(observer).GetStatus().Nodes[id-1].Role == role })
+}
+
+func TestReplaceRefusesToEndTheMajority(t *testing.T) {
+	c := startCluster(t, nil)
+	leader, running, dead := c.waitUntilRedundant()
+	c.cutPower(dead)
+	c.waitForRole(leader, dead, RoleUnreachable)
+	_, err := c.getNode(leader).Replace(t.Context(), running, "127.0.0.1:1")
+	requireErrorText(t, err, "is needed")
+	c.put("key", "value")
+}
+
+func TestReplacedMachineCannotReturnWithAnEditedFile(t *testing.T) {
+	c := startCluster(t, nil)
+	leader, replaced, other := c.waitUntilRedundant()
+	edited := c.getNode(replaced).GetMembership()
+	c.cutPower(replaced)
+	c.waitForRole(leader, other, RoleFollower)
+	replacement, err := c.getNode(leader).Replace(t.Context(), replaced, "127.0.0.1:1")
+	requireNoError(t, err)
+	c.waitUntil("the third node knows the replacement", func() bool { return c.getNode(other).GetMembership().Members == replacement.Members })
+	edited.Members[replaced-1].Generation = 9
+	requireNoError(t, edited.Write(c.machines[replaced].membershipPath))
+	c.start(replaced)
+	for _, id := range []uint64{leader, other} {
+		c.waitUntil("the old machine is refused", func() bool {
+			return strings.Contains(c.getNode(replaced).GetStatus().Nodes[id-1].Problem, "has been replaced")
+		})
+		if members := c.getNode(id).GetMembership().Members; members != replacement.Members {
+			t.Errorf("node %d has members %v, expected %v", id, members, replacement.Members)
+		}
+	}
+	c.put("key", "value")
+}
+
+func TestTwoNodesContinueOnlyWhenTold(t *testing.T) {
+	c := startCluster(t, nil)
+	c.put("key", "value")
+	c.waitUntilRedundant()
+	_, err := c.getNode(1).ContinueWithout(t.Context())
+	requireErrorText(t, err, "all three nodes are running")
+	for id := range c.machines {
+		c.cutPower(id)
+	}
+	intactDisk := c.machines[2].files
+	c.machines[2].files = vfs.NewCrashableMem()
+	c.start(1)
+	_, err = c.getNode(1).ContinueWithout(t.Context())
+	requireErrorText(t, err, "both other nodes are unreachable")
+	c.start(2)
+	c.waitForRole(1, 2, RoleRecovering)
+	_, err = c.getNode(1).ContinueWithout(t.Context())
+	requireErrorText(t, err, "empty disk")
+
+	c.cutPower(2)
+	c.waitForRole(1, 2, RoleUnreachable)
+	c.machines[2].files = intactDisk
+	c.start(2)
+	c.waitForRole(1, 2, RoleRecovering)
+	_, err = c.getNode(1).ContinueWithout(t.Context())
+	requireNoError(t, err)
+	c.requireValue("key", "value")
+	c.put("key", "later")
+	c.start(3)
+	c.waitUntilRedundant()
+	c.requireValue("key", "later")
+}
+
+func TestNodeAnnouncesOnlyItsOwnAddress(t *testing.T) {
+	c := startCluster(t, nil)
+	leader, moved, other := c.waitUntilRedundant()
+	membership, socket := c.getNode(moved).GetMembership(), bindSocket(t)
+	c.cutPower(moved)
+	expected := membership.ListAddresses()
+	expected[moved-1] = socket.Addr().String()
+	mistyped := expected
+	mistyped[other-1] = "127.0.0.1:1"
+	requireNoError(t, membership.SetAddresses(mistyped))
+	requireNoError(t, membership.Write(c.machines[moved].membershipPath))
+	c.mutex.Lock()
+	c.machines[moved].socket = socket
+	c.mutex.Unlock()
+	c.start(moved)
+	c.waitForRole(leader, moved, RoleRecovering)
+	if addresses := c.getNode(leader).GetMembership().ListAddresses(); addresses != expected {
+		t.Errorf("addresses are %v, expected %v", addresses, expected)
+	}
+	c.put("key", "value")
+}
+
+func TestInvalidAddressesAreRefused(t *testing.T) {
+	for address, expected := range map[string]string{
+		"c:74000": "1 to 65535", "c:0": "1 to 65535", "c:http": "1 to 65535", "c": "missing port", ":7400": "HOST:PORT",
+		"0.0.0.0:7400": "cannot connect", "A:7400": "both have", "https://c:7400": "too many colons",
+	} {
+		_, err := NewMembership([NodeCount]string{"a:7400", "b:7400", address})
+		requireErrorText(t, err, expected)
+	}
+}
+
+func TestNodesAcceptAnotherEncodingOfTheCertificate(t *testing.T) {
+	node := &Node{options: Options{Membership: Membership{Secret: generateSecret()}}}
+	first, err := node.createCertificate()
+	requireNoError(t, err)
+	t.Setenv("GODEBUG", "x509sha256skid=0")
+	second, err := node.createCertificate()
+	requireNoError(t, err)
+	if bytes.Equal(first.Certificate[0], second.Certificate[0]) {
+		t.Fatal("the encodings are equal")
+	}
+	parsed, err := x509.ParseCertificate(first.Certificate[0])
+	requireNoError(t, err)
+	requireNoError(t, node.verifyPeerKey(tls.ConnectionState{PeerCertificates: []*x509.Certificate{parsed}}))
+}

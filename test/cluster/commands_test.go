@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.org/vostok/internal/relay/server"
+)
+
+func (n *testNetwork) requireRefusal(member *machine, expected string, arguments ...string) {
+	n.t.Helper()
+	output, err := exec.Command(executable, append(arguments, "--dir", member.directory)...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), expected) {
+		n.t.Fatalf("vostok %v: %v: %s\nexpected a refusal with %q", arguments, err, output, expected)
+	}
+}
+
+// startUnderLoad starts the first node and the peer relay, and mail between them.
+func startUnderLoad(t *testing.T) (*testNetwork, *workload) {
+	t.Parallel()
+	n := newLocalNetwork(t)
+	n.start(n.machines[0], n.machines[peerIndex])
+	load := newWorkload(t, n.networkFile)
+	load.start()
+	load.waitForProgress()
+	return n, load
+}
+
+func TestGrowingRelayRestartsAloneAndCanCancel(t *testing.T) {
+	n, load := startUnderLoad(t)
+	first, addresses := n.machines[0], n.listClusterAddresses()
+	n.requireRefusal(first, "expected 1 to 65535", "relay", "node", "grow", addresses[0], addresses[1], n.machines[2].formatAddress(74000))
+	n.runCommand(first, append([]string{"relay", "node", "grow"}, addresses[:]...)...)
+	n.join(first, 1)
+	n.stop(first, syscall.SIGKILL)
+	n.start(first)
+	load.waitForProgress()
+	n.runCommand(first, "relay", "node", "cancel")
+	load.waitForProgress()
+
+	n.stop(n.machines[1], syscall.SIGKILL)
+	requireNoError(t, os.RemoveAll(n.machines[1].directory))
+	n.grow()
+	n.requireRefusal(n.machines[n.waitUntilRedundant()], "finished growing", "relay", "node", "cancel")
+	load.verify()
+}
+
+func TestShrinkKeepsConfirmedMailAndRetiresTheOthers(t *testing.T) {
+	n, load := startUnderLoad(t)
+	n.grow()
+	index := n.waitUntilRedundant()
+	leader, retired, absent := n.machines[index], n.machines[(index+1)%server.NodeCount], n.machines[(index+2)%server.NodeCount]
+	n.requireRefusal(retired, "not the leader", "relay", "node", "shrink", "--stop-others")
+	n.stop(absent, syscall.SIGKILL)
+	n.requireRefusal(absent, "would have two relays", "relay", "node", "detach", "--others-are-gone")
+	load.waitForProgress()
+	n.runCommand(leader, "relay", "node", "shrink", "--stop-others")
+	if err := retired.process.Wait(); err == nil {
+		t.Error("the retired node exited with status 0")
+	}
+	retired.process = nil
+	n.requireRefusal(retired, "was removed", "relay", "run", "--network", n.networkFile)
+	n.requireRefusal(retired, "would have two relays", "relay", "node", "detach", "--others-are-gone")
+	load.waitForProgress()
+	n.stop(leader, syscall.SIGKILL)
+	n.start(leader)
+	load.waitForProgress()
+	load.verify()
+}
+
+func TestNodesChangeAddressesAndContinueWithoutTheThird(t *testing.T) {
+	n, load := startUnderLoad(t)
+	n.grow()
+	n.waitUntilRedundant()
+	nodes := n.machines[:server.NodeCount]
+	readdress := []string{"relay", "node", "addresses"}
+	for _, member := range nodes {
+		readdress = append(readdress, member.formatAddress(clusterPort+1))
+	}
+	n.requireRefusal(nodes[0], "stop it first", readdress...)
+	for _, member := range nodes {
+		n.stop(member, syscall.SIGKILL)
+		n.runCommand(member, readdress...)
+	}
+	n.start(nodes[:2]...)
+	waitUntil(t, func() error {
+		_, err := server.ContinueWithTwoNodes(t.Context(), nodes[0].directory)
+		return err
+	})
+	load.waitForProgress()
+	n.start(nodes[2])
+	n.waitUntilRedundant()
+	load.verify()
+}
