@@ -41,6 +41,8 @@ type Options struct {
 	ClusterListener net.Listener
 	// DialNode, if set, connects to the other nodes of a three-node relay.
 	DialNode network.DialFunc
+	// DisableAdminSocket leaves the relay reachable only through the methods of Server.
+	DisableAdminSocket bool
 }
 
 func (o Options) applyDefaults(config Config) Options {
@@ -122,7 +124,9 @@ func (s *Server) start(ctx context.Context) (err error) {
 	if s.monitor, err = s.startMonitor(); err != nil {
 		return err
 	}
-	s.admin, err = s.startAdmin()
+	if !s.options.DisableAdminSocket {
+		s.admin, err = s.startAdmin()
+	}
 	return err
 }
 
