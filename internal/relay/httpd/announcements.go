@@ -45,27 +45,13 @@ func (h AnnouncementAPI) patchAnnouncement(request *http.Request, owner address.
 	})
 }
 
-// serveUpload reads a request that can carry chunks. It decodes it and calls
-// commit once gate has admitted it.
+// serveUpload is serveLargeBody for a path that ends with an identifier.
 func serveUpload[Body any](request *http.Request, gate *admission.Gate, commit func(api.ID, Body) (any, error)) (any, error) {
 	id, err := parseID(request)
 	if err != nil {
 		return nil, err
 	}
-	data, err := readBody(request, api.MaxBodySize)
-	if err != nil {
-		return nil, err
-	}
-	release, err := gate.AdmitUpload(request.Context(), len(data))
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	body, err := parseBody[Body](data)
-	if err != nil {
-		return nil, err
-	}
-	return commit(id, body)
+	return serveLargeBody(request, gate, func(body Body) (any, error) { return commit(id, body) })
 }
 
 func (h AnnouncementAPI) admitRecipients(owner address.Address, recipients api.Recipients) error {

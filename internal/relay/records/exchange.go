@@ -2,12 +2,15 @@ package records
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/peer"
 )
 
 const (
@@ -24,9 +27,8 @@ const (
 // Exchange runs the validated operations of an account, each on the relay that
 // it names, and vouches for the writes. Other relays do not learn the account.
 func (s *Service) Exchange(ctx context.Context, owner address.Address, operations []api.RecordOperation) ([]api.RecordResult, error) {
-	writtenBytes, indexesByRelay := 0, map[string][]int{}
-	for index, operation := range operations {
-		indexesByRelay[operation.Relay] = append(indexesByRelay[operation.Relay], index)
+	writtenBytes := 0
+	for _, operation := range operations {
 		if operation.Write != nil {
 			writtenBytes += countChargedBytes(*operation.Write)
 		}
@@ -37,18 +39,55 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 	if !s.accountBytes.Allow(owner, writtenBytes) {
 		return nil, api.Errorf(api.CodeRateLimited, "account has exceeded %d bytes of record writes per day", accountBytesPerDay)
 	}
+	return s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt)), nil
+}
+
+// ExchangeBatch is Exchange for any number of the relay's own operations, which must be
+// independent of each other. Those for one relay share requests and commits.
+func (s *Service) ExchangeBatch(ctx context.Context, operations []api.RecordOperation) []api.RecordResult {
+	return s.runRequests(ctx, operations, splitOperations(operations, peer.MaxSmallBytes))
+}
+
+// splitOperations returns the indexes of the operations of each request. A request
+// is for one relay, and exceeds maxBytes only if it has one operation.
+func splitOperations(operations []api.RecordOperation, maxBytes int) (requests [][]int) {
+	type openRequest struct{ index, byteCount int }
+	open := map[string]openRequest{}
+	for index, operation := range operations {
+		byteCount := estimateEncodedBytes(operation)
+		request, found := open[operation.Relay]
+		if !found || len(requests[request.index]) == api.MaxRecordOperations || request.byteCount > maxBytes-byteCount {
+			request, requests = openRequest{index: len(requests)}, append(requests, nil)
+		}
+		requests[request.index] = append(requests[request.index], index)
+		open[operation.Relay] = openRequest{request.index, request.byteCount + byteCount}
+	}
+	return requests
+}
+
+// estimateEncodedBytes returns an upper bound of the operation's size in JSON.
+func estimateEncodedBytes(operation api.RecordOperation) int {
+	const fieldBytes = 320
+	if operation.Write == nil {
+		return fieldBytes + len(operation.Relay)
+	}
+	return fieldBytes + len(operation.Relay) + base64.StdEncoding.EncodedLen(len(operation.Write.Ciphertext))
+}
+
+// runRequests sends the requests of splitOperations in parallel.
+func (s *Service) runRequests(ctx context.Context, operations []api.RecordOperation, requests [][]int) []api.RecordResult {
 	results := make([]api.RecordResult, len(operations))
 	var group sync.WaitGroup
-	for domain, indexes := range indexesByRelay {
+	for _, indexes := range requests {
 		group.Go(func() {
 			part := make([]api.RecordOperation, len(indexes))
 			for partIndex, index := range indexes {
 				part[partIndex] = operations[index]
 			}
-			partResults, err := s.applyOnRelay(ctx, domain, part)
+			partResults, err := s.applyOnRelay(ctx, part[0].Relay, part)
 			for partIndex, index := range indexes {
 				if err != nil {
-					results[index].Error = describeFailure(domain, err)
+					results[index].Error = describeFailure(part[0].Relay, err)
 				} else {
 					results[index] = partResults[partIndex]
 				}
@@ -56,7 +95,7 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 		})
 	}
 	group.Wait()
-	return results, nil
+	return results
 }
 
 // describeFailure tells nothing about the connection, so that an account cannot

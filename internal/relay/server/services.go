@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/outbox"
@@ -41,6 +42,7 @@ type services struct {
 	slots       *queue.Slots
 	queue       *queue.Queue
 	outbox      *outbox.Service
+	holder      *holder.Service
 	drains      *drain.Service
 	records     *records.Service
 
@@ -106,6 +108,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"retention":   set.mailboxes.Run,
 		"queue":       set.queue.Run,
 		"outbox":      set.outbox.Run,
+		"holder":      set.holder.Run,
 		"records":     set.records.Run,
 		"shutdown":    set.shutdown.Run,
 		"drain":       set.drains.Run,
@@ -131,7 +134,9 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 		return nil, err
 	}
 	s.buildDrainServices(set)
-	s.buildReleaseServices(set)
+	if err := s.buildReleaseServices(ctx, set); err != nil {
+		return nil, err
+	}
 	return set, nil
 }
 

@@ -160,7 +160,7 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 		status.Shutdown, status.IsMailingNotice = state.Notice, state.IsMailing
 		return errors.Join(activeErr, retiredErr, err)
 	})
-	announcements, outboxErr := set.outbox.GetStats(ctx)
+	announcements, outboxErr := set.countUnfinishedChanges(ctx)
 	status.HeldAnnouncements, status.ReleasedAnnouncements = announcements.Held, announcements.Released
 
 	drains, drainErr := set.drains.GetStats(ctx)

@@ -1,0 +1,90 @@
+package holder
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
+)
+
+// preparedGroup is a group of a request, encoded and indexed outside the transaction.
+type preparedGroup struct {
+	group
+	// encoded is nil if body has the bytes.
+	encoded []byte
+	body    store.Body
+}
+
+func (g group) listDomains() []string {
+	domains := make([]string, len(g.destinations))
+	for index, target := range g.destinations {
+		domains[index] = target.domain
+	}
+	return domains
+}
+
+// prepareGroups writes what does not fit into one transaction in chunks. The caller
+// passes the result to discardGroups, also after an error.
+func (s *Service) prepareGroups(ctx context.Context, groups []api.Group) (prepared []preparedGroup, err error) {
+	inlineBytes := 0
+	for _, entry := range groups {
+		next := preparedGroup{group: newGroup(0, entry), encoded: api.AppendGroup(nil, entry)}
+		if inlineBytes+len(next.encoded) <= maxInlineBytes {
+			inlineBytes += len(next.encoded)
+		} else if next.body, err = s.options.Store.WriteBody(ctx, bytes.NewReader(next.encoded)); err == nil {
+			next.encoded = nil
+		} else {
+			return prepared, err
+		}
+		prepared = append(prepared, next)
+	}
+	return prepared, nil
+}
+
+func (s *Service) discardGroups(ctx context.Context, groups []preparedGroup) {
+	for _, entry := range groups {
+		if entry.encoded == nil {
+			s.options.Store.DiscardBody(ctx, entry.body)
+		}
+	}
+}
+
+// addGroups adds the recipients that u neither holds, skips nor knows as delivered.
+// Within a request a tag may repeat: an address that several contacts list must get
+// each of its key packets.
+func addGroups(tx *store.Tx, u *upload, groups []preparedGroup) (addedCount int, err error) {
+	known := u.listHeldTags().Union(u.delivered)
+	for _, prepared := range groups {
+		added := upload{groups: []group{prepared.group}}
+		if len(known) > 0 || len(u.skip) > 0 {
+			added.groups[0].destinations = slices.Clone(prepared.destinations)
+			added.deleteRecipients(func(entry recipient) bool {
+				return u.skip.Contains(entry.tag) || known.Contains(entry.getDeliveryTag())
+			})
+		}
+		if !added.hasRecipients() {
+			continue
+		}
+		entry := added.groups[0]
+		if prepared.encoded == nil {
+			entry.blob, err = prepared.body.ID, tx.RetainBlob(prepared.body.ID, 1)
+		} else {
+			entry.blob, err = tx.PutBlob(prepared.encoded, 1)
+		}
+		if err != nil {
+			return 0, err
+		}
+		u.groups = append(u.groups, entry)
+		for _, target := range entry.destinations {
+			addedCount += len(target.recipients)
+		}
+	}
+	u.recipientCount += addedCount
+	if addedCount > 0 && (len(u.groups) > api.MaxUploadGroups || u.recipientCount > 2*api.MaxUploadRecipients) {
+		return 0, api.Errorf(api.CodeRateLimited, "version %d would have %d groups and %d recipients, the limits are %d and %d",
+			u.version, len(u.groups), u.recipientCount, api.MaxUploadGroups, 2*api.MaxUploadRecipients)
+	}
+	return addedCount, nil
+}

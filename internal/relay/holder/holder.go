@@ -1,0 +1,255 @@
+// Package holder keeps the uploads of relay changes, and sends each under a lease
+// that it takes on the account's record relays.
+//
+// Start at [Service.Put], which stores an upload, and [Service.Run], which runs the
+// rounds. The decisions are in upload.go and lease.go, without I/O. The uploads that
+// are due together form a batch, which shares its record requests and its commits.
+// docs/protocol.md states the invariants. The rows in rows.go are on-disk format.
+package holder
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/schedule"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// maxUploadsPerAccount is far above the one version per change of a burst.
+	maxUploadsPerAccount = 32
+	// maxAttempts bounds the tickets that an upload keeps to report losses.
+	maxAttempts = 256
+)
+
+var (
+	uploadCount   = counter.New("uploads", "Uploads of relay changes that were stored or extended.")
+	roundCount    = counter.New("release_rounds", "Rounds that read the records of an upload.")
+	batchCount    = counter.New("release_batches", "Batches of uploads that were examined together.")
+	leaseCount    = counter.New("release_leases", "Times that an upload was handed to the queue.")
+	forcedCount   = counter.New("release_forced", "Releases without a lease, because no two record relays answered.")
+	takeoverCount = counter.New("release_takeovers", "Leases that replaced the expired claim of another holder.")
+)
+
+// Queue is the part of [queue.Queue] that the holder uses.
+type Queue interface {
+	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
+	GetProgress(reader store.Reader, owner address.Address, ticket queue.Ticket) (queue.Progress, error)
+	GetDestination(domain string) queue.Destination
+	Probe(domains ...string)
+}
+
+// Records runs record operations on any relays. It returns one result for each,
+// within seconds.
+type Records interface {
+	ExchangeBatch(ctx context.Context, operations []api.RecordOperation) []api.RecordResult
+}
+
+// Options are the dependencies of a Service. All are required.
+type Options struct {
+	Domain  string
+	Store   *store.Store
+	Queue   Queue
+	Records Records
+	// Clock times holds and leases. ExpiryClock ends the Lifetime.
+	Clock, ExpiryClock *clock.Clock
+	Logger             *slog.Logger
+}
+
+// Service is the holder of one relay. Its methods are safe for concurrent use. They
+// return an [*api.Error] for a request that they refuse.
+type Service struct {
+	options   Options
+	timers    timers
+	expiry    *schedule.Schedule
+	scheduler *scheduler
+}
+
+// New returns the holder in options.Store.
+func New(ctx context.Context, options Options) (*Service, error) {
+	s := &Service{options: options, timers: newTimers(options.Clock), scheduler: newScheduler()}
+	s.expiry = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableExpiry, s.expireUpload)
+	now := options.Clock.Now()
+	err := options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		table := store.NewKey(tableActive)
+		return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
+			id, keyErr := parseKey(key)
+			row, rowErr := decodeActiveRow(value)
+			runAt := row.dueAt
+			if row.publishedSequence == 0 || runAt.Sub(now) > TakeoverTimeout+2*StandbyDelay {
+				runAt = now // The clock may have been set back.
+			}
+			s.scheduler.add(id, row.dueAt, runAt)
+			return true, errors.Join(keyErr, rowErr)
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load uploads: %w", err)
+	}
+	return s, nil
+}
+
+// Stats counts the uploads with work left.
+type Stats struct {
+	// Held uploads are not due yet, and Released ones are.
+	Held, Released uint64
+}
+
+// GetStats returns the current counts.
+func (s *Service) GetStats() Stats { return s.scheduler.countEntries(s.options.Clock.Now()) }
+
+// Put stores request durably, and returns the uploads of owner afterwards.
+func (s *Service) Put(ctx context.Context, owner address.Address, request api.Upload) (list api.UploadList, err error) {
+	content, err := checkUpload(request)
+	if err != nil {
+		return list, api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
+	groups, err := s.prepareGroups(ctx, request.Groups)
+	defer s.discardGroups(ctx, groups)
+	if err != nil {
+		return list, err
+	}
+	var uploads []*upload
+	err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+		if uploads, err = listUploads(tx, owner, 0); err != nil {
+			return err
+		}
+		index, found := slices.BinarySearchFunc(uploads, request.Version, func(u *upload, version uint32) int { return int(int64(u.version) - int64(version)) })
+		if !found {
+			uploads = slices.Insert(uploads, index, newUpload(identifier{owner, request.Version}, request))
+		}
+		stored := uploads[index]
+		if err := s.mergeUpload(tx, stored, request, content, groups); err != nil {
+			return err
+		}
+		if uploads, err = evictUpload(tx, uploads, stored); err != nil {
+			return err
+		}
+		list, err = s.describeUploads(tx, uploads, false)
+		return err
+	})
+	if err != nil {
+		return list, err
+	}
+	crashpoint.Reach("relay.holder.after-upload")
+	uploadCount.Add(1)
+	// An outage then shows in the status, and holds up no lease.
+	for _, prepared := range groups {
+		s.options.Queue.Probe(prepared.listDomains()...)
+	}
+	return list, nil
+}
+
+// checkUpload returns the content of the release record, and checks that the
+// packets can only form encrypted messages.
+func checkUpload(request api.Upload) (content release.Release, err error) {
+	if err := request.Validate(); err != nil {
+		return content, err
+	}
+	for groupIndex, entry := range request.Groups {
+		if err := keyupdate.CheckPayload(entry.Payload, entry.SEIPDVersion); err != nil {
+			return content, fmt.Errorf("groups[%d].payload: %w", groupIndex, err)
+		}
+		for index, recipient := range entry.Recipients {
+			if err := keyupdate.CheckKeyPacket(recipient.KeyPacket, entry.SEIPDVersion); err != nil {
+				return content, fmt.Errorf("groups[%d].recipients[%d].key_packet: %w", groupIndex, index, err)
+			}
+		}
+	}
+	content, err = release.OpenRelease(request.Release, request.ReleaseKey, [32]byte(request.EncryptionKey))
+	if err == nil && content.Version != request.Version {
+		err = fmt.Errorf("release record has version %d, expected %d", content.Version, request.Version)
+	}
+	return content, err
+}
+
+func newUpload(id identifier, request api.Upload) *upload {
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:]) // crypto/rand.Read never fails.
+	return &upload{
+		identifier: id, nonce: binary.BigEndian.Uint64(nonce[:]) | 1, isStandby: request.IsStandby,
+		releaseKey: request.ReleaseKey, progressSeed: [32]byte(request.ProgressSeed), encryptionKey: [32]byte(request.EncryptionKey),
+	}
+}
+
+// mergeUpload adds request to u, which is new if its expiry time is zero, and stores it.
+func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, content release.Release, groups []preparedGroup) error {
+	now, isNew := s.options.Clock.Now(), u.expiresAt.IsZero()
+	if u.releaseKey != request.ReleaseKey || u.progressSeed != [32]byte(request.ProgressSeed) || u.encryptionKey != [32]byte(request.EncryptionKey) {
+		return api.Errorf(api.CodeConflict, "version %d is stored with other keys", u.version)
+	}
+	u.rebaseHold(now)
+	u.applyEvidence(evidence{sealedRelease: request.Release, skip: content.Skip}, now)
+	hadRecipients := u.hasRecipients()
+	addedCount, err := addGroups(tx, u, groups)
+	if err != nil {
+		return err
+	}
+	if holdEnd := now.Add(time.Duration(request.Hold)); isNew || holdEnd.Before(u.holdEnd) || addedCount > 0 && !hadRecipients {
+		u.uploadedAt, u.holdEnd = now, holdEnd
+	}
+	// Only one of a device's two holders is the standby, and that can change.
+	u.isStandby = request.IsStandby && (u.isStandby || !hadRecipients)
+	if isNew || addedCount > 0 {
+		u.recordRelays, u.progressAt, u.expiresAt = request.RecordRelays, now, s.options.ExpiryClock.Now().Add(Lifetime)
+	}
+	if isNew {
+		s.expiry.Add(tx, u.expiresAt, u.buildKey(tableUploads))
+	}
+	tx.Set(u.buildKey(tableActive), activeRow{dueAt: u.getDueTime()}.encode())
+	id, dueAt := u.identifier, u.getDueTime()
+	tx.OnCommit(func() { s.scheduler.add(id, dueAt, clock.Earliest(dueAt, roundUp(now, batchInterval))) })
+	return saveUpload(tx, u)
+}
+
+// evictUpload deletes the oldest finished upload other than kept if the account has too many.
+func evictUpload(tx *store.Tx, uploads []*upload, kept *upload) ([]*upload, error) {
+	if len(uploads) <= maxUploadsPerAccount {
+		return uploads, nil
+	}
+	index := slices.IndexFunc(uploads, func(u *upload) bool { return u != kept && !u.hasRecipients() })
+	if index < 0 {
+		// A recipient on a dead relay stays in every version. One that a newer upload
+		// holds too loses nothing.
+		newest := uploads[len(uploads)-1].listHeldTags()
+		index = slices.IndexFunc(uploads[:len(uploads)-1], func(u *upload) bool { return u != kept && newest.Includes(u.listHeldTags()) })
+	}
+	if index < 0 {
+		return nil, api.Errorf(api.CodeRateLimited, "the account has %d unfinished uploads, which is the limit", maxUploadsPerAccount)
+	}
+	err := deleteUpload(tx, uploads[index])
+	return slices.Delete(uploads, index, index+1), err
+}
+
+// expireUpload handles the one timer of an upload.
+func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
+	id, err := parseKey(reference)
+	if err != nil {
+		return err
+	}
+	u, err := loadUpload(tx, id)
+	if err != nil || u == nil {
+		return err
+	}
+	if s.options.ExpiryClock.Now().Before(u.expiresAt) {
+		s.expiry.Add(tx, u.expiresAt, reference)
+		return nil
+	}
+	tx.OnCommit(func() { s.scheduler.wake(id, s.options.Clock.Now()) })
+	return deleteUpload(tx, u)
+}

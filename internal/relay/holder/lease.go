@@ -1,0 +1,298 @@
+package holder
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
+)
+
+// majority is the number of record relays that must accept a write.
+const majority = api.LeaseRelayCount/2 + 1
+
+// memory is the volatile state of one upload. Losing it costs time and no safety.
+type memory struct {
+	// newer has the progress key of every newer version that the holder has seen.
+	newer map[uint32]record.Key
+	// seen has the last progress record of each record relay, by domain.
+	seen                     map[string]seenProgress
+	readyCount, failureCount int
+	// wroteAt is when the holder last wrote a claim or a report.
+	wroteAt time.Time
+	// progressKey is zero until a round has derived it.
+	progressKey record.Key
+}
+
+type seenProgress struct {
+	sequence, claimant uint64
+	since              time.Time
+}
+
+// round takes the decisions of one round of one upload. It does no I/O: each plan
+// method returns record operations, and the matching apply method takes their results.
+type round struct {
+	upload *upload
+	memory *memory
+	timers timers
+	isOpen isOpenFunc
+
+	known evidence
+	// hasLearned means that known has changed the upload.
+	hasLearned bool
+	// answered has the record relays whose progress record this round has read.
+	answered []string
+	// reportCount counts those among them that need no report from this holder.
+	reportCount int
+	// opened caches the records of this round, so that equal copies cost one signature check.
+	opened []openedRecord
+
+	// written is the progress record that planWrite has sealed.
+	written release.Progress
+	// isClaiming means that the round wants to send, under a lease that ends at leaseEnd.
+	isClaiming bool
+	leaseEnd   time.Time
+
+	outcome outcome
+}
+
+// outcome is what a round has to make durable, besides its evidence.
+type outcome struct {
+	maySend, isForced, isTakeover bool
+	// isReported means that two record relays have reported, and no claim of this holder.
+	isReported bool
+	reported   release.TagSet
+}
+
+type openedRecord struct {
+	key      record.Key
+	sealed   record.Record
+	release  release.Release
+	progress release.Progress
+}
+
+// applyNewerUpload merges an upload of a newer version on this relay.
+func (r *round) applyNewerUpload(newer *upload) {
+	if _, isKnown := r.memory.newer[newer.version]; !isKnown {
+		r.addNewerVersion(newer.version, record.NewSigner(newer.progressSeed).Key())
+	}
+	r.known.newerSkip, r.known.newerDelivered = r.known.newerSkip.Union(newer.skip), r.known.newerDelivered.Union(newer.delivered)
+}
+
+func (r *round) addNewerVersion(version uint32, progressKey record.Key) {
+	if r.memory.newer == nil {
+		r.memory.newer = map[uint32]record.Key{}
+	}
+	r.memory.newer[version] = progressKey
+	// Only a dishonest owner has more, and harms only their own updates.
+	if len(r.memory.newer) > maxUploadsPerAccount {
+		delete(r.memory.newer, slices.Min(slices.Collect(maps.Keys(r.memory.newer))))
+	}
+}
+
+func (r *round) getProgressKey() record.Key {
+	if r.memory.progressKey == (record.Key{}) {
+		r.memory.progressKey = record.NewSigner(r.upload.progressSeed).Key()
+	}
+	return r.memory.progressKey
+}
+
+func (r *round) appendOperations(operations []api.RecordOperation, key record.Key, write *record.Record) []api.RecordOperation {
+	for _, domain := range r.upload.recordRelays {
+		operations = append(operations, api.RecordOperation{Relay: domain, Key: key, Write: write})
+	}
+	return operations
+}
+
+// planRead returns the first requests of a round. A write of the release record
+// also reads it, because a conflict returns the stored one.
+func (r *round) planRead(needsPublication, needsRead bool) (operations []api.RecordOperation) {
+	switch {
+	case needsPublication:
+		operations = r.appendOperations(nil, r.upload.releaseKey, new(r.upload.sealedRelease))
+	case needsRead:
+		operations = r.appendOperations(nil, r.upload.releaseKey, nil)
+	}
+	if needsRead {
+		operations = r.appendOperations(operations, r.getProgressKey(), nil)
+	}
+	return operations
+}
+
+// planNewerRead returns the reads of the newer versions' progress.
+func (r *round) planNewerRead() (operations []api.RecordOperation) {
+	for _, version := range slices.Sorted(maps.Keys(r.memory.newer)) {
+		operations = r.appendOperations(operations, r.memory.newer[version], nil)
+	}
+	return operations
+}
+
+// applyRead merges every reply to planRead or planNewerRead, even a single one. It
+// returns how many record relays have the upload's release record or a greater one.
+func (r *round) applyRead(operations []api.RecordOperation, results []api.RecordResult, now time.Time) (publishedCount int) {
+	for index, operation := range operations {
+		result := results[index]
+		if result.Error != nil && result.Error.Code != api.CodeConflict {
+			continue
+		}
+		switch operation.Key {
+		case r.upload.releaseKey:
+			if result.Record == nil && operation.Write != nil || r.applyRelease(result.Record) {
+				publishedCount++
+			}
+		case r.getProgressKey():
+			progress, isValid := r.applyProgress(operation.Relay, result.Record, now)
+			if isValid {
+				r.answered = append(r.answered, operation.Relay)
+			}
+			if isValid && progress.Claimant != r.upload.nonce && progress.Delivered.Includes(r.upload.delivered) {
+				r.reportCount++
+			}
+		default:
+			if opened, isValid := r.openRecord(operation.Key, result.Record); isValid {
+				r.known.newerDelivered = r.known.newerDelivered.Union(opened.progress.Delivered)
+			}
+		}
+	}
+	r.hasLearned = r.upload.applyEvidence(r.known, now) || r.hasLearned
+	return publishedCount
+}
+
+// openRecord returns the zero value for a relay that has no record.
+func (r *round) openRecord(key record.Key, sealed *record.Record) (opened openedRecord, isValid bool) {
+	if sealed == nil {
+		return opened, true
+	}
+	for _, cached := range r.opened {
+		if cached.key == key && cached.sealed.Equal(*sealed) {
+			return cached, true
+		}
+	}
+	var err error
+	if opened = (openedRecord{key: key, sealed: *sealed}); key == r.upload.releaseKey {
+		opened.release, err = release.OpenRelease(*sealed, key, r.upload.encryptionKey)
+	} else {
+		opened.progress, err = release.OpenProgress(*sealed, key, r.upload.encryptionKey)
+	}
+	if err != nil {
+		return openedRecord{}, false
+	}
+	r.opened = append(r.opened, opened)
+	return opened, true
+}
+
+// applyRelease reports whether sealed is at least as great as the upload's own record.
+func (r *round) applyRelease(sealed *record.Record) bool {
+	if own := r.upload.sealedRelease.Sequence; sealed == nil || sealed.Sequence <= own {
+		return sealed != nil && sealed.Sequence == own
+	}
+	opened, isValid := r.openRecord(r.upload.releaseKey, sealed)
+	switch {
+	case !isValid:
+	case opened.release.Version > r.upload.version:
+		r.addNewerVersion(opened.release.Version, opened.release.ProgressKey)
+		r.known.newerSkip = r.known.newerSkip.Union(opened.release.Skip)
+	case sealed.Sequence > r.known.sealedRelease.Sequence:
+		r.known.sealedRelease, r.known.skip = *sealed, opened.release.Skip
+	}
+	return isValid
+}
+
+func (r *round) applyProgress(domain string, sealed *record.Record, now time.Time) (progress release.Progress, isValid bool) {
+	opened, isValid := r.openRecord(r.getProgressKey(), sealed)
+	if isValid {
+		r.updateSeen(domain, opened.sealed.Sequence, opened.progress.Claimant, now)
+		r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)
+	}
+	return opened.progress, isValid
+}
+
+func (r *round) updateSeen(domain string, sequence, claimant uint64, now time.Time) {
+	if r.memory.seen == nil {
+		r.memory.seen = map[string]seenProgress{}
+	}
+	if seen, found := r.memory.seen[domain]; !found || seen.sequence != sequence || seen.claimant != claimant || now.Before(seen.since) {
+		r.memory.seen[domain] = seenProgress{sequence, claimant, now}
+	}
+}
+
+// isClaimedByOther reports whether domain has another upload's claim that has not expired.
+func (r *round) isClaimedByOther(domain string, now time.Time) bool {
+	seen := r.memory.seen[domain]
+	return seen.claimant != 0 && seen.claimant != r.upload.nonce && now.Sub(seen.since) < r.timers.takeover
+}
+
+// planWrite decides whether to send, and returns the writes of the claim or of the report.
+func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
+	state := r.memory
+	state.readyCount++
+	switch {
+	case !r.upload.hasReady(r.isOpen, now):
+		state.readyCount, state.failureCount = 0, 0
+	case len(state.newer) > 0 && state.readyCount <= maxDeferredRounds:
+		if r.upload.isLeased() && len(r.answered) < majority {
+			state.failureCount++
+		}
+	default:
+		r.isClaiming, r.leaseEnd = true, now.Add(r.timers.lease)
+	}
+	r.written = release.Progress{Delivered: r.upload.delivered}
+	switch {
+	case r.isClaiming || r.upload.needsReport && r.upload.isSending(now):
+		// A report would end the lease while the queue can still send.
+		r.written.Claimant = r.upload.nonce
+	case !r.upload.needsReport:
+		return nil, nil
+	case r.reportCount >= majority:
+		r.outcome.isReported, r.outcome.reported = true, r.upload.delivered
+		return nil, nil
+	}
+
+	var operations []api.RecordOperation
+	var sequence uint64
+	for _, domain := range r.answered {
+		seen := state.seen[domain]
+		if sequence = max(sequence, seen.sequence+1); !r.isClaimedByOther(domain, now) {
+			operations = append(operations, api.RecordOperation{Relay: domain, Key: r.getProgressKey(), IfSequence: &seen.sequence})
+		}
+	}
+	if len(operations) == 0 || r.written.Claimant != 0 && len(operations) < majority {
+		return nil, nil
+	}
+	sealed, err := r.written.Seal(record.NewSigner(r.upload.progressSeed), r.upload.encryptionKey, sequence)
+	for index := range operations {
+		operations[index].Write = &sealed
+	}
+	state.wroteAt = now
+	return operations, err
+}
+
+// applyWrite takes the results of planWrite, and sets the outcome.
+func (r *round) applyWrite(operations []api.RecordOperation, results []api.RecordResult, now time.Time) {
+	acceptCount, replacesClaim := 0, false
+	for index, operation := range operations {
+		switch result := results[index]; {
+		case result.Error == nil:
+			claimant := r.memory.seen[operation.Relay].claimant
+			acceptCount, replacesClaim = acceptCount+1, replacesClaim || claimant != 0 && claimant != r.upload.nonce
+			r.updateSeen(operation.Relay, operation.Write.Sequence, r.written.Claimant, now)
+		case result.Error.Code == api.CodeConflict:
+			r.applyProgress(operation.Relay, result.Record, now)
+		}
+	}
+	isBlocked := len(r.answered) >= majority && slices.ContainsFunc(r.answered, func(domain string) bool { return r.isClaimedByOther(domain, now) })
+	switch {
+	case !r.isClaiming:
+		if r.written.Claimant == 0 && acceptCount >= majority {
+			r.outcome.isReported, r.outcome.reported = true, r.written.Delivered
+		}
+	case acceptCount >= majority || !r.upload.isLeased():
+		r.memory.failureCount, r.outcome.maySend, r.outcome.isTakeover = 0, true, replacesClaim
+	case !isBlocked:
+		r.memory.failureCount++
+		r.outcome.isForced = r.memory.failureCount > maxFailedRounds
+		r.outcome.maySend = r.outcome.isForced
+	}
+}

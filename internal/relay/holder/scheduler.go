@@ -1,0 +1,198 @@
+package holder
+
+import (
+	"container/heap"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/clock"
+)
+
+// entry is an upload with work left. It waits for a time, for domains, or for both.
+type entry struct {
+	identifier
+	// memory belongs to the batch that has taken the entry.
+	memory memory
+
+	// dueAt is the end of the hold, for the statistics.
+	dueAt time.Time
+	// runAt is zero if the entry waits for no time. While a batch has the entry, it
+	// is the time that a concurrent request has asked for.
+	runAt     time.Time
+	heapIndex int
+	isTaken   bool
+	// blockedBy has the domains whose recovery the entry waits for.
+	blockedBy []string
+}
+
+// scheduler orders the entries without a timer or a goroutine for any of them. An
+// entry that waits for a dead relay costs nothing until that relay answers.
+type scheduler struct {
+	// changed has an element after the earliest time has moved forward.
+	changed chan struct{}
+
+	mutex   sync.Mutex
+	entries map[identifier]*entry
+	byTime  entryHeap
+	blocked map[string]map[*entry]struct{}
+}
+
+func newScheduler() *scheduler {
+	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}}
+}
+
+// add makes the upload run at runAt or earlier.
+func (s *scheduler) add(id identifier, dueAt, runAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.entries[id] == nil {
+		s.entries[id] = &entry{identifier: id, heapIndex: -1}
+	}
+	s.entries[id].dueAt = dueAt
+	s.advanceEntry(s.entries[id], runAt)
+}
+
+// wake is add for an upload that may have no entry, and then needs none.
+func (s *scheduler) wake(id identifier, runAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found := s.entries[id]; found != nil {
+		s.advanceEntry(found, runAt)
+	}
+}
+
+// wakeAll makes every entry run at now.
+func (s *scheduler) wakeAll(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, found := range s.entries {
+		s.advanceEntry(found, now)
+	}
+}
+
+// wakeBlocked makes the entries that wait for domain run at now.
+func (s *scheduler) wakeBlocked(domain string, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for found := range s.blocked[domain] {
+		s.advanceEntry(found, now)
+	}
+}
+
+func (s *scheduler) advanceEntry(target *entry, runAt time.Time) {
+	if target.runAt = clock.Earliest(target.runAt, runAt); target.isTaken || target.runAt.IsZero() {
+		return
+	}
+	if target.heapIndex < 0 {
+		heap.Push(&s.byTime, target)
+	} else {
+		heap.Fix(&s.byTime, target.heapIndex)
+	}
+	if target.heapIndex == 0 {
+		s.signalChange()
+	}
+}
+
+func (s *scheduler) signalChange() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+// takeDue returns at most limit entries that are due, and the time of the next, or zero.
+func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.byTime) > 0 {
+		if next = s.byTime[0].runAt; next.After(now) || len(due) == limit {
+			return due, next
+		}
+		taken := heap.Pop(&s.byTime).(*entry)
+		for _, domain := range taken.blockedBy {
+			if delete(s.blocked[domain], taken); len(s.blocked[domain]) == 0 {
+				delete(s.blocked, domain)
+			}
+		}
+		taken.isTaken, taken.runAt, taken.blockedBy = true, time.Time{}, nil
+		due = append(due, taken)
+	}
+	return due, time.Time{}
+}
+
+// wait says what an upload waits for after a round. The zero value means that it is finished.
+type wait struct {
+	until   time.Time
+	domains []string
+}
+
+func (w wait) isFinished() bool { return w.until.IsZero() && len(w.domains) == 0 }
+
+// release returns an entry of takeDue.
+func (s *scheduler) release(taken *entry, next wait) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if taken.isTaken = false; next.isFinished() && taken.runAt.IsZero() {
+		delete(s.entries, taken.identifier)
+		return
+	}
+	taken.blockedBy = next.domains
+	for _, domain := range next.domains {
+		if s.blocked[domain] == nil {
+			s.blocked[domain] = map[*entry]struct{}{}
+			s.signalChange()
+		}
+		s.blocked[domain][taken] = struct{}{}
+	}
+	s.advanceEntry(taken, next.until)
+}
+
+func (s *scheduler) listBlockingDomains() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.blocked))
+}
+
+func (s *scheduler) hasBlocked() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.blocked) > 0
+}
+
+func (s *scheduler) countEntries(now time.Time) (stats Stats) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, found := range s.entries {
+		if now.Before(found.dueAt) {
+			stats.Held++
+		} else {
+			stats.Released++
+		}
+	}
+	return stats
+}
+
+// entryHeap implements heap.Interface, by runAt.
+type entryHeap []*entry
+
+func (h entryHeap) Len() int           { return len(h) }
+func (h entryHeap) Less(i, j int) bool { return h[i].runAt.Before(h[j].runAt) }
+
+func (h entryHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *entryHeap) Push(value any) {
+	added := value.(*entry)
+	added.heapIndex, *h = len(*h), append(*h, added)
+}
+
+func (h *entryHeap) Pop() any {
+	last := len(*h) - 1
+	removed := (*h)[last]
+	(*h)[last], *h, removed.heapIndex = nil, (*h)[:last], -1
+	return removed
+}

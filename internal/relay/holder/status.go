@@ -1,0 +1,112 @@
+package holder
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// List returns the uploads of owner that hold recipients, and the newest one.
+func (s *Service) List(ctx context.Context, owner address.Address, includesGroups bool) (list api.UploadList, err error) {
+	err = s.options.Store.View(ctx, func(reader store.Reader) error {
+		uploads, err := listUploads(reader, owner, 0)
+		if err == nil {
+			list, err = s.describeUploads(reader, uploads, includesGroups)
+		}
+		return err
+	})
+	return list, err
+}
+
+// describeUploads changes uploads, which must not be stored afterwards.
+func (s *Service) describeUploads(reader store.Reader, uploads []*upload, includesGroups bool) (api.UploadList, error) {
+	list, now := api.UploadList{Uploads: []api.UploadStatus{}}, s.options.Clock.Now()
+	for index, u := range uploads {
+		if index < len(uploads)-1 && !u.hasRecipients() {
+			continue
+		}
+		status, err := s.describeUpload(reader, u, now)
+		if err == nil && includesGroups {
+			status.Groups, err = encodeHeldGroups(reader, u)
+		}
+		if err != nil {
+			return list, err
+		}
+		list.Uploads = append(list.Uploads, status)
+	}
+	return list, nil
+}
+
+func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) (api.UploadStatus, error) {
+	u.rebaseHold(now)
+	status := api.UploadStatus{
+		Version: u.version, ReleaseIn: api.Duration(max(u.holdEnd.Sub(now), 0)), IsStandby: u.isStandby,
+		Revision: uint32(u.sealedRelease.Sequence), Skip: u.skip, RecipientCount: u.recipientCount,
+		LeaseCount: u.leaseCount, ForcedCount: u.forcedCount, TakeoverCount: u.takeoverCount, Down: map[string]api.Duration{},
+	}
+	for index := range u.attempts {
+		entry := &u.attempts[index]
+		progress, err := s.getProgress(reader, u.owner, entry.ticket)
+		if err != nil {
+			return status, err
+		}
+		// The status is ahead of the last round.
+		if u.applyProgress(entry.ticket, progress, s.timers, now); progress == nil {
+			continue
+		}
+		for domain, since := range progress.Down {
+			if _, hasForwarded := progress.Forwarded[domain]; !hasForwarded {
+				status.Down[domain] = api.Duration(now.Sub(since))
+			}
+		}
+		for _, domain := range progress.Lost {
+			if !slices.Contains(entry.resentDomains, domain) {
+				status.Losses = append(status.Losses, api.Loss{Domain: domain, ID: entry.ticket.String()})
+			}
+		}
+	}
+	for target := range u.iterateDestinations {
+		if since := s.options.Queue.GetDestination(target.domain).DownSince; !since.IsZero() {
+			status.Down[target.domain] = api.Duration(now.Sub(since))
+		}
+	}
+	for _, tag := range slices.Sorted(maps.Keys(u.exceptions)) {
+		status.Exceptions = append(status.Exceptions, u.exceptions[tag])
+	}
+	if status.Held, status.Delivered = u.listHeldTags(), u.delivered; len(status.Held) > 0 {
+		status.OverdueBy = api.Duration(max(now.Sub(u.getIdleStart()), 0))
+	}
+	return status, nil
+}
+
+// getProgress returns nil for a ticket that the queue no longer knows.
+func (s *Service) getProgress(reader store.Reader, owner address.Address, ticket queue.Ticket) (*queue.Progress, error) {
+	progress, err := s.options.Queue.GetProgress(reader, owner, ticket)
+	if errors.Is(err, queue.ErrUnknownTicket) {
+		return nil, nil
+	}
+	return &progress, err
+}
+
+func encodeHeldGroups(reader store.Reader, u *upload) (encoded [][]byte, err error) {
+	for _, entry := range u.groups {
+		stored, err := loadGroup(reader, entry.blob)
+		var held []api.TaggedRecipient
+		for index := 0; index < len(entry.destinations) && err == nil; index++ {
+			held, err = selectRecipients(held, stored, &entry.destinations[index])
+		}
+		if err != nil {
+			return nil, err
+		}
+		stored.Recipients = held
+		encoded = append(encoded, api.AppendGroup(nil, stored))
+	}
+	return encoded, nil
+}

@@ -1,0 +1,52 @@
+package holder
+
+import (
+	"time"
+
+	"example.org/vostok/internal/clock"
+)
+
+// The tuning values of the holder; docs/protocol.md has the reasons.
+const (
+	// RoundInterval separates the rounds of an upload that waits for another holder.
+	RoundInterval = 30 * time.Second
+	// LeaseDuration is how long after the start of a claim its holder may send.
+	LeaseDuration = 2 * time.Minute
+	// TakeoverTimeout is how long a claim must stay unchanged before it is replaced.
+	TakeoverTimeout = 12 * time.Minute
+	// StandbyDelay is how much later than its hold a standby is due.
+	StandbyDelay = time.Minute
+	// Lifetime is how long an upload is kept after recipients were last added.
+	Lifetime = 30 * 24 * time.Hour
+
+	// maxFailedRounds is the number of rounds without a majority that precede a
+	// forced release.
+	maxFailedRounds = 12
+	// maxDeferredRounds is the number of rounds that an upload waits for a newer version.
+	maxDeferredRounds = 32
+	// maxRetryDelay bounds the backoff for refused recipients and for reports.
+	maxRetryDelay = 6 * time.Hour
+	// batchInterval aligns the work that nobody waits for, so that the uploads of a
+	// busy relay share record requests and commits.
+	batchInterval = 5 * time.Second
+)
+
+// timers are the durations that need a minimum in real time on a clock that runs
+// fast, because sockets and disks do not. On the system clock they are the constants.
+type timers struct{ round, lease, takeover time.Duration }
+
+func newTimers(timeSource *clock.Clock) timers {
+	realSecond := time.Duration(float64(time.Second) * timeSource.Scale())
+	lease := max(LeaseDuration, realSecond)
+	return timers{round: max(RoundInterval, realSecond/20), lease: lease, takeover: max(TakeoverTimeout, 2*lease)}
+}
+
+// computeRetryDelay backs off in proportion to the time without progress.
+func (t timers) computeRetryDelay(idle time.Duration) time.Duration {
+	return min(max(idle/4, t.round), maxRetryDelay)
+}
+
+// roundUp returns the first multiple of interval that is not before instant.
+func roundUp(instant time.Time, interval time.Duration) time.Time {
+	return instant.Add(interval - 1).Truncate(interval)
+}

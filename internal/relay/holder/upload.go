@@ -1,0 +1,312 @@
+package holder
+
+import (
+	"hash/crc32"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// maxReasonBytes bounds the text that a destination can make the relay store.
+const maxReasonBytes = 200
+
+// identifier names one upload on this relay.
+type identifier struct {
+	owner   address.Address
+	version uint32
+}
+
+// upload is the durable state of one version, apart from the payloads, addresses
+// and key packets, which are in one blob per group. Its methods do no I/O.
+//
+// A recipient leaves an upload only in applyEvidence: when it is skipped, or has
+// this or a newer version.
+type upload struct {
+	identifier
+	// nonce identifies the upload's claims. It is not 0.
+	nonce uint64
+	// uploadedAt is when holdEnd was set. A clock before it has been set back.
+	uploadedAt, holdEnd time.Time
+	isStandby           bool
+	// expiresAt is on the expiry clock.
+	expiresAt time.Time
+
+	recordRelays                []string
+	releaseKey                  record.Key
+	progressSeed, encryptionKey [32]byte
+	// sealedRelease is the greatest known release record of the version, and skip its content.
+	sealedRelease record.Record
+	skip          release.TagSet
+
+	groups         []group
+	recipientCount int
+	delivered      release.TagSet
+	// exceptions has the last failure of each held recipient that has one, by delivery tag.
+	exceptions map[release.Tag]api.UndeliveredRecipient
+	// attempts has one entry per ticket, for the losses that the queue finds later.
+	attempts []attempt
+
+	// needsReport is set by a claim or an own delivery, until two record relays have a report.
+	needsReport bool
+	// sentAt and leaseEnd describe the last time that the upload was appended to the queue.
+	sentAt, leaseEnd time.Time
+	// progressAt is the time of the last new recipient or delivery.
+	progressAt                             time.Time
+	leaseCount, forcedCount, takeoverCount int
+}
+
+// group indexes the recipients of one stored api.Group that are still held.
+type group struct {
+	blob         store.BlobID
+	destinations []destination
+}
+
+// destination is the held recipients of one group in one domain. They are sent together.
+type destination struct {
+	domain string
+	// ticket is set while the outcome of an attempt is open.
+	ticket queue.Ticket
+	// retryAt is set after an attempt that left exceptions.
+	retryAt    time.Time
+	recipients []recipient
+}
+
+type recipient struct {
+	tag     release.Tag
+	counter uint32
+	// index is the position in the group's blob.
+	index uint32
+	// addressHash finds the recipient of an exception without reading the blob. A
+	// collision within one destination causes a repeat and no loss.
+	addressHash uint32
+}
+
+func (r recipient) getDeliveryTag() release.Tag { return r.tag.WithCounter(r.counter) }
+
+func hashAddress(mailbox address.Address) uint32 { return crc32.ChecksumIEEE([]byte(mailbox)) }
+
+type attempt struct {
+	ticket queue.Ticket
+	// resentDomains lost the attempt before it counted as delivered, so the holder
+	// itself sends again and reports no loss.
+	resentDomains []string
+}
+
+// newGroup indexes stored, whose recipients are sorted by domain.
+func newGroup(blob store.BlobID, stored api.Group) group {
+	indexed := group{blob: blob}
+	recipients := make([]recipient, len(stored.Recipients))
+	for start, end := 0, 0; start < len(recipients); start = end {
+		domain := stored.Recipients[start].Address.Domain()
+		for ; end < len(recipients) && stored.Recipients[end].Address.Domain() == domain; end++ {
+			entry := stored.Recipients[end]
+			recipients[end] = recipient{entry.Tag, entry.Counter, uint32(end), hashAddress(entry.Address)}
+		}
+		indexed.destinations = append(indexed.destinations, destination{domain: domain, recipients: recipients[start:end:end]})
+	}
+	return indexed
+}
+
+// iterateDestinations yields the destinations of all groups.
+func (u *upload) iterateDestinations(yield func(*destination) bool) {
+	for groupIndex := range u.groups {
+		for index := range u.groups[groupIndex].destinations {
+			if !yield(&u.groups[groupIndex].destinations[index]) {
+				return
+			}
+		}
+	}
+}
+
+func (u *upload) hasRecipients() bool {
+	return slices.ContainsFunc(u.groups, func(entry group) bool { return len(entry.destinations) > 0 })
+}
+
+// listHeldTags returns the delivery tags of the held recipients.
+func (u *upload) listHeldTags() release.TagSet {
+	var tags []release.Tag
+	for target := range u.iterateDestinations {
+		for _, held := range target.recipients {
+			tags = append(tags, held.getDeliveryTag())
+		}
+	}
+	return release.NewTagSet(tags)
+}
+
+func (u *upload) isLeased() bool { return len(u.recordRelays) > 0 }
+
+func (u *upload) getDueTime() time.Time {
+	due := u.holdEnd
+	if u.isStandby {
+		due = due.Add(StandbyDelay)
+	}
+	if due.Sub(u.uploadedAt) >= StandbyDelay {
+		return roundUp(due, batchInterval)
+	}
+	return due
+}
+
+// rebaseHold restarts the hold if the clock has been set back, which would
+// otherwise extend it by the size of the step. It reports whether it did.
+func (u *upload) rebaseHold(now time.Time) bool {
+	if u.uploadedAt.Sub(now) <= RoundInterval {
+		return false
+	}
+	u.uploadedAt, u.holdEnd = now, now.Add(u.holdEnd.Sub(u.uploadedAt))
+	return true
+}
+
+// deleteRecipients reports whether it deleted any.
+func (u *upload) deleteRecipients(isDone func(recipient) bool) (hasDeleted bool) {
+	for target := range u.iterateDestinations {
+		count := len(target.recipients)
+		target.recipients = slices.DeleteFunc(target.recipients, isDone)
+		hasDeleted = hasDeleted || len(target.recipients) < count
+	}
+	for index := range u.groups {
+		u.groups[index].destinations = slices.DeleteFunc(u.groups[index].destinations, func(target destination) bool { return len(target.recipients) == 0 })
+	}
+	if hasDeleted && len(u.exceptions) > 0 {
+		held := u.listHeldTags()
+		maps.DeleteFunc(u.exceptions, func(tag release.Tag, _ api.UndeliveredRecipient) bool { return !held.Contains(tag) })
+	}
+	return hasDeleted
+}
+
+// evidence is what a round has learned from records and from this relay's newer uploads.
+type evidence struct {
+	// delivered is from progress records of the upload's version.
+	delivered release.TagSet
+	// newerDelivered and newerSkip are from newer versions.
+	newerDelivered, newerSkip release.TagSet
+	// sealedRelease, unless zero, is a release record of the upload's version with the content skip.
+	sealedRelease record.Record
+	skip          release.TagSet
+}
+
+// applyEvidence discards the recipients that need this version no longer, and
+// reports whether the upload changed.
+func (u *upload) applyEvidence(known evidence, now time.Time) (hasChanged bool) {
+	if known.sealedRelease.Sequence > u.sealedRelease.Sequence {
+		u.sealedRelease, u.skip, hasChanged = known.sealedRelease, known.skip, true
+	}
+	if !u.delivered.Includes(known.delivered) {
+		u.delivered, u.progressAt, hasChanged = u.delivered.Union(known.delivered), now, true
+	}
+	if !hasChanged && len(known.newerDelivered) == 0 && len(known.newerSkip) == 0 {
+		return false
+	}
+	return u.deleteRecipients(func(held recipient) bool {
+		// Each version has its own counters, which start at 0.
+		return u.skip.Contains(held.tag) || known.newerSkip.Contains(held.tag) ||
+			u.delivered.Contains(held.getDeliveryTag()) || known.newerDelivered.Contains(held.tag)
+	}) || hasChanged
+}
+
+// listOpenTickets returns the tickets whose outcome is open for a held recipient.
+func (u *upload) listOpenTickets() (tickets []queue.Ticket) {
+	for target := range u.iterateDestinations {
+		if !target.ticket.IsZero() && !slices.Contains(tickets, target.ticket) {
+			tickets = append(tickets, target.ticket)
+		}
+	}
+	return tickets
+}
+
+// applyProgress records the outcomes of ticket, and reports whether there were any.
+// progress is nil if the queue no longer knows the ticket.
+func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, limits timers, now time.Time) (hasChanged bool) {
+	var delivered []release.Tag
+	var exceptions map[exceptionKey]api.UndeliveredRecipient
+	if progress != nil {
+		exceptions = indexExceptions(progress.Exceptions)
+	}
+	for target := range u.iterateDestinations {
+		if target.ticket != ticket || progress != nil && slices.Contains(progress.Pending, target.domain) {
+			continue
+		}
+		target.ticket, hasChanged = queue.Ticket{}, true
+		switch {
+		case progress == nil || slices.Contains(progress.Skipped, target.domain):
+			continue
+		case slices.Contains(progress.Lost, target.domain):
+			if index := slices.IndexFunc(u.attempts, func(entry attempt) bool { return entry.ticket == ticket }); index >= 0 {
+				u.attempts[index].resentDomains = append(u.attempts[index].resentDomains, target.domain)
+			}
+			continue
+		}
+		for _, held := range target.recipients {
+			failure, hasFailed := exceptions[exceptionKey{target.domain, held.addressHash}]
+			if !hasFailed {
+				delivered = append(delivered, held.getDeliveryTag())
+				continue
+			}
+			if u.exceptions == nil {
+				u.exceptions = map[release.Tag]api.UndeliveredRecipient{}
+			}
+			u.exceptions[held.getDeliveryTag()] = failure
+			target.retryAt = now.Add(limits.computeRetryDelay(now.Sub(u.getIdleStart())))
+		}
+	}
+	if len(delivered) > 0 {
+		u.needsReport = u.isLeased()
+		u.applyEvidence(evidence{delivered: release.NewTagSet(delivered)}, now)
+	}
+	return hasChanged
+}
+
+// getIdleStart returns since when the upload has been due without progress.
+func (u *upload) getIdleStart() time.Time {
+	if due := u.getDueTime(); due.After(u.progressAt) {
+		return due
+	}
+	return u.progressAt
+}
+
+type exceptionKey struct {
+	domain      string
+	addressHash uint32
+}
+
+func indexExceptions(results map[address.Address]envelope.Result) map[exceptionKey]api.UndeliveredRecipient {
+	indexed := make(map[exceptionKey]api.UndeliveredRecipient, len(results))
+	for mailbox, result := range results {
+		reason := strings.ToValidUTF8(result.Reason[:min(len(result.Reason), maxReasonBytes)], "")
+		indexed[exceptionKey{mailbox.Domain(), hashAddress(mailbox)}] = api.UndeliveredRecipient{
+			Address: mailbox, Refused: result.Status == envelope.Refused, Reason: reason,
+		}
+	}
+	return indexed
+}
+
+// isOpenFunc reports whether a domain is neither down nor has a backlog.
+type isOpenFunc func(domain string) bool
+
+// isReady reports whether a claim would let the holder send to the destination now.
+// A retry time that is too far ahead shows that the clock was set back.
+func (d *destination) isReady(isOpen isOpenFunc, now time.Time) bool {
+	return d.ticket.IsZero() && (!now.Before(d.retryAt) || d.retryAt.Sub(now) > maxRetryDelay) && isOpen(d.domain)
+}
+
+func (u *upload) hasReady(isOpen isOpenFunc, now time.Time) bool {
+	for target := range u.iterateDestinations {
+		if target.isReady(isOpen, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSending reports whether the queue may still start a batch of the upload.
+func (u *upload) isSending(now time.Time) bool {
+	return now.Before(u.leaseEnd) && len(u.listOpenTickets()) > 0
+}

@@ -1,0 +1,56 @@
+package httpd
+
+import (
+	"net/http"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/holder"
+)
+
+// UploadAPI serves api.PathUploads.
+type UploadAPI struct {
+	Holder *holder.Service
+	Gate   *admission.Gate
+}
+
+// ListRoutes returns the endpoints.
+func (h UploadAPI) ListRoutes() []Route {
+	return []Route{
+		{"PUT " + api.PathUploads, AccessActive, h.putUpload},
+		{"GET " + api.PathUploads, AccessAny, h.listUploads},
+	}
+}
+
+func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any, error) {
+	return serveLargeBody(request, h.Gate, func(upload api.Upload) (any, error) {
+		if err := h.Gate.AdmitRecipients(owner, upload.CountRecipients()); err != nil {
+			return nil, err
+		}
+		return h.Holder.Put(request.Context(), owner, upload)
+	})
+}
+
+func (h UploadAPI) listUploads(request *http.Request, owner address.Address) (any, error) {
+	return h.Holder.List(request.Context(), owner, request.URL.Query().Has(api.QueryGroups))
+}
+
+// serveLargeBody reads a request that can carry recipients. It decodes it and calls
+// commit once gate has admitted it.
+func serveLargeBody[Body any](request *http.Request, gate *admission.Gate, commit func(Body) (any, error)) (any, error) {
+	data, err := readBody(request, api.MaxBodySize)
+	if err != nil {
+		return nil, err
+	}
+	release, err := gate.AdmitUpload(request.Context(), len(data))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	body, err := parseBody[Body](data)
+	if err != nil {
+		return nil, err
+	}
+	return commit(body)
+}
