@@ -3,7 +3,10 @@
 package envelope
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"io"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
@@ -50,6 +53,9 @@ type Envelope struct {
 	// Data is the RFC 5322 message, with CRLF line ends. For a sliced update it
 	// is the encrypted payload alone.
 	Data []byte
+	// Body stands for Data if that is nil. The blob must exist until the
+	// transaction that takes the envelope has run.
+	Body store.Body
 	// KeyPackets is nil, except in a sliced update. There it has the key packet
 	// of each element of Recipients, and an address may occur with several.
 	KeyPackets [][]byte
@@ -66,9 +72,32 @@ type Envelope struct {
 // IsSliced reports whether each recipient gets Data with their own key packet.
 func (e Envelope) IsSliced() bool { return e.KeyPackets != nil }
 
-// StoreData stores Data as a blob with referenceCount references. The payload of
-// a sliced update is shared with earlier copies, which drains bring in numbers.
+// HasBody reports whether the data is in Body instead of Data.
+func (e Envelope) HasBody() bool { return e.Data == nil && e.Body.ID != 0 }
+
+// GetSize returns the length of the data in bytes.
+func (e Envelope) GetSize() int64 {
+	if e.HasBody() {
+		return e.Body.Size
+	}
+	return int64(len(e.Data))
+}
+
+// OpenData returns a reader of the data. database may be nil unless HasBody.
+func (e Envelope) OpenData(ctx context.Context, database *store.Store) (*io.SectionReader, error) {
+	if e.HasBody() {
+		return database.OpenBody(ctx, e.Body.ID)
+	}
+	return io.NewSectionReader(bytes.NewReader(e.Data), 0, int64(len(e.Data))), nil
+}
+
+// StoreData adds referenceCount references to Body, or stores Data as a blob with
+// that many. The payload of a sliced update is shared with earlier copies, which
+// drains bring in numbers.
 func (e Envelope) StoreData(tx *store.Tx, referenceCount int) (store.BlobID, error) {
+	if e.HasBody() {
+		return e.Body.ID, tx.RetainBlob(e.Body.ID, referenceCount)
+	}
 	if e.IsSliced() {
 		return tx.PutSharedBlob(e.Data, referenceCount)
 	}
@@ -77,7 +106,7 @@ func (e Envelope) StoreData(tx *store.Tx, referenceCount int) (store.BlobID, err
 
 // CountBytes returns the size of the data, the recipients and the key packets.
 func (e Envelope) CountBytes() int {
-	byteCount := len(e.Data)
+	byteCount := int(e.GetSize())
 	for _, recipient := range e.Recipients {
 		byteCount += len(recipient)
 	}

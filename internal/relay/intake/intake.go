@@ -3,9 +3,16 @@
 package intake
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"mime"
+	"mime/multipart"
+	"net/mail"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -13,6 +20,7 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/store"
 )
 
 // GreetingMarker follows the domain in a relay's SMTP greeting. It tells a sender
@@ -22,38 +30,80 @@ const GreetingMarker = " Vostok"
 // KeyLookupTimeout limits the DKIM key lookups for one request.
 const KeyLookupTimeout = 20 * time.Second
 
+// ReadMemoryBytes is what a caller of ReadMessage and the checks reserves.
+const ReadMemoryBytes = 4 * store.ChunkBytes
+
+// maxJoinRequestBytes leaves room for an Autocrypt header and an avatar.
+const maxJoinRequestBytes = 128 << 10
+
 // maxBounceRecipients is the most recipients that one submission can have.
 const maxBounceRecipients = 1000
 
-// Check requires that data is encrypted mail with one author. It returns the
-// envelope without its recipients, or the reply that refuses it.
+// literalSource is the SourceDomain of all relays that have only an IP address.
+// Their mail has no DKIM signature, so they share one quota.
+const literalSource = "[unauthenticated]"
+
+// ReadMessage returns an envelope with the Data or, above store.ChunkBytes, the Body
+// of source. It takes about ReadMemoryBytes. The caller limits the length of source,
+// and calls database.DiscardBody once the message is stored or refused.
+func ReadMessage(ctx context.Context, database *store.Store, source io.Reader) (message envelope.Envelope, err error) {
+	start, err := io.ReadAll(io.LimitReader(source, store.ChunkBytes+1))
+	if err != nil || len(start) <= store.ChunkBytes {
+		return envelope.Envelope{Data: start}, err
+	}
+	message.Body, err = database.WriteBody(ctx, io.MultiReader(bytes.NewReader(start), source))
+	return message, err
+}
+
+// Check is CheckBody for data in memory.
 func Check(from address.Address, data []byte) (envelope.Envelope, mailauth.Header, *envelope.Result) {
-	header, err := mailauth.ParseHeader(data)
+	return CheckBody(context.Background(), nil, envelope.Envelope{From: from, Data: data})
+}
+
+// CheckInbound is CheckInboundBody for data in memory.
+func CheckInbound(ctx context.Context, received envelope.Envelope, lookupTXT mailauth.LookupTXT) (envelope.Envelope, *envelope.Result) {
+	return CheckInboundBody(ctx, nil, received, lookupTXT)
+}
+
+// CheckBody requires that received is mail with one author, and that it is encrypted
+// or a request to join. It reads the From, Recipients, Data and Body of received, and
+// returns it completed, or the reply that refuses or defers it.
+func CheckBody(ctx context.Context, database *store.Store, received envelope.Envelope) (envelope.Envelope, mailauth.Header, *envelope.Result) {
+	data, err := received.OpenData(ctx, database)
 	if err != nil {
-		return envelope.Envelope{}, header, newRefusal(554, "5.6.0 malformed message: ", err)
+		return received, mailauth.Header{}, newUnreadableResult()
 	}
-	if err := pgpmime.CheckEncrypted(data); err != nil {
+	header, err := mailauth.ReadHeader(data)
+	if errors.Is(err, mailauth.ErrUnreadable) {
+		return received, header, newUnreadableResult()
+	} else if err != nil {
+		return received, header, newRefusal(554, "5.6.0 malformed message: ", err)
+	}
+	if received.HasBody() {
+		err = pgpmime.CheckEncryptedStream(data)
+	} else if err = pgpmime.CheckEncrypted(received.Data); err != nil && isJoinRequest(received.Data) {
+		err = nil
+	}
+	if errors.Is(err, pgpmime.ErrNotEncrypted) {
 		// 523 is the code by which Delta Chat recognizes this refusal.
-		return envelope.Envelope{}, header, newRefusal(523, "5.7.10 encryption needed: ", err)
+		return received, header, newRefusal(523, "5.7.10 encryption needed: ", err)
 	}
-	if from == "" {
-		from = header.From // An empty sender in a mailbox marks this relay's own notifications.
+	key, keyErr := header.ReadDeduplicationKey()
+	if err != nil || keyErr != nil {
+		return received, header, newUnreadableResult()
 	}
 	return envelope.Envelope{
-		From:             from,
-		Class:            envelope.ClassifySender(header.From),
-		Data:             data,
-		SourceDomain:     header.From.Domain(),
-		DeduplicationKey: header.ComputeDeduplicationKey(),
+		// An empty sender in a mailbox marks this relay's own notifications.
+		From: cmp.Or(received.From, header.From), Recipients: received.Recipients, Data: received.Data, Body: received.Body,
+		Class: envelope.ClassifySender(header.From), SourceDomain: header.From.Domain(), DeduplicationKey: key,
 	}, header, nil
 }
 
-// CheckInbound is Check for mail from another relay, which must also have the
-// DKIM signature of its author's domain. It reads the From, Recipients and Data
-// of received. That From is not authenticated, and differs from the author in
-// forwarded mail. The only cleartext that passes is a bounce; see convertBounce.
-func CheckInbound(ctx context.Context, received envelope.Envelope, lookupTXT mailauth.LookupTXT) (envelope.Envelope, *envelope.Result) {
-	message, header, refusal := Check(received.From, received.Data)
+// CheckInboundBody is CheckBody for mail from another relay, which must also have the
+// DKIM signature of its author's domain. The From of received is not authenticated,
+// and differs from the author in forwarded mail. A bounce passes too; see convertBounce.
+func CheckInboundBody(ctx context.Context, database *store.Store, received envelope.Envelope, lookupTXT mailauth.LookupTXT) (envelope.Envelope, *envelope.Result) {
+	message, header, refusal := CheckBody(ctx, database, received)
 	if refusal != nil {
 		var isBounce bool
 		if message, isBounce = convertBounce(received, header); !isBounce {
@@ -61,13 +111,53 @@ func CheckInbound(ctx context.Context, received envelope.Envelope, lookupTXT mai
 		}
 	}
 	message.Recipients = received.Recipients
-	switch err := mailauth.Verify(ctx, received.Data, message.SourceDomain, lookupTXT); {
+	// An IP address has no DNS record for a key. As on stock relays, only the
+	// encryption authenticates such an author.
+	if domain := header.From.Domain(); strings.HasPrefix(domain, "[") && !slices.ContainsFunc(received.Recipients, func(recipient address.Address) bool {
+		return recipient.Domain() == domain
+	}) {
+		message.SourceDomain = literalSource
+		return message, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, KeyLookupTimeout)
+	defer cancel()
+	switch err := header.Verify(ctx, message.SourceDomain, lookupTXT); {
+	case errors.Is(err, mailauth.ErrUnreadable):
+		return message, newUnreadableResult()
 	case errors.Is(err, mailauth.ErrKeyUnavailable):
 		return message, newRefusal(451, "4.7.5 ", err)
 	case err != nil:
 		return message, newRefusal(554, "5.7.1 ", err)
 	}
 	return message, nil
+}
+
+// isJoinRequest reports whether data is the cleartext first message of the
+// Secure-Join protocol, which invite links of older Delta Chat versions start with.
+// Its only part has a fixed text.
+func isJoinRequest(data []byte) bool {
+	message, err := mail.ReadMessage(bytes.NewReader(data))
+	if err != nil || len(data) > maxJoinRequestBytes {
+		return false
+	}
+	step := message.Header.Get("Secure-Join")
+	mediaType, parameters, _ := mime.ParseMediaType(message.Header.Get("Content-Type"))
+	if step != "vc-request" && step != "vg-request" || !strings.HasPrefix(mediaType, "multipart/") {
+		return false
+	}
+	parts := multipart.NewReader(message.Body, parameters["boundary"])
+	part, err := parts.NextPart()
+	if err != nil {
+		return false
+	}
+	partType, _, _ := mime.ParseMediaType(cmp.Or(part.Header.Get("Content-Type"), "text/plain"))
+	text, err := io.ReadAll(part)
+	_, nextErr := parts.NextPart()
+	return err == nil && errors.Is(nextErr, io.EOF) && partType == "text/plain" && strings.EqualFold(string(bytes.TrimSpace(text)), "Secure-Join: "+step)
+}
+
+func newUnreadableResult() *envelope.Result {
+	return new(envelope.NewResult(451, "4.3.0 local storage error, try again later"))
 }
 
 // convertBounce replaces another relay's delivery status notification by one of

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"net/mail"
 	"net/textproto"
 
@@ -19,6 +20,8 @@ const MaxHeaderBytes = 256 << 10
 // suppress another sender's message, which needs a second preimage.
 const deduplicationKeyBytes = 16
 
+const copyBufferBytes = 32 << 10
+
 // Header holds the parts of a message that a relay acts on.
 type Header struct {
 	// From is the only address in the only From field.
@@ -26,8 +29,35 @@ type Header struct {
 	// MessageID is the value of the Message-ID field, or "".
 	MessageID string
 
-	body []byte
+	// section is the header with the empty line that ends it.
+	section []byte
+	body    *io.SectionReader
 }
+
+// ErrUnreadable is wrapped by an error of the reader that holds a message. It
+// says nothing about the message.
+var ErrUnreadable = errors.New("cannot read the message")
+
+// ReadHeader is ParseHeader for a message that need not be in memory.
+func ReadHeader(message *io.SectionReader) (Header, error) {
+	var start []byte
+	for length := int64(4 << 10); ; length = MaxHeaderBytes {
+		start = make([]byte, min(length, message.Size()))
+		if count, err := message.ReadAt(start, 0); count < len(start) {
+			return Header{}, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+		if length == MaxHeaderBytes || bytes.Contains(start, []byte("\r\n\r\n")) {
+			break
+		}
+	}
+	header, err := ParseHeader(start)
+	offset := int64(len(header.section))
+	header.body = io.NewSectionReader(message, offset, message.Size()-offset)
+	return header, err
+}
+
+// openBody returns a new reader of the first length bytes of the body.
+func (h Header) openBody(length int64) io.Reader { return io.NewSectionReader(h.body, 0, length) }
 
 // ParseHeader parses the header section of an RFC 5322 message with CRLF line
 // ends. The result refers to message.
@@ -65,15 +95,33 @@ func ParseHeader(message []byte) (Header, error) {
 	if err != nil {
 		return Header{}, fmt.Errorf("the From field: %w", err)
 	}
-	return Header{From: from, MessageID: fields.Get("Message-Id"), body: body}, nil
+	return Header{from, fields.Get("Message-Id"), section, io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))}, nil
 }
 
 // ComputeDeduplicationKey identifies the message across retries and forwards.
 // It ignores the fields that a relay adds or regenerates, such as signatures,
 // and covers the body, so that reusing a Message-ID suppresses nothing.
+// It is for a result of ParseHeader, whose body cannot fail to be read.
 func (h Header) ComputeDeduplicationKey() []byte {
+	key, _ := h.ReadDeduplicationKey()
+	return key
+}
+
+// ReadDeduplicationKey is ComputeDeduplicationKey for a result of ReadHeader.
+func (h Header) ReadDeduplicationKey() ([]byte, error) {
+	buffer, length := make([]byte, min(h.body.Size()+1, copyBufferBytes)), h.body.Size()
+	for isTrimmed := false; length > 0 && !isTrimmed; {
+		tail := buffer[:min(length, int64(len(buffer)))]
+		if count, err := h.body.ReadAt(tail, length-int64(len(tail))); count < len(tail) {
+			return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+		keptCount := len(bytes.TrimRight(tail, "\r\n"))
+		length, isTrimmed = length-int64(len(tail)-keptCount), keptCount > 0
+	}
 	digest := sha256.New()
 	digest.Write([]byte(h.From.String() + "\n" + h.MessageID + "\n"))
-	digest.Write(bytes.TrimRight(h.body, "\r\n"))
-	return digest.Sum(nil)[:deduplicationKeyBytes]
+	if _, err := io.CopyBuffer(digest, h.openBody(length), buffer); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return digest.Sum(nil)[:deduplicationKeyBytes], nil
 }

@@ -6,6 +6,7 @@
 package mailauth
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
@@ -13,8 +14,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/emersion/go-msgauth/dkim"
+
+	"example.org/vostok/internal/relay/counter"
 )
 
 // DefaultSelector is the DKIM selector of a new relay.
@@ -23,6 +27,8 @@ const DefaultSelector = "vostok"
 // keyBits is the RSA modulus size. Ed25519 (RFC 8463) signs faster, but many
 // verifiers do not implement it.
 const keyBits = 2048
+
+var signatureCount = counter.New("dkim_signatures", "DKIM signatures that the relay has made.")
 
 // GenerateKey returns a new signing key as a PEM-encoded PKCS #8 block.
 func GenerateKey() ([]byte, error) {
@@ -90,6 +96,11 @@ func (s *Signer) Sign(message []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return s.SignParsed(header)
+}
+
+// SignParsed is Sign for the message that header was read from.
+func (s *Signer) SignParsed(header Header) (string, error) {
 	if header.From.Domain() != s.options.Domain {
 		return "", nil
 	}
@@ -97,7 +108,9 @@ func (s *Signer) Sign(message []byte) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("sign message: %w", err)
 	}
-	_, writeErr := signer.Write(message)
+	signatureCount.Add(1)
+	message := io.MultiReader(bytes.NewReader(header.section), header.openBody(header.body.Size()))
+	_, writeErr := io.Copy(signer, message)
 	if err := errors.Join(writeErr, signer.Close()); err != nil {
 		return "", fmt.Errorf("sign message: %w", err)
 	}

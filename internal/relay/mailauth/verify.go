@@ -3,17 +3,25 @@ package mailauth
 import (
 	"bytes"
 	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
-	"sync/atomic"
-
-	"github.com/emersion/go-msgauth/dkim"
 )
 
-// maxSignatures bounds the key lookups and RSA operations for one message.
-const maxSignatures = 4
+const (
+	// maxSignatures bounds the key lookups and RSA operations for one message.
+	maxSignatures = 4
+	// RFC 8301 section 3.2 sets the minimum. The maximum bounds the work.
+	minKeyBits, maxKeyBits = 1024, 8192
+)
 
 // ErrKeyUnavailable reports that the lookup of a signing key failed in a way
 // that a retry may resolve.
@@ -25,36 +33,154 @@ type LookupTXT func(ctx context.Context, name string) ([]string, error)
 
 // Verify returns nil if message has a valid signature by exactly domain.
 func Verify(ctx context.Context, message []byte, domain string, lookupTXT LookupTXT) error {
-	var lookupFailed atomic.Bool
-	verifications, err := dkim.VerifyWithOptions(bytes.NewReader(message), &dkim.VerifyOptions{
-		MaxVerifications: maxSignatures,
-		LookupTXT: func(name string) ([]string, error) {
-			name = strings.ToLower(name)
-			if !strings.HasSuffix(name, "._domainkey."+domain) {
-				return nil, errors.New("signature is by another domain")
-			}
-			records, err := lookupTXT(ctx, name)
-			if dnsError, ok := errors.AsType[*net.DNSError](err); err != nil && (!ok || !dnsError.IsNotFound) {
-				lookupFailed.Store(true)
-			}
-			return records, err
-		},
-	})
-	if err != nil && !errors.Is(err, dkim.ErrTooManySignatures) {
-		return fmt.Errorf("read DKIM signatures: %w", err)
+	header, err := ParseHeader(message)
+	if err != nil {
+		return fmt.Errorf("signature did not verify: %w", err)
 	}
+	return header.Verify(ctx, domain, lookupTXT)
+}
+
+// Verify returns nil if the message has a valid signature by exactly domain
+// (RFC 6376 section 6.1).
+//
+// It ignores the expiry time, as section 3.5 permits: a drain forwards mail
+// weeks after a stock relay has signed it for five days. The library that signs
+// cannot be told to, so the steps are written out here.
+func (h Header) Verify(ctx context.Context, domain string, lookupTXT LookupTXT) error {
+	fields, checkedCount := splitFields(string(h.section)), 0
 	failure := fmt.Errorf("no DKIM signature by %s", domain)
-	for _, verification := range verifications {
-		if !strings.EqualFold(verification.Domain, domain) {
+	for _, signature := range fields {
+		if signature.name != "dkim-signature" {
 			continue
 		}
-		if verification.Err == nil {
-			return nil
+		tags, err := parseTags(signature.getValue())
+		if err != nil || !strings.EqualFold(tags["d"], domain) {
+			continue
 		}
-		failure = fmt.Errorf("invalid signature by %s: %w", domain, verification.Err)
-	}
-	if lookupFailed.Load() {
-		return ErrKeyUnavailable
+		switch err := h.verifySignature(ctx, fields, signature, tags, lookupTXT); {
+		case err == nil || errors.Is(err, ErrUnreadable):
+			return err
+		case errors.Is(err, ErrKeyUnavailable):
+			failure = ErrKeyUnavailable
+		case !errors.Is(failure, ErrKeyUnavailable):
+			failure = fmt.Errorf("invalid signature by %s: %w", domain, err)
+		}
+		if checkedCount++; checkedCount == maxSignatures {
+			break
+		}
 	}
 	return failure
+}
+
+func (h Header) verifySignature(ctx context.Context, fields []field, signature field, tags tagList, lookupTXT LookupTXT) error {
+	domain, signedNames := strings.ToLower(tags["d"]), strings.Split(strings.ToLower(tags["h"]), ":")
+	identity := strings.ToLower(tags["i"][strings.LastIndexByte(tags["i"], '@')+1:])
+	keyType, hashName, _ := strings.Cut(tags["a"], "-")
+	headerForm, bodyForm, _ := strings.Cut(tags["c"], "/")
+	_, hasLength := tags["l"]
+	switch forms := []string{"", "simple", "relaxed"}; {
+	case tags["v"] != "1" || tags["s"] == "":
+		return errors.New("the version is not 1, or the selector is missing")
+	case hashName != "sha256":
+		return fmt.Errorf("algorithm %.40q does not use SHA-256", tags["a"])
+	case !slices.Contains(forms, headerForm) || !slices.Contains(forms, bodyForm):
+		return fmt.Errorf("unknown canonicalization %.40q", tags["c"])
+	case hasLength:
+		return errors.New("it covers only a part of the body")
+	case !slices.Contains(signedNames, "from"):
+		return errors.New("it does not cover the From field")
+	case identity != "" && identity != domain && !strings.HasSuffix(identity, "."+domain):
+		return errors.New("its identity is in another domain")
+	}
+	key, err := lookupKey(ctx, strings.ToLower(tags["s"])+"._domainkey."+domain, lookupTXT)
+	if err != nil {
+		return err
+	}
+	if identity != "" && identity != domain && key.hasListItem("t", "s") {
+		return errors.New("its key permits no identity in a subdomain")
+	}
+	// The header comes first, so that only the key's owner can have a body hashed.
+	digest := hashFields(fields, signedNames, signature, headerForm == "relaxed")
+	if err := verifyDigest(key, keyType, digest, tags.decodeBase64("b")); err != nil {
+		return err
+	}
+	bodyDigest := sha256.New()
+	if err := writeCanonicalBody(bodyDigest, h.openBody(h.body.Size()), h.body.Size(), bodyForm == "relaxed"); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	if !bytes.Equal(bodyDigest.Sum(nil), tags.decodeBase64("bh")) {
+		return errors.New("body hash did not verify")
+	}
+	return nil
+}
+
+// lookupKey returns the first usable key record (RFC 6376 section 3.6.1).
+func lookupKey(ctx context.Context, name string, lookupTXT LookupTXT) (tagList, error) {
+	records, err := lookupTXT(ctx, name)
+	if dnsError, isDNS := errors.AsType[*net.DNSError](err); err != nil && (!isDNS || !dnsError.IsNotFound) {
+		return nil, ErrKeyUnavailable
+	}
+	for _, record := range records {
+		key, err := parseTags(record)
+		if err == nil && key["p"] != "" && (key["v"] == "" || key["v"] == "DKIM1") &&
+			(key["h"] == "" || key.hasListItem("h", "sha256")) &&
+			(key["s"] == "" || key.hasListItem("s", "*") || key.hasListItem("s", "email")) {
+			return key, nil
+		}
+	}
+	return nil, errors.New("no key is published for its selector")
+}
+
+func verifyDigest(key tagList, keyType string, digest, signature []byte) error {
+	encoded, isValid := key.decodeBase64("p"), false
+	switch {
+	case keyType == "ed25519" && key["k"] == keyType && len(encoded) == ed25519.PublicKeySize: // RFC 8463
+		isValid = ed25519.Verify(encoded, digest, signature)
+	case keyType == "rsa" && (key["k"] == "" || key["k"] == keyType):
+		parsed, err := x509.ParsePKIXPublicKey(encoded)
+		if err != nil { // RFC 6376 names this form, and its example has the other.
+			parsed, err = x509.ParsePKCS1PublicKey(encoded)
+		}
+		public, isRSA := parsed.(*rsa.PublicKey)
+		if err != nil || !isRSA || public.N.BitLen() < minKeyBits || public.N.BitLen() > maxKeyBits {
+			return fmt.Errorf("its key is not an RSA key of %d to %d bits", minKeyBits, maxKeyBits)
+		}
+		isValid = rsa.VerifyPKCS1v15(public, crypto.SHA256, digest, signature) == nil
+	default:
+		return fmt.Errorf("its key is not of type %.20q", keyType)
+	}
+	if !isValid {
+		return errors.New("signature did not verify")
+	}
+	return nil
+}
+
+// tagList has the values of RFC 6376 section 3.2, without white space.
+type tagList map[string]string
+
+func parseTags(text string) (tagList, error) {
+	tags := tagList{}
+	for item := range strings.SplitSeq(strings.Join(strings.Fields(text), ""), ";") {
+		name, value, hasValue := strings.Cut(item, "=")
+		if _, isRepeated := tags[name]; isRepeated || !hasValue && item != "" {
+			return nil, errors.New("a tag is repeated or has no value")
+		}
+		if hasValue {
+			tags[name] = value
+		}
+	}
+	return tags, nil
+}
+
+func (t tagList) hasListItem(name, item string) bool {
+	return slices.Contains(strings.Split(t[name], ":"), item)
+}
+
+// decodeBase64 returns nil for a malformed value.
+func (t tagList) decodeBase64(name string) []byte {
+	decoded, err := base64.StdEncoding.DecodeString(t[name])
+	if err != nil {
+		return nil
+	}
+	return decoded
 }
