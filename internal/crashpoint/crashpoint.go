@@ -3,7 +3,7 @@
 // When the environment variable VOSTOK_CRASH_POINT is "name" or "name:count",
 // the process kills itself, without running any cleanup, the count-th time
 // (default: the first time) that it calls Reach(name). Without the variable,
-// Reach costs one comparison.
+// Reach costs two comparisons.
 package crashpoint
 
 import (
@@ -23,6 +23,7 @@ const LogPrefix = "crash point reached: "
 var (
 	selectedName, selectedCount = parseSelection(os.Getenv(EnvironmentVariable))
 	reachedCount                atomic.Int64
+	handler                     atomic.Pointer[func(string)]
 )
 
 func parseSelection(value string) (name string, count int64) {
@@ -36,6 +37,9 @@ func parseSelection(value string) (name string, count int64) {
 
 // Reach marks the boundary between two durable steps.
 func Reach(name string) {
+	if handle := handler.Load(); handle != nil {
+		(*handle)(name)
+	}
 	if name != selectedName || reachedCount.Add(1) != selectedCount {
 		return
 	}
@@ -44,4 +48,11 @@ func Reach(name string) {
 		select {} // The signal is asynchronous; the next step must not start.
 	}
 	os.Exit(137)
+}
+
+// SetHandler passes every reached point to handle until reset is called. It is
+// for simulations that run many machines in one process.
+func SetHandler(handle func(name string)) (reset func()) {
+	handler.Store(&handle)
+	return func() { handler.Store(nil) }
 }
