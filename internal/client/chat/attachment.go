@@ -45,7 +45,7 @@ type File struct {
 // ReadAttachment returns Attachments[index] of the message with the given ID.
 func (c *Service) ReadAttachment(messageID int64, index int) (File, error) {
 	return profile.Read(c.Profile, func(tx *store.Tx) (File, error) {
-		message, err := requireMessage(tx, messageID)
+		message, err := c.requireMessage(tx, messageID)
 		if err != nil {
 			return File{}, err
 		}
@@ -66,9 +66,9 @@ func ReadAttachment(tx *store.Tx, message store.Message, index int) (File, error
 	return File{Name: attachment.Name, MediaType: attachment.MediaType, Data: data}, nil
 }
 
-// insertMessage stores row with its files and sets row.ID, which stays 0 if the
+// insertRow stores row with its files and sets row.ID, which stays 0 if the
 // message is a duplicate.
-func insertMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) error {
+func insertRow(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) error {
 	for _, file := range files {
 		name := SanitizeFileName(file.FileName)
 		for number, original := 2, name; isNameTaken(row.Details.Attachments, name); number++ {

@@ -15,6 +15,13 @@ type MessageStored struct {
 // MessageSynced is the event for a message that the user sent on another device.
 type MessageSynced struct{ Message Message }
 
+// MessageChanged is the event for an edit of a stored message, or a reaction to it.
+type MessageChanged struct{ Message Message }
+
+// MessageDeleted is the event for a message that was deleted or has expired. Message
+// has no content.
+type MessageDeleted struct{ Message Message }
+
 // MessageQueued is the event for an outgoing message that Send has saved.
 type MessageQueued struct{ Message Message }
 
@@ -43,3 +50,9 @@ func (MessageSubmitted) IsEvent() {}
 
 // IsEvent marks the type as an Event.
 func (MessageFailed) IsEvent() {}
+
+// IsEvent marks the type as an Event.
+func (MessageChanged) IsEvent() {}
+
+// IsEvent marks the type as an Event.
+func (MessageDeleted) IsEvent() {}

@@ -13,8 +13,6 @@ import (
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/pgpmime"
 )
 
 // MaxGroupMembers is the greatest size of a group, the user included.
@@ -53,7 +51,7 @@ func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Grou
 	state.SetMember(c.Fingerprint(), false, now)
 	err := c.Store.Update(context.Background(), func(tx *store.Tx) error {
 		for _, member := range members {
-			if _, err := addMember(tx, state, member, now); err != nil {
+			if err := addMember(tx, state, member, now); err != nil {
 				return err
 			}
 		}
@@ -65,16 +63,19 @@ func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Grou
 	return newGroup(state), nil
 }
 
-func addMember(tx *store.Tx, state *group.Group, fingerprint profile.Fingerprint, now time.Time) (store.Contact, error) {
+func addMember(tx *store.Tx, state *group.Group, fingerprint profile.Fingerprint, now time.Time) error {
 	contact, err := contacts.RequireContact(tx, fingerprint)
 	if err != nil {
-		return contact, err
+		return err
 	}
 	state.SetMember(fingerprint, false, now)
-	if !state.HasMember(fingerprint) || len(state.ListMembers()) > MaxGroupMembers {
-		return contact, fmt.Errorf("group %q is full: the limit is %d members", state.Name, MaxGroupMembers)
+	if !state.HasMember(fingerprint) || (len(state.Members) > MaxGroupMembers && len(state.ListMembers()) > MaxGroupMembers) {
+		return fmt.Errorf("group %q is full: the limit is %d members", state.Name, MaxGroupMembers)
 	}
-	return contact, nil
+	if member := state.FindMember(fingerprint); member.Address == "" && len(contact.Addresses) > 0 {
+		member.Address = contact.Addresses[0]
+	}
+	return nil
 }
 
 // ListGroups returns all groups, ordered by name and then by ID.
@@ -126,15 +127,17 @@ func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.
 		if state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is already a member of %q", member, state.Name)
 		}
-		contact, err := addMember(tx, state, member, c.Clock.Now())
-		return "Added " + describeMember(contact) + ".", group.BuildMemberHeaders(member, false), err
+		if err := addMember(tx, state, member, c.Clock.Now()); err != nil {
+			return "", nil, err
+		}
+		return "Added " + describeMember(state, member) + ".", group.BuildMemberHeaders(member, false), nil
 	})
 }
 
 // RemoveGroupMember removes a member, who is told so. With the user's own
 // fingerprint, it leaves the group.
 func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
-	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group) (string, map[string]string, error) {
+	return c.changeGroup(ctx, id, func(_ *store.Tx, state *group.Group) (string, map[string]string, error) {
 		if !state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is not a member of %q", member, state.Name)
 		}
@@ -143,18 +146,14 @@ func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profi
 		if member == c.Fingerprint() {
 			return "I left the group.", headers, nil
 		}
-		contact, _, err := tx.GetContact(member)
-		contact.Fingerprint = member
-		return "Removed " + describeMember(contact) + ".", headers, err
+		return "Removed " + describeMember(state, member) + ".", headers, nil
 	})
 }
 
-// describeMember does not use the contact's name, which is private to the user.
-func describeMember(contact store.Contact) string {
-	if len(contact.Addresses) > 0 {
-		return contact.Addresses[0].String()
-	}
-	return contact.Fingerprint.String()
+// describeMember uses neither the contact's name, which is private to the user, nor
+// their current address, which they may be hiding from a member.
+func describeMember(state *group.Group, member profile.Fingerprint) string {
+	return cmp.Or(state.FindMember(member).Address.String(), member.String())
 }
 
 // RenameGroup sets the name of a group.
@@ -176,16 +175,12 @@ func (c *Service) changeGroup(ctx context.Context, id string, change func(*store
 		if err != nil {
 			return err
 		}
-		previousMembers := state.ListMembers()
 		text, headers, err := change(tx, state)
 		if err != nil {
 			return err
 		}
 		result = newGroup(state)
-		if _, err := c.queueMessage(tx, Draft{Group: id, Text: text}, headers, slices.Concat(previousMembers, result.Members)); err != nil {
-			return err
-		}
-		return tx.PutGroup(state)
+		return c.queueMessage(tx, &store.Message{Group: id, Text: text, Details: store.MessageDetails{Headers: headers}}, nil, state)
 	})
 	if err != nil {
 		return Group{}, err
@@ -211,68 +206,50 @@ func (c *Service) requireMembership(tx *store.Tx, id string) (*group.Group, erro
 	return state, err
 }
 
-// applyGroupHeaders merges the group that a received message carries, and
-// returns its ID, which is empty for a one-to-one message.
-func (c *Service) applyGroupHeaders(tx *store.Tx, received *pgpmime.Received) (string, error) {
-	sender := received.Sender.Fingerprint()
-	view := group.Decode(received.Message, sender)
-	if view == nil {
-		return "", nil
-	}
-	view.Name = profile.NormalizeName(view.Name)
+// mergeView stores the view of a group that a received message carries. It returns
+// whether the sender may change the group.
+func (c *Service) mergeView(tx *store.Tx, view *group.View, isNew bool) (state *group.Group, isMember bool, err error) {
 	state, found, err := tx.GetGroup(view.ID)
 	if err != nil {
-		return "", err
+		return nil, false, err
 	}
 	if !found {
 		state = &group.Group{ID: view.ID}
 	}
-	state.Merge(view, sender, c.Fingerprint())
+	isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
+	previousMembers := slices.Clone(state.Members)
+	state.Merge(view, c.Fingerprint(), c.Clock.Now(), isNew)
+	if err := tx.PutGroup(state); err != nil {
+		return nil, false, err
+	}
+	previous := group.Group{Members: previousMembers}
 	for _, member := range state.Members {
-		if !member.Removed && member.Fingerprint != sender {
-			if err := c.createMemberContact(tx, member); err != nil {
-				return "", err
+		if stored := previous.FindMember(member.Fingerprint); !member.Removed && (stored == nil || stored.Removed || stored.Address != member.Address) {
+			if err := c.Contacts.AddGroupMember(tx, member); err != nil {
+				return nil, false, err
 			}
 		}
 	}
-	if sender == c.Fingerprint() {
-		if err := c.markMembersSeen(tx, state.ListMembers()); err != nil {
-			return "", err
-		}
-	}
-	return state.ID, tx.PutGroup(state)
+	return state, isMember, nil
 }
 
-// createMemberContact turns the gossiped certificate of a member into a contact.
-// The contact is not yet seen, so a stranger cannot push the user's contacts out
-// of an announcement by inventing members.
-func (c *Service) createMemberContact(tx *store.Tx, member group.Member) error {
-	encoded, isCached, err := tx.GetCachedCertificate(member.Fingerprint)
-	if err != nil || !isCached {
-		return err
-	}
-	certificate, err := cert.ParseTrusted(encoded)
-	if err != nil || (member.Address == "" && len(certificate.RelayList().Addresses) == 0) {
-		return err
-	}
-	_, err = c.Contacts.MergeCertificate(tx, certificate, contacts.SourceGossip, func(contact *store.Contact) {
-		contacts.RecordSighting(contact, member.Address, time.Time{})
+// ListGroupsWithBlockedMembers returns the user's groups that a blocked contact is in.
+// A member who uses Delta Chat passes the user's new addresses on to that contact.
+func (c *Service) ListGroupsWithBlockedMembers() ([]Group, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) (groups []Group, err error) {
+		states, err := tx.ListGroups()
+		for _, state := range states {
+			for _, member := range state.ListMembers() {
+				contact, _, err := tx.GetContact(member)
+				if err != nil {
+					return nil, err
+				}
+				if contact.Blocked && state.HasMember(c.Fingerprint()) {
+					groups = append(groups, newGroup(state))
+					break
+				}
+			}
+		}
+		return groups, err
 	})
-	return err
-}
-
-// markMembersSeen is called when the user writes to a group. Members who were
-// never seen then hold the user's addresses, and so need the user's updates.
-func (c *Service) markMembersSeen(tx *store.Tx, members []profile.Fingerprint) error {
-	for _, member := range members {
-		contact, found, err := tx.GetContact(member)
-		if found && contact.LastSeen.IsZero() {
-			contact.LastSeen = c.Clock.Now()
-			err = tx.PutContact(contact)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

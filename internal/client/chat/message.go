@@ -56,11 +56,34 @@ type Message struct {
 	// SentAt is by the sender's clock, StoredAt by this device's.
 	SentAt   time.Time `json:"sent_at"`
 	StoredAt time.Time `json:"stored_at"`
+	// ExpiresAt is when the message disappears from this device, or zero.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// Quote is the text that the message replies to, according to its sender.
+	Quote       string `json:"quote,omitempty"`
+	IsForwarded bool   `json:"forwarded,omitempty"`
+	IsEdited    bool   `json:"edited,omitempty"`
+	// Reactions has the reaction of each user who has one. They are untrusted.
+	Reactions map[profile.Fingerprint]string `json:"reactions,omitempty"`
 }
 
 // NewMessage converts a stored row.
 func NewMessage(row store.Message) Message {
+	var reactions map[profile.Fingerprint]string
+	for user, reaction := range row.Details.Reactions {
+		if reaction.Text == "" {
+			continue
+		}
+		if reactions == nil {
+			reactions = make(map[profile.Fingerprint]string)
+		}
+		reactions[user] = reaction.Text
+	}
 	return Message{
+		ExpiresAt:   row.ExpiresAt,
+		Quote:       row.Details.Quote,
+		IsForwarded: row.Details.IsForwarded,
+		IsEdited:    !row.Details.EditedAt.IsZero(),
+		Reactions:   reactions,
 		ID:          row.ID,
 		MessageID:   row.MessageID,
 		Contact:     row.Contact,
@@ -88,8 +111,17 @@ type MessageQuery struct {
 	AfterID int64
 	// BeforeID, if positive, selects the messages with a smaller ID.
 	BeforeID int64
-	// Limit, if positive, selects only that many of the newest matches.
-	Limit int
+	// Limit, if positive, selects only that many of the newest matches. It selects the
+	// oldest with FromOldest, and with an AfterID but no BeforeID, so that paging
+	// forward skips nothing.
+	Limit      int
+	FromOldest bool
+	// SenderOrder orders the messages as they were written, instead of by ID. A reply
+	// follows the message that its sender had seen, whatever their clocks say.
+	SenderOrder bool
+	// Search, if not empty, selects the messages whose text or file name contains it,
+	// in any letter case.
+	Search string
 }
 
 // maxPreallocatedMessages bounds the memory that a range of IDs reserves.
@@ -101,8 +133,13 @@ func (c *Service) ListMessages(query MessageQuery) ([]Message, error) {
 	if span := query.BeforeID - query.AfterID; query.BeforeID > 0 && span > 0 && span <= maxPreallocatedMessages {
 		messages = make([]Message, 0, span)
 	}
+	filter := store.MessageFilter{
+		Contact: query.Contact, Group: query.Group, IncomingOnly: query.IncomingOnly, AfterID: query.AfterID, BeforeID: query.BeforeID,
+		Limit: query.Limit, OldestFirst: query.FromOldest || (query.AfterID > 0 && query.BeforeID <= 0),
+		SenderOrder: query.SenderOrder, Search: query.Search, Now: c.Clock.Now(),
+	}
 	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
-		return tx.ScanMessages(store.MessageFilter(query), func(row store.Message) error {
+		return tx.ScanMessages(filter, func(row store.Message) error {
 			messages = append(messages, NewMessage(row))
 			return nil
 		})
@@ -110,20 +147,23 @@ func (c *Service) ListMessages(query MessageQuery) ([]Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.Reverse(messages)
+	if !filter.OldestFirst {
+		slices.Reverse(messages)
+	}
 	return messages, nil
 }
 
 // GetMessage returns the message with the given ID, or ErrMessageNotFound.
 func (c *Service) GetMessage(id int64) (Message, error) {
-	row, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Message, error) { return requireMessage(tx, id) })
+	row, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Message, error) { return c.requireMessage(tx, id) })
 	return NewMessage(row), err
 }
 
-func requireMessage(tx *store.Tx, id int64) (store.Message, error) {
+// requireMessage finds only a message that the user sees.
+func (c *Service) requireMessage(tx *store.Tx, id int64) (store.Message, error) {
 	message, found, err := tx.GetMessage(id)
-	if err == nil && !found {
-		err = fmt.Errorf("%w: %d", ErrMessageNotFound, id)
+	if err == nil && (!found || message.Kind != store.KindShown || message.IsDeleted(c.Clock.Now())) {
+		return store.Message{}, fmt.Errorf("%w: %d", ErrMessageNotFound, id)
 	}
 	return message, err
 }

@@ -3,9 +3,12 @@ package chat
 import (
 	"crypto/sha256"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
@@ -56,7 +59,7 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 	}
 	var row store.Message
 	if !contact.Blocked {
-		if row, err = c.storeReceivedMessage(tx, received); err != nil {
+		if row, err = c.storeReceivedMessage(tx, incoming); err != nil {
 			return err
 		}
 	}
@@ -66,60 +69,133 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 		return err
 	}
 	if isOwn {
-		c.EmitOnCommit(tx, MessageSynced{Message: NewMessage(row)})
+		if row.Kind == store.KindShown {
+			c.EmitOnCommit(tx, MessageSynced{Message: NewMessage(row)})
+		}
 		return nil
+	}
+	if err := c.recordSender(tx, incoming, row); err != nil {
+		return err
+	}
+	if row.Kind == store.KindShown {
+		c.EmitOnCommit(tx, MessageStored{Message: NewMessage(row), Mailbox: mailbox})
+	}
+	return c.Hooks.PlanRepair(tx, contact, received)
+}
+
+// recordSender makes the sender of a new message a contact who was just seen.
+func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.Message) error {
+	received := incoming.Received
+	seenAt, err := c.Contacts.GetSightingTime(tx, incoming.ArrivedAt)
+	if err != nil {
+		return err
 	}
 	_, err = c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, func(contact *store.Contact) {
 		if contact.Name == "" && contact.NameRevision == 0 {
 			contact.Name = profile.NormalizeName(received.FromName)
 		}
-		contacts.RecordSighting(contact, received.From, row.StoredAt)
+		if row.Kind == store.KindShown && received.Headers[headerIsFile] == "" {
+			contact.Bio = truncateText(received.Bio, maxBioSize)
+		}
+		contact.DeletedAt = time.Time{}
+		contacts.RecordSighting(contact, received.From, seenAt)
 	})
-	if err != nil {
-		return err
-	}
-	c.EmitOnCommit(tx, MessageStored{Message: NewMessage(row), Mailbox: mailbox})
-	return c.Hooks.PlanRepair(tx, contact, received)
+	return err
 }
 
-// storeReceivedMessage stores a message from a contact or from another of the
-// user's devices. The result has ID 0 for a duplicate, and for a message without
-// content.
-func (c *Service) storeReceivedMessage(tx *store.Tx, received *pgpmime.Received) (row store.Message, err error) {
-	row = store.Message{
+// truncateText returns at most maxSize bytes of text, in whole characters.
+func truncateText(text string, maxSize int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxSize)], "")
+}
+
+// decodeRow returns the row for a message, without its chat.
+func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
+	row := store.Message{
 		Contact:   received.Sender.Fingerprint(),
 		MessageID: received.MessageID,
 		State:     store.MessageReceived,
 		From:      received.From,
 		SentAt:    received.Date,
-		StoredAt:  c.Clock.Now(),
+		StoredAt:  now,
 		Text:      received.Text,
+		Details:   store.MessageDetails{Previous: received.Previous, Timer: received.Timer},
 	}
-	if row.Group, err = c.applyGroupHeaders(tx, received); err != nil {
-		return row, err
-	}
-	if row.Contact == c.Fingerprint() {
-		row.Outgoing, row.State, row.Contact = true, store.MessageSubmitted, ""
-		if row.Group == "" {
-			if row.Contact, err = cert.ParseFingerprint(received.Headers[HeaderRecipient]); err != nil {
-				return row, nil // Another program that holds the user's key wrote it.
-			}
-		}
-	}
-	if strings.TrimSpace(row.Text) == "" && len(received.Attachments) == 0 {
-		return row, nil
+	if milliseconds, err := strconv.Atoi(received.Headers[headerMilliseconds]); err == nil && milliseconds >= 0 && milliseconds < 1000 {
+		row.SentAt = row.SentAt.Add(time.Duration(milliseconds) * time.Millisecond)
 	}
 	if row.MessageID == "" {
 		digest := sha256.New()
-		fmt.Fprintf(digest, "%d %s %q", row.SentAt.Unix(), row.Group, row.Text)
+		fmt.Fprintf(digest, "%d %s %q", row.SentAt.Unix(), received.Headers["chat-group-id"], row.Text)
 		for _, attachment := range received.Attachments {
 			digest.Write(attachment.Data)
 		}
 		row.MessageID = fmt.Sprintf("%x@content", digest.Sum(nil))
 	}
-	err = insertMessage(tx, &row, received.Attachments)
-	return row, err
+	if row.SentAt.IsZero() {
+		row.SentAt = now
+	}
+	decodeAmendment(&row, received.Message)
+	if row.Kind == store.KindShown {
+		row.Details.Quote, row.Details.IsForwarded = received.Quote, received.IsForwarded
+	}
+	row.ExpiresAt = computeExpiry(row, received.Headers)
+	return row
 }
+
+// storeReceivedMessage stores a message from a contact or from another of the
+// user's devices. The result has ID 0 for a duplicate, and for a message without
+// content.
+func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (row store.Message, err error) {
+	received := incoming.Received
+	row, view := decodeRow(received, c.Clock.Now()), group.Decode(received.Message, received.Sender.Fingerprint())
+	if view != nil {
+		row.Group = view.ID
+	}
+	if row.Contact == c.Fingerprint() {
+		row.Outgoing, row.State, row.Contact = true, store.MessageSubmitted, ""
+		row.Details.Headers = selectStoredHeaders(received.Headers)
+		if row.Group == "" {
+			if row.Contact, err = cert.ParseFingerprint(received.Headers[HeaderRecipient]); err != nil {
+				return row, nil //nolint:nilerr // Another program that holds the user's key wrote it.
+			}
+		}
+	}
+	isDuplicate, err := tx.HasMessage(row)
+	if err != nil {
+		return row, err
+	}
+	var state *group.Group
+	isMember := true
+	if view != nil {
+		if state, isMember, err = c.mergeView(tx, view, !isDuplicate); err != nil {
+			return row, err
+		}
+	}
+	isEmpty := row.Kind == store.KindShown && strings.TrimSpace(row.Text+row.Details.Quote) == "" && len(received.Attachments) == 0
+	if isDuplicate || isEmpty {
+		return row, nil
+	}
+	if isMember && received.IsChat {
+		if err := applyTimer(tx, row, received.Headers); err != nil {
+			return row, err
+		}
+	}
+	var files []pgpmime.Attachment
+	if row.Kind == store.KindShown {
+		files = received.Attachments
+	}
+	if err := c.InsertMessage(tx, &row, files); err != nil || !row.Outgoing {
+		return row, err
+	}
+	recipients := c.listRecipients(row, state)
+	if err := c.recordWriting(tx, row, recipients); err != nil || c.Hooks.AdoptMessage == nil {
+		return row, err
+	}
+	return row, c.Hooks.AdoptMessage(tx, row, recipients)
+}
+
+// maxBioSize is in bytes.
+const maxBioSize = 2000
 
 // HeaderAccountSync marks a mail from the user's own key whose attachment is the
 // account state, as in the account record.

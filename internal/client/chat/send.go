@@ -1,16 +1,22 @@
 package chat
 
 import (
+	"cmp"
 	"context"
+	"encoding/base32"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
@@ -29,20 +35,30 @@ type Draft struct {
 	Text  string
 	// File is nil for none. Delta Chat shows one file per message.
 	File *File
+	// IdempotencyKey, if not empty, makes a repeated call return the message of the
+	// first one instead of sending another. It holds across restarts and, since it
+	// determines the Message-ID, across the user's devices. Each chat has its own keys.
+	IdempotencyKey string
 }
 
 func (d Draft) validate() error {
 	switch {
 	case (d.Contact == "") == (d.Group == ""):
 		return errors.New("a message needs either a contact or a group")
-	case strings.TrimSpace(d.Text) == "" && d.File == nil:
-		return errors.New("message text is empty")
-	case len(d.Text) > MaxTextSize:
-		return fmt.Errorf("message text has %d bytes; the limit is %d", len(d.Text), MaxTextSize)
-	case !utf8.ValidString(d.Text):
-		return errors.New("message text is not valid UTF-8")
 	case d.File != nil && len(d.File.Data) > MaxFileSize:
 		return fmt.Errorf("file %q is larger than the limit of %d MiB", d.File.Name, MaxFileSize>>20)
+	}
+	return validateText(d.Text, d.File != nil)
+}
+
+func validateText(text string, mayBeEmpty bool) error {
+	switch {
+	case strings.TrimSpace(text) == "" && !mayBeEmpty:
+		return errors.New("message text is empty")
+	case len(text) > MaxTextSize:
+		return fmt.Errorf("message text has %d bytes; the limit is %d", len(text), MaxTextSize)
+	case !utf8.ValidString(text):
+		return errors.New("message text is not valid UTF-8")
 	}
 	return nil
 }
@@ -79,11 +95,20 @@ func (c *Service) QueueDraft(ctx context.Context, draft Draft) (message Message,
 		return Message{}, err
 	}
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
-		recipients, err := c.listRecipients(tx, draft)
-		if err != nil {
-			return err
+		row := store.Message{Contact: draft.Contact, Group: draft.Group, Text: draft.Text}
+		if draft.IdempotencyKey != "" {
+			row.MessageID = c.deriveMessageID(row.GetChat(), draft.IdempotencyKey)
+			if first, found, err := tx.FindOutgoingMessage(row.MessageID); err != nil || found {
+				message = NewMessage(first)
+				return err
+			}
 		}
-		message, err = c.queueMessage(tx, draft, nil, recipients)
+		var files []pgpmime.Attachment
+		if draft.File != nil {
+			files = append(files, pgpmime.Attachment{FileName: draft.File.Name, MediaType: draft.File.MediaType, Data: draft.File.Data})
+		}
+		err := c.queueInChat(tx, &row, files)
+		message = NewMessage(row)
 		return err
 	})
 	if err != nil {
@@ -93,57 +118,109 @@ func (c *Service) QueueDraft(ctx context.Context, draft Draft) (message Message,
 	return message, nil
 }
 
-func (c *Service) listRecipients(tx *store.Tx, draft Draft) ([]profile.Fingerprint, error) {
-	if draft.Group != "" {
-		state, err := c.requireMembership(tx, draft.Group)
-		if err != nil {
-			return nil, err
-		}
-		return state.ListMembers(), nil
-	}
-	contact, err := contacts.RequireContact(tx, draft.Contact)
-	if err == nil && contact.Blocked {
-		err = fmt.Errorf("%w: %s", ErrContactBlocked, draft.Contact)
-	}
-	return []profile.Fingerprint{draft.Contact}, err
+func (c *Service) deriveMessageID(chat, idempotencyKey string) string {
+	digest := c.Identity.DeriveSecret("message id " + chat + " " + idempotencyKey)
+	// It has the form of a random one.
+	return strings.ToLower(base32.StdEncoding.EncodeToString(digest[:])[:26]) + "@localhost"
 }
 
-// queueMessage stores an outgoing message with one delivery per recipient. It
-// skips the user, and group members whose key the device lacks.
-func (c *Service) queueMessage(tx *store.Tx, draft Draft, headers map[string]string, recipients []profile.Fingerprint) (Message, error) {
-	now := c.Clock.Now()
-	row := store.Message{
-		Contact:   draft.Contact,
-		Group:     draft.Group,
-		Outgoing:  true,
-		MessageID: pgpmime.NewMessageID(),
-		State:     store.MessageQueued,
-		SentAt:    now,
-		StoredAt:  now,
-		Text:      draft.Text,
-		Details:   store.MessageDetails{Headers: headers},
-	}
-	var files []pgpmime.Attachment
-	if draft.File != nil {
-		files = append(files, pgpmime.Attachment{FileName: draft.File.Name, MediaType: draft.File.MediaType, Data: draft.File.Data})
-	}
-	if err := insertMessage(tx, &row, files); err != nil {
-		return Message{}, err
-	}
-	for _, recipient := range recipients {
-		_, found, err := tx.GetContact(recipient)
-		if found {
-			err = tx.PutDelivery(store.Delivery{Message: row.ID, Contact: recipient, Queued: true})
-		}
+// sendInChat saves the row that build returns, and tries to submit it.
+func (c *Service) sendInChat(ctx context.Context, build func(*store.Tx) (store.Message, error)) error {
+	err := c.Store.Update(ctx, func(tx *store.Tx) error {
+		row, err := build(tx)
 		if err != nil {
-			return Message{}, err
+			return err
+		}
+		return c.queueInChat(tx, &row, nil)
+	})
+	if err == nil {
+		c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
+	}
+	return err
+}
+
+// queueInChat is queueMessage after checking that the user may write to the chat.
+func (c *Service) queueInChat(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) error {
+	if row.Group != "" {
+		state, err := c.requireMembership(tx, row.Group)
+		if err != nil {
+			return err
+		}
+		return c.queueMessage(tx, row, files, state)
+	}
+	contact, err := contacts.RequireContact(tx, row.Contact)
+	if err != nil {
+		return err
+	}
+	if contact.Blocked {
+		return fmt.Errorf("%w: %s", ErrContactBlocked, row.Contact)
+	}
+	return c.queueMessage(tx, row, files, nil)
+}
+
+// listRecipients returns the other users that an outgoing row is for. state is its
+// group, or nil.
+func (c *Service) listRecipients(row store.Message, state *group.Group) []profile.Fingerprint {
+	if state == nil {
+		return []profile.Fingerprint{row.Contact}
+	}
+	recipients := state.ListMembers()
+	if removed := group.GetRemovedMember(row.Details.Headers); removed != "" && !state.HasMember(removed) {
+		recipients = append(recipients, removed)
+	}
+	return slices.DeleteFunc(recipients, func(member profile.Fingerprint) bool { return member == c.Fingerprint() })
+}
+
+// recordWriting renews the sighting of a contact daily, and that of group members only
+// before it lapses, so that large groups do not displace the contacts whom the user
+// knows.
+func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []profile.Fingerprint) error {
+	if row.Group != "" {
+		return c.Contacts.RecordWriting(tx, recipients, keyupdate.MaxContactAge/2)
+	}
+	return c.Contacts.RecordWriting(tx, recipients, 24*time.Hour)
+}
+
+// queueMessage completes row, which has its chat and its content, and stores it with one
+// delivery per recipient, also for members whose key has not arrived. state is its
+// group, or nil, and is stored too.
+func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment, state *group.Group) error {
+	now := c.Clock.Now()
+	row.Outgoing, row.State, row.StoredAt = true, store.MessageQueued, now
+	row.MessageID = cmp.Or(row.MessageID, pgpmime.NewMessageID())
+	if err := setPosition(tx, row); err != nil {
+		return err
+	}
+	timer, err := tx.GetTimer(row.GetChat())
+	if err != nil {
+		return err
+	}
+	row.Details.Timer = timer.Seconds
+	row.ExpiresAt = computeExpiry(*row, row.Details.Headers)
+	if state != nil {
+		if err := c.planGossip(tx, row, state, len(files) == 0); err != nil {
+			return err
 		}
 	}
-	if draft.Group != "" {
-		if err := c.markMembersSeen(tx, recipients); err != nil {
-			return Message{}, err
+	if err := c.InsertMessage(tx, row, files); err != nil {
+		return err
+	}
+	recipients := c.listRecipients(*row, state)
+	for _, recipient := range recipients {
+		if err := c.queueDelivery(tx, *row, recipient); err != nil {
+			return err
 		}
 	}
-	c.EmitOnCommit(tx, MessageQueued{Message: NewMessage(row)})
-	return NewMessage(row), nil
+	if row.Kind == store.KindShown {
+		c.EmitOnCommit(tx, MessageQueued{Message: NewMessage(*row)})
+	}
+	return c.recordWriting(tx, *row, recipients)
+}
+
+func (c *Service) queueDelivery(tx *store.Tx, row store.Message, recipient profile.Fingerprint) error {
+	contact, _, err := tx.GetContact(recipient)
+	if err != nil || contact.Blocked {
+		return err
+	}
+	return tx.PutDelivery(store.Delivery{Message: row.ID, Contact: recipient, Queued: true})
 }

@@ -15,6 +15,8 @@ type Service struct {
 	*profile.Profile
 	Contacts *contacts.Service
 	Hooks    Hooks
+
+	certificates certificateCache
 }
 
 // Hooks are the calls into packages that import this one.
@@ -22,5 +24,8 @@ type Hooks struct {
 	SubmitOutgoing   func(ctx context.Context) error
 	PlanRepair       func(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error
 	ApplyAccountSync func(tx *store.Tx, incoming *IncomingMail) error
+	// AdoptMessage, if not nil, is called for a new message that another of the
+	// user's devices has sent.
+	AdoptMessage     func(tx *store.Tx, row store.Message, recipients []profile.Fingerprint) error
 	ApplyContactSync func(tx *store.Tx, incoming *IncomingMail) error
 }

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
@@ -18,9 +16,6 @@ import (
 )
 
 const (
-	// minFingerprintPrefix is the least number of digits that FindContact takes
-	// as the start of a fingerprint.
-	minFingerprintPrefix = 8
 	// minUserRevision separates the revisions of a name from cards, which count up
 	// from 1, and those of the user, which therefore win on every device.
 	minUserRevision = 1 << 32
@@ -46,10 +41,12 @@ type Contact struct {
 	// Version is the version of the relay list, or 0 if the key has none. It
 	// never decreases.
 	Version uint32 `json:"version"`
-	// LastSeen is when the last chat message from the contact arrived, or the
-	// time of the vCard if that is later.
+	// LastSeen is the latest of: the arrival of a chat message from the contact, the
+	// time of their vCard, and, to within a day, the user's last message to them.
 	LastSeen time.Time `json:"last_seen"`
 	Blocked  bool      `json:"blocked"`
+	// Bio is what a Delta Chat user says about themselves. It is untrusted.
+	Bio string `json:"bio,omitempty"`
 }
 
 func newContact(row store.Contact) Contact {
@@ -60,6 +57,7 @@ func newContact(row store.Contact) Contact {
 		Version:     row.Version,
 		LastSeen:    row.LastSeen,
 		Blocked:     row.Blocked,
+		Bio:         row.Bio,
 	}
 }
 
@@ -96,8 +94,11 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 		return ImportResult{}, err
 	}
 	result := ImportResult{Rejected: cardErrors}
-	now := c.Clock.Now()
 	err = c.Store.Update(context.Background(), func(tx *store.Tx) error {
+		now, err := c.GetSightingTime(tx, time.Time{})
+		if err != nil {
+			return err
+		}
 		var fingerprints []profile.Fingerprint
 		for _, card := range cards {
 			if card.Revocation != nil {
@@ -115,6 +116,9 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 			}
 			contact, err := c.MergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
 				setCardName(contact, profile.NormalizeName(card.Name))
+				if contact.IsDeleted() {
+					seenAt = now.Add(max(contact.DeletedAt.Sub(now)+time.Millisecond, 0))
+				}
 				RecordSighting(contact, card.Address, seenAt)
 			})
 			if err != nil {
@@ -151,7 +155,9 @@ func (c *Service) ListContacts() ([]Contact, error) {
 	contacts := []Contact{}
 	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
 		return tx.ScanContacts(func(row store.Contact) error {
-			contacts = append(contacts, newContact(row))
+			if !row.IsDeleted() || row.Blocked {
+				contacts = append(contacts, newContact(row))
+			}
 			return nil
 		})
 	})
@@ -187,51 +193,27 @@ func RequireContact(tx *store.Tx, fingerprint profile.Fingerprint) (store.Contac
 // Anyone can claim any name or address, so FindContact never picks among several
 // matches: it returns ErrAmbiguousContact, unless only one is not blocked.
 func (c *Service) FindContact(query string) (Contact, error) {
-	if fingerprint, err := cert.ParseFingerprint(query); err == nil {
-		return c.GetContact(fingerprint)
-	}
-	isMatch := newContactMatcher(query)
-	var matches, blockedMatches []Contact
-	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
-		return tx.ScanContacts(func(row store.Contact) error {
-			switch {
-			case !isMatch(row):
-			case row.Blocked:
-				blockedMatches = append(blockedMatches, newContact(row))
-			default:
-				matches = append(matches, newContact(row))
-			}
-			return nil
-		})
-	})
-	if len(matches) == 0 {
-		matches = blockedMatches
-	}
-	switch {
-	case err != nil:
+	matches, err := c.FindContacts([]string{query})
+	if err != nil {
 		return Contact{}, err
-	case len(matches) == 0:
-		return Contact{}, fmt.Errorf("%w: %q", ErrContactNotFound, query)
-	case len(matches) > 1:
-		return Contact{}, fmt.Errorf("%w %q (%d, among them %s and %s)",
-			ErrAmbiguousContact, query, len(matches), matches[0].Fingerprint, matches[1].Fingerprint)
 	}
 	return matches[0], nil
 }
 
-func newContactMatcher(query string) func(store.Contact) bool {
-	// An address never matches a name, so that no name can stand in for one.
-	if parsed, err := address.Parse(query); err == nil {
-		return func(contact store.Contact) bool {
-			return slices.Contains(contact.Addresses, parsed) || slices.Contains(contact.FormerAddresses, parsed)
+// FindContacts is FindContact for each of queries, in one pass over the contacts.
+func (c *Service) FindContacts(queries []string) ([]Contact, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) ([]Contact, error) {
+		index := newContactIndex(tx)
+		results := make([]Contact, len(queries))
+		for queryIndex, query := range queries {
+			row, err := index.findContact(query)
+			if err != nil {
+				return nil, err
+			}
+			results[queryIndex] = newContact(row)
 		}
-	}
-	name := profile.NormalizeName(query)
-	prefix := strings.ToUpper(strings.ReplaceAll(name, " ", ""))
-	return func(contact store.Contact) bool {
-		return name != "" && strings.EqualFold(contact.Name, name) ||
-			len(prefix) >= minFingerprintPrefix && strings.HasPrefix(contact.Fingerprint.String(), prefix)
-	}
+		return results, nil
+	})
 }
 
 // Block discards the contact's future messages and leaves the contact out of the

@@ -48,6 +48,17 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 		merged, changed = stored, false
 	}
 
+	if !isContact {
+		if edit, err = extendForAwaitedKey(tx, merged, edit); err != nil {
+			return contact, err
+		}
+	}
+	if changed && isContact && hasRetiredLocator(stored, merged) {
+		if err := pinInGroups(tx, stored); err != nil {
+			return contact, err
+		}
+	}
+
 	switch {
 	case edit == nil && !changed:
 		return contact, nil
@@ -84,9 +95,6 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 			return contact, err
 		}
 	}
-	if !isContact {
-		return contact, nil
-	}
 	return contact, c.Hooks.RequeueUndelivered(tx, fingerprint)
 }
 
@@ -107,7 +115,7 @@ func notifyIfUpdateIsUndelivered(tx *store.Tx) error {
 // RecordSighting advances LastSeen. A contact without a relay list is reached at
 // the address of the latest sighting.
 func RecordSighting(contact *store.Contact, seenAddress profile.Address, seenAt time.Time) {
-	isLatest := !seenAt.Before(contact.LastSeen)
+	isLatest := !seenAt.Before(contact.LastSeen) && (contact.DeletedAt.IsZero() || seenAt.After(contact.DeletedAt))
 	if isLatest {
 		contact.LastSeen = seenAt
 	}

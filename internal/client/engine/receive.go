@@ -16,7 +16,7 @@ import (
 // receiveBatch stores the effects of batch, which is sorted by UID.
 func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidValidity uint32, batch []fetch.Message) error {
 	for _, message := range batch {
-		c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw})
+		c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw, ArrivedAt: message.ArrivedAt})
 	}
 	return c.Chat.DecodeBatch(batch, func(mails []chat.IncomingMail) error { return c.storeMails(ctx, mailbox, uidValidity, mails) })
 }

@@ -58,7 +58,8 @@ func (c *Client) Sync(ctx context.Context) error {
 		submitErr = c.Outgoing.SubmitOutgoing(ctx)
 	}
 
-	syncErrors := []error{c.Devices.CheckDeviceLinked(ctx), reconcileErr, listErr, submitErr, ctx.Err()}
+	_, expiryErr := c.Chat.DeleteExpiredMessages(ctx)
+	syncErrors := []error{c.Devices.CheckDeviceLinked(ctx), expiryErr, reconcileErr, listErr, submitErr, ctx.Err()}
 	for _, mailbox := range final {
 		if mailbox.Draining {
 			c.LogFailure(ctx, "fetch draining mailbox", *fetchErrors[mailbox])
@@ -82,7 +83,7 @@ func (c *Client) Run(ctx context.Context) error {
 		return time.Time{}, c.Outgoing.SubmitOutgoing(ctx)
 	})
 	workers.Go(func() { submitter.Run(workerContext) })
-	tasks := c.newAccountTasks(&workers)
+	tasks := append(c.newAccountTasks(&workers), c.NewTask("delete expired messages", c.Chat.DeleteExpiredMessages))
 	for _, task := range tasks {
 		workers.Go(func() { task.Run(workerContext) })
 	}

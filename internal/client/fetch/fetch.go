@@ -62,6 +62,8 @@ type Message struct {
 	UID uint32
 	// Raw is nil if the message is larger than MaxMessageSize.
 	Raw []byte
+	// ArrivedAt is when the mailbox got the message, by the relay's clock.
+	ArrivedAt time.Time
 }
 
 // ComputeDigest identifies a message by its first bytes. The result is empty if
@@ -201,7 +203,7 @@ func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Mes
 	// With "*" as the upper bound, the server would send its last message
 	// again whenever there is no new one (RFC 9051, section 6.4.9).
 	uids := imap.UIDSet{{Start: imap.UID(afterUID + 1), Stop: math.MaxUint32}}
-	options := &imap.FetchOptions{UID: true, BodySection: []*imap.FetchItemBodySection{{Peek: true}}}
+	options := &imap.FetchOptions{UID: true, InternalDate: true, BodySection: []*imap.FetchItemBodySection{{Peek: true}}}
 	return s.runExchange(ctx, func() error {
 		command := s.client.Fetch(uids, options)
 		return s.consumeBatches(command, afterUID, consume)
@@ -270,6 +272,8 @@ func readMessage(data *imapclient.FetchMessageData) (message Message, hasBody bo
 		switch item := item.(type) {
 		case imapclient.FetchItemDataUID:
 			message.UID = uint32(item.UID)
+		case imapclient.FetchItemDataInternalDate:
+			message.ArrivedAt = item.Time.UTC()
 		case imapclient.FetchItemDataBodySection:
 			if item.Literal == nil {
 				continue

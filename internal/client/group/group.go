@@ -22,13 +22,17 @@ const (
 	MaxMembers = 1000
 	// maxEntries bounds a group, removed members included, whatever others send.
 	maxEntries = 2 * MaxMembers
+	// maxClockSkew is how far ahead of the device's clock a timestamp still counts, in
+	// seconds. A greater one would block later changes, and clamping it would let a
+	// late copy undo them.
+	maxClockSkew = 10 * 60
 )
 
 // Member is a current or a removed member.
 type Member struct {
 	Fingerprint cert.Fingerprint `json:"fingerprint"`
-	// Address labels the member in headers. Mail goes to the member's signed
-	// relay list instead. It may be empty.
+	// Address is the one under which the member became known to the group. It may be
+	// empty. Mail goes to the member's signed relay list instead.
 	Address address.Address `json:"address,omitempty"`
 	// ChangedAt is the time of the addition or removal, in Unix seconds.
 	ChangedAt int64 `json:"changed_at"`
@@ -36,6 +40,9 @@ type Member struct {
 	// GossipedVersion is the version of the member's relay list that this device
 	// last gossiped, or nil if it has not since the member was added.
 	GossipedVersion *uint32 `json:"gossiped_version,omitempty"`
+	// PinnedCertificate, if set, is gossiped instead of the member's current
+	// certificate, which they are hiding from somebody.
+	PinnedCertificate []byte `json:"pinned_certificate,omitempty"`
 }
 
 // Group is one device's view of a group.
@@ -46,6 +53,10 @@ type Group struct {
 	NamedAt int64 `json:"named_at"`
 	// Members is sorted by fingerprint, and includes the user.
 	Members []Member `json:"members"`
+	// UpdatedAt is the time of the last message from a member, and GossipedAt that of
+	// this device's last message with all keys. Both are Unix seconds, or 0.
+	UpdatedAt  int64 `json:"updated_at,omitempty"`
+	GossipedAt int64 `json:"gossiped_at,omitempty"`
 }
 
 func (g *Group) findIndex(fingerprint cert.Fingerprint) (index int, found bool) {
@@ -94,18 +105,62 @@ func (g *Group) Rename(name string, now time.Time) {
 	g.Name, g.NamedAt = name, max(now.Unix(), g.NamedAt+1)
 }
 
-// Merge adds the view of a message from sender to g, which belongs to the user
-// self. Only a member can change a group, unless the user is not in it: then the
-// message is an invitation.
-func (g *Group) Merge(view *Group, sender, self cert.Fingerprint) {
-	if g.HasMember(self) && !g.HasMember(sender) {
+// Merge adds the view of a message to g, which belongs to the user self. Only a
+// member can change a group, unless the user is not in it: then the message is an
+// invitation. isNew is false for a message that the device has seen before.
+func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bool) {
+	wasMember := g.HasMember(self)
+	if wasMember && !g.HasMember(view.Sender) {
 		return
 	}
-	if view.Name != "" && (g.Name == "" || cmp.Or(cmp.Compare(view.NamedAt, g.NamedAt), cmp.Compare(g.Name, view.Name)) > 0) {
+	horizon, sentAt := now.Unix()+maxClockSkew, min(view.SentAt, now.Unix())
+	isNameLater := cmp.Or(cmp.Compare(view.NamedAt, g.NamedAt), cmp.Compare(g.Name, view.Name)) > 0
+	switch {
+	case view.Name == "":
+	case isNew && view.IsRename && (g.NamedAt > now.Unix() || view.NamedAt > horizon):
+		g.Rename(view.Name, now)
+	case view.NamedAt > horizon:
+		g.Name = cmp.Or(g.Name, view.Name)
+	case g.Name == "" || isNameLater:
 		g.Name, g.NamedAt = view.Name, view.NamedAt
 	}
+
 	for _, member := range view.Members {
+		stored := g.FindMember(member.Fingerprint)
+		isFromFuture := member.ChangedAt > horizon
+		switch {
+		case isNew && member.Fingerprint == view.Subject && (isFromFuture || (stored != nil && stored.ChangedAt > now.Unix())):
+			// Timestamps from the future cannot order an explicit change.
+			g.SetMember(member.Fingerprint, member.Removed, now)
+			member.ChangedAt = -1
+		case stored != nil && (isFromFuture || (member.Fingerprint == view.Sender && !member.Removed && !stored.Removed)):
+			// A member cannot renew their own membership to outlast a removal.
+			member.ChangedAt = -1
+		case isFromFuture:
+			member.ChangedAt = 0
+		}
 		g.mergeMember(member)
+	}
+
+	// Messages name a removed member only for pastMemberLifetime. A device that was
+	// absent from the group for longer learns of a removal from the omission.
+	cutoff := sentAt - int64(pastMemberLifetime/time.Second)
+	if view.IsComplete && isNew && g.HasMember(self) && (!wasMember || (g.UpdatedAt != 0 && g.UpdatedAt < cutoff)) {
+		for index := range g.Members {
+			// The timestamp stays, so any member who knows better restores the entry.
+			if member := &g.Members[index]; member.Fingerprint != self && member.ChangedAt < cutoff && view.FindMember(member.Fingerprint) == nil {
+				member.Removed = true
+			}
+		}
+	}
+	if g.HasMember(self) {
+		g.UpdatedAt = max(g.UpdatedAt, sentAt)
+	}
+	if view.LacksKeys {
+		g.GossipedAt = 0
+	}
+	if sender := g.FindMember(view.Sender); sender != nil && view.AllowsGossip && isNew && sender.PinnedCertificate != nil {
+		sender.PinnedCertificate, sender.GossipedVersion = nil, nil
 	}
 }
 
@@ -128,26 +183,40 @@ func (g *Group) mergeMember(incoming Member) {
 	}
 }
 
-// SelectGossip returns the members whose certificates the next message carries:
-// all if a member is new, and otherwise those whose version has changed.
-// versions has the stored version of each member whose certificate is known.
-func (g *Group) SelectGossip(versions map[cert.Fingerprint]uint32) []cert.Fingerprint {
-	var known, changed []cert.Fingerprint
-	hasNewMember := false
-	for _, member := range g.Members {
+// PlanGossip returns the keys that the next message carries. versions has the
+// version of each member's key, as far as the device has them.
+//
+// A message carries all keys in a small group, when a member is new or has reported a
+// missing key, and once per gossipInterval. Otherwise it carries those that changed.
+// isDurable says that the message is going to reach every member, so that the next one
+// need not repeat its keys.
+func (g *Group) PlanGossip(versions map[cert.Fingerprint]uint32, now time.Time, isDurable bool) (changed []cert.Fingerprint, isAll bool) {
+	const (
+		smallGroupSize = 8
+		gossipInterval = 2 * 24 * 60 * 60
+	)
+	age := now.Unix() - g.GossipedAt
+	isAll = len(versions) < smallGroupSize || age < 0 || age >= gossipInterval
+	for index := range g.Members {
+		member := &g.Members[index]
 		version, isKnown := versions[member.Fingerprint]
 		if member.Removed || !isKnown {
 			continue
 		}
-		known = append(known, member.Fingerprint)
 		if member.GossipedVersion == nil {
-			hasNewMember = true
+			isAll = true
 		} else if *member.GossipedVersion != version {
 			changed = append(changed, member.Fingerprint)
 		}
+		if isDurable {
+			member.GossipedVersion = &version
+		}
 	}
-	if hasNewMember {
-		return known
+	if !isAll {
+		return changed, false
 	}
-	return changed
+	if isDurable {
+		g.GossipedAt = now.Unix()
+	}
+	return nil, true
 }

@@ -33,11 +33,15 @@ func newTestGroup(users ...int) *Group {
 }
 
 // transmit returns what a receiver decodes from a message of sender.
-func transmit(g *Group, sender int) *Group {
+func transmit(g *Group, sender int) *View {
+	return transmitAt(g, sender, start, map[string]string{})
+}
+
+func transmitAt(g *Group, sender int, date time.Time, headers map[string]string) *View {
 	for index := range g.Members {
 		g.Members[index].Address = address.Address(fmt.Sprintf("user%s@relay.test", g.Members[index].Fingerprint[38:]))
 	}
-	message := pgpmime.Message{Date: start, Headers: map[string]string{}}
+	message := pgpmime.Message{Date: date, Headers: headers}
 	g.EncodeHeaders(&message)
 	return Decode(message, formatFingerprint(sender))
 }
@@ -46,7 +50,7 @@ func TestMembersConvergeInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		senders := []*Group{newTestGroup(0, 1, 2), newTestGroup(0, 1, 2)}
 		type message struct {
-			view   *Group
+			view   *View
 			sender int
 		}
 		var messages []message
@@ -67,7 +71,7 @@ func TestMembersConvergeInAnyOrder(t *testing.T) {
 		for index := range results {
 			receiver := &Group{ID: testID}
 			for _, entry := range rapid.Permutation(messages).Draw(t, "order") {
-				receiver.Merge(entry.view, formatFingerprint(entry.sender), formatFingerprint(2))
+				receiver.Merge(entry.view, formatFingerprint(2), start.Add(time.Minute), true)
 			}
 			results[index] = fmt.Sprint(receiver.Name, receiver.ListMembers())
 		}
@@ -82,33 +86,90 @@ func TestRemovedMemberCannotChangeTheGroup(t *testing.T) {
 	receiver.SetMember(formatFingerprint(1), true, start)
 	removed.SetMember(formatFingerprint(1), false, start.Add(time.Hour))
 	removed.Rename("other", start.Add(time.Hour))
-	receiver.Merge(transmit(removed, 1), formatFingerprint(1), formatFingerprint(0))
+	receiver.Merge(transmit(removed, 1), formatFingerprint(0), start.Add(time.Hour), true)
 	if receiver.HasMember(formatFingerprint(1)) || receiver.Name != "name" {
 		t.Errorf("group = %+v", receiver)
 	}
 }
 
-func TestGossipCoversNewMembersAndChangedVersions(t *testing.T) {
-	g := newTestGroup(0, 1, 2)
-	first, second, third := formatFingerprint(1), formatFingerprint(2), formatFingerprint(3)
-	versions := map[cert.Fingerprint]uint32{first: 5, second: 5}
-	expectGossip := func(expected ...cert.Fingerprint) {
-		t.Helper()
-		actual := g.SelectGossip(versions)
-		if !slices.Equal(actual, expected) {
-			t.Errorf("gossip = %v, expected %v", actual, expected)
-		}
-		for _, member := range actual {
-			g.FindMember(member).GossipedVersion = new(versions[member])
+func TestGossipRepeatsUntilADurableMessageCarriesIt(t *testing.T) {
+	g, versions, now := newTestGroup(), map[cert.Fingerprint]uint32{}, start
+	addMember := func(user int) {
+		g.SetMember(formatFingerprint(user), false, start)
+		versions[formatFingerprint(user)] = 1
+	}
+	for user := range 10 {
+		addMember(user)
+	}
+	for _, step := range []struct {
+		change   func()
+		expected string
+	}{
+		{func() {}, "[] true"},
+		{func() { versions[formatFingerprint(2)]++ }, fmt.Sprintf("[%s] false", formatFingerprint(2))},
+		{func() { addMember(10) }, "[] true"},
+		{func() { now = now.Add(48 * time.Hour) }, "[] true"},
+		{func() {
+			g.Merge(transmitAt(g, 1, now, map[string]string{HeaderLacksKeys: "1"}), formatFingerprint(0), now, true)
+		}, "[] true"},
+	} {
+		step.change()
+		for index, expected := range []string{step.expected, step.expected, "[] false"} {
+			if actual := fmt.Sprintln(g.PlanGossip(versions, now, index > 0)); actual != expected+"\n" {
+				t.Fatalf("message %d has gossip %s, expected %s", index, actual, expected)
+			}
 		}
 	}
-	expectGossip(first, second)
-	expectGossip()
-	versions[second]++
-	expectGossip(second)
-	versions[third] = 1
-	g.SetMember(third, false, start)
-	expectGossip(first, second, third)
+}
+
+func TestNoTimestampPreventsARemoval(t *testing.T) {
+	target, now := formatFingerprint(2), start.Add(time.Hour)
+	for _, timestamp := range []int64{now.Unix() + maxClockSkew, now.Unix() + maxClockSkew + 1, 1<<48 - 1, 1<<timestampBits - 1} {
+		for _, pinningUser := range []int{2, 3} {
+			remover, observer, pinner := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
+			pinner.FindMember(target).ChangedAt, pinner.NamedAt = timestamp, timestamp
+			pin := transmit(pinner, pinningUser)
+			remover.Merge(pin, formatFingerprint(0), now, true)
+			observer.Merge(pin, formatFingerprint(1), now, true)
+			remover.SetMember(target, true, now)
+			observer.Merge(transmitAt(remover, 0, now, BuildMemberHeaders(target, true)), formatFingerprint(1), now, true)
+			remover.Rename("other", now)
+			observer.Merge(transmitAt(remover, 0, now, BuildRenameHeaders("name")), formatFingerprint(1), now, true)
+			observer.Merge(pin, formatFingerprint(1), now, false)
+			if observer.HasMember(target) || observer.Name != "other" {
+				t.Errorf("timestamp %d from user %d: group is %+v", timestamp, pinningUser, observer)
+			}
+		}
+	}
+}
+
+func TestChangeByAWrongClockApplies(t *testing.T) {
+	const decade = 10 * 365 * 24 * time.Hour
+	for _, clocks := range [][2]time.Duration{{decade, 0}, {-decade, 0}, {0, decade}, {0, -decade}} {
+		sender, receiver, sentAt := newTestGroup(0, 1, 2), newTestGroup(0, 1, 2), start.Add(clocks[0])
+		for _, removed := range []bool{true, false, true} {
+			sender.SetMember(formatFingerprint(2), removed, sentAt)
+			receiver.Merge(transmitAt(sender, 0, sentAt, BuildMemberHeaders(formatFingerprint(2), removed)), formatFingerprint(1), start.Add(clocks[1]), true)
+			if receiver.HasMember(formatFingerprint(2)) == removed {
+				t.Errorf("clock offsets %v: removed = %t was not applied", clocks, removed)
+			}
+		}
+	}
+}
+
+func TestReturningMemberLearnsOfAnOldRemoval(t *testing.T) {
+	self, later := formatFingerprint(1), start.Add(62*24*time.Hour)
+	for _, wasRemoved := range []bool{true, false} {
+		sender, receiver := newTestGroup(0, 1, 2), newTestGroup(0, 1, 2)
+		receiver.Merge(transmit(sender, 0), self, start, true)
+		receiver.SetMember(self, wasRemoved, start)
+		sender.SetMember(formatFingerprint(2), true, start.Add(time.Hour))
+		sender.SetMember(self, false, later)
+		receiver.Merge(transmitAt(sender, 0, later, map[string]string{}), self, later, true)
+		if expected := []cert.Fingerprint{formatFingerprint(0), self}; !slices.Equal(receiver.ListMembers(), expected) {
+			t.Errorf("wasRemoved = %t: members are %v", wasRemoved, receiver.ListMembers())
+		}
+	}
 }
 
 func TestMessageWithoutTimestampsAppliesItsChange(t *testing.T) {
@@ -116,7 +177,7 @@ func TestMessageWithoutTimestampsAppliesItsChange(t *testing.T) {
 	headers := BuildMemberHeaders(formatFingerprint(2), true)
 	headers[headerID] = testID
 	view := Decode(pgpmime.Message{Date: start.Add(time.Hour), Headers: headers}, formatFingerprint(1))
-	g.Merge(view, formatFingerprint(1), formatFingerprint(0))
+	g.Merge(view, formatFingerprint(0), start.Add(time.Hour), true)
 	if expected := []cert.Fingerprint{formatFingerprint(0), formatFingerprint(1)}; !reflect.DeepEqual(g.ListMembers(), expected) || g.Name != "name" {
 		t.Errorf("group = %+v", g)
 	}

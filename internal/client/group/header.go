@@ -1,11 +1,13 @@
 package group
 
 import (
+	"cmp"
 	"crypto/rand"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
@@ -25,13 +27,21 @@ const (
 	headerAdded         = "chat-group-member-added"
 	headerRemoved       = "chat-group-member-removed"
 	fingerprintSuffix   = "-fpr"
+
+	// HeaderLacksKeys asks the members to gossip all keys with their next message.
+	HeaderLacksKeys = "vostok-lacks-keys"
+	// HeaderAllowsGossip says that the sender hides their certificate from no member.
+	HeaderAllowsGossip = "vostok-allows-gossip"
 )
 
 const (
 	// pastMemberLifetime is how long messages name a removed member.
 	pastMemberLifetime = 60 * 24 * time.Hour
 	// timestampBits leaves room above any received timestamp for later changes.
-	timestampBits = 48
+	timestampBits = 62
+	// maxNameLength is in characters, and above what Delta Chat accepts. A shortened
+	// name would win the tie with the original, and rename the group.
+	maxNameLength = 200
 )
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{11,32}$`)
@@ -39,21 +49,25 @@ var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{11,32}$`)
 // NewID returns a random group ID. Knowing it lets anyone write to the group.
 func NewID() string { return strings.ToLower(rand.Text()[:24]) }
 
-// EncodeHeaders adds the group to message, whose Headers must not be nil. It
-// leaves out members without an Address.
+// GetLabel returns the address that names the member in headers and texts.
+func (m Member) GetLabel() address.Address {
+	return cmp.Or(m.Address, address.Address(strings.ToLower(m.Fingerprint.String())+"@member.invalid"))
+}
+
+// EncodeHeaders adds the group to message, whose Headers must not be nil.
 func (g *Group) EncodeHeaders(message *pgpmime.Message) {
 	var current, past []address.Address
 	var fingerprints, timestamps []string
 	for _, removed := range []bool{false, true} {
 		for _, member := range g.Members {
-			isExpired := member.Removed && time.Unix(member.ChangedAt, 0).Add(pastMemberLifetime).Before(message.Date)
-			if member.Removed != removed || member.Address == "" || isExpired {
+			isExpired := member.Removed && member.ChangedAt < message.Date.Add(-pastMemberLifetime).Unix()
+			if member.Removed != removed || isExpired {
 				continue
 			}
 			if removed {
-				past = append(past, member.Address)
+				past = append(past, member.GetLabel())
 			} else {
-				current = append(current, member.Address)
+				current = append(current, member.GetLabel())
 			}
 			fingerprints = append(fingerprints, member.Fingerprint.String())
 			timestamps = append(timestamps, strconv.FormatInt(member.ChangedAt, 10))
@@ -71,7 +85,7 @@ func (g *Group) EncodeHeaders(message *pgpmime.Message) {
 	// Delta Chat finds an added member by the address of its gossip.
 	for _, name := range []string{headerAdded, headerRemoved} {
 		if member := g.FindMember(cert.Fingerprint(message.Headers[name+fingerprintSuffix])); member != nil {
-			message.Headers[name] = member.Address.String()
+			message.Headers[name] = member.GetLabel().String()
 		}
 	}
 }
@@ -90,24 +104,50 @@ func BuildRenameHeaders(previousName string) map[string]string {
 	return map[string]string{headerNameChanged: previousName}
 }
 
+// GetRemovedMember returns the member whose removal headers announce, or "".
+func GetRemovedMember(headers map[string]string) cert.Fingerprint {
+	fingerprint, _ := cert.ParseFingerprint(headers[headerRemoved+fingerprintSuffix])
+	return fingerprint
+}
+
+// View is the state of a group according to one message.
+type View struct {
+	Group
+	Sender cert.Fingerprint
+	// SentAt is in Unix seconds.
+	SentAt int64
+	// Subject is the member whose addition or removal the message announces, or "".
+	Subject  cert.Fingerprint
+	IsRename bool
+	// IsComplete means that the message lists all members that its sender knows.
+	IsComplete              bool
+	LacksKeys, AllowsGossip bool
+}
+
 // Decode returns the view of the group that a message from sender carries, or nil
 // if it is no group message. It skips malformed entries.
-func Decode(message pgpmime.Message, sender cert.Fingerprint) *Group {
+func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 	headers := message.Headers
 	if !idPattern.MatchString(headers[headerID]) {
 		return nil
 	}
-	view := &Group{ID: headers[headerID], Name: headers[headerName], NamedAt: parseTimestamp(headers[headerNameTimestamp])}
+	view := &View{
+		Group:  Group{ID: headers[headerID], Name: sanitizeName(headers[headerName]), NamedAt: parseTimestamp(headers[headerNameTimestamp])},
+		Sender: sender, SentAt: max(message.Date.Unix(), 0),
+		LacksKeys: headers[HeaderLacksKeys] != "", AllowsGossip: headers[HeaderAllowsGossip] != "",
+	}
+	_, view.IsRename = headers[headerNameChanged]
 	fingerprints, timestamps := strings.Fields(headers[headerFingerprints]), strings.Fields(headers[headerTimestamps])
 	// Delta Chat omits the timestamps after 60 days without a message.
 	hasTimestamps := len(timestamps) > 0 && len(timestamps) == len(fingerprints)
-	for index, text := range fingerprints {
+	view.IsComplete = len(message.To) > 0 && len(fingerprints) >= len(message.To)
+	for index, text := range fingerprints[:min(len(fingerprints), maxEntries)] {
 		fingerprint, err := cert.ParseFingerprint(text)
 		if err != nil {
 			continue
 		}
 		member := Member{Fingerprint: fingerprint, Removed: index >= len(message.To)}
-		if !member.Removed {
+		if !member.Removed && !strings.HasSuffix(message.To[index].String(), ".invalid") {
 			member.Address = message.To[index]
 		}
 		if hasTimestamps {
@@ -117,15 +157,25 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *Group {
 	}
 	// Delta Chat does not list the sender.
 	view.mergeMember(Member{Fingerprint: sender, Address: message.From})
-	if !hasTimestamps {
-		sentAt := parseTimestamp(strconv.FormatInt(message.Date.Unix(), 10))
-		for _, name := range []string{headerAdded, headerRemoved} {
-			if fingerprint, err := cert.ParseFingerprint(headers[name+fingerprintSuffix]); err == nil {
-				view.mergeMember(Member{Fingerprint: fingerprint, ChangedAt: sentAt, Removed: name == headerRemoved})
+	for _, name := range []string{headerAdded, headerRemoved} {
+		if fingerprint, err := cert.ParseFingerprint(headers[name+fingerprintSuffix]); err == nil {
+			if view.Subject = fingerprint; !hasTimestamps {
+				view.mergeMember(Member{Fingerprint: fingerprint, ChangedAt: view.SentAt, Removed: name == headerRemoved})
 			}
 		}
 	}
 	return view
+}
+
+// sanitizeName changes no name that Delta Chat would leave as it is.
+func sanitizeName(name string) string {
+	characters := []rune(strings.TrimSpace(strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return ' '
+		}
+		return character
+	}, name)))
+	return string(characters[:min(len(characters), maxNameLength)])
 }
 
 // parseTimestamp returns 0, the oldest time, for malformed text.
@@ -135,4 +185,9 @@ func parseTimestamp(text string) int64 {
 		return 0
 	}
 	return int64(seconds)
+}
+
+// IsChangeHeader reports whether BuildMemberHeaders or BuildRenameHeaders sets the field.
+func IsChangeHeader(name string) bool {
+	return name == headerNameChanged || name == headerAdded+fingerprintSuffix || name == headerRemoved+fingerprintSuffix
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/dsn"
@@ -57,7 +56,7 @@ func (c *Service) updateDeliveries(tx *store.Tx, message store.Message, reason s
 	}
 	queuedCount, refusedCount := 0, 0
 	for _, delivery := range deliveries {
-		contact, err := contacts.RequireContact(tx, delivery.Contact)
+		contact, _, err := tx.GetContact(delivery.Contact)
 		if err != nil {
 			return message, err
 		}
@@ -123,6 +122,7 @@ func (c *Service) ApplyReport(tx *store.Tx, report dsn.Report) error {
 // RequeueUndelivered queues the messages again that have not reached a contact
 // whose addresses have just changed.
 func (c *Service) RequeueUndelivered(tx *store.Tx, contact profile.Fingerprint) error {
+	tx.Notify(store.TopicOutgoing) // A message may be waiting for this key.
 	messageIDs, err := tx.ListFailedMessages(contact)
 	if err != nil {
 		return err

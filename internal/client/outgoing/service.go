@@ -2,6 +2,7 @@
 package outgoing
 
 import (
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 )
@@ -10,4 +11,5 @@ import (
 type Service struct {
 	*profile.Profile
 	Contacts *contacts.Service
+	Chat     *chat.Service
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
@@ -171,14 +169,9 @@ func (c *Service) prepareSubmission(tx *store.Tx, afterID int64) (*submission, e
 		return nil, err
 	}
 	next := &submission{message: message, targets: make(map[profile.Fingerprint][]profile.Address), isRepeat: message.From != ""}
-	content := pgpmime.Message{MessageID: message.MessageID, Date: message.SentAt, Text: message.Text, Headers: make(map[string]string)}
-	maps.Copy(content.Headers, message.Details.Headers)
-	for index := range message.Details.Attachments {
-		file, err := chat.ReadAttachment(tx, message, index)
-		if err != nil {
-			return nil, err
-		}
-		content.Attachments = append(content.Attachments, pgpmime.Attachment{FileName: file.Name, MediaType: file.MediaType, Data: file.Data})
+	content, err := c.Chat.Compose(tx, message, next.isRepeat)
+	if err != nil {
+		return nil, err
 	}
 	if next.mail, err = c.NewMail(tx, content); err != nil {
 		return nil, err
@@ -186,17 +179,9 @@ func (c *Service) prepareSubmission(tx *store.Tx, afterID int64) (*submission, e
 	if err := next.addQueuedRecipients(tx); err != nil {
 		return nil, err
 	}
-	if message.Group != "" {
-		if err := c.addGroupHeaders(tx, next); err != nil {
-			return nil, err
-		}
-	}
 	hasSiblings, err := c.hasSiblings(tx)
-	if hasSiblings {
+	if hasSiblings && !message.IsDeleted(content.EncryptedAt) {
 		next.mail.addOwnDevices()
-		if message.Group == "" {
-			content.Headers[chat.HeaderRecipient] = message.Contact.String()
-		}
 	}
 	return next, err
 }
@@ -210,9 +195,20 @@ func (s *submission) addQueuedRecipients(tx *store.Tx) error {
 		if !delivery.Queued {
 			continue
 		}
-		contact, err := contacts.RequireContact(tx, delivery.Contact)
+		maySend, err := chat.MaySend(tx, s.message, delivery.Contact, s.mail.content.EncryptedAt)
 		if err != nil {
 			return err
+		}
+		if !maySend {
+			s.targets[delivery.Contact] = nil
+			continue
+		}
+		contact, found, err := tx.GetContact(delivery.Contact)
+		if err != nil {
+			return err
+		}
+		if !found {
+			continue
 		}
 		key, err := cert.ParseTrusted(contact.Certificate)
 		if err != nil {
@@ -220,46 +216,11 @@ func (s *submission) addQueuedRecipients(tx *store.Tx) error {
 		}
 		addresses := removeAddresses(contact.Addresses, delivery.Tried)
 		s.targets[contact.Fingerprint] = addresses
-		if !key.CanEncrypt() {
+		if _, err := key.SelectEncryptionKey(s.mail.content.EncryptedAt); err != nil {
 			s.unusable = append(s.unusable, addresses...)
 			continue
 		}
 		s.mail.AddRecipient(key, addresses)
-		s.mail.content.To = contact.Addresses[:min(len(contact.Addresses), 1)]
-	}
-	return nil
-}
-
-// addGroupHeaders adds the group's current state and the gossip that is due.
-func (c *Service) addGroupHeaders(tx *store.Tx, next *submission) error {
-	state, err := chat.RequireGroup(tx, next.message.Group)
-	if err != nil {
-		return err
-	}
-	contacts := make(map[profile.Fingerprint]store.Contact)
-	versions := make(map[profile.Fingerprint]uint32)
-	for index := range state.Members {
-		member := &state.Members[index]
-		contact, found, err := tx.GetContact(member.Fingerprint)
-		switch {
-		case err != nil:
-			return err
-		case member.Fingerprint == c.Fingerprint():
-			member.Address = next.mail.mailboxes[0].Address
-		case found && len(contact.Addresses) > 0:
-			member.Address, contacts[member.Fingerprint], versions[member.Fingerprint] = contact.Addresses[0], contact, contact.Version
-		}
-		if next.isRepeat {
-			member.GossipedVersion = nil // The recipient may have missed all earlier gossip.
-		}
-	}
-	state.EncodeHeaders(&next.mail.content)
-	for _, fingerprint := range state.SelectGossip(versions) {
-		key, err := cert.ParseTrusted(contacts[fingerprint].Certificate)
-		if err != nil {
-			return err
-		}
-		next.mail.content.Gossip = append(next.mail.content.Gossip, pgpmime.Gossip{Address: contacts[fingerprint].Addresses[0], Certificate: key})
 	}
 	return nil
 }
@@ -296,21 +257,8 @@ func (c *Service) recordSubmission(tx *store.Tx, next *submission, via profile.A
 	if err != nil || refusal != nil {
 		return err
 	}
-	if message.State != store.MessageFailed {
+	if message.State != store.MessageFailed && message.Kind == store.KindShown {
 		c.EmitOnCommit(tx, chat.MessageSubmitted{Message: chat.NewMessage(message), Recipients: removeAddresses(next.mail.recipients, refused)})
 	}
-	if len(next.mail.content.Gossip) == 0 || next.isRepeat {
-		return nil
-	}
-	state, err := chat.RequireGroup(tx, message.Group)
-	if err != nil {
-		return err
-	}
-	for _, gossip := range next.mail.content.Gossip {
-		// A member who was added after the message was queued did not get it.
-		if _, isRecipient := next.targets[gossip.Certificate.Fingerprint()]; isRecipient {
-			state.FindMember(gossip.Certificate.Fingerprint()).GossipedVersion = new(gossip.Certificate.RelayList().Version)
-		}
-	}
-	return tx.PutGroup(state)
+	return nil
 }

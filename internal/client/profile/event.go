@@ -1,6 +1,8 @@
 package profile
 
 import (
+	"time"
+
 	"example.org/vostok/internal/client/store"
 )
 
@@ -17,6 +19,8 @@ type MessageDownloaded struct {
 	UID     uint32
 	// Raw is the mail as the relay served it.
 	Raw []byte
+	// ArrivedAt is when the mailbox got the mail, by the relay's clock.
+	ArrivedAt time.Time
 }
 
 // IsEvent marks the type as an Event.

@@ -14,7 +14,7 @@ const (
 	maxCachedCertificateSize = 16 << 10
 )
 
-const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision"
+const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision, bio, deleted_at"
 
 // Contact is a row of the address book.
 type Contact struct {
@@ -34,15 +34,24 @@ type Contact struct {
 	// NameRevision and BlockRevision order the user's edits of Name and Blocked
 	// across devices. They are 0 before the first edit.
 	NameRevision, BlockRevision int64
+	// Bio is the text that the contact's last message had as its footer.
+	Bio string
+	// DeletedAt is when the user last deleted the contact, which clears LastSeen. The
+	// row stays, because groups need the key and the relay list must not regress.
+	DeletedAt time.Time
 }
+
+// IsDeleted reports whether the contact was deleted and has not been seen since.
+func (c Contact) IsDeleted() bool { return !c.DeletedAt.IsZero() && c.LastSeen.IsZero() }
 
 func decodeContact(row rowScanner) (contact Contact, err error) {
 	var addresses, formerAddresses string
-	var lastSeen int64
+	var lastSeen, deletedAt int64
 	err = row.Scan(&contact.Fingerprint, &contact.Name, &addresses, &formerAddresses,
-		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate, &contact.NameRevision, &contact.BlockRevision)
+		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate, &contact.NameRevision, &contact.BlockRevision,
+		&contact.Bio, &deletedAt)
 	contact.Addresses, contact.FormerAddresses = decodeAddresses(addresses), decodeAddresses(formerAddresses)
-	contact.LastSeen = decodeTime(lastSeen)
+	contact.LastSeen, contact.DeletedAt = decodeTime(lastSeen), decodeTime(deletedAt)
 	return contact, err
 }
 
@@ -51,14 +60,21 @@ func (tx *Tx) GetContact(fingerprint cert.Fingerprint) (contact Contact, found b
 	return getRow(tx, decodeContact, "SELECT "+contactColumns+" FROM contacts WHERE fingerprint = ?", fingerprint.String())
 }
 
+// HasContact reports whether GetContact would find fingerprint.
+func (tx *Tx) HasContact(fingerprint cert.Fingerprint) (bool, error) {
+	_, found, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM contacts WHERE fingerprint = ?", fingerprint.String())
+	return found, err
+}
+
 // PutContact inserts or replaces a contact.
 func (tx *Tx) PutContact(contact Contact) error {
-	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)
+	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12)
 		ON CONFLICT (fingerprint) DO UPDATE
 		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8,
-			name_revision = ?9, block_revision = ?10`,
+			name_revision = ?9, block_revision = ?10, bio = ?11, deleted_at = ?12`,
 		contact.Fingerprint.String(), contact.Name, encodeAddresses(contact.Addresses), encodeAddresses(contact.FormerAddresses),
-		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate, contact.NameRevision, contact.BlockRevision)
+		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate, contact.NameRevision, contact.BlockRevision,
+		contact.Bio, encodeTime(contact.DeletedAt))
 	return err
 }
 
@@ -97,4 +113,31 @@ func (tx *Tx) PutCachedCertificate(fingerprint cert.Fingerprint, certificate []b
 func (tx *Tx) DeleteCachedCertificate(fingerprint cert.Fingerprint) error {
 	_, err := tx.execute("DELETE FROM cached_certificates WHERE fingerprint = ?", fingerprint.String())
 	return err
+}
+
+// AwaitedKey is a group member who becomes a contact once their key arrives.
+type AwaitedKey struct {
+	Fingerprint cert.Fingerprint
+	// Address counts only for a key without a relay list.
+	Address address.Address
+	// LastSeen is when the user last wrote to the member, if ever.
+	LastSeen time.Time
+}
+
+// PutAwaitedKey adds an entry, or completes the stored one.
+func (tx *Tx) PutAwaitedKey(key AwaitedKey) error {
+	_, err := tx.execute(`INSERT INTO awaited_keys (fingerprint, address, last_seen) VALUES (?1, ?2, ?3)
+		ON CONFLICT DO UPDATE SET address = iif(address = '', ?2, address), last_seen = max(last_seen, ?3)`,
+		key.Fingerprint.String(), key.Address.String(), encodeTime(key.LastSeen))
+	return err
+}
+
+// TakeAwaitedKey removes and returns the entry for fingerprint.
+func (tx *Tx) TakeAwaitedKey(fingerprint cert.Fingerprint) (key AwaitedKey, found bool, err error) {
+	return getRow(tx, func(row rowScanner) (key AwaitedKey, err error) {
+		var lastSeen int64
+		err = row.Scan(&key.Fingerprint, &key.Address, &lastSeen)
+		key.LastSeen = decodeTime(lastSeen)
+		return key, err
+	}, "DELETE FROM awaited_keys WHERE fingerprint = ? RETURNING fingerprint, address, last_seen", fingerprint.String())
 }

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -21,7 +25,25 @@ const (
 	MessageFailed    MessageState = "failed"
 )
 
-const messageColumns = "contact, outgoing, message_id, state, failure, from_address, sent_at, stored_at, text, group_id, details"
+// MessageKind says what a row of the messages is. The values are stored.
+type MessageKind int
+
+const (
+	// KindShown is a message that the user sees.
+	KindShown MessageKind = iota
+	// KindTombstone is the deduplication key of a deleted or expired message.
+	KindTombstone
+	// KindEdit replaces the text of Target with Text.
+	KindEdit
+	// KindReaction sets its sender's reaction to Target to Text.
+	KindReaction
+	// KindDeletion deletes the sender's messages in Target, a list with spaces.
+	KindDeletion
+	// KindHandshake is a step of an invitation.
+	KindHandshake
+)
+
+const messageColumns = "contact, outgoing, message_id, state, failure, from_address, sent_at, stored_at, text, group_id, details, kind, target, sort_at, expires_at"
 
 // Message is a chat message. MessageID, Contact and Outgoing together are its
 // deduplication key; the key includes the verified sender, so that nobody can
@@ -46,6 +68,23 @@ type Message struct {
 	StoredAt time.Time
 	Text     string
 	Details  MessageDetails
+	Kind     MessageKind
+	// Target is the Message-ID that the row refers to. For KindShown, it is that of
+	// the file which Delta Chat sends separately from this text.
+	Target string
+	// SortAt is the position in the chat, in the senders' order. It defaults to
+	// StoredAt.
+	SortAt time.Time
+	// ExpiresAt is zero unless the message disappears.
+	ExpiresAt time.Time
+}
+
+// GetChat returns the ID of the group, or else the contact's fingerprint.
+func (m Message) GetChat() string { return cmp.Or(m.Group, m.Contact.String()) }
+
+// IsDeleted reports whether the message was deleted, or has expired at now.
+func (m Message) IsDeleted(now time.Time) bool {
+	return m.Kind == KindTombstone || (!m.ExpiresAt.IsZero() && !m.ExpiresAt.After(now))
 }
 
 // MessageDetails are the parts that most messages lack.
@@ -53,6 +92,31 @@ type MessageDetails struct {
 	Attachments []Attachment `json:"attachments,omitempty"`
 	// Headers are further header fields of an outgoing message.
 	Headers map[string]string `json:"headers,omitempty"`
+	// Previous is the Message-ID of the last message that the sender had seen.
+	Previous string `json:"previous,omitempty"`
+	// Timer is the sender's time after which messages disappear, in seconds.
+	Timer       uint32 `json:"timer,omitempty"`
+	Quote       string `json:"quote,omitempty"`
+	IsForwarded bool   `json:"forwarded,omitempty"`
+	// EditedAt is the SentAt of the newest edit.
+	EditedAt time.Time `json:"edited_at,omitzero"`
+	// Reactions has the newest reaction of each user, withdrawn ones included.
+	Reactions map[cert.Fingerprint]Reaction `json:"reactions,omitempty"`
+	// Gossip lists the members whose keys the first submission of an outgoing group
+	// message carries, unless GossipsAll is set.
+	Gossip     []cert.Fingerprint `json:"gossip,omitempty"`
+	GossipsAll bool               `json:"gossips_all,omitempty"`
+}
+
+// Reaction is one user's reaction to a message. An empty Text withdraws it.
+type Reaction struct {
+	Text   string    `json:"text"`
+	SentAt time.Time `json:"sent_at"`
+}
+
+func (d MessageDetails) encode() (string, error) {
+	encoded, err := json.Marshal(d)
+	return strings.TrimPrefix(string(encoded), "{}"), err
 }
 
 // Attachment describes a file of a message.
@@ -64,7 +128,7 @@ type Attachment struct {
 	Size int `json:"size"`
 }
 
-// MessageFilter selects messages. The zero value selects all.
+// MessageFilter selects messages of KindShown. The zero value selects all.
 type MessageFilter struct {
 	// Contact, if not empty, selects the one-to-one chat with a contact.
 	Contact cert.Fingerprint
@@ -75,8 +139,17 @@ type MessageFilter struct {
 	AfterID int64
 	// BeforeID, if positive, selects the messages with a smaller ID.
 	BeforeID int64
-	// Limit, if positive, selects only that many of the newest matches.
-	Limit int
+	// Limit, if positive, selects only that many of the newest matches, or of the
+	// oldest with OldestFirst.
+	Limit       int
+	OldestFirst bool
+	// SenderOrder orders by SortAt instead of ID.
+	SenderOrder bool
+	// Search, if not empty, selects the messages whose text or file name contains it
+	// in any letter case.
+	Search string
+	// Now, unless zero, leaves out the messages that have expired by then.
+	Now time.Time
 }
 
 // newMessageDecoder returns a decoder that reuses its destinations for all rows,
@@ -84,15 +157,16 @@ type MessageFilter struct {
 func newMessageDecoder() func(rowScanner) (Message, error) {
 	var message Message
 	var contact, state, from, details string
-	var outgoing, sentAt, storedAt int64
+	var outgoing, sentAt, storedAt, kind, sortAt, expiresAt int64
 	destinations := []any{
 		&message.ID, &contact, &outgoing, &message.MessageID, &state, &message.Failure, &from,
-		&sentAt, &storedAt, &message.Text, &message.Group, &details,
+		&sentAt, &storedAt, &message.Text, &message.Group, &details, &kind, &message.Target, &sortAt, &expiresAt,
 	}
 	return func(row rowScanner) (Message, error) {
 		err := row.Scan(destinations...)
 		message.Contact, message.Outgoing, message.State, message.From = cert.Fingerprint(contact), outgoing != 0, MessageState(state), address.Address(from)
 		message.SentAt, message.StoredAt, message.Details = decodeTime(sentAt), decodeTime(storedAt), MessageDetails{}
+		message.Kind, message.SortAt, message.ExpiresAt = MessageKind(kind), decodeTime(sortAt), decodeTime(expiresAt)
 		if err == nil && details != "" {
 			err = json.Unmarshal([]byte(details), &message.Details)
 		}
@@ -106,16 +180,15 @@ func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error
 	if message.State == MessageQueued {
 		tx.Notify(TopicOutgoing)
 	}
-	var details []byte
-	if len(message.Details.Attachments) > 0 || len(message.Details.Headers) > 0 {
-		if details, err = json.Marshal(message.Details); err != nil {
-			return 0, false, err
-		}
+	details, err := message.Details.encode()
+	if err != nil {
+		return 0, false, err
 	}
 	return getRow(tx, decodeColumn[int64],
-		"INSERT INTO messages ("+messageColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING id",
+		"INSERT INTO messages ("+messageColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING id",
 		message.Contact.String(), message.Outgoing, message.MessageID, string(message.State), message.Failure,
-		message.From.String(), encodeTime(message.SentAt), encodeTime(message.StoredAt), message.Text, message.Group, string(details))
+		message.From.String(), encodeTime(message.SentAt), encodeTime(message.StoredAt), message.Text, message.Group, details,
+		int(message.Kind), message.Target, cmp.Or(encodeTime(message.SortAt), encodeTime(message.StoredAt)), encodeTime(message.ExpiresAt))
 }
 
 // GetMessage returns the message with the given ID.
@@ -156,16 +229,17 @@ func (tx *Tx) GetNextQueuedMessage(afterID int64) (message Message, found bool, 
 		WHERE state = 'queued' AND id > ? ORDER BY id LIMIT 1`, afterID)
 }
 
-// ScanMessages calls visit for each message that filter selects, newest first.
+// errLimitReached ends a scan early.
+var errLimitReached = errors.New("limit reached")
+
+// ScanMessages calls visit for each message that filter selects, newest first
+// unless filter.OldestFirst is set.
 func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) error {
 	if filter.BeforeID <= 0 {
 		filter.BeforeID = math.MaxInt64
 	}
-	if filter.Limit <= 0 {
-		filter.Limit = math.MaxInt
-	}
-	query := "SELECT id, " + messageColumns + " FROM messages WHERE id > ? AND id < ?"
-	arguments := []any{filter.AfterID, filter.BeforeID}
+	query := "SELECT id, " + messageColumns + " FROM messages WHERE id > ? AND id < ? AND kind = 0 AND (expires_at = 0 OR expires_at > ?)"
+	arguments := []any{filter.AfterID, filter.BeforeID, encodeTime(filter.Now)}
 	if filter.Contact != "" {
 		query += " AND contact = ? AND group_id = ''"
 		arguments = append(arguments, filter.Contact.String())
@@ -177,5 +251,39 @@ func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) erro
 	if filter.IncomingOnly {
 		query += " AND NOT outgoing"
 	}
-	return scanRows(tx, newMessageDecoder(), visit, query+" ORDER BY id DESC LIMIT ?", append(arguments, filter.Limit)...)
+	order := "id DESC"
+	if filter.SenderOrder {
+		order = "sort_at DESC, sent_at DESC, id DESC"
+		if chat := cmp.Or(filter.Group, filter.Contact.String()); chat != "" {
+			query = strings.Replace(query, " WHERE", " INDEXED BY messages_in_order WHERE", 1) + " AND chat = ?"
+			arguments = append(arguments, chat)
+		}
+	}
+	if filter.OldestFirst {
+		order = strings.ReplaceAll(order, " DESC", "")
+	}
+	// SQLite folds the letter case of ASCII only.
+	search, count := strings.ToLower(filter.Search), 0
+	err := scanRows(tx, newMessageDecoder(), func(message Message) error {
+		if search != "" && !message.contains(search) {
+			return nil
+		}
+		if err := visit(message); err != nil {
+			return err
+		}
+		if count++; count == filter.Limit {
+			return errLimitReached
+		}
+		return nil
+	}, query+" ORDER BY "+order, arguments...)
+	if errors.Is(err, errLimitReached) {
+		return nil
+	}
+	return err
+}
+
+func (m Message) contains(lowerCaseText string) bool {
+	return strings.Contains(strings.ToLower(m.Text), lowerCaseText) || slices.ContainsFunc(m.Details.Attachments, func(attachment Attachment) bool {
+		return strings.Contains(strings.ToLower(attachment.Name), lowerCaseText)
+	})
 }

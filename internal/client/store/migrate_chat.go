@@ -8,6 +8,35 @@ CREATE TABLE signing_subkeys (
 	fingerprint TEXT NOT NULL,
 	PRIMARY KEY (key_id, fingerprint)
 ) STRICT, WITHOUT ROWID;
+
+CREATE TABLE awaited_keys (
+	fingerprint TEXT PRIMARY KEY,
+	address     TEXT NOT NULL,
+	last_seen   INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
+INSERT OR IGNORE INTO awaited_keys
+	SELECT value ->> 'fingerprint', coalesce(value ->> 'address', ''), 0 FROM groups, json_each(CAST(state AS TEXT), '$.members')
+	WHERE value ->> 'removed' IS NULL AND value ->> 'fingerprint' NOT IN (SELECT fingerprint FROM contacts);
+
+CREATE TABLE timers (
+	chat       TEXT PRIMARY KEY,
+	seconds    INTEGER NOT NULL,
+	changed_at INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
+
+ALTER TABLE contacts ADD COLUMN bio TEXT NOT NULL DEFAULT '';
+ALTER TABLE contacts ADD COLUMN deleted_at INTEGER NOT NULL DEFAULT 0;
+
+ALTER TABLE messages ADD COLUMN kind INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE messages ADD COLUMN target TEXT NOT NULL DEFAULT '';
+ALTER TABLE messages ADD COLUMN sort_at INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE messages ADD COLUMN expires_at INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE messages ADD COLUMN chat TEXT GENERATED ALWAYS AS (iif(group_id != '', group_id, contact));
+UPDATE messages SET sort_at = stored_at;
+CREATE INDEX messages_in_order ON messages (chat, sort_at, sent_at) WHERE kind = 0;
+CREATE INDEX messages_by_author ON messages (chat, contact, outgoing, sent_at);
+CREATE INDEX messages_by_target ON messages (target) WHERE target != '';
+CREATE INDEX expiring_messages ON messages (expires_at) WHERE expires_at != 0;
 `
 
 // migrateChat upgrades messages, contacts and groups from schema version 2.

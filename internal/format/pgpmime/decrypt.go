@@ -64,6 +64,8 @@ type Received struct {
 	Certificate *cert.Certificate
 	// KeyPacketCount is the number of key packets in the message.
 	KeyPacketCount int
+	// IsChat means that a chat program wrote the message, and not a mail program.
+	IsChat bool
 	// SignatureError is the reason for KindUnverified.
 	SignatureError error
 
@@ -170,7 +172,7 @@ func readPlaintext(packets []byte, outer textproto.Header, search signerSearch) 
 			header.Set(name, value)
 		}
 	}
-	received := &Received{Kind: KindUnverified}
+	received := &Received{Kind: KindUnverified, IsChat: header.Has("Chat-Version")}
 	var certificateError error
 	if values := header.Values("Autocrypt"); len(values) > 0 {
 		var carried Gossip

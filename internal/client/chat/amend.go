@@ -1,0 +1,277 @@
+package chat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+// An amendment is a hidden message that edits, deletes or reacts to another. It is stored
+// like any message, and applied when both are there, so their order of arrival makes no
+// difference. The formats are Delta Chat's.
+const (
+	headerEdit   = "chat-edit"
+	headerDelete = "chat-delete"
+	// Delta Chat sends a large file as a second mail, whose Message-ID then stands for both.
+	headerFileID = "chat-post-message-id"
+	headerIsFile = "chat-is-post-message"
+
+	editPrefix   = "✏️"
+	deletionText = "🚮"
+
+	// maxReactionSize is in bytes, and fits any emoji.
+	maxReactionSize = 64
+	// maxDeletionCount bounds the tombstones that one message creates.
+	maxDeletionCount = 10_000
+)
+
+// ErrNotOwnMessage means that an edit names a message that the user did not write.
+var ErrNotOwnMessage = errors.New("only your own messages can be edited")
+
+// decodeAmendment sets the Kind and the Target of row.
+func decodeAmendment(row *store.Message, content pgpmime.Message) {
+	edited, deleted := pgpmime.SplitMessageIDs(content.Headers[headerEdit]), pgpmime.SplitMessageIDs(content.Headers[headerDelete])
+	switch files := pgpmime.SplitMessageIDs(content.Headers[headerFileID]); {
+	case len(edited) > 0:
+		row.Kind, row.Target, row.Text = store.KindEdit, edited[0], strings.TrimPrefix(row.Text, editPrefix)
+	case len(deleted) > 0:
+		row.Kind, row.Target, row.Text = store.KindDeletion, strings.Join(deleted[:min(len(deleted), maxDeletionCount)], " "), ""
+	case content.IsReaction && content.InReplyTo != "":
+		row.Kind, row.Target, row.Text = store.KindReaction, content.InReplyTo, truncateText(normalizeReaction(row.Text), maxReactionSize)
+	case len(files) > 0 && files[0] != row.MessageID:
+		row.Target = files[0]
+	}
+}
+
+func encodeAmendment(content *pgpmime.Message, row store.Message) {
+	switch row.Kind {
+	case store.KindEdit:
+		content.Headers[headerEdit], content.Text = "<"+row.Target+">", editPrefix+row.Text
+	case store.KindDeletion:
+		content.Headers[headerDelete], content.Text = "<"+row.Target+">", deletionText
+	case store.KindReaction:
+		content.IsReaction, content.InReplyTo = true, row.Target
+	}
+}
+
+func normalizeReaction(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+func hasSameAuthor(first, second store.Message) bool {
+	return first.Outgoing == second.Outgoing && first.Contact == second.Contact
+}
+
+// getReferenceID returns the Message-ID by which amendments name a shown row.
+func getReferenceID(row store.Message) string {
+	if row.Target != "" {
+		return row.Target
+	}
+	return row.MessageID
+}
+
+// InsertMessage stores row of any kind with its files, and applies the amendments that
+// concern it. It sets row.ID, which stays 0 for a duplicate.
+func (c *Service) InsertMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) (err error) {
+	if row.SortAt, err = computeSortTime(tx, *row); err != nil {
+		return err
+	}
+	if err := insertRow(tx, row, files); err != nil || row.ID == 0 {
+		return err
+	}
+	if !row.ExpiresAt.IsZero() {
+		tx.NotifyWatcher()
+	}
+	switch row.Kind {
+	case store.KindDeletion:
+		for messageID := range strings.FieldsSeq(row.Target) {
+			if err := c.deleteByReference(tx, *row, messageID); err != nil {
+				return err
+			}
+		}
+	case store.KindEdit, store.KindReaction:
+		return c.applyAmendments(tx, row, row.Target)
+	case store.KindShown:
+		return c.applyAmendments(tx, row, getReferenceID(*row))
+	}
+	return nil
+}
+
+// applyAmendments brings the messages under referenceID up to date after the insertion of
+// newRow, which it updates too.
+func (c *Service) applyAmendments(tx *store.Tx, newRow *store.Message, referenceID string) error {
+	referring, err := tx.ListReferringMessages(newRow.GetChat(), referenceID)
+	if err != nil || len(referring) == 0 {
+		return err
+	}
+	targets, err := tx.ListMessagesByID(newRow.GetChat(), referenceID)
+	if err != nil {
+		return err
+	}
+	if newRow.Target != "" && slices.ContainsFunc(targets, func(target store.Message) bool {
+		return target.Kind == store.KindTombstone && hasSameAuthor(target, *newRow)
+	}) && newRow.Kind != store.KindReaction {
+		newRow.Kind = store.KindTombstone
+		return tx.TombstoneMessage(*newRow)
+	}
+	for _, target := range slices.Concat(targets, referring) {
+		if target.Kind != store.KindShown || !c.amendMessage(&target, referring) {
+			continue
+		}
+		if err := tx.SetMessageContent(target); err != nil {
+			return err
+		}
+		if target.ID == newRow.ID {
+			*newRow = target
+		} else {
+			c.EmitOnCommit(tx, MessageChanged{Message: NewMessage(target)})
+		}
+	}
+	return nil
+}
+
+// amendMessage applies to target the newest of the edits and reactions in referring.
+func (c *Service) amendMessage(target *store.Message, referring []store.Message) (isChanged bool) {
+	// Of a text and its separate file, the text gets the edits and the file the reactions.
+	hasSeparateText := slices.ContainsFunc(referring, func(row store.Message) bool {
+		return row.Kind == store.KindShown && row.ID != target.ID && hasSameAuthor(row, *target)
+	})
+	details := &target.Details
+	for _, amendment := range referring {
+		user := amendment.Contact
+		if amendment.Outgoing {
+			user = c.Fingerprint()
+		}
+		switch previous := details.Reactions[user]; {
+		case amendment.Kind == store.KindEdit && hasSameAuthor(amendment, *target) && !hasSeparateText && !amendment.SentAt.Before(details.EditedAt):
+			isChanged = isChanged || target.Text != amendment.Text || !amendment.SentAt.Equal(details.EditedAt)
+			target.Text, details.EditedAt = amendment.Text, amendment.SentAt
+		case amendment.Kind == store.KindReaction && target.Target == "" && !amendment.SentAt.Before(previous.SentAt):
+			if details.Reactions == nil {
+				details.Reactions = make(map[profile.Fingerprint]store.Reaction)
+			}
+			isChanged = isChanged || previous.Text != amendment.Text || !previous.SentAt.Equal(amendment.SentAt)
+			details.Reactions[user] = store.Reaction{Text: amendment.Text, SentAt: amendment.SentAt}
+		}
+	}
+	return isChanged
+}
+
+// deleteByReference deletes the message under referenceID that has the author and the chat of
+// template. If it has not arrived, a tombstone awaits it.
+func (c *Service) deleteByReference(tx *store.Tx, template store.Message, referenceID string) error {
+	targets, err := tx.ListMessagesByID(template.GetChat(), referenceID)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(targets, func(target store.Message) bool { return hasSameAuthor(target, template) }); index >= 0 {
+		return c.deleteRow(tx, targets[index])
+	}
+	tombstone := store.Message{
+		Kind: store.KindTombstone, MessageID: referenceID, Contact: template.Contact, Group: template.Group, Outgoing: template.Outgoing,
+		State: store.MessageReceived, SentAt: template.SentAt, StoredAt: template.StoredAt,
+	}
+	if tombstone.Outgoing {
+		tombstone.State = store.MessageSubmitted
+	}
+	if _, _, err := tx.InsertMessage(tombstone); err != nil {
+		return err
+	}
+	return c.deleteRow(tx, tombstone)
+}
+
+// deleteRow leaves a tombstone of row, and of its author's rows that hold its text.
+func (c *Service) deleteRow(tx *store.Tx, row store.Message) error {
+	referring, err := tx.ListReferringMessages(row.GetChat(), row.MessageID)
+	if err != nil {
+		return err
+	}
+	for _, next := range append(referring, row) {
+		if next.Kind == store.KindTombstone || (next.ID != row.ID && (next.Kind == store.KindDeletion || !hasSameAuthor(next, row))) {
+			continue
+		}
+		if err := tx.TombstoneMessage(next); err != nil {
+			return err
+		}
+		if next.Kind != store.KindShown {
+			continue
+		}
+		if err := forgetGossip(tx, next); err != nil {
+			return err
+		}
+		next.Text, next.Details = "", store.MessageDetails{}
+		c.EmitOnCommit(tx, MessageDeleted{Message: NewMessage(next)})
+	}
+	return nil
+}
+
+// forgetGossip makes the next group message carry the keys of a deleted one, which may not
+// have arrived.
+func forgetGossip(tx *store.Tx, deleted store.Message) error {
+	if !deleted.Details.GossipsAll && len(deleted.Details.Gossip) == 0 {
+		return nil
+	}
+	state, err := RequireGroup(tx, deleted.Group)
+	if err != nil {
+		return err
+	}
+	state.GossipedAt = 0
+	return tx.PutGroup(state)
+}
+
+// sendAmendment sends an amendment of the message with the given ID to its chat.
+func (c *Service) sendAmendment(ctx context.Context, id int64, kind store.MessageKind, text string) error {
+	return c.sendInChat(ctx, func(tx *store.Tx) (store.Message, error) {
+		target, err := c.requireMessage(tx, id)
+		if err == nil && kind == store.KindEdit && !target.Outgoing {
+			err = ErrNotOwnMessage
+		}
+		row := store.Message{Kind: kind, Target: getReferenceID(target), Text: text, Group: target.Group}
+		if row.Group == "" {
+			row.Contact = target.Contact
+		}
+		return row, err
+	})
+}
+
+// EditMessage replaces the text of one of the user's messages, for everyone.
+func (c *Service) EditMessage(ctx context.Context, id int64, text string) error {
+	if err := validateText(text, false); err != nil {
+		return err
+	}
+	return c.sendAmendment(ctx, id, store.KindEdit, text)
+}
+
+// ReactToMessage sets the user's reaction to a message, usually one emoji. An empty reaction
+// withdraws it.
+func (c *Service) ReactToMessage(ctx context.Context, id int64, reaction string) error {
+	if reaction = normalizeReaction(reaction); reaction != truncateText(reaction, maxReactionSize) {
+		return fmt.Errorf("reaction must be UTF-8 of at most %d bytes", maxReactionSize)
+	}
+	return c.sendAmendment(ctx, id, store.KindReaction, reaction)
+}
+
+// DeleteMessage erases a message. One of the user's own is deleted for everyone, if the user
+// can still write to its chat. Any other is deleted on this device only.
+func (c *Service) DeleteMessage(ctx context.Context, id int64) (isForEveryone bool, err error) {
+	message, err := c.GetMessage(id)
+	if err != nil {
+		return false, err
+	}
+	if message.Outgoing {
+		if err := c.sendAmendment(ctx, id, store.KindDeletion, ""); !errors.Is(err, ErrContactBlocked) && !errors.Is(err, ErrNotMember) {
+			return err == nil, err
+		}
+	}
+	return false, c.Store.Update(ctx, func(tx *store.Tx) error {
+		row, err := c.requireMessage(tx, id)
+		if err != nil {
+			return err
+		}
+		return c.deleteByReference(tx, row, getReferenceID(row))
+	})
+}

@@ -1,0 +1,199 @@
+package chat
+
+import (
+	"bytes"
+	"maps"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+// headerMilliseconds refines Date, which cannot order the messages of one second.
+const headerMilliseconds = "vostok-date-milliseconds"
+
+// MaySend reports whether the outgoing message may still go to recipient: it may not
+// once it is deleted or has expired, or once recipient is blocked or has left its group.
+// A recipient whose key has not arrived may get it.
+func MaySend(tx *store.Tx, message store.Message, recipient profile.Fingerprint, now time.Time) (bool, error) {
+	allowed, err := FilterRecipients(tx, message, []profile.Fingerprint{recipient}, now)
+	return len(allowed) > 0, err
+}
+
+// FilterRecipients returns those of recipients for whom MaySend holds. It reads the group
+// once.
+func FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, now time.Time) (allowed []profile.Fingerprint, err error) {
+	if message.IsDeleted(now) {
+		return nil, nil
+	}
+	var state *group.Group
+	if message.Group != "" {
+		var found bool
+		if state, found, err = tx.GetGroup(message.Group); err != nil || !found {
+			return nil, err
+		}
+	}
+	for _, recipient := range recipients {
+		// A removed member is told of the removal, and of nothing else.
+		if state != nil && !state.HasMember(recipient) && recipient != group.GetRemovedMember(message.Details.Headers) {
+			continue
+		}
+		contact, _, err := tx.GetContact(recipient)
+		if err != nil {
+			return nil, err
+		}
+		if !contact.Blocked {
+			allowed = append(allowed, recipient)
+		}
+	}
+	return allowed, nil
+}
+
+// Compose returns the content of an outgoing message that is not deleted, complete except
+// for From. isRepeat says that it has been submitted before, or by another device: its
+// recipients may then have missed all earlier gossip.
+func (c *Service) Compose(tx *store.Tx, message store.Message, isRepeat bool) (pgpmime.Message, error) {
+	content := pgpmime.Message{
+		FromName: c.Name, MessageID: message.MessageID, Date: message.SentAt, EncryptedAt: c.Clock.Now(), Text: message.Text,
+		InReplyTo: message.Details.Previous, Previous: message.Details.Previous, Timer: message.Details.Timer,
+		Headers: map[string]string{headerMilliseconds: strconv.Itoa(message.SentAt.Nanosecond() / int(time.Millisecond))},
+	}
+	maps.Copy(content.Headers, message.Details.Headers)
+	encodeAmendment(&content, message)
+	for index := range message.Details.Attachments {
+		file, err := ReadAttachment(tx, message, index)
+		if err != nil {
+			return content, err
+		}
+		content.Attachments = append(content.Attachments, pgpmime.Attachment{FileName: file.Name, MediaType: file.MediaType, Data: file.Data})
+	}
+	if message.Group != "" {
+		return content, c.addGroupHeaders(tx, &content, message, isRepeat)
+	}
+	content.Headers[HeaderRecipient] = message.Contact.String()
+	contact, _, err := tx.GetContact(message.Contact)
+	content.To = contact.Addresses[:min(len(contact.Addresses), 1)]
+	return content, err
+}
+
+// selectStoredHeaders returns the headers of a sibling's message that Compose does not
+// derive, so that this device can send it again.
+func selectStoredHeaders(headers map[string]string) map[string]string {
+	stored := maps.Clone(headers)
+	maps.DeleteFunc(stored, func(name, _ string) bool {
+		return !strings.HasPrefix(name, "secure-join") && name != headerContent && !group.IsChangeHeader(name)
+	})
+	return stored
+}
+
+// addGroupHeaders adds the group's current state and the gossip that is due.
+func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, message store.Message, isRepeat bool) error {
+	state, err := RequireGroup(tx, message.Group)
+	if err != nil {
+		return err
+	}
+	// The notice of a removal also goes to the removed member, who must learn no more.
+	isRemoval := group.GetRemovedMember(message.Details.Headers) != ""
+	isGossiped := make(map[profile.Fingerprint]bool)
+	for _, member := range message.Details.Gossip {
+		isGossiped[member] = true
+	}
+	hasBlockedMember := false
+	for index := range state.Members {
+		member := &state.Members[index]
+		if member.Removed {
+			continue
+		}
+		if member.Fingerprint == c.Fingerprint() {
+			own, err := profile.GetOwnCertificate(tx)
+			if err != nil {
+				return err
+			}
+			member.Address = own.RelayList().Addresses[0]
+			continue
+		}
+		contact, found, err := tx.GetContact(member.Fingerprint)
+		if err != nil {
+			return err
+		}
+		if hasBlockedMember = hasBlockedMember || contact.Blocked; !found {
+			content.Headers[group.HeaderLacksKeys] = "1"
+		}
+		if !found || len(contact.Addresses) == 0 || (isRemoval && member.Address != "") {
+			continue
+		}
+		member.Address = contact.Addresses[0]
+		isDue := !isRemoval && (isRepeat || message.Details.GossipsAll || isGossiped[member.Fingerprint])
+		if member.PinnedCertificate != nil {
+			contact.Certificate = member.PinnedCertificate
+		} else if !isDue {
+			continue
+		}
+		key, err := c.ParseCertificate(contact)
+		if err != nil {
+			return err
+		}
+		if list := key.RelayList(); len(list.Addresses) > 0 {
+			member.Address = list.Addresses[0]
+		}
+		if isDue {
+			content.Gossip = append(content.Gossip, pgpmime.Gossip{Address: member.Address, Certificate: key})
+		}
+	}
+	if !hasBlockedMember {
+		content.Headers[group.HeaderAllowsGossip] = "1"
+	}
+	state.EncodeHeaders(content)
+	return nil
+}
+
+// planGossip decides which keys row carries, and stores state. The decision stays with the
+// message, which is resent until it arrives, so no later message relies on a submission.
+func (c *Service) planGossip(tx *store.Tx, row *store.Message, state *group.Group, isSmall bool) error {
+	versions := make(map[profile.Fingerprint]uint32)
+	for _, member := range state.ListMembers() {
+		contact, found, err := tx.GetContact(member)
+		if err != nil {
+			return err
+		}
+		if found {
+			versions[member] = contact.Version
+		}
+	}
+	// A message may never arrive if it expires, or if it is too large for a mailbox.
+	isDurable := isSmall && row.ExpiresAt.IsZero() && group.GetRemovedMember(row.Details.Headers) == ""
+	row.Details.Gossip, row.Details.GossipsAll = state.PlanGossip(versions, row.StoredAt, isDurable)
+	return tx.PutGroup(state)
+}
+
+// certificateCache holds parsed certificates, so that a series of messages to a large group
+// parses each once.
+type certificateCache struct {
+	mutex   sync.Mutex
+	entries map[profile.Fingerprint]*cert.Certificate
+}
+
+// ParseCertificate returns the parsed Certificate of contact.
+func (c *Service) ParseCertificate(contact store.Contact) (*cert.Certificate, error) {
+	cache := &c.certificates
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cached := cache.entries[contact.Fingerprint]; cached != nil && bytes.Equal(cached.Bytes(), contact.Certificate) {
+		return cached, nil
+	}
+	parsed, err := cert.ParseTrusted(contact.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	if cache.entries == nil || len(cache.entries) > MaxGroupMembers {
+		cache.entries = make(map[profile.Fingerprint]*cert.Certificate)
+	}
+	cache.entries[contact.Fingerprint] = parsed
+	return parsed, nil
+}

@@ -1,0 +1,115 @@
+package chat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// Every message carries its chat's timer, and one without turns the timer off. A change is
+// announced by a message with this header, which does not disappear itself.
+const (
+	headerContent      = "chat-content"
+	contentTimerChange = "ephemeral-timer-changed"
+)
+
+// Chat names a one-to-one chat or a group. It needs one of its fields.
+type Chat struct {
+	Contact profile.Fingerprint
+	Group   string
+}
+
+// computeExpiry starts the timer when the device stores a message.
+func computeExpiry(row store.Message, headers map[string]string) time.Time {
+	if row.Details.Timer == 0 || row.Kind == store.KindDeletion || headers[headerContent] == contentTimerChange {
+		return time.Time{}
+	}
+	return row.StoredAt.Add(time.Duration(row.Details.Timer) * time.Second)
+}
+
+// applyTimer adopts the timer of a new message from a member, unless its sender had not yet
+// seen the latest change.
+func applyTimer(tx *store.Tx, row store.Message, headers map[string]string) error {
+	stored, err := tx.GetTimer(row.GetChat())
+	isExplicit := headers[headerContent] == contentTimerChange
+	if err != nil || (stored.Seconds == row.Details.Timer && !isExplicit) {
+		return err
+	}
+	// A date from the future must not block later changes.
+	changedAt := slices.MinFunc([]time.Time{row.SentAt, row.StoredAt}, time.Time.Compare)
+	if changedAt.Unix() < stored.ChangedAt.Unix() && !stored.ChangedAt.After(row.StoredAt) {
+		return nil
+	}
+	if !isExplicit {
+		// The sender only repeats the timer of the last message that they had seen.
+		previous, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
+		if err != nil || slices.ContainsFunc(previous, func(seen store.Message) bool {
+			return seen.Kind == store.KindShown && seen.Details.Timer == row.Details.Timer
+		}) {
+			return err
+		}
+	}
+	return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: changedAt})
+}
+
+// GetTimer returns the time after which new messages of a chat disappear, or 0.
+func (c *Service) GetTimer(chat Chat) (time.Duration, error) {
+	timer, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Timer, error) { return tx.GetTimer(cmp.Or(chat.Group, chat.Contact.String())) })
+	return time.Duration(timer.Seconds) * time.Second, err
+}
+
+// SetTimer makes the later messages of a chat disappear from every member's devices, each
+// duration after that device has stored them. A duration of 0 turns the timer off.
+func (c *Service) SetTimer(ctx context.Context, chat Chat, duration time.Duration) error {
+	if (chat.Contact == "") == (chat.Group == "") {
+		return errors.New("a chat needs either a contact or a group")
+	}
+	if duration < 0 || duration%time.Second != 0 || duration/time.Second > math.MaxUint32 {
+		return fmt.Errorf("timer is %v, expected 0 or a whole number of seconds", duration)
+	}
+	row := store.Message{
+		Contact: chat.Contact, Group: chat.Group, Text: fmt.Sprintf("Messages now disappear after %v.", duration),
+		Details: store.MessageDetails{Headers: map[string]string{headerContent: contentTimerChange}},
+	}
+	if duration == 0 {
+		row.Text = "Messages no longer disappear."
+	}
+	return c.sendInChat(ctx, func(tx *store.Tx) (store.Message, error) {
+		return row, tx.PutTimer(row.GetChat(), store.Timer{Seconds: uint32(duration / time.Second), ChangedAt: c.Clock.Now()})
+	})
+}
+
+// DeleteExpiredMessages erases the messages that have expired, which no read returns anyway.
+// It returns the next expiry, or the zero time.
+func (c *Service) DeleteExpiredMessages(ctx context.Context) (next time.Time, err error) {
+	const batchSize = 256
+	for {
+		first, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.Message, error) { return tx.ListExpiringMessages(1) })
+		if err != nil || len(first) == 0 {
+			return time.Time{}, err
+		}
+		now := c.Clock.Now()
+		if !first[0].IsDeleted(now) {
+			return first[0].ExpiresAt, nil
+		}
+		err = c.Store.Update(ctx, func(tx *store.Tx) error {
+			rows, err := tx.ListExpiringMessages(batchSize)
+			for _, row := range rows {
+				if err == nil && row.IsDeleted(now) {
+					err = c.deleteRow(tx, row)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return time.Time{}, err
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package contacts
+
+import (
+	"time"
+
+	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/locator"
+)
+
+// AddGroupMember makes member a contact, now or when their key arrives. The contact
+// is not yet seen, so a stranger cannot push the user's contacts out of an
+// announcement by inventing members.
+func (c *Service) AddGroupMember(tx *store.Tx, member group.Member) error {
+	if isContact, err := tx.HasContact(member.Fingerprint); err != nil || isContact || member.Fingerprint == c.Fingerprint() {
+		return err
+	}
+	if err := tx.PutAwaitedKey(store.AwaitedKey{Fingerprint: member.Fingerprint, Address: member.Address}); err != nil {
+		return err
+	}
+	cached, err := tx.GetKnownCertificate(member.Fingerprint)
+	if cached != nil {
+		_, err = c.MergeCertificate(tx, cached, SourceGossip, nil)
+	}
+	return err
+}
+
+// extendForAwaitedKey returns the edit for the certificate of a stranger. It is not
+// nil if a group awaits that key.
+func extendForAwaitedKey(tx *store.Tx, certificate *cert.Certificate, edit func(*store.Contact)) (func(*store.Contact), error) {
+	awaited, isAwaited, err := tx.TakeAwaitedKey(certificate.Fingerprint())
+	if err != nil || !isAwaited {
+		return edit, err
+	}
+	if edit == nil && awaited.Address == "" && len(certificate.RelayList().Addresses) == 0 {
+		return nil, tx.PutAwaitedKey(awaited)
+	}
+	return func(contact *store.Contact) {
+		if edit != nil {
+			edit(contact)
+		}
+		RecordSighting(contact, awaited.Address, awaited.LastSeen)
+	}, nil
+}
+
+// hasRetiredLocator reports whether the holder has replaced the key of their locator,
+// which they do to hide their new addresses from somebody.
+func hasRetiredLocator(previous, current *cert.Certificate) bool {
+	previousLocator, err := locator.Parse(previous.Locator())
+	if err != nil {
+		return false
+	}
+	currentLocator, err := locator.Parse(current.Locator())
+	return err != nil || currentLocator.Key != previousLocator.Key
+}
+
+// pinInGroups keeps later certificates of the holder out of the gossip in their groups.
+func pinInGroups(tx *store.Tx, previous *cert.Certificate) error {
+	groups, err := tx.ListGroups()
+	for _, state := range groups {
+		if member := state.FindMember(previous.Fingerprint()); err == nil && member != nil && member.PinnedCertificate == nil {
+			member.PinnedCertificate = previous.Bytes()
+			err = tx.PutGroup(state)
+		}
+	}
+	return err
+}
+
+// GetSightingTime returns the time at which a contact counts as seen now. A clock that
+// is far behind would make the contact look stale later, so the result is no earlier
+// than the user's own relay list and than arrivedAt, a time from a relay or zero.
+func (c *Service) GetSightingTime(tx *store.Tx, arrivedAt time.Time) (time.Time, error) {
+	const tolerance = 24 * time.Hour
+	now := c.Clock.Now()
+	if !arrivedAt.IsZero() {
+		if arrivedAt.Sub(now) > tolerance {
+			return arrivedAt, nil
+		}
+		return now, nil
+	}
+	own, err := profile.GetOwnCertificate(tx)
+	if err != nil {
+		return now, err
+	}
+	if signedAt := time.Unix(int64(own.RelayList().Version), 0).UTC(); signedAt.Sub(now) > tolerance {
+		return signedAt, nil
+	}
+	return now, nil
+}
+
+// RecordWriting is called when the user writes to recipients, who then hold the user's
+// addresses and so need the user's updates. It renews each sighting older than maxAge.
+func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration) error {
+	now, err := c.GetSightingTime(tx, time.Time{})
+	if err != nil {
+		return err
+	}
+	for _, recipient := range recipients {
+		contact, found, err := tx.GetContact(recipient)
+		switch {
+		case err != nil || recipient == c.Fingerprint():
+		case !found:
+			err = tx.PutAwaitedKey(store.AwaitedKey{Fingerprint: recipient, LastSeen: now})
+		case contact.LastSeen.Before(now.Add(-maxAge)):
+			contact.LastSeen = now
+			err = tx.PutContact(contact)
+			tx.NotifyWatcher()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

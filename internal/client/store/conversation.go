@@ -1,0 +1,101 @@
+package store
+
+import (
+	"time"
+)
+
+const selectMessages = "SELECT id, " + messageColumns + " FROM messages "
+
+// ListMessagesByID returns the rows of chat that have messageID. Several senders
+// can have chosen the same.
+func (tx *Tx) ListMessagesByID(chat, messageID string) ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE message_id = ? AND +chat = ? ORDER BY id", messageID, chat)
+}
+
+// ListReferringMessages returns the rows of chat whose Target is messageID.
+func (tx *Tx) ListReferringMessages(chat, messageID string) ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE target = ? AND target != '' AND +chat = ? ORDER BY id", messageID, chat)
+}
+
+// HasMessage reports whether a row has the deduplication key of message.
+func (tx *Tx) HasMessage(message Message) (bool, error) {
+	_, found, err := getRow(tx, decodeColumn[int64], "SELECT id FROM messages WHERE message_id = ? AND contact = ? AND outgoing = ?",
+		message.MessageID, message.Contact.String(), message.Outgoing)
+	return found, err
+}
+
+// GetLastShownMessage returns the last message of chat in the senders' order.
+func (tx *Tx) GetLastShownMessage(chat string) (message Message, found bool, err error) {
+	return getRow(tx, newMessageDecoder(), selectMessages+"WHERE chat = ? AND kind = 0 ORDER BY sort_at DESC, sent_at DESC, id DESC LIMIT 1", chat)
+}
+
+// ListNeighbours returns rows of the author and chat of message, by the author's
+// clock: the last one up to message.SentAt, and the first few from then on. Both are
+// within window of it.
+func (tx *Tx) ListNeighbours(message Message, window time.Duration) (earlier, later []Message, err error) {
+	const query = selectMessages + "INDEXED BY messages_by_author WHERE chat = ? AND contact = ? AND outgoing = ? AND sent_at BETWEEN ? AND ? "
+	list := func(order string, from, to time.Time) ([]Message, error) {
+		return listRows(tx, newMessageDecoder(), query+order, message.GetChat(), message.Contact.String(), message.Outgoing, encodeTime(from), encodeTime(to))
+	}
+	if earlier, err = list("ORDER BY sent_at DESC, id DESC LIMIT 1", message.SentAt.Add(-window), message.SentAt); err != nil {
+		return nil, nil, err
+	}
+	later, err = list("ORDER BY sent_at LIMIT 8", message.SentAt, message.SentAt.Add(window))
+	return earlier, later, err
+}
+
+// SetMessageContent stores the Text and Details of message.
+func (tx *Tx) SetMessageContent(message Message) error {
+	details, err := message.Details.encode()
+	if err == nil {
+		_, err = tx.execute("UPDATE messages SET text = ?, details = ? WHERE id = ?", message.Text, details, message.ID)
+	}
+	return err
+}
+
+// TombstoneMessage erases the content of a message and keeps its deduplication key.
+func (tx *Tx) TombstoneMessage(message Message) error {
+	if message.Outgoing {
+		tx.Notify(TopicOutgoing)
+	}
+	_, err := tx.execute("UPDATE messages SET kind = ?, text = '', details = '', target = '', expires_at = 0 WHERE id = ?", int(KindTombstone), message.ID)
+	if err == nil {
+		_, err = tx.execute("DELETE FROM attachments WHERE message = ?", message.ID)
+	}
+	return err
+}
+
+// ListExpiringMessages returns the first limit rows that have an expiry, in its order.
+func (tx *Tx) ListExpiringMessages(limit int) ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE expires_at != 0 ORDER BY expires_at LIMIT ?", limit)
+}
+
+// ListChatRows returns the rows of chat that are no tombstones and were stored by
+// storedBy.
+func (tx *Tx) ListChatRows(chat string, storedBy time.Time) ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE chat = ? AND kind != ? AND stored_at <= ?", chat, int(KindTombstone), encodeTime(storedBy))
+}
+
+// Timer is a chat's time after which messages disappear.
+type Timer struct {
+	// Seconds is 0 if they stay.
+	Seconds   uint32
+	ChangedAt time.Time
+}
+
+// GetTimer returns the zero value for a chat that never had a timer.
+func (tx *Tx) GetTimer(chat string) (Timer, error) {
+	timer, _, err := getRow(tx, func(row rowScanner) (timer Timer, err error) {
+		var changedAt int64
+		err = row.Scan(&timer.Seconds, &changedAt)
+		timer.ChangedAt = decodeTime(changedAt)
+		return timer, err
+	}, "SELECT seconds, changed_at FROM timers WHERE chat = ?", chat)
+	return timer, err
+}
+
+// PutTimer inserts or replaces the timer of chat.
+func (tx *Tx) PutTimer(chat string, timer Timer) error {
+	_, err := tx.execute("INSERT OR REPLACE INTO timers (chat, seconds, changed_at) VALUES (?, ?, ?)", chat, timer.Seconds, encodeTime(timer.ChangedAt))
+	return err
+}
