@@ -80,7 +80,7 @@ func TestReachWhenTheOldRelayDiesAndAllItsUsersMove(t *testing.T) {
 	})
 }
 
-func TestLookupsWaitForTheDelayAndGoThroughTheOwnRelay(t *testing.T) {
+func TestLookupsGoThroughTheOwnRelay(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
 	f.createContactOf(mover, 0)
@@ -106,12 +106,9 @@ func TestLookupsWaitForTheDelayAndGoThroughTheOwnRelay(t *testing.T) {
 		return count
 	}
 	// The contact has not moved, so each lookup asks all three record relays.
-	for index, step := range []struct {
-		jump     time.Duration
-		expected int
-	}{{0, 0}, {6 * time.Minute, 3}, {time.Minute, 0}, {10 * time.Minute, 3}, {5 * time.Minute, 0}} {
-		if count := countExchanges(step.jump); count != step.expected {
-			t.Errorf("sync %d made %d record exchanges, expected %d", index, count, step.expected)
+	for _, jump := range []time.Duration{6 * time.Minute, 15 * time.Minute} {
+		if count := countExchanges(jump); count != 3 {
+			t.Errorf("sync after %v made %d record exchanges, expected 3", jump, count)
 		}
 	}
 }

@@ -222,5 +222,5 @@ func (c *Service) queueDelivery(tx *store.Tx, row store.Message, recipient profi
 	if err != nil || contact.Blocked {
 		return err
 	}
-	return tx.PutDelivery(store.Delivery{Message: row.ID, Contact: recipient, Queued: true})
+	return tx.AddDelivery(row.ID, recipient)
 }

@@ -95,7 +95,7 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 			return contact, err
 		}
 	}
-	return contact, c.Hooks.RequeueUndelivered(tx, fingerprint)
+	return contact, nil
 }
 
 // notifyIfUpdateIsUndelivered wakes Run if the user's own update may have to be

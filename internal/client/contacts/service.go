@@ -15,5 +15,4 @@ type Service struct {
 // Hooks are the calls into packages that import this one.
 type Hooks struct {
 	QueueContactChanges func(tx *store.Tx, contacts ...profile.Fingerprint) error
-	RequeueUndelivered  func(tx *store.Tx, contact profile.Fingerprint) error
 }

@@ -91,17 +91,29 @@ func (c *Client) FindGroup(query string) (chat.Group, error) {
 // AddGroupMember adds a contact to a group. Like the other changes of a group, it
 // sends a message to the members, in the way that SendDraft does.
 func (c *Client) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (chat.Group, error) {
+	ctx, err := c.refresh(ctx, sendRefreshTimeout)
+	if err != nil {
+		return chat.Group{}, err
+	}
 	return c.Chat.AddGroupMember(ctx, id, member)
 }
 
 // RemoveGroupMember removes a member, who is told so. With the user's own
 // fingerprint, it leaves the group.
 func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (chat.Group, error) {
+	ctx, err := c.refresh(ctx, sendRefreshTimeout)
+	if err != nil {
+		return chat.Group{}, err
+	}
 	return c.Chat.RemoveGroupMember(ctx, id, member)
 }
 
 // RenameGroup sets the name of a group.
 func (c *Client) RenameGroup(ctx context.Context, id string, name string) (chat.Group, error) {
+	ctx, err := c.refresh(ctx, sendRefreshTimeout)
+	if err != nil {
+		return chat.Group{}, err
+	}
 	return c.Chat.RenameGroup(ctx, id, name)
 }
 
@@ -117,7 +129,7 @@ func (c *Client) GetMessage(id int64) (chat.Message, error) {
 
 // Send is SendDraft for a text to one contact.
 func (c *Client) Send(ctx context.Context, contact profile.Fingerprint, text string) (chat.Message, error) {
-	return c.Chat.Send(ctx, contact, text)
+	return c.SendDraft(ctx, chat.Draft{Contact: contact, Text: text})
 }
 
 // SendDraft saves a message and tries to submit it. It returns an error only if
@@ -128,6 +140,10 @@ func (c *Client) Send(ctx context.Context, contact profile.Fingerprint, text str
 // to the addresses that its recipients have then. If they all fail and the device
 // learns of another, the message is sent there too.
 func (c *Client) SendDraft(ctx context.Context, draft chat.Draft) (chat.Message, error) {
+	ctx, err := c.refresh(ctx, sendRefreshTimeout)
+	if err != nil {
+		return chat.Message{}, err
+	}
 	return c.Chat.SendDraft(ctx, draft)
 }
 
@@ -144,18 +160,30 @@ func (c *Client) QueueDraft(ctx context.Context, draft chat.Draft) (message chat
 // An error means that nothing changed. Once the change is saved, a failure to
 // queue it is reported in the result, and Sync or Run finishes the work.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
+	ctx, err := c.refresh(ctx, changeRefreshTimeout)
+	if err != nil {
+		return move.ChangeResult{}, err
+	}
 	return c.Moves.Move(ctx, relay, options)
 }
 
 // AddAddress adds a new address on relay to the relay list. Errors and the
 // result are as for Move.
 func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
+	ctx, err := c.refresh(ctx, changeRefreshTimeout)
+	if err != nil {
+		return move.ChangeResult{}, err
+	}
 	return c.Moves.AddAddress(ctx, relay)
 }
 
 // RemoveAddress removes one of at least two current addresses and starts its
 // drain. Errors and the result are as for Move.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
+	ctx, err := c.refresh(ctx, changeRefreshTimeout)
+	if err != nil {
+		return move.ChangeResult{}, err
+	}
 	return c.Moves.RemoveAddress(ctx, text)
 }
 

@@ -3,10 +3,14 @@
 package engine
 
 import (
+	"sync"
+	"sync/atomic"
+
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/drains"
+	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
@@ -23,6 +27,11 @@ type Client struct {
 	Moves    *move.Service
 	Drains   *drains.Service
 	Devices  *devices.Service
+	Lookups  *locate.Service
+
+	// followedMailboxes has the addresses whose mail Run fetches as it arrives.
+	followedMailboxes sync.Map
+	hasIncident       atomic.Bool
 }
 
 // newClient connects the services of a Client that has no store yet.
@@ -35,15 +44,17 @@ func newClient(options profile.Options) *Client {
 	c.Moves = &move.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing}
 	c.Drains = &drains.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing, Moves: c.Moves}
 	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
+	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts, ListUnreached: c.listUnreached}
+	c.Outgoing.Hooks = outgoing.Hooks{HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
 	c.Records.Hooks = records.Hooks{
 		ReconcileAnnouncements: c.Moves.ReconcileAnnouncements,
 	}
 	c.Contacts.Hooks = contacts.Hooks{
 		QueueContactChanges: c.Outgoing.QueueContactChanges,
-		RequeueUndelivered:  c.Outgoing.RequeueUndelivered,
 	}
 	c.Chat.Hooks = chat.Hooks{
-		SubmitOutgoing:   c.Outgoing.SubmitOutgoing,
+		SubmitOutgoing:   c.submitAfterRefresh,
+		AdoptMessage:     c.Outgoing.AdoptMessage,
 		PlanRepair:       c.PlanRepair,
 		ApplyAccountSync: c.Moves.ApplyAccountSync,
 		ApplyContactSync: c.Outgoing.ApplyContactSync,

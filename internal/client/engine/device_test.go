@@ -226,7 +226,7 @@ func TestClosingMailboxOnADeadRelayIsGivenUp(t *testing.T) {
 		if mailboxes, err := profile.Read(bob.Client.Profile, (*store.Tx).ListMailboxes); err != nil || len(mailboxes) != 1 {
 			t.Fatalf("before attempt %d: %v, %v", attempt, mailboxes, err)
 		}
-		if err := bob.syncMailbox(t.Context(), closing); err == nil {
+		if err := bob.syncMailbox(t.Context(), closing, bob.openMailbox); err == nil {
 			t.Fatal("a stopped relay was fetched")
 		}
 	}

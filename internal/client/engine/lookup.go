@@ -5,10 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -18,17 +14,13 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/locator"
 )
 
 const (
-	lookupLockName = "lookup"
+	lookupLockName = "redirect"
 )
 
-// lookupRound is one run of reconcileLookups. All its times are on the device's
+// lookupRound is one run of reconcileRedirects. All its times are on the device's
 // clock. A crash repeats the round, which is idempotent.
 type lookupRound struct {
 	client  *Client
@@ -37,10 +29,10 @@ type lookupRound struct {
 	delay   time.Duration
 }
 
-// reconcileLookups looks up the contacts that neither chat nor the user's update
-// reaches, and redirects the update to those who have moved. It returns when
+// reconcileRedirects finds the contacts that the user's update does not
+// reach, and redirects the update to those who have moved. It returns when
 // the next step is due, or zero.
-func (c *Client) reconcileLookups(ctx context.Context) (next time.Time, err error) {
+func (c *Client) reconcileRedirects(ctx context.Context) (next time.Time, err error) {
 	unlock, err := c.Store.Lock(ctx, lookupLockName)
 	if err != nil {
 		return time.Time{}, err
@@ -63,6 +55,7 @@ func (c *Client) reconcileLookups(ctx context.Context) (next time.Time, err erro
 	after, err := json.Marshal(round.tracker)
 	if err == nil && !bytes.Equal(before, after) {
 		err = c.Store.Update(ctx, func(tx *store.Tx) error {
+			tx.Notify(store.TopicLookup)
 			return tx.PutState(contacts.TrackerStateName, store.State{Format: contacts.TrackerStateFormat, Value: after})
 		})
 	}
@@ -84,19 +77,20 @@ func (r *lookupRound) run(ctx context.Context) (next time.Time, err error) {
 		}
 	}
 
-	failingChats, err := profile.Read(c.Profile, (*store.Tx).ListFailingContacts)
+	return r.tracker.ComputeCheckTime(r.delay, c.Clock.Now()), r.redirectUpdates(ctx)
+}
+
+// listUnreached returns the contacts that the user's update does not reach.
+func (c *Client) listUnreached(context.Context) (map[profile.Fingerprint]int64, error) {
+	tracker, err := profile.Read(c.Profile, contacts.LoadTracker)
 	if err != nil {
-		return time.Time{}, err
+		return nil, err
 	}
-	// Contacts whose newer list is known already need no lookup.
-	redirectErr := r.redirectUpdates(ctx)
-	due, _ := r.tracker.PlanLookups(failingChats, r.delay, c.Clock.Now())
-	if len(due) > 0 {
-		err = r.lookUpContacts(ctx, due)
-		redirectErr = r.redirectUpdates(ctx)
+	unreached := make(map[profile.Fingerprint]int64)
+	for _, fingerprint := range tracker.ListOpenTargets() {
+		unreached[fingerprint] = tracker.ReleasedAt.Unix()
 	}
-	_, next = r.tracker.PlanLookups(failingChats, r.delay, c.Clock.Now())
-	return clock.Earliest(next, r.tracker.ComputeCheckTime(r.delay, c.Clock.Now())), errors.Join(err, redirectErr)
+	return unreached, nil
 }
 
 // checkUndelivered asks the outbox relay whom the announcement has not reached.
@@ -127,97 +121,6 @@ func (r *lookupRound) checkUndelivered(ctx context.Context) error {
 	}
 	r.tracker.ApplyUndelivered(report.Status.Undelivered, eligible)
 	return nil
-}
-
-// lookupQuery is a contact with the record relays that are still to be asked.
-type lookupQuery struct {
-	contact store.Contact
-	locator locator.Locator
-	// isAnswered is true once one of the record relays has answered.
-	isAnswered bool
-}
-
-// lookUpContacts asks one record relay per contact, and the next one only if
-// that has no newer list.
-func (r *lookupRound) lookUpContacts(ctx context.Context, fingerprints []profile.Fingerprint) error {
-	c, start := r.client, r.client.Clock.Now()
-	contacts, err := c.readContacts(fingerprints)
-	if err != nil {
-		return err
-	}
-	var queries []lookupQuery
-	for _, contact := range contacts {
-		certificate, err := cert.ParseTrusted(contact.Certificate)
-		if err != nil {
-			return err
-		}
-		// Delta Chat and GnuPG keys have no locator.
-		if found, err := locator.Parse(certificate.Locator()); err == nil && !contact.Blocked {
-			rand.Shuffle(len(found.Relays), func(i, j int) { found.Relays[i], found.Relays[j] = found.Relays[j], found.Relays[i] })
-			queries = append(queries, lookupQuery{contact: contact, locator: found})
-		}
-	}
-
-	proxy, isUnanswered := c.Records.NewRecordProxy(), make(map[profile.Fingerprint]bool)
-	for len(queries) > 0 {
-		// Sorting puts a relay that does not answer into few batches.
-		slices.SortFunc(queries, func(a, b lookupQuery) int { return cmp.Compare(a.locator.Relays[0], b.locator.Relays[0]) })
-		var remaining []lookupQuery
-		for batch := range slices.Chunk(queries, api.MaxRecordOperations) {
-			unresolved, err := r.lookUpBatch(ctx, proxy, batch)
-			if err != nil {
-				return err
-			}
-			for _, query := range unresolved {
-				if len(query.locator.Relays) > 0 {
-					remaining = append(remaining, query)
-				} else {
-					isUnanswered[query.contact.Fingerprint] = !query.isAnswered
-				}
-			}
-		}
-		queries = remaining
-	}
-	for _, fingerprint := range fingerprints {
-		r.tracker.MarkLookedUp(fingerprint, !isUnanswered[fingerprint], start)
-	}
-	return nil
-}
-
-// lookUpBatch merges the newer certificates, and returns the other queries
-// without the relay that they have asked.
-func (r *lookupRound) lookUpBatch(ctx context.Context, proxy *records.RecordProxy, batch []lookupQuery) (unresolved []lookupQuery, err error) {
-	operations := make([]api.RecordOperation, len(batch))
-	for index, query := range batch {
-		operations[index] = api.RecordOperation{Relay: query.locator.Relays[0], Key: query.locator.Key}
-	}
-	results, err := proxy.Exchange(ctx, r.account, operations)
-	if err != nil {
-		return nil, profile.RelayFailure{Err: fmt.Errorf("look up contacts: %w", err)}
-	}
-	var found []*cert.Certificate
-	for index, query := range batch {
-		if sealed := results[index].Record; sealed != nil && locator.GetVersion(*sealed) > query.contact.Version {
-			if certificate, err := query.locator.Open(*sealed, query.contact.Fingerprint); err == nil {
-				found = append(found, certificate)
-				continue
-			}
-		}
-		query.locator.Relays, query.isAnswered = query.locator.Relays[1:], query.isAnswered || results[index].Error == nil
-		unresolved = append(unresolved, query)
-	}
-	if len(found) == 0 {
-		return unresolved, nil
-	}
-	defer crashpoint.Reach("client.lookup.after-merge")
-	return unresolved, r.client.Store.Update(ctx, func(tx *store.Tx) error {
-		for _, certificate := range found {
-			if _, err := r.client.Contacts.MergeCertificate(tx, certificate, contacts.SourceLookup, nil); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // readContacts leaves out the fingerprints that belong to no contact.

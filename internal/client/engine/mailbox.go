@@ -4,17 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/fetch"
-	"example.org/vostok/internal/client/outgoing"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 )
 
@@ -33,10 +30,6 @@ const (
 // maxClosingFailures is how often the last fetch of a mailbox is tried after the
 // end of its drain. It is a count, so that a wrong clock cannot cut it short.
 const maxClosingFailures = 50
-
-// drainingBackoff replaces retryBackoff for a draining mailbox, whose relay may
-// be gone for good.
-var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 
 // mailboxReader is a connection to a mailbox with its position.
 type mailboxReader struct {
@@ -68,9 +61,10 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	}
 	isValid, err := session.CheckCursor(ctx, progress.Stored.UIDValidity, progress.Stored.UID, progress.StoredDigest)
 	if err == nil && !isValid {
-		// The relay may have lost the links of the devices as well.
 		reader.lastUID = 0
-		err = c.Store.Update(ctx, func(tx *store.Tx) error { return tx.ResetMailboxProgress(mailbox.Address) })
+		err = c.Store.Update(ctx, func(tx *store.Tx) error {
+			return errors.Join(tx.ResetMailboxProgress(mailbox.Address), c.handleRestore(tx, mailbox.Address))
+		})
 	}
 	if err != nil {
 		session.Close()
@@ -79,9 +73,17 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	return reader, nil
 }
 
-// syncMailbox stores the new mail of mailbox and acknowledges it.
-func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox) error {
-	reader, err := c.openMailbox(ctx, mailbox)
+// handleRestore repeats what the relay of owner may have lost with part of its state.
+func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
+	tx.NotifyWatcher()
+	tx.OnCommit(c.handleIncident)
+	return errors.Join(tx.SetDeviceLinks(owner, nil), c.Outgoing.HandleRestore(tx, owner))
+}
+
+// syncMailbox stores the new mail of mailbox, asks for the progress of the mail that
+// went through it, and acknowledges.
+func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) error {
+	reader, err := open(ctx, mailbox)
 	if err == nil {
 		_, err = c.fetchNewMail(ctx, reader)
 		reader.Close()
@@ -89,7 +91,14 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
 	}
-	_, err = c.acknowledgeMail(ctx, mailbox, 0)
+	// Only a relay's answer shows a restore, after which siblings may differ.
+	hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings)
+	if err == nil {
+		err = c.Outgoing.NewMonitor(mailbox).Survey(ctx, hasSiblings, true)
+	}
+	if err == nil {
+		_, err = c.acknowledgeMail(ctx, mailbox, 0)
+	}
 	if mailbox.Closing {
 		// Without the acknowledgement, the relay only keeps the mail longer.
 		err = errors.Join(err, c.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteClosingMailbox(mailbox.Address) }))
@@ -97,112 +106,18 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox) error {
 	return err
 }
 
-// recordFetchFailure takes a draining mailbox that cannot be read as a sign that
-// its relay is lost, together with the mail in its queue.
+// recordFetchFailure also gives up a closing mailbox that cannot be read.
 func (c *Client) recordFetchFailure(ctx context.Context, mailbox store.Mailbox, cause error) error {
-	if !mailbox.Draining || ctx.Err() != nil {
-		return nil
+	if err := c.Outgoing.RecordRelayResult(ctx, mailbox.Address, cause); err != nil || !mailbox.Closing || ctx.Err() != nil {
+		return err
 	}
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
-		if err := tx.RequeueSubmissions(mailbox.Address, outgoing.LostSubmissionWindow); err != nil || !mailbox.Closing {
-			return err
-		}
 		failureCount, err := tx.RecordClosingFailure(mailbox.Address)
 		if err != nil || (failureCount < maxClosingFailures && !errors.Is(cause, fetch.ErrLoginRefused)) {
 			return err
 		}
 		return tx.DeleteClosingMailbox(mailbox.Address)
 	})
-}
-
-// followMailbox stores the mail of mailbox as it arrives, until ctx ends.
-func (c *Client) followMailbox(ctx context.Context, mailbox store.Mailbox) {
-	backoff := profile.RetryBackoff
-	if mailbox.Draining {
-		backoff = drainingBackoff
-	}
-
-	if mailbox.Closing {
-		closer := c.NewTask("fetch closing mailbox", func(ctx context.Context) (time.Time, error) {
-			return time.Time{}, c.syncMailbox(ctx, mailbox)
-		})
-		closer.Backoff = backoff
-		closer.Wake()
-		closer.Run(ctx)
-		return
-	}
-
-	var unacknowledgedSize atomic.Int64
-	// isScheduled is true while the acknowledger is going to run within
-	// acknowledgementInterval anyway, so that new mail need not wake it.
-	var isScheduled atomic.Bool
-	// isOnline is true while the connection that has checked the cursor lasts.
-	var isOnline atomic.Bool
-	acknowledger := c.NewTask("acknowledge mail", func(ctx context.Context) (time.Time, error) {
-		if isScheduled.Store(false); !isOnline.Load() {
-			return time.Time{}, nil
-		}
-		interval := acknowledgementInterval
-		if unacknowledgedSize.Load() >= acknowledgementSize {
-			unacknowledgedSize.Store(0)
-			interval = 0
-		}
-		next, err := c.acknowledgeMail(ctx, mailbox, interval)
-		isScheduled.Store(err != nil || (!next.IsZero() && next.Sub(c.Clock.Now()) <= acknowledgementInterval))
-		return next, err
-	})
-	acknowledger.Backoff = backoff
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	workers.Go(func() { acknowledger.Run(ctx) })
-
-	for failureCount := 0; ; failureCount++ {
-		fetchCount := 0
-		err := c.followSession(ctx, mailbox, func(size int64) {
-			if fetchCount++; fetchCount == 1 {
-				isOnline.Store(true)
-				acknowledger.Wake()
-				c.Emit(profile.MailboxOnline{Mailbox: mailbox.Address})
-			}
-			if unacknowledgedSize.Add(size) >= acknowledgementSize || !isScheduled.Load() {
-				acknowledger.Wake()
-			}
-		})
-		isOnline.Store(false)
-		if fetchCount > 0 {
-			failureCount = 0
-		} else {
-			err = errors.Join(err, c.recordFetchFailure(ctx, mailbox, err))
-		}
-		// An outage can last for the whole drain, so only its start is logged: the
-		// lost connection, and the first attempt to restore it.
-		if failureCount < 2 {
-			c.LogFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", mailbox.Address.Domain(), err))
-		}
-		if c.Clock.Sleep(ctx, backoff.Delay(failureCount)) != nil {
-			return
-		}
-	}
-}
-
-// followSession follows mailbox on one connection until that fails. It calls
-// onFetched with the number of bytes of each completed fetch.
-func (c *Client) followSession(ctx context.Context, mailbox store.Mailbox, onFetched func(size int64)) error {
-	reader, err := c.openMailbox(ctx, mailbox)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for {
-		size, err := c.fetchNewMail(ctx, reader)
-		if err != nil {
-			return err
-		}
-		onFetched(size)
-		if err := reader.WaitForMail(ctx); err != nil {
-			return err
-		}
-	}
 }
 
 // fetchNewMail stores the mail beyond the position of reader, and returns its size
@@ -255,7 +170,7 @@ func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, int
 	}
 	crashpoint.Reach("client.fetch.after-acknowledge")
 	return now.Add(presenceInterval), c.Store.Update(ctx, func(tx *store.Tx) error {
-		if err := tx.DeleteOldDeliveries(mailbox.Address, now.Add(-outgoing.DeliveryLifetime)); err != nil {
+		if err := tx.DeleteOldDeliveries(now.Add(-2 * ledger.ReopenWindow)); err != nil {
 			return err
 		}
 		return tx.SetAcknowledgedCursor(mailbox.Address, progress.Stored, now)

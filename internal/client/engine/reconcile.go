@@ -1,13 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
 )
 
 // reconcileAccount takes every step that is pending for the account record, the
@@ -18,7 +19,10 @@ func (c *Client) reconcileAccount(ctx context.Context) error {
 		_, err := c.Moves.ReconcileAnnouncements(ctx, true)
 		return err
 	})
-	_, lookupErr := c.reconcileLookups(ctx)
+	_, checkErr := c.reconcileRedirects(ctx)
+	_, lookupErr := c.Lookups.Reconcile(ctx, true)
+	_, redirectErr := c.reconcileRedirects(ctx)
+	lookupErr = cmp.Or(checkErr, lookupErr, redirectErr)
 	// The lookups may have found that the outbox relay lost the announcement.
 	_, repeatErr := c.Moves.ReconcileAnnouncements(ctx, false)
 	_, repairErr := c.reconcileRepairs(ctx)
@@ -50,26 +54,35 @@ func (c *Client) ReconcileChange(ctx context.Context, force bool, announceChange
 	return errors.Join(announceErr, err, drainErr, c.DropRelayFailure(ctx, "write locator record", locatorErr))
 }
 
-// newAccountTasks returns the tasks with which Run does the work of
-// reconcileAccount. Goroutines that they start are added to workers.
-func (c *Client) newAccountTasks(workers *sync.WaitGroup) []*profile.Task {
+// handleIncident makes Run ask the relays about the account's updates and records again.
+func (c *Client) handleIncident() { c.hasIncident.Store(true) }
+
+// listSteps returns the steps with which Run does the work of Sync, apart from that
+// on each mailbox. Goroutines that they start are added to workers.
+func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 	isFirstPass := true
 	watcher := &records.RecordWatcher{Client: c.Records, Workers: workers}
-	return []*profile.Task{
-		c.NewTask("announce relay change", func(ctx context.Context) (time.Time, error) {
+	withoutForce := func(reconcile func(context.Context, bool) (time.Time, error)) func(context.Context) (time.Time, error) {
+		return func(ctx context.Context) (time.Time, error) { return reconcile(ctx, false) }
+	}
+	return []step{
+		{"submit messages", store.TopicOutgoing, c.Outgoing.Reconcile},
+		{"announce relay change", store.TopicOther, func(ctx context.Context) (time.Time, error) {
 			// A sibling may have written only copies that are not watched.
 			a, err := c.Records.ReadAccount()
 			if err != nil {
 				return time.Time{}, err
 			}
-			force := isFirstPass && a.State.HasSiblings()
+			force := c.hasIncident.Swap(false) || isFirstPass && a.State.HasSiblings()
 			isFirstPass = false
 			return c.Moves.ReconcileAnnouncements(ctx, force)
-		}),
-		c.NewTask("drain addresses", func(ctx context.Context) (time.Time, error) { return c.Drains.ReconcileDrains(ctx, false) }),
-		c.NewTask("write locator record", func(ctx context.Context) (time.Time, error) { return c.Records.ReconcileLocator(ctx, false) }),
-		c.NewTask("look up contacts", c.reconcileLookups),
-		c.NewTask("repair updates", c.reconcileRepairs),
-		c.NewTask("watch account record", watcher.Reconcile),
+		}},
+		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
+		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
+		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
+		{"redirect updates", store.TopicOther, c.reconcileRedirects},
+		{"repair updates", store.TopicOther, c.reconcileRepairs},
+		{"delete expired messages", store.TopicOther, c.Chat.DeleteExpiredMessages},
+		{"watch account record", store.TopicOther, watcher.Reconcile},
 	}
 }

@@ -1,10 +1,12 @@
-// Package outgoing submits queued mail, tracks its delivery and copies it to siblings.
+// Package outgoing carries out the ledger's decisions about mail: it submits queued
+// messages, collects the evidence of their delivery, and keeps siblings in step.
 package outgoing
 
 import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 )
 
 // Service is safe for concurrent use.
@@ -12,4 +14,14 @@ type Service struct {
 	*profile.Profile
 	Contacts *contacts.Service
 	Chat     *chat.Service
+	Hooks    Hooks
+}
+
+// Hooks tell the other parts of the device what a relay has reported.
+type Hooks struct {
+	// HandleRestore is called when the relay of owner has lost part of its state.
+	HandleRestore func(tx *store.Tx, owner profile.Address) error
+	// HandleIncident is called when a loss or an outage affects the account's mail,
+	// its updates included. It must not block.
+	HandleIncident func()
 }

@@ -68,9 +68,9 @@ func (s SyncedContact) mergeInto(contact *store.Contact) {
 	}
 }
 
-// hasSiblings reports whether the user has another device, or a link file that
+// HasSiblings reports whether the user has another device, or a link file that
 // is not yet imported.
-func (c *Service) hasSiblings(tx *store.Tx) (bool, error) {
+func (c *Service) HasSiblings(tx *store.Tx) (bool, error) {
 	stored, err := records.LoadAccount(tx)
 	if err != nil {
 		return false, err
@@ -83,7 +83,7 @@ func (c *Service) hasSiblings(tx *store.Tx) (bool, error) {
 func (c *Service) QueueContactChanges(tx *store.Tx, fingerprints ...profile.Fingerprint) error {
 	// A held announcement may have to add or drop these recipients.
 	tx.NotifyWatcher()
-	if hasSiblings, err := c.hasSiblings(tx); err != nil || !hasSiblings {
+	if hasSiblings, err := c.HasSiblings(tx); err != nil || !hasSiblings {
 		return err
 	}
 	for _, contact := range fingerprints {
@@ -195,7 +195,7 @@ func (c *Service) IsCopyRequired(tx *store.Tx, owner profile.Address) (bool, err
 	if err != nil || stored.Progress.Drains[owner].Forwarding {
 		return false, err
 	}
-	return c.hasSiblings(tx)
+	return c.HasSiblings(tx)
 }
 
 // uploadMailCopies appends the queued copies to the first current mailbox that
@@ -204,7 +204,7 @@ func (c *Service) uploadMailCopies(ctx context.Context) error {
 	if mail, err := profile.Read(c.Profile, getNextMailCopy); err != nil || mail.ID == 0 {
 		return err
 	}
-	mailboxes, err := profile.Read(c.Profile, listCurrentMailboxes)
+	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.Mailbox, error) { return listRoutes(tx, "") })
 	for _, mailbox := range mailboxes {
 		if err = c.uploadMailCopiesTo(ctx, mailbox); err == nil {
 			break

@@ -1,19 +1,19 @@
 package outgoing
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/pgpmime"
 )
 
 const (
@@ -23,10 +23,29 @@ const (
 	// submitLockTimeout is in real time. The holder of the lock may be waiting
 	// for a relay that does not answer.
 	submitLockTimeout = 10 * time.Second
+
+	// A batch shares its round trips and its commit, and ends at either limit.
+	maxBatchMessages = 32
+	maxBatchSize     = 4 << 20
 )
 
-// SubmitOutgoing tries each queued contact change, message and mail copy once.
+// Reconcile judges the deliveries whose facts have changed, and tries each queued
+// contact change, message and mail copy once. It returns when time alone makes more
+// work due, or zero.
+func (c *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
+	submitErr := c.SubmitOutgoing(ctx)
+	next, err = profile.Read(c.Profile, (*store.Tx).GetNextReviewTime)
+	if submitErr != nil && !next.After(c.Clock.Now()) {
+		next = time.Time{} // The caller's backoff applies.
+	}
+	return next, errors.Join(submitErr, err)
+}
+
+// SubmitOutgoing is Reconcile for a caller that schedules nothing.
 func (c *Service) SubmitOutgoing(ctx context.Context) error {
+	if err := c.Review(ctx); err != nil {
+		return err
+	}
 	if hasWork, err := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork); err != nil || !hasWork {
 		return err
 	}
@@ -49,216 +68,187 @@ func (c *Service) SubmitOutgoing(ctx context.Context) error {
 	return errors.Join(syncErr, c.uploadMailCopies(ctx))
 }
 
-// Mail is a mail before the choice of the relay that it goes through.
-type Mail struct {
-	content pgpmime.Message
-	// cleartextFields precede the outer header. Each ends with CRLF.
-	CleartextFields []byte
-	// certificate and mailboxes are the user's own.
-	Certificate *cert.Certificate
-	mailboxes   []store.Mailbox
-	// recipientKeys and recipients hold no duplicates.
-	recipientKeys []*cert.Certificate
-	recipients    []profile.Address
-}
-
-// NewMail returns a mail without recipients.
-func (c *Service) NewMail(tx *store.Tx, content pgpmime.Message) (mail Mail, err error) {
-	content.FromName = c.Name
-	mail.content = content
-	if mail.Certificate, err = profile.GetOwnCertificate(tx); err != nil {
-		return mail, err
-	}
-	mail.mailboxes, err = listCurrentMailboxes(tx)
-	return mail, err
-}
-
-func listCurrentMailboxes(tx *store.Tx) ([]store.Mailbox, error) {
-	mailboxes, err := tx.ListMailboxes()
-	return slices.DeleteFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Draining }), err
-}
-
-// AddRecipient adds a key and its addresses.
-func (m *Mail) AddRecipient(key *cert.Certificate, addresses []profile.Address) {
-	m.recipientKeys = append(m.recipientKeys, key)
-	m.recipients = addAddresses(m.recipients, addresses...)
-}
-
-// addOwnDevices sends the mail to the user's other devices too.
-func (m *Mail) addOwnDevices() {
-	m.AddRecipient(m.Certificate, m.Certificate.RelayList().Addresses)
-}
-
-// SubmitMail tries the user's current relays in order, and returns the address
-// through which the mail went and the recipients that the relay refused. An error
-// that wraps submit.ErrRefused is permanent.
-func (c *Service) SubmitMail(ctx context.Context, mail Mail) (via profile.Address, refused []profile.Address, err error) {
-	if len(mail.recipients) == 0 {
-		return mail.mailboxes[0].Address, nil, nil
-	}
-	var relayErrors []error
-	for _, mailbox := range mail.mailboxes {
-		mail.content.From = mailbox.Address
-		raw, err := pgpmime.Encrypt(c.Identity, mail.Certificate, mail.recipientKeys, mail.content)
-		if err != nil {
-			return mailbox.Address, nil, fmt.Errorf("%w: %w", submit.ErrRefused, err)
-		}
-		raw, refused = append(slices.Clip(mail.CleartextFields), raw...), nil
-		for recipients := range slices.Chunk(mail.recipients, submit.MaxRecipients) {
-			var refusedNow []profile.Address
-			if refusedNow, err = c.Submitter.Submit(ctx, profile.GetCredentials(mailbox), recipients, raw); err != nil {
-				break
-			}
-			refused = append(refused, refusedNow...)
-		}
-		if err == nil || errors.Is(err, submit.ErrRefused) {
-			return mailbox.Address, refused, err
-		}
-		relayErrors = append(relayErrors, fmt.Errorf("submit message on %s: %w", mailbox.Address.Domain(), err))
-	}
-	return "", nil, errors.Join(relayErrors...)
-}
-
 // submission is one attempt at the queued deliveries of a message.
 type submission struct {
-	message store.Message
-	mail    Mail
-	// targets has the addresses to try for each queued delivery.
+	message int64
+	// queued has every delivery that was queued, and targets the addresses of those
+	// that this submission is for.
+	queued  []store.DeliveryKey
 	targets map[profile.Fingerprint][]profile.Address
-	// unusable has the addresses of the recipients without an encryption key.
-	unusable []profile.Address
-	// isRepeat is true if the message has been submitted before.
-	isRepeat bool
 }
 
-// submitQueuedMessages goes through the queue, oldest first. It stops when none
+// batch has a mail for each submission. via is the preferred route, or empty.
+type batch struct {
+	via         profile.Address
+	submissions []submission
+	mails       []Mail
+}
+
+// submitQueuedMessages goes through the queue, new messages first. It stops when none
 // of the user's relays works. A crash before a result is recorded submits the
 // message again, under the same Message-ID.
-func (c *Service) submitQueuedMessages(ctx context.Context) error {
-	var deferral error
-	for afterID := int64(0); ; {
-		next, err := profile.Read(c.Profile, func(tx *store.Tx) (*submission, error) { return c.prepareSubmission(tx, afterID) })
-		if err != nil || next == nil {
+func (c *Service) submitQueuedMessages(ctx context.Context) (deferral error) {
+	isDeferred := make(map[int64]bool)
+	for {
+		next, err := profile.Read(c.Profile, func(tx *store.Tx) (batch, error) { return c.prepareBatch(tx, isDeferred) })
+		if err != nil || len(next.submissions) == 0 {
 			return errors.Join(deferral, err)
 		}
-		afterID = next.message.ID
-		via, refused, refusal := c.SubmitMail(ctx, next.mail)
-		switch {
-		case errors.Is(refusal, submit.ErrRefused):
-			refused = next.mail.recipients
-		case errors.Is(refusal, submit.ErrDeferred):
-			deferral = refusal
-			continue
-		case refusal != nil:
-			return refusal
-		}
-		crashpoint.Reach("client.send.after-submit")
-		err = c.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error {
-			return c.recordSubmission(tx, next, via, refused, refusal)
-		})
+		result, err := c.submitBatch(ctx, next.via, next.mails)
 		if err != nil {
 			return err
 		}
+		crashpoint.Reach("client.send.after-submit")
+		if err := c.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error { return c.recordBatch(tx, next, result) }); err != nil {
+			return err
+		}
+		for index, transactions := range result.transactions {
+			for _, sent := range transactions {
+				if sent.Err != nil && !errors.Is(sent.Err, submit.ErrRefused) {
+					deferral, isDeferred[next.submissions[index].message] = sent.Err, true
+				}
+			}
+		}
 	}
 }
 
-// prepareSubmission returns nil at the end of the queue.
-func (c *Service) prepareSubmission(tx *store.Tx, afterID int64) (*submission, error) {
-	message, found, err := tx.GetNextQueuedMessage(afterID)
-	if err != nil || !found {
-		return nil, err
+// prepareBatch judges the queued deliveries afresh. The batch is empty at the end of
+// the queue.
+func (c *Service) prepareBatch(tx *store.Tx, isDeferred map[int64]bool) (next batch, err error) {
+	ids, err := tx.ListQueuedMessages(maxBatchMessages + len(isDeferred))
+	if ids = slices.DeleteFunc(ids, func(id int64) bool { return isDeferred[id] }); err != nil || len(ids) == 0 {
+		return next, err
 	}
-	next := &submission{message: message, targets: make(map[profile.Fingerprint][]profile.Address), isRepeat: message.From != ""}
-	content, err := c.Chat.Compose(tx, message, next.isRepeat)
-	if err != nil {
-		return nil, err
+	r, reviewerErr := c.newReviewer(tx)
+	hasSiblings, err := c.HasSiblings(tx)
+	if err := errors.Join(reviewerErr, err); err != nil {
+		return next, err
 	}
-	if next.mail, err = c.NewMail(tx, content); err != nil {
-		return nil, err
+	size := 0
+	for _, id := range ids[:min(len(ids), maxBatchMessages)] {
+		if size >= maxBatchSize {
+			break
+		}
+		if err := r.addSubmission(&next, id, hasSiblings); err != nil {
+			return next, err
+		}
+		size += next.mails[len(next.mails)-1].estimateSize()
 	}
-	if err := next.addQueuedRecipients(tx); err != nil {
-		return nil, err
-	}
-	hasSiblings, err := c.hasSiblings(tx)
-	if hasSiblings && !message.IsDeleted(content.EncryptedAt) {
-		next.mail.addOwnDevices()
-	}
-	return next, err
+	return next, nil
 }
 
-func (s *submission) addQueuedRecipients(tx *store.Tx) error {
-	deliveries, err := tx.ListDeliveries(s.message.ID)
+// addSubmission leaves the deliveries that need another route to a later batch.
+func (r *reviewer) addSubmission(next *batch, id int64, hasSiblings bool) error {
+	message, messageErr := requireMessage(r.tx, id)
+	queued, err := r.tx.ListDeliveries(id, true)
+	if err := errors.Join(messageErr, err); err != nil {
+		return err
+	}
+	added := submission{message: id, queued: queued, targets: make(map[profile.Fingerprint][]profile.Address)}
+	var recipients []profile.Fingerprint
+	verdicts, err := r.judge(message, queued)
 	if err != nil {
 		return err
 	}
-	for _, delivery := range deliveries {
-		if !delivery.Queued {
-			continue
+	for index, key := range queued {
+		verdict := verdicts[index]
+		if next.via = cmp.Or(next.via, verdict.Via); len(verdict.SendTo) > 0 && (verdict.Via == "" || verdict.Via == next.via) {
+			added.targets[key.Contact], recipients = verdict.SendTo, append(recipients, key.Contact)
 		}
-		maySend, err := chat.MaySend(tx, s.message, delivery.Contact, s.mail.content.EncryptedAt)
+	}
+	// The first submission has the siblings' copy, which may have died with its relay.
+	needsCopy := hasSiblings && !message.IsDeleted(r.now) && (message.From == "" || len(recipients) > 0 && !r.facts.IsWorking(message.From))
+	var mail Mail
+	if len(recipients) > 0 || needsCopy {
+		content, err := r.service.Chat.Compose(r.tx, message, message.From != "")
+		if err == nil {
+			mail, err = r.service.NewMail(r.tx, content)
+		}
 		if err != nil {
 			return err
 		}
-		if !maySend {
-			s.targets[delivery.Contact] = nil
-			continue
-		}
-		contact, found, err := tx.GetContact(delivery.Contact)
-		if err != nil {
+	}
+	for _, fingerprint := range recipients {
+		mail.AddRecipient(r.contacts[fingerprint].certificate, added.targets[fingerprint])
+	}
+	if needsCopy {
+		mail.addOwnDevices()
+	}
+	next.submissions, next.mails = append(next.submissions, added), append(next.mails, mail)
+	return nil
+}
+
+func (c *Service) recordBatch(tx *store.Tx, sent batch, result batchResult) error {
+	r, err := c.newReviewer(tx)
+	if err != nil {
+		return err
+	}
+	tx.Notify(store.TopicProgress)
+	for index, next := range sent.submissions {
+		if err := r.recordSubmission(next, result.via, result.transactions[index]); err != nil {
 			return err
 		}
-		if !found {
-			continue
-		}
-		key, err := cert.ParseTrusted(contact.Certificate)
-		if err != nil {
-			return err
-		}
-		addresses := removeAddresses(contact.Addresses, delivery.Tried)
-		s.targets[contact.Fingerprint] = addresses
-		if _, err := key.SelectEncryptionKey(s.mail.content.EncryptedAt); err != nil {
-			s.unusable = append(s.unusable, addresses...)
-			continue
-		}
-		s.mail.AddRecipient(key, addresses)
 	}
 	return nil
 }
 
-// recordSubmission stores the outcome of next. refusal is nil unless the relay
-// refused the whole mail.
-func (c *Service) recordSubmission(tx *store.Tx, next *submission, via profile.Address, refused []profile.Address, refusal error) error {
-	message, _, err := tx.GetMessage(next.message.ID)
-	if err != nil {
+func (r *reviewer) recordSubmission(next submission, via profile.Address, transactions []transaction) error {
+	results := make(map[profile.Address]*transaction)
+	var accepted []profile.Address
+	for index, sent := range transactions {
+		if sent.Err != nil && !errors.Is(sent.Err, submit.ErrRefused) {
+			continue
+		}
+		for _, to := range sent.recipients {
+			if results[to] = &transactions[index]; sent.Err == nil && !slices.Contains(sent.Refused, to) {
+				accepted = append(accepted, to)
+			}
+		}
+	}
+	for _, key := range next.queued {
+		if err := r.recordAttempts(key, next.targets[key.Contact], via, results); err != nil {
+			return err
+		}
+	}
+	message, err := requireMessage(r.tx, next.message)
+	if err == nil {
+		err = r.review(&message, next.queued)
+	}
+	// A message that has nobody to go to counts as submitted, unless it has failed.
+	hasNoRecipient := len(transactions) == 0 && message.From == "" && message.State == store.MessageQueued
+	if err != nil || len(results) == 0 && !hasNoRecipient {
 		return err
 	}
 	message.From = via
-	reason := "the relay refused every address of the recipient"
-	if refusal != nil {
-		reason = refusal.Error()
-	} else if len(next.unusable) > 0 {
-		reason = "the recipient's key is revoked or cannot encrypt"
-	}
-	refused = slices.Concat(refused, next.unusable)
-	message, err = c.updateDeliveries(tx, message, reason, func(delivery *store.Delivery, _ store.Contact) bool {
-		addresses, wasQueued := next.targets[delivery.Contact]
-		if !wasQueued {
-			return false
-		}
-		delivery.Queued, delivery.Via, delivery.SubmittedAt = false, via, c.Clock.Now()
-		delivery.Tried = addAddresses(delivery.Tried, addresses...)
-		for _, entry := range addresses {
-			if slices.Contains(refused, entry) {
-				recordFailedAddress(delivery, entry, true)
-			}
-		}
-		return true
-	})
-	if err != nil || refusal != nil {
+	if err := errors.Join(r.tx.SetSubmissionResult(message), r.updateState(&message)); err != nil {
 		return err
 	}
-	if message.State != store.MessageFailed && message.Kind == store.KindShown {
-		c.EmitOnCommit(tx, chat.MessageSubmitted{Message: chat.NewMessage(message), Recipients: removeAddresses(next.mail.recipients, refused)})
+	if (len(accepted) > 0 || hasNoRecipient) && r.isShown(message) {
+		r.service.EmitOnCommit(r.tx, chat.MessageSubmitted{Message: chat.NewMessage(message), Recipients: accepted})
 	}
 	return nil
+}
+
+// recordAttempts skips the targets without a result, which stay queued.
+func (r *reviewer) recordAttempts(key store.DeliveryKey, targets []profile.Address, via profile.Address, results map[profile.Address]*transaction) error {
+	attempts, err := r.tx.ListAttempts(key)
+	for _, to := range targets {
+		sent := results[to]
+		if sent == nil {
+			continue
+		}
+		var previous ledger.Attempt
+		if index := slices.IndexFunc(attempts, func(attempt ledger.Attempt) bool { return attempt.To == to }); index >= 0 {
+			previous = attempts[index]
+		}
+		attempt := ledger.NewAttempt(previous, to, via, api.ParseSubmissionReply(sent.Reply), r.now)
+		switch {
+		case sent.Err != nil:
+			attempt.SetOutcome(ledger.OutcomeRefused, sent.Err.Error(), r.now)
+		case slices.Contains(sent.Refused, to):
+			attempt.SetOutcome(ledger.OutcomeRefused, "refused by "+via.Domain(), r.now)
+		}
+		err = errors.Join(err, r.tx.PutAttempt(store.Attempt{DeliveryKey: key, Attempt: attempt}))
+	}
+	return err
 }

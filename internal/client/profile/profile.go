@@ -94,7 +94,7 @@ func New(options Options) *Profile {
 	if options.WrapHTTPTransport != nil {
 		transport = options.WrapHTTPTransport(transport)
 	}
-	c.API = api.NewClient(transport)
+	c.API = api.NewClient(skippingTransport{transport})
 	c.Submitter = submit.New(c.Network)
 	return c
 }

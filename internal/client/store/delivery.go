@@ -1,119 +1,162 @@
 package store
 
 import (
+	"slices"
 	"time"
 
-	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/format/cert"
 )
 
-// Counts of messages back up the rules that go by time, because the device's clock
-// may have been wrong at a submission or be wrong now.
-const (
-	// minRequeuedMessages is how many RequeueSubmissions queues at any age.
-	minRequeuedMessages = 20
-	// minTrackedMessages is how many of the newest messages keep their deliveries
-	// at any age.
-	minTrackedMessages = 1000
-)
+// minTrackedMessages is how many of the newest messages keep their deliveries at any
+// age, because the device's clock may have been wrong at a submission or be wrong now.
+const minTrackedMessages = 1000
 
-const deliveryColumns = "message, contact, queued, via, submitted_at, tried, failed, refused, failing_since"
+// isOpenDelivery selects the rows of the index open_deliveries.
+const isOpenDelivery = "state IN ('pending', 'refused')"
 
-// Delivery is the progress of an outgoing message toward one recipient.
-type Delivery struct {
+// DeliveryKey names the obligation to get one message to one recipient.
+type DeliveryKey struct {
 	Message int64
 	Contact cert.Fingerprint
-	// Queued is true while the message awaits submission for this recipient.
-	Queued bool
-	// Via is the user's address through which it was last submitted.
-	Via         address.Address
-	SubmittedAt time.Time
-	// Tried are the recipient's addresses that it was submitted to. Failed are
-	// those for which a relay reported a delay or a refusal, and Refused those
-	// with a refusal.
-	Tried, Failed, Refused []address.Address
-	// FailingSince is set while the recipient's relay list may be out of date.
-	FailingSince time.Time
 }
 
-func decodeDelivery(row rowScanner) (delivery Delivery, err error) {
-	var submittedAt, failingSince int64
-	var tried, failed, refused string
-	err = row.Scan(&delivery.Message, &delivery.Contact, &delivery.Queued, &delivery.Via, &submittedAt, &tried, &failed, &refused, &failingSince)
-	delivery.SubmittedAt, delivery.FailingSince = decodeTime(submittedAt), decodeTime(failingSince)
-	delivery.Tried, delivery.Failed, delivery.Refused = decodeAddresses(tried), decodeAddresses(failed), decodeAddresses(refused)
-	return delivery, err
+func decodeDeliveryKey(row rowScanner) (key DeliveryKey, err error) {
+	err = row.Scan(&key.Message, &key.Contact)
+	return key, err
 }
 
-// PutDelivery inserts or replaces a delivery.
-func (tx *Tx) PutDelivery(delivery Delivery) error {
-	_, err := tx.execute("INSERT OR REPLACE INTO deliveries ("+deliveryColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-		delivery.Message, delivery.Contact.String(), delivery.Queued, delivery.Via.String(), encodeTime(delivery.SubmittedAt),
-		encodeAddresses(delivery.Tried), encodeAddresses(delivery.Failed), encodeAddresses(delivery.Refused), encodeTime(delivery.FailingSince))
+// AddDelivery queues message for a recipient, who need not be a contact yet.
+func (tx *Tx) AddDelivery(message int64, recipient cert.Fingerprint) error {
+	_, err := tx.execute("INSERT OR IGNORE INTO deliveries (message, contact, is_queued) VALUES (?, ?, 1)", message, recipient.String())
 	return err
 }
 
-// ListDeliveries returns the deliveries of a message.
-func (tx *Tx) ListDeliveries(messageID int64) ([]Delivery, error) {
-	return listRows(tx, decodeDelivery, "SELECT "+deliveryColumns+" FROM deliveries WHERE message = ?", messageID)
+// PutVerdict stores the verdict on a delivery, which ends its review.
+func (tx *Tx) PutVerdict(key DeliveryKey, verdict ledger.Verdict) error {
+	_, err := tx.execute(`INSERT OR REPLACE INTO deliveries (message, contact, state, reason, is_queued, needs_lookup, review_at)
+		VALUES (?, ?, ?, ?, ?, ?, ?)`, key.Message, key.Contact.String(), string(verdict.State), verdict.Reason,
+		len(verdict.SendTo) > 0, verdict.NeedsLookup, encodeTime(verdict.ReviewAt))
+	return err
 }
 
-// ListFailedMessages returns the messages for which an address of contact has
-// failed.
-func (tx *Tx) ListFailedMessages(contact cert.Fingerprint) (messageIDs []int64, err error) {
-	return listRows(tx, decodeColumn[int64], "SELECT message FROM deliveries WHERE contact = ? AND failed != ''", contact.String())
+// ListDeliveries returns the deliveries of a message, or only the queued ones.
+func (tx *Tx) ListDeliveries(message int64, isQueuedOnly bool) ([]DeliveryKey, error) {
+	return listRows(tx, decodeDeliveryKey, "SELECT message, contact FROM deliveries WHERE message = ? AND (is_queued OR NOT ?)", message, isQueuedOnly)
 }
 
-// ListFailingContacts returns the contacts to whom delivery fails at every known
-// address, each with the time at which the oldest such message was submitted.
-func (tx *Tx) ListFailingContacts() (map[cert.Fingerprint]time.Time, error) {
-	failing := make(map[cert.Fingerprint]time.Time)
-	err := scanRows(tx, decodeDelivery, func(delivery Delivery) error {
-		failing[delivery.Contact] = clock.Earliest(failing[delivery.Contact], delivery.FailingSince)
+// ListDueReviews returns up to limit deliveries whose facts have changed, or whose
+// review time has come or was computed on a clock that was ahead.
+func (tx *Tx) ListDueReviews(now time.Time, limit int) ([]DeliveryKey, error) {
+	return listRows(tx, decodeDeliveryKey, `
+		SELECT message, contact FROM deliveries WHERE review_at != 0 AND review_at <= ?1
+		UNION ALL SELECT message, contact FROM deliveries WHERE review_at != 0 AND review_at > ?2 LIMIT ?3`,
+		max(encodeTime(now), 1), encodeTime(now.Add(2*ledger.RepeatBackoff.Max)), limit)
+}
+
+// GetNextReviewTime returns the earliest review time, or zero if there is none.
+func (tx *Tx) GetNextReviewTime() (time.Time, error) {
+	milliseconds, _, err := getRow(tx, decodeColumn[int64], "SELECT review_at FROM deliveries WHERE review_at != 0 ORDER BY review_at LIMIT 1")
+	return decodeTime(milliseconds), err
+}
+
+// notifyIfReviewIsDue wakes the watcher for the reviews that triggers have requested.
+func (tx *Tx) notifyIfReviewIsDue() error {
+	if !tx.hasWritten || tx.HasNotified(TopicOutgoing) {
 		return nil
-	}, "SELECT "+deliveryColumns+" FROM deliveries INDEXED BY failed_deliveries WHERE failed != '' AND failing_since != 0")
-	return failing, err
+	}
+	_, isDue, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM deliveries WHERE review_at != 0 AND review_at = 1 LIMIT 1")
+	if isDue {
+		tx.Notify(TopicOutgoing)
+	}
+	return err
 }
 
-// RequeueSubmissions queues again what the relay of via may have lost: the
-// deliveries that it had delayed, those that it accepted within window of the
-// last one, and the contact changes. Calling it again has no further effect.
-func (tx *Tx) RequeueSubmissions(via address.Address, window time.Duration) error {
-	messageIDs, err := listRows(tx, decodeColumn[int64], `
-		WITH newest AS (
-			SELECT message, max(submitted_at) AS submitted_at FROM deliveries WHERE via = ?1
-			GROUP BY message ORDER BY message DESC LIMIT ?3)
-		UPDATE deliveries SET queued = 1, via = '', tried = '', failed = '', refused = '', failing_since = 0
-		WHERE via = ?1 AND (failed != refused OR message IN (SELECT message FROM newest) OR
-			submitted_at >= (SELECT submitted_at FROM newest ORDER BY message DESC LIMIT 1) - ?2)
-		RETURNING message`, via.String(), window.Milliseconds(), minRequeuedMessages)
+// requestReviewOfOpenDeliveries is for a change of the user's own relays.
+func (tx *Tx) requestReviewOfOpenDeliveries() error {
+	_, err := tx.execute("UPDATE deliveries INDEXED BY open_deliveries SET review_at = 1 WHERE " + isOpenDelivery)
 	if err != nil {
 		return err
 	}
-	for _, id := range messageIDs {
-		tx.Notify(TopicOutgoing)
-		if _, err := tx.execute("UPDATE messages SET state = 'queued', failure = '' WHERE id = ?", id); err != nil {
-			return err
-		}
-	}
-	if _, err := tx.execute("UPDATE deliveries SET via = '' WHERE via = ?", via.String()); err != nil {
-		return err
-	}
-	changeIDs, err := listRows(tx, decodeColumn[int64], "UPDATE contact_changes SET via = '' WHERE via = ? RETURNING id", via.String())
-	if len(changeIDs) > 0 {
-		tx.Notify(TopicOutgoing)
-	}
+	// A dead destination may have counted as alive because of another relay's report.
+	_, err = tx.execute(`UPDATE deliveries SET review_at = 1 WHERE state = 'delivered' AND (message, contact) IN (
+		SELECT message, contact FROM attempts WHERE domain IN (
+			SELECT domain FROM destinations GROUP BY domain HAVING max(is_dead) AND min(down_since) = 0))`)
 	return err
 }
 
-// DeleteOldDeliveries forgets the deliveries that were submitted before cutoff
-// and have not failed, through via or through an address that is no longer
-// fetched. The caller has just read the mailbox of via, so no report about them
-// is waiting there.
-func (tx *Tx) DeleteOldDeliveries(via address.Address, cutoff time.Time) error {
-	_, err := tx.execute(`DELETE FROM deliveries
-		WHERE message <= (SELECT max(id) FROM messages) - ? AND NOT queued AND failing_since = 0 AND submitted_at < ?
-			AND (via = ? OR via NOT IN (SELECT address FROM mailboxes))`, minTrackedMessages, encodeTime(cutoff), via.String())
+// ListQueuedMessages returns up to limit messages that await a submission: those that
+// were never submitted, and then the others, each group oldest first.
+func (tx *Tx) ListQueuedMessages(limit int) ([]int64, error) {
+	ids, err := listRows(tx, decodeColumn[int64],
+		"SELECT id FROM messages INDEXED BY queued_messages WHERE state = 'queued' AND from_address = '' ORDER BY id LIMIT ?", limit)
+	if err != nil || len(ids) == limit {
+		return ids, err
+	}
+	repeated, err := listRows(tx, decodeColumn[int64], "SELECT DISTINCT message FROM deliveries WHERE is_queued ORDER BY message LIMIT ?", limit)
+	for _, id := range repeated {
+		if len(ids) < limit && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// DeliverySummary counts the deliveries of one message.
+type DeliverySummary struct {
+	// QueuedCount leaves out the repeats of refused deliveries.
+	Count, QueuedCount, RefusedCount, CancelledCount int
+	// Reason is that of a refused or cancelled delivery.
+	Reason string
+}
+
+// SummarizeDeliveries counts the deliveries of message.
+func (tx *Tx) SummarizeDeliveries(message int64) (DeliverySummary, error) {
+	summary, _, err := getRow(tx, func(row rowScanner) (s DeliverySummary, err error) {
+		err = row.Scan(&s.Count, &s.QueuedCount, &s.RefusedCount, &s.CancelledCount, &s.Reason)
+		return s, err
+	}, `SELECT count(*), count(*) FILTER (WHERE is_queued AND state = 'pending'), count(*) FILTER (WHERE state = 'refused'),
+			count(*) FILTER (WHERE state = 'cancelled'), coalesce(max(reason) FILTER (WHERE state IN ('refused', 'cancelled')), '')
+		FROM deliveries WHERE message = ?`, message)
+	return summary, err
+}
+
+// OpenDeliveries describes the messages that one recipient is still owed.
+type OpenDeliveries struct {
+	Contact                    cert.Fingerprint
+	PendingCount, RefusedCount int
+	// NewestMessage is the newest of them, and Reason is that of the oldest with one.
+	NewestMessage int64
+	Reason        string
+	NeedsLookup   bool
+}
+
+// ListOpenDeliveries returns an entry for each recipient who lacks a message. With
+// isLookupOnly, it counts only the deliveries that need a lookup.
+func (tx *Tx) ListOpenDeliveries(isLookupOnly bool) ([]OpenDeliveries, error) {
+	return listRows(tx, func(row rowScanner) (open OpenDeliveries, err error) {
+		err = row.Scan(&open.Contact, &open.PendingCount, &open.RefusedCount, &open.NewestMessage, &open.NeedsLookup, &open.Reason)
+		return open, err
+	}, `SELECT contact, count(*) FILTER (WHERE state = 'pending'), count(*) FILTER (WHERE state = 'refused'), max(message), max(needs_lookup),
+			coalesce((SELECT reason FROM deliveries AS oldest INDEXED BY open_deliveries
+				WHERE oldest.contact = deliveries.contact AND `+isOpenDelivery+` AND reason != '' ORDER BY message LIMIT 1), '')
+		FROM deliveries INDEXED BY open_deliveries WHERE `+isOpenDelivery+" AND (needs_lookup OR NOT ?) GROUP BY contact", isLookupOnly)
+}
+
+// DeleteOldDeliveries forgets the delivered and cancelled deliveries of the messages
+// whose last submission was before cutoff, and the destinations that nothing refers to.
+func (tx *Tx) DeleteOldDeliveries(cutoff time.Time) error {
+	keys, err := listRows(tx, decodeDeliveryKey, `DELETE FROM deliveries
+		WHERE message <= (SELECT max(id) FROM messages) - ? AND state IN ('delivered', 'cancelled') AND NOT EXISTS (
+			SELECT 1 FROM attempts WHERE message = deliveries.message AND submitted_at >= ?)
+		RETURNING message, contact`, minTrackedMessages, encodeTime(cutoff))
+	for _, key := range keys {
+		if err == nil {
+			err = tx.DeleteAttempts(key)
+		}
+	}
+	if err == nil && len(keys) > 0 {
+		_, err = tx.execute("DELETE FROM destinations WHERE forwarded_all_at = 0 AND domain NOT IN (SELECT domain FROM attempts)")
+	}
 	return err
 }

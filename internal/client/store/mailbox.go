@@ -75,10 +75,11 @@ func (tx *Tx) PublishAccount(certificate []byte, mailboxes []Mailbox) error {
 			return err
 		}
 	}
-	if !slices.Equal(previous, mailboxes) {
-		tx.NotifyWatcher()
+	if slices.Equal(previous, mailboxes) {
+		return nil
 	}
-	return nil
+	tx.NotifyWatcher()
+	return tx.requestReviewOfOpenDeliveries()
 }
 
 // GetOwnCertificate returns the certificate of the last PublishAccount.
@@ -142,7 +143,10 @@ func (tx *Tx) RecordClosingFailure(owner address.Address) (failureCount int, err
 func (tx *Tx) DeleteClosingMailbox(owner address.Address) error {
 	tx.NotifyWatcher()
 	_, err := tx.execute("DELETE FROM mailboxes WHERE address = ? AND closing", owner.String())
-	return err
+	if err == nil {
+		_, err = tx.execute("DELETE FROM relays WHERE address NOT IN (SELECT address FROM mailboxes)")
+	}
+	return errors.Join(err, tx.requestReviewOfOpenDeliveries())
 }
 
 // ResetAcknowledgements forgets what the relays have confirmed to another device.

@@ -34,6 +34,13 @@ func (tx *Tx) SetContactChangeSubmitted(id int64, via address.Address) error {
 	return err
 }
 
+// RequeueContactChanges queues again the changes that went through via.
+func (tx *Tx) RequeueContactChanges(via address.Address) error {
+	tx.Notify(TopicOutgoing)
+	_, err := tx.execute("UPDATE contact_changes SET via = '' WHERE via = ?", via.String())
+	return err
+}
+
 // MailCopy is a fetched mail that awaits its upload to a current mailbox.
 type MailCopy struct {
 	ID  int64
@@ -66,6 +73,7 @@ func (tx *Tx) DeleteMailCopy(id int64) error {
 func (tx *Tx) HasOutgoingWork() (bool, error) {
 	found, _, err := getRow(tx, decodeColumn[bool], `SELECT
 		EXISTS (SELECT 1 FROM messages INDEXED BY queued_messages WHERE state = 'queued') OR
+		EXISTS (SELECT 1 FROM deliveries WHERE is_queued) OR
 		EXISTS (SELECT 1 FROM contact_changes WHERE via = '') OR
 		EXISTS (SELECT 1 FROM mail_copies)`)
 	return found, err

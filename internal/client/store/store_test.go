@@ -265,54 +265,6 @@ func TestWatcherSeesCommitOfNotifyingTransaction(t *testing.T) {
 	}
 }
 
-// insertDeliveries stores count submitted messages, one per minute from start.
-func insertDeliveries(tx *Tx, count int, start time.Time, edit func(*Delivery)) error {
-	for index := range count {
-		id, _, err := tx.InsertMessage(Message{Contact: "A", Outgoing: true, MessageID: fmt.Sprint(index), State: MessageSubmitted})
-		delivery := Delivery{Message: id, Contact: "A", Via: "own@relay.test", SubmittedAt: start.Add(time.Duration(index) * time.Minute)}
-		edit(&delivery)
-		if err := errors.Join(err, tx.PutDelivery(delivery)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func TestRequeueSubmissionsSelectsDelayedAndRecentMessagesOnce(t *testing.T) {
-	for window, expectedCount := range map[time.Duration]int{time.Hour: 1 + 61, time.Minute: 1 + minRequeuedMessages} {
-		mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
-			err := insertDeliveries(tx, 100, time.Unix(1767225600, 0), func(delivery *Delivery) {
-				if delivery.Message == 1 {
-					delivery.Failed = []address.Address{"a@relay.test"}
-				}
-			})
-			err = errors.Join(err, tx.RequeueSubmissions("own@relay.test", window), tx.RequeueSubmissions("own@relay.test", window))
-			count, _, countErr := getRow(tx, decodeColumn[int], "SELECT count(*) FROM messages WHERE state = 'queued'")
-			if count != expectedCount {
-				t.Errorf("window %v: %d messages are queued, expected %d", window, count, expectedCount)
-			}
-			return errors.Join(err, countErr)
-		})
-	}
-}
-
-func TestDeleteOldDeliveriesKeepsFailingAndNewest(t *testing.T) {
-	start := time.Unix(1767225600, 0)
-	mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
-		err := insertDeliveries(tx, minTrackedMessages+5, start, func(delivery *Delivery) {
-			if delivery.Message == 1 {
-				delivery.FailingSince = start
-			}
-		})
-		err = errors.Join(err, tx.DeleteOldDeliveries("own@relay.test", start.AddDate(10, 0, 0)))
-		remaining, listErr := listRows(tx, decodeColumn[int], "SELECT message FROM deliveries ORDER BY message LIMIT 2")
-		if !slices.Equal(remaining, []int{1, 6}) {
-			t.Errorf("the oldest remaining deliveries are %v", remaining)
-		}
-		return errors.Join(err, listErr)
-	})
-}
-
 func TestOpenCheckpointsTheLogOfAKilledProcess(t *testing.T) {
 	directory, afterKill, afterPowerLoss := t.TempDir(), t.TempDir(), t.TempDir()
 	copyFile := func(from, to, name string) {

@@ -17,6 +17,7 @@ type Tx struct {
 	store           *Store
 	commitCallbacks []func()
 	notified        Topics
+	hasWritten      bool
 }
 
 // OnCommit registers a callback that Update calls once the transaction is
@@ -58,6 +59,7 @@ func (tx *Tx) execute(query string, arguments ...any) (sql.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	tx.hasWritten = true
 	result, err := statement.Exec(arguments...)
 	return result, wrapDatabaseError(err)
 }

@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+)
+
+// drainingBackoff replaces profile.RetryBackoff for a draining mailbox, whose relay
+// may be permanently down.
+var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
+
+// follower does the work of Run on one mailbox: it stores mail as it arrives,
+// acknowledges it, and monitors the mail that went out through the address.
+type follower struct {
+	client  *Client
+	mailbox store.Mailbox
+	backoff clock.Backoff
+	stop    context.CancelFunc
+
+	acknowledger, monitor *profile.Task
+
+	// isOnline is true while a connection that has read the mailbox to its end lasts.
+	isOnline atomic.Bool
+	// needsSurvey is set by a new connection, because the relay may have been restored.
+	needsSurvey        atomic.Bool
+	unacknowledgedSize atomic.Int64
+	// isScheduled is true while the acknowledger is going to run within
+	// acknowledgementInterval anyway, so that new mail need not wake it.
+	isScheduled atomic.Bool
+}
+
+// startFollower adds its goroutines to workers. They end with ctx, or at stop.
+func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, workers *sync.WaitGroup) *follower {
+	f := &follower{client: c, mailbox: mailbox, backoff: profile.RetryBackoff}
+	if mailbox.Draining {
+		f.backoff = drainingBackoff
+	}
+	ctx, f.stop = context.WithCancel(ctx)
+	startTask := func(name string, step func(context.Context) (time.Time, error)) *profile.Task {
+		task := c.NewTask(name, step)
+		task.Backoff = f.backoff
+		workers.Go(func() { task.Run(ctx) })
+		return task
+	}
+	if mailbox.Closing {
+		startTask("fetch closing mailbox", func(ctx context.Context) (time.Time, error) {
+			return time.Time{}, c.syncMailbox(ctx, mailbox, c.openMailbox)
+		}).Wake()
+		return f
+	}
+	monitor := c.Outgoing.NewMonitor(mailbox)
+	f.monitor = startTask("ask for progress", func(ctx context.Context) (time.Time, error) {
+		// The fetch comes first: it records a failure, and its connection is reused.
+		if !f.isOnline.Load() {
+			return time.Time{}, nil
+		}
+		return monitor.Reconcile(ctx, f.needsSurvey.Swap(false), true)
+	})
+	f.acknowledger = startTask("acknowledge mail", f.acknowledgeMail)
+	workers.Go(func() { f.followMailbox(ctx) })
+	return f
+}
+
+func (f *follower) wake(topics store.Topics) {
+	if f.mailbox.Closing {
+		return
+	}
+	if topics&store.TopicProgress != 0 {
+		f.monitor.Wake()
+	}
+	// The devices to link may have changed.
+	if topics&store.TopicOther != 0 {
+		f.acknowledger.Wake()
+	}
+}
+
+func (f *follower) acknowledgeMail(ctx context.Context) (time.Time, error) {
+	if f.isScheduled.Store(false); !f.isOnline.Load() {
+		return time.Time{}, nil
+	}
+	interval := acknowledgementInterval
+	if f.unacknowledgedSize.Load() >= acknowledgementSize {
+		f.unacknowledgedSize.Store(0)
+		interval = 0
+	}
+	next, err := f.client.acknowledgeMail(ctx, f.mailbox, interval)
+	f.isScheduled.Store(err != nil || (!next.IsZero() && next.Sub(f.client.Clock.Now()) <= acknowledgementInterval))
+	return next, err
+}
+
+// followMailbox reconnects until ctx ends.
+func (f *follower) followMailbox(ctx context.Context) {
+	c := f.client
+	for failureCount, isFirst := 0, true; ; failureCount, isFirst = failureCount+1, false {
+		err := f.followSession(ctx, isFirst)
+		if f.isOnline.Swap(false) {
+			c.followedMailboxes.CompareAndDelete(f.mailbox.Address, f)
+			failureCount = 0
+		} else {
+			err = errors.Join(err, c.recordFetchFailure(ctx, f.mailbox, err))
+		}
+		// An outage can last for the whole drain, so only its start is logged: the
+		// lost connection, and the first attempt to restore it.
+		if failureCount < 2 {
+			c.LogFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", f.mailbox.Address.Domain(), err))
+		}
+		if c.Clock.Sleep(ctx, f.backoff.Delay(failureCount)) != nil {
+			return
+		}
+	}
+}
+
+// followSession follows the mailbox on one connection until that fails.
+func (f *follower) followSession(ctx context.Context, isFirst bool) error {
+	c := f.client
+	reader, err := c.openMailbox(ctx, f.mailbox)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for {
+		size, err := c.fetchNewMail(ctx, reader)
+		if err != nil {
+			return err
+		}
+		if !f.isOnline.Load() {
+			if err := f.goOnline(ctx, isFirst); err != nil {
+				return err
+			}
+		}
+		if f.unacknowledgedSize.Add(size) >= acknowledgementSize || !f.isScheduled.Load() {
+			f.acknowledger.Wake()
+		}
+		if err := reader.WaitForMail(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) goOnline(ctx context.Context, isFirst bool) error {
+	c := f.client
+	hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings)
+	if err := errors.Join(err, c.Outgoing.RecordRelayResult(ctx, f.mailbox.Address, nil)); err != nil {
+		return err
+	}
+	f.needsSurvey.Store(hasSiblings || !isFirst)
+	f.isOnline.Store(true)
+	c.followedMailboxes.Store(f.mailbox.Address, f)
+	f.monitor.Wake()
+	f.acknowledger.Wake()
+	c.Emit(profile.MailboxOnline{Mailbox: f.mailbox.Address})
+	return nil
+}

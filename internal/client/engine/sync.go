@@ -1,0 +1,201 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// The durations are in real time, except for slowRelayInterval.
+const (
+	// stragglerTimeout is how long Sync waits for a login once another relay has
+	// shown that the network works.
+	stragglerTimeout = 3 * time.Second
+	// slowRelayInterval is how often a failing relay gets the whole timeout instead,
+	// in case it is merely slow.
+	slowRelayInterval = time.Hour
+
+	// sendRefreshTimeout and changeRefreshTimeout limit the fetch that precedes a
+	// message and a change of the account.
+	sendRefreshTimeout   = 2 * time.Second
+	changeRefreshTimeout = 10 * time.Second
+)
+
+var errStraggler = fmt.Errorf("no login within %v, while another relay answered", stragglerTimeout)
+
+// Sync does all pending work once: it fetches every mailbox, advances a relay
+// change and submits queued messages. A failure in one part stops no other, and
+// what failed stays pending. The relay of a draining address may be permanently
+// down, so a failure to fetch from it is only logged.
+//
+// On a device that another has removed, Sync and Run return ErrDeviceRemoved.
+func (c *Client) Sync(ctx context.Context) error {
+	pass := c.newFetchPass()
+	ctx = context.WithValue(profile.WithSkipList(ctx, &pass.skipped), refreshedKey{}, true)
+	// Fetching comes first, because it brings the contacts' newest addresses.
+	if _, err := pass.syncNewMailboxes(ctx); err != nil {
+		return err
+	}
+	if err := c.Outgoing.Review(ctx); err != nil {
+		return err
+	}
+	var submitErr error
+	var submitter sync.WaitGroup
+	submitter.Go(func() { submitErr = c.Outgoing.SubmitOutgoing(ctx) })
+	reconcileErr := c.reconcileAccount(ctx)
+	fetchedCount := len(pass.errors)
+	mailboxes, listErr := pass.syncNewMailboxes(ctx)
+	submitter.Wait()
+	// The steps above may have queued more, or found a relay that works.
+	if submitErr == nil || len(pass.errors) > fetchedCount {
+		submitErr = c.Outgoing.SubmitOutgoing(ctx)
+	}
+
+	_, expiryErr := c.Chat.DeleteExpiredMessages(ctx)
+	syncErrors := []error{c.Devices.CheckDeviceLinked(ctx), expiryErr, reconcileErr, listErr, submitErr, ctx.Err()}
+	for _, mailbox := range mailboxes {
+		if mailbox.Draining {
+			c.LogFailure(ctx, "fetch draining mailbox", *pass.errors[mailbox])
+		} else {
+			syncErrors = append(syncErrors, *pass.errors[mailbox])
+		}
+	}
+	return errors.Join(syncErrors...)
+}
+
+// fetchPass reads mailboxes in parallel, so that one relay that hangs delays the
+// whole by at most stragglerTimeout.
+type fetchPass struct {
+	client  *Client
+	errors  map[store.Mailbox]*error
+	skipped profile.SkipList
+
+	// connected is closed at the first login.
+	connected     chan struct{}
+	markConnected func()
+}
+
+func (c *Client) newFetchPass() *fetchPass {
+	p := &fetchPass{client: c, errors: make(map[store.Mailbox]*error), connected: make(chan struct{})}
+	p.markConnected = sync.OnceFunc(func() { close(p.connected) })
+	return p
+}
+
+// syncNewMailboxes handles each mailbox that the pass has not, and returns all.
+func (p *fetchPass) syncNewMailboxes(ctx context.Context) ([]store.Mailbox, error) {
+	mailboxes, err := profile.Read(p.client.Profile, (*store.Tx).ListMailboxes)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, mailbox := range mailboxes {
+		if p.errors[mailbox] == nil {
+			result := new(error)
+			p.errors[mailbox] = result
+			workers.Go(func() { *result = p.client.syncMailbox(ctx, mailbox, p.openMailbox) })
+		}
+	}
+	return mailboxes, err
+}
+
+// openMailbox gives up on a straggler, and adds its relay to the skip list.
+func (p *fetchPass) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
+	getsFullTimeout, err := p.client.claimFullTimeout(ctx, mailbox.Address)
+	if err != nil {
+		return nil, err
+	}
+	dialCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if !getsFullTimeout {
+		go func() {
+			select {
+			case <-p.connected:
+			case <-dialCtx.Done():
+			}
+			select {
+			case <-time.After(stragglerTimeout):
+				cancel(errStraggler)
+			case <-dialCtx.Done():
+			}
+		}()
+	}
+	reader, err := p.client.openMailbox(dialCtx, mailbox)
+	switch {
+	case err == nil:
+		p.markConnected()
+	case errors.Is(context.Cause(dialCtx), errStraggler):
+		p.skipped.Add(mailbox.Address.Domain())
+		err = errStraggler
+	}
+	return reader, err
+}
+
+// claimFullTimeout is true once per slowRelayInterval while the relay of owner fails.
+func (c *Client) claimFullTimeout(ctx context.Context, owner profile.Address) (bool, error) {
+	state, err := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(owner) })
+	now := c.Clock.Now()
+	if err != nil || state.FailingSince.IsZero() || min(now.Sub(state.FailingSince).Abs(), now.Sub(state.WaitedAt).Abs()) < slowRelayInterval {
+		return false, err
+	}
+	return true, c.Store.Update(ctx, func(tx *store.Tx) error {
+		state, err := tx.GetRelayState(owner)
+		state.WaitedAt = now
+		return errors.Join(err, tx.PutRelayState(owner, state))
+	})
+}
+
+// refresh applies the mail that waits, so that what follows acts on the newest
+// addresses. It leaves out the mailboxes that Run follows, and those that fail while
+// another works. A relay's failure is no error, but the removal of this device is. With the
+// returned context, a further refresh does nothing.
+func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Context, error) {
+	if ctx.Value(refreshedKey{}) != nil {
+		return ctx, nil
+	}
+	var facts ledger.Facts
+	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) (_ []store.Mailbox, err error) {
+		if facts, err = tx.LoadFacts(); err != nil {
+			return nil, err
+		}
+		return tx.ListMailboxes()
+	})
+	if err != nil {
+		return ctx, err
+	}
+	fetchCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	pass := c.newFetchPass()
+	var workers sync.WaitGroup
+	for _, mailbox := range mailboxes {
+		if _, isFollowed := c.followedMailboxes.Load(mailbox.Address); isFollowed || mailbox.Closing ||
+			!facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute() {
+			continue
+		}
+		workers.Go(func() {
+			reader, err := pass.openMailbox(fetchCtx, mailbox)
+			c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
+			if err == nil {
+				defer reader.Close()
+				_, err = c.fetchNewMail(fetchCtx, reader)
+				c.LogFailure(fetchCtx, "fetch mail", err)
+			}
+		})
+	}
+	workers.Wait()
+	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
+}
+
+type refreshedKey struct{}
+
+// submitAfterRefresh submits what a method of the Client has queued.
+func (c *Client) submitAfterRefresh(ctx context.Context) error {
+	ctx, err := c.refresh(ctx, sendRefreshTimeout)
+	if err != nil {
+		return err
+	}
+	return c.Outgoing.SubmitOutgoing(ctx)
+}

@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
+)
+
+// maxAttemptCount submissions to one address take about 30 days.
+const maxAttemptCount = 38
+
+const reasonUnreachable = "the relay is unreachable"
+
+// RepeatBackoff spaces the submissions of one message to one address.
+var RepeatBackoff = clock.Backoff{Initial: 5 * time.Minute, Max: 24 * time.Hour}
+
+// KeyState says whether mail can be encrypted to a recipient.
+type KeyState int
+
+// The values of KeyState.
+const (
+	KeyUsable KeyState = iota
+	KeyMissing
+	KeyUnusable
+)
+
+// Recipient is a recipient of one message as the profile knows them now.
+type Recipient struct {
+	// IsExcluded is true if they are blocked or have left the group, or if the
+	// message is deleted or has expired.
+	IsExcluded bool
+	Key        KeyState
+	Addresses  []address.Address
+	// MovedAt is the time of their relay list, or zero if they have none.
+	MovedAt time.Time
+}
+
+// State says whether a message is still owed to a recipient.
+type State string
+
+// The values of State. None is final.
+const (
+	StatePending   State = "pending"
+	StateDelivered State = "delivered"
+	// StateRefused means that every known address has refused the message.
+	StateRefused State = "refused"
+	// StateCancelled means that the recipient must no longer get it.
+	StateCancelled State = "cancelled"
+)
+
+// Verdict is the state of one delivery, with the requests that it calls for.
+type Verdict struct {
+	State State
+	// Reason says why a delivery is not in StateDelivered. It is empty while
+	// nothing has gone wrong.
+	Reason string
+	// SendTo has the addresses to submit to now, preferably through Via.
+	SendTo []address.Address
+	Via    address.Address
+	// NeedsLookup is true if the recipient's relay list may be out of date.
+	NeedsLookup bool
+	// ReviewAt is when time alone changes the verdict, or zero.
+	ReviewAt time.Time
+}
+
+// Judge compares the attempts of one delivery with the present facts.
+func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) Verdict {
+	if slices.ContainsFunc(attempts, func(attempt Attempt) bool { return facts.isDelivered(attempt, recipient) }) {
+		return Verdict{State: StateDelivered}
+	}
+	switch {
+	case recipient.IsExcluded:
+		return Verdict{State: StateCancelled, Reason: "the recipient is blocked or has left, or the message was deleted"}
+	case recipient.Key == KeyMissing:
+		return Verdict{State: StatePending, Reason: "the recipient's key has not arrived"}
+	case recipient.Key == KeyUnusable:
+		return Verdict{State: StateRefused, Reason: "the recipient's key is revoked or cannot encrypt"}
+	case len(recipient.Addresses) == 0:
+		return Verdict{State: StateRefused, Reason: "no address of the recipient is known"}
+	}
+	// The next answer of the user's relay may show that the message has arrived.
+	if slices.ContainsFunc(attempts, func(attempt Attempt) bool {
+		return attempt.Outcome == OutcomeSubmitted && !attempt.isRefused() && facts.IsWorking(attempt.Via)
+	}) {
+		return Verdict{State: StatePending}
+	}
+
+	verdict := Verdict{State: StateRefused, NeedsLookup: true}
+	for _, to := range recipient.Addresses {
+		index := slices.IndexFunc(attempts, func(attempt Attempt) bool { return attempt.To == to })
+		if index < 0 {
+			verdict.State, verdict.SendTo, verdict.NeedsLookup = StatePending, append(verdict.SendTo, to), false
+			continue
+		}
+		attempt := attempts[index]
+		if !attempt.isRefused() {
+			verdict.State = StatePending
+		}
+		verdict.Reason = cmp.Or(verdict.Reason, facts.explainAttempt(attempt))
+		// The fault of the user's own relay says nothing about the recipient.
+		if attempt.Outcome == OutcomeLost || attempt.Outcome == OutcomeSubmitted && !attempt.isRefused() {
+			verdict.NeedsLookup = false
+		}
+		via, needsRepeat := facts.planRepeat(attempt)
+		if !needsRepeat {
+			continue
+		}
+		if repeatAt := attempt.computeRepeatTime(now); repeatAt.After(now) {
+			verdict.ReviewAt = clock.Earliest(verdict.ReviewAt, repeatAt)
+		} else {
+			verdict.SendTo, verdict.Via = append(verdict.SendTo, to), cmp.Or(verdict.Via, via)
+		}
+	}
+	return verdict
+}
+
+// isDelivered reports whether attempt is evidence that the recipient can fetch the
+// message. A death voids the evidence; a move or a clean shutdown does not.
+func (f Facts) isDelivered(attempt Attempt, recipient Recipient) bool {
+	if attempt.Ticket == "" && attempt.Outcome == OutcomeSubmitted {
+		// The user's own relay has closed cleanly, and had sent no report.
+		if f.SummarizeDestination(attempt.Via.Domain()).ForwardedAllAt.Sub(attempt.SubmittedAt) < ReportDelay {
+			return false
+		}
+	} else if !attempt.isConfirmed() {
+		return false
+	}
+	destination := f.SummarizeDestination(attempt.To.Domain())
+	if !destination.IsDead || destination.DownSince.Sub(attempt.SubmittedAt) > ReopenWindow {
+		return true
+	}
+	// What a closing relay says covers only the users who had moved by then.
+	return destination.ForwardedAllAt.After(attempt.SubmittedAt) &&
+		destination.ForwardedAllAt.After(recipient.MovedAt) && !slices.Contains(recipient.Addresses, attempt.To)
+}
+
+// planRepeat reports whether another submission to the same address could help, and
+// through which address it has to go, if that matters.
+func (f Facts) planRepeat(attempt Attempt) (via address.Address, needsRepeat bool) {
+	switch {
+	case attempt.Count >= maxAttemptCount || attempt.isConfirmed():
+		return "", false
+	case !attempt.IsOpen():
+		return "", true
+	case !f.IsWorking(attempt.Via):
+		return "", f.HasWorkingRoute()
+	}
+	via = f.findBypass(attempt.Via, attempt.To.Domain())
+	return via, via != ""
+}
+
+// computeRepeatTime lets the first repeat after a loss go at once.
+func (a Attempt) computeRepeatTime(now time.Time) time.Time {
+	if a.SubmittedAt.After(now) || a.Count <= 1 && !a.isRefused() {
+		return now
+	}
+	if a.isRefused() {
+		return a.SubmittedAt.Add(RepeatBackoff.ComputeBound(a.Count - 1))
+	}
+	return a.SubmittedAt.Add(lossBackoff.ComputeBound(a.Count - 2))
+}
+
+// lossBackoff replaces RepeatBackoff if no relay has refused the message.
+var lossBackoff = clock.Backoff{Initial: 5 * time.Second, Max: RepeatBackoff.Max}
+
+func (f Facts) explainAttempt(attempt Attempt) string {
+	switch {
+	case attempt.isConfirmed():
+		return fmt.Sprintf("%s: the relay accepted the message, and has been unreachable since", attempt.To)
+	case attempt.Outcome == OutcomeLost:
+		return fmt.Sprintf("%s: a relay has lost the message", attempt.To)
+	case attempt.IsOpen() && !f.IsWorking(attempt.Via):
+		return fmt.Sprintf("your relay %s has the message and does not answer", attempt.Via.Domain())
+	}
+	return fmt.Sprintf("%s: %s", attempt.To, attempt.Reason)
+}

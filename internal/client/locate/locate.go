@@ -1,0 +1,190 @@
+// Package locate looks for newer relay lists of the contacts that mail does not
+// reach, on the record relays that their certificates name.
+package locate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/locator"
+)
+
+const (
+	lockName  = "lookup"
+	stateName = "lookups"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*profile.Profile
+	Records  *records.Service
+	Contacts *contacts.Service
+	// ListUnreached returns the contacts that the user's update does not reach, each
+	// with a number that changes with each new failure.
+	ListUnreached func(context.Context) (map[profile.Fingerprint]int64, error)
+}
+
+// Reconcile makes the lookups that are due, and returns when the next is, or zero.
+// With force it does not wait for the backoff. A crash repeats the lookups.
+func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, err error) {
+	unlock, err := s.Store.Lock(ctx, lockName)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
+	causes, lookups, err := s.listCauses(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	storedCount, start := len(lookups), s.Clock.Now()
+	due, next := lookups.Plan(causes, force, start)
+	if len(due) == 0 && len(lookups) == storedCount {
+		return next, nil
+	}
+	if err := s.lookUpContacts(ctx, due); err != nil {
+		return time.Time{}, err
+	}
+	for _, contact := range due {
+		lookups.Record(contact, causes[contact], start)
+	}
+	_, next = lookups.Plan(causes, false, start)
+	return next, s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, lookups) })
+}
+
+func (s *Service) listCauses(ctx context.Context) (causes map[profile.Fingerprint]int64, lookups ledger.Lookups, err error) {
+	unreached, err := s.ListUnreached(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	causes, lookups = make(map[profile.Fingerprint]int64), make(ledger.Lookups)
+	maps.Copy(causes, unreached)
+	err = s.Store.View(ctx, func(tx *store.Tx) error {
+		stored, stateErr := profile.LoadJSONState[ledger.Lookups](tx, stateName)
+		maps.Copy(lookups, stored)
+		open, err := tx.ListOpenDeliveries(true)
+		for _, deliveries := range open {
+			causes[deliveries.Contact] += deliveries.NewestMessage
+		}
+		return cmp.Or(stateErr, err)
+	})
+	return causes, lookups, err
+}
+
+// query is a contact with the record relays that are still to be asked.
+type query struct {
+	contact profile.Fingerprint
+	version uint32
+	locator locator.Locator
+}
+
+// listQueries leaves out blocked contacts, and keys without a locator, such as those
+// of Delta Chat and GnuPG.
+func listQueries(tx *store.Tx, fingerprints []profile.Fingerprint) (queries []query, err error) {
+	for _, fingerprint := range fingerprints {
+		contact, found, err := tx.GetContact(fingerprint)
+		if err != nil {
+			return nil, err
+		}
+		if !found || contact.Blocked {
+			continue
+		}
+		certificate, err := cert.ParseTrusted(contact.Certificate)
+		if err != nil {
+			return nil, err
+		}
+		if found, err := locator.Parse(certificate.Locator()); err == nil {
+			rand.Shuffle(len(found.Relays), func(i, j int) { found.Relays[i], found.Relays[j] = found.Relays[j], found.Relays[i] })
+			// A record relay that also has the contact's address is probably the one that is down.
+			slices.SortStableFunc(found.Relays, func(a, b string) int { return countAddresses(contact, a) - countAddresses(contact, b) })
+			queries = append(queries, query{fingerprint, contact.Version, found})
+		}
+	}
+	return queries, nil
+}
+
+func countAddresses(contact store.Contact, domain string) (count int) {
+	for _, mailbox := range contact.Addresses {
+		if mailbox.Domain() == domain {
+			count++
+		}
+	}
+	return count
+}
+
+// lookUpContacts asks one record relay per contact, and the next one only if that has
+// no newer list.
+func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fingerprint) error {
+	queries, err := profile.Read(s.Profile, func(tx *store.Tx) ([]query, error) { return listQueries(tx, fingerprints) })
+	if err != nil || len(queries) == 0 {
+		return err
+	}
+	a, err := s.Records.ReadAccount()
+	if err != nil {
+		return err
+	}
+	proxy := s.Records.NewRecordProxy()
+	for len(queries) > 0 {
+		// Sorting puts a relay that does not answer into few batches.
+		slices.SortFunc(queries, func(a, b query) int { return cmp.Compare(a.locator.Relays[0], b.locator.Relays[0]) })
+		var remaining []query
+		for batch := range slices.Chunk(queries, api.MaxRecordOperations) {
+			operations := make([]api.RecordOperation, len(batch))
+			for index, query := range batch {
+				operations[index] = api.RecordOperation{Relay: query.locator.Relays[0], Key: query.locator.Key}
+			}
+			results, err := proxy.Exchange(ctx, a, operations)
+			if err != nil {
+				return profile.RelayFailure{Err: fmt.Errorf("look up contacts: %w", err)}
+			}
+			unresolved, err := s.applyResults(ctx, batch, results)
+			if err != nil {
+				return err
+			}
+			remaining = append(remaining, unresolved...)
+		}
+		queries = remaining
+	}
+	return nil
+}
+
+// applyResults merges the newer certificates, and returns the other queries that
+// have a record relay left, without the one that they have asked.
+func (s *Service) applyResults(ctx context.Context, batch []query, results []api.RecordResult) (unresolved []query, err error) {
+	var found []*cert.Certificate
+	for index, query := range batch {
+		if sealed := results[index].Record; sealed != nil && locator.GetVersion(*sealed) > query.version {
+			if certificate, err := query.locator.Open(*sealed, query.contact); err == nil {
+				found = append(found, certificate)
+				continue
+			}
+		}
+		if query.locator.Relays = query.locator.Relays[1:]; len(query.locator.Relays) > 0 {
+			unresolved = append(unresolved, query)
+		}
+	}
+	if len(found) == 0 {
+		return unresolved, nil
+	}
+	defer crashpoint.Reach("client.lookup.after-merge")
+	return unresolved, s.Store.Update(ctx, func(tx *store.Tx) error {
+		for _, certificate := range found {
+			if _, err := s.Contacts.MergeCertificate(tx, certificate, contacts.SourceLookup, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

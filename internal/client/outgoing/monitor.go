@@ -1,0 +1,303 @@
+package outgoing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+)
+
+const (
+	// progressDelay is the time from a submission to the request for its progress.
+	// Most messages have arrived by then, and a burst shares the request.
+	progressDelay = 3 * time.Second
+	// defaultMaxLatency is how long a message may be queued before it counts as delayed.
+	defaultMaxLatency = 10 * time.Second
+	// The least real durations of the two, because sockets do not follow a time scale.
+	minRealProgressDelay = 200 * time.Millisecond
+	minRealMaxLatency    = 2 * time.Second
+)
+
+// surveyBackoff spaces the surveys after a delay or a failure. Its maximum is their
+// interval otherwise.
+var surveyBackoff = clock.Backoff{Initial: 5 * time.Second, Max: 10 * time.Minute}
+
+// Monitor collects evidence from the relay of one mailbox. It asks about each new
+// submission within seconds. A survey also covers the delayed ones, the destinations of
+// the last 30 days, and losses. A Monitor is not safe for concurrent use.
+type Monitor struct {
+	service *Service
+	mailbox store.Mailbox
+
+	askedAt, nextSurvey time.Time
+	// surveyCount is the number of surveys since the last new delay or failure.
+	surveyCount int
+	isFailing   bool
+}
+
+// NewMonitor returns a Monitor whose first survey is due.
+func (c *Service) NewMonitor(mailbox store.Mailbox) *Monitor {
+	return &Monitor{service: c, mailbox: mailbox, surveyCount: 1 << 10}
+}
+
+func (c *Service) scaleAtLeast(duration, minRealDuration time.Duration) time.Duration {
+	return max(duration, time.Duration(float64(minRealDuration)*c.Clock.Scale()))
+}
+
+// Reconcile makes the request that is due, and returns when the next one is. force
+// makes a survey due. isRead says that the device has read the mailbox to its end and
+// has had no failure since. A failure of the relay is recorded, and is no error.
+func (m *Monitor) Reconcile(ctx context.Context, force, isRead bool) (next time.Time, err error) {
+	c := m.service
+	for {
+		var state store.RelayState
+		oldest, err := profile.Read(c.Profile, func(tx *store.Tx) (_ time.Time, err error) {
+			if state, err = tx.GetRelayState(m.mailbox.Address); err != nil {
+				return time.Time{}, err
+			}
+			return tx.GetOldestSubmission(m.mailbox.Address)
+		})
+		if err != nil {
+			return time.Time{}, err
+		}
+		now := c.Clock.Now()
+		if isFailing := !state.FailingSince.IsZero(); isFailing != m.isFailing {
+			m.isFailing = isFailing
+			m.restartSurveys(now)
+		}
+		isSurvey := force || !m.nextSurvey.After(now) || m.askedAt.After(now)
+		if next = m.nextSurvey; !isSurvey && !oldest.IsZero() && !m.isFailing {
+			if oldest.Before(m.askedAt) || oldest.After(now) {
+				oldest = m.askedAt
+			}
+			next = clock.Earliest(next, oldest.Add(c.scaleAtLeast(progressDelay, minRealProgressDelay)))
+		}
+		if !isSurvey && next.After(now) {
+			return next, nil
+		}
+		if err := m.check(ctx, isSurvey, force, isRead); err != nil {
+			return time.Time{}, err
+		}
+		if force = false; isSurvey {
+			m.nextSurvey = c.Clock.Now().Add(max(surveyBackoff.Delay(m.surveyCount), c.scaleAtLeast(0, minRealProgressDelay)))
+			m.surveyCount++
+		}
+	}
+}
+
+func (m *Monitor) restartSurveys(now time.Time) {
+	if m.surveyCount = 0; m.nextSurvey.After(now) {
+		m.nextSurvey = clock.Earliest(m.nextSurvey, now.Add(surveyBackoff.Initial))
+	}
+}
+
+// Survey makes one survey, for a caller that schedules nothing.
+// Without force it makes no request unless there is something to ask.
+func (m *Monitor) Survey(ctx context.Context, force, isRead bool) error {
+	return m.check(ctx, true, force, isRead)
+}
+
+// inquiry is what one check asks.
+type inquiry struct {
+	state    store.RelayState
+	tickets  []api.Ticket
+	domains  []string
+	outcomes []ledger.Outcome
+}
+
+func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err error) {
+	if q.state, err = tx.GetRelayState(m.mailbox.Address); err != nil {
+		return q, err
+	}
+	if q.outcomes = []ledger.Outcome{ledger.OutcomeSubmitted}; isSurvey {
+		q.outcomes = append(q.outcomes, ledger.OutcomeDelayed)
+	}
+	attempts, err := m.listAttempts(tx, q.outcomes)
+	for _, attempt := range attempts {
+		if attempt.Ticket != "" {
+			q.tickets = append(q.tickets, attempt.Ticket)
+		}
+		q.domains = append(q.domains, attempt.To.Domain())
+	}
+	if isSurvey && !m.mailbox.Draining {
+		recent, domainsErr := tx.ListAttemptedDomains(m.service.Clock.Now().Add(-ledger.ReopenWindow - ledger.DeathThreshold))
+		mailboxes, mailboxesErr := tx.ListMailboxes()
+		err, q.domains = errors.Join(err, domainsErr, mailboxesErr), append(q.domains, recent...)
+		for _, other := range mailboxes {
+			if other.Draining {
+				q.domains = append(q.domains, other.Address.Domain())
+			}
+		}
+	}
+	slices.Sort(q.tickets)
+	slices.Sort(q.domains)
+	q.tickets, q.domains = slices.Compact(q.tickets), slices.Compact(q.domains)
+	return q, err
+}
+
+func (m *Monitor) listAttempts(tx *store.Tx, outcomes []ledger.Outcome) (attempts []store.Attempt, err error) {
+	for _, outcome := range outcomes {
+		listed, err := tx.ListOpenAttempts(m.mailbox.Address, outcome)
+		if err != nil {
+			return nil, err
+		}
+		attempts = append(attempts, listed...)
+	}
+	return attempts, nil
+}
+
+func (m *Monitor) check(ctx context.Context, isSurvey, force, isRead bool) error {
+	c := m.service
+	m.askedAt = c.Clock.Now()
+	q, err := profile.Read(c.Profile, func(tx *store.Tx) (inquiry, error) { return m.prepareInquiry(tx, isSurvey) })
+	if err != nil || !force && len(q.domains) == 0 && q.state.FailingSince.IsZero() && !m.mailbox.Draining {
+		return err
+	}
+	report, failure := m.requestReport(ctx, q)
+	isAnswered := failure == nil
+	// A relay without tickets may have no API at all. Its mailbox shows that it works.
+	if errors.Is(failure, api.ErrUnsupported) || api.HasCode(failure, api.CodeInvalidRequest) {
+		report.Messages = make(map[api.Ticket]api.MessageProgress)
+		for _, ticket := range q.tickets {
+			report.Messages[ticket] = api.MessageProgress{IsUnknown: true}
+		}
+		failure = nil
+	} else if isRead && len(q.tickets) == 0 {
+		failure = nil
+	}
+	// An answer on HTTPS says nothing about a mailbox that cannot be read.
+	if failure != nil || isRead {
+		if err := c.RecordRelayResult(ctx, m.mailbox.Address, failure); err != nil || failure != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return c.Store.Update(ctx, func(tx *store.Tx) error {
+		if isAnswered {
+			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report)); err != nil {
+				return err
+			}
+		}
+		return errors.Join(m.applyProgress(tx, q, report, isRead), c.reviewDue(tx))
+	})
+}
+
+// requestReport makes as many requests as the limits require, and merges the answers.
+func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressReport, error) {
+	merged := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress), Destinations: make(map[string]api.Destination)}
+	for isFirst := true; isFirst || len(q.tickets) > 0 || len(q.domains) > 0; isFirst = false {
+		ticketCount, domainCount := min(len(q.tickets), api.MaxProgressTickets), min(len(q.domains), api.MaxProgressDomains)
+		request := api.ProgressRequest{Tickets: q.tickets[:ticketCount], Domains: q.domains[:domainCount], KnownIncidents: q.state.Incidents}
+		q.tickets, q.domains = q.tickets[ticketCount:], q.domains[domainCount:]
+
+		requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+		report, err := m.service.API.GetProgress(requestCtx, profile.GetCredentials(m.mailbox), request)
+		cancel()
+		if err != nil {
+			return api.ProgressReport{}, fmt.Errorf("ask for progress: %w", err)
+		}
+		merged.Epoch, merged.Incidents, merged.Losses = report.Epoch, report.Incidents, report.Losses
+		for _, domain := range request.Domains {
+			merged.Destinations[domain] = report.Destinations[domain]
+		}
+		maps.Copy(merged.Messages, report.Messages)
+	}
+	return merged, nil
+}
+
+// applyIncidents handles what the relay or its peers have lost.
+func (m *Monitor) applyIncidents(tx *store.Tx, report api.ProgressReport) error {
+	c, owner := m.service, m.mailbox.Address
+	state, err := tx.GetRelayState(owner)
+	if err != nil {
+		return err
+	}
+	if state.Epoch != "" && state.Epoch != report.Epoch {
+		if err := c.Hooks.HandleRestore(tx, owner); err != nil {
+			return err
+		}
+	}
+	if state.Incidents != report.Incidents {
+		tx.NotifyWatcher()
+		tx.OnCommit(c.Hooks.HandleIncident)
+	}
+	domains := make(map[string]bool)
+	for _, lost := range report.Losses {
+		for _, domain := range lost {
+			domains[domain] = true
+		}
+	}
+	for domain := range domains {
+		attempts, err := tx.ListConfirmedAttempts(owner, domain)
+		err = errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+			if slices.Contains(report.Losses[attempt.Ticket], domain) {
+				attempt.SetOutcome(ledger.OutcomeLost, "", c.Clock.Now())
+			}
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	state.Epoch, state.Incidents = report.Epoch, report.Incidents
+	return tx.PutRelayState(owner, state)
+}
+
+func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) error {
+	now := m.service.Clock.Now()
+	for domain, reported := range report.Destinations {
+		previous, found, err := tx.GetDestination(domain, m.mailbox.Address)
+		if err != nil {
+			return err
+		}
+		destination := previous
+		destination.Apply(reported, now)
+		if destination == previous && (found || !reported.IsConnected) {
+			continue
+		}
+		isDown := !destination.DownSince.IsZero()
+		if isDown && previous.DownSince.IsZero() {
+			m.restartSurveys(now)
+		}
+		needsReview := !found || destination.IsDead != previous.IsDead || isDown == previous.DownSince.IsZero()
+		if err := tx.PutDestination(domain, destination, needsReview); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressReport, isRead bool) error {
+	c := m.service
+	attempts, err := m.listAttempts(tx, q.outcomes)
+	now, maxLatency := c.Clock.Now(), c.scaleAtLeast(cmp.Or(c.Options.Announcement.LookupDelay, defaultMaxLatency), minRealMaxLatency)
+	return errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+		previous, destination := attempt.Outcome, report.Destinations[attempt.To.Domain()]
+		if progress, found := report.Messages[attempt.Ticket]; found && attempt.Ticket != "" {
+			attempt.ApplyProgress(progress, destination, maxLatency, now)
+		} else if isRead {
+			attempt.ApplySilence(destination, now)
+		}
+		if attempt.Outcome == ledger.OutcomeDelayed && previous != ledger.OutcomeDelayed {
+			m.restartSurveys(now)
+		}
+	}))
+}
+
+// HandleRestore reopens the attempts without a ticket that the relay of owner may
+// have lost with its state. The relay itself says so about the others.
+func (c *Service) HandleRestore(tx *store.Tx, owner profile.Address) error {
+	attempts, err := c.NewMonitor(store.Mailbox{Address: owner}).listAttempts(tx, []ledger.Outcome{ledger.OutcomeSubmitted, ledger.OutcomeDelayed})
+	return errors.Join(err, tx.RequeueContactChanges(owner), editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+		if attempt.Ticket == "" {
+			attempt.SetOutcome(ledger.OutcomeLost, "", c.Clock.Now())
+		}
+	}))
+}

@@ -1,0 +1,294 @@
+package outgoing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/dsn"
+)
+
+// maxReviewsPerTransaction keeps other writers of the profile from waiting long.
+const maxReviewsPerTransaction = 2000
+
+// reviewer judges deliveries within one transaction. It reads each
+// contact once, so that its work grows with the number of deliveries alone.
+type reviewer struct {
+	service  *Service
+	tx       *store.Tx
+	now      time.Time
+	facts    ledger.Facts
+	contacts map[profile.Fingerprint]recipient
+}
+
+// recipient is a contact with their parsed certificate, which is nil for KeyMissing.
+type recipient struct {
+	ledger.Recipient
+	certificate *cert.Certificate
+}
+
+func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
+	facts, err := tx.LoadFacts()
+	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, contacts: make(map[profile.Fingerprint]recipient)}, err
+}
+
+func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, error) {
+	known, found := r.contacts[fingerprint]
+	if found {
+		return known, nil
+	}
+	contact, found, err := r.tx.GetContact(fingerprint)
+	if known.Key = ledger.KeyMissing; found {
+		if known.certificate, err = r.service.Chat.ParseCertificate(contact); err != nil {
+			return known, err
+		}
+		known.Key, known.Addresses = ledger.KeyUsable, contact.Addresses
+		if _, err := known.certificate.SelectEncryptionKey(r.now); err != nil {
+			known.Key = ledger.KeyUnusable
+		}
+		if contact.Version != 0 {
+			known.MovedAt = time.Unix(int64(contact.Version), 0)
+		}
+	}
+	r.contacts[fingerprint] = known
+	return known, err
+}
+
+// judge returns the verdicts on deliveries of one message, from the present facts.
+func (r *reviewer) judge(message store.Message, keys []store.DeliveryKey) ([]ledger.Verdict, error) {
+	recipients := make([]profile.Fingerprint, len(keys))
+	for index, key := range keys {
+		recipients[index] = key.Contact
+	}
+	allowed, err := chat.FilterRecipients(r.tx, message, recipients, r.now)
+	if err != nil {
+		return nil, err
+	}
+	verdicts := make([]ledger.Verdict, len(keys))
+	for index, key := range keys {
+		known, recipientErr := r.getRecipient(key.Contact)
+		attempts, err := r.tx.ListAttempts(key)
+		if err := errors.Join(recipientErr, err); err != nil {
+			return nil, err
+		}
+		// allowed is in the order of keys.
+		if known.IsExcluded = len(allowed) == 0 || allowed[0] != key.Contact; !known.IsExcluded {
+			allowed = allowed[1:]
+		}
+		verdicts[index] = ledger.Judge(known.Recipient, attempts, r.facts, r.now)
+	}
+	return verdicts, nil
+}
+
+// review stores the verdicts on deliveries of one message, and updates its state.
+func (r *reviewer) review(message *store.Message, keys []store.DeliveryKey) error {
+	verdicts, err := r.judge(*message, keys)
+	if err != nil {
+		return err
+	}
+	for index, verdict := range verdicts {
+		if err := r.tx.PutVerdict(keys[index], verdict); err != nil {
+			return err
+		}
+		if verdict.NeedsLookup {
+			r.tx.Notify(store.TopicLookup)
+		}
+		if len(verdict.SendTo) > 0 || !verdict.ReviewAt.IsZero() {
+			r.tx.Notify(store.TopicOutgoing)
+		}
+	}
+	return r.updateState(message)
+}
+
+// updateState derives the state of message from its deliveries.
+func (r *reviewer) updateState(message *store.Message) error {
+	summary, err := r.tx.SummarizeDeliveries(message.ID)
+	if err != nil {
+		return err
+	}
+	// A message that has left the device may have arrived before it was cancelled.
+	previous, failedCount := *message, summary.RefusedCount
+	if message.From == "" {
+		failedCount += summary.CancelledCount
+	}
+	hasFailed := failedCount > 0 && failedCount == summary.Count
+	switch {
+	case hasFailed:
+		message.State, message.Failure = store.MessageFailed, summary.Reason
+	case summary.QueuedCount > 0 || message.From == "":
+		message.State, message.Failure = store.MessageQueued, ""
+	default:
+		message.State, message.Failure = store.MessageSubmitted, ""
+	}
+	if hasFailed && previous.State != store.MessageFailed && r.isShown(*message) {
+		r.service.EmitOnCommit(r.tx, chat.MessageFailed{Message: chat.NewMessage(*message)})
+	}
+	if message.State == previous.State && message.Failure == previous.Failure {
+		return nil
+	}
+	return r.tx.SetSubmissionResult(*message)
+}
+
+func (r *reviewer) isShown(message store.Message) bool {
+	return message.Kind == store.KindShown && !message.IsDeleted(r.now)
+}
+
+// reviewDue judges the next deliveries whose facts have changed.
+func (c *Service) reviewDue(tx *store.Tx) error {
+	keys, err := tx.ListDueReviews(c.Clock.Now(), maxReviewsPerTransaction)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	r, err := c.newReviewer(tx)
+	if err != nil {
+		return err
+	}
+	keysByMessage := make(map[int64][]store.DeliveryKey)
+	for _, key := range keys {
+		keysByMessage[key.Message] = append(keysByMessage[key.Message], key)
+	}
+	for _, id := range slices.Sorted(maps.Keys(keysByMessage)) {
+		message, err := requireMessage(tx, id)
+		if err == nil {
+			err = r.review(&message, keysByMessage[id])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireMessage also returns hidden and deleted rows.
+func requireMessage(tx *store.Tx, id int64) (store.Message, error) {
+	message, found, err := tx.GetMessage(id)
+	if err == nil && !found {
+		err = fmt.Errorf("profile is damaged: message %d has deliveries but no row", id)
+	}
+	return message, err
+}
+
+// Review judges every delivery whose facts have changed. It uses no network.
+func (c *Service) Review(ctx context.Context) error {
+	for {
+		keys, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.DeliveryKey, error) { return tx.ListDueReviews(c.Clock.Now(), 1) })
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		if err := c.Store.Update(ctx, c.reviewDue); err != nil {
+			return err
+		}
+	}
+}
+
+// editAttempts stores the attempts that edit changes, and requests their review.
+func editAttempts(tx *store.Tx, attempts []store.Attempt, edit func(*ledger.Attempt)) error {
+	for _, attempt := range attempts {
+		previous := attempt.Attempt
+		if edit(&attempt.Attempt); attempt.Attempt == previous {
+			continue
+		}
+		if err := errors.Join(tx.PutAttempt(attempt), tx.RequestReview(attempt.DeliveryKey)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AdoptMessage takes on the deliveries of a message that a sibling has sent, so that
+// this device can finish them. It assumes that the sibling used the addresses that this
+// device knows.
+func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients []profile.Fingerprint) error {
+	submittedAt := message.SentAt
+	if submittedAt.After(message.StoredAt) {
+		submittedAt = message.StoredAt
+	}
+	for _, fingerprint := range recipients {
+		if fingerprint == c.Fingerprint() {
+			continue
+		}
+		key := store.DeliveryKey{Message: message.ID, Contact: fingerprint}
+		contact, _, err := tx.GetContact(fingerprint)
+		for _, to := range contact.Addresses {
+			err = errors.Join(err, tx.PutAttempt(store.Attempt{DeliveryKey: key, Attempt: ledger.NewAttempt(ledger.Attempt{}, to, message.From, "", submittedAt)}))
+		}
+		if err := errors.Join(err, tx.PutVerdict(key, ledger.Verdict{State: ledger.StatePending}), tx.RequestReview(key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ApplyReport records a delivery status notification.
+func (c *Service) ApplyReport(tx *store.Tx, report dsn.Report) error {
+	message, found, err := tx.FindOutgoingMessage(report.MessageID)
+	if err != nil || !found {
+		return err
+	}
+	attempts, err := tx.ListMessageAttempts(message.ID)
+	if err != nil {
+		return err
+	}
+	unmatched := make(map[profile.Address]dsn.Recipient)
+	for _, reported := range report.Recipients {
+		unmatched[reported.Address] = reported
+	}
+	matched := make(map[profile.Address]bool)
+	err = editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+		if reported, found := unmatched[attempt.To]; found {
+			attempt.ApplyReport(reported, c.Clock.Now())
+			matched[attempt.To] = true
+		}
+	})
+	maps.DeleteFunc(unmatched, func(to profile.Address, _ dsn.Recipient) bool { return matched[to] })
+	if err != nil || len(unmatched) == 0 {
+		return err
+	}
+	return c.applyUnmatchedReports(tx, message, unmatched)
+}
+
+// applyUnmatchedReports handles addresses without an attempt: a sibling has used an
+// older list than AdoptMessage assumed, or the report has overtaken the record of the
+// submission.
+func (c *Service) applyUnmatchedReports(tx *store.Tx, message store.Message, reports map[profile.Address]dsn.Recipient) error {
+	keys, err := tx.ListDeliveries(message.ID, false)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		contact, _, contactErr := tx.GetContact(key.Contact)
+		attempts, err := tx.ListAttempts(key)
+		if err := errors.Join(contactErr, err); err != nil {
+			return err
+		}
+		var reported []store.Attempt
+		for _, to := range slices.Concat(contact.Addresses, contact.FormerAddresses) {
+			if report, found := reports[to]; found {
+				attempt := ledger.NewAttempt(ledger.Attempt{}, to, message.From, "", c.Clock.Now())
+				attempt.ApplyReport(report, c.Clock.Now())
+				reported = append(reported, store.Attempt{DeliveryKey: key, Attempt: attempt})
+			}
+		}
+		isAssumption := func(attempt ledger.Attempt) bool {
+			return attempt.Ticket == "" && (attempt.Outcome == ledger.OutcomeSubmitted || attempt.Outcome == ledger.OutcomeAssumed)
+		}
+		if len(reported) > 0 && len(slices.DeleteFunc(attempts, isAssumption)) == 0 {
+			err = tx.DeleteAttempts(key)
+		}
+		for _, attempt := range reported {
+			err = errors.Join(err, tx.PutAttempt(attempt), tx.RequestReview(key))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

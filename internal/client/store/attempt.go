@@ -1,0 +1,95 @@
+package store
+
+import (
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/format/cert"
+)
+
+const (
+	attemptColumns = "message, contact, address, via, ticket, submitted_at, outcome, outcome_at, reason, count"
+	// isOpenAttempt selects the rows of the index open_attempts.
+	isOpenAttempt = "outcome IN ('submitted', 'delayed')"
+)
+
+// Attempt is a ledger.Attempt with its delivery.
+type Attempt struct {
+	DeliveryKey
+	ledger.Attempt
+}
+
+func decodeAttempt(row rowScanner) (a Attempt, err error) {
+	var contact, to, via, ticket, outcome string
+	var submittedAt, outcomeAt int64
+	err = row.Scan(&a.Message, &contact, &to, &via, &ticket, &submittedAt, &outcome, &outcomeAt, &a.Reason, &a.Count)
+	a.Contact, a.To, a.Via = cert.Fingerprint(contact), address.Address(to), address.Address(via)
+	a.Ticket, a.Outcome, a.SubmittedAt, a.OutcomeAt = api.Ticket(ticket), ledger.Outcome(outcome), decodeTime(submittedAt), decodeTime(outcomeAt)
+	return a, err
+}
+
+// PutAttempt inserts or replaces an attempt. The caller then judges its delivery, or
+// calls RequestReview.
+func (tx *Tx) PutAttempt(a Attempt) error {
+	_, err := tx.execute("INSERT OR REPLACE INTO attempts ("+attemptColumns+", domain) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+		a.Message, a.Contact.String(), a.To.String(), a.Via.String(), string(a.Ticket), encodeTime(a.SubmittedAt),
+		string(a.Outcome), encodeTime(a.OutcomeAt), a.Reason, a.Count, a.To.Domain())
+	return err
+}
+
+// RequestReview makes ListDueReviews return the delivery.
+func (tx *Tx) RequestReview(key DeliveryKey) error {
+	_, err := tx.execute("UPDATE deliveries SET review_at = 1 WHERE message = ? AND contact = ?", key.Message, key.Contact.String())
+	return err
+}
+
+// DeleteAttempts forgets the attempts of a delivery.
+func (tx *Tx) DeleteAttempts(key DeliveryKey) error {
+	_, err := tx.execute("DELETE FROM attempts WHERE message = ? AND contact = ?", key.Message, key.Contact.String())
+	return err
+}
+
+// ListAttempts returns the attempts of a delivery.
+func (tx *Tx) ListAttempts(key DeliveryKey) ([]ledger.Attempt, error) {
+	return listRows(tx, func(row rowScanner) (ledger.Attempt, error) {
+		attempt, err := decodeAttempt(row)
+		return attempt.Attempt, err
+	}, "SELECT "+attemptColumns+" FROM attempts WHERE message = ? AND contact = ?", key.Message, key.Contact.String())
+}
+
+// ListMessageAttempts returns the attempts of all deliveries of a message.
+func (tx *Tx) ListMessageAttempts(message int64) ([]Attempt, error) {
+	return listRows(tx, decodeAttempt, "SELECT "+attemptColumns+" FROM attempts WHERE message = ?", message)
+}
+
+// ListOpenAttempts returns the attempts through via that have the outcome, which is
+// OutcomeSubmitted or OutcomeDelayed.
+func (tx *Tx) ListOpenAttempts(via address.Address, outcome ledger.Outcome) ([]Attempt, error) {
+	return listRows(tx, decodeAttempt, "SELECT "+attemptColumns+" FROM attempts INDEXED BY open_attempts WHERE via = ? AND outcome = ? AND "+isOpenAttempt,
+		via.String(), string(outcome))
+}
+
+// GetOldestSubmission returns the earliest time of the attempts through via that have
+// a ticket and OutcomeSubmitted, or zero if there is none.
+func (tx *Tx) GetOldestSubmission(via address.Address) (time.Time, error) {
+	milliseconds, _, err := getRow(tx, decodeColumn[int64], `SELECT coalesce(min(submitted_at), 0) FROM attempts INDEXED BY open_attempts
+		WHERE via = ? AND outcome = 'submitted' AND ticket != '' AND `+isOpenAttempt, via.String())
+	return decodeTime(milliseconds), err
+}
+
+// ListConfirmedAttempts returns the attempts through via that domain has accepted.
+func (tx *Tx) ListConfirmedAttempts(via address.Address, domain string) ([]Attempt, error) {
+	return listRows(tx, decodeAttempt, "SELECT "+attemptColumns+" FROM attempts WHERE domain = ? AND via = ? AND outcome = 'delivered'", domain, via.String())
+}
+
+// ListAttemptedDomains returns the domains with a submission at or after cutoff. It
+// reads one index entry per domain.
+func (tx *Tx) ListAttemptedDomains(cutoff time.Time) ([]string, error) {
+	return listRows(tx, decodeColumn[string], `
+		WITH RECURSIVE domains (name) AS (
+			SELECT min(domain) FROM attempts
+			UNION ALL SELECT (SELECT min(domain) FROM attempts WHERE domain > name) FROM domains WHERE name IS NOT NULL)
+		SELECT name FROM domains WHERE EXISTS (SELECT 1 FROM attempts WHERE domain = name AND submitted_at >= ?)`, encodeTime(cutoff))
+}
