@@ -23,7 +23,15 @@ online meanwhile, as with 'vostok run'.
   PgUp, PgDn           scroll
   Enter                send the input line; start it with // to send a slash
   /find TEXT           select the next chat with TEXT in its name or address
+  /search [TEXT]       show only the chat's messages that contain TEXT, or all again
   /file PATH           send a file
+  /save ID [DIR]       save the files of a message, by default in the current directory
+  /edit ID TEXT        replace the text of your message
+  /delete ID           delete a message; your own is deleted for everyone
+  /react ID [EMOJI]    set or withdraw your reaction
+  /timer DURATION      make later messages disappear, as with 1h or 7d; off ends that
+  /join LINK           accept an invite link
+  /delete-contact NAME delete the selected contact and the chat
   /move RELAY [--now]  move to another relay
   /quit, Ctrl-C        quit`,
 		Example: "  vostok chat",
@@ -35,7 +43,7 @@ online meanwhile, as with 'vostok run'.
 				return addHint(errors.New("chat needs a terminal, and has no JSON output"), "in scripts, use 'vostok send' and 'vostok run --json'")
 			}
 			session := tui.NewSession(tui.Options{
-				Input: input, Output: output, DescribeProgress: describeProgress, ReadFile: readDraftFile,
+				Input: input, Output: output, DescribeProgress: describeProgress, ReadFile: readDraftFile, SaveAttachments: saveAttachments,
 				GetSize: func() (width, height int, err error) { return term.GetSize(int(output.Fd())) },
 			})
 			redirected := *app

@@ -16,13 +16,14 @@ import (
 )
 
 func newContactCommand(app *application) *cobra.Command {
-	return newParentCommand("contact", "Export your vCard; import, list, rename and block contacts",
+	return newParentCommand("contact", "Export your vCard; import, list, rename, block and delete contacts",
 		newContactExportCommand(app),
 		newContactImportCommand(app),
 		newContactListCommand(app),
 		newContactEditCommand(app, "block", "Discard a contact's messages and send them no updates", (*client.Client).Block),
 		newContactEditCommand(app, "unblock", "Reverse block", (*client.Client).Unblock),
 		newContactRenameCommand(app),
+		newContactDeleteCommand(app),
 	)
 }
 
@@ -49,7 +50,7 @@ func newContactExportCommand(app *application) *cobra.Command {
 func newContactImportCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:     "import FILE",
-		Short:   "Import the vCards of a file, or of standard input for -",
+		Short:   "Import vCards, an OpenPGP key or a revocation from a file, or from standard input for -",
 		Example: "  vostok contact import bob.vcf",
 		Args:    requireArguments("FILE"),
 		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
@@ -125,6 +126,27 @@ func newContactRenameCommand(app *application) *cobra.Command {
 	}
 }
 
+func newContactDeleteCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:               "delete CONTACT",
+		Short:             "Delete a contact and your chat with them, on all your devices",
+		Long:              "Delete a contact and your chat with them, on all your devices. They get no more\nupdates, and return if either of you writes again. To prevent that, block them first.",
+		Example:           "  vostok contact delete Mallory",
+		Args:              requireArguments("CONTACT"),
+		ValidArgsFunction: app.completeArguments(listContactNames),
+		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+			contact, err := findContact(device, arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := device.DeleteContact(contact.Fingerprint); err != nil {
+				return err
+			}
+			return app.printResult(contact, func(w io.Writer) { fmt.Fprintf(w, "Deleted %s.\n", formatContactName(contact)) })
+		}),
+	}
+}
+
 // editContact calls edit for the contact that query names, and prints the result.
 func (app *application) editContact(device *client.Client, query string, edit func(client.Fingerprint) error) error {
 	contact, err := findContact(device, query)
@@ -143,13 +165,17 @@ func (app *application) editContact(device *client.Client, query string, edit fu
 // findContact is Client.FindContact, with a hint in each error.
 func findContact(device *client.Client, query string) (client.Contact, error) {
 	contact, err := device.FindContact(query)
+	return contact, addContactHint(err)
+}
+
+func addContactHint(err error) error {
 	switch {
 	case errors.Is(err, client.ErrContactNotFound):
-		err = addHint(err, "see 'vostok contact list', or add the contact with 'vostok contact import FILE'")
+		return addHint(err, "see 'vostok contact list', or add the contact with 'vostok join LINK' or 'vostok contact import FILE'")
 	case errors.Is(err, client.ErrAmbiguousContact):
-		err = addHint(err, "name the contact by fingerprint; see 'vostok contact list'")
+		return addHint(err, "name the contact by fingerprint; see 'vostok contact list'")
 	}
-	return contact, err
+	return err
 }
 
 // formatContactName returns the contact's name, or else an address, on one line.

@@ -54,12 +54,12 @@ func newGroupCreateCommand(app *application) *cobra.Command {
 			return requireArguments("NAME")(command, arguments[:min(len(arguments), 1)])
 		},
 		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+			contacts, err := device.FindContacts(arguments[1:])
+			if err != nil {
+				return addContactHint(err)
+			}
 			var members []client.Fingerprint
-			for _, query := range arguments[1:] {
-				contact, err := findContact(device, query)
-				if err != nil {
-					return err
-				}
+			for _, contact := range contacts {
 				members = append(members, contact.Fingerprint)
 			}
 			group, err := device.CreateGroup(arguments[0], members...)
@@ -158,4 +158,13 @@ func printGroups(w io.Writer, device *client.Client, groups ...client.Group) {
 		}
 		fmt.Fprintf(w, "%s (%s): %s\n", formatGroupName(group), group.ID, strings.Join(names, ", "))
 	}
+}
+
+// warnOfSharedGroups is for a move that hides the new addresses from blocked contacts.
+func (app *application) warnOfSharedGroups(device *client.Client) error {
+	groups, err := device.ListGroupsWithBlockedMembers()
+	for _, group := range groups {
+		app.printWarning(fmt.Sprintf("a blocked contact is in your group %s, where a member who uses Delta Chat would pass your new address on: remove the contact, or leave", formatGroupName(group)))
+	}
+	return err
 }

@@ -32,7 +32,7 @@ const (
 )
 
 // printMessages prints the messages that query selects, oldest first.
-func (app *application) printMessages(ctx context.Context, device *client.Client, query client.MessageQuery) error {
+func (app *application) printMessages(ctx context.Context, device *client.Client, query client.MessageQuery, showsIDs bool) error {
 	if query.Limit < 0 {
 		return fmt.Errorf("--limit is %d, expected a positive number", query.Limit)
 	}
@@ -41,8 +41,8 @@ func (app *application) printMessages(ctx context.Context, device *client.Client
 		return err
 	}
 	query.AfterID = max(query.AfterID, 0)
-	isBounded := query.Limit > 0 || query.Contact != "" || query.Group != ""
-	if !isBounded && len(newest) > 0 && newest[0].ID-query.AfterID > pageSize {
+	isBounded := query.Limit > 0 || query.Contact != "" || query.Group != "" || query.SenderOrder || query.Search != ""
+	if !isBounded && !showsIDs && len(newest) > 0 && newest[0].ID-query.AfterID > pageSize {
 		query.BeforeID = newest[0].ID + 1
 		return app.printPages(ctx, device, query)
 	}
@@ -50,7 +50,9 @@ func (app *application) printMessages(ctx context.Context, device *client.Client
 	if err != nil {
 		return err
 	}
-	return app.printResult(messages, func(w io.Writer) { newMessagePrinter(device).printMessages(w, messages) })
+	printer := newMessagePrinter(device)
+	printer.showsIDs = showsIDs
+	return app.printResult(messages, func(w io.Writer) { printer.printMessages(w, messages) })
 }
 
 // printPages writes what printResult would. Worker n formats every page whose
@@ -134,7 +136,8 @@ func (app *application) formatPage(printer messagePrinter, page client.MessageQu
 // writeMessageJSON writes what encodeJSON would, without the line feed. For a
 // one-to-one message without files, it avoids reflection.
 func writeMessageJSON(output *bytes.Buffer, message *client.Message) error {
-	isCommon := message.Group == "" && message.Failure == "" && message.From != "" && len(message.Attachments) == 0
+	isCommon := message.Group == "" && message.Failure == "" && message.From != "" && len(message.Attachments) == 0 &&
+		message.ExpiresAt.IsZero() && message.Quote == "" && !message.IsForwarded && !message.IsEdited && len(message.Reactions) == 0
 	if !isCommon || !hasJSONYear(message.SentAt) || !hasJSONYear(message.StoredAt) {
 		return writeJSONValue(output, message)
 	}

@@ -30,12 +30,15 @@ func TestMessageJSONEqualsTheStandardEncoding(t *testing.T) {
 				*target = true
 			case *[]client.Attachment:
 				*target = []client.Attachment{{Name: "a"}}
+			case *map[client.Fingerprint]string:
+				*target = map[client.Fingerprint]string{"A": "+"}
 			default:
 				field.SetString(rapid.OneOf(rapid.String(), rapid.StringMatching(`[ -~]*`)).Draw(t, "text"))
 			}
 		}
 		if rapid.Bool().Draw(t, "is common") {
 			message.Group, message.Failure, message.Attachments = "", "", nil
+			message.ExpiresAt, message.Quote, message.IsForwarded, message.IsEdited, message.Reactions = time.Time{}, "", false, false, nil
 		}
 		var actual, expected bytes.Buffer
 		if err := errors.Join(writeMessageJSON(&actual, &message), encodeJSON(&expected, message)); err != nil {

@@ -32,12 +32,17 @@ var commandGroups = []struct {
 }{
 	{"Chat:", []func(*application) *cobra.Command{
 		newInitCommand,
+		newInviteCommand,
+		newJoinCommand,
 		newContactCommand,
 		newChatCommand,
 		newSendCommand,
 		newInboxCommand,
 		newHistoryCommand,
+		newSearchCommand,
 		newAttachmentCommand,
+		newMessageCommand,
+		newTimerCommand,
 		newGroupCommand,
 		newSyncCommand,
 		newRunCommand,

@@ -14,17 +14,18 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/terminal"
+	"example.org/vostok/internal/tui"
 )
 
 func newInboxCommand(app *application) *cobra.Command {
-	query := client.MessageQuery{IncomingOnly: true}
+	query := listingQuery{MessageQuery: client.MessageQuery{IncomingOnly: true}}
 	command := &cobra.Command{
 		Use:     "inbox",
-		Short:   "List the received messages that sync or run has stored, oldest first",
+		Short:   "List the received messages that sync or run has stored, in that order",
 		Example: "  vostok sync && vostok inbox --limit 20",
 		Args:    requireArguments(),
 		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, _ []string) error {
-			return app.printMessages(command.Context(), device, query)
+			return app.printListing(command, device, query)
 		}),
 	}
 	addQueryFlags(command, &query)
@@ -32,11 +33,11 @@ func newInboxCommand(app *application) *cobra.Command {
 }
 
 func newHistoryCommand(app *application) *cobra.Command {
-	var query client.MessageQuery
+	query := listingQuery{MessageQuery: client.MessageQuery{SenderOrder: true}}
 	var groupQuery string
 	command := &cobra.Command{
 		Use:     "history [CONTACT]",
-		Short:   "List sent and received messages, of all chats or of one, oldest first",
+		Short:   "List sent and received messages, of all chats or of one, as they were written",
 		Example: "  vostok history Bob --limit 20\n  vostok history --group Hiking",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("group") || len(arguments) == 0 {
@@ -59,7 +60,7 @@ func newHistoryCommand(app *application) *cobra.Command {
 				}
 				query.Contact = contact.Fingerprint
 			}
-			return app.printMessages(command.Context(), device, query)
+			return app.printListing(command, device, query)
 		}),
 	}
 	addQueryFlags(command, &query)
@@ -67,9 +68,42 @@ func newHistoryCommand(app *application) *cobra.Command {
 	return command
 }
 
-func addQueryFlags(command *cobra.Command, query *client.MessageQuery) {
-	command.Flags().IntVar(&query.Limit, "limit", 0, "list only the newest `N` messages")
-	command.Flags().Int64Var(&query.AfterID, "after", 0, "list only the messages stored after the one with this `ID`")
+func newSearchCommand(app *application) *cobra.Command {
+	query := listingQuery{MessageQuery: client.MessageQuery{SenderOrder: true}, showsIDs: true}
+	command := &cobra.Command{
+		Use:     "search TEXT",
+		Short:   "List the messages whose text or file name contains TEXT, in any letter case",
+		Example: "  vostok search \"train ticket\"",
+		Args:    requireArguments("TEXT"),
+		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
+			if query.Search = arguments[0]; query.Search == "" {
+				return errors.New("TEXT is empty")
+			}
+			return app.printListing(command, device, query)
+		}),
+	}
+	addQueryFlags(command, &query)
+	return command
+}
+
+// listingQuery holds the flags of a command that lists messages.
+type listingQuery struct {
+	client.MessageQuery
+	showsIDs bool
+}
+
+func addQueryFlags(command *cobra.Command, query *listingQuery) {
+	command.Flags().IntVar(&query.Limit, "limit", 0, "list only the newest `N` messages, or with --after the next N")
+	command.Flags().Int64Var(&query.AfterID, "after", 0, "list only the messages stored after the one with this `ID`, in the order of their IDs")
+	command.Flags().BoolVar(&query.showsIDs, "ids", query.showsIDs, "print the ID of each message")
+}
+
+// printListing pages by ID under --after, so that the last ID of a page starts the next.
+func (app *application) printListing(command *cobra.Command, device *client.Client, query listingQuery) error {
+	if command.Flags().Changed("after") {
+		query.FromOldest, query.SenderOrder = true, false
+	}
+	return app.printMessages(command.Context(), device, query.MessageQuery, query.showsIDs)
 }
 
 // messagePrinter prints messages with the names of their contacts and groups.
@@ -77,10 +111,11 @@ type messagePrinter struct {
 	device       *client.Client
 	contactNames map[client.Fingerprint]string
 	groupNames   map[string]string
+	showsIDs     bool
 }
 
 func newMessagePrinter(device *client.Client) messagePrinter {
-	return messagePrinter{device, map[client.Fingerprint]string{device.Fingerprint(): "you"}, map[string]string{}}
+	return messagePrinter{device, map[client.Fingerprint]string{device.Fingerprint(): "you"}, map[string]string{}, false}
 }
 
 // getContactName falls back to the fingerprint, as for a group member whose key
@@ -126,8 +161,14 @@ func (p messagePrinter) printMessage(w io.Writer, message client.Message) {
 	if message.State == client.MessageStateQueued || message.State == client.MessageStateFailed {
 		label += " (" + string(message.State) + ")"
 	}
-	for _, part := range [...]string{formatTime(message.StoredAt), "  ", label, ": ", strings.ReplaceAll(message.Text, "\n", "\n    "), "\n"} {
+	if p.showsIDs {
+		fmt.Fprintf(w, "#%d  ", message.ID)
+	}
+	for _, part := range [...]string{formatTime(tui.GetShownTime(message)), "  ", label, ": ", strings.ReplaceAll(message.Text, "\n", "\n    "), "\n"} {
 		_, _ = io.WriteString(w, part) // As with Fprintf, a failed write is not reported.
+	}
+	for _, note := range tui.ListNotes(message, p.getContactName) {
+		fmt.Fprintf(w, "  %s\n", terminal.EscapeLine(note))
 	}
 	for _, attachment := range message.Attachments {
 		fmt.Fprintf(w, "  file %s, %d bytes: vostok attachment save %d\n", terminal.EscapeLine(attachment.Name), attachment.Size, message.ID)
@@ -142,7 +183,11 @@ func newAttachmentCommand(app *application) *cobra.Command {
 		Example: "  vostok inbox\n  vostok attachment save 12 --dir ~/Downloads",
 		Args:    requireArguments("MESSAGE_ID"),
 		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
-			paths, err := saveAttachments(device, arguments[0], outputDirectory)
+			message, err := findMessage(device, arguments[0])
+			if err != nil {
+				return err
+			}
+			paths, err := saveAttachments(device, message, outputDirectory)
 			if errors.Is(err, fs.ErrExist) {
 				return addHint(err, "name another directory with --dir DIR")
 			} else if err != nil {
@@ -157,24 +202,28 @@ func newAttachmentCommand(app *application) *cobra.Command {
 	return newParentCommand("attachment", "Save the files of a message", save)
 }
 
-func saveAttachments(device *client.Client, idText, outputDirectory string) (paths []string, err error) {
-	const hint = "'vostok inbox' shows the ID of each message that has a file"
-	id, err := strconv.ParseInt(idText, 10, 64)
+func findMessage(device *client.Client, idText string) (client.Message, error) {
+	const hint = "'vostok history --ids' shows the ID of each message"
+	id, err := strconv.ParseInt(strings.TrimPrefix(idText, "#"), 10, 64)
 	if err != nil {
-		return nil, addHint(fmt.Errorf("message ID %q is not a number", idText), hint)
+		return client.Message{}, addHint(fmt.Errorf("message ID %q is not a number", idText), hint)
 	}
 	message, err := device.GetMessage(id)
-	if err == nil && len(message.Attachments) == 0 {
-		err = fmt.Errorf("message %d has no file", id)
-	}
 	if err != nil {
-		return nil, addHint(err, hint)
+		return message, addHint(err, hint)
+	}
+	return message, nil
+}
+
+func saveAttachments(device *client.Client, message client.Message, outputDirectory string) (paths []string, err error) {
+	if len(message.Attachments) == 0 {
+		return nil, addHint(fmt.Errorf("message %d has no file", message.ID), "'vostok inbox' shows the ID of each message that has a file")
 	}
 	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	for index := range message.Attachments {
-		file, err := device.ReadAttachment(id, index)
+		file, err := device.ReadAttachment(message.ID, index)
 		if err != nil {
 			return nil, err
 		}

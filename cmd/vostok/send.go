@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -26,11 +28,12 @@ func newSendCommand(app *application) *cobra.Command {
 // newDraftCommand returns a send command. findChat turns its first argument into
 // an addressed draft and the name of the chat.
 func newDraftCommand(app *application, chatArgument string, findChat func(*client.Client, string) (client.Draft, string, error)) *cobra.Command {
-	var filePath string
+	var filePaths []string
+	var idempotencyKey string
 	command := &cobra.Command{
 		Use: "send " + chatArgument + " TEXT",
 		Args: func(command *cobra.Command, arguments []string) error {
-			if filePath != "" && len(arguments) == 1 {
+			if len(filePaths) > 0 && len(arguments) == 1 {
 				return nil
 			}
 			if len(arguments) > 2 {
@@ -46,34 +49,104 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 			if len(arguments) > 1 {
 				draft.Text = arguments[1]
 			}
-			if filePath != "" {
-				if draft.File, err = readDraftFile(filePath); err != nil {
-					return err
-				}
-			}
-			message, err := device.SendDraft(command.Context(), draft)
-			if errors.Is(err, client.ErrContactBlocked) {
-				return addHint(err, "run 'vostok contact unblock %s' first", draft.Contact)
-			} else if err != nil {
+			draft.IdempotencyKey = idempotencyKey
+			drafts, err := attachFiles(draft, filePaths)
+			if err != nil {
 				return err
 			}
-			if message.State == client.MessageStateFailed {
-				return fmt.Errorf("send to %s: %s", chatName, message.Failure)
+			messages, err := sendDrafts(command.Context(), device, drafts)
+			if errors.Is(err, client.ErrContactBlocked) {
+				return addHint(err, "run 'vostok contact unblock %s' first", draft.Contact)
 			}
-			return app.printResult(message, func(w io.Writer) {
-				if message.State == client.MessageStateQueued {
-					fmt.Fprintln(w, "Saved, but your relay has not accepted it yet. 'vostok sync' or 'vostok run' will send it.")
-				} else {
-					fmt.Fprintf(w, "Sent to %s.\n", chatName)
-				}
-			})
+			for _, message := range messages {
+				err = errors.Join(err, app.printSendResult(message, chatName))
+			}
+			if len(messages) > 0 && draft.Group != "" {
+				err = errors.Join(err, app.warnOfUnreachedMembers(device, draft.Group))
+			}
+			return err
 		}),
 	}
 	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return addHint(err, "put -- before a TEXT that starts with a hyphen, or run '%s --help'", command.CommandPath())
 	})
-	command.Flags().StringVar(&filePath, "file", "", fmt.Sprintf("attach `FILE`, of at most %d MiB; TEXT is then optional", client.MaxFileSize>>20))
+	command.Flags().StringArrayVar(&filePaths, "file", nil,
+		fmt.Sprintf("attach `FILE`, of at most %d MiB; TEXT is then optional, and each further file is a message of its own", client.MaxFileSize>>20))
+	command.Flags().StringVar(&idempotencyKey, "idempotency-key", "", "send nothing if a message with this `KEY` was sent to the chat before")
 	return command
+}
+
+// attachFiles returns one draft per file, of which the first has the text. It reads all files
+// first, so that a wrong path sends nothing.
+func attachFiles(draft client.Draft, paths []string) ([]client.Draft, error) {
+	drafts := slices.Repeat([]client.Draft{draft}, max(len(paths), 1))
+	for index, path := range paths {
+		file, err := readDraftFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if len(file.Data) > client.MaxFileSize {
+			return nil, fmt.Errorf("file %q is larger than the limit of %d MiB", file.Name, client.MaxFileSize>>20)
+		}
+		if drafts[index].File = file; index > 0 {
+			drafts[index].Text = ""
+		}
+		if index > 0 && draft.IdempotencyKey != "" {
+			drafts[index].IdempotencyKey += fmt.Sprintf("\x00%d", index)
+		}
+	}
+	return drafts, nil
+}
+
+// sendDrafts submits drafts together, and returns the messages that were saved.
+func sendDrafts(ctx context.Context, device *client.Client, drafts []client.Draft) (messages []client.Message, err error) {
+	for index, draft := range drafts {
+		send := device.QueueDraft
+		if index == len(drafts)-1 {
+			send = device.SendDraft
+		}
+		message, err := send(ctx, draft)
+		if err != nil {
+			return messages, err
+		}
+		messages = append(messages, message)
+	}
+	for index, queued := range messages[:len(messages)-1] {
+		if current, err := device.GetMessage(queued.ID); err == nil {
+			messages[index] = current
+		}
+	}
+	return messages, nil
+}
+
+func (app *application) printSendResult(message client.Message, chatName string) error {
+	if message.State == client.MessageStateFailed {
+		return fmt.Errorf("send to %s: %s", chatName, message.Failure)
+	}
+	return app.printResult(message, func(w io.Writer) {
+		if message.State == client.MessageStateQueued {
+			fmt.Fprintln(w, "Saved, but your relay has not accepted it yet. 'vostok sync' or 'vostok run' will send it.")
+		} else {
+			fmt.Fprintf(w, "Sent to %s.\n", chatName)
+		}
+	})
+}
+
+// warnOfUnreachedMembers names the members who do not get a group message now.
+func (app *application) warnOfUnreachedMembers(device *client.Client, groupID string) error {
+	group, err := device.GetGroup(groupID)
+	for _, member := range group.Members {
+		switch contact, err := device.GetContact(member); {
+		case member == device.Fingerprint():
+		case errors.Is(err, client.ErrContactNotFound):
+			app.printWarning(fmt.Sprintf("member %s gets the message once their key has arrived", member))
+		case err != nil:
+			return err
+		case contact.Blocked:
+			app.printWarning(fmt.Sprintf("member %s is blocked, and does not get the message", formatContactName(contact)))
+		}
+	}
+	return err
 }
 
 // readDraftFile reads at most one byte beyond the limit, which SendDraft refuses.

@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -69,31 +68,26 @@ func runBot(ctx context.Context, profileDirectory, networkFile string) (err erro
 	return errors.Join(err, bot.Close())
 }
 
-// answerMessages answers each message once, also across restarts. Answers are
-// saved in order and the bot sends nothing else, so the number of outgoing
-// messages says how many are answered.
+// answerMessages answers each message once, also across restarts: the idempotency key
+// makes a second answer to a message return the first.
 func answerMessages(ctx context.Context, bot *client.Client, newMessages <-chan struct{}) error {
+	const pageSize = 100
 	for lastID := int64(0); ; {
-		messages, err := bot.ListMessages(client.MessageQuery{AfterID: lastID})
+		questions, err := bot.ListMessages(client.MessageQuery{IncomingOnly: true, AfterID: lastID, FromOldest: true, Limit: pageSize})
 		if err != nil {
 			return err
 		}
-		answeredCount := 0
-		for _, message := range messages {
-			if message.Outgoing && lastID == 0 {
-				answeredCount++
+		for _, question := range questions {
+			if lastID = question.ID; question.Group != "" || strings.TrimSpace(question.Text) == "" || len(question.Text) > client.MaxTextSize {
+				continue
 			}
-		}
-		if len(messages) > 0 {
-			lastID = messages[len(messages)-1].ID
-		}
-		questions := slices.DeleteFunc(messages, func(message client.Message) bool {
-			return message.Outgoing || message.Group != "" || strings.TrimSpace(message.Text) == "" || len(message.Text) > client.MaxTextSize
-		})
-		for _, question := range questions[min(answeredCount, len(questions)):] {
-			if _, err := bot.QueueDraft(ctx, client.Draft{Contact: question.Contact, Text: question.Text}); err != nil {
+			_, err := bot.QueueDraft(ctx, client.Draft{Contact: question.Contact, Text: question.Text, IdempotencyKey: question.MessageID})
+			if err != nil && !errors.Is(err, client.ErrContactBlocked) {
 				return err
 			}
+		}
+		if len(questions) == pageSize {
+			continue
 		}
 		select {
 		case <-newMessages:

@@ -71,6 +71,10 @@ func TestBotSurvivesMoveAndRestart(t *testing.T) {
 	relays.Stop(0)
 	expectEcho("after the old relay has gone")
 	stopBot()
+	// Another program uses the profile meanwhile.
+	_, err = operator.Send(t.Context(), user.Fingerprint(), "announcement")
+	requireNoError(err)
+	expected = append(expected, "announcement")
 	startBot()
 	expectEcho("after a restart")
 }

@@ -1,10 +1,14 @@
 package tui
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"example.org/vostok/client"
 )
@@ -67,8 +71,77 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 		return s.queueDraft(ctx, client.Draft{File: file})
 	case command == "/move" && argument != "":
 		return s.startMove(ctx, strings.Fields(argument))
+	case command == "/search":
+		s.model.search, s.model.scrollOffset = argument, 0
+		return nil
+	case command == "/join" && argument != "":
+		s.startTask(ctx, func() (string, error) {
+			_, err := s.device.Join(ctx, argument)
+			return "The chat appears once the inviter has answered.", err
+		})
+		return nil
+	case command == "/timer" && argument != "":
+		duration, err := ParseTimer(argument)
+		if selected := s.model.selected; err == nil {
+			s.startTask(ctx, func() (string, error) {
+				return "", s.device.SetTimer(ctx, client.Chat{Contact: selected.contact, Group: selected.group}, duration)
+			})
+		}
+		return err
+	case command == "/delete-contact":
+		return s.deleteContact(argument)
+	case slices.Contains([]string{"/save", "/edit", "/delete", "/react"}, command) && argument != "":
+		return s.executeMessageCommand(ctx, command, argument)
 	}
-	return errors.New("expected /find NAME, /file PATH, /move RELAY [--now] or /quit; // sends a slash")
+	return errors.New("expected /find /search /file /save /edit /delete /react /timer /join /move /delete-contact or /quit; // sends a slash")
+}
+
+// deleteContact needs a confirmation, since a new message can change the selection.
+func (s *Session) deleteContact(confirmation string) error {
+	m := s.model
+	if m.selected.contact == "" {
+		return errors.New("no contact is selected")
+	}
+	if name := m.getName(m.selected.contact); !strings.EqualFold(confirmation, name) {
+		return fmt.Errorf("to delete the contact and all messages, type /delete-contact %s", name)
+	}
+	s.chatsLoadedAt = time.Time{}
+	return s.device.DeleteContact(m.selected.contact)
+}
+
+// executeMessageCommand runs a command whose first argument is a message of the selected chat.
+func (s *Session) executeMessageCommand(ctx context.Context, command, arguments string) error {
+	idText, rest, _ := strings.Cut(arguments, " ")
+	id, _ := strconv.ParseInt(strings.TrimPrefix(idText, "#"), 10, 64)
+	message, err := s.device.GetMessage(id)
+	if err != nil || getChatID(message) != s.model.selected {
+		return fmt.Errorf("this chat has no message %s", idText)
+	}
+	s.startTask(ctx, func() (string, error) {
+		switch rest = strings.TrimSpace(rest); command {
+		case "/save":
+			paths, err := s.options.SaveAttachments(s.device, message, cmp.Or(rest, "."))
+			return "Saved " + strings.Join(paths, ", "), err
+		case "/edit":
+			return "", s.device.EditMessage(ctx, id, rest)
+		case "/react":
+			return "", s.device.ReactToMessage(ctx, id, rest)
+		}
+		isForEveryone, err := s.device.DeleteMessage(ctx, id)
+		return DescribeDeletion(isForEveryone), err
+	})
+	return nil
+}
+
+// startTask runs task in the background, and shows its notice or its error.
+func (s *Session) startTask(ctx context.Context, task func() (notice string, err error)) {
+	s.tasks.Go(func() {
+		notice, err := task()
+		if err != nil {
+			notice = err.Error()
+		}
+		s.postUpdate(ctx, func(m *model) { m.notice = notice })
+	})
 }
 
 // queueDraft saves a message to the selected chat. The running client submits it.

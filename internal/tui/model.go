@@ -37,6 +37,7 @@ type model struct {
 	selected chatID
 	drafts   map[chatID]editor
 
+	self           client.Fingerprint
 	names          map[client.Fingerprint]string
 	lastMessageIDs map[chatID]int64
 	unreadCounts   map[chatID]int
@@ -45,6 +46,8 @@ type model struct {
 
 	// messages are the newest of the selected chat, oldest first.
 	messages []client.Message
+	// search, if not empty, selects which of them are shown.
+	search string
 	// scrollOffset is the number of lines between the screen and the newest one.
 	scrollOffset int
 
@@ -65,7 +68,7 @@ func (m *model) setChats(contacts []client.Contact, groups []client.Group) {
 		m.names[contact.Fingerprint] = cmp.Or(contact.Name, addresses)
 		if !contact.Blocked {
 			// Anyone can claim a name, so the title also shows the key.
-			detail := addresses + "  key " + contact.Fingerprint.String()[:16]
+			detail := addresses + "  key " + contact.Fingerprint.String()[:16] + "  " + contact.Bio
 			m.chats = append(m.chats, chat{id: chatID{contact: contact.Fingerprint}, name: m.names[contact.Fingerprint], detail: detail})
 		}
 	}
@@ -79,6 +82,13 @@ func (m *model) setChats(contacts []client.Contact, groups []client.Group) {
 		m.chats = append(m.chats, chat{id: chatID{group: group.ID}, name: "#" + group.Name, detail: strings.Join(members, ", ")})
 	}
 	m.sortChats()
+}
+
+func (m *model) getName(user client.Fingerprint) string {
+	if user == m.self {
+		return "you"
+	}
+	return cmp.Or(m.names[user], user.String())
 }
 
 // addMessages moves the chats of new messages to the top.
@@ -114,6 +124,7 @@ func (m *model) selectChat(index int) {
 		return
 	}
 	m.selected, m.messages, m.scrollOffset = m.chats[(index+len(m.chats))%len(m.chats)].id, nil, 0
+	m.search = ""
 	delete(m.unreadCounts, m.selected)
 }
 

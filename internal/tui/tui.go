@@ -52,6 +52,8 @@ type Options struct {
 	DescribeProgress func(client.Status) string
 	// ReadFile returns the file that /file sends.
 	ReadFile func(path string) (*client.File, error)
+	// SaveAttachments does the work of /save, and returns the paths.
+	SaveAttachments func(device *client.Client, message client.Message, outputDirectory string) ([]string, error)
 }
 
 // Session is one run of the interface.
@@ -90,7 +92,7 @@ func (s *Session) OnEvent(event client.Event) {
 	switch event.(type) {
 	case client.ChangeSaved, client.AnnouncementChanged:
 		sendIfReady(s.statusChanged, struct{}{})
-	case client.MessageStored, client.MessageSubmitted, client.MessageFailed:
+	case client.MessageStored, client.MessageSubmitted, client.MessageFailed, client.MessageChanged, client.MessageDeleted:
 		sendIfReady(s.profileChanged, struct{}{})
 	}
 }
@@ -105,7 +107,7 @@ func (s *Session) Write(record []byte) (int, error) {
 // Run keeps device online and shows it, until the user quits, the input ends or
 // ctx ends. It restores the screen before it returns.
 func (s *Session) Run(ctx context.Context, device *client.Client) (err error) {
-	s.device = device
+	s.device, s.model.self = device, device.Fingerprint()
 	recent, err := device.ListMessages(client.MessageQuery{Limit: orderMessageCount})
 	if err != nil {
 		return err
@@ -244,7 +246,9 @@ func (s *Session) loadProfile() error {
 	}
 	if m.selected != (chatID{}) {
 		// A message takes at least two lines.
-		m.messages, err = s.device.ListMessages(client.MessageQuery{Contact: m.selected.contact, Group: m.selected.group, Limit: pageMessageCount + m.scrollOffset/2})
+		m.messages, err = s.device.ListMessages(client.MessageQuery{
+			Contact: m.selected.contact, Group: m.selected.group, Limit: pageMessageCount + m.scrollOffset/2, SenderOrder: true, Search: m.search,
+		})
 	}
 	return err
 }

@@ -27,7 +27,7 @@ const (
 	styleReset   = "\x1b[m"
 	cursorHome   = "\x1b[H"
 
-	helpText = "↑↓ chat  PgUp/PgDn scroll  /find NAME  /file PATH  /move RELAY  /quit"
+	helpText = "↑↓ chat  PgUp/PgDn scroll  /find NAME  /file PATH  /move RELAY  /help  /quit"
 )
 
 func applyStyle(style, text string) string { return style + text + styleReset }
@@ -99,10 +99,14 @@ func (m *model) renderConversation(width, height int) []string {
 	lines := make([]string, height)
 	index := m.findSelectedIndex()
 	if index < 0 {
-		copy(lines, wrapText("No contacts yet. Add some with 'vostok contact import FILE', or give somebody your 'vostok contact export'.", width))
+		copy(lines, wrapText("No contacts yet. Type /join LINK, or give somebody the link of 'vostok invite'.", width))
 		return lines
 	}
-	lines[0] = applyStyle(styleBold, fitLine(m.chats[index].name+"  "+m.chats[index].detail, width))
+	title := m.chats[index].name + "  " + m.chats[index].detail
+	if m.search != "" {
+		title = fmt.Sprintf("%s  messages with %q; /search shows all", m.chats[index].name, m.search)
+	}
+	lines[0] = applyStyle(styleBold, fitLine(title, width))
 	height--
 	var history []string
 	for _, message := range slices.Backward(m.messages) {
@@ -125,7 +129,7 @@ func (m *model) renderMessage(message client.Message, width int) []string {
 	} else {
 		sender = "<" + sender + ">"
 	}
-	lines := []string{applyStyle(styleFaint, fitLine(message.StoredAt.Local().Format(time.DateTime[5:16])+" "+sender, width))}
+	lines := []string{applyStyle(styleFaint, fitLine(fmt.Sprintf("%s #%d %s", GetShownTime(message).Local().Format(time.DateTime[5:16]), message.ID, sender), width))}
 	var paragraphs []string
 	if len(message.Text) > maxShownTextSize {
 		paragraphs = append(paragraphs, message.Text[:maxShownTextSize], "[shortened; 'vostok inbox' prints all of it]")
@@ -133,7 +137,10 @@ func (m *model) renderMessage(message client.Message, width int) []string {
 		paragraphs = append(paragraphs, message.Text)
 	}
 	for _, attachment := range message.Attachments {
-		paragraphs = append(paragraphs, fmt.Sprintf("[file %s, %d bytes, in message %d]", attachment.Name, attachment.Size, message.ID))
+		paragraphs = append(paragraphs, fmt.Sprintf("[file %s, %d bytes: /save %d]", attachment.Name, attachment.Size, message.ID))
+	}
+	for _, note := range ListNotes(message, m.getName) {
+		paragraphs = append(paragraphs, "["+note+"]")
 	}
 	if message.Failure != "" {
 		paragraphs = append(paragraphs, "["+message.Failure+"]")

@@ -84,7 +84,7 @@ func (c *Service) InsertMessage(tx *store.Tx, row *store.Message, files []pgpmim
 		return err
 	}
 	if !row.ExpiresAt.IsZero() {
-		tx.NotifyWatcher()
+		tx.Notify(store.TopicChat)
 	}
 	switch row.Kind {
 	case store.KindDeletion:

@@ -79,6 +79,12 @@ func (c *Service) Compose(tx *store.Tx, message store.Message, isRepeat bool) (p
 	content.Headers[HeaderRecipient] = message.Contact.String()
 	contact, _, err := tx.GetContact(message.Contact)
 	content.To = contact.Addresses[:min(len(contact.Addresses), 1)]
+	if err != nil || message.Kind != store.KindHandshake || len(content.To) == 0 {
+		return content, err
+	}
+	// The recipient's own key shows that the step was written for them.
+	key, err := c.ParseCertificate(contact)
+	content.Gossip = []pgpmime.Gossip{{Address: content.To[0], Certificate: key}}
 	return content, err
 }
 

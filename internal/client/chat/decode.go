@@ -22,6 +22,8 @@ import (
 const (
 	sharedExpansion = 4
 	sharedAllowance = 32 << 10
+	// maxHandshakeSize is the greatest size of a mail that passwords are tried on, in bytes.
+	maxHandshakeSize = 256 << 10
 )
 
 var (
@@ -50,7 +52,11 @@ type IncomingMail struct {
 // needsSecondPass reports whether the mail must be decoded again by itself, with
 // the full size limit and the keys that earlier mail has brought.
 func (m *IncomingMail) needsSecondPass() bool {
-	return errors.Is(m.Err, pgpmime.ErrTooLarge) || (m.Received != nil && errors.Is(m.Received.SignatureError, pgpmime.ErrUnknownSigner))
+	return errors.Is(m.Err, pgpmime.ErrTooLarge) || m.needsPassword() || (m.Received != nil && errors.Is(m.Received.SignatureError, pgpmime.ErrUnknownSigner))
+}
+
+func (m *IncomingMail) needsPassword() bool {
+	return errors.Is(m.Err, pgpmime.ErrNoKeyPacket) && len(m.Raw) <= maxHandshakeSize && pgpmime.IsPasswordEncrypted(m.Raw)
 }
 
 // DecodeBatch decodes batch outside any transaction, and passes it to commit in
@@ -63,7 +69,7 @@ func (c *Service) DecodeBatch(batch []fetch.Message, commit func([]IncomingMail)
 	for len(mails) > 0 {
 		if mails[0].needsSecondPass() {
 			var err error
-			if mails[0], err = c.decodeAlone(mails[0].Message); err != nil {
+			if mails[0], err = c.decodeAlone(mails[0]); err != nil {
 				return err
 			}
 		}
@@ -81,12 +87,22 @@ func (c *Service) DecodeBatch(batch []fetch.Message, commit func([]IncomingMail)
 }
 
 // decodeAlone returns an error only if the profile fails.
-func (c *Service) decodeAlone(message fetch.Message) (incoming IncomingMail, err error) {
-	incoming = c.decodeMail(message, pgpmime.DecryptOptions{Lookup: func(issuer pgpmime.Issuer) []*cert.Certificate {
+func (c *Service) decodeAlone(first IncomingMail) (incoming IncomingMail, err error) {
+	var passwords []string
+	if first.needsPassword() {
+		if passwords, err = profile.Read(c.Profile, c.listPasswords); err != nil {
+			return first, err
+		}
+	}
+	incoming = c.decodeMail(first.Message, pgpmime.DecryptOptions{Passwords: passwords, Lookup: func(issuer pgpmime.Issuer) []*cert.Certificate {
 		signers, lookupErr := profile.Read(c.Profile, func(tx *store.Tx) ([]*cert.Certificate, error) { return tx.ListSigners(issuer.KeyID) })
 		err = errors.Join(err, lookupErr)
 		return signers
 	}})
+	if incoming.needsPassword() {
+		// It is for another of the user's devices, or for a withdrawn link.
+		incoming.Received, incoming.Err = &pgpmime.Received{Kind: pgpmime.KindUpdate}, nil
+	}
 	return incoming, err
 }
 

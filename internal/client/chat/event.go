@@ -8,7 +8,8 @@ import (
 // the message causes none.
 type MessageStored struct {
 	Message Message
-	// Mailbox is where the first copy was found.
+	// Mailbox is where the first copy was found. It is empty for a message that another
+	// process stored during Run.
 	Mailbox profile.Address
 }
 

@@ -26,6 +26,7 @@ var (
 	// ErrNotMember means that the user has left the group or was removed.
 	ErrNotMember = errors.New("you are not a member of the group")
 
+	errGroupFull      = fmt.Errorf("the limit is %d members", MaxGroupMembers)
 	errEmptyGroupName = errors.New("group name is empty")
 )
 
@@ -70,7 +71,7 @@ func addMember(tx *store.Tx, state *group.Group, fingerprint profile.Fingerprint
 	}
 	state.SetMember(fingerprint, false, now)
 	if !state.HasMember(fingerprint) || (len(state.Members) > MaxGroupMembers && len(state.ListMembers()) > MaxGroupMembers) {
-		return fmt.Errorf("group %q is full: the limit is %d members", state.Name, MaxGroupMembers)
+		return fmt.Errorf("group %q is full: %w", state.Name, errGroupFull)
 	}
 	if member := state.FindMember(fingerprint); member.Address == "" && len(contact.Addresses) > 0 {
 		member.Address = contact.Addresses[0]
@@ -137,7 +138,7 @@ func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.
 // RemoveGroupMember removes a member, who is told so. With the user's own
 // fingerprint, it leaves the group.
 func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
-	return c.changeGroup(ctx, id, func(_ *store.Tx, state *group.Group) (string, map[string]string, error) {
+	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group) (string, map[string]string, error) {
 		if !state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is not a member of %q", member, state.Name)
 		}
@@ -146,7 +147,8 @@ func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profi
 		if member == c.Fingerprint() {
 			return "I left the group.", headers, nil
 		}
-		return "Removed " + describeMember(state, member) + ".", headers, nil
+		// The member may hold the invite link.
+		return "Removed " + describeMember(state, member) + ".", headers, tx.DeleteInvitation(id)
 	})
 }
 
@@ -224,6 +226,12 @@ func (c *Service) mergeView(tx *store.Tx, view *group.View, isNew bool) (state *
 	}
 	previous := group.Group{Members: previousMembers}
 	for _, member := range state.Members {
+		hasLeft := member.Fingerprint == view.Sender
+		if member.Removed && previous.HasMember(member.Fingerprint) && !hasLeft {
+			if err := tx.DeleteInvitation(state.ID); err != nil {
+				return nil, false, err
+			}
+		}
 		if stored := previous.FindMember(member.Fingerprint); !member.Removed && (stored == nil || stored.Removed || stored.Address != member.Address) {
 			if err := c.Contacts.AddGroupMember(tx, member); err != nil {
 				return nil, false, err

@@ -57,8 +57,16 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 	if err != nil {
 		return err
 	}
+	isIgnored := contact.Blocked
+	if !isOwn && isJoinRequest(received.Headers) {
+		used, err := c.findRequestedInvitation(tx, received)
+		if err != nil {
+			return err
+		}
+		isIgnored = isIgnored || used == nil
+	}
 	var row store.Message
-	if !contact.Blocked {
+	if !isIgnored {
 		if row, err = c.storeReceivedMessage(tx, incoming); err != nil {
 			return err
 		}
@@ -79,6 +87,9 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 	}
 	if row.Kind == store.KindShown {
 		c.EmitOnCommit(tx, MessageStored{Message: NewMessage(row), Mailbox: mailbox})
+	}
+	if row.Kind == store.KindHandshake {
+		return c.applyStep(tx, received)
 	}
 	return c.Hooks.PlanRepair(tx, contact, received)
 }
@@ -134,7 +145,9 @@ func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
 	if row.SentAt.IsZero() {
 		row.SentAt = now
 	}
-	decodeAmendment(&row, received.Message)
+	if decodeAmendment(&row, received.Message); isHiddenStep(received.Headers) {
+		row.Kind, row.Target = store.KindHandshake, ""
+	}
 	if row.Kind == store.KindShown {
 		row.Details.Quote, row.Details.IsForwarded = received.Quote, received.IsForwarded
 	}
@@ -175,7 +188,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if isDuplicate || isEmpty {
 		return row, nil
 	}
-	if isMember && received.IsChat {
+	if isMember && received.IsChat && row.Kind != store.KindHandshake {
 		if err := applyTimer(tx, row, received.Headers); err != nil {
 			return row, err
 		}

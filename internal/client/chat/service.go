@@ -17,6 +17,7 @@ type Service struct {
 	Hooks    Hooks
 
 	certificates certificateCache
+	cursor       messageCursor
 }
 
 // Hooks are the calls into packages that import this one.

@@ -28,7 +28,7 @@ type Chat struct {
 
 // computeExpiry starts the timer when the device stores a message.
 func computeExpiry(row store.Message, headers map[string]string) time.Time {
-	if row.Details.Timer == 0 || row.Kind == store.KindDeletion || headers[headerContent] == contentTimerChange {
+	if row.Details.Timer == 0 || row.Kind == store.KindDeletion || row.Kind == store.KindHandshake || headers[headerContent] == contentTimerChange {
 		return time.Time{}
 	}
 	return row.StoredAt.Add(time.Duration(row.Details.Timer) * time.Second)

@@ -25,43 +25,47 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidV
 func (c *Client) storeMails(ctx context.Context, mailbox profile.Address, uidValidity uint32, mails []chat.IncomingMail) error {
 	crashpoint.Reach("client.fetch.before-store")
 	err := c.Store.Update(ctx, func(tx *store.Tx) error {
-		// Another process may have stored some of the batch meanwhile.
-		lastUID, err := getLastStoredUID(tx, mailbox, uidValidity)
-		if err != nil {
-			return err
-		}
-		needsCopies, err := c.Outgoing.IsCopyRequired(tx, mailbox)
-		if err != nil {
-			return err
-		}
-		for index := range mails {
-			incoming := &mails[index]
-			if incoming.UID <= lastUID {
-				continue
-			}
-			tx.OnCommit(func() {
-				c.Emit(profile.MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.Err})
-			})
-			if err := c.applyMail(tx, mailbox, incoming); err != nil {
-				return err
-			}
-			if incoming.Err != nil {
-				c.Logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.Err)
-			} else if needsCopies && incoming.Report == nil && !incoming.IsNotice {
-				if err := tx.QueueMailCopy(incoming.Raw); err != nil {
-					return err
-				}
-			}
-		}
-		if last := mails[len(mails)-1]; last.UID > lastUID {
-			return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: last.UID}, last.ComputeDigest())
-		}
-		return nil
+		return c.Chat.ReportForeignMessages(tx, func() error { return c.applyMails(tx, mailbox, uidValidity, mails) })
 	})
 	if err != nil {
 		return err
 	}
 	crashpoint.Reach("client.fetch.after-store")
+	return nil
+}
+
+func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity uint32, mails []chat.IncomingMail) error {
+	// Another process may have stored some of the batch meanwhile.
+	lastUID, err := getLastStoredUID(tx, mailbox, uidValidity)
+	if err != nil {
+		return err
+	}
+	needsCopies, err := c.Outgoing.IsCopyRequired(tx, mailbox)
+	if err != nil {
+		return err
+	}
+	for index := range mails {
+		incoming := &mails[index]
+		if incoming.UID <= lastUID {
+			continue
+		}
+		tx.OnCommit(func() {
+			c.Emit(profile.MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.Err})
+		})
+		if err := c.applyMail(tx, mailbox, incoming); err != nil {
+			return err
+		}
+		if incoming.Err != nil {
+			c.Logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.Err)
+		} else if needsCopies && incoming.Report == nil && !incoming.IsNotice {
+			if err := tx.QueueMailCopy(incoming.Raw); err != nil {
+				return err
+			}
+		}
+	}
+	if last := mails[len(mails)-1]; last.UID > lastUID {
+		return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: last.UID}, last.ComputeDigest())
+	}
 	return nil
 }
 
@@ -86,6 +90,9 @@ func (c *Client) applyMail(tx *store.Tx, mailbox profile.Address, incoming *chat
 		return err
 	}
 	received := incoming.Received
+	if isKeyRequest, err := c.Chat.ApplyKeyRequest(tx, received); isKeyRequest {
+		return err
+	}
 	if received.Certificate != nil && (received.Sender == nil || received.Sender.Fingerprint() != received.Certificate.Fingerprint()) {
 		if _, err := c.Contacts.MergeCertificate(tx, received.Certificate, contacts.SourceUpdate, nil); err != nil {
 			return err

@@ -82,7 +82,9 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
 		{"redirect updates", store.TopicOther, c.reconcileRedirects},
 		{"repair updates", store.TopicOther, c.reconcileRepairs},
-		{"delete expired messages", store.TopicOther, c.Chat.DeleteExpiredMessages},
+		{"delete expired messages", store.TopicChat, c.Chat.DeleteExpiredMessages},
+		{"answer invitations", store.TopicChat, c.Chat.SubmitHandshakes},
+		{"report messages", store.TopicChat, c.newMessageReporter()},
 		{"watch account record", store.TopicOther, watcher.Reconcile},
 	}
 }

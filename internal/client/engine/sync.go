@@ -57,8 +57,7 @@ func (c *Client) Sync(ctx context.Context) error {
 		submitErr = c.Outgoing.SubmitOutgoing(ctx)
 	}
 
-	_, expiryErr := c.Chat.DeleteExpiredMessages(ctx)
-	syncErrors := []error{c.Devices.CheckDeviceLinked(ctx), expiryErr, reconcileErr, listErr, submitErr, ctx.Err()}
+	syncErrors := []error{c.Devices.CheckDeviceLinked(ctx), c.syncChat(ctx), reconcileErr, listErr, submitErr, ctx.Err()}
 	for _, mailbox := range mailboxes {
 		if mailbox.Draining {
 			c.LogFailure(ctx, "fetch draining mailbox", *pass.errors[mailbox])

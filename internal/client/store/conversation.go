@@ -99,3 +99,9 @@ func (tx *Tx) PutTimer(chat string, timer Timer) error {
 	_, err := tx.execute("INSERT OR REPLACE INTO timers (chat, seconds, changed_at) VALUES (?, ?, ?)", chat, timer.Seconds, encodeTime(timer.ChangedAt))
 	return err
 }
+
+// GetLastMessageID returns the greatest ID of a row, or 0.
+func (tx *Tx) GetLastMessageID() (int64, error) {
+	id, _, err := getRow(tx, decodeColumn[int64], "SELECT coalesce(max(id), 0) FROM messages")
+	return id, err
+}

@@ -18,6 +18,21 @@ INSERT OR IGNORE INTO awaited_keys
 	SELECT value ->> 'fingerprint', coalesce(value ->> 'address', ''), 0 FROM groups, json_each(CAST(state AS TEXT), '$.members')
 	WHERE value ->> 'removed' IS NULL AND value ->> 'fingerprint' NOT IN (SELECT fingerprint FROM contacts);
 
+CREATE TABLE invitations (
+	group_id TEXT PRIMARY KEY,
+	token    TEXT NOT NULL,
+	scope    TEXT NOT NULL
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE handshakes (
+	token         TEXT NOT NULL,
+	recipients    TEXT NOT NULL,
+	link          TEXT NOT NULL,
+	attempt_count INTEGER NOT NULL,
+	due_at        INTEGER NOT NULL,
+	PRIMARY KEY (token, recipients)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE timers (
 	chat       TEXT PRIMARY KEY,
 	seconds    INTEGER NOT NULL,

@@ -1,0 +1,151 @@
+package chat
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/invitation"
+	"example.org/vostok/internal/format/locator"
+)
+
+// Invitation describes an invite link that the user has accepted.
+type Invitation struct {
+	// Contact is the inviter. The link authenticates their key.
+	Contact profile.Fingerprint `json:"contact"`
+	// Name and GroupName are from the link, and untrusted.
+	Name string `json:"name"`
+	// Group is empty in an invitation to a one-to-one chat.
+	Group     string `json:"group,omitempty"`
+	GroupName string `json:"group_name,omitempty"`
+}
+
+// getInvitationScope returns the state in which a link is valid. Only the device that made it
+// answers, so that this device alone can withdraw it. Retiring the locator withdraws all
+// links, since each would hand out the new addresses.
+func (c *Service) getInvitationScope(tx *store.Tx) (string, error) {
+	own, err := profile.GetOwnCertificate(tx)
+	if err != nil {
+		return "", err
+	}
+	current, _ := locator.Parse(own.Locator()) // An account without a locator has the zero key.
+	return fmt.Sprint(c.DeviceID, current.Key), nil
+}
+
+func (c *Service) listInvitations(tx *store.Tx) ([]store.Invitation, error) {
+	scope, err := c.getInvitationScope(tx)
+	if err != nil {
+		return nil, err
+	}
+	return tx.ListInvitations(scope)
+}
+
+// findInvitation returns nil unless token is that of a valid link.
+func (c *Service) findInvitation(tx *store.Tx, token string) (*store.Invitation, error) {
+	invitations, err := c.listInvitations(tx)
+	if index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Token == token }); index >= 0 {
+		return &invitations[index], nil
+	}
+	return nil, err
+}
+
+// GetInviteLink returns the link with which anyone can become the user's contact or, with the
+// ID of a group, join that group. Delta Chat opens it too. This device answers it whenever it
+// syncs, until WithdrawInviteLink or the removal of a member of the group.
+func (c *Service) GetInviteLink(groupID string) (string, error) {
+	link := invitation.Link{Fingerprint: c.Fingerprint(), Name: c.Name, Group: groupID}
+	err := c.Store.Update(context.Background(), func(tx *store.Tx) error {
+		if groupID != "" {
+			state, err := c.requireMembership(tx, groupID)
+			if err != nil {
+				return err
+			}
+			link.GroupName = cmp.Or(profile.NormalizeName(state.Name), groupID)
+		}
+		own, ownErr := profile.GetOwnCertificate(tx)
+		scope, scopeErr := c.getInvitationScope(tx)
+		invitations, err := tx.ListInvitations(scope)
+		if err := cmp.Or(ownErr, scopeErr, err); err != nil {
+			return err
+		}
+		link.Addresses, link.Token = own.RelayList().Addresses, strings.ToLower(rand.Text())
+		if index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }); index >= 0 {
+			link.Token = invitations[index].Token
+		}
+		return tx.PutInvitation(store.Invitation{Group: groupID, Token: link.Token, Scope: scope})
+	})
+	if err != nil {
+		return "", err
+	}
+	return link.String(), nil
+}
+
+// WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on this device.
+func (c *Service) WithdrawInviteLink(groupID string) error {
+	return c.Store.Update(context.Background(), func(tx *store.Tx) error { return tx.DeleteInvitation(groupID) })
+}
+
+// Join accepts an invite link of Vostok or Delta Chat. The inviter becomes a contact, and the
+// user a member of the link's group, once the inviter's device has answered: Sync or Run
+// completes the exchange.
+func (c *Service) Join(ctx context.Context, text string) (Invitation, error) {
+	link, err := invitation.Parse(text)
+	if err != nil {
+		return Invitation{}, err
+	}
+	if link.Fingerprint == c.Fingerprint() {
+		return Invitation{}, errors.New("the invite link is your own")
+	}
+	err = c.Store.Update(ctx, func(tx *store.Tx) error {
+		contact, isContact, err := tx.GetContact(link.Fingerprint)
+		// The link may be newer than the stored relay list.
+		isCurrent := !slices.ContainsFunc(link.Addresses, func(entry profile.Address) bool {
+			return !slices.Contains(contact.Addresses, entry) && !slices.Contains(contact.FormerAddresses, entry)
+		})
+		switch {
+		case err != nil:
+			return err
+		case contact.Blocked:
+			return fmt.Errorf("%w: %s", ErrContactBlocked, link.Fingerprint)
+		case isContact && (isCurrent || link.IsLegacy):
+			return c.queueJoinRequest(tx, link)
+		case link.IsLegacy:
+			return errors.New("the invite link is from an old app, which needs unencrypted mail: ask for a new link or a vCard")
+		}
+		return tx.PutHandshake(store.Handshake{Token: link.Token, Recipients: slices.Concat(link.Addresses, contact.Addresses), Link: text})
+	})
+	if err != nil {
+		return Invitation{}, err
+	}
+	_, err = c.SubmitHandshakes(ctx)
+	c.LogFailure(ctx, "submit messages", errors.Join(err, c.Hooks.SubmitOutgoing(ctx)))
+	return Invitation{Contact: link.Fingerprint, Name: profile.NormalizeName(link.Name), Group: link.Group, GroupName: profile.NormalizeName(link.GroupName)}, nil
+}
+
+// queueJoinRequest sends the token of link to the inviter, who is a contact.
+func (c *Service) queueJoinRequest(tx *store.Tx, link invitation.Link) error {
+	inviter, err := contacts.RequireContact(tx, link.Fingerprint)
+	if err != nil {
+		return err
+	}
+	if inviter.Name == "" && inviter.NameRevision == 0 {
+		inviter.Name = profile.NormalizeName(link.Name)
+	}
+	contacts.RecordSighting(&inviter, link.Addresses[0], time.Time{})
+	if err := tx.PutContact(inviter); err != nil {
+		return err
+	}
+	headers := map[string]string{headerStep: stepJoinRequest, headerToken: link.Token, headerJoinerKey: c.Fingerprint().String()}
+	if link.Group != "" {
+		headers[headerJoinedGroup] = link.Group
+	}
+	return c.queueStep(tx, link.Fingerprint, headers)
+}
