@@ -125,8 +125,12 @@ func TestTextSurvivesInBothDirections(t *testing.T) {
 		lastID = p.sendFromBob(map[string]any{"text": text})
 	}
 	p.sendFromBob(map[string]any{"text": "answer", "quotedMessageId": lastID})
-	p.alice.waitForTexts(append(texts, "answer")...)
-	messages := p.alice.waitForMessages("all have arrived", func([]client.Message) bool { return true })
+	messages := p.alice.waitForMessages("all have arrived", func(messages []client.Message) bool { return len(messages) > len(texts) })
+	for index, expected := range append(texts, "answer") {
+		if messages[index].Text != expected {
+			t.Errorf("message %d is %q, expected %q", index, messages[index].Text, expected)
+		}
+	}
 	if contact, err := p.alice.GetContact(p.bobKey); err != nil || contact.Bio != "my bio" || messages[len(texts)].Quote != texts[len(texts)-1] {
 		t.Errorf("bio is %q, error %v, messages %+v", contact.Bio, err, messages)
 	}
