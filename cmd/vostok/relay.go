@@ -1,14 +1,18 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"text/tabwriter"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/governor"
@@ -42,6 +46,14 @@ func (c *relayCommands) loadNetwork() (*network.Network, error) {
 	return c.app.loadNetwork()
 }
 
+// loadOptions returns the options that connect a relay to the network of --network.
+func (c *relayCommands) loadOptions() (options server.Options, err error) {
+	if options.Network, err = c.loadNetwork(); options.Network != nil {
+		options.DialNode = options.Network.DialNode
+	}
+	return options, err
+}
+
 // addStartHint says how to start the relay if err means that it is not running.
 func (c *relayCommands) addStartHint(err error) error {
 	if !errors.Is(err, server.ErrNotRunning) {
@@ -55,9 +67,10 @@ func (c *relayCommands) addStartHint(err error) error {
 
 func (c *relayCommands) newRunCommand() *cobra.Command {
 	var logLevel slog.Level
+	var isSimulated bool
 	command := &cobra.Command{
 		Use:     "run",
-		Short:   "Serve until SIGINT or SIGTERM",
+		Short:   "Serve until SIGINT or SIGTERM; SIGHUP reloads the certificate",
 		Example: "  vostok relay run --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -65,16 +78,19 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options := server.Options{Logger: slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))}
-			if options.Network, err = c.loadNetwork(); err != nil {
+			options, err := c.loadOptions()
+			if err != nil {
 				return err
 			}
-			options.DialNode = options.Network.DialNode
-			if simulated, err := machine.Attach(command.Context(), options.Network.Clock(), nil); err != nil {
-				return err
-			} else if simulated != nil {
-				options.FS = simulated.NewFS()
+			options.Logger = slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))
+			if isSimulated {
+				if options.FS, err = attachSimulatedDisk(command.Context(), options.Network); err != nil {
+					return err
+				}
 			}
+			reloads := make(chan os.Signal, 1)
+			signal.Notify(reloads, syscall.SIGHUP)
+			defer signal.Stop(reloads)
 			go governor.Run(command.Context())
 			running, err := server.Start(command.Context(), config, options)
 			if err != nil {
@@ -83,15 +99,34 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			if err := c.printListeners(config.Domain, running); err != nil {
 				return errors.Join(err, running.Close())
 			}
-			select {
-			case <-command.Context().Done():
-			case <-running.Done():
+			for {
+				select {
+				case <-reloads:
+					running.ReloadCertificate()
+				case <-command.Context().Done():
+					return running.Close()
+				case <-running.Done():
+					return running.Close()
+				}
 			}
-			return running.Close()
 		},
 	}
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` that is logged: debug, info, warn or error")
+	command.Flags().BoolVar(&isSimulated, "simulated", false, "use the simulator's disk, which skips fsync, and its clock")
+	command.Flags().Lookup("simulated").Hidden = true
 	return command
+}
+
+// attachSimulatedDisk returns nil if the simulator injects no fault into this process.
+func attachSimulatedDisk(ctx context.Context, relays *network.Network) (vfs.FS, error) {
+	if relays == nil {
+		return nil, errors.New("--simulated needs --network")
+	}
+	simulated, err := machine.Attach(ctx, relays.Clock(), nil)
+	if simulated == nil {
+		return nil, err
+	}
+	return simulated.NewFS(), err
 }
 
 func (c *relayCommands) printListeners(domain string, running *server.Server) error {

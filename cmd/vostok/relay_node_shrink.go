@@ -111,11 +111,11 @@ replace the third instead.`,
 			if !othersAreGone {
 				return addUsageHint(command, errors.New("missing flag --others-are-gone"))
 			}
-			relays, err := c.loadNetwork()
+			options, err := c.loadOptions()
 			if err != nil {
 				return err
 			}
-			if err := server.DetachWithOptions(command.Context(), c.directory, server.Options{DialNode: relays.DialNode}); err != nil {
+			if err := server.DetachWithOptions(command.Context(), c.directory, options); err != nil {
 				return err
 			}
 			return c.app.printResult(map[string]int{"nodes": 1}, func(w io.Writer) { fmt.Fprintln(w, "The relay has one node now.") })

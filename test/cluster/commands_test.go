@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/testnet"
 )
 
 func (n *testNetwork) requireRefusal(member *machine, expected string, arguments ...string) {
@@ -94,4 +97,45 @@ func TestNodesChangeAddressesAndContinueWithoutTheThird(t *testing.T) {
 	n.start(nodes[2])
 	n.waitUntilRedundant()
 	load.verify()
+}
+
+// The relay runs as on the internet, without --network, and contacts nobody.
+func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
+	t.Parallel()
+	n := newLocalNetwork(t)
+	nodes := n.machines[:server.NodeCount]
+	authority, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	rootsFile := filepath.Join(t.TempDir(), "roots.pem")
+	requireNoError(t, os.WriteFile(rootsFile, authority.CertificatePEM(), 0o600))
+	n.networkFile = ""
+	for _, member := range nodes {
+		member.wrapper = []string{"env", "SSL_CERT_FILE=" + rootsFile}
+	}
+	n.start(nodes[0])
+	n.grow()
+	waitForProblem := func(expected string) {
+		waitUntil(t, func() error {
+			for _, member := range nodes {
+				status, err := server.GetStatus(t.Context(), member.directory)
+				if problem := status.CertificateProblem; err != nil || !strings.Contains(problem, expected) || expected == "" && problem != "" {
+					return fmt.Errorf("%s has the certificate problem %q (%w), expected %q", member.host, problem, err, expected)
+				}
+			}
+			return nil
+		})
+	}
+	waitForProblem("unknown authority")
+	certificatePEM, keyPEM, err := authority.Issue(replicatedDomain)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.crt"), certificatePEM, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.key"), keyPEM, 0o600))
+	requireNoError(t, nodes[2].process.Process.Signal(syscall.SIGHUP))
+	waitForProblem("")
+	for _, member := range nodes {
+		n.stop(member, syscall.SIGTERM)
+	}
+	n.start(nodes[0])
+	nodes = nodes[:1]
+	waitForProblem("")
 }

@@ -25,12 +25,11 @@ const (
 	retryDelay = 15 * time.Minute
 )
 
-// ErrNoCertificate means that the authority has not issued a certificate yet.
-var ErrNoCertificate = errors.New("the relay has no TLS certificate yet")
-
 // ACMEOptions configure an ACME source.
 type ACMEOptions struct {
 	Domain string
+	// Keeper is offered each certificate.
+	Keeper *Keeper
 	// DirectoryURL names the authority. Using it accepts its terms of service.
 	DirectoryURL string
 	// Email is optional, and is given to the authority.
@@ -44,7 +43,7 @@ type ACMEOptions struct {
 	Logger          *slog.Logger
 }
 
-// ACME is the Source that obtains and renews the certificate by itself. It keeps
+// ACME obtains and renews the certificate by itself. It keeps
 // the account and the certificate in the store, so that a backup has them and
 // all nodes of a relay share them.
 type ACME struct {
@@ -58,25 +57,11 @@ type manager struct {
 	config *certmagic.Config
 }
 
-// NewACME returns a source that has no certificate before Attach.
+// NewACME returns an ACME client that does nothing before Attach.
 func NewACME(options ACMEOptions) *ACME { return &ACME{options: options} }
 
-// GetCertificate implements Source.
-func (a *ACME) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	var cached []certmagic.Certificate
-	if current := a.current.Load(); current != nil {
-		cached = current.cache.AllMatchingCertificates(a.options.Domain)
-	}
-	if len(cached) == 0 {
-		return nil, ErrNoCertificate
-	}
-	latest := slices.MaxFunc(cached, func(first, second certmagic.Certificate) int {
-		return first.Leaf.NotAfter.Compare(second.Leaf.NotAfter)
-	})
-	return &latest.Certificate, nil
-}
-
-// GetChallengeConfig implements Source.
+// GetChallengeConfig returns the configuration that answers hello if it is an
+// ACME challenge (RFC 8737), and otherwise nil.
 func (a *ACME) GetChallengeConfig(hello *tls.ClientHelloInfo) *tls.Config {
 	current := a.current.Load()
 	if current == nil || !slices.Equal(hello.SupportedProtos, []string{challengeProtocol}) {
@@ -85,11 +70,12 @@ func (a *ACME) GetChallengeConfig(hello *tls.ClientHelloInfo) *tls.Config {
 	return &tls.Config{GetCertificate: current.config.GetCertificate, NextProtos: hello.SupportedProtos, MinVersion: tls.VersionTLS12}
 }
 
-// Attach implements Source.
+// Attach offers the stored certificate to the Keeper, and returns the function
+// that keeps it current until its context is done. Only one such function may run
+// at a time.
 func (a *ACME) Attach(ctx context.Context, database *store.Store) func(context.Context) error {
 	current := a.newManager(database)
-	// A failure only means that the function below has to obtain a certificate.
-	_, _ = current.config.CacheManagedCertificate(ctx, a.options.Domain)
+	a.offerStored(ctx, current)
 	a.current.Store(current)
 	return func(ctx context.Context) error {
 		defer current.cache.Stop()
@@ -109,6 +95,15 @@ func (a *ACME) Attach(ctx context.Context, database *store.Store) func(context.C
 // obtainCertificate puts a certificate into the cache, and starts its renewal if
 // that is due. It avoids certmagic's Sync functions, which prompt on stdin.
 func (m *manager) obtainCertificate(ctx context.Context, domain string) error {
+	// certmagic stores the key and the chain separately, so a power loss between
+	// the two leaves a pair that it neither loads nor replaces.
+	if pem, err := m.readStored(ctx, domain); err == nil {
+		if _, err := parsePair(pem); err != nil {
+			if err := m.config.Storage.Delete(ctx, certmagic.StorageKeys.CertsSitePrefix(m.getIssuerKey(), domain)); err != nil {
+				return err
+			}
+		}
+	}
 	// It does nothing if the store has a certificate, and retries by itself.
 	if err := m.config.ObtainCertAsync(ctx, domain); err != nil {
 		return err
@@ -119,8 +114,23 @@ func (m *manager) obtainCertificate(ctx context.Context, domain string) error {
 	return m.cache.RenewManagedCertificates(ctx)
 }
 
+func (m *manager) getIssuerKey() string { return m.config.Issuers[0].IssuerKey() }
+
+func (m *manager) readStored(ctx context.Context, domain string) ([]byte, error) {
+	certificatePEM, certificateErr := m.config.Storage.Load(ctx, certmagic.StorageKeys.SiteCert(m.getIssuerKey(), domain))
+	keyPEM, keyErr := m.config.Storage.Load(ctx, certmagic.StorageKeys.SitePrivateKey(m.getIssuerKey(), domain))
+	return JoinPEM(certificatePEM, keyPEM), errors.Join(certificateErr, keyErr)
+}
+
+// offerStored does nothing while the store has no certificate.
+func (a *ACME) offerStored(ctx context.Context, current *manager) {
+	if pem, err := current.readStored(ctx, a.options.Domain); err == nil {
+		a.options.Keeper.Offer(pem, nil)
+	}
+}
+
 func (a *ACME) newManager(database *store.Store) *manager {
-	// certmagic's own log is replaced by logEvent: it holds clients' IP addresses.
+	// certmagic's own log is replaced by handleEvent: it holds clients' IP addresses.
 	silent := zap.NewNop()
 	configured := make(chan struct{})
 	defer close(configured)
@@ -134,7 +144,7 @@ func (a *ACME) newManager(database *store.Store) *manager {
 		Logger:             silent,
 	})
 	current.config = certmagic.New(current.cache, certmagic.Config{
-		Storage: newStorage(database), Logger: silent, OnEvent: a.logEvent, OCSP: certmagic.OCSPConfig{DisableStapling: true},
+		Storage: newStorage(database), Logger: silent, OnEvent: a.handleEvent, OCSP: certmagic.OCSPConfig{DisableStapling: true},
 	})
 	// certmagic finds this address in use, and leaves the challenge to its owner.
 	socket, host := a.options.GetHTTPSAddress(), ""
@@ -148,10 +158,11 @@ func (a *ACME) newManager(database *store.Store) *manager {
 	return current
 }
 
-func (a *ACME) logEvent(_ context.Context, event string, data map[string]any) error {
+func (a *ACME) handleEvent(ctx context.Context, event string, data map[string]any) error {
 	switch event {
 	case "cert_obtained":
 		a.options.Logger.Info("obtained a TLS certificate", "renewal", data["renewal"])
+		a.offerStored(ctx, a.current.Load())
 	case "cert_failed":
 		a.options.Logger.Error("cannot obtain a TLS certificate; retrying", "renewal", data["renewal"], "error", data["error"])
 	}

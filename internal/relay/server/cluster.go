@@ -214,6 +214,11 @@ func Join(directory string, file JoinFile, configure func(*Config)) (Config, err
 	})
 }
 
+// listCallHandlers returns what the other nodes can ask of this one.
+func (s *Server) listCallHandlers() map[string]replica.CallHandler {
+	return map[string]replica.CallHandler{callCertificate: replica.NewCallHandler(s.serveCertificate)}
+}
+
 func (s *Server) addClusterRoutes(mux *http.ServeMux) {
 	handleAdminPost(mux, adminShrinkPath, s.Shrink)
 	handleAdminPost(mux, adminContinuePath, func(ctx context.Context, _ struct{}) (uint64, error) { return s.ContinueWithTwoNodes(ctx) })

@@ -113,14 +113,14 @@ func (s *Server) checkHealth(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.certificates.Check(); err != nil {
+		return err
+	}
 	if !status.IsServing {
 		if !slices.ContainsFunc(status.Cluster.Nodes, func(node replica.NodeStatus) bool { return node.Role == replica.RoleLeader }) {
 			return errors.New("this node reaches no leader")
 		}
 		return nil
-	}
-	if !time.Now().Before(status.CertificateExpiresAt) {
-		return errors.New("the relay has no valid TLS certificate")
 	}
 	return s.useServices(func(*services) error {
 		return s.store.Update(ctx, func(tx *store.Tx) error {

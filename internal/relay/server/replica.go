@@ -58,6 +58,7 @@ func (s *Server) startNode(membership replica.Membership, clusterSocket net.List
 	options := buildReplicaOptions(s.config, s.options)
 	options.Membership, options.Listener, options.IsFounder = membership, clusterSocket, isFounder
 	options.Serve = func(service network.Service, connection net.Conn) { queues[service].Offer(connection) }
+	options.CallHandlers = s.listCallHandlers()
 	options.Lead = func(ctx context.Context, database *store.Store) error {
 		if err := prepareStore(ctx, database, s.config.Domain); err != nil {
 			return err

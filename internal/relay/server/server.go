@@ -62,7 +62,8 @@ func (o Options) applyDefaults(config Config) Options {
 type Server struct {
 	config       Config
 	options      Options
-	certificates certificate.Source
+	certificates *certificate.Keeper
+	acme         *certificate.ACME // nil unless configured
 	tlsConfig    *tls.Config
 	signer       *mailauth.Signer
 	sockets      map[network.Service]*listener.Switch
@@ -77,6 +78,10 @@ type Server struct {
 	services      *services
 	store         *store.Store
 
+	certificateReloads chan struct{}
+	// background holds the goroutines that end with done.
+	background sync.WaitGroup
+
 	done     <-chan struct{}
 	markDone func()
 	// lifecycleMutex serializes Grow, Shrink and Close.
@@ -90,6 +95,7 @@ type Server struct {
 func Start(ctx context.Context, config Config, options Options) (*Server, error) {
 	s := &Server{config: config, options: options.applyDefaults(config), sockets: map[network.Service]*listener.Switch{}}
 	lifetime, cancel := context.WithCancel(context.Background())
+	s.certificateReloads = make(chan struct{}, 1)
 	s.done, s.markDone = lifetime.Done(), cancel
 	for service, socket := range options.Listeners {
 		s.sockets[service] = listener.NewSwitch(socket)
@@ -97,6 +103,7 @@ func Start(ctx context.Context, config Config, options Options) (*Server, error)
 	if err := s.start(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.background.Go(func() { s.maintainCertificate(lifetime) })
 	return s, nil
 }
 
@@ -189,6 +196,7 @@ func (s *Server) Close() error {
 	s.closeOnce.Do(func() {
 		s.lifecycleMutex.Lock()
 		defer s.lifecycleMutex.Unlock()
+		defer s.background.Wait()
 		defer s.markDone()
 		errs := []error{s.closeErr}
 		if s.admin != nil {

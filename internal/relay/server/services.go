@@ -103,7 +103,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	set.servers = s.buildProtocolServers(set)
 	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for name, run := range map[string]func(context.Context) error{
-		"certificate": s.certificates.Attach(ctx, s.store),
+		"certificate": s.attachACME(ctx),
 		"uptime":      func(ctx context.Context) error { return uptime.Run(ctx, s.store, set.expiryClock, s.options.Logger) },
 		"retention":   set.mailboxes.Run,
 		"queue":       set.queue.Run,

@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/bytesize"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -57,8 +58,12 @@ type Status struct {
 
 	// CertificateExpiresAt is zero while the relay has no certificate.
 	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
-	DiskBytes            uint64    `json:"disk_bytes"`
-	CompactionDebtBytes  uint64    `json:"compaction_debt_bytes"`
+	// CertificateProblem says why clients refuse this node's certificate.
+	CertificateProblem string `json:"certificate_problem,omitempty"`
+	// Operations has the counters of this process, such as commits and fsyncs.
+	Operations          map[string]uint64 `json:"operations"`
+	DiskBytes           uint64            `json:"disk_bytes"`
+	CompactionDebtBytes uint64            `json:"compaction_debt_bytes"`
 	// CompactionsInProgress includes flushes of memtables.
 	CompactionsInProgress int64 `json:"compactions_in_progress"`
 
@@ -136,7 +141,10 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 
 // GetStatus returns the current status.
 func (s *Server) GetStatus(ctx context.Context) (Status, error) {
-	status := Status{Domain: s.config.Domain}
+	status := Status{Domain: s.config.Domain, CertificateExpiresAt: s.getCertificateExpiry(), Operations: counter.GetAll()}
+	if err := s.certificates.Check(); err != nil {
+		status.CertificateProblem = err.Error()
+	}
 	err := s.useServices(func(set *services) error { return s.readStatus(ctx, set, &status) })
 	status.IsServing = err == nil
 	if node := s.node.Load(); node != nil {
@@ -181,7 +189,6 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 	storage := s.store.Stats()
 	status.DiskBytes, status.CompactionDebtBytes = storage.DiskBytes, storage.CompactionDebtBytes
 	status.CompactionsInProgress = storage.CompactionsInProgress + storage.FlushesInProgress
-	status.CertificateExpiresAt = s.getCertificateExpiry()
 	return errors.Join(usersErr, outboxErr, drainErr)
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -11,12 +12,22 @@ import (
 	"os"
 	"time"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/certificate"
 )
 
 // LetsEncryptDirectory is the ACME directory of Let's Encrypt.
 const LetsEncryptDirectory = "https://acme-v02.api.letsencrypt.org/directory"
+
+const (
+	// savedCertificateFileName holds the last certificate that worked, with its key.
+	savedCertificateFileName = "working-certificate.pem"
+	callCertificate          = "certificate"
+)
+
+// certificateBackoff spaces failed exchanges. Max is the interval without failures.
+var certificateBackoff = clock.Backoff{Initial: time.Second, Max: time.Minute}
 
 // TLSConfig says where the certificate of the relay's domain comes from.
 type TLSConfig struct {
@@ -40,26 +51,89 @@ func (c TLSConfig) validate() error {
 	return nil
 }
 
-// setUpTLS sets the certificate source and the configuration that uses it.
+// setUpTLS loads the certificate, and sets the configuration that uses it.
 func (s *Server) setUpTLS() (err error) {
-	settings := s.config.TLS
-	if settings.ACMEDirectory != "" {
-		s.certificates, err = s.newACMESource()
-	} else if s.certificates, err = certificate.NewFiles(
-		s.config.resolvePath(settings.CertificateFile), s.config.resolvePath(settings.KeyFile), s.options.Clock, s.options.Logger,
-	); err != nil {
-		err = fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
+	s.certificates = certificate.NewKeeper(certificate.Options{
+		Domain: s.config.Domain, Roots: s.options.Network.TLSConfig(s.config.Domain).RootCAs,
+		SavedPath: s.config.resolvePath(savedCertificateFileName), Logger: s.options.Logger,
+	})
+	s.tlsConfig = &tls.Config{GetCertificate: s.certificates.GetCertificate, MinVersion: tls.VersionTLS12}
+	if s.config.TLS.ACMEDirectory != "" {
+		s.acme, err = s.newACME()
+		return err
 	}
-	if err == nil {
-		s.tlsConfig = &tls.Config{GetCertificate: s.certificates.GetCertificate, MinVersion: tls.VersionTLS12}
+	if s.offerCertificateFiles(); s.certificates.GetPEM() == nil {
+		return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", s.certificates.GetRefusal())
+	}
+	return nil
+}
+
+func (s *Server) offerCertificateFiles() {
+	if s.acme == nil {
+		s.certificates.OfferFiles(s.config.resolvePath(s.config.TLS.CertificateFile), s.config.resolvePath(s.config.TLS.KeyFile))
+	}
+}
+
+// ReloadCertificate reads the certificate files now instead of within a minute.
+func (s *Server) ReloadCertificate() {
+	select {
+	case s.certificateReloads <- struct{}{}:
+	default:
+	}
+}
+
+// maintainCertificate reloads the files, and exchanges certificates with the other
+// nodes, so that a renewal on any node serves all three. It returns when ctx ends.
+func (s *Server) maintainCertificate(ctx context.Context) {
+	timeSource := s.options.Clock
+	for failureCount := 0; ; s.offerCertificateFiles() {
+		delay := certificateBackoff.Max
+		if s.exchangeCertificates(ctx) != nil || s.certificates.GetPEM() == nil {
+			delay, failureCount = certificateBackoff.Delay(failureCount), failureCount+1
+		} else {
+			failureCount = 0
+		}
+		// The delay is real time on a scaled clock too, and ends at a jump.
+		deadline := timeSource.Now().Add(time.Duration(float64(delay) * timeSource.Scale()))
+		if timeSource.WaitUntil(ctx, deadline, s.certificateReloads) != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) exchangeCertificates(ctx context.Context) (err error) {
+	node := s.node.Load()
+	if node == nil {
+		return nil
+	}
+	for _, id := range node.ListPeers() {
+		var theirs []byte
+		err = errors.Join(err, node.Call(ctx, id, callCertificate, s.certificates.GetPEM(), &theirs))
+		s.certificates.Merge(theirs)
 	}
 	return err
 }
 
-func (s *Server) newACMESource() (certificate.Source, error) {
+func (s *Server) serveCertificate(_ context.Context, theirs []byte) ([]byte, error) {
+	s.certificates.Merge(theirs)
+	return s.certificates.GetPEM(), nil
+}
+
+// attachACME returns the service that renews the certificate on the leader.
+func (s *Server) attachACME(ctx context.Context) func(context.Context) error {
+	if s.acme != nil {
+		return s.acme.Attach(ctx, s.store)
+	}
+	return func(ctx context.Context) error {
+		<-ctx.Done()
+		return nil
+	}
+}
+
+func (s *Server) newACME() (*certificate.ACME, error) {
 	settings := s.config.TLS
 	options := certificate.ACMEOptions{
-		Domain: s.config.Domain, DirectoryURL: settings.ACMEDirectory, Email: settings.ACMEEmail, Clock: s.options.Clock, Logger: s.options.Logger,
+		Domain: s.config.Domain, Keeper: s.certificates, DirectoryURL: settings.ACMEDirectory, Email: settings.ACMEEmail, Clock: s.options.Clock, Logger: s.options.Logger,
 		GetHTTPSAddress: func() *net.TCPAddr { return s.Addr(network.HTTPS).(*net.TCPAddr) },
 	}
 	if settings.ACMECAFile == "" {
@@ -80,9 +154,12 @@ func (s *Server) newACMESource() (certificate.Source, error) {
 
 // addChallenges makes the HTTPS listener's configuration answer ACME challenges.
 func (s *Server) addChallenges(config *tls.Config) *tls.Config {
+	if s.acme == nil {
+		return config
+	}
 	getOtherConfig := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if challenge := s.certificates.GetChallengeConfig(hello); challenge != nil {
+		if challenge := s.acme.GetChallengeConfig(hello); challenge != nil {
 			return challenge, nil
 		}
 		return getOtherConfig(hello)

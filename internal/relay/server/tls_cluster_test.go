@@ -70,7 +70,7 @@ func TestThreeNodesShareAndRenewAnACMECertificate(t *testing.T) {
 	var nodes []*server.Server
 	startNode := func(config server.Config) {
 		node, err := server.Start(t.Context(), config, server.Options{
-			Network: relays.Network(), ClusterListener: sockets[len(nodes)], Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			Network: trustAuthority(relays.Network(), authority), ClusterListener: sockets[len(nodes)], Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		})
 		requireNoError(t, err)
 		t.Cleanup(func() { requireNoError(t, node.Close()) })

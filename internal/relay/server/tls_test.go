@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ import (
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay/relaytest"
 )
@@ -88,12 +90,25 @@ type acmeTest struct {
 	acmeAuthority
 }
 
+// trustAuthority makes a relay judge certificates as the authority's clients do.
+func trustAuthority(relays *network.Network, authority acmeAuthority) *network.Network {
+	return relays.WithTLSOptions(func(config *tls.Config) { config.RootCAs = authority.roots })
+}
+
 func startACMETest(t *testing.T, validity time.Duration) acmeTest {
 	// The relay and the authority need each other's ports, so the relay starts
 	// with its files first.
-	relays := relaytest.Start(t, 1, relaytest.Options{TimeScale: 2000, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	var authority acmeAuthority
+	relays := relaytest.Start(t, 1, relaytest.Options{
+		TimeScale: 2000, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		ConfigureOptions: func(_ int, options *server.Options) {
+			if authority.roots != nil {
+				options.Network = trustAuthority(options.Network, authority)
+			}
+		},
+	})
 	relays.Stop(0)
-	authority := startAuthority(t, validity, relays.Addr(0, network.HTTPS).Port)
+	authority = startAuthority(t, validity, relays.Addr(0, network.HTTPS).Port)
 	relays.Reconfigure(0, func(config *server.Config) { config.TLS = authority.settings })
 	t.Cleanup(func() { relays.Stop(0) })
 	return acmeTest{relays, authority}
@@ -149,27 +164,83 @@ func TestPublicAuthorityIsRefusedOnLocalNetwork(t *testing.T) {
 	requireErrorText(t, err, "local network")
 }
 
-func TestReplacedCertificateFilesAreLoaded(t *testing.T) {
+// certmagic stores a renewed key before its certificate.
+func TestPowerLossDuringACMERenewal(t *testing.T) {
+	test := startACMETest(t, 90*day)
+	previous := test.waitForNewSerial("")
+	test.Stop(0)
+	_, otherKey := issueCertificate(t, nil, "relay1.test")
+	database, err := store.Open(filepath.Join(test.Config(0).Directory, "store"), store.Options{})
+	requireNoError(t, err)
+	requireNoError(t, database.Update(t.Context(), func(tx *store.Tx) error {
+		var keyRow []byte
+		table := store.NewKey(store.TableCertificate)
+		err := tx.Scan(table, table.End(), func(key, _ []byte) (bool, error) {
+			if strings.HasSuffix(string(key), "relay1.test.key") {
+				keyRow = slices.Clone(key)
+			}
+			return true, nil
+		})
+		tx.Set(keyRow, store.NewEncoder(1).PutTime(time.Now()).PutBytes(otherKey).Bytes())
+		return err
+	}))
+	requireNoError(t, database.Close())
+	test.Restart(0)
+	if fetchSerial(test.Network, network.IMAP, test.roots) == "" {
+		t.Error("the relay serves no valid certificate after the restart")
+	}
+	test.waitForNewSerial(previous)
+}
+
+// issueCertificate uses a new authority, which nobody trusts, if authority is nil.
+func issueCertificate(t *testing.T, authority *testnet.Authority, domain string) (certificatePEM, keyPEM []byte) {
+	var err error
+	if authority == nil {
+		authority, err = testnet.NewAuthority()
+		requireNoError(t, err)
+	}
+	certificatePEM, keyPEM, err = authority.Issue(domain)
+	requireNoError(t, err)
+	return certificatePEM, keyPEM
+}
+
+func writeCertificate(t *testing.T, config server.Config, certificatePEM, keyPEM []byte) {
+	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.CertificateFile), certificatePEM, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), keyPEM, 0o600))
+}
+
+func TestOnlyAWorkingCertificateReplacesAWorkingOne(t *testing.T) {
 	t.Parallel()
 	var logs lockedBuffer
-	relays := relaytest.Start(t, 1, relaytest.Options{Logger: slog.New(slog.NewTextHandler(&logs, nil))})
-	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(authority.CertificatePEM())
-	certificatePEM, keyPEM, err := authority.Issue(relays.Domain(0))
-	requireNoError(t, err)
-	config := relays.Config(0)
-
-	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.CertificateFile), certificatePEM, 0o600))
-	relays.WaitUntil("the relay finds that the key does not match", func() bool {
-		relays.Clock().Jump(time.Minute)
-		return strings.Contains(logs.String(), "keeping the previous one")
+	var trusted *testnet.Authority
+	relays := relaytest.Start(t, 1, relaytest.Options{
+		Logger:          slog.New(slog.NewTextHandler(&logs, nil)),
+		EditNetworkFile: func(_ *network.File, authority *testnet.Authority) { trusted = authority },
 	})
-	relays.CreateAccount(0)
-	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), keyPEM, 0o600))
+	roots, config := relays.Network().TLSConfig("").RootCAs, relays.Config(0)
+	original := fetchSerial(relays, network.IMAP, roots)
+	renewed, renewedKey := issueCertificate(t, trusted, config.Domain)
+	otherName, otherNameKey := issueCertificate(t, trusted, "other.test")
+	untrusted, untrustedKey := issueCertificate(t, nil, config.Domain)
+	for cause, files := range map[string][2][]byte{
+		"does not match": {renewed, otherNameKey}, "not relay1.test": {otherName, otherNameKey},
+		"unknown authority": {untrusted, untrustedKey}, "PEM": {renewed[:100], renewedKey},
+	} {
+		writeCertificate(t, config, files[0], files[1])
+		relays.WaitUntil("the relay logs: "+cause, func() bool {
+			relays.Clock().Jump(time.Minute)
+			return strings.Contains(logs.String(), cause)
+		})
+		running := fetchSerial(relays, network.IMAP, roots)
+		relays.Restart(0)
+		if restarted := fetchSerial(relays, network.IMAP, roots); running != original || restarted != original {
+			t.Errorf("%s: the certificate is %q, and %q after a restart; expected %q", cause, running, restarted, original)
+		}
+	}
+	writeCertificate(t, config, renewed, renewedKey)
 	relays.WaitUntil("the relay serves the new certificate", func() bool {
 		relays.Clock().Jump(time.Minute)
-		return fetchSerial(relays, network.IMAP, roots) != ""
+		serial := fetchSerial(relays, network.IMAP, roots)
+		return serial != "" && serial != original
 	})
 }

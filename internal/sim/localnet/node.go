@@ -118,6 +118,9 @@ func (n *Network) startNode(ctx context.Context, current *Node, environment []st
 	}
 	defer log.Close() //nolint:errcheck // Only the child writes to it.
 	command := exec.Command(n.options.Executable, "relay", "run", "--dir", current.directory, "--network", networkFile)
+	if !isDetached {
+		command.Args = append(command.Args, "--simulated")
+	}
 	command.Env = slices.Concat(os.Environ(), n.options.Environment, current.environment, environment)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = makeProcessAttributes(isDetached)
