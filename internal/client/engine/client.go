@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/siblings"
 )
 
 // Client is an open profile. It is safe for concurrent use.
@@ -28,6 +29,7 @@ type Client struct {
 	Drains   *drains.Service
 	Devices  *devices.Service
 	Lookups  *locate.Service
+	Siblings *siblings.Service
 
 	// followedMailboxes has the addresses whose mail Run fetches as it arrives.
 	followedMailboxes sync.Map
@@ -45,6 +47,7 @@ func newClient(options profile.Options) *Client {
 	c.Drains = &drains.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing, Moves: c.Moves}
 	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
 	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts, ListUnreached: c.listUnreached}
+	c.Siblings = &siblings.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Outgoing: c.Outgoing}
 	c.Outgoing.Hooks = outgoing.Hooks{HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
 	c.Records.Hooks = records.Hooks{
 		ReconcileAnnouncements: c.Moves.ReconcileAnnouncements,
@@ -57,7 +60,7 @@ func newClient(options profile.Options) *Client {
 		AdoptMessage:     c.Outgoing.AdoptMessage,
 		PlanRepair:       c.PlanRepair,
 		ApplyAccountSync: c.Moves.ApplyAccountSync,
-		ApplyContactSync: c.Outgoing.ApplyContactSync,
+		ApplyContactSync: c.Siblings.ApplyMail,
 	}
 	c.Moves.Hooks = move.Hooks{
 		ReconcileChange: c.ReconcileChange,

@@ -36,7 +36,8 @@ type mailboxReader struct {
 	*fetch.Session
 	owner profile.Address
 	// lastUID may lag behind the stored cursor, which other processes advance too.
-	lastUID uint32
+	lastUID    uint32
+	hasFetched bool
 }
 
 // openMailbox connects to a mailbox. If the relay has lost the history that the
@@ -77,7 +78,7 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 	tx.NotifyWatcher()
 	tx.OnCommit(c.handleIncident)
-	return errors.Join(tx.SetDeviceLinks(owner, nil), c.Outgoing.HandleRestore(tx, owner))
+	return errors.Join(tx.SetDeviceLinks(owner, nil), c.Outgoing.HandleRestore(tx, owner), c.Siblings.RequestComparison(tx))
 }
 
 // syncMailbox stores the new mail of mailbox, asks for the progress of the mail that
@@ -123,15 +124,23 @@ func (c *Client) recordFetchFailure(ctx context.Context, mailbox store.Mailbox, 
 // fetchNewMail stores the mail beyond the position of reader, and returns its size
 // in bytes.
 func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size int64, err error) {
+	hasGap := false
 	err = reader.Fetch(ctx, reader.lastUID, func(batch []fetch.Message) error {
 		if err := c.receiveBatch(ctx, reader.owner, reader.UIDValidity(), batch); err != nil {
 			return err
 		}
 		for _, message := range batch {
+			hasGap = hasGap || message.UID != reader.lastUID+1 && reader.lastUID != 0
 			size, reader.lastUID = size+int64(len(message.Raw)), message.UID
 		}
 		return nil
 	})
+	// Mail that is gone unread was lost in a restore of the relay, or was acknowledged by
+	// this device before its own restore.
+	if hasGap = hasGap || reader.lastUID < reader.GetLastAssignedUID() && !reader.hasFetched; err == nil && hasGap {
+		err = c.Store.Update(ctx, c.Siblings.RequestComparison)
+	}
+	reader.hasFetched = true
 	return size, err
 }
 

@@ -85,6 +85,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"delete expired messages", store.TopicChat, c.Chat.DeleteExpiredMessages},
 		{"answer invitations", store.TopicChat, c.Chat.SubmitHandshakes},
 		{"report messages", store.TopicChat, c.newMessageReporter()},
+		{"compare with siblings", store.TopicOther | store.TopicSiblings, c.reconcileSiblings},
 		{"watch account record", store.TopicOther, watcher.Reconcile},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -64,6 +65,23 @@ func (c *Client) Run(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// reconcileSiblings waits until every mailbox that works has been read.
+func (c *Client) reconcileSiblings(ctx context.Context) (time.Time, error) {
+	const retryInterval = 10 * time.Second
+	if due, err := c.Siblings.GetDueTime(); err != nil || due.IsZero() || due.After(c.Clock.Now()) {
+		return due, err
+	}
+	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	isUnread := func(relay ledger.Relay) bool {
+		_, isFollowed := c.followedMailboxes.Load(relay.Address)
+		return !isFollowed && !relay.IsFailing()
+	}
+	if err != nil || !facts.HasWorkingRoute() || slices.ContainsFunc(facts.Relays, isUnread) {
+		return c.Clock.Now().Add(retryInterval), err
+	}
+	return c.Siblings.Reconcile(ctx)
 }
 
 // updateFollowers keeps one follower for each mailbox.

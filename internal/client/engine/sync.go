@@ -52,6 +52,8 @@ func (c *Client) Sync(ctx context.Context) error {
 	fetchedCount := len(pass.errors)
 	mailboxes, listErr := pass.syncNewMailboxes(ctx)
 	submitter.Wait()
+	_, siblingErr := c.Siblings.Reconcile(ctx)
+	reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "compare with siblings", siblingErr))
 	// The steps above may have queued more, or found a relay that works.
 	if submitErr == nil || len(pass.errors) > fetchedCount {
 		submitErr = c.Outgoing.SubmitOutgoing(ctx)

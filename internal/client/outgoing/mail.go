@@ -192,7 +192,6 @@ func (c *Service) RecordRelayResult(ctx context.Context, owner profile.Address, 
 		state, err := tx.GetRelayState(owner)
 		if state.FailingSince, state.Problem = (time.Time{}), ""; failure != nil {
 			state.FailingSince, state.Problem = c.Clock.Now(), failure.Error()
-			err = errors.Join(err, tx.RequeueContactChanges(owner))
 		}
 		return errors.Join(err, tx.PutRelayState(owner, state))
 	})

@@ -295,7 +295,7 @@ func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressRepo
 // have lost with its state. The relay itself says so about the others.
 func (c *Service) HandleRestore(tx *store.Tx, owner profile.Address) error {
 	attempts, err := c.NewMonitor(store.Mailbox{Address: owner}).listAttempts(tx, []ledger.Outcome{ledger.OutcomeSubmitted, ledger.OutcomeDelayed})
-	return errors.Join(err, tx.RequeueContactChanges(owner), editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+	return errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
 		if attempt.Ticket == "" {
 			attempt.SetOutcome(ledger.OutcomeLost, "", c.Clock.Now())
 		}

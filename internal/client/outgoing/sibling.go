@@ -43,13 +43,15 @@ type SyncedContact struct {
 	NameRevision  int64           `json:"name_revision,omitempty"`
 	Blocked       bool            `json:"blocked,omitempty"`
 	BlockRevision int64           `json:"block_revision,omitempty"`
+	DeletedAt     time.Time       `json:"deleted_at,omitzero"`
 }
 
-func newSyncedContact(contact store.Contact) SyncedContact {
+// NewSyncedContact returns the state of contact.
+func NewSyncedContact(contact store.Contact) SyncedContact {
 	synced := SyncedContact{
 		Certificate: contact.Certificate, LastSeen: contact.LastSeen,
 		Name: contact.Name, NameRevision: contact.NameRevision,
-		Blocked: contact.Blocked, BlockRevision: contact.BlockRevision,
+		Blocked: contact.Blocked, BlockRevision: contact.BlockRevision, DeletedAt: contact.DeletedAt,
 	}
 	if contact.Version == 0 && len(contact.Addresses) > 0 {
 		synced.Address = contact.Addresses[0]
@@ -105,14 +107,14 @@ func (c *Service) submitContactChanges(ctx context.Context) error {
 		if err != nil || len(changes) == 0 {
 			return err
 		}
-		via, _, err := c.SubmitMail(ctx, mail)
+		_, _, err = c.SubmitMail(ctx, mail)
 		if err != nil {
 			return fmt.Errorf("send contacts to your other devices: %w", err)
 		}
 		crashpoint.Reach("client.sibling.after-submit")
 		err = c.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error {
 			for _, change := range changes {
-				if err := tx.SetContactChangeSubmitted(change.ID, via); err != nil {
+				if err := tx.DeleteContactChange(change.ID); err != nil {
 					return err
 				}
 			}
@@ -135,23 +137,29 @@ func (c *Service) prepareContactSync(tx *store.Tx) (mail Mail, changes []store.C
 		if err != nil {
 			return mail, nil, err
 		}
-		synced, size = append(synced, newSyncedContact(contact)), size+len(contact.Certificate)
+		synced, size = append(synced, NewSyncedContact(contact)), size+len(contact.Certificate)
 	}
 	encoded, err := json.Marshal(synced)
 	if err != nil {
 		return mail, nil, err
 	}
-	mail, err = c.NewMail(tx, pgpmime.Message{
+	mail, err = c.NewSiblingMail(tx, ContactSyncFormat, encoded, nil)
+	return mail, changes[:len(synced)], err
+}
+
+// NewSiblingMail returns a mail to the user's own addresses whose attachments are a
+// JSON document in the given format, and files.
+func (c *Service) NewSiblingMail(tx *store.Tx, format string, document []byte, files []pgpmime.Attachment) (Mail, error) {
+	mail, err := c.NewMail(tx, pgpmime.Message{
 		MessageID:   pgpmime.NewMessageID(),
 		Date:        c.Clock.Now(),
-		Headers:     map[string]string{chat.HeaderContactSync: ContactSyncFormat},
-		Attachments: []pgpmime.Attachment{{FileName: "contacts.json", MediaType: "application/json", Data: encoded}},
+		Headers:     map[string]string{chat.HeaderContactSync: format},
+		Attachments: append([]pgpmime.Attachment{{FileName: "sync.json", MediaType: "application/json", Data: document}}, files...),
 	})
-	if err != nil {
-		return mail, nil, err
+	if err == nil {
+		mail.addOwnDevices()
 	}
-	mail.addOwnDevices()
-	return mail, changes[:len(synced)], nil
+	return mail, err
 }
 
 // ApplyContactSync merges the contacts in a mail that the user's key has signed.
@@ -165,6 +173,12 @@ func (c *Service) ApplyContactSync(tx *store.Tx, incoming *chat.IncomingMail) er
 	if incoming.Err = json.Unmarshal(received.Attachments[0].Data, &synced); incoming.Err != nil {
 		return nil
 	}
+	return c.MergeContacts(tx, incoming, synced)
+}
+
+// MergeContacts merges the contacts that incoming has brought from a sibling. An invalid
+// certificate is skipped, and named in incoming.Err.
+func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synced []SyncedContact) error {
 	certificates, parseErrors := make([]*cert.Certificate, len(synced)), make([]error, len(synced))
 	parallel.ForEach(len(synced), func(index int) {
 		certificates[index], parseErrors[index] = cert.Parse(synced[index].Certificate)
@@ -175,6 +189,9 @@ func (c *Service) ApplyContactSync(tx *store.Tx, incoming *chat.IncomingMail) er
 			continue
 		}
 		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, contact.mergeInto); err != nil {
+			return err
+		}
+		if err := c.Chat.ApplyContactDeletion(tx, certificates[index].Fingerprint(), contact.DeletedAt); err != nil {
 			return err
 		}
 	}

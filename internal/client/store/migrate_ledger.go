@@ -65,6 +65,17 @@ CREATE TABLE destinations (
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX down_destinations ON destinations (domain) WHERE down_since != 0;
 
+CREATE TABLE sibling_requests (
+	id     INTEGER PRIMARY KEY AUTOINCREMENT,
+	device TEXT NOT NULL,
+	format TEXT NOT NULL,
+	body   BLOB NOT NULL,
+	UNIQUE (device, format)
+) STRICT;
+
+DELETE FROM contact_changes WHERE via != '';
+ALTER TABLE contact_changes DROP COLUMN via;
+
 CREATE TRIGGER review_new_contact AFTER INSERT ON contacts BEGIN
 	UPDATE deliveries SET review_at = 1 WHERE contact = NEW.fingerprint AND state IN ('pending', 'refused');
 END;

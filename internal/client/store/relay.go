@@ -40,7 +40,7 @@ func (tx *Tx) PutRelayState(owner address.Address, state RelayState) error {
 	if err != nil || previous.FailingSince.IsZero() == state.FailingSince.IsZero() {
 		return err
 	}
-	tx.Notify(TopicOutgoing | TopicProgress)
+	tx.Notify(TopicOutgoing | TopicProgress | TopicSiblings)
 	return tx.requestReviewOfOpenDeliveries()
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 )
 
@@ -15,7 +14,7 @@ type ContactChange struct {
 // QueueContactChange records a change of contact, and notifies the watcher.
 func (tx *Tx) QueueContactChange(contact cert.Fingerprint) error {
 	tx.Notify(TopicOutgoing)
-	_, err := tx.execute("INSERT OR REPLACE INTO contact_changes (contact, via) VALUES (?, '')", contact.String())
+	_, err := tx.execute("INSERT OR REPLACE INTO contact_changes (contact) VALUES (?)", contact.String())
 	return err
 }
 
@@ -24,21 +23,54 @@ func (tx *Tx) ListQueuedContactChanges(limit int) ([]ContactChange, error) {
 	return listRows(tx, func(row rowScanner) (change ContactChange, err error) {
 		err = row.Scan(&change.ID, &change.Contact)
 		return change, err
-	}, "SELECT id, contact FROM contact_changes WHERE via = '' ORDER BY id LIMIT ?", limit)
+	}, "SELECT id, contact FROM contact_changes ORDER BY id LIMIT ?", limit)
 }
 
-// SetContactChangeSubmitted records that the relay of via has accepted a change.
-// A later change of the same contact stays queued.
-func (tx *Tx) SetContactChangeSubmitted(id int64, via address.Address) error {
-	_, err := tx.execute("UPDATE contact_changes SET via = ? WHERE id = ?", via.String(), id)
+// DeleteContactChange records that a relay has accepted a change. A later change of
+// the same contact stays queued.
+func (tx *Tx) DeleteContactChange(id int64) error {
+	_, err := tx.execute("DELETE FROM contact_changes WHERE id = ?", id)
 	return err
 }
 
-// RequeueContactChanges queues again the changes that went through via.
-func (tx *Tx) RequeueContactChanges(via address.Address) error {
-	tx.Notify(TopicOutgoing)
-	_, err := tx.execute("UPDATE contact_changes SET via = '' WHERE via = ?", via.String())
+// SiblingRequest is a digest or an inventory from another device that awaits its answer.
+type SiblingRequest struct {
+	ID             int64
+	Device, Format string
+	Body           []byte
+}
+
+// PutSiblingRequest replaces the request of the same device and format, and notifies
+// the watcher.
+func (tx *Tx) PutSiblingRequest(request SiblingRequest) error {
+	tx.Notify(TopicSiblings)
+	_, err := tx.execute("INSERT OR REPLACE INTO sibling_requests (device, format, body) VALUES (?, ?, ?)", request.Device, request.Format, request.Body)
 	return err
+}
+
+// GetNextSiblingRequest returns the oldest request.
+func (tx *Tx) GetNextSiblingRequest() (request SiblingRequest, found bool, err error) {
+	return getRow(tx, func(row rowScanner) (request SiblingRequest, err error) {
+		err = row.Scan(&request.ID, &request.Device, &request.Format, &request.Body)
+		return request, err
+	}, "SELECT id, device, format, body FROM sibling_requests ORDER BY id LIMIT 1")
+}
+
+// DeleteSiblingRequest removes a request that was answered.
+func (tx *Tx) DeleteSiblingRequest(id int64) error {
+	_, err := tx.execute("DELETE FROM sibling_requests WHERE id = ?", id)
+	return err
+}
+
+// ScanMessageKeys calls visit with the ID, the deduplication key and the times of every
+// message that siblings may have, hidden and deleted ones included, in order of ID.
+func (tx *Tx) ScanMessageKeys(visit func(Message) error) error {
+	return scanRows(tx, func(row rowScanner) (message Message, err error) {
+		var sentAt, storedAt int64
+		err = row.Scan(&message.ID, &message.Contact, &message.Outgoing, &message.MessageID, &sentAt, &storedAt)
+		message.SentAt, message.StoredAt = decodeTime(sentAt), decodeTime(storedAt)
+		return message, err
+	}, visit, "SELECT id, contact, outgoing, message_id, sent_at, stored_at FROM messages WHERE NOT outgoing OR from_address != '' ORDER BY id")
 }
 
 // MailCopy is a fetched mail that awaits its upload to a current mailbox.
@@ -74,7 +106,7 @@ func (tx *Tx) HasOutgoingWork() (bool, error) {
 	found, _, err := getRow(tx, decodeColumn[bool], `SELECT
 		EXISTS (SELECT 1 FROM messages INDEXED BY queued_messages WHERE state = 'queued') OR
 		EXISTS (SELECT 1 FROM deliveries WHERE is_queued) OR
-		EXISTS (SELECT 1 FROM contact_changes WHERE via = '') OR
+		EXISTS (SELECT 1 FROM contact_changes) OR
 		EXISTS (SELECT 1 FROM mail_copies)`)
 	return found, err
 }

@@ -1,0 +1,206 @@
+package siblings
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/client/outgoing"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+// The sizes are in bytes. A mail ends before the entry that would exceed maxMailSize.
+// After maxRoundSize the sibling has to ask again, so that its mailbox does not fill up.
+const (
+	maxMailSize  = 4 << 20
+	maxRoundSize = 32 << 20
+	// rowSize is about what a row takes beside its text.
+	rowSize = 512
+)
+
+// history is the first attachment of a mail. The files of its messages follow in order.
+type history struct {
+	Device   profile.DeviceID         `json:"device"`
+	Contacts []outgoing.SyncedContact `json:"contacts,omitempty"`
+	Groups   []*group.Group           `json:"groups,omitempty"`
+	Messages []historyMessage         `json:"messages,omitempty"`
+	// HasMore asks the sibling for another comparison.
+	HasMore bool `json:"has_more,omitempty"`
+
+	files      []pgpmime.Attachment
+	size       int
+	hasContact map[profile.Fingerprint]bool
+}
+
+// historyMessage is the part of a store.Message that is the same on every device.
+type historyMessage struct {
+	Contact   profile.Fingerprint  `json:"contact,omitempty"`
+	Group     string               `json:"group,omitempty"`
+	Outgoing  bool                 `json:"outgoing,omitempty"`
+	MessageID string               `json:"message_id"`
+	From      profile.Address      `json:"from,omitempty"`
+	SentAt    time.Time            `json:"sent_at"`
+	Text      string               `json:"text,omitempty"`
+	Details   store.MessageDetails `json:"details,omitzero"`
+	Kind      store.MessageKind    `json:"kind,omitempty"`
+	Target    string               `json:"target,omitempty"`
+	ExpiresAt time.Time            `json:"expires_at,omitzero"`
+}
+
+func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
+	for roundSize := 0; len(entries) > 0 && roundSize < maxRoundSize; {
+		mail := history{Device: s.DeviceID, hasContact: make(map[profile.Fingerprint]bool)}
+		err := s.Store.View(ctx, func(tx *store.Tx) error {
+			for ; len(entries) > 0; entries = entries[1:] {
+				if isAdded, err := mail.addEntry(tx, entries[0], s.Clock.Now()); err != nil || !isAdded {
+					return err
+				}
+			}
+			return nil
+		})
+		roundSize += mail.size
+		mail.HasMore = len(entries) > 0 && roundSize >= maxRoundSize
+		document, encodeErr := json.Marshal(mail)
+		if err := errors.Join(err, encodeErr); err != nil {
+			return err
+		}
+		if err := s.send(ctx, formatHistory, document, mail.files); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addEntry returns false if the mail is too full.
+func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, error) {
+	switch {
+	case h.size >= maxMailSize:
+		return false, nil
+	case added.contact != "":
+		return true, h.addContact(tx, added.contact)
+	case added.group != "":
+		state, found, err := tx.GetGroup(added.group)
+		if found {
+			h.Groups, h.size = append(h.Groups, state), h.size+rowSize*len(state.Members)
+		}
+		return true, err
+	}
+	row, found, err := tx.GetMessage(added.message)
+	if err != nil || !found {
+		return true, err
+	}
+	message := historyMessage{Contact: row.Contact, Group: row.Group, Outgoing: row.Outgoing, MessageID: row.MessageID, From: row.From, SentAt: row.SentAt, Kind: store.KindTombstone}
+	size := rowSize
+	if !row.IsDeleted(now) {
+		message.Kind, message.Text, message.Details, message.Target, message.ExpiresAt = row.Kind, row.Text, row.Details, row.Target, row.ExpiresAt
+		size += len(row.Text)
+	}
+	for _, attachment := range message.Details.Attachments {
+		size += attachment.Size
+	}
+	if h.size > 0 && h.size+size > maxMailSize {
+		return false, nil
+	}
+	for index := range message.Details.Attachments {
+		data, _, err := tx.GetAttachmentData(row.ID, index)
+		if err != nil {
+			return false, err
+		}
+		h.files = append(h.files, pgpmime.Attachment{FileName: "file", MediaType: "application/octet-stream", Data: data})
+	}
+	h.Messages, h.size = append(h.Messages, message), h.size+size
+	// The contact brings the time of the sighting.
+	return true, h.addContact(tx, row.Contact)
+}
+
+func (h *history) addContact(tx *store.Tx, fingerprint profile.Fingerprint) error {
+	if h.hasContact[fingerprint] {
+		return nil
+	}
+	contact, found, err := tx.GetContact(fingerprint)
+	if h.hasContact[fingerprint] = true; found {
+		h.Contacts, h.size = append(h.Contacts, outgoing.NewSyncedContact(contact)), h.size+rowSize+2*len(contact.Certificate)
+	}
+	return err
+}
+
+func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail) error {
+	var received history
+	files := incoming.Received.Attachments[1:]
+	if incoming.Err = json.Unmarshal(incoming.Received.Attachments[0].Data, &received); incoming.Err != nil || received.Device == s.DeviceID {
+		return nil //nolint:nilerr // The fault is that of the mail.
+	}
+	for _, message := range received.Messages {
+		fileCount := len(message.Details.Attachments)
+		if fileCount > len(files) {
+			incoming.Err = fmt.Errorf("history from another device has %d more files, expected at least %d", len(files), fileCount)
+			return nil
+		}
+		files = files[fileCount:]
+	}
+	if err := s.Outgoing.MergeContacts(tx, incoming, received.Contacts); err != nil {
+		return err
+	}
+	for _, state := range received.Groups {
+		if err := mergeGroup(tx, state); err != nil {
+			return err
+		}
+	}
+	files = incoming.Received.Attachments[1:]
+	for _, message := range received.Messages {
+		fileCount := len(message.Details.Attachments)
+		if err := s.insertMessage(tx, message, files[:fileCount]); err != nil {
+			return err
+		}
+		files = files[fileCount:]
+	}
+	if received.HasMore {
+		return s.RequestComparison(tx)
+	}
+	return nil
+}
+
+func mergeGroup(tx *store.Tx, received *group.Group) error {
+	if received == nil {
+		return nil
+	}
+	state, found, err := tx.GetGroup(received.ID)
+	if err != nil {
+		return err
+	}
+	if !found {
+		state = &group.Group{ID: received.ID}
+	}
+	state.MergeSibling(received)
+	return tx.PutGroup(state)
+}
+
+// insertMessage adopts no deliveries: the sibling that has the message is running.
+func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pgpmime.Attachment) error {
+	row := store.Message{
+		Contact: message.Contact, Group: message.Group, Outgoing: message.Outgoing, MessageID: message.MessageID, From: message.From,
+		SentAt: message.SentAt, Text: message.Text, Details: message.Details, Kind: message.Kind, Target: message.Target,
+		ExpiresAt: message.ExpiresAt, State: store.MessageReceived, StoredAt: s.Clock.Now(),
+	}
+	if row.Details.Attachments = nil; row.Outgoing {
+		row.State = store.MessageSubmitted
+	}
+	for index, described := range message.Details.Attachments {
+		files[index].FileName, files[index].MediaType = described.Name, described.MediaType
+	}
+	if err := s.Chat.InsertMessage(tx, &row, files); err != nil || row.ID == 0 || row.Kind != store.KindShown {
+		return err
+	}
+	if row.Outgoing {
+		s.EmitOnCommit(tx, chat.MessageSynced{Message: chat.NewMessage(row)})
+	} else {
+		s.EmitOnCommit(tx, chat.MessageStored{Message: chat.NewMessage(row)})
+	}
+	return nil
+}

@@ -1,0 +1,293 @@
+// Package siblings makes the devices of one user agree, also after a relay or a device
+// has lost mail.
+//
+// Each device mails a digest of its messages, contacts and groups to the account daily,
+// and after any sign of a loss. A sibling with another digest answers with its
+// inventory, and a device that has items beyond an inventory mails them as history.
+package siblings
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/outgoing"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/client/submit"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+// The values of chat.HeaderContactSync for the mail of this package.
+const (
+	formatDigest    = "digest-1"
+	formatInventory = "inventory-1"
+	formatHistory   = "history-1"
+)
+
+const (
+	lockName  = "siblings"
+	stateName = "siblings"
+
+	digestInterval = 24 * time.Hour
+	// clockTolerance is how much later than an inventory a message may be dated, and
+	// still have preceded it.
+	clockTolerance = 10 * time.Minute
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*profile.Profile
+	Contacts *contacts.Service
+	Chat     *chat.Service
+	Outgoing *outgoing.Service
+}
+
+// schedule says when this device sends its next digest.
+type schedule struct {
+	// ComparedAt is the time of its last digest, or of a sibling's equal one.
+	ComparedAt time.Time `json:"compared_at"`
+	// RequestCount counts the signs of a loss, and ServedCount those before the last digest.
+	RequestCount int `json:"request_count,omitempty"`
+	ServedCount  int `json:"served_count,omitempty"`
+}
+
+// summary is a digest or an inventory of what a device had at a time.
+type summary struct {
+	Device profile.DeviceID `json:"device"`
+	At     time.Time        `json:"at"`
+	// Value covers, for a digest, only the messages that were sent before At.
+	Value []byte `json:"value"`
+	// IsAnswer is set in an inventory that answers another, and ends the exchange.
+	IsAnswer bool `json:"is_answer,omitempty"`
+}
+
+func editSchedule(tx *store.Tx, edit func(*schedule)) error {
+	current, err := profile.LoadJSONState[schedule](tx, stateName)
+	edit(&current)
+	return errors.Join(err, profile.SaveJSONState(tx, stateName, current))
+}
+
+// RequestComparison makes a digest due, after a sign that this device or a sibling may
+// have missed mail.
+func (s *Service) RequestComparison(tx *store.Tx) error {
+	if hasSiblings, err := s.Outgoing.HasSiblings(tx); err != nil || !hasSiblings {
+		return err
+	}
+	tx.Notify(store.TopicSiblings)
+	return editSchedule(tx, func(current *schedule) { current.RequestCount++ })
+}
+
+// ApplyMail stores the effects of a mail with chat.HeaderContactSync that the user's own
+// key has signed.
+func (s *Service) ApplyMail(tx *store.Tx, incoming *chat.IncomingMail) error {
+	format, attachments := incoming.Received.Headers[chat.HeaderContactSync], incoming.Received.Attachments
+	switch {
+	case len(attachments) > 0 && format == formatHistory:
+		return s.applyHistory(tx, incoming)
+	case len(attachments) != 1 || format != formatDigest && format != formatInventory:
+		return s.Outgoing.ApplyContactSync(tx, incoming)
+	}
+	var received summary
+	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.DeviceID {
+		return nil //nolint:nilerr // The fault is that of the mail.
+	}
+	// The answer waits until the rest of the waiting mail is stored.
+	return tx.PutSiblingRequest(store.SiblingRequest{Device: string(received.Device), Format: format, Body: attachments[0].Data})
+}
+
+// GetDueTime returns when Reconcile next has work, or zero if the device has no sibling.
+func (s *Service) GetDueTime() (time.Time, error) {
+	return profile.Read(s.Profile, func(tx *store.Tx) (time.Time, error) {
+		if hasSiblings, err := s.Outgoing.HasSiblings(tx); err != nil || !hasSiblings {
+			return time.Time{}, err
+		}
+		_, hasRequest, requestErr := tx.GetNextSiblingRequest()
+		current, scheduleErr := profile.LoadJSONState[schedule](tx, stateName)
+		facts, err := tx.LoadFacts()
+		if hasRequest || current.ComparedAt.IsZero() {
+			return s.Clock.Now(), errors.Join(requestErr, scheduleErr, err)
+		}
+		return current.computeDigestTime(facts, s.Clock.Now()), errors.Join(requestErr, scheduleErr, err)
+	})
+}
+
+// computeDigestTime also covers a relay that has died with mail that only some of the
+// devices had fetched.
+func (c schedule) computeDigestTime(facts ledger.Facts, now time.Time) time.Time {
+	if c.RequestCount != c.ServedCount || c.ComparedAt.After(now) {
+		return now
+	}
+	due := c.ComparedAt.Add(digestInterval)
+	for _, relay := range facts.Relays {
+		deadAt := relay.FailingSince
+		if relay.IsCurrent {
+			deadAt = deadAt.Add(ledger.DeathThreshold)
+		}
+		if relay.IsFailing() && facts.HasWorkingRoute() && deadAt.After(c.ComparedAt) && deadAt.Before(due) {
+			due = deadAt
+		}
+	}
+	return due
+}
+
+// Reconcile answers the siblings, and sends a digest if one is due. The caller has read
+// the mailboxes to their ends, or else siblings would send what is about to arrive.
+func (s *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
+	if next, err = s.GetDueTime(); err != nil || next.IsZero() || next.After(s.Clock.Now()) {
+		return next, err
+	}
+	unlock, err := s.Store.Lock(ctx, lockName)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer unlock()
+	if err := s.answerRequests(ctx); err != nil {
+		return time.Time{}, err
+	}
+	if err := s.sendDigestIfDue(ctx); err != nil {
+		return time.Time{}, err
+	}
+	return s.GetDueTime()
+}
+
+func (s *Service) sendDigestIfDue(ctx context.Context) error {
+	var current schedule
+	var digest []byte
+	now := s.Clock.Now()
+	err := s.Store.View(ctx, func(tx *store.Tx) error {
+		facts, err := tx.LoadFacts()
+		if err == nil {
+			current, err = profile.LoadJSONState[schedule](tx, stateName)
+		}
+		// A device that has never compared has just been linked, and starts its first day.
+		if current.ComparedAt.IsZero() && current.RequestCount == 0 {
+			return err
+		}
+		if err == nil && !current.computeDigestTime(facts, now).After(now) {
+			digest, err = computeDigest(tx, now)
+		}
+		return err
+	})
+	if err == nil && digest != nil {
+		err = s.sendSummary(ctx, formatDigest, summary{At: now, Value: digest})
+	}
+	if err != nil || digest == nil && !current.ComparedAt.IsZero() {
+		return err
+	}
+	return s.Store.Update(ctx, func(tx *store.Tx) error {
+		return editSchedule(tx, func(stored *schedule) {
+			stored.ComparedAt, stored.ServedCount = now, current.RequestCount
+		})
+	})
+}
+
+func (s *Service) answerRequests(ctx context.Context) error {
+	for {
+		var request store.SiblingRequest
+		found, err := profile.Read(s.Profile, func(tx *store.Tx) (found bool, err error) {
+			request, found, err = tx.GetNextSiblingRequest()
+			return found, err
+		})
+		if err != nil || !found {
+			return err
+		}
+		var received summary
+		if err = json.Unmarshal(request.Body, &received); err != nil {
+			return fmt.Errorf("profile is damaged: %w", err)
+		}
+		if request.Format == formatDigest {
+			err = s.answerDigest(ctx, received)
+		} else {
+			err = s.answerInventory(ctx, received)
+		}
+		if err == nil {
+			err = s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteSiblingRequest(request.ID) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) answerDigest(ctx context.Context, received summary) error {
+	own, err := profile.Read(s.Profile, func(tx *store.Tx) ([]byte, error) { return computeDigest(tx, received.At) })
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(own, received.Value) {
+		return s.sendInventory(ctx, false)
+	}
+	return s.Store.Update(ctx, func(tx *store.Tx) error {
+		return editSchedule(tx, func(stored *schedule) {
+			if received.At.After(stored.ComparedAt) && !received.At.After(s.Clock.Now()) {
+				stored.ComparedAt = received.At
+			}
+		})
+	})
+}
+
+func (s *Service) answerInventory(ctx context.Context, received summary) error {
+	theirs, err := ledger.ParseInventory(received.Value)
+	if err != nil {
+		s.Logger.Warn("inventory of another device discarded", "error", err)
+		return nil
+	}
+	own, err := profile.Read(s.Profile, listEntries)
+	if err != nil {
+		return err
+	}
+	lacksItems := !newInventory(own).Includes(theirs)
+	missing := slices.DeleteFunc(own, func(candidate entry) bool {
+		// The sibling fetches later mail by itself.
+		horizon := received.At.Add(clockTolerance)
+		return theirs.Contains(candidate.item) || candidate.sentAt.After(horizon) && candidate.storedAt.After(horizon)
+	})
+	if err := s.sendHistory(ctx, missing); err != nil || !lacksItems || received.IsAnswer {
+		return err
+	}
+	return s.sendInventory(ctx, true)
+}
+
+func (s *Service) sendInventory(ctx context.Context, isAnswer bool) error {
+	now := s.Clock.Now()
+	own, err := profile.Read(s.Profile, listEntries)
+	if err != nil {
+		return err
+	}
+	return s.sendSummary(ctx, formatInventory, summary{At: now, Value: newInventory(own).Encode(), IsAnswer: isAnswer})
+}
+
+func (s *Service) sendSummary(ctx context.Context, format string, sent summary) error {
+	sent.Device = s.DeviceID
+	encoded, err := json.Marshal(sent)
+	if err != nil {
+		return err
+	}
+	return s.send(ctx, format, encoded, nil)
+}
+
+// send mails document, followed by files, to the user's own addresses.
+func (s *Service) send(ctx context.Context, format string, document []byte, files []pgpmime.Attachment) error {
+	mail, err := profile.Read(s.Profile, func(tx *store.Tx) (outgoing.Mail, error) {
+		return s.Outgoing.NewSiblingMail(tx, format, document, files)
+	})
+	if err != nil {
+		return err
+	}
+	_, _, err = s.Outgoing.SubmitMail(ctx, mail)
+	if errors.Is(err, submit.ErrRefused) {
+		// Repeating it would block the rest. The next comparison finds the gap again.
+		s.Logger.Warn("mail to your other devices refused", "error", err)
+	} else if err != nil {
+		return profile.RelayFailure{Err: fmt.Errorf("compare with your other devices: %w", err)}
+	}
+	return nil
+}
