@@ -44,6 +44,9 @@ type RecordOperation struct {
 	// IfSequence makes Write a compare-and-swap: it must be the stored sequence
 	// number, or 0 if the relay has no record.
 	IfSequence *uint64 `json:"if_sequence,omitempty"`
+	// IsLookup marks the read of a contact's record. An exchange of only such reads
+	// waits up to a second, to be mixed with those of other accounts.
+	IsLookup bool `json:"is_lookup,omitempty"`
 }
 
 // RecordExchange is a list of independent operations. Those for one relay run

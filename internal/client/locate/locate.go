@@ -143,7 +143,7 @@ func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fin
 		for batch := range slices.Chunk(queries, api.MaxRecordOperations) {
 			operations := make([]api.RecordOperation, len(batch))
 			for index, query := range batch {
-				operations[index] = api.RecordOperation{Relay: query.locator.Relays[0], Key: query.locator.Key}
+				operations[index] = api.RecordOperation{Relay: query.locator.Relays[0], Key: query.locator.Key, IsLookup: true}
 			}
 			results, err := proxy.Exchange(ctx, a, operations)
 			if err != nil {

@@ -39,6 +39,9 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 	if !s.accountBytes.Allow(owner, writtenBytes) {
 		return nil, api.Errorf(api.CodeRateLimited, "account has exceeded %d bytes of record writes per day", accountBytesPerDay)
 	}
+	if areLookups(operations) {
+		return s.lookUp(ctx, owner, operations)
+	}
 	return s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt)), nil
 }
 

@@ -57,6 +57,7 @@ type Options struct {
 
 // Service is the record store of one relay. It is safe for concurrent use.
 type Service struct {
+	mixer             mixer
 	options           Options
 	timers            *schedule.Schedule
 	accountOperations *ratelimit.Limiter[address.Address]
