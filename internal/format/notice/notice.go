@@ -7,6 +7,7 @@ package notice
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"net/mail"
@@ -100,4 +101,14 @@ func Parse(domain string, raw []byte) (shutdown *api.ShutdownNotice, isNotice bo
 		}
 	}
 	return shutdown, true
+}
+
+// FormatDamage returns the mail that the relay at domain serves instead of a message
+// whose body is damaged. sender is empty for mail from the relay itself.
+func FormatDamage(domain, messageID string, sender address.Address, receivedAt time.Time) []byte {
+	date := receivedAt.UTC().Format(time.RFC1123Z)
+	return fmt.Appendf(nil, "From: \"%s\" <%s>\r\nTo: \"hidden-recipients\": ;\r\nSubject: A message was damaged\r\n"+
+		"Date: %s\r\nMessage-ID: <%s>\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=utf-8\r\n\r\n"+
+		"The disk of %[1]s has damaged a message from %[5]s.\r\nIt arrived on %[3]s. Ask the sender to send it again.\r\n",
+		domain, Sender(domain), date, messageID, cmp.Or(sender, Sender(domain)))
 }

@@ -1,19 +1,20 @@
 // Package drain forwards the mail of a removed address and retires the address
 // when its drain ends.
 //
-// Each message is handed to the queue exactly once per target: new mail in the
-// transaction that stores it, and the backlog in transactions that also advance
+// Each message is handed to the queue once per target, by reference: new mail in
+// the transaction that stores it, and the backlog in transactions that also advance
 // a cursor. Messages are forwarded unchanged, so the author's DKIM signature
 // stays valid along a chain, and a loop ends at the first mailbox that
-// recognizes the message. The mailbox keeps its own copy until the drain ends.
+// recognizes the message. The mailbox keeps its own copy until the drain ends, or
+// until it needs the room.
 package drain
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -28,89 +29,107 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
+// startGraceDivisor sets the part of Options.Duration for which a relay retires no
+// address after it starts, so that senders can retry what waited during an outage.
+const startGraceDivisor = 120
+
 // Queue is the part of [queue.Queue] that the drain uses.
 type Queue interface {
-	Enqueue(tx *store.Tx, message envelope.Envelope, origin queue.Origin) error
+	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
+	HandleResults(kind queue.Kind, handler queue.ResultHandler)
+	GetDestination(domain string) queue.Destination
 }
 
-// Options are the dependencies and settings of a Service. All are required.
+// Options are the dependencies and settings of a Service.
 type Options struct {
 	Store     *store.Store
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
 	Queue     Queue
-	Clock     *clock.Clock
-	Logger    *slog.Logger
-	// Duration is the length of a new drain.
+	// Clock is the relay's expiry clock.
+	Clock  *clock.Clock
+	Logger *slog.Logger
+	// Duration is the length of a drain. Raising it extends those that are running.
 	Duration time.Duration
+	// GetClosingDate returns the date of an announced shutdown, or zero.
+	GetClosingDate func(store.Reader) (time.Time, error)
+	// AdmitRecipients, unless nil, limits the rate of the copies that a drain makes
+	// beyond the first of each message. Those over the limit wait.
+	AdmitRecipients func(owner address.Address, recipientCount int) error
 }
 
 // Service runs all drains of a relay. Its methods are safe for concurrent use.
 // They return an [*api.Error] for a request that they refuse, and return only
 // after their effect is durable.
 type Service struct {
-	options  Options
-	timers   *schedule.Schedule
-	arrivals arrivalCounter
-	// lacksOverrides spares deliveries a read once tableOverrideCount was seen
-	// to be zero. Only transactions change it.
-	lacksOverrides atomic.Bool
-	// rows holds the state rows by local part, for the mail that arrives.
-	rows *store.Cache[[]byte]
+	options Options
+	timers  *schedule.Schedule
+	// states is by local part.
+	states        *store.Cache[*state]
+	retiresFrom   time.Time
+	prefetches    sync.Map // address.Address -> prefetchedMail
+	censusLock    chan struct{}
+	census        Census
+	censusExpires time.Time
 }
 
 // New returns the service, and registers it for the new mail of
 // options.Mailboxes. Call it before the first delivery.
 func New(options Options) *Service {
-	s := &Service{options: options, rows: store.NewCache[[]byte](rowCacheBytes, typicalRowBytes)}
+	s := &Service{
+		options: options, states: store.NewCache[*state](stateCacheBytes, typicalStateBytes),
+		retiresFrom: options.Clock.Now().Add(options.Duration / startGraceDivisor), censusLock: make(chan struct{}, 1),
+	}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
-	s.timers.SetPrefetch(func(ctx context.Context, reference []byte) { s.prefetchBacklog(ctx, address.Address(reference), nil) })
-	options.Mailboxes.OnAppend(s.forwardNewMail)
+	s.timers.SetPrefetch(func(ctx context.Context, reference []byte) {
+		owner := address.Address(reference)
+		s.prefetches.Store(owner, s.prefetchBacklog(ctx, owner, nil))
+	})
+	options.Mailboxes.SetForwarder(s)
 	options.Mailboxes.OnChat(s.applyOrder)
+	options.Queue.HandleResults(queue.KindDrain, s.recordOutcomes)
 	return s
 }
 
 // Run forwards backlogs and retires addresses until ctx is done.
 func (s *Service) Run(ctx context.Context) error {
+	ctx = store.WithOwner(ctx, "task:drains")
 	var preloader sync.WaitGroup
 	defer preloader.Wait()
-	preloader.Go(func() { s.preloadRows(ctx) })
+	preloader.Go(func() { s.preloadStates(ctx) })
 	return s.timers.Run(ctx)
 }
 
 // Start starts the drain of owner, or replaces its targets. A new target gets
-// all mail that the mailbox holds. A request with an outdated version changes
-// nothing.
+// all mail that the mailbox holds, and so does one that has refused any. A request
+// with an outdated version changes nothing.
 func (s *Service) Start(ctx context.Context, owner address.Address, request api.DrainRequest) (status api.DrainStatus, err error) {
 	if err := request.Validate(); err != nil {
 		return status, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
-	s.prefetchBacklog(ctx, owner, request.ForwardTo)
+	prefetched := s.prefetchBacklog(ctx, owner, request.ForwardTo)
 	err = s.update(ctx, owner, func(tx *store.Tx, current *state) error {
 		if request.Version >= current.version {
 			current.version, current.isOverride = request.Version, false
-			if err := s.startForwarding(tx, current, request.ForwardTo); err != nil {
+			if err := s.setForwarding(tx, current, request.ForwardTo); err != nil {
+				return err
+			}
+			if err := s.forwardBacklog(tx, current, prefetched); err != nil {
 				return err
 			}
 		}
-		status = current.getStatus(s.options.Clock.Now())
+		status = s.describeState(current)
 		return nil
 	})
 	crashpoint.Reach("relay.drain.after-start")
 	return status, err
 }
 
-func (s *Service) startForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
-	if err := s.setForwarding(tx, current, forwardTo); err != nil {
-		return err
-	}
-	return s.forwardBacklog(tx, current)
-}
-
 // setForwarding leaves the backlog to the caller.
 func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if !current.isActive() {
-		current.endsAt = s.options.Clock.Now().Add(s.options.Duration)
+		current.startedAt, current.forwardedUID = s.options.Clock.Now(), 0
+		current.endsAt = current.startedAt.Add(s.options.Duration)
 		s.timers.Add(tx, current.endsAt, []byte(current.owner))
 		if err := s.options.Mailboxes.SetDraining(tx, current.owner, true); err != nil {
 			return err
@@ -120,7 +139,12 @@ func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []addres
 	if err != nil {
 		return err
 	}
-	current.setTargets(forwardTo, status.NextUID)
+	if status.MessageCount == 0 {
+		status.NextUID = 0
+	}
+	if current.setTargets(forwardTo, status.NextUID) && status.MessageCount > 0 {
+		current.chargeReplay(s.options.Clock.Now())
+	}
 	return nil
 }
 
@@ -140,7 +164,7 @@ func (s *Service) stopForwarding(tx *store.Tx, current *state) error {
 	if !current.isActive() {
 		return nil
 	}
-	*current = state{owner: current.owner, version: current.version}
+	current.startedAt, current.endsAt, current.targets, current.isOverride = time.Time{}, time.Time{}, nil, false
 	return s.options.Mailboxes.SetDraining(tx, current.owner, false)
 }
 
@@ -168,56 +192,82 @@ func (s *Service) checkNotRetired(reader store.Reader, owner address.Address) er
 // GetStatus returns the drain of owner.
 func (s *Service) GetStatus(ctx context.Context, owner address.Address) (status api.DrainStatus, err error) {
 	err = s.options.Store.View(ctx, func(reader store.Reader) error {
-		current, err := loadState(reader, owner)
+		current, err := s.loadState(reader, owner)
 		if err := errors.Join(err, s.checkNotRetired(reader, owner)); err != nil {
 			return err
 		}
 		if !current.isActive() {
 			return api.Errorf(api.CodeNotFound, "the address is not draining")
 		}
-		status = current.getStatus(s.options.Clock.Now())
+		status = s.describeState(current)
 		return nil
 	})
 	return status, err
 }
 
-// Stats counts drains.
-type Stats struct {
-	// Active counts the addresses that are draining.
-	Active uint64
-	// Backlogs counts those of them with mail that is not yet in the queue.
-	Backlogs uint64
-	// Arrivals counts the mail for draining addresses.
-	Arrivals Arrivals
+func (s *Service) describeState(current *state) api.DrainStatus {
+	status := api.DrainStatus{ForwardTo: []address.Address{}, HasBacklog: current.hasBacklog()}
+	if current.isActive() {
+		status.EndsIn = api.Duration(max(s.getEnd(current).Sub(s.options.Clock.Now()), 0))
+	}
+	for _, entry := range current.targets {
+		status.ForwardTo, status.PendingCount = append(status.ForwardTo, entry.address), status.PendingCount+int(entry.pendingCount)
+		if entry.problem != "" && status.Problem == "" {
+			status.Problem = fmt.Sprintf("%s answers %s", entry.address, entry.problem)
+		}
+	}
+	return status
 }
 
-// GetStats returns the current counts.
-func (s *Service) GetStats(ctx context.Context) (stats Stats, err error) {
-	stats.Arrivals = s.arrivals.getCounts(s.options.Clock.Now())
-	err = s.options.Store.View(ctx, func(reader store.Reader) error {
-		var activeErr, backlogsErr error
-		stats.Active, activeErr = store.GetUint(reader, store.NewKey(tableActiveCount))
-		stats.Backlogs, backlogsErr = store.GetUint(reader, store.NewKey(tableBacklogCount))
-		return errors.Join(activeErr, backlogsErr)
-	})
-	return stats, err
+// getEnd returns the time from which an active drain may retire its address.
+func (s *Service) getEnd(current *state) time.Time {
+	startedAt := current.startedAt
+	if startedAt.IsZero() {
+		startedAt = current.endsAt.Add(-min(s.options.Duration, defaultDuration))
+	}
+	return getLatest(current.endsAt, startedAt.Add(s.options.Duration), s.retiresFrom)
 }
 
-// handleTimer does whatever is due for a drain. The address is retired only
-// after its backlog is in the queue.
+func getLatest(latest time.Time, others ...time.Time) time.Time {
+	for _, other := range others {
+		if other.After(latest) {
+			latest = other
+		}
+	}
+	return latest
+}
+
+// handleTimer does whatever is due for a drain. The address is retired only after
+// its backlog is in the queue, for each target that takes mail.
 func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
+	stored, _ := s.prefetches.LoadAndDelete(address.Address(reference))
+	prefetched, _ := stored.(prefetchedMail)
 	return s.modifyState(tx, address.Address(reference), func(current *state) error {
 		if !current.isActive() {
 			return nil
 		}
-		if err := s.forwardBacklog(tx, current); err != nil || current.hasBacklog {
+		if err := s.forwardBacklog(tx, current, prefetched); err != nil {
 			return err
 		}
-		if s.options.Clock.Now().Before(current.endsAt) {
-			s.timers.Add(tx, current.endsAt, reference) // The clock may have stepped back.
+		now := s.options.Clock.Now()
+		if end := s.getEnd(current); now.Before(end) {
+			if !now.Before(current.endsAt) {
+				s.timers.Add(tx, end, reference)
+			}
 			return nil
 		}
+		for _, entry := range current.targets {
+			if entry.hasBacklog() && entry.problem == "" && !s.isDown(entry) {
+				s.scheduleRetry(tx, current)
+				return nil
+			}
+		}
+		current.forwardedUID = s.getForwardedUID(current)
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.after-retirement") })
 		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))
 	})
+}
+
+func (s *Service) isDown(entry target) bool {
+	return !s.options.Queue.GetDestination(entry.address.Domain()).DownSince.IsZero()
 }

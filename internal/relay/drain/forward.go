@@ -1,184 +1,215 @@
 package drain
 
 import (
-	"context"
 	"crypto/sha256"
-	"math"
+	"errors"
+	"fmt"
 	"slices"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
-// A backlog transaction ends at either limit, which bounds its delay to others.
+// A target's window is full at either limit. Further mail stays in its backlog, so a
+// silent target holds little of the queue.
 const (
-	maxBatchMessages = 64
-	maxBatchBytes    = 1 << 20
+	maxPendingCount = 1024
+	maxPendingBytes = 64 << 20
 )
 
-// forwardNewMail is the mailbox's append hook. The slices of all draining
-// recipients are forwarded together, so each new relay gets the payload once.
-func (s *Service) forwardNewMail(tx *store.Tx, uids []uint32, message envelope.Envelope) error {
-	var sliceIndexes []int
-	var sliceTargets []address.Address
-	for index, owner := range message.Recipients {
-		targets, err := s.listDirectTargets(tx, owner, message, uids[index])
-		if err != nil {
-			return err
-		}
-		if message.IsSliced() {
-			sliceIndexes, sliceTargets = append(sliceIndexes, slices.Repeat([]int{index}, len(targets))...), append(sliceTargets, targets...)
-		} else if err := s.enqueueForward(tx, owner, targets, message); err != nil {
-			return err
-		}
-	}
-	return s.enqueueSlices(tx, message, sliceIndexes, sliceTargets)
+const maxProblemLength = 200
+
+var forwardCount = counter.New("drain_forwards", "Messages and slices that a drain has handed to the queue, per target.")
+
+func (t *target) isWindowFull() bool {
+	return t.pendingCount >= maxPendingCount || t.pendingBytes >= maxPendingBytes
 }
 
-// listDirectTargets returns the targets that get a new message now. It leaves
-// the others to the backlog.
-func (s *Service) listDirectTargets(tx *store.Tx, owner address.Address, message envelope.Envelope, uid uint32) (targets []address.Address, err error) {
-	current, err := s.loadCachedState(tx, owner)
-	if err != nil {
-		return nil, err
-	}
-	if current.isActive() {
-		s.countArrival(tx, message)
-	}
-	for _, entry := range current.targets {
-		if !entry.isInBacklog(uid) {
-			targets = append(targets, entry.address)
+// ForwardNewMail implements mailbox.Forwarder. The slices of all draining recipients
+// are forwarded together, so each new relay gets a payload once.
+func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) error {
+	for _, message := range messages {
+		// The relay's own notifications are not encrypted, so the next relay would
+		// refuse them. Devices fetch them from this mailbox.
+		if message.From == "" {
+			continue
+		}
+		var sliceIndexes []int
+		var sliceTargets []address.Address
+		for index, owner := range message.Recipients {
+			current, err := s.loadState(tx, owner)
+			if err != nil {
+				return err
+			}
+			direct, isChanged := s.selectDirectTargets(tx, current, message.UIDs[index])
+			if message.IsSliced() {
+				for _, entry := range direct {
+					sliceIndexes, sliceTargets = append(sliceIndexes, index), append(sliceTargets, entry.address)
+				}
+			} else if isChanged = isChanged || len(direct) > 0; len(direct) > 0 {
+				err = s.appendTracked(tx, current, direct, message.Envelope, message.UIDs[index], message.GetSize())
+				if errors.Is(err, queue.ErrLimited) {
+					for _, entry := range direct {
+						entry.postponeFrom(message.UIDs[index])
+					}
+					err = nil
+					s.scheduleRetry(tx, current)
+				}
+			}
+			if err == nil && isChanged {
+				err = s.saveState(tx, current)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if len(sliceTargets) > 0 {
+			forwarded := prepareSlices(message.SelectRecipients(sliceIndexes...), false)
+			forwarded.Recipients = sliceTargets
+			if err := s.appendForward(tx, forwarded, queue.Terms{}); err != nil {
+				return err
+			}
 		}
 	}
-	if len(targets) < len(current.targets) && !current.hasBacklog {
-		err = s.modifyState(tx, owner, func(stored *state) error { s.scheduleBacklog(tx, stored); return nil })
-	}
-	return targets, err
+	return nil
 }
 
-// enqueueSlices sends the slice at each of indexes to the matching target.
-func (s *Service) enqueueSlices(tx *store.Tx, message envelope.Envelope, indexes []int, targets []address.Address) error {
-	if len(targets) == 0 {
-		return nil
+// selectDirectTargets returns the targets that get the new message uid now. It leaves
+// the others to the backlog, and reports whether that has changed current.
+func (s *Service) selectDirectTargets(tx *store.Tx, current *state, uid uint32) (direct []*target, isChanged bool) {
+	isAdmitted := s.admitCopies(current.owner, len(current.targets)-1)
+	for index := range current.targets {
+		entry := &current.targets[index]
+		if entry.isInBacklog(uid) {
+			continue
+		}
+		// A chain of local drains must not run inside one transaction.
+		if isAdmitted && !entry.isWindowFull() && entry.address.Domain() != current.owner.Domain() {
+			direct = append(direct, entry)
+			continue
+		}
+		entry.postponeFrom(uid)
+		isChanged = true
 	}
-	message = message.SelectRecipients(indexes...)
-	// A deduplication key ends a loop. It costs a row, so only a second forward has one.
-	if message.IsForwarded {
+	if isChanged {
+		s.scheduleBacklog(tx, current)
+	}
+	return direct, isChanged
+}
+
+func (s *Service) admitCopies(owner address.Address, copyCount int) bool {
+	return copyCount <= 0 || s.options.AdmitRecipients == nil || s.options.AdmitRecipients(owner, copyCount) == nil
+}
+
+// prepareSlices marks slices as forwarded. A deduplication key ends a loop. It costs
+// the receiver a row, so only slices that may have reached it before have one.
+func prepareSlices(message envelope.Envelope, isReplay bool) envelope.Envelope {
+	if message.IsForwarded || isReplay {
 		digest := sha256.Sum256(message.Data)
 		message.DeduplicationKey = digest[:16]
 	}
-	message.Recipients, message.IsForwarded = targets, true
-	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
+	message.IsForwarded = true
+	return message
 }
 
-func (s *Service) scheduleBacklog(tx *store.Tx, current *state) {
-	current.hasBacklog = true
-	s.timers.Add(tx, s.options.Clock.Now(), []byte(current.owner))
+// addressTo returns the single stored message for all of targets.
+func addressTo(message envelope.Envelope, owner address.Address, targets []*target) envelope.Envelope {
+	message.Recipients = nil
+	for _, entry := range targets {
+		message.Recipients = append(message.Recipients, entry.address)
+	}
+	if !message.IsSliced() {
+		message.From = owner
+		return message
+	}
+	message.KeyPackets = slices.Repeat(message.KeyPackets[:1], len(targets))
+	return prepareSlices(message, slices.ContainsFunc(targets, func(entry *target) bool { return entry.isReplay }))
 }
 
-// forwardBacklog enqueues one batch of the backlog and advances the cursors. It
-// schedules the next batch if there is one.
-func (s *Service) forwardBacklog(tx *store.Tx, current *state) error {
-	current.hasBacklog = false
-	hasMore, err := s.scanBacklog(tx, current, func(message mailbox.Message) error { return s.forwardStored(tx, current, message) })
-	if hasMore {
-		s.scheduleBacklog(tx, current)
-		tx.OnCommit(func() { crashpoint.Reach("relay.drain.between-backlog-batches") })
+func (s *Service) appendForward(tx *store.Tx, message envelope.Envelope, terms queue.Terms) error {
+	_, err := s.options.Queue.Append(tx, message, terms)
+	if err == nil {
+		forwardCount.Add(len(message.Recipients))
 	}
 	return err
 }
 
-// prefetchBacklog reads the next batch of the backlog, for the targets forwardTo
-// unless that is nil. The reads that miss the caches then delay no other write.
-func (s *Service) prefetchBacklog(ctx context.Context, owner address.Address, forwardTo []address.Address) {
-	// The transaction that follows reports any error.
-	_ = s.options.Store.View(ctx, func(reader store.Reader) error {
-		current, err := loadState(reader, owner)
-		if err != nil {
-			return err
+// appendTracked forwards the message uid so that recordOutcomes gets its results. It
+// takes byteCount of each target's window until then. The caller saves current.
+func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target, message envelope.Envelope, uid uint32, byteCount int64) error {
+	for _, entry := range targets {
+		if entry.pendingCount == 0 || entry.confirmedUID >= uid {
+			entry.confirmedUID = uid - 1
 		}
-		if forwardTo != nil {
-			current.setTargets(forwardTo, math.MaxUint32)
-		}
-		_, err = s.scanBacklog(reader, &current, func(message mailbox.Message) error {
-			if !message.IsSlice() { // Only payloads stay in a cache.
-				return nil
-			}
-			_, err := s.options.Mailboxes.ReadEnvelope(reader, message)
-			return err
-		})
-		return err
-	})
-}
-
-// scanBacklog visits the messages of the next batch of the backlog.
-func (s *Service) scanBacklog(reader store.Reader, current *state, visit func(mailbox.Message) error) (hasMore bool, err error) {
-	var firstUID, endUID uint32 = math.MaxUint32, 0
-	for _, entry := range current.targets {
-		if entry.backlogNext < entry.backlogEnd {
-			firstUID, endUID = min(firstUID, entry.backlogNext), max(endUID, entry.backlogEnd)
-		}
+		entry.pendingCount, entry.pendingBytes = entry.pendingCount+1, entry.pendingBytes+byteCount
 	}
-	if endUID == 0 {
-		return false, nil
-	}
-	var messageCount, byteCount int64
-	err = s.options.Mailboxes.Scan(reader, current.owner, firstUID, func(message mailbox.Message) (bool, error) {
-		if message.UID >= endUID {
-			return false, nil
-		}
-		if hasMore = messageCount >= maxBatchMessages || byteCount >= maxBatchBytes; hasMore {
-			return false, nil
-		}
-		messageCount, byteCount = messageCount+1, byteCount+message.Size
-		return true, visit(message)
-	})
-	return hasMore, err
-}
-
-func (s *Service) forwardStored(tx *store.Tx, current *state, message mailbox.Message) error {
-	var recipients []address.Address
-	for index, entry := range current.targets {
-		if entry.isInBacklog(message.UID) {
-			recipients = append(recipients, entry.address)
-		}
-		current.targets[index].backlogNext = max(entry.backlogNext, message.UID+1)
-	}
-	if len(recipients) == 0 {
-		return nil
-	}
-	stored, err := s.options.Mailboxes.ReadEnvelope(tx, message)
+	reference := store.NewEncoder(1).PutString(current.owner.String()).PutUint(uint64(current.generation)).PutInt(byteCount).Bytes()
+	terms := queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}
+	err := s.appendForward(tx, addressTo(message, current.owner, targets), terms)
 	if err != nil {
-		return err
+		for _, entry := range targets {
+			entry.pendingCount, entry.pendingBytes = entry.pendingCount-1, entry.pendingBytes-byteCount
+		}
 	}
-	if stored.IsSliced() {
-		return s.enqueueSlices(tx, stored, make([]int, len(recipients)), recipients)
-	}
-	return s.enqueueForward(tx, current.owner, recipients, stored)
+	return err
 }
 
-// enqueueForward sends message on to recipients. A failure is not reported to
-// the author: the message is delivered, and a report would name the new address.
-func (s *Service) enqueueForward(tx *store.Tx, owner address.Address, recipients []address.Address, message envelope.Envelope) error {
-	// A delivery status notification is not encrypted, so the next relay would
-	// refuse it. Devices fetch it from this mailbox.
-	if len(recipients) == 0 || message.From == "" {
-		return nil
+// recordOutcomes is the queue's result handler. A failure is not reported to the
+// author: the message is stored, and a report would name the new address. The owner
+// and the operator see it in the drain's status.
+func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queue.Outcome) error {
+	row := store.NewDecoder(reference, 1)
+	owner, generation, byteCount := address.Address(row.ReadString()), uint32(row.ReadUint()), row.ReadInt()
+	if err := row.Finish(); err != nil {
+		return fmt.Errorf("read the reference of a forward: %w", err)
 	}
-	if len(message.DeduplicationKey) == 0 {
-		header, err := mailauth.ParseHeader(message.Data)
-		if err != nil {
-			// Every relay refuses such a message, so it must not block the drain.
-			s.options.Logger.Warn("drain skips a message with an invalid header")
-			return nil
+	return s.modifyState(tx, owner, func(current *state) error {
+		for _, outcome := range outcomes {
+			index := slices.IndexFunc(current.targets, func(entry target) bool { return entry.address == outcome.Recipient && entry.generation <= generation })
+			if index < 0 {
+				continue
+			}
+			entry := &current.targets[index]
+			wasWindowFull := entry.isWindowFull()
+			if entry.applyResult(outcome.Result, byteCount); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
+				s.scheduleBacklog(tx, current)
+			}
 		}
-		message.SourceDomain, message.DeduplicationKey = header.From.Domain(), header.ComputeDeduplicationKey()
+		return nil
+	})
+}
+
+func (t *target) applyResult(result envelope.Result, byteCount int64) {
+	if result.Status != envelope.Deferred && t.pendingCount > 0 {
+		t.pendingCount, t.pendingBytes = t.pendingCount-1, max(t.pendingBytes-byteCount, 0)
 	}
-	message.From, message.Recipients = owner, recipients
-	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
+	if result.Status != envelope.Delivered {
+		text := result.String()
+		t.problem, t.hasRefused = text[:min(len(text), maxProblemLength)], t.hasRefused || result.Status == envelope.Refused
+	} else if !t.hasRefused {
+		t.problem = ""
+	}
+}
+
+// GetForwardedUID implements mailbox.Forwarder.
+func (s *Service) GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, error) {
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return 0, err
+	}
+	return s.getForwardedUID(current), nil
+}
+
+// getForwardedUID relies on no target that is down, since it may have lost its disk.
+func (s *Service) getForwardedUID(current *state) (uid uint32) {
+	for _, entry := range current.targets {
+		if !s.isDown(entry) {
+			uid = max(uid, entry.getForwardedUID())
+		}
+	}
+	return uid
 }

@@ -3,13 +3,15 @@ package drain
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -18,26 +20,41 @@ const (
 	tableTimers
 	tableActiveCount
 	tableBacklogCount
-	tableOverrideCount
+	_ // Store format 2 counted overrides here.
 )
 
-const rowVersion = 2
+// A row of version 2 ends after the cursors of the targets.
+const rowVersion, untrackedRowVersion = 3, 2
 
-// The cache holds the rows of at least 400,000 drains.
-const rowCacheBytes, typicalRowBytes = 128 << 20, 64
+// The cache holds the states of at least 350,000 drains.
+const stateCacheBytes, typicalStateBytes = 256 << 20, 272
 
-// state is the drain of one address. After the drain only version remains.
+// defaultDuration is the length of a drain in a row that lacks its start.
+const defaultDuration = 30 * 24 * time.Hour
+
+// state is the drain of one address. The row outlives the drain. Its times are on the expiry clock.
 type state struct {
 	owner address.Address
 	// version is the greatest relay list version that a request has carried.
 	version uint32
-	// endsAt is zero if the address is not draining.
-	endsAt  time.Time
-	targets []target
-	// hasBacklog is true while a timer is due to continue the backlog.
-	hasBacklog bool
-	// isOverride is true while the targets are those that the operator has set.
+	// endsAt is zero if the address is not draining. See Service.getEnd.
+	startedAt, endsAt time.Time
+	targets           []target
+	// generation counts the targets so far. It outlives the drain, as results do.
+	generation uint32
+	// replayDebtAt is when the replays so far are paid off; see chargeReplay.
+	replayDebtAt time.Time
+	// destination identifies the latest first target, to count each user once.
+	destination uint64
+	// isLocalMove is true if the latest targets include an address on this relay.
+	isLocalMove bool
+	// forwardedUID is, for a retired address, the UID up to which a target has its mail.
+	forwardedUID uint32
+	// isOverride is true while the targets were set for an app that knows no drains.
 	isOverride bool
+
+	// The counters include the state as it was loaded or last saved.
+	isCountedActive, isCountedBacklog bool
 }
 
 // target is one forwarding address. The messages with a UID in
@@ -46,77 +63,126 @@ type state struct {
 type target struct {
 	address                 address.Address
 	backlogNext, backlogEnd uint32
+	generation              uint32
+	// isReplay is true if another path may have brought it the backlog already.
+	isReplay bool
+	// The tracked forwards whose final result is outstanding.
+	pendingCount uint32
+	pendingBytes int64
+	// confirmedUID precedes all of those.
+	confirmedUID uint32
+	// hasRefused is true if it lacks a message, because it has refused that.
+	hasRefused bool
+	// problem is its latest reply, unless that was a success.
+	problem string
 }
 
-func (t target) isInBacklog(uid uint32) bool { return t.backlogNext <= uid && uid < t.backlogEnd }
+func (t *target) hasBacklog() bool { return t.backlogNext < t.backlogEnd }
+
+func (t *target) isInBacklog(uid uint32) bool { return t.backlogNext <= uid && uid < t.backlogEnd }
+
+// postponeFrom leaves the message uid, and all later ones, to the backlog.
+func (t *target) postponeFrom(uid uint32) {
+	if !t.hasBacklog() {
+		t.backlogNext, t.isReplay = uid, false
+	} else if t.backlogEnd <= uid {
+		t.isReplay = true // The messages in between were forwarded on arrival.
+	}
+	t.backlogEnd = math.MaxUint32
+}
+
+// getForwardedUID returns the UID up to which the target has confirmed all chat.
+func (t *target) getForwardedUID() uint32 {
+	confirmedUID := uint32(math.MaxUint32)
+	if t.hasRefused {
+		return 0
+	} else if t.pendingCount > 0 {
+		confirmedUID = t.confirmedUID
+	}
+	if t.hasBacklog() {
+		return min(confirmedUID, max(t.backlogNext, 1)-1)
+	}
+	return confirmedUID
+}
 
 func (s *state) isActive() bool { return !s.endsAt.IsZero() }
 
-// setTargets replaces the targets. One that stays keeps its cursor.
-func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) {
-	previous := s.targets
+func (s *state) hasBacklog() bool {
+	return slices.ContainsFunc(s.targets, func(entry target) bool { return entry.hasBacklog() })
+}
+
+// setTargets replaces the targets. One that stays keeps its cursor, unless it has
+// refused mail. The result is true if mail that was forwarded earlier goes out again.
+func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) (isReplay bool) {
+	previous, hasForwarded := s.targets, s.generation > 0
 	s.targets = nil
 	for _, recipient := range forwardTo {
 		hasAddress := func(candidate target) bool { return candidate.address == recipient }
 		if recipient == s.owner || slices.ContainsFunc(s.targets, hasAddress) {
 			continue
 		}
-		added := target{address: recipient, backlogEnd: nextUID}
-		if index := slices.IndexFunc(previous, hasAddress); index >= 0 {
+		added := target{address: recipient, backlogEnd: nextUID, isReplay: hasForwarded}
+		if index := slices.IndexFunc(previous, hasAddress); index >= 0 && !previous[index].hasRefused {
 			added = previous[index]
-		} else if recipient.Domain() == s.owner.Domain() {
-			// All mail for a local target goes through the backlog. Otherwise a
-			// long chain of local drains would run inside one transaction.
-			added.backlogEnd = math.MaxUint32
+		} else {
+			if index >= 0 {
+				added.problem = previous[index].problem
+			}
+			s.generation++
+			added.generation, isReplay = s.generation, hasForwarded
 		}
 		s.targets = append(s.targets, added)
 	}
+	s.recordDestination()
+	return isReplay
 }
 
-func (s *state) getStatus(now time.Time) api.DrainStatus {
-	status := api.DrainStatus{ForwardTo: []address.Address{}, EndsIn: api.Duration(max(s.endsAt.Sub(now), 0))}
-	for _, entry := range s.targets {
-		status.ForwardTo = append(status.ForwardTo, entry.address)
+func (s *state) recordDestination() {
+	if len(s.targets) > 0 {
+		digest := sha256.Sum256([]byte(s.targets[0].address))
+		s.destination = binary.BigEndian.Uint64(digest[:]) | 1
+		s.isLocalMove = slices.ContainsFunc(s.targets, func(entry target) bool { return entry.address.Domain() == s.owner.Domain() })
 	}
-	return status
 }
 
 func buildKey(owner address.Address) store.Key {
 	return store.NewKey(tableStates).AppendString(owner.Local())
 }
 
-func loadState(reader store.Reader, owner address.Address) (state, error) {
+// loadState returns the current state. In a transaction that is the cached object,
+// so a caller that modifies it must save it.
+func (s *Service) loadState(reader store.Reader, owner address.Address) (*state, error) {
+	tx, isTransaction := reader.(*store.Tx)
+	if isTransaction {
+		if cached, found := s.states.Get(tx, owner.Local()); found {
+			return cached, nil
+		}
+		reader = tx.BypassCache()
+	}
 	value, _, err := reader.Get(buildKey(owner))
 	if err != nil {
-		return state{}, err
+		return nil, err
 	}
-	return decodeState(owner, value)
+	current, err := decodeState(address.Address(strings.Clone(string(owner))), value)
+	if err == nil && isTransaction {
+		s.states.Put(tx, current.owner.Local(), current)
+	}
+	return current, err
 }
 
-func (s *Service) loadCachedState(tx *store.Tx, owner address.Address) (state, error) {
-	value, found := s.rows.Get(tx, owner.Local())
-	if !found {
-		var err error
-		if value, _, err = tx.BypassCache().Get(buildKey(owner)); err != nil {
-			return state{}, err
-		}
-		s.rows.Put(tx, owner.Local(), value)
-	}
-	return decodeState(owner, value)
-}
-
-// preloadRows fills the cache of state rows once it has missed often.
-func (s *Service) preloadRows(ctx context.Context) {
+// preloadStates fills the cache once it has missed often.
+func (s *Service) preloadStates(ctx context.Context) {
 	lower, upper := store.NewKey(tableStates), store.NewKey(tableStates).End()
-	err := s.rows.Preload(ctx, s.options.Store, func(reader store.Reader) (page []store.CacheEntry[[]byte], hasMore bool, err error) {
+	err := s.states.Preload(ctx, s.options.Store, func(reader store.Reader) (page []store.CacheEntry[*state], hasMore bool, err error) {
 		err = reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
 			if hasMore = len(page) == store.PreloadPageSize; hasMore {
 				lower = bytes.Clone(key)
 				return false, nil
 			}
-			fields := store.NewKeyDecoder(key)
-			page = append(page, store.CacheEntry[[]byte]{Key: fields.ReadString(), Value: bytes.Clone(value)})
-			return true, fields.Err()
+			local := store.NewKeyDecoder(key).ReadString()
+			current, err := decodeState(address.Address(local+"@"+s.options.Accounts.Domain()), value)
+			page = append(page, store.CacheEntry[*state]{Key: local, Value: current})
+			return true, err
 		})
 		return page, hasMore, err
 	})
@@ -126,48 +192,78 @@ func (s *Service) preloadRows(ctx context.Context) {
 }
 
 // decodeState takes an empty value for a missing row.
-func decodeState(owner address.Address, value []byte) (state, error) {
+func decodeState(owner address.Address, value []byte) (*state, error) {
 	if len(value) == 0 {
-		return state{owner: owner}, nil
+		return &state{owner: owner}, nil
 	}
-	row := store.NewDecoder(value, rowVersion)
-	result := state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), hasBacklog: row.ReadBool(), isOverride: row.ReadBool()}
+	version := store.SelectVersion(value, untrackedRowVersion, rowVersion)
+	row := store.NewDecoder(value, version)
+	result := &state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), isCountedBacklog: row.ReadBool(), isOverride: row.ReadBool()}
+	result.isCountedActive = result.isActive()
 	for range row.ReadCount() {
-		result.targets = append(result.targets, target{address.Address(row.ReadString()), uint32(row.ReadUint()), uint32(row.ReadUint())})
+		result.targets = append(result.targets, target{
+			address: address.Address(row.ReadString()), backlogNext: uint32(row.ReadUint()), backlogEnd: uint32(row.ReadUint()),
+		})
+	}
+	if version == untrackedRowVersion {
+		for index := range result.targets {
+			result.generation++
+			if result.targets[index].generation = result.generation; !result.isCountedBacklog {
+				result.targets[index].backlogEnd = 0 // Such a row keeps a finished backlog's range.
+			}
+		}
+		result.recordDestination()
+		return result, row.Finish()
+	}
+	result.startedAt, result.generation, result.replayDebtAt = row.ReadTime(), uint32(row.ReadUint()), row.ReadTime()
+	result.destination, result.isLocalMove, result.forwardedUID = row.ReadUint(), row.ReadBool(), uint32(row.ReadUint())
+	for index := range result.targets {
+		entry := &result.targets[index]
+		entry.generation, entry.isReplay, entry.pendingCount, entry.pendingBytes = uint32(row.ReadUint()), row.ReadBool(), uint32(row.ReadUint()), row.ReadInt()
+		entry.confirmedUID, entry.hasRefused, entry.problem = uint32(row.ReadUint()), row.ReadBool(), row.ReadString()
 	}
 	return result, row.Finish()
 }
 
-// modifyState saves what modify does to the state of owner, with the counters.
-// modify must not cause another modifyState for the same owner.
-func (s *Service) modifyState(tx *store.Tx, owner address.Address, modify func(*state) error) error {
-	current, err := s.loadCachedState(tx, owner)
-	if err != nil {
-		return err
-	}
-	wasActive, hadBacklog, wasOverride := current.isActive(), current.hasBacklog, current.isOverride
-	if err := modify(&current); err != nil {
-		return err
-	}
+// saveState writes current, with the counters.
+func (s *Service) saveState(tx *store.Tx, current *state) error {
+	err := errors.Join(
+		updateCount(tx, tableActiveCount, &current.isCountedActive, current.isActive()),
+		updateCount(tx, tableBacklogCount, &current.isCountedBacklog, current.hasBacklog()))
 	row := store.NewEncoder(rowVersion).PutUint(uint64(current.version)).PutTime(current.endsAt).
-		PutBool(current.hasBacklog).PutBool(current.isOverride).PutUint(uint64(len(current.targets)))
+		PutBool(current.isCountedBacklog).PutBool(current.isOverride).PutUint(uint64(len(current.targets)))
 	for _, entry := range current.targets {
 		row.PutString(entry.address.String()).PutUint(uint64(entry.backlogNext)).PutUint(uint64(entry.backlogEnd))
 	}
-	tx.Set(buildKey(owner), row.Bytes())
-	s.rows.Put(tx, owner.Local(), row.Bytes())
-	return errors.Join(
-		updateCount(tx, tableActiveCount, wasActive, current.isActive()),
-		updateCount(tx, tableOverrideCount, wasOverride, current.isOverride),
-		updateCount(tx, tableBacklogCount, hadBacklog, current.hasBacklog))
+	row.PutTime(current.startedAt).PutUint(uint64(current.generation)).PutTime(current.replayDebtAt).PutUint(current.destination).
+		PutBool(current.isLocalMove).PutUint(uint64(current.forwardedUID))
+	for _, entry := range current.targets {
+		row.PutUint(uint64(entry.generation)).PutBool(entry.isReplay).PutUint(uint64(entry.pendingCount)).PutInt(entry.pendingBytes).
+			PutUint(uint64(entry.confirmedUID)).PutBool(entry.hasRefused).PutString(entry.problem)
+	}
+	tx.Set(buildKey(current.owner), row.Bytes())
+	s.states.Put(tx, current.owner.Local(), current) // It may have been evicted.
+	return err
 }
 
-func updateCount(tx *store.Tx, table store.Table, wasCounted, isCounted bool) error {
-	switch {
-	case isCounted && !wasCounted:
-		return tx.AddUint(store.NewKey(table), 1)
-	case wasCounted && !isCounted:
-		return tx.AddUint(store.NewKey(table), -1)
+// modifyState saves what modify does to the state of owner.
+func (s *Service) modifyState(tx *store.Tx, owner address.Address, modify func(*state) error) error {
+	current, err := s.loadState(tx, owner)
+	if err == nil {
+		err = modify(current)
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	return s.saveState(tx, current)
+}
+
+func updateCount(tx *store.Tx, table store.Table, wasCounted *bool, isCounted bool) error {
+	if *wasCounted == isCounted {
+		return nil
+	}
+	if *wasCounted = isCounted; isCounted {
+		return tx.AddUint(store.NewKey(table), 1)
+	}
+	return tx.AddUint(store.NewKey(table), -1)
 }

@@ -47,11 +47,14 @@ func BenchmarkDeliverSlices(b *testing.B) {
 				return // the harness's trial run
 			}
 			relay := openBenchmarkRelay(b, test.accountCount)
+			stopIndexer := relay.startBackgroundWork(b)
 			preloadedCount := relay.deliverSlices(b, test.preloadFactor*b.N, test.batchSize)
 			relay.waitUntilSettled()
 			before, storedBefore := readUsage(b), relay.store.Stats().DiskBytes
 			b.ResetTimer()
 			deliveredCount := relay.deliverSlices(b, b.N, test.batchSize)
+			stopIndexer()
+			requireElements(b, []error{relay.mailboxes.IndexJournal(b.Context())}, nil)
 			relay.waitUntilSettled()
 			b.StopTimer()
 			after := readUsage(b)
@@ -140,12 +143,8 @@ func (r *benchmarkRelay) deliverBatch(ctx context.Context, source *rand.ChaCha8,
 		messages[index] = message
 	}
 	return r.store.Update(ctx, func(tx *store.Tx) error {
-		for _, message := range messages {
-			if _, err := r.mailboxes.Deliver(tx, message); err != nil {
-				return err
-			}
-		}
-		return nil
+		_, err := r.mailboxes.DeliverBatch(tx, messages)
+		return err
 	})
 }
 
@@ -172,4 +171,15 @@ func (r *benchmarkRelay) countMessages(b *testing.B) (messageCount int) {
 	})
 	requireElements(b, []error{err}, nil)
 	return messageCount
+}
+
+func (r *benchmarkRelay) startBackgroundWork(b *testing.B) (stop func()) {
+	requireElements(b, []error{r.mailboxes.Load(b.Context())}, nil)
+	ctx, cancel := context.WithCancel(b.Context())
+	result := make(chan error, 1)
+	go func() { result <- r.mailboxes.Run(ctx) }()
+	return func() {
+		cancel()
+		requireElements(b, []error{<-result}, nil)
+	}
 }

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -11,6 +12,15 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
+const (
+	// containsSlice looks at the latest maxComparedUIDs of a mailbox, and at about
+	// maxComparedEntries in one transaction.
+	maxComparedUIDs    = 4096
+	maxComparedEntries = 16384
+	// minComparisonCost is the cost of starting a scan, in entries.
+	minComparisonCost = 64
+)
+
 // deliveryRecord lists the recipients that already got one message. It commits
 // with the delivery, so a retry after a lost reply or a crash finds it.
 type deliveryRecord struct {
@@ -19,16 +29,26 @@ type deliveryRecord struct {
 	recipients map[string]bool
 }
 
-func loadDeliveryRecord(reader store.Reader, message envelope.Envelope) (deliveryRecord, error) {
+// loadDeliveryRecord scopes the key to the sending relay, so that no relay can
+// suppress another's mail. Uploads have a scope of their own, so a device can store
+// again what its mailbox once received. Slices are identified by their payload alone,
+// which makes them meet whichever drains they have passed.
+func loadDeliveryRecord(reader store.Reader, message *envelope.Envelope, isUpload bool) (deliveryRecord, error) {
 	if len(message.DeduplicationKey) == 0 {
 		if message.IsSliced() {
 			return deliveryRecord{}, nil // A repeated slice is harmless: merging is idempotent.
 		}
 		return deliveryRecord{recipients: map[string]bool{}}, nil
 	}
-	digest := sha256.Sum256(store.NewEncoder(1).PutString(message.SourceDomain).PutBytes(message.DeduplicationKey).Bytes())
+	identity := store.NewEncoder(1).PutString(message.SourceDomain).PutBytes(message.DeduplicationKey)
+	if message.IsSliced() {
+		identity = store.NewEncoder(2).PutBytes(message.Data)
+	} else if isUpload {
+		identity.PutString(message.From.String())
+	}
+	digest := sha256.Sum256(identity.Bytes())
 	key := store.NewKey(tableDeduplication).AppendBytes(digest[:16])
-	value, found, err := reader.Get(key)
+	value, found, err := bypassCache(reader).Get(key)
 	if err != nil || !found {
 		return deliveryRecord{key: key, recipients: map[string]bool{}}, err
 	}
@@ -55,17 +75,17 @@ func formatRecipient(message *envelope.Envelope, index int) string {
 	return string(message.Recipients[index])
 }
 
-func (r deliveryRecord) contains(message *envelope.Envelope, index int) bool {
+func (r *deliveryRecord) contains(message *envelope.Envelope, index int) bool {
 	return r.recipients != nil && r.recipients[formatRecipient(message, index)]
 }
 
-func (r deliveryRecord) add(message *envelope.Envelope, index int) {
+func (r *deliveryRecord) add(message *envelope.Envelope, index int) {
 	if r.recipients != nil {
 		r.recipients[formatRecipient(message, index)] = true
 	}
 }
 
-func (r deliveryRecord) save(tx *store.Tx, now time.Time) {
+func (r *deliveryRecord) save(tx *store.Tx, now time.Time) {
 	if r.key == nil {
 		return
 	}
@@ -74,4 +94,39 @@ func (r deliveryRecord) save(tx *store.Tx, now time.Time) {
 		row.PutString(recipient)
 	}
 	tx.Set(r.key, row.Bytes())
+}
+
+// sliceComparisons is what containsSlice has read in one transaction.
+type sliceComparisons struct {
+	tx *store.Tx
+	// knownSlices has the slices of each mailbox by key packet.
+	knownSlices  map[*state]map[string][]Message
+	scannedCount int
+}
+
+// containsSlice reports whether the mailbox has the current payload with keyPacket.
+// A slice's first forward leaves no delivery record, so only the mailbox can show
+// that a later one repeats it.
+func (d *delivery) containsSlice(current *state, keyPacket []byte) (bool, error) {
+	if d.comparisons.tx != d.tx {
+		d.comparisons = sliceComparisons{tx: d.tx, knownSlices: map[*state]map[string][]Message{}}
+	}
+	known, isScanned := d.comparisons.knownSlices[current]
+	if !isScanned && d.comparisons.scannedCount < maxComparedEntries {
+		known, d.comparisons.scannedCount = map[string][]Message{}, d.comparisons.scannedCount+minComparisonCost
+		d.comparisons.knownSlices[current] = known
+		err := d.scanMessages(d.tx, current, current.nextUID-min(current.nextUID, maxComparedUIDs), func(stored Message, _ bool) (bool, error) {
+			if d.comparisons.scannedCount++; stored.IsSlice() && len(known[string(stored.keyPacket)]) < maxSlicesPerRecipient {
+				known[string(stored.keyPacket)] = append(known[string(stored.keyPacket)], stored)
+			}
+			return true, nil
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	return slices.ContainsFunc(known[string(keyPacket)], func(stored Message) bool {
+		payload, err := d.readBody(d.tx, &stored) // A copy that is damaged or evicted does not count.
+		return err == nil && bytes.Equal(payload, d.messages[d.index].Data)
+	}), nil
 }

@@ -1,45 +1,31 @@
 package mailbox
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
-// sourceShareDivisor sets the share of the free update quota that one sending
-// relay can hold once half of the quota is used.
-const sourceShareDivisor = 8
+const (
+	// maxPackBytes bounds the payloads that share a blob. Its space is freed with
+	// the last of its slices; each slice becomes unreadable with its own entry,
+	// which has the key packet.
+	maxPackBytes = 16 << 10
+	// maxSlicesPerRecipient bounds the keys that can share an address in one update.
+	maxSlicesPerRecipient = 8
+	// hookPrefixBytes is the part of a large message that a ChatHook gets.
+	hookPrefixBytes = 16 << 10
+)
 
-func newDeliveredResult() envelope.Result { return envelope.NewResult(250, "2.0.0 delivered") }
-
-// CheckRecipient returns a Refused result if recipient cannot receive mail here,
-// and a Delivered result otherwise. An unknown address and a retired one get the
-// same result.
-func (s *Service) CheckRecipient(reader store.Reader, recipient address.Address) (envelope.Result, error) {
-	return s.checkAccount(reader, recipient, false)
-}
-
-// checkAccount defers a slice for an unknown address. Its owner has signed that
-// address, so this relay has probably lost the account with its disk, and the
-// next login creates it again. No sender repeats a refused update.
-func (s *Service) checkAccount(reader store.Reader, recipient address.Address, isSlice bool) (envelope.Result, error) {
-	holder, found, err := s.accounts.Get(reader, recipient)
-	switch {
-	case err != nil:
-		return envelope.Result{}, err
-	case !found && isSlice && s.accounts.CheckNewAddress(recipient) == nil:
-		return envelope.NewResult(450, "4.1.1 no such mailbox until its next login"), nil
-	case !found || holder.State != account.Active:
-		return envelope.NewResult(550, "5.1.1 no such mailbox"), nil
-	}
-	return newDeliveredResult(), nil
-}
+var storedMessageCount = counter.New("stored_messages", "Messages and slices that were added to a mailbox.")
 
 // Deliver appends message to the mailbox of each recipient, and returns one
 // result per recipient, in order. The body is stored once. A full mailbox
@@ -47,157 +33,404 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 // the same deduplication key, is reported as Delivered and gets no second copy.
 // In a sliced update, that applies to each pair of recipient and key packet.
 func (s *Service) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
-	if message.IsSliced() && (len(message.KeyPackets) != len(message.Recipients) || slices.ContainsFunc(message.KeyPackets, isEmpty)) {
-		return nil, errors.New("sliced envelope lacks a key packet for some recipient")
-	}
-	record, err := loadDeliveryRecord(tx, message)
+	results, err := s.DeliverBatch(tx, []envelope.Envelope{message})
 	if err != nil {
 		return nil, err
 	}
-	current := delivery{service: s, tx: tx, message: message, now: s.clock.Now(), appended: make([]address.Address, 0, len(message.Recipients))}
-	results := make([]envelope.Result, len(message.Recipients))
-	for index := range message.Recipients {
-		if record.contains(&message, index) {
-			results[index] = newDeliveredResult()
-			continue
+	return results[0], nil
+}
+
+// DeliverBatch is Deliver for each of messages, in order. All their slices together
+// cost one row, and their payloads share blobs. It keeps no reference to messages.
+func (s *Service) DeliverBatch(tx *store.Tx, messages []envelope.Envelope) ([][]envelope.Result, error) {
+	return s.newDelivery(tx, messages).run()
+}
+
+// Append stores a message that owner has uploaded, and returns its UID, or 0 for a
+// repeat. message is the result of intake.CheckBody. Mail in the name of another
+// address of this relay is refused, because a drain would sign it.
+func (s *Service) Append(tx *store.Tx, owner address.Address, message envelope.Envelope) (uid uint32, result envelope.Result, err error) {
+	prefix := message.Data
+	if message.HasBody() {
+		if prefix, err = tx.GetBlobRange(message.Body.ID, 0, min(message.Body.Size, mailauth.MaxHeaderBytes)); err != nil {
+			return 0, result, err
 		}
-		if results[index], err = current.appendMessage(index); err != nil {
+	}
+	if header, err := mailauth.ParseHeader(prefix); err == nil && header.From != owner && header.From.Domain() == owner.Domain() {
+		return 0, envelope.NewResult(554, "5.7.1 the From field names another address of this relay"), nil
+	} else if err != nil {
+		message.DeduplicationKey = nil // A drain then reads the header itself, and skips the message.
+	}
+	message.From, message.Recipients, message.Class = owner, []address.Address{owner}, envelope.Chat
+	current := s.newDelivery(tx, []envelope.Envelope{message})
+	current.isUpload = true
+	results, err := current.run()
+	if err != nil {
+		return 0, result, err
+	}
+	return current.entry.UID, results[0][0], nil
+}
+
+// delivery is one call of DeliverBatch.
+type delivery struct {
+	*Service
+	tx       *store.Tx
+	messages []envelope.Envelope
+	isUpload bool
+	// isJournalFull makes slices go to runs at once.
+	isJournalFull bool
+	now           time.Time // on the expiry clock
+
+	// The fields for the current message. entry lacks what differs by recipient.
+	index   int
+	entry   Message
+	record  deliveryRecord
+	results []envelope.Result
+	// repeats has the earlier indexes of the recipients that occur several times.
+	repeats map[*state][]int
+
+	// blob holds the bodies of the messages before blobEnd, at blobOffsets. It has
+	// unusedReferences for the recipients that have not been admitted.
+	blob             store.BlobID
+	blobEnd          int
+	blobOffsets      []int64
+	unusedReferences int
+
+	journalRow []byte
+	// firstDrainedUIDs has the first UID of each draining mailbox that the Forwarder
+	// has not been told of.
+	firstDrainedUIDs map[*state]uint32
+
+	// appended has the recipients of the messages of each class.
+	appended     [2][]address.Address
+	chats        []appendedChat
+	drained      []Drained
+	arrivalCount int
+}
+
+type appendedChat struct {
+	recipients []address.Address
+	prefix     []byte
+}
+
+func (s *Service) newDelivery(tx *store.Tx, messages []envelope.Envelope) *delivery {
+	byteCount, _ := s.journal.measure()
+	return &delivery{
+		Service: s, tx: tx, messages: messages, isJournalFull: byteCount > maxJournalBytes,
+		now: s.expiryClock.Now(), entry: Message{Received: s.clock.Now()},
+	}
+}
+
+func (d *delivery) run() ([][]envelope.Result, error) {
+	recipientCount := 0
+	for _, message := range d.messages {
+		if recipientCount += len(message.Recipients); message.IsSliced() &&
+			(len(message.KeyPackets) != len(message.Recipients) || slices.ContainsFunc(message.KeyPackets, isEmpty)) {
+			return nil, errors.New("sliced envelope lacks a key packet for some recipient")
+		}
+	}
+	results, unassigned := make([][]envelope.Result, len(d.messages)), make([]envelope.Result, recipientCount)
+	d.journalRow, d.journalBuffer = d.journalBuffer[:0], nil // The hooks may start another delivery.
+	for d.index = range d.messages {
+		count := len(d.messages[d.index].Recipients)
+		results[d.index], unassigned = unassigned[:count:count], unassigned[count:]
+		if err := d.deliverMessage(results[d.index]); err != nil {
 			return nil, err
 		}
-		if results[index].Status == envelope.Delivered {
-			record.add(&message, index)
-		}
 	}
-	if len(current.appended) == 0 {
-		return results, nil
-	}
-	record.save(tx, current.now)
-	return results, current.finish()
+	return results, d.finish()
 }
 
 func isEmpty(data []byte) bool { return len(data) == 0 }
 
-// delivery is one call of Deliver.
-type delivery struct {
-	service  *Service
-	tx       *store.Tx
-	message  envelope.Envelope
-	now      time.Time
-	blob     store.BlobID // zero until the first recipient is admitted
-	appended []address.Address
-	// The draining mailboxes among appended: their indexes in the recipients,
-	// and the UIDs that they gave to the message.
-	drainingIndexes []int
-	drainingUIDs    []uint32
-}
-
-// loadRecipient returns the state of recipient's mailbox, or nil and the reason.
-func (s *Service) loadRecipient(tx *store.Tx, recipient address.Address, isSlice bool) (*state, envelope.Result, error) {
-	if cached, found := s.states.Get(tx, recipient.Local()); found && cached.isKnownActive && cached.owner == recipient {
-		return cached, envelope.Result{}, nil
-	}
-	if result, err := s.checkAccount(tx.BypassCache(), recipient, isSlice); err != nil || result.Status != envelope.Delivered {
-		return nil, result, err
-	}
-	current, err := s.loadState(tx, recipient)
-	if err != nil {
-		return nil, envelope.Result{}, err
-	}
-	current.isKnownActive = true
-	return current, envelope.Result{}, nil
-}
-
-// appendMessage delivers to the recipient at index.
-func (d *delivery) appendMessage(index int) (envelope.Result, error) {
-	message := &d.message
-	current, result, err := d.service.loadRecipient(d.tx, message.Recipients[index], message.IsSliced())
-	if current == nil {
-		return result, err
-	}
-	row := Message{UID: current.nextUID, From: message.From, Class: message.Class, Received: d.now, IsForwarded: message.IsForwarded}
-	if message.IsSliced() {
-		row.keyPacket = message.KeyPackets[index]
-	}
-	row.Size = int64(len(message.Data) + len(row.keyPacket))
-	result, err = d.service.checkQuota(d.tx, current, &row, message.SourceDomain)
-	if err == nil && result.Status == envelope.Deferred && current.isDraining && len(current.devices) > 0 {
-		// The copies that every device has must not stop the forwarding.
-		err = current.deleteMessagesThrough(d.tx, current.getLowestDeviceCursor())
-		if d.service.saveState(d.tx, current); err == nil {
-			row.chargedSource = ""
-			result, err = d.service.checkQuota(d.tx, current, &row, message.SourceDomain)
-		}
-	}
-	if err != nil || result.Status != envelope.Delivered {
-		return result, err
-	}
-	if d.blob == 0 {
-		if d.blob, err = message.StoreData(d.tx, len(message.Recipients)); err != nil {
-			return envelope.Result{}, err
-		}
-	}
-	row.blob = d.blob
-	d.appended = append(d.appended, current.owner)
-	if current.isDraining {
-		d.drainingIndexes, d.drainingUIDs = append(d.drainingIndexes, index), append(d.drainingUIDs, row.UID)
-	}
-	return result, current.appendMessage(d.tx, row)
-}
-
-// finish runs the hooks last, because they may deliver to the same mailboxes.
-func (d *delivery) finish() error {
-	if err := d.tx.ReleaseBlob(d.blob, len(d.message.Recipients)-len(d.appended)); err != nil {
+func (d *delivery) deliverMessage(results []envelope.Result) (err error) {
+	message := &d.messages[d.index]
+	if d.record, err = loadDeliveryRecord(d.tx, message, d.isUpload); err != nil {
 		return err
 	}
-	watchers, appended, change := &d.service.watchers, d.appended, ChangeChat
-	if d.message.Class == envelope.Update {
-		change = ChangeUpdate
+	d.envelopeCount++
+	d.results, d.repeats = results, nil
+	d.entry = Message{From: message.From, Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded}
+	if !message.IsSliced() {
+		d.entry.sourceDomain, d.entry.deduplicationKey = message.SourceDomain, message.DeduplicationKey
 	}
-	d.tx.OnCommit(func() { watchers.notify(change, appended...) })
-	if len(d.drainingIndexes) > 0 {
-		for _, hook := range d.service.hooks {
-			if err := hook(d.tx, d.drainingUIDs, d.message.SelectRecipients(d.drainingIndexes...)); err != nil {
-				return err
-			}
-		}
-	}
-	if d.message.Class == envelope.Update {
-		return nil
-	}
-	for _, hook := range d.service.chatHooks {
-		if err := hook(d.tx, appended, d.message.Data); err != nil {
+	appended := &d.appended[message.Class]
+	firstAppended := len(*appended)
+	var drainedIndexes []int
+	var drainedUIDs []uint32
+	for index := range message.Recipients {
+		var current *state
+		if current, results[index], err = d.deliverToRecipient(index); err != nil {
 			return err
 		}
+		if current == nil {
+			continue
+		}
+		if *appended = append(*appended, current.owner); current.isDraining {
+			drainedIndexes, drainedUIDs = append(drainedIndexes, index), append(drainedUIDs, d.entry.UID)
+			if d.firstDrainedUIDs == nil {
+				d.firstDrainedUIDs = map[*state]uint32{}
+			}
+			d.firstDrainedUIDs[current] = cmp.Or(d.firstDrainedUIDs[current], d.entry.UID)
+		}
+	}
+	if len(*appended) == firstAppended {
+		return nil
+	}
+	d.record.save(d.tx, d.now)
+	if len(drainedIndexes) > 0 {
+		drained := Drained{message.SelectRecipients(drainedIndexes...), drainedUIDs}
+		if !message.IsSliced() {
+			drained.Data, drained.Body = nil, store.Body{ID: d.blob, Size: d.entry.Size}
+		}
+		d.drained = append(d.drained, drained)
+	}
+	if message.Class == envelope.Chat && len(d.chatHooks) > 0 {
+		chat := appendedChat{slices.Clip((*appended)[firstAppended:]), message.Data}
+		if message.Data == nil {
+			// The hooks need no body, so damage must not stop the delivery.
+			chat.prefix, _ = d.tx.GetBlobRange(d.blob, 0, min(d.entry.Size, hookPrefixBytes))
+		}
+		d.chats = append(d.chats, chat)
 	}
 	return nil
 }
 
-// checkQuota decides whether row fits in the mailbox, and sets its charged
-// source.
-//
-// The first half of the update quota is unmetered. Beyond it, a sending relay
-// may hold a fixed share of what is still free, so junk from one relay always
-// leaves room for the others.
-func (s *Service) checkQuota(reader store.Reader, current *state, row *Message, sourceDomain string) (envelope.Result, error) {
-	used, quota := current.chatBytes, s.limits.ChatQuotaBytes
-	if row.Class == envelope.Update {
-		used, quota = current.updateBytes, s.limits.UpdateQuotaBytes
+// deliverToRecipient returns the mailbox only if it has appended to it.
+func (d *delivery) deliverToRecipient(index int) (_ *state, result envelope.Result, err error) {
+	message := &d.messages[d.index]
+	isRetry := d.record.contains(message, index)
+	current, result, err := d.loadRecipient(message.Recipients[index], isRetry)
+	if current == nil {
+		return nil, result, err
 	}
-	switch {
-	case row.Size > quota || row.Class == envelope.Update && row.Size > quota/2:
-		return envelope.NewResult(552, "5.2.3 message is larger than the mailbox quota"), nil
-	case used+row.Size > quota || current.nextUID == math.MaxUint32:
-		return envelope.NewResult(452, "4.2.2 mailbox is full"), nil
-	case row.Class == envelope.Chat || used+row.Size <= quota/2:
-		return newDeliveredResult(), nil
+	if isRetry {
+		result, err = d.confirmDelivery(current, d.record.updated)
+		return nil, result, err
 	}
-	row.chargedSource = address.GetRegisteredDomain(sourceDomain)
-	charged, err := store.GetUint(reader, buildOwnerKey(tableSourceUsage, current.owner).AppendString(row.chargedSource))
-	if err != nil {
-		return envelope.Result{}, err
+	if message.IsSliced() {
+		if current.isDraining && d.forwarder != nil && !message.IsForwarded && message.SourceDomain != d.accounts.Domain() {
+			if needsSignature, err := d.forwarder.NeedsSignedUpdates(d.tx, current.owner); err != nil || needsSignature {
+				return nil, envelope.NewResult(envelope.CodeSendWhole, "4.6.0 mailbox takes updates only as signed messages"), err
+			}
+		}
+		if result, err = d.checkRepeatedSlice(current, index); err != nil || result.Code != 0 {
+			return nil, result, err
+		}
+		d.entry.keyPacket = message.KeyPackets[index]
 	}
-	if int64(charged)+row.Size > (quota-used)/sourceShareDivisor {
-		return envelope.NewResult(452, "4.2.2 the sending relay has used its share of the update quota"), nil
+	d.entry.Size = message.GetSize() + int64(len(d.entry.keyPacket))
+	result, err = d.checkQuota(d.tx, current, &d.entry, message.SourceDomain)
+	if err == nil && result.Code == codeMailboxFull {
+		if err = d.writeJournalRow(); err == nil {
+			result, err = d.handleFullMailbox(d.tx, current, &d.entry, message.SourceDomain, cmp.Or(d.firstDrainedUIDs[current], current.nextUID))
+		}
+	}
+	if err != nil || result.Status != envelope.Delivered {
+		return nil, result, err
+	}
+	if err := d.appendEntry(current); err != nil {
+		return nil, result, err
+	}
+	d.record.add(message, index)
+	if d.isAwaited() && (current.isDraining || d.isDormant(current.owner, time.Unix(current.lastLogin, 0), d.now)) {
+		d.arrivalCount++
+	}
+	result, err = d.confirmDelivery(current, d.now)
+	return current, result, err
+}
+
+// isAwaited reports whether the sender of the current message is a person who
+// expects it to be read.
+func (d *delivery) isAwaited() bool {
+	return d.entry.Class == envelope.Chat && d.entry.From != "" && !d.isUpload
+}
+
+// confirmDelivery returns the result for a message that current has stored. A closing
+// relay confirms no chat that it may never hand over. The sender keeps it and
+// retries, so it reaches a later address or is reported as undelivered, and an owner
+// who returns in time finds it without delay.
+func (d *delivery) confirmDelivery(current *state, storedAt time.Time) (envelope.Result, error) {
+	if d.isAwaited() && d.record.key != nil {
+		if isUncertain, err := d.isHandoverUncertain(d.tx, current, storedAt, d.now); err != nil || isUncertain {
+			return envelope.NewResult(450, "4.2.1 this relay is shutting down, and the recipient has neither fetched the message nor moved"), err
+		}
 	}
 	return newDeliveredResult(), nil
+}
+
+// loadRecipient returns the state of recipient's mailbox, or nil and the result.
+func (d *delivery) loadRecipient(recipient address.Address, isRetry bool) (*state, envelope.Result, error) {
+	if cached, found := d.states.Get(d.tx, recipient.Local()); found && cached.isKnownActive && cached.owner == recipient {
+		return cached, envelope.Result{}, nil
+	}
+	holder, result, err := d.checkAccount(d.tx, recipient, d.messages[d.index].IsSliced())
+	if err != nil || result.Status != envelope.Delivered {
+		if isRetry {
+			return nil, newDeliveredResult(), err
+		}
+		if holder.State == account.Retired && d.isAwaited() {
+			d.arrivalCount++
+		}
+		return nil, result, err
+	}
+	// The states with entries in journalRow are cached: one batch is far smaller than
+	// the half of the cache that has to fill up before a used entry is evicted.
+	current, err := d.loadState(d.tx, recipient)
+	if err != nil {
+		return nil, result, err
+	}
+	current.isKnownActive, current.lastLogin = true, holder.LastLogin.Unix()
+	return current, result, nil
+}
+
+// checkRepeatedSlice returns a result if the mailbox must not get the slice at index.
+func (d *delivery) checkRepeatedSlice(current *state, index int) (envelope.Result, error) {
+	message := &d.messages[d.index]
+	if current.lastEnvelope != d.envelopeCount {
+		current.lastEnvelope, current.lastRecipientIndex = d.envelopeCount, index
+	} else {
+		if d.repeats == nil {
+			d.repeats = map[*state][]int{}
+		}
+		earlier := d.repeats[current]
+		if earlier == nil {
+			earlier = []int{current.lastRecipientIndex}
+		}
+		for _, earlierIndex := range earlier {
+			if bytes.Equal(message.KeyPackets[earlierIndex], message.KeyPackets[index]) {
+				return d.results[earlierIndex], nil
+			}
+		}
+		if len(earlier) == maxSlicesPerRecipient {
+			return envelope.NewResult(550, "5.5.3 the update has too many key packets for one mailbox"), nil
+		}
+		d.repeats[current] = append(earlier, index)
+	}
+	if d.record.key == nil {
+		return envelope.Result{}, nil
+	}
+	if isStored, err := d.containsSlice(current, message.KeyPackets[index]); err != nil || !isStored {
+		return envelope.Result{}, err
+	}
+	return newDeliveredResult(), nil
+}
+
+// appendEntry stores d.entry in the mailbox.
+func (d *delivery) appendEntry(current *state) error {
+	if err := d.takeBodyReference(); err != nil {
+		return err
+	}
+	isJournaled := d.entry.IsSlice() && !d.isJournalFull
+	if !isJournaled || current.hasUnsavedSkip {
+		if err := d.writeJournalRow(); err != nil {
+			return err
+		}
+	}
+	if current.hasUnsavedSkip {
+		if err := d.writeCheckpoint(d.tx, current); err != nil {
+			return err
+		}
+	}
+	if d.entry.UID = current.nextUID; !isJournaled {
+		return d.appendRun(d.tx, current, d.entry)
+	}
+	if len(d.journalRow) == 0 {
+		d.journalRow = append(d.journalRow, journalVersion)
+	}
+	d.entryBuffer = d.entry.appendEntry(d.entryBuffer[:0])
+	d.journalRow = append(binary.AppendUvarint(appendField(d.journalRow, current.owner.Local()), uint64(len(d.entryBuffer))), d.entryBuffer...)
+	current.nextUID, current.tailLength = current.nextUID+1, current.tailLength+1
+	return current.addUsage(d.tx, &d.entry, 1)
+}
+
+// takeBodyReference points d.entry to the body of the current message, which it
+// stores at the first call.
+func (d *delivery) takeBodyReference() (err error) {
+	if d.index >= d.blobEnd {
+		if err := d.tx.ReleaseBlob(d.blob, d.unusedReferences); err != nil {
+			return err
+		}
+		if err := d.storeBodies(); err != nil {
+			return err
+		}
+	}
+	d.unusedReferences--
+	if d.entry.blob, d.entry.isPacked = d.blob, len(d.blobOffsets) > 1; d.entry.isPacked {
+		d.entry.offset = d.blobOffsets[len(d.blobOffsets)-(d.blobEnd-d.index)]
+	}
+	return nil
+}
+
+// storeBodies stores the current body, in one blob with the payloads that follow it.
+// A forwarded payload stays alone, since other drains bring the same one.
+func (d *delivery) storeBodies() (err error) {
+	isPackable := func(message *envelope.Envelope) bool {
+		return message.IsSliced() && !message.IsForwarded && message.Data != nil
+	}
+	first := &d.messages[d.index]
+	d.blobEnd, d.blobOffsets, d.unusedReferences = d.index+1, append(d.blobOffsets[:0], 0), len(first.Recipients)
+	if isPackable(first) {
+		d.packBuffer = append(d.packBuffer[:0], first.Data...)
+		for ; d.blobEnd < len(d.messages); d.blobEnd++ {
+			next := &d.messages[d.blobEnd]
+			if !isPackable(next) || len(d.packBuffer)+len(next.Data) > maxPackBytes {
+				break
+			}
+			d.blobOffsets, d.packBuffer = append(d.blobOffsets, int64(len(d.packBuffer))), append(d.packBuffer, next.Data...)
+			d.unusedReferences += len(next.Recipients)
+		}
+	}
+	if len(d.blobOffsets) > 1 {
+		d.blob, err = d.tx.PutBlob(d.packBuffer, d.unusedReferences)
+	} else {
+		d.blob, err = first.StoreData(d.tx, d.unusedReferences)
+	}
+	return err
+}
+
+// writeJournalRow stores the entries so far. It precedes anything that reads a tail.
+func (d *delivery) writeJournalRow() error {
+	if len(d.journalRow) == 0 {
+		return nil
+	}
+	byteCount, _ := d.journal.measure()
+	if byteCount == 0 || byteCount+len(d.journalRow) >= indexingJournalBytes {
+		grown := d.journalGrown
+		d.tx.OnCommit(func() { signal(grown) })
+	}
+	journalRowCount.Add(1)
+	row := bytes.Clone(d.journalRow)
+	d.journalRow = d.journalRow[:0]
+	return d.journal.appendRow(d.tx, row)
+}
+
+// finish runs the hooks last, because they may deliver to the same mailboxes.
+func (d *delivery) finish() error {
+	if err := errors.Join(d.writeJournalRow(), d.tx.ReleaseBlob(d.blob, d.unusedReferences), d.addArrivals(d.tx, d.arrivalCount)); err != nil {
+		return err
+	}
+	d.journalBuffer = d.journalRow
+	watchers, chats, updates := &d.watchers, d.appended[envelope.Chat], d.appended[envelope.Update]
+	if len(chats)+len(updates) == 0 {
+		return nil
+	}
+	d.tx.OnCommit(func() {
+		storedMessageCount.Add(len(chats) + len(updates))
+		watchers.notify(ChangeChat, chats...)
+		watchers.notify(ChangeUpdate, updates...)
+	})
+	if len(d.drained) > 0 && d.forwarder != nil {
+		if err := d.forwarder.ForwardNewMail(d.tx, d.drained); err != nil {
+			return err
+		}
+	}
+	for _, chat := range d.chats {
+		for _, hook := range d.chatHooks {
+			if err := hook(d.tx, chat.recipients, chat.prefix); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -47,7 +47,7 @@ func (s *Service) SetDeviceCursor(tx *store.Tx, owner address.Address, deviceID 
 		current.unlinkedDevices = slices.DeleteFunc(current.unlinkedDevices, func(id string) bool { return id == deviceID })
 	}
 	device := &current.devices[index]
-	device.LastSeen = s.clock.Now()
+	device.LastSeen = s.expiryClock.Now()
 	if uidValidity == status.UIDValidity && uid < status.NextUID {
 		device.Cursor = max(device.Cursor, uid)
 	}
@@ -99,11 +99,14 @@ func (s *Service) ListDevices(reader store.Reader, owner address.Address) ([]Dev
 
 // saveDevices deletes the mail that every linked device has, and saves current.
 func (s *Service) saveDevices(tx *store.Tx, current *state) error {
-	if len(current.devices) > 0 {
-		if err := current.deleteMessagesThrough(tx, current.getLowestCursor()); err != nil {
-			return err
-		}
+	_, err := s.deleteThrough(tx, current, current.getAcknowledgedUID())
+	return err
+}
+
+// getAcknowledgedUID returns the UID up to which the devices allow a deletion.
+func (current *state) getAcknowledgedUID() uint32 {
+	if len(current.devices) == 0 {
+		return 0
 	}
-	s.saveState(tx, current)
-	return nil
+	return current.getLowestCursor()
 }

@@ -4,14 +4,18 @@
 // Start at [Service.Deliver]. Each account has one mailbox, whose messages have
 // ascending UIDs. Mail is deleted when every linked device has acknowledged it
 // ([Service.SetDeviceCursor]), when a client expunges it, or when it expires
-// ([Service.Run]); never for quota, and never while a linked device lacks it.
+// ([Service.Run]); never while a linked device lacks it, unless a drain has
+// forwarded it and needs the room.
+//
+// A mailbox is a state row (state.go), runs of entries (entry.go), and a tail of
+// slices that are still in the journal (journal.go). docs/mailboxes.md has the rules.
 package mailbox
 
 import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -23,11 +27,15 @@ import (
 
 const (
 	tableStates        = store.TableMailbox + iota // local part -> state
-	tableMessages      = store.TableMessages       // local part, UID -> Message
+	tableMessages      = store.TableMessages       // local part, last UID -> run
 	tableSourceUsage   = store.TableMailbox + iota // local part, sending relay -> bytes
 	tableDeduplication                             // digest -> deliveryRecord
-	tableValidity                                  // -> offset of every UIDVALIDITY
-	tableSweep                                     // -> time and horizon of the last retention sweep
+	tableValidity                                  // -> epoch.validityOffset
+	tableSweep                                     // -> time of the last retention sweep
+	tableEpoch                                     // -> epoch
+	tableArrivals                                  // -> arrivalLog
+	tableJournalBounds                             // -> journalBounds
+	tableJournal                                   // sequence number -> entries of one batch
 )
 
 const day = 24 * time.Hour
@@ -72,61 +80,119 @@ func (l Limits) applyDefaults() Limits {
 	}
 }
 
-// Dependencies are the collaborators of a Service. Logger and Limits are
-// optional.
+// Dependencies are the collaborators of a Service. Store, Accounts and Clock are
+// required.
 type Dependencies struct {
 	Store    *store.Store
 	Accounts *account.Service
 	Clock    *clock.Clock
-	Logger   *slog.Logger
-	Limits   Limits
+	// ExpiryClock must be the clock of Accounts. Nil means Clock.
+	ExpiryClock *clock.Clock
+	Logger      *slog.Logger
+	Limits      Limits
+	// RepairTimeout is how long other nodes get to repair a damaged body.
+	RepairTimeout time.Duration
+	// GetClosingDate returns the date of an announced shutdown, or zero.
+	GetClosingDate func(store.Reader) (time.Time, error)
 }
 
-// AppendHook runs in the transaction that delivered message to draining
-// mailboxes. The envelope lists only those, and uids has the new UID in each.
-// The hook may call Deliver. An error aborts the transaction.
-type AppendHook func(tx *store.Tx, uids []uint32, message envelope.Envelope) error
+// Drained is a message that draining mailboxes have stored. The envelope lists only
+// those, and has a Body unless it is sliced.
+type Drained struct {
+	envelope.Envelope
+	// UIDs has the message's UID for each recipient.
+	UIDs []uint32
+}
+
+// Forwarder passes on the mail of draining mailboxes.
+type Forwarder interface {
+	// ForwardNewMail runs in the transaction that stored messages. It may call
+	// Deliver. An error aborts the transaction.
+	ForwardNewMail(tx *store.Tx, messages []Drained) error
+	// GetForwardedUID returns the UID up to which a new address has owner's mail.
+	GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, error)
+	// NeedsSignedUpdates reports whether owner defers a slice from its origin with
+	// envelope.CodeSendWhole.
+	NeedsSignedUpdates(tx *store.Tx, owner address.Address) (bool, error)
+}
 
 // Service manages all mailboxes of a relay. It is safe for concurrent use.
 type Service struct {
-	store     *store.Store
-	accounts  *account.Service
-	clock     *clock.Clock
-	logger    *slog.Logger
-	limits    Limits
-	hooks     []AppendHook
-	chatHooks []ChatHook
-	watchers  watcherSet
-	states    *store.Cache[*state] // by local part
+	store          *store.Store
+	accounts       *account.Service
+	clock          *clock.Clock
+	expiryClock    *clock.Clock
+	logger         *slog.Logger
+	limits         Limits
+	repairTimeout  time.Duration
+	getClosingDate func(store.Reader) (time.Time, error)
+	forwarder      Forwarder
+	chatHooks      []ChatHook
+
+	epoch    atomic.Pointer[epoch] // nil before Load
+	journal  journalCache
+	watchers watcherSet
+	damage   damageLog
+	// cleanups has the mailboxes whose deletion did not fit in its transaction.
+	cleanups ownerSet
+	// refusedArrivalCount is what CheckRecipient has counted and runCleanups has not saved.
+	refusedArrivalCount         atomic.Int64
+	journalGrown, cleanupNeeded chan struct{}
+
+	// The remaining fields belong to the transaction that is running.
+	states                                            *store.Cache[*state] // by local part
+	envelopeCount uint64
+	comparisons sliceComparisons
+	entryBuffer, runBuffer, packBuffer, journalBuffer []byte
 }
 
 // New returns a Service. Mail expires only while Run is running.
 func New(dependencies Dependencies) *Service {
 	s := &Service{
-		store:    dependencies.Store,
-		accounts: dependencies.Accounts,
-		clock:    dependencies.Clock,
-		logger:   cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler)),
-		limits:   dependencies.Limits.applyDefaults(),
-		states:   store.NewCache[*state](stateCacheBytes, stateBytes),
+		store:          dependencies.Store,
+		accounts:       dependencies.Accounts,
+		clock:          dependencies.Clock,
+		expiryClock:    cmp.Or(dependencies.ExpiryClock, dependencies.Clock),
+		logger:         cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler)),
+		limits:         dependencies.Limits.applyDefaults(),
+		repairTimeout:  dependencies.RepairTimeout,
+		getClosingDate: dependencies.GetClosingDate,
+		states:         store.NewCache[*state](stateCacheBytes, stateBytes),
+		journalGrown:   make(chan struct{}, 1),
+		cleanupNeeded:  make(chan struct{}, 1),
 	}
-	s.accounts.OnStateChange(func(tx *store.Tx, owner address.Address) { s.states.Remove(tx, owner.Local()) })
+	s.accounts.OnCreate(s.initializeMailbox)
+	s.accounts.OnStateChange(func(tx *store.Tx, owner address.Address) {
+		s.forgetAccount(tx, owner)
+		tx.OnCommit(func() { s.watchers.notify(ChangeRemoval, owner) })
+	})
+	s.accounts.OnLogin(func(tx *store.Tx, holder account.Account) { s.forgetAccount(tx, holder.Address) })
 	return s
 }
 
-// OnAppend registers hook. Call it before the first delivery.
-func (s *Service) OnAppend(hook AppendHook) { s.hooks = append(s.hooks, hook) }
+// forgetAccount makes the next delivery read the account again.
+func (s *Service) forgetAccount(tx *store.Tx, owner address.Address) {
+	if cached, found := s.states.Get(tx, owner.Local()); found {
+		cached.isKnownActive = false
+	}
+}
 
-// ChatHook runs in the transaction that appends a chat message to the mailboxes
-// of recipients, draining or not, after each AppendHook.
+// GetLimits returns the limits, with their defaults.
+func (s *Service) GetLimits() Limits { return s.limits }
+
+// SetForwarder registers forwarder. Call it before the first delivery.
+func (s *Service) SetForwarder(forwarder Forwarder) { s.forwarder = forwarder }
+
+// ChatHook runs in the transaction that appends a chat message to the mailboxes of
+// recipients, draining or not, after the Forwarder. message may end after 16 KiB.
 type ChatHook func(tx *store.Tx, recipients []address.Address, message []byte) error
 
 // OnChat registers hook. Call it before the first delivery.
 func (s *Service) OnChat(hook ChatHook) { s.chatHooks = append(s.chatHooks, hook) }
 
 // SetDraining starts or ends a period in which owner's mailbox reports each
-// delivery to the hooks and deletes nothing. Only when it is full does it delete
-// the mail that every linked device has.
+// delivery to the Forwarder and deletes nothing. Only when it is full does it delete
+// the oldest mail that a new address or every linked device has.
 func (s *Service) SetDraining(tx *store.Tx, owner address.Address, isDraining bool) error {
 	current, err := s.loadState(tx, owner)
 	if err != nil {
@@ -141,11 +207,15 @@ type Status struct {
 	// UIDValidity changes whenever UIDs may have been reused (RFC 3501, section
 	// 2.3.1.1).
 	UIDValidity uint32
+	// Epoch changes whenever the relay may have lost something that it had confirmed.
+	Epoch string
 	// NextUID is greater than the UID of every message so far.
 	NextUID      uint32
 	MessageCount int
 	ChatBytes    int64
 	UpdateBytes  int64
+	// IsFull is true if the mailbox has deferred mail since it last deleted any.
+	IsFull bool
 }
 
 // GetStatus returns the status of owner's mailbox, or ErrNotFound.
@@ -157,7 +227,7 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 	if !found || holder.State == account.Deleted {
 		return Status{}, ErrNotFound
 	}
-	offset, err := store.GetUint(reader, store.NewKey(tableValidity))
+	currentEpoch, err := s.getEpoch(reader)
 	if err != nil {
 		return Status{}, err
 	}
@@ -166,27 +236,12 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 		return Status{}, err
 	}
 	return Status{
-		UIDValidity:  uint32((uint64(holder.Nonce)+offset)%uidValidityCount) + 1,
+		UIDValidity:  cmp.Or(current.uidValidity, uint32((uint64(holder.Nonce)+currentEpoch.validityOffset)%uidValidityCount)+1),
+		Epoch:        currentEpoch.formatID(),
 		NextUID:      current.nextUID,
 		MessageCount: current.messageCount,
 		ChatBytes:    current.chatBytes,
 		UpdateBytes:  current.updateBytes,
+		IsFull:       current.isFull,
 	}, nil
-}
-
-// uidValidityCount keeps UIDVALIDITY within a signed 32-bit integer, which some
-// clients store it in.
-const uidValidityCount = 1<<31 - 1
-
-// ChangeUIDValidity gives every mailbox a new UIDVALIDITY. Call it after a
-// restore from backup, which reuses UIDs. The step is random, so that two
-// restores of one backup also differ.
-func ChangeUIDValidity(tx *store.Tx) error {
-	key := store.NewKey(tableValidity)
-	offset, err := store.GetUint(tx, key)
-	if err != nil {
-		return err
-	}
-	tx.SetUint(key, offset+1+rand.Uint64N(uidValidityCount-1))
-	return nil
 }

@@ -123,20 +123,36 @@ func TestJunkFromOneOperatorLeavesRoomForOtherUpdates(t *testing.T) {
 	}
 }
 
+// testForwarder passes each message to forward, and has forwarded through forwardedUID.
+type testForwarder struct {
+	forward      func(*store.Tx, mailbox.Drained) error
+	forwardedUID uint32
+}
+
+func (f testForwarder) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err error) {
+	for _, message := range messages {
+		err = errors.Join(err, f.forward(tx, message))
+	}
+	return err
+}
+
+func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, error) { return f.forwardedUID, nil }
+func (testForwarder) NeedsSignedUpdates(*store.Tx, address.Address) (bool, error)  { return false, nil }
+
 func TestHookMayDeliverAndItsErrorAbortsDelivery(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
 	errHook := errors.New("hook failed")
 	f.Update(func(tx *store.Tx) error { return f.Mailboxes.SetDraining(tx, alice, true) })
-	f.Mailboxes.OnAppend(func(tx *store.Tx, _ []uint32, message envelope.Envelope) error {
-		if string(message.Data) == "fail" || !slices.Equal(message.Recipients, []address.Address{alice}) {
+	f.Mailboxes.SetForwarder(testForwarder{forward: func(tx *store.Tx, message mailbox.Drained) error {
+		if message.GetSize() == int64(len("failing")) || !slices.Equal(message.Recipients, []address.Address{alice}) {
 			return errHook
 		}
 		_, err := f.Mailboxes.Deliver(tx, newChat("forwarded", bob))
 		return err
-	})
+	}})
 	f.Deliver(newChat("text", alice, bob))
 	err := f.Store.Update(t.Context(), func(tx *store.Tx) error {
-		_, err := f.Mailboxes.Deliver(tx, newChat("fail", bob, alice))
+		_, err := f.Mailboxes.Deliver(tx, newChat("failing", bob, alice))
 		return err
 	})
 	if !errors.Is(err, errHook) {
@@ -151,8 +167,7 @@ func TestAcknowledgementFromAnotherHistoryDeletesNothing(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice)
 	f.Deliver(newChat("text", alice))
 	f.Acknowledge(alice, "phone", 2) // never assigned
-	oldValidity := f.GetStatus(alice).UIDValidity
-	f.Update(mailbox.ChangeUIDValidity)
+	oldValidity := f.GetStatus(alice).UIDValidity + 1
 	f.Update(func(tx *store.Tx) error { return f.Mailboxes.SetDeviceCursor(tx, alice, "phone", oldValidity, 1) })
 	requireElements(t, f.ReadMessages(alice), "text")
 }

@@ -1,101 +1,26 @@
 package mailbox
 
 import (
-	"crypto/sha256"
-	"encoding/base32"
-	"fmt"
-	"strings"
-	"time"
+	"math"
+	"slices"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/format/keyupdate"
-	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
-// Flags is a set of IMAP system flags. Its bits are stored on disk.
-type Flags byte
-
-// The system flags (RFC 3501, section 2.3.2).
-const (
-	FlagSeen Flags = 1 << iota
-	FlagAnswered
-	FlagFlagged
-	FlagDeleted
-	FlagDraft
-)
-
-// Message describes a stored message. [Service.ReadMessage] returns its bytes.
-type Message struct {
-	UID uint32
-	// From is the envelope sender. It is empty for a bounce.
-	From  address.Address
-	Class envelope.Class
-	// Size is what the quota counts: the length of the message or, for a
-	// slice, that of its payload and key packet.
-	Size        int64
-	Received    time.Time
-	Flags       Flags
-	IsForwarded bool
-
-	owner     address.Address
-	blob      store.BlobID
-	keyPacket []byte // nil unless the message is a slice
-	// chargedSource is the sending relay whose share of the update quota holds
-	// the message, or empty for the unmetered part.
-	chargedSource string
-}
-
-// IsSlice reports whether ReadMessage assembles the message from a shared
-// payload.
-func (m Message) IsSlice() bool { return m.keyPacket != nil }
-
-func buildMessageKey(owner address.Address, uid uint32) store.Key {
-	return buildOwnerKey(tableMessages, owner).AppendUint32(uid)
-}
-
-func putMessage(tx *store.Tx, owner address.Address, message Message) {
-	tx.Set(buildMessageKey(owner, message.UID), store.NewEncoder(1).Grow(len(message.From)+len(message.keyPacket)+32).
-		PutString(string(message.From)).PutUint(uint64(message.Class)).PutInt(message.Size).PutTime(message.Received).
-		PutUint(uint64(message.Flags)).PutUint(uint64(message.blob)).PutString(message.chargedSource).PutBytes(message.keyPacket).
-		PutBool(message.IsForwarded).Bytes())
-}
-
-func decodeMessage(owner address.Address, key, value []byte) (Message, error) {
-	fields := store.NewKeyDecoder(key)
-	fields.ReadString()
-	row := store.NewDecoder(value, 1)
-	message := Message{
-		UID:  fields.ReadUint32(),
-		From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), Size: row.ReadInt(), Received: row.ReadTime(),
-		Flags: Flags(row.ReadUint()), blob: store.BlobID(row.ReadUint()), chargedSource: row.ReadString(),
-		keyPacket: row.ReadBytes(), IsForwarded: row.ReadBool(), owner: owner,
-	}
-	if err := row.Finish(); err != nil {
-		return Message{}, fmt.Errorf("read message row: %w", err)
-	}
-	return message, fields.Err()
-}
+// maxDeletions bounds the messages that one step of a long deletion removes, and so
+// its delay to other writes.
+const maxDeletions = 1024
 
 // Scan visits the messages of owner with a UID of at least firstUID, in
-// ascending order, until visit returns false or an error.
+// ascending order, until visit returns false or an error. visit must not change
+// the mailbox.
 func (s *Service) Scan(reader store.Reader, owner address.Address, firstUID uint32, visit func(Message) (more bool, err error)) error {
 	current, err := loadCheckpoint(reader, owner)
 	if err != nil {
 		return err
 	}
-	return current.scanMessages(reader, firstUID, visit)
-}
-
-func (current *state) scanMessages(reader store.Reader, firstUID uint32, visit func(Message) (bool, error)) error {
-	lower := buildMessageKey(current.owner, max(firstUID, current.firstUID))
-	return reader.Scan(lower, buildOwnerKey(tableMessages, current.owner).End(), func(key, value []byte) (bool, error) {
-		message, err := decodeMessage(current.owner, key, value)
-		if err != nil {
-			return false, err
-		}
-		return visit(message)
-	})
+	return s.scanMessages(reader, current, firstUID, func(message Message, _ bool) (bool, error) { return visit(message) })
 }
 
 // Listing is the part of a mailbox's UIDs that ListUIDs returns.
@@ -106,80 +31,45 @@ type Listing struct {
 	MessageCount int
 }
 
-// ListUIDs returns the ascending UIDs of at least firstUID. It takes one lookup
-// and one scan.
-func (s *Service) ListUIDs(reader store.Reader, owner address.Address, firstUID uint32) (Listing, error) {
-	checkpoint, err := loadCheckpoint(reader, owner)
+// ListUIDs returns the ascending UIDs of at least firstUID. It takes one scan.
+func (s *Service) ListUIDs(reader store.Reader, owner address.Address, firstUID uint32) (listing Listing, err error) {
+	current, err := s.rebuildState(reader, owner, firstUID, func(uid uint32) { listing.UIDs = append(listing.UIDs, uid) })
 	if err != nil {
 		return Listing{}, err
 	}
-	listing := Listing{NextUID: checkpoint.nextUID, MessageCount: checkpoint.messageCount}
-	err = checkpoint.scanMessages(reader, min(firstUID, checkpoint.checkpointUID), func(message Message) (bool, error) {
-		if message.UID >= checkpoint.checkpointUID {
-			listing.NextUID, listing.MessageCount = message.UID+1, listing.MessageCount+1
-		}
-		if message.UID >= firstUID {
-			listing.UIDs = append(listing.UIDs, message.UID)
-		}
-		return true, nil
-	})
-	return listing, err
+	listing.NextUID, listing.MessageCount = current.nextUID, current.messageCount
+	return listing, nil
 }
 
 // GetMessage returns the message of owner with the given UID.
 func (s *Service) GetMessage(reader store.Reader, owner address.Address, uid uint32) (message Message, found bool, err error) {
-	key := buildMessageKey(owner, uid)
-	value, found, err := reader.Get(key)
-	if err != nil || !found {
-		return Message{}, false, err
-	}
-	message, err = decodeMessage(owner, key, value)
-	return message, err == nil, err
-}
-
-// ReadMessage returns the RFC 5322 bytes of a message that was read from the
-// same reader. The caller must not modify them.
-func (s *Service) ReadMessage(reader store.Reader, message Message) ([]byte, error) {
-	data, err := reader.GetBlob(message.blob)
-	if err != nil || !message.IsSlice() {
-		return data, err
-	}
-	return keyupdate.Assemble(message.From, message.deriveMessageID(), message.Received, [][]byte{message.keyPacket}, data), nil
-}
-
-// deriveMessageID returns a slice's Message-ID, in the form of a random one.
-// Other recipients cannot predict it, because they never see the key packet.
-func (m Message) deriveMessageID() string {
-	seed := sha256.Sum256(store.NewEncoder(1).PutBytes(m.keyPacket).PutString(string(m.owner)).
-		PutUint(uint64(m.UID)).PutTime(m.Received).Bytes())
-	return strings.ToLower(base32.StdEncoding.EncodeToString(seed[:])[:26]) + "@localhost"
-}
-
-// ReadEnvelope returns a message that was read from the same reader in the form
-// in which it was delivered, so a slice stays sliced. The result has no
-// deduplication key, and only that of a slice has a source domain.
-func (s *Service) ReadEnvelope(reader store.Reader, message Message) (envelope.Envelope, error) {
-	data, err := reader.GetBlob(message.blob)
-	result := envelope.Envelope{
-		From: message.From, Recipients: []address.Address{message.owner}, Class: message.Class, Data: data, IsForwarded: message.IsForwarded,
-	}
-	if message.IsSlice() {
-		result.KeyPackets, result.SourceDomain = [][]byte{message.keyPacket}, message.From.Domain()
-	}
-	return result, err
+	err = s.Scan(reader, owner, uid, func(first Message) (bool, error) {
+		if found = first.UID == uid; found {
+			message = first
+		}
+		return false, nil
+	})
+	return message, found, err
 }
 
 // UpdateFlags clears and then sets flags of one message, and returns the result.
 func (s *Service) UpdateFlags(tx *store.Tx, owner address.Address, uid uint32, cleared, set Flags) (result Flags, found bool, err error) {
-	message, found, err := s.GetMessage(tx.BypassCache(), owner, uid)
-	if err != nil || !found {
-		return 0, false, err
+	err = s.UpdateFlagsOfAll(tx, owner, []uint32{uid}, cleared, set, func(_ uint32, flags Flags) { result, found = flags, true })
+	return result, found, err
+}
+
+// UpdateFlagsOfAll is UpdateFlags for many messages, at a fraction of the cost. It
+// passes the result for each one that exists to report, in ascending order.
+func (s *Service) UpdateFlagsOfAll(tx *store.Tx, owner address.Address, uids []uint32, cleared, set Flags, report func(uid uint32, flags Flags)) error {
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return err
 	}
-	if flags := message.Flags&^cleared | set; flags != message.Flags {
-		message.Flags = flags
-		putMessage(tx, owner, message)
-	}
-	return message.Flags, true, nil
+	return s.editMessages(tx, current, uids, func(message *Message) (isKept bool) {
+		message.Flags = message.Flags&^cleared | set&flagsMask
+		report(message.UID, message.Flags)
+		return true
+	})
 }
 
 // Expunge deletes those of the given messages that have FlagDeleted and that no
@@ -189,41 +79,111 @@ func (s *Service) Expunge(tx *store.Tx, owner address.Address, uids []uint32) er
 	if err != nil {
 		return err
 	}
-	for _, uid := range uids {
-		message, found, err := s.GetMessage(tx.BypassCache(), owner, uid)
-		if err == nil && found && message.Flags&FlagDeleted != 0 && uid <= current.getLowestCursor() {
-			err = current.deleteMessage(tx, message)
-		}
+	return s.deleteMessages(tx, current, uids, func(message *Message) bool {
+		return message.Flags&FlagDeleted != 0 && message.UID <= current.getLowestCursor()
+	})
+}
+
+// deleteMessages deletes those of uids that isDeleted selects, and saves the state.
+func (s *Service) deleteMessages(tx *store.Tx, current *state, uids []uint32, isDeleted func(*Message) bool) error {
+	if err := s.editMessages(tx, current, uids, func(message *Message) bool { return !isDeleted(message) }); err != nil {
+		return err
+	}
+	if len(uids) > 0 && current.messageCount > 0 {
+		// Otherwise each later scan would step over all tombstones so far.
+		err := s.scanMessages(tx, current, 0, func(first Message, _ bool) (bool, error) {
+			current.firstUID = first.UID
+			return false, nil
+		})
 		if err != nil {
 			return err
 		}
 	}
-	s.saveState(tx, current)
+	return s.saveState(tx, current)
+}
+
+// editMessages lets edit change the flags of each of uids that exists, or delete
+// it. After a deletion the caller saves the state.
+func (s *Service) editMessages(tx *store.Tx, current *state, uids []uint32, edit func(*Message) (isKept bool)) error {
+	_, err := s.writeTail(tx, current, math.MaxInt)
+	uids = slices.Sorted(slices.Values(uids))
+	for isSeeking := true; err == nil && isSeeking && len(uids) > 0; {
+		isSeeking = false
+		err = scanRuns(tx, current.owner, uids[0], func(lastUID uint32, run []Message) (bool, error) {
+			err := current.editRun(tx, lastUID, run, func(message *Message) bool {
+				_, isSelected := slices.BinarySearch(uids, message.UID)
+				return !isSelected || edit(message)
+			})
+			for len(uids) > 0 && uids[0] <= lastUID {
+				uids = uids[1:]
+			}
+			isSeeking = len(uids) > 0 && uids[0]-lastUID > maxRunLength
+			return len(uids) > 0 && !isSeeking, err
+		})
+	}
+	return err
+}
+
+// editRun rewrites a run if edit changes or deletes any of its messages.
+func (current *state) editRun(tx *store.Tx, lastUID uint32, run []Message, edit func(*Message) (isKept bool)) error {
+	kept, isChanged := run[:0], false
+	for index := range run {
+		message := &run[index]
+		if flags := message.Flags; edit(message) {
+			kept, isChanged = append(kept, *message), isChanged || message.Flags != flags
+			continue
+		}
+		if err := current.releaseMessage(tx, message); err != nil {
+			return err
+		}
+		isChanged = true
+	}
+	if isChanged {
+		putRun(tx, current.owner, lastUID, kept)
+	}
 	return nil
 }
 
-// deleteMessage removes message. The caller saves the state.
-func (current *state) deleteMessage(tx *store.Tx, message Message) error {
-	tx.Delete(buildMessageKey(current.owner, message.UID))
+// releaseMessage frees the quota and the body of a message that is being deleted.
+func (current *state) releaseMessage(tx *store.Tx, message *Message) error {
 	if err := current.addUsage(tx, message, -1); err != nil {
 		return err
 	}
+	current.isFull = false
 	return tx.ReleaseBlob(message.blob, 1)
 }
 
-// deleteMessagesThrough removes the messages up to and including lastUID. The
-// caller saves the state.
-func (current *state) deleteMessagesThrough(tx *store.Tx, lastUID uint32) error {
-	lastUID = min(lastUID, current.nextUID-1)
-	if lastUID < current.firstUID {
-		return nil
-	}
-	err := current.scanMessages(tx, 0, func(message Message) (bool, error) {
-		if message.UID > lastUID {
-			return false, nil
+// deleteOldest deletes messages from the oldest on, while isDeleted selects them,
+// and at most maxDeletions. The caller saves the state.
+func (s *Service) deleteOldest(tx *store.Tx, current *state, isDeleted func(*Message) bool) (hasMore bool, err error) {
+	deletedCount, isDone := 0, false
+	takeMessage := func(message *Message) bool {
+		if isDone = isDone || !isDeleted(message); !isDone && deletedCount == maxDeletions {
+			isDone, hasMore = true, true
 		}
-		return true, current.deleteMessage(tx, message)
-	})
-	current.firstUID = lastUID + 1
-	return err
+		if !isDone {
+			deletedCount, current.firstUID = deletedCount+1, message.UID+1
+		}
+		return !isDone
+	}
+	if current.messageCount > current.tailLength {
+		err = scanRuns(tx, current.owner, current.firstUID, func(lastUID uint32, run []Message) (bool, error) {
+			err := current.editRun(tx, lastUID, run, func(message *Message) bool { return !takeMessage(message) })
+			return !isDone, err
+		})
+	}
+	if err != nil || isDone || current.tailLength == 0 {
+		return hasMore, err
+	}
+	// Slices that a device acknowledges in time never reach a run.
+	entries, err := s.journal.listEntries(tx, current.owner, current.tailUID)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		var message Message
+		if message, err = decodeEntry(entries[index], current.owner); err != nil || !takeMessage(&message) {
+			break
+		}
+		current.tailUID, current.tailLength = message.UID+1, current.tailLength-1
+		err = current.releaseMessage(tx, &message)
+	}
+	return hasMore, err
 }

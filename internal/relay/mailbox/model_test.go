@@ -1,6 +1,8 @@
 package mailbox_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,10 +17,11 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// mailboxModel is a naive mailbox.
+// mailboxModel is a naive mailbox. A message is its data, followed by its key packet.
 type mailboxModel struct {
-	lastUID  uint32
+	nextUID  uint32
 	messages map[uint32]string
+	flags    map[uint32]mailbox.Flags
 	cursors  map[string]uint32
 	seenKeys map[string]bool
 }
@@ -31,75 +34,170 @@ func (m *mailboxModel) deleteAcknowledged() {
 	maps.DeleteFunc(m.messages, func(uid uint32, _ string) bool { return len(m.cursors) > 0 && !m.isLacked(uid) })
 }
 
-func TestMailboxesMatchModel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
-		models := map[address.Address]*mailboxModel{}
-		for _, owner := range []address.Address{alice, bob} {
-			models[owner] = &mailboxModel{messages: map[uint32]string{}, cursors: map[string]uint32{}, seenKeys: map[string]bool{}}
+// modelCheck applies each operation to the service and to the models.
+type modelCheck struct {
+	*mailboxtest.Fixture
+	models map[address.Address]*mailboxModel
+}
+
+var (
+	ownerGenerator  = rapid.SampledFrom([]address.Address{alice, bob})
+	deviceGenerator = rapid.SampledFrom([]string{"phone", "laptop"})
+)
+
+func drawBatch(t *rapid.T) (batch []envelope.Envelope) {
+	for range rapid.IntRange(1, 40).Draw(t, "batch size") {
+		message := newChat(fmt.Sprintf("body %d", rapid.IntRange(0, 100).Draw(t, "key")), rapid.SliceOfN(ownerGenerator, 1, 3).Draw(t, "recipients")...)
+		if kind := rapid.IntRange(0, 20).Draw(t, "kind"); kind >= 19 {
+			message.Class, message.DeduplicationKey = envelope.Class(kind-19), message.Data
+		} else {
+			message.Class, message.IsForwarded = envelope.Update, kind == 18
+			for index := range message.Recipients {
+				message.KeyPackets = append(message.KeyPackets, fmt.Append(nil, "packet ", index))
+			}
 		}
-		owners, devices := rapid.SampledFrom([]address.Address{alice, bob}), rapid.SampledFrom([]string{"phone", "laptop"})
-		t.Repeat(map[string]func(*rapid.T){
-			"deliver": func(t *rapid.T) {
-				text := fmt.Sprintf("body %d", rapid.IntRange(0, 100).Draw(t, "key"))
-				message := newChat(text, rapid.SliceOfN(owners, 1, 3).Draw(t, "recipients")...)
-				message.Class = envelope.Class(rapid.IntRange(0, 1).Draw(t, "class"))
-				message.DeduplicationKey = message.Data
-				f.Deliver(message)
-				for _, owner := range message.Recipients {
-					if model := models[owner]; !model.seenKeys[text] {
-						model.lastUID++
-						model.messages[model.lastUID], model.seenKeys[text] = text, true
-					}
-				}
-			},
-			"acknowledge": func(t *rapid.T) {
-				owner, device := owners.Draw(t, "owner"), devices.Draw(t, "device")
-				model := models[owner]
-				uid := rapid.Uint32Range(0, model.lastUID).Draw(t, "uid")
-				f.Acknowledge(owner, device, uid)
-				model.cursors[device] = max(model.cursors[device], uid)
-				model.deleteAcknowledged()
-			},
-			"unlink": func(t *rapid.T) {
-				owner, device := owners.Draw(t, "owner"), devices.Draw(t, "device")
-				f.Update(func(tx *store.Tx) error { return f.Mailboxes.RemoveDevice(tx, owner, device) })
-				delete(models[owner].cursors, device)
-				models[owner].deleteAcknowledged()
-			},
-			"expunge": func(t *rapid.T) {
-				owner := owners.Draw(t, "owner")
-				uid := rapid.Uint32Range(0, models[owner].lastUID+1).Draw(t, "uid")
-				f.Update(func(tx *store.Tx) error {
-					if _, _, err := f.Mailboxes.UpdateFlags(tx, owner, uid, 0, mailbox.FlagDeleted); err != nil {
-						return err
-					}
-					return f.Mailboxes.Expunge(tx, owner, []uint32{uid, uid})
-				})
-				if !models[owner].isLacked(uid) {
-					delete(models[owner].messages, uid)
-				}
-			},
-			"power loss": func(*rapid.T) { f.SimulatePowerLoss() },
-			"": func(t *rapid.T) {
-				for owner, model := range models {
-					checkMailbox(t, f, owner, model)
-				}
-			},
-		})
+		batch = append(batch, message)
+	}
+	return batch
+}
+
+func (c modelCheck) deliverBatch(t *rapid.T) {
+	batch := drawBatch(t)
+	c.Update(func(tx *store.Tx) error {
+		_, err := c.Mailboxes.DeliverBatch(tx, batch)
+		return err
+	})
+	for _, message := range batch {
+		for index, owner := range message.Recipients {
+			model, text := c.models[owner], string(message.Data)
+			if message.IsSliced() {
+				text += string(message.KeyPackets[index])
+			} else if model.seenKeys[text] {
+				continue
+			}
+			model.messages[model.nextUID], model.seenKeys[text] = text, true
+			model.nextUID++
+		}
+	}
+}
+
+func (c modelCheck) rollBackBatch(t *rapid.T) {
+	batch, errAbort := drawBatch(t), errors.New("abort")
+	err := c.Store.Update(context.Background(), func(tx *store.Tx) error {
+		_, err := c.Mailboxes.DeliverBatch(tx, batch)
+		return errors.Join(err, c.Mailboxes.RemoveDevice(tx, alice, "phone"), errAbort)
+	})
+	requireElements(t, []string{err.Error()}, errAbort.Error())
+}
+
+// drawUID returns an existing UID, or one next to it.
+func (m *mailboxModel) drawUID(t *rapid.T) uint32 {
+	uids := append(slices.Sorted(maps.Keys(m.messages)), m.nextUID-1)
+	return min(rapid.SampledFrom(uids).Draw(t, "uid")+rapid.Uint32Range(0, 1).Draw(t, "offset"), m.nextUID-1)
+}
+
+func (c modelCheck) acknowledge(t *rapid.T) {
+	owner, device := ownerGenerator.Draw(t, "owner"), deviceGenerator.Draw(t, "device")
+	model := c.models[owner]
+	uid := model.drawUID(t)
+	c.Acknowledge(owner, device, uid)
+	model.cursors[device] = max(model.cursors[device], uid)
+	model.deleteAcknowledged()
+}
+
+func (c modelCheck) unlink(t *rapid.T) {
+	owner, device := ownerGenerator.Draw(t, "owner"), deviceGenerator.Draw(t, "device")
+	c.Update(func(tx *store.Tx) error { return c.Mailboxes.RemoveDevice(tx, owner, device) })
+	delete(c.models[owner].cursors, device)
+	c.models[owner].deleteAcknowledged()
+}
+
+func (c modelCheck) expunge(t *rapid.T) {
+	owner := ownerGenerator.Draw(t, "owner")
+	model, flag := c.models[owner], rapid.SampledFrom([]mailbox.Flags{mailbox.FlagDeleted, mailbox.FlagSeen}).Draw(t, "flag")
+	uids := rapid.SliceOfN(rapid.Custom(model.drawUID), 1, 8).Draw(t, "uids")
+	c.Update(func(tx *store.Tx) error {
+		return errors.Join(c.Mailboxes.UpdateFlagsOfAll(tx, owner, uids, 0, flag, func(uint32, mailbox.Flags) {}), c.Mailboxes.Expunge(tx, owner, uids))
+	})
+	for _, uid := range uids {
+		if model.flags[uid] |= flag; model.flags[uid]&mailbox.FlagDeleted != 0 && !model.isLacked(uid) {
+			delete(model.messages, uid)
+		}
+	}
+}
+
+// indexJournal also reads the state from before the indexing afterwards.
+func (c modelCheck) indexJournal(t *rapid.T) {
+	c.View(func(earlier store.Reader) error {
+		err := c.Mailboxes.IndexJournal(context.Background())
+		c.Mailboxes.DropIndexedRows()
+		c.checkMailboxes(t, earlier)
+		return err
 	})
 }
 
-func checkMailbox(t *rapid.T, f *mailboxtest.Fixture, owner address.Address, model *mailboxModel) {
-	var expected []string
-	var byteCount int64
-	for _, uid := range slices.Sorted(maps.Keys(model.messages)) {
-		expected = append(expected, model.messages[uid])
-		byteCount += int64(len(model.messages[uid]))
+func (c modelCheck) beginEpoch(t *rapid.T) {
+	c.Update(mailbox.BeginEpoch)
+	c.SimulatePowerLoss()
+	for owner, model := range c.models {
+		nextUID := c.GetStatus(owner).NextUID
+		if nextUID < model.nextUID+1<<16 {
+			t.Fatalf("next UID went from %d to %d, expected a skip", model.nextUID, nextUID)
+		}
+		model.nextUID = nextUID
 	}
-	requireElements(t, f.ReadMessages(owner), expected...)
-	status := f.GetStatus(owner)
-	if status.NextUID != model.lastUID+1 || status.MessageCount != len(expected) || status.ChatBytes+status.UpdateBytes != byteCount {
-		t.Fatalf("status is %+v, expected next UID %d, %d messages and %d bytes", status, model.lastUID+1, len(expected), byteCount)
+}
+
+func (c modelCheck) checkMailboxes(t *rapid.T, reader store.Reader) {
+	for owner, model := range c.models {
+		var expected, actual []string
+		var byteCount int64
+		uids := slices.Sorted(maps.Keys(model.messages))
+		for _, uid := range uids {
+			expected, byteCount = append(expected, fmt.Sprint(uid, model.flags[uid], model.messages[uid])), byteCount+int64(len(model.messages[uid]))
+		}
+		scanErr := c.Mailboxes.Scan(reader, owner, 0, func(message mailbox.Message) (bool, error) {
+			stored, err := c.Mailboxes.ReadEnvelope(reader, message)
+			if err == nil && stored.HasBody() {
+				stored.Data, err = c.Mailboxes.ReadMessage(reader, message)
+			}
+			actual = append(actual, fmt.Sprint(message.UID, message.Flags, string(stored.Data)+string(slices.Concat(stored.KeyPackets...))))
+			return true, err
+		})
+		status, statusErr := c.Mailboxes.GetStatus(reader, owner)
+		laterUIDs, firstUID := uids[len(uids)/2:], model.nextUID
+		if len(laterUIDs) > 0 {
+			firstUID = laterUIDs[0]
+		}
+		listing, listErr := c.Mailboxes.ListUIDs(reader, owner, firstUID)
+		requireElements(t, []error{errors.Join(scanErr, statusErr, listErr)}, nil)
+		requireElements(t, actual, expected...)
+		requireElements(t, listing.UIDs, laterUIDs...)
+		requireElements(t, []uint32{status.NextUID, listing.NextUID}, model.nextUID, model.nextUID)
+		requireElements(t, []int64{int64(status.MessageCount), status.ChatBytes + status.UpdateBytes}, int64(len(uids)), byteCount)
 	}
+}
+
+func TestMailboxesMatchModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := modelCheck{mailboxtest.New(t, mailbox.Limits{}, alice, bob), map[address.Address]*mailboxModel{}}
+		for _, owner := range []address.Address{alice, bob} {
+			c.models[owner] = &mailboxModel{1, map[uint32]string{}, map[uint32]mailbox.Flags{}, map[string]uint32{}, map[string]bool{}}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"deliver": c.deliverBatch, "deliver again": c.deliverBatch, "roll back": c.rollBackBatch, "acknowledge": c.acknowledge, "unlink": c.unlink,
+			"expunge": c.expunge, "index": c.indexJournal, "new epoch": c.beginEpoch, "power loss": func(*rapid.T) { c.SimulatePowerLoss() },
+			"": func(t *rapid.T) {
+				c.View(func(reader store.Reader) error {
+					c.checkMailboxes(t, reader)
+					_, err := c.Mailboxes.Verify(reader)
+					return err
+				})
+			},
+		})
+		c.Update(func(tx *store.Tx) error {
+			return errors.Join(c.Mailboxes.DeleteAccount(tx, alice), c.Mailboxes.DeleteAccount(tx, bob))
+		})
+		requireElements(t, []error{c.Mailboxes.Sweep(context.Background(), c.Clock.Now()), c.Store.Verify(context.Background())}, nil, nil)
+	})
 }

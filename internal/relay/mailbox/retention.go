@@ -2,214 +2,413 @@ package mailbox
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
 const (
-	sweepInterval      = day
-	sweepRetryInterval = time.Minute
-	// maxHorizonStep bounds how far the time that sweeps go by advances from
-	// one sweep to the next. A clock that is wrong by years would otherwise
-	// delete every account at once.
-	maxHorizonStep = 3 * day
-	// sweepPageSize bounds the rows that one transaction of a sweep examines,
-	// and so its delay to other writes.
+	sweepInterval = day
+	retryInterval = time.Minute
+	// sweepPageSize bounds the rows that one view of a sweep examines.
 	sweepPageSize = 256
+	// cleanupDelay lets the steps of a cleanup share the commits of other work.
+	cleanupDelay = 10 * time.Millisecond
 )
 
-// Run applies the retention rules once a day, and preloads the mailbox states
-// once many deliveries have missed the cache. It returns nil when ctx ends.
+// Run does the service's background work: indexing, long deletions, the daily
+// retention rules, and preloading. It returns nil when ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	var preloader sync.WaitGroup
-	defer preloader.Wait()
-	preloader.Go(func() { s.preloadStates(ctx) })
+	ctx = store.WithOwner(ctx, backgroundOwner)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.preloadStates(ctx) })
+	tasks.Go(func() { s.runIndexer(ctx) })
+	tasks.Go(func() { s.runCleanups(ctx) })
 	for {
 		next, err := s.sweepIfDue(ctx)
-		if err != nil && ctx.Err() == nil {
-			s.logger.Error("retention sweep failed", "error", err)
-			next = s.clock.Now().Add(sweepRetryInterval)
+		if err != nil {
+			s.logError(ctx, "retention sweep failed", err)
+			next = s.expiryClock.Now().Add(retryInterval)
 		}
-		if ctx.Err() != nil || s.clock.WaitUntil(ctx, next, nil) != nil {
+		if s.expiryClock.WaitUntil(ctx, next, nil) != nil {
 			return nil
 		}
 	}
 }
 
-// sweepIfDue returns the time of the next sweep. The schedule is durable, so
-// restarts neither repeat nor postpone sweeps.
-func (s *Service) sweepIfDue(ctx context.Context) (time.Time, error) {
-	key := store.NewKey(tableSweep)
-	var lastSweep, horizon time.Time
-	err := s.store.View(ctx, func(reader store.Reader) error {
-		value, found, err := reader.Get(key)
-		if err != nil || !found {
-			return err
-		}
-		row := store.NewDecoder(value, 1)
-		lastSweep, horizon = row.ReadTime(), row.ReadTime()
-		return row.Finish()
-	})
-	if err != nil {
+func (s *Service) logError(ctx context.Context, message string, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
+		s.logger.Error(message, "error", err)
+	}
+}
+
+func loadLastSweep(reader store.Reader) (time.Time, error) {
+	value, found, err := reader.Get(store.NewKey(tableSweep))
+	if err != nil || !found {
 		return time.Time{}, err
 	}
-	now := s.clock.Now()
-	if now.Sub(lastSweep).Abs() < sweepInterval {
-		return lastSweep.Add(sweepInterval), nil
+	version := store.SelectVersion(value, 1, 2)
+	row := store.NewDecoder(value, version)
+	lastSweep := row.ReadTime()
+	if version == 1 {
+		row.ReadTime()
 	}
-	if lastSweep.IsZero() { // a new relay has nothing to expire
-		horizon = now
-	} else {
-		horizon = clock.Earliest(now, horizon.Add(maxHorizonStep))
-		if err := s.Sweep(ctx, horizon); err != nil {
-			return time.Time{}, err
-		}
-	}
-	return now.Add(sweepInterval), s.store.Update(ctx, func(tx *store.Tx) error {
-		tx.Set(key, store.NewEncoder(1).PutTime(now).PutTime(horizon).Bytes())
-		return nil
-	})
-}
-
-// Sweep applies the retention rules to every account and delivery record, as of
-// the time now.
-func (s *Service) Sweep(ctx context.Context, now time.Time) error {
-	var after address.Address
-	err := s.updateInPages(ctx, func(tx *store.Tx, isPageOpen func() bool) error {
-		return s.accounts.Scan(tx, after, func(holder account.Account) (bool, error) {
-			after = holder.Address
-			return isPageOpen(), s.sweepAccount(tx, holder, now)
-		})
-	})
-	if err != nil {
-		return err
-	}
-	lower := store.NewKey(tableDeduplication)
-	upper := lower.End()
-	return s.updateInPages(ctx, func(tx *store.Tx, isPageOpen func() bool) error {
-		return tx.Scan(lower, upper, func(key, value []byte) (bool, error) {
-			lower = store.Key(key).End()
-			record, err := decodeDeliveryRecord(key, value)
-			if err == nil && now.Sub(record.updated) > s.limits.DeduplicationWindow {
-				tx.Delete(key)
-			}
-			return isPageOpen(), err
-		})
-	})
-}
-
-// updateInPages runs sweepPage in one transaction after another, until one ends
-// before its page is full. sweepPage calls isPageOpen once per row.
-func (s *Service) updateInPages(ctx context.Context, sweepPage func(tx *store.Tx, isPageOpen func() bool) error) error {
-	for {
-		rowCount := 0
-		err := s.store.Update(ctx, func(tx *store.Tx) error {
-			return sweepPage(tx, func() bool {
-				rowCount++
-				return rowCount < sweepPageSize
-			})
-		})
-		if err != nil || rowCount < sweepPageSize {
-			return err
-		}
-	}
-}
-
-func (s *Service) sweepAccount(tx *store.Tx, holder account.Account, now time.Time) error {
-	if holder.State == account.Deleted {
-		return nil
-	}
-	// Only a mailbox that the sweep changes enters the cache.
-	current, err := rebuildState(tx.BypassCache(), holder.Address)
-	if err != nil {
-		return err
-	}
-	deviceCount, messageCount := len(current.devices), current.messageCount
-	if err := s.unlinkIdleDevices(tx, current, now); err != nil {
-		return err
-	}
-	// The mail of a retired account is older than its retirement, so after
-	// DeviceIdleLimit only a device that is still making progress holds it.
-	isAbandoned := holder.State == account.Retired && now.Sub(holder.RetiredAt) > s.limits.DeviceIdleLimit &&
-		(current.messageCount == 0 || len(current.devices) == 0)
-	if isAbandoned || now.Sub(holder.LastLogin) > s.limits.AccountIdleLimit {
-		return s.deleteAccount(tx, current)
-	}
-	if err := s.expireMessages(tx, current, holder, now); err != nil {
-		return err
-	}
-	if len(current.devices) == deviceCount && current.messageCount == messageCount {
-		return nil
-	}
-	return s.saveDevices(tx, current)
-}
-
-// unlinkIdleDevices removes each device that has been silent, and has lacked a
-// message, for DeviceIdleLimit. A device that lacks nothing has no reason to
-// report, so silence alone does not count.
-func (s *Service) unlinkIdleDevices(tx *store.Tx, current *state, now time.Time) error {
-	var scanErr error
-	current.devices = slices.DeleteFunc(current.devices, func(device Device) (isIdle bool) {
-		if scanErr != nil || now.Sub(device.LastSeen) <= s.limits.DeviceIdleLimit {
-			return false
-		}
-		scanErr = current.scanMessages(tx, device.Cursor+1, func(oldestLacked Message) (bool, error) {
-			isIdle = now.Sub(oldestLacked.Received) > s.limits.DeviceIdleLimit
-			return false, nil
-		})
-		if isIdle {
-			current.recordUnlink(device.ID)
-		}
-		return isIdle
-	})
-	return scanErr
-}
-
-// expireMessages deletes old mail. With a linked device there is none to
-// delete: every remaining message is one that some device lacks.
-func (s *Service) expireMessages(tx *store.Tx, current *state, holder account.Account, now time.Time) error {
-	if len(current.devices) > 0 || current.isDraining {
-		return nil
-	}
-	// Chat expires only after the account has been logging in for the whole
-	// retention period, so a user who returns after years still finds it.
-	expiresChat := holder.LastLogin.Sub(holder.ActiveSince) > s.limits.ChatRetention
-	return current.scanMessages(tx, 0, func(message Message) (bool, error) {
-		isExpiredChat := expiresChat && message.Class == envelope.Chat && holder.LastLogin.Sub(message.Received) > s.limits.ChatRetention
-		age := now.Sub(message.Received)
-		if isExpiredChat || age > s.limits.MaxRetention {
-			return true, current.deleteMessage(tx, message)
-		}
-		// Later messages are younger, so only chat among them can have expired.
-		return expiresChat && current.chatBytes > 0 && age > s.limits.ChatRetention, nil
-	})
-}
-
-func (s *Service) deleteAccount(tx *store.Tx, current *state) error {
-	if err := current.deleteMessagesThrough(tx, math.MaxUint32); err != nil {
-		return err
-	}
-	current.devices = nil
-	s.saveState(tx, current)
-	return s.accounts.Delete(tx, current.owner)
+	return lastSweep, row.Finish()
 }
 
 // GetLatestActivity returns an upper bound of the times in a store that has no
 // expiry clock yet, or zero for a new store.
 func GetLatestActivity(reader store.Reader) (time.Time, error) {
-	value, found, err := reader.Get(store.NewKey(tableSweep))
-	if err != nil || !found {
-		return time.Time{}, err
+	lastSweep, err := loadLastSweep(reader)
+	if lastSweep.IsZero() {
+		return lastSweep, err
 	}
-	row := store.NewDecoder(value, 1)
-	lastSweep, _ := row.ReadTime(), row.ReadTime()
-	return lastSweep.Add(sweepInterval), row.Finish()
+	return lastSweep.Add(sweepInterval), err
+}
+
+// sweepIfDue returns the time of the next sweep. The schedule is durable, so
+// restarts neither repeat nor postpone sweeps.
+func (s *Service) sweepIfDue(ctx context.Context) (time.Time, error) {
+	var lastSweep time.Time
+	err := s.store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+		lastSweep, err = loadLastSweep(reader)
+		return err
+	})
+	now := s.expiryClock.Now()
+	if err != nil || now.Sub(lastSweep).Abs() < sweepInterval {
+		return lastSweep.Add(sweepInterval), err
+	}
+	if !lastSweep.IsZero() { // A new relay has nothing to expire.
+		if err := s.Sweep(ctx, now); err != nil {
+			return time.Time{}, err
+		}
+	}
+	return now.Add(sweepInterval), s.store.Update(ctx, func(tx *store.Tx) error {
+		tx.Set(store.NewKey(tableSweep), store.NewEncoder(2).PutTime(now).Bytes())
+		return nil
+	})
+}
+
+// Sweep applies the retention rules to every account and delivery record, as of the
+// time now on the expiry clock. It finds what has expired in views, and deletes it in
+// small transactions.
+func (s *Service) Sweep(ctx context.Context, now time.Time) error {
+	var due []sweepPlan
+	err := s.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
+		plan, err := s.planSweep(reader, holder, now, 0)
+		if plan.isDue() {
+			due = append(due, plan)
+		}
+		return err
+	}, func() (err error) {
+		for _, plan := range due {
+			err = errors.Join(err, s.sweepAccount(ctx, plan, now))
+		}
+		due = nil
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.sweepDeliveryRecords(ctx, now)
+}
+
+// VisitAccounts calls visit for every account, in one short view after another, and
+// endPage, unless it is nil, after each view.
+func (s *Service) VisitAccounts(ctx context.Context, visit func(store.Reader, account.Account) error, endPage func() error) (err error) {
+	var after address.Address
+	for count := sweepPageSize; count == sweepPageSize && err == nil; {
+		count = 0
+		err = s.store.ViewLocal(ctx, func(reader store.Reader) error {
+			return s.accounts.Scan(reader, after, func(holder account.Account) (bool, error) {
+				after, count = holder.Address, count+1
+				return count < sweepPageSize, visit(reader, holder)
+			})
+		})
+		if err == nil && endPage != nil {
+			err = endPage()
+		}
+	}
+	return err
+}
+
+func (s *Service) sweepDeliveryRecords(ctx context.Context, now time.Time) (err error) {
+	lower := store.NewKey(tableDeduplication)
+	upper := lower.End()
+	for count := maxDeletions; count == maxDeletions && err == nil; {
+		var expired []store.Key
+		count = 0
+		err = s.store.ViewLocal(ctx, func(reader store.Reader) error {
+			return reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
+				lower, count = store.Key(key).End(), count+1
+				if now.Sub(store.NewDecoder(value, 1).ReadTime()) > s.limits.DeduplicationWindow {
+					expired = append(expired, slices.Clone(key))
+				}
+				return count < maxDeletions, nil
+			})
+		})
+		if err == nil && len(expired) > 0 {
+			err = s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) error {
+				for _, key := range expired {
+					tx.Delete(key)
+				}
+				return nil
+			})
+		}
+	}
+	return err
+}
+
+// sweepPlan is the next step of the retention rules for one account.
+type sweepPlan struct {
+	owner address.Address
+	// isConnected means that an open connection counts as a login.
+	isConnected    bool
+	deletesAccount bool
+	// hasLeftovers means that a long deletion was interrupted.
+	hasLeftovers bool
+	idleDevices  []Device
+	expiredUIDs  []uint32
+}
+
+func (p sweepPlan) isDue() bool {
+	return p.isConnected || p.deletesAccount || p.hasLeftovers || len(p.idleDevices)+len(p.expiredUIDs) > 0
+}
+
+// planSweep looks for expired messages from firstUID on.
+func (s *Service) planSweep(reader store.Reader, holder account.Account, now time.Time, firstUID uint32) (sweepPlan, error) {
+	plan := sweepPlan{owner: holder.Address}
+	current, err := s.loadState(reader, holder.Address)
+	if err != nil {
+		return plan, err
+	}
+	if holder.State == account.Deleted {
+		plan.hasLeftovers = current.messageCount > 0
+		return plan, nil
+	}
+	if now.Sub(holder.LastLogin) > account.LoginResolution && s.watchers.contains(holder.Address) {
+		plan.isConnected = true
+	}
+	plan.hasLeftovers = len(current.devices) > 0 && current.messageCount > 0 && current.firstUID <= current.getLowestCursor()
+	if plan.idleDevices, err = s.listIdleDevices(reader, current, now); err != nil {
+		return plan, err
+	}
+	// The mail of a retired account is older than its retirement, so after
+	// DeviceIdleLimit only a device that is still making progress holds it.
+	isAbandoned := holder.State == account.Retired && now.Sub(holder.RetiredAt) > s.limits.DeviceIdleLimit &&
+		(current.messageCount == 0 || len(current.devices) == len(plan.idleDevices))
+	plan.deletesAccount = isAbandoned || now.Sub(holder.LastLogin) > s.limits.AccountIdleLimit && !plan.isConnected && !current.isDraining
+	// With a linked device, every remaining message is one that some device lacks.
+	if len(current.devices) == len(plan.idleDevices) && !current.isDraining && current.messageCount > 0 {
+		plan.expiredUIDs, err = s.listExpiredUIDs(reader, current, holder, now, firstUID)
+	}
+	return plan, err
+}
+
+// listIdleDevices returns each device that has been silent, and has lacked a
+// message, for DeviceIdleLimit. A device that lacks nothing has no reason to
+// report, so silence alone does not count.
+func (s *Service) listIdleDevices(reader store.Reader, current *state, now time.Time) (idle []Device, err error) {
+	for _, device := range current.devices {
+		if err == nil && now.Sub(device.LastSeen) > s.limits.DeviceIdleLimit {
+			err = s.scanMessages(reader, current, device.Cursor+1, func(oldestLacked Message, _ bool) (bool, error) {
+				if now.Sub(oldestLacked.storedAt) > s.limits.DeviceIdleLimit {
+					idle = append(idle, device)
+				}
+				return false, nil
+			})
+		}
+	}
+	return idle, err
+}
+
+// listExpiredUIDs returns at most maxDeletions.
+func (s *Service) listExpiredUIDs(reader store.Reader, current *state, holder account.Account, now time.Time, firstUID uint32) (uids []uint32, err error) {
+	// Chat expires only after the account has been logging in for the whole
+	// retention period, so a user who returns after years still finds it.
+	expiresChat := holder.LastLogin.Sub(holder.ActiveSince) > s.limits.ChatRetention
+	err = s.scanMessages(reader, current, firstUID, func(message Message, _ bool) (bool, error) {
+		isExpiredChat := expiresChat && message.Class == envelope.Chat && holder.LastLogin.Sub(message.storedAt) > s.limits.ChatRetention
+		age := now.Sub(message.storedAt)
+		if isExpiredChat || age > s.limits.MaxRetention {
+			uids = append(uids, message.UID)
+			return len(uids) < maxDeletions, nil
+		}
+		// Later messages are younger, so only chat among them can have expired.
+		return expiresChat && current.chatBytes > 0 && age > s.limits.ChatRetention, nil
+	})
+	return uids, err
+}
+
+// sweepAccount carries out plan, and the plans that follow it.
+func (s *Service) sweepAccount(ctx context.Context, plan sweepPlan, now time.Time) error {
+	for {
+		var hasLeftovers bool
+		err := s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) (err error) {
+			hasLeftovers, err = s.applySweepPlan(tx, plan, now)
+			return err
+		})
+		if err == nil && hasLeftovers {
+			err = s.deleteLeftovers(ctx, plan.owner)
+		}
+		if err != nil || len(plan.expiredUIDs) < maxDeletions || plan.deletesAccount {
+			return err
+		}
+		err = s.store.ViewLocal(ctx, func(reader store.Reader) error {
+			holder, _, err := s.accounts.Get(reader, plan.owner)
+			if err == nil {
+				plan, err = s.planSweep(reader, holder, now, plan.expiredUIDs[maxDeletions-1]+1)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// applySweepPlan leaves out what a login, a link or a drain since the plan has outdated.
+func (s *Service) applySweepPlan(tx *store.Tx, plan sweepPlan, now time.Time) (hasLeftovers bool, err error) {
+	if plan.isConnected {
+		if err := s.accounts.RecordActivity(tx, plan.owner); err != nil {
+			return false, err
+		}
+	}
+	if plan.deletesAccount {
+		holder, _, err := s.accounts.Get(tx, plan.owner)
+		if err == nil {
+			plan, err = s.planSweep(tx, holder, now, math.MaxUint32)
+		}
+		if err != nil || !plan.deletesAccount {
+			return false, err
+		}
+		return true, s.DeleteAccount(tx, plan.owner)
+	}
+	if len(plan.idleDevices)+len(plan.expiredUIDs) == 0 {
+		return plan.hasLeftovers, nil
+	}
+	current, err := s.loadState(tx, plan.owner)
+	if err != nil {
+		return false, err
+	}
+	for _, idle := range plan.idleDevices {
+		if index := current.findDevice(idle.ID); index >= 0 && now.Sub(current.devices[index].LastSeen) > s.limits.DeviceIdleLimit {
+			current.devices = slices.Delete(current.devices, index, index+1)
+			current.recordUnlink(idle.ID)
+		}
+	}
+	return len(current.devices) > 0, s.deleteMessages(tx, current, plan.expiredUIDs, func(*Message) bool {
+		return len(current.devices) == 0 && !current.isDraining
+	})
+}
+
+// DeleteAccount deletes an account at once, and its mail in the background.
+func (s *Service) DeleteAccount(tx *store.Tx, owner address.Address) error {
+	if err := s.accounts.Delete(tx, owner); err != nil {
+		return err
+	}
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	current.devices, current.unlinkedDevices, current.isDraining = nil, nil, false
+	_, err = s.deleteThrough(tx, current, math.MaxUint32)
+	return err
+}
+
+// deleteThrough deletes the messages up to and including lastUID, and saves the
+// state. It leaves all but the first maxDeletions to runCleanups, or to the next
+// sweep after a restart.
+func (s *Service) deleteThrough(tx *store.Tx, current *state, lastUID uint32) (hasMore bool, err error) {
+	if lastUID >= current.firstUID {
+		if hasMore, err = s.deleteOldest(tx, current, func(message *Message) bool { return message.UID <= lastUID }); err != nil {
+			return false, err
+		}
+		if !hasMore && lastUID < current.nextUID {
+			current.firstUID = max(current.firstUID, lastUID+1)
+		}
+	}
+	if hasMore {
+		tx.OnCommit(func() {
+			s.cleanups.add(current.owner)
+			signal(s.cleanupNeeded)
+		})
+	}
+	return hasMore, s.saveState(tx, current)
+}
+
+// deleteLeftovers deletes the mail of a deleted account, or that every device has.
+func (s *Service) deleteLeftovers(ctx context.Context, owner address.Address) (err error) {
+	for hasMore := true; hasMore && err == nil; {
+		err = s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) error {
+			holder, _, err := s.accounts.Get(tx.BypassCache(), owner)
+			if err != nil {
+				return err
+			}
+			current, err := s.loadState(tx, owner)
+			if err == nil && holder.State == account.Deleted {
+				hasMore, err = s.deleteThrough(tx, current, math.MaxUint32)
+			} else if err == nil {
+				hasMore, err = s.deleteThrough(tx, current, current.getAcknowledgedUID())
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// runCleanups finishes long deletions, and saves the arrivals that CheckRecipient
+// has counted.
+func (s *Service) runCleanups(ctx context.Context) {
+	for {
+		select {
+		case <-s.cleanupNeeded:
+		case <-ctx.Done():
+			return
+		}
+		if count := s.refusedArrivalCount.Swap(0); count > 0 {
+			s.logError(ctx, "cannot count refused mail", s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) error { return s.addArrivals(tx, int(count)) }))
+		}
+		for _, owner := range s.cleanups.takeAll() {
+			s.logError(ctx, "cannot delete mail", s.deleteLeftovers(ctx, owner))
+		}
+	}
+}
+
+type ownerSet struct {
+	mutex  sync.Mutex
+	owners map[address.Address]bool
+}
+
+func (o *ownerSet) add(owner address.Address) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.owners == nil {
+		o.owners = map[address.Address]bool{}
+	}
+	o.owners[owner] = true
+}
+
+func (o *ownerSet) takeAll() []address.Address {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	owners := slices.Sorted(maps.Keys(o.owners))
+	o.owners = nil
+	return owners
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
 }

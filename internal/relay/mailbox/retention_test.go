@@ -148,7 +148,7 @@ func TestRunSweepsDailyAndToleratesWrongClock(t *testing.T) {
 		f.Clock.Jump(day + time.Second)
 		synctest.Wait()
 		requireElements(t, f.ReadMessages(alice))
-		f.Clock.Jump(3650 * day)
+		f.Clock.Step(3650 * day)
 		synctest.Wait()
 		requireElements(t, f.Deliver(newChat("text", alice)), envelope.Delivered)
 		cancel()

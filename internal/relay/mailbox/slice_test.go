@@ -54,7 +54,7 @@ func TestOnlyAnUnusedLocalAddressDefersASlice(t *testing.T) {
 		envelope.Delivered, envelope.Refused, envelope.Deferred, envelope.Refused, envelope.Refused, envelope.Refused)
 }
 
-func TestDeliveryWritesOneRowAndSurvivesLossOfCachedState(t *testing.T) {
+func TestJournaledSlicesSurviveLossOfCachedState(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
 	for deliveredCount := 1; deliveredCount <= 70; deliveredCount++ {
 		f.Deliver(newSlices(alice))
@@ -64,9 +64,7 @@ func TestDeliveryWritesOneRowAndSurvivesLossOfCachedState(t *testing.T) {
 		status := f.GetStatus(alice)
 		requireElements(t, []int{status.MessageCount, int(status.NextUID) - 1}, deliveredCount, deliveredCount)
 	}
-	rowCount := countRowsContaining(f, "")
 	f.Deliver(newSlices(alice, bob, bob))
-	requireElements(t, []int{countRowsContaining(f, "") - rowCount}, 3) // The payload equals that of the earlier deliveries.
 	f.View(func(reader store.Reader) error {
 		totals, err := f.Mailboxes.Verify(reader)
 		requireElements(t, []mailbox.Totals{totals}, mailbox.Totals{Accounts: 2, Messages: 73})

@@ -12,33 +12,56 @@ import (
 )
 
 const (
-	// checkpointInterval is the number of deliveries between writes of a state row.
-	checkpointInterval = 32
-	// The cache holds the states of at least 400,000 mailboxes.
-	stateCacheBytes = 192 << 20
-	stateBytes      = 160
+	// A state row of version 1 ends after the unlinked devices.
+	stateVersion = 2
+	// The state row is written again after this many messages or runs, which bounds
+	// what rebuildState reads.
+	checkpointMessageCount = 128
+	checkpointRunCount     = 32
+	// The cache holds the states of at least 350,000 mailboxes.
+	stateCacheBytes = 208 << 20
+	stateBytes      = 208
 )
 
-// state summarizes one mailbox. A delivery writes only its message row, so the
-// state is the state row plus the messages from that row's next UID on. Every
-// other change writes the state row.
+// state summarizes one mailbox. A delivery does not write the state row, so the
+// state is that row plus the messages from its next UID on. Every other change
+// writes it, and leaves no tail.
 type state struct {
 	owner address.Address
 	// firstUID is a lower bound of all UIDs. Scans start there, to skip the
 	// tombstones of deleted messages.
 	firstUID uint32
 	nextUID  uint32
-	// checkpointUID is the nextUID of the state row.
-	checkpointUID uint32
-	messageCount  int
-	chatBytes     int64
-	updateBytes   int64
-	devices       []Device
+	// uidValidity is zero unless the mailbox was imported.
+	uidValidity uint32
+	// uidSkip is the part of the epoch's that nextUID includes.
+	uidSkip      uint64
+	messageCount int
+	chatBytes    int64
+	updateBytes  int64
+	devices      []Device
 	// unlinkedDevices are the latest MaxDevices that were removed or idle.
 	unlinkedDevices []string
 	isDraining      bool
-	// isKnownActive spares deliveries the lookup of the account. It is not stored.
+	// isFull is true from a deferral for the quota until the next deletion.
+	isFull bool
+
+	// The remaining fields are not stored.
+
+	// hasUnsavedSkip is true until the state row has the epoch's uidSkip.
+	hasUnsavedSkip bool
+	// isKnownActive spares deliveries the lookup of the account, and makes lastLogin valid.
 	isKnownActive bool
+	lastLogin     int64 // in seconds since 1970
+	// checkpointUID is the nextUID of the state row.
+	checkpointUID      uint32
+	uncheckpointedRuns int
+	// The tail is the tailLength entries of the journal from tailUID on.
+	tailUID    uint32
+	tailLength int
+	// lastEnvelope numbers the envelope that last named the mailbox; see delivery.repeats.
+	lastEnvelope       uint64
+	lastRecipientIndex int
 }
 
 // Device is a linked device's position in a mailbox.
@@ -46,7 +69,7 @@ type Device struct {
 	ID string
 	// Cursor is the UID up to which the device has stored every message.
 	Cursor uint32
-	// LastSeen is the time of the latest link or acknowledgement.
+	// LastSeen is the time of the latest link or acknowledgement, on the expiry clock.
 	LastSeen time.Time
 }
 
@@ -59,55 +82,107 @@ func buildOwnerKey(table store.Table, owner address.Address) store.Key {
 func (s *Service) loadState(reader store.Reader, owner address.Address) (*state, error) {
 	tx, isTransaction := reader.(*store.Tx)
 	if !isTransaction {
-		return rebuildState(reader, owner)
+		return s.rebuildState(reader, owner, math.MaxUint32, nil)
 	}
 	if cached, found := s.states.Get(tx, owner.Local()); found {
 		return cached, nil
 	}
 	// The clone keeps the cache from retaining a buffer that owner is part of.
-	current, err := rebuildState(tx.BypassCache(), address.Address(strings.Clone(string(owner))))
+	current, err := s.rebuildState(tx, address.Address(strings.Clone(string(owner))), math.MaxUint32, nil)
 	if err == nil {
-		s.states.Put(tx, owner.Local(), current)
+		s.states.Put(tx, current.owner.Local(), current)
 	}
 	return current, err
 }
 
-func rebuildState(reader store.Reader, owner address.Address) (*state, error) {
+// rebuildState reads the state from the store. On the way it passes each UID of at
+// least firstUID to visitUID.
+func (s *Service) rebuildState(reader store.Reader, owner address.Address, firstUID uint32, visitUID func(uint32)) (*state, error) {
 	current, err := loadCheckpoint(reader, owner)
 	if err != nil {
 		return nil, err
 	}
-	err = current.scanMessages(reader, current.checkpointUID, func(message Message) (bool, error) {
+	err = s.scanMessages(reader, current, min(firstUID, current.checkpointUID), func(message Message, isInTail bool) (bool, error) {
+		if message.UID >= firstUID {
+			visitUID(message.UID)
+		}
+		if message.UID < current.checkpointUID {
+			return true, nil
+		}
 		current.nextUID = message.UID + 1
-		current.addTotals(message, 1)
+		if current.addTotals(&message, 1); isInTail {
+			current.tailLength++
+		} else {
+			current.tailUID, current.uncheckpointedRuns = current.nextUID, current.uncheckpointedRuns+1
+		}
 		return true, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := s.getEpoch(reader)
+	if epoch.uidSkip > current.uidSkip {
+		current.nextUID = uint32(min(uint64(current.nextUID)+epoch.uidSkip-current.uidSkip, math.MaxUint32))
+		current.uidSkip, current.hasUnsavedSkip = epoch.uidSkip, true
+	}
 	return current, err
+}
+
+// scanMessages visits the messages from firstUID on: those of the runs, and then
+// the tail. current may be the state row alone.
+func (s *Service) scanMessages(reader store.Reader, current *state, firstUID uint32, visit func(_ Message, isInTail bool) (bool, error)) error {
+	firstUID = max(firstUID, current.firstUID)
+	tailUID, more := max(firstUID, current.tailUID), true
+	err := scanRuns(reader, current.owner, firstUID, func(lastUID uint32, run []Message) (_ bool, err error) {
+		tailUID = max(tailUID, lastUID+1)
+		for index := 0; index < len(run) && more && err == nil; index++ {
+			if run[index].UID >= firstUID {
+				more, err = visit(run[index], false)
+			}
+		}
+		return more, err
+	})
+	if err != nil || !more {
+		return err
+	}
+	entries, err := s.journal.listEntries(reader, current.owner, tailUID)
+	for index := 0; index < len(entries) && more && err == nil; index++ {
+		var message Message
+		if message, err = decodeEntry(entries[index], current.owner); err == nil {
+			more, err = visit(message, true)
+		}
+	}
+	return err
+}
+
+func newState(owner address.Address) *state {
+	return &state{owner: owner, firstUID: 1, nextUID: 1, checkpointUID: 1, tailUID: 1}
 }
 
 // loadCheckpoint returns the state row alone.
 func loadCheckpoint(reader store.Reader, owner address.Address) (*state, error) {
-	value, found, err := reader.Get(buildOwnerKey(tableStates, owner))
+	value, found, err := bypassCache(reader).Get(buildOwnerKey(tableStates, owner))
 	if err != nil {
 		return nil, err
 	}
 	if !found {
-		return &state{owner: owner, firstUID: 1, nextUID: 1, checkpointUID: 1}, nil
+		return newState(owner), nil
 	}
-	return decodeState(owner, value)
-}
-
-func decodeState(owner address.Address, value []byte) (*state, error) {
-	row := store.NewDecoder(value, 1)
+	version := store.SelectVersion(value, 1, stateVersion)
+	row := store.NewDecoder(value, version)
 	result := &state{
 		owner: owner, firstUID: uint32(row.ReadUint()), nextUID: uint32(row.ReadUint()), checkpointUID: uint32(row.ReadUint()),
 		messageCount: int(row.ReadUint()), chatBytes: row.ReadInt(), updateBytes: row.ReadInt(), isDraining: row.ReadBool(),
 	}
+	result.tailUID = result.checkpointUID
 	for range row.ReadCount() {
 		result.devices = append(result.devices, Device{ID: row.ReadString(), Cursor: uint32(row.ReadUint()), LastSeen: row.ReadTime()})
 	}
 	for range row.ReadCount() {
 		result.unlinkedDevices = append(result.unlinkedDevices, row.ReadString())
+	}
+	if version == stateVersion {
+		result.uidValidity, result.uidSkip, result.isFull = uint32(row.ReadUint()), row.ReadUint(), row.ReadBool()
 	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("read mailbox state: %w", err)
@@ -115,8 +190,16 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	return result, nil
 }
 
+// bypassCache is for rows that the state cache makes unlikely to be read again.
+func bypassCache(reader store.Reader) store.Reader {
+	if tx, isTransaction := reader.(*store.Tx); isTransaction {
+		return tx.BypassCache()
+	}
+	return reader
+}
+
 func (current *state) encode() []byte {
-	row := store.NewEncoder(1).PutUint(uint64(current.firstUID)).PutUint(uint64(current.nextUID)).PutUint(uint64(current.checkpointUID)).
+	row := store.NewEncoder(stateVersion).PutUint(uint64(current.firstUID)).PutUint(uint64(current.nextUID)).PutUint(uint64(current.checkpointUID)).
 		PutUint(uint64(current.messageCount)).PutInt(current.chatBytes).PutInt(current.updateBytes).PutBool(current.isDraining).
 		PutUint(uint64(len(current.devices)))
 	for _, device := range current.devices {
@@ -126,36 +209,53 @@ func (current *state) encode() []byte {
 	for _, deviceID := range current.unlinkedDevices {
 		row.PutString(deviceID)
 	}
-	return row.Bytes()
+	return row.PutUint(uint64(current.uidValidity)).PutUint(current.uidSkip).PutBool(current.isFull).Bytes()
 }
 
 // saveState writes current, and notifies the mailbox's watchers on commit.
-func (s *Service) saveState(tx *store.Tx, current *state) {
+func (s *Service) saveState(tx *store.Tx, current *state) error {
+	tx.OnCommit(func() { s.watchers.notify(ChangeRemoval, current.owner) })
+	s.states.Put(tx, current.owner.Local(), current) // It may have been evicted and rebuilt.
+	return s.writeCheckpoint(tx, current)
+}
+
+func (s *Service) writeCheckpoint(tx *store.Tx, current *state) error {
+	if _, err := s.writeTail(tx, current, math.MaxInt); err != nil {
+		return err
+	}
 	if current.messageCount == 0 {
 		current.firstUID = current.nextUID
 	}
-	current.writeCheckpoint(tx)
-	s.states.Put(tx, current.owner.Local(), current) // It may have been evicted and rebuilt.
-	tx.OnCommit(func() { s.watchers.notify(ChangeRemoval, current.owner) })
-}
-
-func (current *state) writeCheckpoint(tx *store.Tx) {
-	current.checkpointUID = current.nextUID
+	current.checkpointUID, current.tailUID, current.uncheckpointedRuns, current.hasUnsavedSkip = current.nextUID, current.nextUID, 0, false
 	tx.Set(buildOwnerKey(tableStates, current.owner), current.encode())
+	return nil
 }
 
-// appendMessage writes message, whose UID is nextUID.
-func (current *state) appendMessage(tx *store.Tx, message Message) error {
-	putMessage(tx, current.owner, message)
-	current.nextUID++
-	err := current.addUsage(tx, message, 1)
-	if current.nextUID-current.checkpointUID >= checkpointInterval {
-		current.writeCheckpoint(tx)
+func (s *Service) checkpointIfDue(tx *store.Tx, current *state) error {
+	if current.nextUID-current.checkpointUID < checkpointMessageCount && current.uncheckpointedRuns < checkpointRunCount {
+		return nil
 	}
-	return err
+	return s.writeCheckpoint(tx, current)
 }
 
-func (current *state) addTotals(message Message, sign int64) {
+// appendRun writes messages, whose UIDs ascend from at least nextUID, as one run.
+func (s *Service) appendRun(tx *store.Tx, current *state, messages ...Message) error {
+	if _, err := s.writeTail(tx, current, math.MaxInt); err != nil {
+		return err
+	}
+	lastUID := messages[len(messages)-1].UID
+	putRun(tx, current.owner, lastUID, messages)
+	runCount.Add(1)
+	current.nextUID, current.tailUID, current.uncheckpointedRuns = lastUID+1, lastUID+1, current.uncheckpointedRuns+1
+	for index := range messages {
+		if err := current.addUsage(tx, &messages[index], 1); err != nil {
+			return err
+		}
+	}
+	return s.checkpointIfDue(tx, current)
+}
+
+func (current *state) addTotals(message *Message, sign int64) {
 	current.messageCount += int(sign)
 	if message.Class == envelope.Chat {
 		current.chatBytes += sign * message.Size
@@ -165,15 +265,12 @@ func (current *state) addTotals(message Message, sign int64) {
 }
 
 // addUsage counts message in (sign 1) or out (sign -1).
-func (current *state) addUsage(tx *store.Tx, message Message, sign int64) error {
+func (current *state) addUsage(tx *store.Tx, message *Message, sign int64) error {
 	current.addTotals(message, sign)
 	if message.chargedSource == "" {
 		return nil
 	}
-	key := buildOwnerKey(tableSourceUsage, current.owner).AppendString(message.chargedSource)
-	usage, err := store.GetUint(tx, key)
-	tx.SetUint(key, uint64(int64(usage)+sign*message.Size))
-	return err
+	return tx.AddUint(buildOwnerKey(tableSourceUsage, current.owner).AppendString(message.chargedSource), sign*message.Size)
 }
 
 // getLowestCursor returns the UID above which mail must be kept.

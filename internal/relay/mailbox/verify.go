@@ -18,16 +18,16 @@ type Totals struct {
 // agrees with its messages.
 func (s *Service) Verify(reader store.Reader) (totals Totals, err error) {
 	err = s.accounts.Scan(reader, "", func(holder account.Account) (bool, error) {
-		expected, err := rebuildState(reader, holder.Address)
+		expected, err := s.loadState(reader, holder.Address)
 		if err != nil {
 			return false, err
 		}
-		actual := state{owner: holder.Address}
-		err = actual.scanMessages(reader, 0, func(message Message) (bool, error) {
-			actual.addTotals(message, 1)
-			body, err := reader.GetBlob(message.blob)
-			if size := int64(len(body) + len(message.keyPacket)); err == nil && size != message.Size {
-				err = fmt.Errorf("message %d has %d bytes, expected %d", message.UID, size, message.Size)
+		actual := state{owner: holder.Address, tailUID: expected.tailUID}
+		err = s.scanMessages(reader, &actual, 0, func(message Message, _ bool) (bool, error) {
+			actual.addTotals(&message, 1)
+			size, err := reader.GetBlobSize(message.blob)
+			if end := message.offset + message.getBodySize(); err == nil && (size < end || size > end && !message.isPacked) {
+				err = fmt.Errorf("the blob of message %d has %d bytes, expected %d", message.UID, size, end)
 			}
 			return true, err
 		})

@@ -52,9 +52,18 @@ func (w *watcherSet) remove(owner address.Address, callback *func(Change)) {
 func (w *watcherSet) notify(change Change, owners ...address.Address) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if len(w.callbacks) == 0 {
+		return
+	}
 	for _, owner := range owners {
 		for _, callback := range w.callbacks[owner] {
 			(*callback)(change)
 		}
 	}
+}
+
+func (w *watcherSet) contains(owner address.Address) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.callbacks[owner]) > 0
 }

@@ -13,22 +13,30 @@ import (
 	"example.org/vostok/internal/relay/uptime"
 )
 
-func (s *Server) buildMailboxServices(set *services) {
-	domain, timeSource, logger := s.config.Domain, s.options.Clock, s.options.Logger
-	set.accounts = account.New(account.Dependencies{Store: s.store, Clock: timeSource, Domain: domain, Gate: set.gate})
-	set.mailboxes = mailbox.New(mailbox.Dependencies{
-		Store: s.store, Accounts: set.accounts, Clock: timeSource, Logger: logger, Limits: s.config.getMailboxLimits(),
-	})
+// bodyRepairTimeout is how long the other nodes get to repair a damaged message.
+const bodyRepairTimeout = 30 * time.Second
+
+func (s *Server) buildMailboxServices(ctx context.Context, set *services) error {
+	set.accounts = account.New(account.Dependencies{Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate})
+	dependencies := mailbox.Dependencies{
+		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
+		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate,
+	}
+	if s.node.Load() != nil {
+		dependencies.RepairTimeout = bodyRepairTimeout
+	}
+	set.mailboxes = mailbox.New(dependencies)
+	return set.mailboxes.Load(ctx)
 }
 
 func (s *Server) buildDrainServices(set *services) {
-	timeSource, logger := s.options.Clock, s.options.Logger
+	logger := s.options.Logger
 	set.drains = drain.New(drain.Options{
-		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: timeSource, Logger: logger,
-		Duration: time.Duration(s.config.Retention.Drain),
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: set.expiryClock, Logger: logger,
+		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitRecipients, GetClosingDate: shutdown.GetClosingDate,
 	})
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
-	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: timeSource, Logger: logger})
+	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: s.options.Clock, Logger: logger})
 }
 
 func (s *Server) resumeExpiryClock(ctx context.Context, set *services) error {

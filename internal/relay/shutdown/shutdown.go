@@ -95,6 +95,15 @@ func Load(reader store.Reader) (State, error) {
 	return state, row.Finish()
 }
 
+// GetClosingDate returns the date of the notice, or zero if there is none.
+func GetClosingDate(reader store.Reader) (time.Time, error) {
+	state, err := Load(reader)
+	if state.Notice == nil {
+		return time.Time{}, err
+	}
+	return state.Notice.Date, err
+}
+
 // save schedules the next page if the mailing is unfinished.
 func (s *Service) save(tx *store.Tx, state State) {
 	row := store.NewEncoder(1).PutBool(state.IsMailing).PutString(state.mailedThrough.String()).PutBool(state.Notice != nil)

@@ -8,3 +8,7 @@ func SelectVersion(value []byte, oldest, newest byte) byte {
 	}
 	return newest
 }
+
+// NewFieldDecoder starts reading fields that are a part of a row, and so have no
+// version of their own.
+func NewFieldDecoder(fields []byte) *Decoder { return &Decoder{remaining: fields} }

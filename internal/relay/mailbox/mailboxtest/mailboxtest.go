@@ -56,8 +56,10 @@ func (f *Fixture) openStore() {
 	var err error
 	f.Store, err = store.Open("store", store.Options{FS: f.fileSystem, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 	f.checkError(err)
-	f.Accounts = account.New(account.Dependencies{Store: f.Store, Clock: f.Clock, Domain: Domain})
-	f.Mailboxes = mailbox.New(mailbox.Dependencies{Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, Limits: f.limits})
+	expiryClock := f.Clock.NewSteady(f.Clock.Now())
+	f.Accounts = account.New(account.Dependencies{Store: f.Store, Clock: expiryClock, Domain: Domain})
+	f.Mailboxes = mailbox.New(mailbox.Dependencies{Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, ExpiryClock: expiryClock, Limits: f.limits})
+	f.checkError(f.Mailboxes.Load(context.Background()))
 }
 
 func (f *Fixture) checkError(err error) {

@@ -1,0 +1,197 @@
+package drain
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// A backlog transaction ends at either limit, which bounds its delay to others.
+	maxBatchCopies = 128
+	maxBatchBytes  = 1 << 20
+	// A drain sends its backlog again at once for freeReplayCount changes of its
+	// targets, and then once per replayInterval, to the targets of that moment. A
+	// user's moves thus cost in proportion to their number, not to its square.
+	freeReplayCount = 2
+	replayInterval  = 5 * time.Minute
+	// retryInterval is the wait after a limit has refused a forward.
+	retryInterval = 20 * time.Second
+)
+
+// chargeReplay counts a replay, unless one is waiting, which it then joins.
+func (s *state) chargeReplay(now time.Time) {
+	if !now.Before(s.getReplayTime()) {
+		s.replayDebtAt = getLatest(s.replayDebtAt, now).Add(replayInterval)
+	}
+}
+
+// getReplayTime returns the time from which the latest replay may run.
+func (s *state) getReplayTime() time.Time {
+	return s.replayDebtAt.Add(-freeReplayCount * replayInterval)
+}
+
+func (s *Service) scheduleBacklog(tx *store.Tx, current *state) {
+	s.timers.Add(tx, s.options.Clock.Now(), []byte(current.owner))
+}
+
+// scheduleRetry rounds its time, so that the retries of one drain share a timer.
+func (s *Service) scheduleRetry(tx *store.Tx, current *state) {
+	s.timers.Add(tx, s.options.Clock.Now().Truncate(retryInterval).Add(retryInterval), []byte(current.owner))
+}
+
+// listReadyTargets returns the targets whose backlog can advance now.
+func (s *Service) listReadyTargets(current *state) (ready []*target) {
+	isReplayDue := !s.options.Clock.Now().Before(current.getReplayTime())
+	for index := range current.targets {
+		if entry := &current.targets[index]; entry.hasBacklog() && !entry.isWindowFull() && (isReplayDue || !entry.isReplay) {
+			ready = append(ready, entry)
+		}
+	}
+	return ready
+}
+
+// listBatch returns the next messages of the backlog, in one scan for all targets.
+func (s *Service) listBatch(reader store.Reader, owner address.Address, targets []*target) (batch []mailbox.Message, hasMore bool, err error) {
+	var firstUID, endUID uint32 = math.MaxUint32, 0
+	for _, entry := range targets {
+		firstUID, endUID = min(firstUID, entry.backlogNext), max(endUID, entry.backlogEnd)
+	}
+	if len(targets) == 0 {
+		return nil, false, nil
+	}
+	var byteCount int64
+	err = s.options.Mailboxes.Scan(reader, owner, firstUID, func(message mailbox.Message) (bool, error) {
+		if message.UID >= endUID {
+			return false, nil
+		}
+		if hasMore = len(batch)*len(targets) >= maxBatchCopies || byteCount >= maxBatchBytes; !hasMore {
+			batch, byteCount = append(batch, message), byteCount+message.Size
+		}
+		return !hasMore, nil
+	})
+	return batch, hasMore, err
+}
+
+// prefetchedMail has messages by UID, with their data.
+type prefetchedMail map[uint32]envelope.Envelope
+
+// prefetchBacklog reads the next batch of the backlog, for the targets forwardTo
+// unless that is nil, so that the disk delays no transaction.
+func (s *Service) prefetchBacklog(ctx context.Context, owner address.Address, forwardTo []address.Address) (prefetched prefetchedMail) {
+	// The transaction that follows reports any error.
+	_ = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		current, err := s.loadState(reader, owner)
+		if err != nil {
+			return err
+		}
+		if forwardTo != nil {
+			current.setTargets(forwardTo, math.MaxUint32)
+		}
+		batch, _, err := s.listBatch(reader, owner, s.listReadyTargets(current))
+		prefetched = make(prefetchedMail, len(batch))
+		for _, message := range batch {
+			if stored, err := s.options.Mailboxes.ReadEnvelope(reader, message); err == nil {
+				prefetched[message.UID] = stored
+			}
+		}
+		return err
+	})
+	return prefetched
+}
+
+// forwardBacklog enqueues one batch of the backlog, advances the cursors, and
+// schedules the next batch. The caller saves current.
+func (s *Service) forwardBacklog(tx *store.Tx, current *state, prefetched prefetchedMail) error {
+	targets := s.listReadyTargets(current)
+	if replayTime := current.getReplayTime(); current.hasBacklog() && s.options.Clock.Now().Before(replayTime) {
+		s.timers.Add(tx, replayTime, []byte(current.owner))
+	}
+	batch, hasMore, err := s.listBatch(tx, current.owner, targets)
+	if err != nil {
+		return err
+	}
+	freeCount := 1
+	if slices.ContainsFunc(targets, func(entry *target) bool { return entry.isReplay }) {
+		freeCount = 0
+	}
+	if !s.admitCopies(current.owner, len(batch)*(len(targets)-freeCount)) {
+		s.scheduleRetry(tx, current)
+		return nil
+	}
+	var untrackedBytes int64
+	for index, message := range batch {
+		// One slice of each batch is tracked for all, which keeps a long backlog
+		// within the window.
+		var trackedBytes int64
+		if untrackedBytes += message.Size; !message.IsSlice() || index == len(batch)-1 && hasMore {
+			trackedBytes, untrackedBytes = untrackedBytes, 0
+		}
+		err := s.forwardStored(tx, current, targets, message, trackedBytes, prefetched)
+		if errors.Is(err, queue.ErrLimited) || errors.Is(err, store.ErrCorrupt) {
+			s.scheduleRetry(tx, current)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range targets {
+			entry.backlogNext = max(entry.backlogNext, message.UID+1)
+		}
+	}
+	if hasMore {
+		s.scheduleBacklog(tx, current)
+		tx.OnCommit(func() { crashpoint.Reach("relay.drain.between-backlog-batches") })
+		return nil
+	}
+	for _, entry := range targets {
+		entry.backlogNext, entry.backlogEnd, entry.isReplay = 0, 0, false
+	}
+	return nil
+}
+
+// forwardStored sends message to those of targets that lack it, tracked unless
+// trackedBytes is zero. It skips a message that no relay would take.
+func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target, message mailbox.Message, trackedBytes int64, prefetched prefetchedMail) (err error) {
+	targets = slices.DeleteFunc(slices.Clone(targets), func(entry *target) bool { return !entry.isInBacklog(message.UID) })
+	if len(targets) == 0 || message.From == "" {
+		return nil
+	}
+	stored, found := prefetched[message.UID]
+	if !found {
+		if stored, err = s.options.Mailboxes.ReadEnvelope(tx, message); errors.Is(err, mailbox.ErrDamaged) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if !stored.IsSliced() && len(stored.DeduplicationKey) == 0 && !s.identifyMessage(current.owner, &stored) {
+		return nil
+	}
+	if trackedBytes > 0 {
+		return s.appendTracked(tx, current, targets, stored, message.UID, trackedBytes)
+	}
+	return s.appendForward(tx, addressTo(stored, current.owner, targets), queue.Terms{Owner: current.owner})
+}
+
+// identifyMessage sets the deduplication key of a message from store format 2. That
+// version also stored uploads in the name of other accounts, which must not get this
+// relay's signature.
+func (s *Service) identifyMessage(owner address.Address, message *envelope.Envelope) (isValid bool) {
+	header, err := mailauth.ParseHeader(message.Data)
+	if err != nil || message.From == owner && header.From != owner && header.From.Domain() == owner.Domain() {
+		s.options.Logger.Warn("drain skips a message with an invalid header")
+		return false
+	}
+	message.SourceDomain, message.DeduplicationKey = header.From.Domain(), header.ComputeDeduplicationKey()
+	return true
+}

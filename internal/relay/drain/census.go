@@ -1,0 +1,180 @@
+package drain
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/store"
+)
+
+// A census is reused for censusReuseFactor times as long as it took, unless it took
+// less than cheapCensusDuration.
+const (
+	censusReuseFactor   = 50
+	cheapCensusDuration = 50 * time.Millisecond
+)
+
+// Stats counts drains.
+type Stats struct {
+	// Active counts the addresses that are draining.
+	Active uint64
+	// Backlogs counts those of them with mail that is not yet in the queue.
+	Backlogs uint64
+	// Arrivals counts the chat for old addresses.
+	Arrivals mailbox.Arrivals
+}
+
+// GetStats returns the current counts. It reads three rows.
+func (s *Service) GetStats(ctx context.Context) (stats Stats, err error) {
+	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		var activeErr, backlogsErr, arrivalsErr error
+		stats.Active, activeErr = store.GetUint(reader, store.NewKey(tableActiveCount))
+		stats.Backlogs, backlogsErr = store.GetUint(reader, store.NewKey(tableBacklogCount))
+		stats.Arrivals, arrivalsErr = s.options.Mailboxes.GetArrivals(reader)
+		return errors.Join(activeErr, backlogsErr, arrivalsErr)
+	})
+	return stats, err
+}
+
+// HasForwardedAll reports whether the relay is closing, and its drains have handed all
+// their mail to the queue. It reads two rows.
+func (s *Service) HasForwardedAll() (hasForwarded bool) {
+	err := s.options.Store.ViewLocal(context.Background(), func(reader store.Reader) error {
+		closingDate, dateErr := s.options.GetClosingDate(reader)
+		backlogCount, countErr := store.GetUint(reader, store.NewKey(tableBacklogCount))
+		hasForwarded = !closingDate.IsZero() && backlogCount == 0
+		return errors.Join(dateErr, countErr)
+	})
+	return hasForwarded && err == nil
+}
+
+// Usage describes one account, for the relay's operator.
+type Usage struct {
+	Account account.Account
+	Mailbox mailbox.Summary
+	// Drain is nil unless the address is draining.
+	Drain *api.DrainStatus
+	// UnforwardedCount counts the messages that some target has not confirmed.
+	UnforwardedCount int
+
+	destination uint64
+	isLocalMove bool
+}
+
+// GetUsage describes holder.
+func (s *Service) GetUsage(reader store.Reader, holder account.Account) (Usage, error) {
+	current, err := s.loadState(reader, holder.Address)
+	if err != nil {
+		return Usage{}, err
+	}
+	usage := Usage{Account: holder, destination: current.destination, isLocalMove: current.isLocalMove}
+	if usage.Mailbox, err = s.options.Mailboxes.Summarize(reader, holder, max(current.forwardedUID, s.getForwardedUID(current))); err != nil || !current.isActive() {
+		return usage, err
+	}
+	usage.Drain = new(s.describeState(current))
+	for _, entry := range current.targets {
+		count, err := s.countBacklog(reader, holder.Address, entry)
+		if err != nil {
+			return usage, err
+		}
+		usage.UnforwardedCount = max(usage.UnforwardedCount, count+int(entry.pendingCount))
+	}
+	return usage, nil
+}
+
+func (s *Service) countBacklog(reader store.Reader, owner address.Address, entry target) (count int, err error) {
+	if entry.hasBacklog() {
+		err = s.options.Mailboxes.Scan(reader, owner, entry.backlogNext, func(message mailbox.Message) (bool, error) {
+			if message.UID < entry.backlogEnd {
+				count++
+			}
+			return message.UID < entry.backlogEnd, nil
+		})
+	}
+	return count, err
+}
+
+// Census is what would be lost, and who would be affected, if the relay stopped.
+type Census struct {
+	// TakenAt is when the census began.
+	TakenAt time.Time
+	// ActiveAccounts and DormantAccounts count the addresses that are neither
+	// draining nor retired; see mailbox.DormancyThreshold.
+	ActiveAccounts, DormantAccounts uint64
+	// MovedUsers counts the users whose addresses here are all draining or retired.
+	MovedUsers uint64
+	// UnfetchedMessages counts the chat that neither a client nor a new address has,
+	// and UnfetchedAccounts the mailboxes that hold it.
+	UnfetchedMessages, UnfetchedAccounts uint64
+	// UnforwardedMessages counts the mail that a drain's target has not confirmed.
+	UnforwardedMessages uint64
+	// FailingForwards counts the drains with a target that defers or refuses mail.
+	FailingForwards uint64
+	// FullMailboxes counts those that defer mail for their quota.
+	FullMailboxes uint64
+	Arrivals      mailbox.Arrivals
+}
+
+// GetCensus reads every account, which takes seconds on a large relay. It reuses a
+// recent result, except for the Arrivals.
+func (s *Service) GetCensus(ctx context.Context) (census Census, err error) {
+	select {
+	case s.censusLock <- struct{}{}:
+		defer func() { <-s.censusLock }()
+	case <-ctx.Done():
+		return census, ctx.Err()
+	}
+	if start := time.Now(); !start.Before(s.censusExpires) {
+		if s.census, err = s.takeCensus(ctx); err != nil {
+			return census, err
+		}
+		if duration := time.Since(start); duration > cheapCensusDuration {
+			s.censusExpires = start.Add(censusReuseFactor * duration)
+		}
+	}
+	stats, err := s.GetStats(ctx)
+	census = s.census
+	census.Arrivals = stats.Arrivals
+	return census, err
+}
+
+func (s *Service) takeCensus(ctx context.Context) (Census, error) {
+	census := Census{TakenAt: s.options.Mailboxes.ConvertToWallTime(s.options.Clock.Now())}
+	destinations := map[uint64]bool{}
+	err := s.options.Mailboxes.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
+		if holder.State == account.Deleted || holder.Restriction == account.Banned {
+			return nil
+		}
+		usage, err := s.GetUsage(reader, holder)
+		switch {
+		case usage.Drain != nil || holder.State == account.Retired:
+			if !usage.isLocalMove && !destinations[usage.destination] {
+				census.MovedUsers++
+				destinations[usage.destination] = usage.destination != 0
+			}
+		case usage.Mailbox.IsDormant:
+			census.DormantAccounts++
+		default:
+			census.ActiveAccounts++
+		}
+		census.UnfetchedMessages += uint64(usage.Mailbox.UnfetchedCount)
+		census.UnfetchedAccounts += countIf(usage.Mailbox.UnfetchedCount > 0)
+		census.UnforwardedMessages += uint64(usage.UnforwardedCount)
+		census.FailingForwards += countIf(usage.Drain != nil && usage.Drain.Problem != "")
+		census.FullMailboxes += countIf(usage.Mailbox.IsFull)
+		return err
+	}, nil)
+	return census, err
+}
+
+func countIf(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,146 @@
+package mailbox
+
+import (
+	"math"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// sourceShareDivisor sets the share of the free update quota that one sending
+	// relay can hold once half of the quota is used.
+	sourceShareDivisor = 8
+	// DormancyThreshold is the time without a login or an open connection after
+	// which an account is dormant.
+	DormancyThreshold = 7 * day
+
+	codeMailboxFull = 452
+)
+
+func newDeliveredResult() envelope.Result {
+	return envelope.Result{Status: envelope.Delivered, Code: 250, Reason: "2.0.0 delivered"}
+}
+
+// CheckRecipient returns a Delivered result if recipient can receive chat here. An
+// unknown address and a retired one are refused alike, except after a restore.
+func (s *Service) CheckRecipient(reader store.Reader, recipient address.Address) (envelope.Result, error) {
+	holder, result, err := s.checkAccount(reader, recipient, false)
+	if holder.State == account.Retired {
+		s.refusedArrivalCount.Add(1)
+		signal(s.cleanupNeeded)
+	}
+	return result, err
+}
+
+// checkAccount defers mail for an unknown address that the relay may have lost, and
+// that the next login creates again. That holds for chat after a restore, and always
+// for a slice, whose recipient has signed the address.
+func (s *Service) checkAccount(reader store.Reader, recipient address.Address, isSlice bool) (account.Account, envelope.Result, error) {
+	holder, found, err := s.accounts.Get(bypassCache(reader), recipient)
+	if err != nil {
+		return holder, envelope.Result{}, err
+	}
+	if found && holder.IsReceiving() {
+		return holder, newDeliveredResult(), nil
+	}
+	current, err := s.getEpoch(reader)
+	if !found && (isSlice || s.isRecovering(current)) && s.accounts.CheckNewAddress(recipient) == nil {
+		return holder, envelope.NewResult(450, "4.1.1 no such mailbox until its next login"), err
+	}
+	return holder, envelope.NewResult(550, "5.1.1 no such mailbox"), err
+}
+
+// checkQuota decides whether entry fits in the mailbox, and sets its charged source.
+//
+// The first half of the update quota is unmetered. Beyond it, a sending relay
+// may hold a fixed share of what is still free, so junk from one relay always
+// leaves room for the others.
+func (s *Service) checkQuota(reader store.Reader, current *state, entry *Message, sourceDomain string) (envelope.Result, error) {
+	used, quota := current.chatBytes, s.limits.ChatQuotaBytes
+	if entry.chargedSource = ""; entry.Class == envelope.Update {
+		used, quota = current.updateBytes, s.limits.UpdateQuotaBytes
+	}
+	switch {
+	case entry.Size > quota || entry.Class == envelope.Update && entry.Size > quota/2:
+		return envelope.NewResult(552, "5.2.3 message is larger than the mailbox quota"), nil
+	case used+entry.Size > quota || current.nextUID == math.MaxUint32:
+		return envelope.NewResult(codeMailboxFull, "4.2.2 mailbox is full"), nil
+	case entry.Class == envelope.Chat || used+entry.Size <= quota/2:
+		return newDeliveredResult(), nil
+	}
+	entry.chargedSource = address.GetRegisteredDomain(sourceDomain)
+	charged, err := store.GetUint(reader, buildOwnerKey(tableSourceUsage, current.owner).AppendString(entry.chargedSource))
+	if err != nil {
+		return envelope.Result{}, err
+	}
+	if int64(charged)+entry.Size > (quota-used)/sourceShareDivisor {
+		return envelope.NewResult(codeMailboxFull, "4.2.2 the sending relay has used its share of the update quota"), nil
+	}
+	return newDeliveredResult(), nil
+}
+
+// handleFullMailbox makes room for entry in a draining mailbox, by deleting the
+// oldest messages before firstKeptUID that a new address or every device has. Otherwise
+// it records that the mailbox is full, for its owner and the operator.
+func (s *Service) handleFullMailbox(tx *store.Tx, current *state, entry *Message, sourceDomain string, firstKeptUID uint32) (result envelope.Result, err error) {
+	messageCount := current.messageCount
+	if current.isDraining {
+		if err := s.evictCopies(tx, current, entry, firstKeptUID); err != nil {
+			return result, err
+		}
+	}
+	if result, err = s.checkQuota(tx, current, entry, sourceDomain); err != nil {
+		return result, err
+	}
+	isFull := result.Code == codeMailboxFull && entry.chargedSource == ""
+	if current.messageCount == messageCount && (current.isFull || !isFull) {
+		return result, nil
+	}
+	current.isFull = isFull
+	return result, s.saveState(tx, current)
+}
+
+func (s *Service) evictCopies(tx *store.Tx, current *state, entry *Message, firstKeptUID uint32) (err error) {
+	var lastUID uint32
+	if s.forwarder != nil {
+		if lastUID, err = s.forwarder.GetForwardedUID(tx, current.owner); err != nil {
+			return err
+		}
+	}
+	if len(current.devices) > 0 {
+		lastUID = max(lastUID, current.getLowestDeviceCursor())
+	}
+	lastUID = min(lastUID, firstKeptUID-1)
+	for hasMore := true; hasMore && err == nil; {
+		hasMore, err = s.deleteOldest(tx, current, func(oldest *Message) bool {
+			if entry.Class == envelope.Update {
+				return oldest.UID <= lastUID && current.updateBytes+entry.Size > s.limits.UpdateQuotaBytes/2
+			}
+			return oldest.UID <= lastUID && current.chatBytes+entry.Size > s.limits.ChatQuotaBytes
+		})
+	}
+	return err
+}
+
+// isDormant reports whether the owner of a mailbox has stopped using it.
+func (s *Service) isDormant(owner address.Address, lastLogin, now time.Time) bool {
+	return now.Sub(lastLogin) > DormancyThreshold && !s.watchers.contains(owner)
+}
+
+// isHandoverUncertain reports whether a closing relay may be switched off before
+// anybody fetches or forwards the chat that it stored in current at storedAt.
+func (s *Service) isHandoverUncertain(tx *store.Tx, current *state, storedAt, now time.Time) (bool, error) {
+	lastLogin := time.Unix(current.lastLogin, 0)
+	if s.getClosingDate == nil || current.isDraining || lastLogin.After(storedAt) {
+		return false, nil
+	}
+	closingDate, err := s.getClosingDate(tx)
+	if err != nil || closingDate.IsZero() {
+		return false, err
+	}
+	return s.isDormant(current.owner, lastLogin, now) || s.clock.Now().After(closingDate) && !s.watchers.contains(current.owner), nil
+}

@@ -1,0 +1,187 @@
+package mailbox
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/notice"
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+// maxDamagedBodies bounds damageLog.
+const maxDamagedBodies = 1 << 16
+
+// ErrDamaged means that the body of a message is damaged, and that no other node
+// has repaired it in time.
+var ErrDamaged = errors.New("the body of the message is permanently damaged")
+
+var damagedMessageCount = counter.New("damaged_messages", "Reads of a message whose body is permanently damaged.")
+
+// ReadMessage returns the RFC 5322 bytes of a message that was read from the same
+// reader. The caller must not modify them. Use OpenMessage above store.ChunkBytes.
+//
+// A message that is permanently damaged reads as a notice that says so, so that a
+// client can go on to the next one.
+func (s *Service) ReadMessage(reader store.Reader, message Message) ([]byte, error) {
+	data, err := s.readBody(reader, &message)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return message.formatDamageNotice(), nil
+	case err != nil || !message.IsSlice():
+		return data, err
+	}
+	return keyupdate.Assemble(message.From, message.deriveMessageID(), message.Received, [][]byte{message.keyPacket}, data), nil
+}
+
+// OpenMessage is ReadMessage for any size, outside a view or a transaction. The
+// result holds at most store.ChunkBytes in memory. It fails with
+// store.ErrBlobNotFound once the message is deleted.
+func (s *Service) OpenMessage(ctx context.Context, message Message) (*io.SectionReader, error) {
+	var data []byte
+	var err error
+	if message.IsSlice() || message.Size <= store.ChunkBytes {
+		err = s.store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+			data, err = s.ReadMessage(reader, message)
+			return err
+		})
+	} else if body, openErr := s.openBody(ctx, &message); errors.Is(openErr, ErrDamaged) {
+		data = message.formatDamageNotice()
+	} else {
+		return body, openErr
+	}
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), err
+}
+
+func (s *Service) openBody(ctx context.Context, message *Message) (*io.SectionReader, error) {
+	body, err := s.store.OpenBody(ctx, message.blob)
+	if err == nil && s.damage.contains(message.getBodyKey()) {
+		// An earlier reader has failed after it had promised the client a length.
+		_, err = io.Copy(io.Discard, body)
+	} else if err == nil {
+		return io.NewSectionReader(checkedBody{body, s, message.getBodyKey()}, 0, body.Size()), nil
+	}
+	if err := s.judgeRead(message.getBodyKey(), err); err != nil {
+		return nil, err
+	}
+	return s.openBody(ctx, message)
+}
+
+// checkedBody records the damage that it finds.
+type checkedBody struct {
+	body    io.ReaderAt
+	service *Service
+	key     bodyKey
+}
+
+func (c checkedBody) ReadAt(buffer []byte, offset int64) (int, error) {
+	length, err := c.body.ReadAt(buffer, offset)
+	if errors.Is(err, store.ErrCorrupt) {
+		err = c.service.judgeRead(c.key, err)
+	}
+	return length, err
+}
+
+func (s *Service) readBody(reader store.Reader, message *Message) (data []byte, err error) {
+	if message.isPacked {
+		data, err = reader.GetBlobRange(message.blob, message.offset, message.getBodySize())
+	} else {
+		data, err = reader.GetBlob(message.blob)
+	}
+	return data, s.judgeRead(message.getBodyKey(), err)
+}
+
+// judgeRead takes the result of reading a whole body, and turns damage that has
+// lasted for the repair timeout into ErrDamaged.
+func (s *Service) judgeRead(key bodyKey, err error) error {
+	if err == nil {
+		s.damage.remove(key)
+	}
+	if !errors.Is(err, store.ErrCorrupt) || time.Since(s.damage.add(key)) < s.repairTimeout {
+		return err
+	}
+	damagedMessageCount.Add(1)
+	s.logger.Error("a stored message is damaged", "error", err)
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+type bodyKey struct {
+	blob   store.BlobID
+	offset int64
+}
+
+func (m *Message) getBodyKey() bodyKey { return bodyKey{m.blob, m.offset} }
+
+// damageLog has the time at which each damaged body was first found.
+type damageLog struct {
+	mutex   sync.RWMutex
+	foundAt map[bodyKey]time.Time
+}
+
+func (d *damageLog) contains(key bodyKey) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return !d.foundAt[key].IsZero()
+}
+
+func (d *damageLog) add(key bodyKey) (foundAt time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.foundAt == nil || len(d.foundAt) > maxDamagedBodies {
+		d.foundAt = map[bodyKey]time.Time{}
+	}
+	if d.foundAt[key].IsZero() {
+		d.foundAt[key] = time.Now()
+	}
+	return d.foundAt[key]
+}
+
+func (d *damageLog) remove(key bodyKey) {
+	if d.contains(key) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.foundAt, key)
+	}
+}
+
+func (m *Message) formatDamageNotice() []byte {
+	return notice.FormatDamage(m.owner.Domain(), m.deriveMessageID(), m.From, m.Received)
+}
+
+// deriveMessageID returns a slice's Message-ID, in the form of a random one.
+// Other recipients cannot predict it, because they never see the key packet.
+func (m *Message) deriveMessageID() string {
+	seed := sha256.Sum256(store.NewEncoder(1).PutBytes(m.keyPacket).PutString(string(m.owner)).
+		PutUint(uint64(m.UID)).PutTime(m.Received).Bytes())
+	return strings.ToLower(base32.StdEncoding.EncodeToString(seed[:])[:26]) + "@localhost"
+}
+
+// ReadEnvelope returns a message that was read from the same reader in the form in
+// which it was delivered, or ErrDamaged. A slice stays sliced. A whole message
+// has its Body and its deduplication key, except that one from store format 2 has
+// its Data and no key.
+func (s *Service) ReadEnvelope(reader store.Reader, message Message) (result envelope.Envelope, err error) {
+	result = envelope.Envelope{
+		From: message.From, Recipients: []address.Address{message.owner}, Class: message.Class, IsForwarded: message.IsForwarded,
+		SourceDomain: message.sourceDomain, DeduplicationKey: message.deduplicationKey,
+	}
+	if message.IsSlice() {
+		result.KeyPackets, result.SourceDomain = [][]byte{message.keyPacket}, message.From.Domain()
+	} else if len(message.deduplicationKey) > 0 {
+		result.Body = store.Body{ID: message.blob, Size: message.Size}
+		return result, nil
+	}
+	result.Data, err = s.readBody(reader, &message)
+	return result, err
+}

@@ -1,0 +1,147 @@
+package mailbox
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
+)
+
+const (
+	// recoveryPeriod is how long after a loss of commits an unknown address may be
+	// an account that the relay has forgotten.
+	recoveryPeriod = 30 * day
+	// UIDs skip minUIDSkip, plus uidSkipFactor times the square root of the lost
+	// seconds: 216,000 for a day. A larger skip has a price, because Delta Chat steps
+	// through it with one FETCH per 500 UIDs. The second term also separates two
+	// restores of one backup.
+	minUIDSkip    = 1 << 16
+	uidSkipFactor = 512
+	maxLostTime   = 3650 * day
+	// uidValidityCount keeps UIDVALIDITY within a signed 32-bit integer, which some
+	// clients store it in.
+	uidValidityCount = 1<<31 - 1
+)
+
+// epoch is a period in which the relay has lost no commit.
+type epoch struct {
+	id uint64
+	// nonce is that of new accounts. An account that a restore has erased thus has
+	// its former UIDVALIDITY when it is created again.
+	nonce uint32
+	// uidSkip is the sum of the skips of all epochs so far.
+	uidSkip uint64
+	// recoveredAt is on the expiry clock, and zero in the first epoch.
+	recoveredAt time.Time
+	// validityOffset is what the restores of store format 2 have added to UIDVALIDITY.
+	validityOffset uint64
+}
+
+func loadEpoch(reader store.Reader) (current epoch, err error) {
+	if current.validityOffset, err = store.GetUint(reader, store.NewKey(tableValidity)); err != nil {
+		return current, err
+	}
+	value, found, err := reader.Get(store.NewKey(tableEpoch))
+	if err != nil || !found {
+		return current, err
+	}
+	row := store.NewDecoder(value, 1)
+	current.id, current.nonce, current.uidSkip, current.recoveredAt = row.ReadUint(), uint32(row.ReadUint()), row.ReadUint(), row.ReadTime()
+	return current, row.Finish()
+}
+
+// saveWithNewID also draws the nonce of a new relay.
+func (e *epoch) saveWithNewID(tx *store.Tx) {
+	if e.id == 0 {
+		e.nonce = rand.Uint32()
+	}
+	e.id = rand.Uint64() | 1
+	tx.Set(store.NewKey(tableEpoch), store.NewEncoder(1).PutUint(e.id).PutUint(uint64(e.nonce)).PutUint(e.uidSkip).PutTime(e.recoveredAt).Bytes())
+}
+
+// BeginEpoch prepares a store that may have lost commits, such as one from a backup.
+// No Service may be using it.
+//
+// Each mailbox keeps its UIDVALIDITY, since Delta Chat answers a new one by skipping
+// all waiting mail, and continues above the UIDs that the lost commits can have used.
+// Devices learn of the loss from [Status.Epoch].
+func BeginEpoch(tx *store.Tx) error {
+	current, epochErr := loadEpoch(tx)
+	last, uptimeErr := uptime.Load(tx)
+	if last.Time.IsZero() && uptimeErr == nil {
+		last.Time, uptimeErr = GetLatestActivity(tx)
+		last.SavedAt = last.Time.Add(-sweepInterval)
+	}
+	if err := errors.Join(epochErr, uptimeErr); err != nil {
+		return err
+	}
+	if current.recoveredAt = last.Time; last.Time.IsZero() {
+		current.recoveredAt, last.SavedAt = time.Now(), time.Now()
+	}
+	current.uidSkip += minUIDSkip + uint64(uidSkipFactor*math.Sqrt(min(time.Since(last.SavedAt).Abs(), maxLostTime).Seconds()))
+	current.saveWithNewID(tx)
+	return nil
+}
+
+// Load reads what the service keeps in memory, and starts the first epoch of a new
+// store. A relay calls it before it serves.
+func (s *Service) Load(ctx context.Context) error {
+	var current epoch
+	err := s.store.View(ctx, func(reader store.Reader) (err error) {
+		if current, err = loadEpoch(reader); err == nil {
+			_, err = s.journal.synchronize(reader)
+		}
+		return err
+	})
+	if err == nil && current.id == 0 {
+		err = s.store.Update(ctx, func(tx *store.Tx) error {
+			current.saveWithNewID(tx)
+			return nil
+		})
+	}
+	if err == nil {
+		s.epoch.Store(&current)
+	}
+	return err
+}
+
+func (s *Service) getEpoch(reader store.Reader) (epoch, error) {
+	if loaded := s.epoch.Load(); loaded != nil {
+		return *loaded, nil
+	}
+	return loadEpoch(reader)
+}
+
+// GetEpoch returns [Status.Epoch]. Load must have returned.
+func (s *Service) GetEpoch() string {
+	if loaded := s.epoch.Load(); loaded != nil {
+		return loaded.formatID()
+	}
+	return ""
+}
+
+func (e *epoch) formatID() string { return strconv.FormatUint(e.id, 16) }
+
+func (s *Service) isRecovering(current epoch) bool {
+	return !current.recoveredAt.IsZero() && s.expiryClock.Now().Sub(current.recoveredAt) < recoveryPeriod
+}
+
+// initializeMailbox is the accounts' creation hook. After the recovery period a new
+// mailbox starts at UID 1, and so needs a UIDVALIDITY that its address never had.
+func (s *Service) initializeMailbox(tx *store.Tx, holder *account.Account) error {
+	current, err := s.getEpoch(tx)
+	if current.uidSkip > 0 && !s.isRecovering(current) {
+		initial := newState(holder.Address)
+		initial.uidSkip = current.uidSkip
+		tx.Set(buildOwnerKey(tableStates, holder.Address), initial.encode())
+	} else if current.id != 0 {
+		holder.Nonce = current.nonce
+	}
+	return err
+}

@@ -1,0 +1,278 @@
+package mailbox
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/store"
+)
+
+// The slices of one batch are stored as one row of the journal, with their UIDs.
+// They form the tails of their mailboxes, until [Service.IndexJournal] or another
+// change of a mailbox moves them to runs. An entry of the journal is obsolete once
+// the state row or a run of its mailbox has passed its UID.
+//
+// A row is the version, followed by pairs of a local part and an entry.
+const journalVersion = 1
+
+// journalBounds are the sequence numbers [first, next) of the journal's rows.
+type journalBounds struct{ first, next uint64 }
+
+func loadJournalBounds(reader store.Reader) (journalBounds, error) {
+	value, found, err := reader.Get(store.NewKey(tableJournalBounds))
+	if err != nil || !found {
+		return journalBounds{}, err
+	}
+	row := store.NewDecoder(value, 1)
+	return journalBounds{row.ReadUint(), row.ReadUint()}, row.Finish()
+}
+
+func (b journalBounds) save(tx *store.Tx) {
+	tx.Set(store.NewKey(tableJournalBounds), store.NewEncoder(1).PutUint(b.first).PutUint(b.next).Bytes())
+}
+
+func buildJournalKey(sequence uint64) store.Key {
+	return store.NewKey(tableJournal).AppendUint64(sequence)
+}
+
+func scanJournal(reader store.Reader, bounds journalBounds, visit func(sequence uint64, row []byte) error) error {
+	return reader.Scan(buildJournalKey(bounds.first), buildJournalKey(bounds.next), func(key, value []byte) (bool, error) {
+		return true, visit(store.NewKeyDecoder(key).ReadUint64(), slices.Clone(value))
+	})
+}
+
+// cutField splits data after a field that appendField has written.
+func cutField(data []byte) (field, rest []byte, isValid bool) {
+	length, prefixLength := binary.Uvarint(data)
+	if prefixLength <= 0 || length > uint64(len(data)-prefixLength) {
+		return nil, nil, false
+	}
+	return data[prefixLength:][:length], data[prefixLength:][length:], true
+}
+
+// tailEntry locates one entry in a generation. It has no pointer, so the garbage
+// collector does not scan the entries.
+type tailEntry struct {
+	// previous is the index of the mailbox's preceding entry, plus 1, or 0.
+	previous      uint32
+	mailbox       uint32
+	uid           uint32
+	row           uint32
+	start, length uint32
+}
+
+// generation is consecutive rows of the journal, with their entries by mailbox.
+type generation struct {
+	firstSequence uint64
+	startedAt     time.Time
+	isSealed      bool
+	rows          [][]byte
+	entries       []tailEntry
+	// mailboxes maps a local part to its index in heads, which has the index of
+	// the mailbox's latest entry, plus 1.
+	mailboxes map[string]uint32
+	heads     []uint32
+	byteCount int
+}
+
+func newGeneration(firstSequence uint64) *generation {
+	return &generation{firstSequence: firstSequence, startedAt: time.Now(), mailboxes: map[string]uint32{}}
+}
+
+func (g *generation) getNextSequence() uint64 { return g.firstSequence + uint64(len(g.rows)) }
+
+// addRow keeps row.
+func (g *generation) addRow(row []byte) error {
+	const entryBytes, mailboxBytes = 24, 64
+	if len(row) == 0 || row[0] != journalVersion {
+		return fmt.Errorf("journal row %d does not have version %d", g.getNextSequence(), journalVersion)
+	}
+	g.rows, g.byteCount = append(g.rows, row), g.byteCount+cap(row)
+	for rest := row[1:]; len(rest) > 0; {
+		local, afterLocal, _ := cutField(rest)
+		entry, afterEntry, isValid := cutField(afterLocal)
+		if !isValid {
+			g.removeLastRow()
+			return fmt.Errorf("journal row %d is truncated", g.getNextSequence())
+		}
+		mailbox, found := g.mailboxes[string(local)]
+		if rest = afterEntry; !found {
+			mailbox, g.heads, g.byteCount = uint32(len(g.heads)), append(g.heads, 0), g.byteCount+mailboxBytes
+			g.mailboxes[string(local)] = mailbox
+		}
+		g.entries = append(g.entries, tailEntry{
+			g.heads[mailbox], mailbox, readEntryUID(entry), uint32(len(g.rows) - 1), uint32(len(row) - len(rest) - len(entry)), uint32(len(entry)),
+		})
+		g.heads[mailbox], g.byteCount = uint32(len(g.entries)), g.byteCount+entryBytes
+	}
+	return nil
+}
+
+func (g *generation) removeLastRow() {
+	g.rows = g.rows[:len(g.rows)-1]
+	for len(g.entries) > 0 && int(g.entries[len(g.entries)-1].row) == len(g.rows) {
+		last := g.entries[len(g.entries)-1]
+		g.heads[last.mailbox], g.entries = last.previous, g.entries[:len(g.entries)-1]
+	}
+}
+
+// collectEntries appends, newest first, the entries of a mailbox that have a UID of
+// at least firstUID and are within bounds.
+func (g *generation) collectEntries(entries [][]byte, local string, firstUID uint32, bounds journalBounds) [][]byte {
+	mailbox, found := g.mailboxes[local]
+	if !found {
+		return entries
+	}
+	for next := g.heads[mailbox]; next != 0 && g.entries[next-1].uid >= firstUID; {
+		entry := g.entries[next-1]
+		if sequence := g.firstSequence + uint64(entry.row); bounds.first <= sequence && sequence < bounds.next {
+			entries = append(entries, g.rows[entry.row][entry.start:][:entry.length])
+		}
+		next = entry.previous
+	}
+	return entries
+}
+
+// journalCache holds the rows of the journal in memory. It is only a cache: each
+// reader takes the bounds from its own state, so it sees no later row, and reads
+// from the store what the cache lacks.
+type journalCache struct {
+	mutex sync.RWMutex
+	// generations are consecutive, oldest first, and cover bounds.
+	generations []*generation
+	bounds journalBounds
+	indexedSequence uint64
+}
+
+func (c *journalCache) getBounds() journalBounds {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.bounds
+}
+
+// synchronize makes the cache reach the end of reader's journal, and returns its
+// bounds. In a transaction it also drops the rows that were rolled back.
+func (c *journalCache) synchronize(reader store.Reader) (journalBounds, error) {
+	bounds, err := loadJournalBounds(reader)
+	if err != nil {
+		return bounds, err
+	}
+	cached := c.getBounds()
+	if _, isTransaction := reader.(*store.Tx); isTransaction && cached.next > bounds.next {
+		c.truncate(bounds.next)
+	} else if missing := (journalBounds{max(cached.next, bounds.first), bounds.next}); missing.first < missing.next {
+		err = scanJournal(reader, missing, func(sequence uint64, row []byte) error { return c.addRow(bounds, sequence, row) })
+		if err == nil && c.getBounds().next < bounds.next {
+			err = fmt.Errorf("journal row %d is missing: %w", c.getBounds().next, store.ErrCorrupt)
+		}
+	}
+	return bounds, err
+}
+
+// addRow does nothing unless row continues the cache, or begins a journal that the
+// cache has nothing of.
+func (c *journalCache) addRow(bounds journalBounds, sequence uint64, row []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.bounds.next < bounds.first {
+		c.generations, c.bounds = nil, journalBounds{bounds.first, bounds.first}
+	}
+	if sequence != c.bounds.next {
+		return nil
+	}
+	if len(c.generations) == 0 || c.generations[len(c.generations)-1].isSealed {
+		c.generations = append(c.generations, newGeneration(sequence))
+	}
+	err := c.generations[len(c.generations)-1].addRow(row)
+	if err == nil {
+		c.bounds.next++
+	}
+	return err
+}
+
+func (c *journalCache) truncate(nextSequence uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.bounds.next > nextSequence && len(c.generations) > 0 {
+		last := c.generations[len(c.generations)-1]
+		if len(last.rows) > 0 {
+			last.removeLastRow()
+			c.bounds.next--
+		}
+		if len(last.rows) == 0 {
+			c.generations = c.generations[:len(c.generations)-1]
+		}
+	}
+}
+
+// appendRow writes row to the journal, and keeps it.
+func (c *journalCache) appendRow(tx *store.Tx, row []byte) error {
+	bounds, err := c.synchronize(tx)
+	if err != nil {
+		return err
+	}
+	tx.Set(buildJournalKey(bounds.next), row)
+	journalBounds{bounds.first, bounds.next + 1}.save(tx)
+	return c.addRow(bounds, bounds.next, row)
+}
+
+// listEntries returns the encoded entries of owner with a UID of at least firstUID,
+// in ascending order. The caller must not modify them.
+func (c *journalCache) listEntries(reader store.Reader, owner address.Address, firstUID uint32) (entries [][]byte, err error) {
+	bounds, err := c.synchronize(reader)
+	if err != nil || bounds.first == bounds.next {
+		return nil, err
+	}
+	c.mutex.RLock()
+	for _, cached := range slices.Backward(c.generations) {
+		entries = cached.collectEntries(entries, owner.Local(), firstUID, bounds)
+	}
+	dropped := journalBounds{bounds.first, min(c.bounds.first, bounds.next)}
+	c.mutex.RUnlock()
+	if dropped.first < dropped.next { // The reader's state is older than the cache.
+		old := newGeneration(dropped.first)
+		err = scanJournal(reader, dropped, func(_ uint64, row []byte) error { return old.addRow(row) })
+		entries = old.collectEntries(entries, owner.Local(), firstUID, dropped)
+	}
+	slices.Reverse(entries)
+	return entries, err
+}
+
+// measure returns the size of the cache, and the start of its oldest generation.
+func (c *journalCache) measure() (byteCount int, startedAt time.Time) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, cached := range slices.Backward(c.generations) {
+		byteCount, startedAt = byteCount+cached.byteCount, cached.startedAt
+	}
+	return byteCount, startedAt
+}
+
+// seal makes later rows start a new generation, and returns those so far.
+func (c *journalCache) seal() []*generation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cached := range c.generations {
+		cached.isSealed = true
+	}
+	return slices.Clone(c.generations)
+}
+
+// markIndexed records that the store no longer has the rows before sequence.
+func (c *journalCache) markIndexed(sequence uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.indexedSequence = sequence
+}
+
+// dropIndexed forgets those rows.
+func (c *journalCache) dropIndexed() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.generations = slices.DeleteFunc(c.generations, func(cached *generation) bool { return cached.getNextSequence() <= c.indexedSequence })
+	c.bounds.first = max(c.bounds.first, c.indexedSequence)
+}
