@@ -85,6 +85,12 @@ type Info struct {
 	Time     time.Time       `json:"time"`
 	Limits   Limits          `json:"limits"`
 	Shutdown *ShutdownNotice `json:"shutdown,omitempty"`
+	// Epoch changes whenever the relay may have lost something that it had confirmed,
+	// as in a restore from a backup.
+	Epoch string `json:"epoch,omitempty"`
+	// IsMailboxFull is set, in the answer to PUT PathAccount, if the account's mailbox
+	// has deferred mail since it last deleted any.
+	IsMailboxFull bool `json:"is_mailbox_full,omitempty"`
 	// FreeAccounts is how many more accounts the relay accepts.
 	FreeAccounts uint64 `json:"free_accounts"`
 	// RecordRelays are relays of other operators that keep records, best first.
@@ -161,6 +167,13 @@ const QueryVersion = "version"
 type DrainStatus struct {
 	ForwardTo []address.Address `json:"forward_to"`
 	EndsIn    Duration          `json:"ends_in"`
+	// HasBacklog is true while stored mail waits to be forwarded.
+	HasBacklog bool `json:"has_backlog,omitempty"`
+	// PendingCount counts the forwarded chat that a target has not confirmed yet.
+	PendingCount int `json:"pending_count,omitempty"`
+	// Problem is set while a target defers mail, or after it has refused any. A PUT
+	// sends such a target the stored mail again. The text quotes another relay.
+	Problem string `json:"problem,omitempty"`
 }
 
 func validateAddresses(field string, addresses []address.Address) error {

@@ -164,6 +164,10 @@ func TestAddressRetiresAfterThirtyDaysAndKeepsUnfetchedMail(t *testing.T) {
 	f.Stop(0)
 	f.Clock().Jump(2 * day)
 	f.Restart(0)
+	// The outage does not count, so mail that waited at its sender still arrives.
+	messages = append(messages, f.sendMail(f.first, 1)...)
+	f.WaitUntilSettled()
+	f.Clock().Jump(day)
 	f.WaitUntil("the address is retired", func() bool {
 		_, err := f.API().GetDrain(t.Context(), f.first)
 		return api.HasCode(err, api.CodeRetired)

@@ -5,14 +5,19 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
 
 func (h *Handler) getInfo(request *http.Request, _ address.Address) (any, error) {
+	return h.buildInfo(request)
+}
+
+func (h *Handler) buildInfo(request *http.Request) (api.Info, error) {
 	capacity, err := h.options.Gate.GetCapacity(request.Context())
 	return api.Info{
 		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits, RecordRelays: h.options.RecordRelays,
-		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts,
+		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts, Epoch: h.options.Mailboxes.GetEpoch(),
 	}, err
 }
 
@@ -24,11 +29,19 @@ func (h *Handler) putAccount(request *http.Request, owner address.Address) (any,
 	if err := body.Validate(); err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
-	err = h.options.Store.Update(request.Context(), func(tx *store.Tx) error { return h.linkDevices(tx, owner, body.Devices) })
+	var status mailbox.Status
+	err = h.options.Store.Update(request.Context(), func(tx *store.Tx) (err error) {
+		if err = h.linkDevices(tx, owner, body.Devices); err == nil {
+			status, err = h.options.Mailboxes.GetStatus(tx, owner)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return h.getInfo(request, owner)
+	info, err := h.buildInfo(request)
+	info.IsMailboxFull = status.IsFull
+	return info, err
 }
 
 func (h *Handler) linkDevices(tx *store.Tx, owner address.Address, devices []api.ID) error {

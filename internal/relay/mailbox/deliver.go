@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/store"
 )
 

@@ -143,8 +143,8 @@ func (g *generation) collectEntries(entries [][]byte, local string, firstUID uin
 type journalCache struct {
 	mutex sync.RWMutex
 	// generations are consecutive, oldest first, and cover bounds.
-	generations []*generation
-	bounds journalBounds
+	generations     []*generation
+	bounds          journalBounds
 	indexedSequence uint64
 }
 

@@ -141,8 +141,8 @@ type Service struct {
 
 	// The remaining fields belong to the transaction that is running.
 	states                                            *store.Cache[*state] // by local part
-	envelopeCount uint64
-	comparisons sliceComparisons
+	envelopeCount                                     uint64
+	comparisons                                       sliceComparisons
 	entryBuffer, runBuffer, packBuffer, journalBuffer []byte
 }
 

@@ -136,8 +136,10 @@ func (f testForwarder) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) 
 	return err
 }
 
-func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, error) { return f.forwardedUID, nil }
-func (testForwarder) NeedsSignedUpdates(*store.Tx, address.Address) (bool, error)  { return false, nil }
+func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, error) {
+	return f.forwardedUID, nil
+}
+func (testForwarder) NeedsSignedUpdates(*store.Tx, address.Address) (bool, error) { return false, nil }
 
 func TestHookMayDeliverAndItsErrorAbortsDelivery(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)

@@ -32,7 +32,7 @@ func TestDeliveriesDuringPreloadAreNeitherLostNorMisaccepted(t *testing.T) {
 		for range roundCount {
 			update := envelope.Envelope{From: "keyupdate@other.test", Class: envelope.Update, Data: []byte("payload")}
 			for range recipientCount {
-				update.Recipients, update.KeyPackets = append(update.Recipients, owners[random.IntN(accountCount)]), append(update.KeyPackets, []byte("key"))
+				update.Recipients, update.KeyPackets = append(update.Recipients, owners[random.IntN(accountCount)]), append(update.KeyPackets, fmt.Append(nil, len(update.KeyPackets)))
 			}
 			for index, status := range f.Deliver(update) {
 				if recipient := update.Recipients[index]; isRetired[recipient] == (status == envelope.Delivered) {

@@ -146,6 +146,7 @@ func TestRunSweepsDailyAndToleratesWrongClock(t *testing.T) {
 		synctest.Wait()
 		requireElements(t, f.ReadMessages(alice), "text")
 		f.Clock.Jump(day + time.Second)
+		time.Sleep(time.Second)
 		synctest.Wait()
 		requireElements(t, f.ReadMessages(alice))
 		f.Clock.Step(3650 * day)

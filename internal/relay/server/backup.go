@@ -136,8 +136,8 @@ func addSettings(archive *backup.Writer, config Config) error {
 }
 
 // Restore verifies a backup and makes it a one-node relay in directory, which
-// must be empty or absent. Every mailbox gets a new UIDVALIDITY, so that devices
-// read it from the start. After an error, directory holds no relay.
+// must be empty or absent. The store begins a new epoch; see
+// [mailbox.BeginEpoch]. After an error, directory holds no relay.
 func Restore(ctx context.Context, directory string, input io.Reader) (summary RestoreSummary, err error) {
 	staging := filepath.Join(directory, stagingDirectoryName)
 	if err := errors.Join(os.MkdirAll(directory, 0o700), os.RemoveAll(staging)); err != nil {
@@ -184,7 +184,7 @@ func prepareRestoredStore(ctx context.Context, directory string) (totals mailbox
 		return totals, err
 	}
 	// An empty position detaches the store from the cluster that it came from.
-	return totals, errors.Join(database.Apply(nil, nil), database.Update(ctx, mailbox.ChangeUIDValidity))
+	return totals, errors.Join(database.Apply(nil, nil), database.Update(ctx, mailbox.BeginEpoch))
 }
 
 // moveRestoredFiles moves the configuration file last, so that an interrupted

@@ -46,8 +46,8 @@ func TestRestoredRelayHasAllMailFromBeforeOnlineBackup(t *testing.T) {
 	if restored := relays.FetchMail(alice); summary.Messages < 40 || !slices.EqualFunc(restored, original[:summary.Messages], bytes.Equal) {
 		t.Fatalf("the summary counts %d messages and the mailbox has %d, expected the same prefix of at least 40", summary.Messages, len(restored))
 	}
-	if relays.GetLastCursor(alice).UIDValidity == oldValidity {
-		t.Fatal("UIDVALIDITY did not change")
+	if relays.GetLastCursor(alice).UIDValidity != oldValidity {
+		t.Fatal("UIDVALIDITY changed")
 	}
 }
 

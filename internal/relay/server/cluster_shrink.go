@@ -117,7 +117,7 @@ func DetachWithOptions(ctx context.Context, directory string, options Options) e
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(database.Update(ctx, mailbox.ChangeUIDValidity), database.Close()); err != nil {
+	if err := errors.Join(database.Update(ctx, mailbox.BeginEpoch), database.Close()); err != nil {
 		return err
 	}
 	return removeMembership(config)

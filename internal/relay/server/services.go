@@ -129,7 +129,9 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 		return nil, err
 	}
 	s.buildAdmissionServices(set)
-	s.buildMailboxServices(set)
+	if err := s.buildMailboxServices(ctx, set); err != nil {
+		return nil, err
+	}
 	if err := s.buildDeliveryServices(ctx, set); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
