@@ -128,17 +128,19 @@ func New(dependencies Dependencies) *Service {
 // Domain returns the domain of all accounts.
 func (s *Service) Domain() string { return s.domain }
 
-// Create adds an account, or returns ErrExists. It hashes the password inside
-// the transaction, so it is meant for bulk loading with generated passwords.
+// Create adds an account, or returns ErrExists. It hashes the password inside the
+// transaction, so it is meant for bulk loading. It takes a password of at least 22
+// bytes to be generated, until the first login shows otherwise.
 func (s *Service) Create(tx *store.Tx, owner address.Address, password string) error {
-	account, err := s.buildAccount(context.Background(), owner, password)
+	const minBulkPasswordLength = 22
+	account, err := s.buildAccount(context.Background(), owner, password, len(password) >= minBulkPasswordLength)
 	if err != nil {
 		return err
 	}
 	return s.insertAccount(tx, account)
 }
 
-func (s *Service) buildAccount(ctx context.Context, owner address.Address, password string) (Account, error) {
+func (s *Service) buildAccount(ctx context.Context, owner address.Address, password string, isRandom bool) (Account, error) {
 	if err := s.CheckNewAddress(owner); err != nil {
 		return Account{}, err
 	}
@@ -147,21 +149,23 @@ func (s *Service) buildAccount(ctx context.Context, owner address.Address, passw
 	}
 	now := s.clock.Now()
 	account := Account{Address: owner, Nonce: rand.Uint32(), LastLogin: now, ActiveSince: now}
-	return account, s.setPassword(ctx, &account, password)
+	return account, s.setPassword(ctx, &account, password, isRandom)
 }
 
-func (s *Service) setPassword(ctx context.Context, account *Account, password string) (err error) {
-	if account.drainOrderKey = nil; isGenerated(password) {
+func (s *Service) setPassword(ctx context.Context, account *Account, password string, isRandom bool) (err error) {
+	hashScheme := schemeArgon2id
+	if account.drainOrderKey = nil; isRandom {
+		hashScheme = schemeSHA256
 		account.drainOrderKey = drainorder.DerivePublicKey(api.Credentials{Address: account.Address, Password: password})
 	}
-	account.verifier, err = s.hasher.newVerifier(ctx, password)
+	account.verifier, err = s.hasher.newVerifier(ctx, hashScheme, password)
 	return err
 }
 
 // Register is Create for an operator: it passes no Gate, and hashes outside the
 // transaction, where a slow hash would delay all other writes.
 func (s *Service) Register(ctx context.Context, owner address.Address, password string) error {
-	account, err := s.buildAccount(ctx, owner, password)
+	account, err := s.buildAccount(ctx, owner, password, isGenerated(password))
 	if err != nil {
 		return err
 	}

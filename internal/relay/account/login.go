@@ -107,7 +107,7 @@ func (s *Service) checkPassword(ctx context.Context, account *Account, password 
 	if err != nil || !needsRehash {
 		return err
 	}
-	return s.setPassword(ctx, account, password)
+	return s.setPassword(ctx, account, password, isGenerated(password))
 }
 
 // RecordActivity advances LastLogin for an account whose connection stays open.
@@ -131,7 +131,7 @@ func (s *Service) signUp(ctx context.Context, owner address.Address, password st
 	if err != nil {
 		return Account{}, err
 	}
-	account, err := s.buildAccount(ctx, owner, password)
+	account, err := s.buildAccount(ctx, owner, password, isGenerated(password))
 	if unlock(); err != nil {
 		return Account{}, err
 	}

@@ -55,6 +55,7 @@ func isGenerated(password string) bool {
 	const (
 		base32Digits, base32Length = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", 26 // as from Vostok
 		alphanumericLength         = 40                                     // Delta Chat draws 50
+		hexadecimalLength          = 32
 		minDistinctCount           = 11
 	)
 	var isPresent [256]bool
@@ -74,6 +75,9 @@ func isGenerated(password string) bool {
 	if distinctCount < minDistinctCount {
 		return false
 	}
+	if strings.Trim(password, "0123456789abcdef") == "" {
+		return len(password) >= hexadecimalLength
+	}
 	if strings.Trim(password, base32Digits) == "" {
 		// Words in capitals have few of these, and 26 random digits have twelve.
 		rareCount := 0
@@ -85,13 +89,6 @@ func isGenerated(password string) bool {
 	// The class changes at 62% of the positions of a random password, and at most
 	// twice per word of a passphrase.
 	return len(password) >= alphanumericLength && classChangeCount*5 >= len(password)*2
-}
-
-func selectScheme(password string) scheme {
-	if isGenerated(password) {
-		return schemeSHA256
-	}
-	return schemeArgon2id
 }
 
 // hasher computes password hashes. It remembers the passwords that a slow hash has
@@ -108,8 +105,8 @@ func newHasher() *hasher {
 	return &hasher{slots: semaphore.NewWeighted(maxConcurrentHashes), key: []byte(rand.Text())}
 }
 
-func (h *hasher) newVerifier(ctx context.Context, password string) (result verifier, err error) {
-	result = verifier{scheme: selectScheme(password), salt: make([]byte, saltLength)}
+func (h *hasher) newVerifier(ctx context.Context, hashScheme scheme, password string) (result verifier, err error) {
+	result = verifier{scheme: hashScheme, salt: make([]byte, saltLength)}
 	if _, err = rand.Read(result.salt); err == nil {
 		result.digest, err = h.computeDigest(ctx, result, password)
 	}
