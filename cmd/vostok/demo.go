@@ -74,6 +74,8 @@ func printDemoResult(w io.Writer, result *report.Report) {
 		result.Counters[check.CounterMovers], result.Promises.Reach.Checked)
 	fmt.Fprintf(w, "%d messages went to old addresses, and each arrived exactly once.\n\n", result.Counters[check.CounterChatViaOldAddress])
 	for _, promise := range result.Promises.List() {
-		fmt.Fprintf(w, "  %-14s %5d checked, %d violations\n", promise.Name, promise.Checked, promise.Violations)
+		if promise.Checked > 0 {
+			fmt.Fprintf(w, "  %-14s %5d checked, %d violations\n", promise.Name, promise.Checked, promise.Violations)
+		}
 	}
 }

@@ -1,16 +1,19 @@
-// Package check judges the five promises from the history of a simulated run.
+// Package check judges the promises from the history of a simulated run, in
+// virtual time or on real processes. docs/checker.md states the rules.
 //
-// Each host calls [SummarizeHost] on the history of its own users and gets a
-// [Summary] whose size does not depend on the size of the run. [Summary.Merge]
-// adds the summaries of all hosts in any order, and [Summary.Settle] then
-// judges the deliveries that crossed hosts. No host needs another's history.
+// Each host gives a [Checker] the events of its own users, and the events that the
+// other hosts export to it. It judges everything that its users are owed, and
+// returns a [Summary] whose size does not depend on the size of the run.
+// [Summary.Merge] adds the summaries of all hosts in any order.
 //
-// The checker shares no logic with the product: it restates the limits of the
-// promises, and takes the population from a [Plan].
+// The checker shares no logic with the product, and knows nothing of its protocol:
+// it restates the limits of the promises, and takes the population from a [Plan].
 package check
 
 import (
 	"cmp"
+	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -20,34 +23,48 @@ import (
 
 // The limits that the promises state.
 const (
-	contactsPerChunk     = 200
-	defaultBurstWindow   = 10 * time.Minute
-	defaultHold          = 12 * time.Minute
-	defaultReachDeadline = 30 * time.Minute
+	defaultBurstWindow = 10 * time.Minute
+	defaultHold        = 12 * time.Minute
+	reachTimeout       = 30 * time.Minute
+	drainDuration      = 30 * 24 * time.Hour
+	// sessionTimeout is the time in which a connected device must have fetched its
+	// mail and told its relays what it knows.
+	sessionTimeout = 10 * time.Minute
+	// toleratedOutage is the longest outage of a holder that must cause no repeat.
+	toleratedOutage = 3 * time.Minute
 )
 
-// Plan is what the scenario and its seed determine. Every host must get the
-// same answers, except from IsLocal.
+// Eligibility says whether a contact gets the updates of a mover.
+type Eligibility uint8
+
+// The values of Eligibility.
+const (
+	// Ineligible users must get no update.
+	Ineligible Eligibility = iota
+	// Eligible contacts must get every update.
+	Eligible
+	// Undetermined users may get updates, such as contacts who are blocked during the run.
+	Undetermined
+)
+
+// Plan is what the scenario and its seed determine.
 type Plan interface {
-	// IsLocal reports whether this host records the events of user. Exactly one
-	// host does.
-	IsLocal(user uint32) bool
-	// ListEligible returns the contacts that must get the updates of mover.
-	ListEligible(mover uint32) []uint32
-	// IsEligible reports whether ListEligible(mover) includes contact.
-	IsEligible(mover, contact uint32) bool
-	// HasContact reports whether the devices of user store a list for peer.
+	// ScanLocalUsers yields the users whose events this host records. Each user has one host.
+	ScanLocalUsers() iter.Seq[uint32]
+	// GetInitialAddresses returns the list that user starts with, newest first.
+	GetInitialAddresses(user uint32) []string
+	// ListAnnouncers returns at least the movers of whom recipient is an eligible contact.
+	ListAnnouncers(recipient uint32) []uint32
+	// ListContacts returns at least the users whom mover's updates may reach.
+	ListContacts(mover uint32) []uint32
+	// GetEligibility also returns the time from which an eligible contact is one.
+	GetEligibility(mover, contact uint32) (eligibility Eligibility, since time.Duration)
+	// HasContact reports whether the devices of user store a list for peer throughout.
 	HasContact(user, peer uint32) bool
-	// ListChangeTimes returns the scheduled times of the changes of mover, in
-	// ascending order.
-	ListChangeTimes(mover uint32) []time.Duration
-	// IsReachable is false for a user who ends the run with no mailbox on a
-	// running relay. Nothing is owed to such a user.
-	IsReachable(user uint32) bool
+	// IsBlocked reports whether user has blocked peer at any time.
+	IsBlocked(user, peer uint32) bool
 	// FindProcess returns the index of the client process of a local device.
 	FindProcess(user, device uint32) uint32
-	// ListRelays returns the domains of all addresses that user has in the run.
-	ListRelays(user uint32) []string
 	// ListActivity returns the initial addresses of the contacts of mover.
 	ListActivity(mover uint32) []Activity
 }
@@ -59,17 +76,20 @@ type Activity struct {
 	Age     time.Duration
 }
 
-// Options hold the timers of the run. Zero values select the product's defaults.
+// Options describe the run. Zero values select the product's defaults.
 type Options struct {
 	// BurstWindow is how long after its first change a burst lasts.
 	BurstWindow time.Duration
-	// Hold is the time from the last change of a burst to the release. It is
-	// used only for movers whose own events do not give the release time.
+	// Hold is the time from a change to its release. Only latencies depend on it.
 	Hold time.Duration
-	// MaxHold limits the time from the first change to such a release.
-	MaxHold time.Duration
-	// ReachDeadline is the time within which a change must reach a contact.
-	ReachDeadline time.Duration
+	// PeakStart and PeakEnd delimit the messages of Summary.HealthyPeakChat.
+	PeakStart, PeakEnd time.Duration
+	// Origin is subtracted from the times in the descriptions of violations.
+	Origin time.Duration
+	// NameUser returns a user's name in those descriptions. The default is "user INDEX".
+	NameUser func(user uint32) string
+	// OnViolation, if set, gets every violation. A Result has only the first few.
+	OnViolation func(promise, description string)
 }
 
 // Checker accumulates the events of one host. It is not safe for concurrent use.
@@ -78,97 +98,141 @@ type Checker struct {
 	options Options
 	summary *Summary
 	users   map[uint32]*user
-	faults  []fault
-	// Set by Finish.
-	outages []interval // the union of the faults that delay work, in order
-	losses  []fault
+	faults  faultIndex
+	// end is the time of the first event of the audit.
+	end time.Duration
+	// isUserLost and lostRelays describe the hosts whose events are missing.
+	isUserLost func(user uint32) bool
+	lostRelays []relay
 }
 
 // New returns a checker with no events.
 func New(plan Plan, options Options) *Checker {
 	options.BurstWindow = cmp.Or(options.BurstWindow, defaultBurstWindow)
 	options.Hold = cmp.Or(options.Hold, defaultHold)
-	options.MaxHold = cmp.Or(options.MaxHold, options.Hold*5/3)
-	options.ReachDeadline = cmp.Or(options.ReachDeadline, defaultReachDeadline)
+	if options.NameUser == nil {
+		options.NameUser = func(user uint32) string { return fmt.Sprint("user ", user) }
+	}
 	return &Checker{
-		plan: plan, options: options, summary: NewSummary(),
-		users: map[uint32]*user{},
+		plan: plan, options: options, summary: NewSummary(), users: map[uint32]*user{}, faults: newFaultIndex(),
+		end: forever, isUserLost: func(uint32) bool { return false },
 	}
 }
 
-// SummarizeHost checks the history files in directory.
-func SummarizeHost(directory string, plan Plan, options Options) (*Summary, error) {
-	checker := New(plan, options)
-	if err := history.ReadDirectory(directory, checker.Add); err != nil {
-		return nil, err
-	}
-	return checker.Finish(), nil
-}
-
-// Add takes one event. The events that a running device records must arrive in
-// their order; all others may arrive in any order.
+// Add takes one event of a local user, or of a fault on this host. The events that a
+// running device records must arrive in their order; all others may arrive in any order.
 func (c *Checker) Add(event history.Event) {
+	if event.Kind == history.AccountAudited || event.Flags&history.Audited != 0 {
+		c.end = min(c.end, event.At)
+	}
+	if event.Kind == history.FaultFired && event.Flags&history.Effective != 0 {
+		c.summary.FaultsFired[event.Text]++
+	}
+	c.Import(event)
+}
+
+// Import takes one event that another host has exported.
+func (c *Checker) Import(event history.Event) {
 	switch event.Kind {
 	case history.FaultFired:
 		c.addFault(event)
 	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost, history.DeviceRestored:
 		c.getDevice(event).addPresence(event)
-	case history.ChangeRequested, history.ChangeSaved, history.RecipientListed, history.AnnouncementOffered, history.AnnouncementFailed,
-		history.AnnouncementUploaded, history.AnnouncementReleased, history.AnnouncementCancelled:
-		c.getUser(event.User).getMover().add(event)
-		if event.Kind == history.AnnouncementReleased {
-			current := c.getDevice(event)
-			current.releaseReports = append(current.releaseReports, event.At)
-		}
-	case history.RecordWritten, history.RecordConflicted, history.RecordFailed:
-		if event.Flags&history.Locator == 0 {
-			current := c.getDevice(event)
-			current.recordWrites = append(current.recordWrites, event)
-		} else if event.Kind == history.RecordWritten {
-			owner := c.getUser(event.User)
-			owner.locatorWrites = append(owner.locatorWrites, event)
-		}
-	case history.AccountAudited:
-		c.getDevice(event).isAudited = true
-		if owner := c.getUser(event.User); event.Version >= owner.audited.version {
-			owner.audited = makeSignedList(event)
-		}
+	case history.ChangeRequested, history.ChangeSaved, history.ChangeQueued, history.OwnListSeen, history.RecordRelaysSeen,
+		history.AccountAudited, history.StatusReported:
+		c.getDevice(event).addAccountEvent(event)
+	case history.RecipientListed:
+		owner := c.getUser(event.User)
+		setEntry(&owner.uploads, event.Message, append(owner.uploads[event.Message], listedRecipient{event.List, event.Count}))
+	case history.MailboxTampered:
+		c.getUser(event.User).isTampered = true
 	case history.UpdateFetched:
 		c.addUpdate(event)
+	case history.MailFetched:
+		owner := c.getUser(event.User)
+		owner.mail = append(owner.mail, fetchedMail{event.Message, event.List, event.Mailbox, event.Flags&history.Audited != 0})
 	case history.ContactUpdated, history.ContactAudited:
 		c.addContact(event)
-	case history.ChatSent, history.ChatStored, history.ChatAudited:
+	case history.ChatSent, history.ChatSubmitted, history.ChatStored, history.ChatAudited:
 		c.addChat(event)
+	}
+}
+
+// SetLostHosts names the users and the relays of the hosts that exported nothing.
+// A failure that involves them is counted as not judged.
+func (c *Checker) SetLostHosts(isUserLost func(user uint32) bool, domains []string) {
+	c.isUserLost = isUserLost
+	for _, domain := range domains {
+		c.lostRelays = append(c.lostRelays, history.Digest(domain))
 	}
 }
 
 // Finish judges the events and returns the host's summary. The checker must not
 // be used afterwards.
 func (c *Checker) Finish() *Summary {
-	c.indexFaults()
+	c.faults.combineNodeOutages()
+	for index := range c.plan.ScanLocalUsers() {
+		c.getUser(index).isLocal = true
+	}
 	indexes := slices.Sorted(maps.Keys(c.users))
 	for _, index := range indexes {
-		current := c.users[index]
-		current.sortUpdates()
-		c.resolveDowntimes(current)
-		if current.mover != nil {
-			c.resolveChanges(current)
-			c.explainSecondSets(current)
-		}
+		c.resolveUser(c.users[index])
 	}
 	for _, index := range indexes {
 		current := c.users[index]
-		if current.mover != nil {
-			c.checkOutgoingReach(current)
-			c.checkUploadBudget(current)
-			c.checkShuffle(current)
+		c.checkSentChat(current)
+		if !current.isLocal {
+			continue
+		}
+		if changeCount := len(current.lists) - 1; changeCount > 0 {
+			c.summary.Counters[CounterMovers]++
+			c.summary.Counters[CounterChangesSaved] += int64(changeCount)
+		}
+		for _, mover := range c.plan.ListAnnouncers(index) {
+			c.checkReach(mover, current)
 		}
 		for updates := range current.groupUpdates() {
-			c.checkIncomingUpdates(current, updates)
+			c.checkReceivedUpdates(current, updates)
 		}
 		c.checkStoredLists(current)
-		c.checkSentChat(current)
 		c.checkStoredChat(current)
+		c.checkForwarding(current)
+		c.checkOwnLists(current)
+		c.checkStatus(current)
+		c.checkShuffle(current)
 	}
 	return c.summary
+}
+
+// reportViolation describes each *user and *device by name, and each moment by its time.
+func (c *Checker) reportViolation(result *Result, format string, arguments ...any) {
+	for index, argument := range arguments {
+		switch value := argument.(type) {
+		case *user:
+			arguments[index] = c.options.NameUser(value.index)
+		case *device:
+			arguments[index] = fmt.Sprintf("%s.%d", c.options.NameUser(value.owner.index), value.index)
+		case moment:
+			if arguments[index] = (time.Duration(value) - c.options.Origin).Round(time.Second); time.Duration(value) == forever {
+				arguments[index] = "never"
+			}
+		}
+	}
+	result.addViolation(format, arguments...)
+	for _, named := range c.summary.Promises.List() {
+		if named.Result == result && c.options.OnViolation != nil {
+			c.options.OnViolation(named.Name, fmt.Sprintf(format, arguments...))
+		}
+	}
+}
+
+// moment is a time of the run, as an argument of reportViolation.
+type moment time.Duration
+
+// setEntry creates the map if necessary. Most users need none.
+func setEntry[Key comparable, Value any](entries *map[Key]Value, key Key, value Value) {
+	if *entries == nil {
+		*entries = map[Key]Value{}
+	}
+	(*entries)[key] = value
 }

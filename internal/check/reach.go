@@ -2,197 +2,23 @@ package check
 
 import (
 	"cmp"
-	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"example.org/vostok/internal/sim/history"
 )
 
-// checkOutgoingReach judges each eligible contact of a local mover, or enters
-// the contact in the ledger if another host has their mailbox.
-func (c *Checker) checkOutgoingReach(owner *user) {
-	if len(owner.mover.changes) == 0 {
-		return
-	}
-	c.summary.Counters[CounterMovers]++
-	for _, contact := range c.plan.ListEligible(owner.index) {
-		if !c.plan.IsReachable(contact) {
-			c.summary.Counters[CounterUnreachableContacts]++
-			continue
-		}
-		switch {
-		case c.plan.IsLocal(contact):
-			c.checkContactReached(owner.index, owner.mover, c.findUser(contact))
-		case c.isComparableAcrossHosts(owner.index, contact):
-			c.summary.UpdateLedger.expect(entry{owner.index, contact, owner.mover.finalList})
-		default:
-			c.summary.Counters[CounterUncheckedBetweenHosts]++
-			continue
-		}
-		c.summary.Promises.Reach.Checked++
-	}
-}
-
-// checkIncomingUpdates judges the updates that recipient got from one mover.
-func (c *Checker) checkIncomingUpdates(recipient *user, updates []update) {
-	index := updates[0].mover
-	if !c.plan.IsEligible(index, recipient.index) {
-		c.summary.Promises.Privacy.addViolation("user %d got an update from user %d but is not an eligible contact", recipient.index, index)
-		return
-	}
-	sender := c.findUser(index).mover
-	if !c.plan.IsLocal(index) {
-		sender = c.estimateMover(updates)
-		if c.plan.IsReachable(recipient.index) && c.isComparableAcrossHosts(index, recipient.index) {
-			c.summary.UpdateLedger.observe(entry{index, recipient.index, sender.finalList})
-			c.checkContactReached(index, sender, recipient)
-		}
-	} else if sender == nil {
-		sender = &mover{}
-	}
-	c.checkReceivedBudget(recipient, sender, updates)
-}
-
-// reachCheck judges one mover and one contact.
-type reachCheck struct {
-	*Checker
-	owner, recipient *user
-	sender           *mover
-	// reachable is the time before which nothing is owed to the recipient.
-	reachable time.Duration
-	// problem is the first failure without an excuse, and excuse that of another.
-	problem, excuse string
-	// isApplied is true once a device has stored the final list.
-	isApplied bool
-}
-
-// checkContactReached counts at most one violation for a mover and a contact.
-func (c *Checker) checkContactReached(index uint32, sender *mover, recipient *user) {
-	if len(sender.changes) == 0 {
-		return
-	}
-	r := reachCheck{Checker: c, owner: c.findUser(index), recipient: recipient, sender: sender, reachable: c.computeReachableTime(recipient.index)}
-	if sender.unmergedVersion != 0 {
-		r.excuse = ExcuseMergedAfterRun
-	}
-	r.checkMailbox(recipient.findUpdates(index))
-	if c.plan.HasContact(recipient.index, index) {
-		for _, current := range recipient.devices {
-			if !current.isLost {
-				r.checkApplied(current, cmp.Or(current.contacts[index], &storedContact{}))
-			}
-		}
-	}
-	if r.isApplied {
-		c.summary.Counters[CounterAppliedDeliveries]++
-	}
-	if r.problem != "" {
-		c.summary.Promises.Reach.addViolation("mover %d, contact %d: %s", index, recipient.index, r.problem)
-	} else if r.excuse != "" {
-		c.summary.Excused[r.excuse]++
-	}
-}
-
-// addFailure reports whether the failure has an excuse.
-func (r *reachCheck) addFailure(current *device, owed change, due time.Duration, format string, arguments ...any) (isExcused bool) {
-	failed := failure{sender: r.owner, recipient: r.recipient, device: current, sent: r.findDeliveryStart(owed), due: due}
-	for _, loss := range r.losses {
-		for _, uploaded := range r.sender.announcements {
-			if uploaded.relay == loss.Mailbox {
-				failed.senderLosses = append(failed.senderLosses, loss)
-			}
-		}
-	}
-	if excuse := r.findExcuse(failed); excuse != "" {
-		r.excuse = excuse
-		return true
-	}
-	r.problem = cmp.Or(r.problem, fmt.Sprintf(format, arguments...))
-	return false
-}
-
-// findDeliveryStart returns when the outbox relay released owed. If a crash hid
-// the reply to the upload, the mover's events give only an upper bound, and the
-// first arrival in another contact's mailbox may be a tighter one.
-func (r *reachCheck) findDeliveryStart(owed change) time.Duration {
-	start := owed.released
-	for _, set := range r.sender.announcements {
-		if !set.isRedirection && slices.ContainsFunc(set.heldReports, func(report history.Event) bool { return report.Version >= owed.version }) {
-			return start
-		}
-	}
-	if !r.plan.IsLocal(r.owner.index) {
-		return start
-	}
-	for _, contact := range r.plan.ListEligible(r.owner.index) {
-		for _, candidate := range r.findUser(contact).findUpdates(r.owner.index) {
-			if contact != r.recipient.index && candidate.version >= owed.version && candidate.arrival != 0 {
-				start = min(start, candidate.arrival)
-			}
-		}
-	}
-	return start
-}
-
-func (r *reachCheck) getLastChange() change {
-	return slices.MaxFunc(r.sender.changes, func(a, b change) int { return cmp.Compare(a.version, b.version) })
-}
-
-func (r *reachCheck) checkMailbox(updates []update) {
-	if len(updates) == 0 {
-		r.addFailure(nil, r.getLastChange(), forever, "no update is in the mailbox")
-		return
-	}
-	if newest := updates[len(updates)-1]; !r.sender.isFinalList(newest.version, newest.list) {
-		r.addFailure(nil, r.getLastChange(), forever, "the newest update, version %d, does not carry the final list", newest.version)
-	}
-	for _, owed := range r.sender.changes {
-		arrival := forever
-		for _, candidate := range updates {
-			if candidate.version >= owed.version {
-				arrival = min(arrival, candidate.arrival)
-			}
-		}
-		if arrival == forever {
-			r.addFailure(nil, owed, forever, "no update has version %d or greater", owed.version)
-		} else if deadline := r.computeDeadline(max(owed.saved, r.reachable)); arrival > deadline {
-			r.addFailure(nil, owed, forever, "version %d arrived at %v, after the deadline %v", owed.version, arrival, deadline)
-		}
-	}
-}
-
-// checkApplied judges one device, and records its latencies.
-func (r *reachCheck) checkApplied(current *device, stored *storedContact) {
-	for _, owed := range r.sender.changes {
-		applied := forever
-		if index := slices.IndexFunc(stored.applied, func(list signedList) bool { return list.version >= owed.version }); index >= 0 {
-			applied = stored.applied[index].at
-		} else if stored.audited.version >= owed.version {
-			// A crash hid the event, so the time is unknown.
-			r.summary.Counters[CounterAppliedAtUnknownTime]++
-			continue
-		}
-		isExcused := false
-		for _, period := range current.online {
-			if deadline := r.computeDeadline(max(owed.saved, r.reachable, period.start)); deadline <= period.end && applied > deadline {
-				isExcused = r.addFailure(current, owed, deadline,
-					"device %d was online but had not applied version %d at the deadline %v", current.index, owed.version, deadline)
-			}
-		}
-		if !isExcused && current.isOnlineThroughout(owed.saved, applied) {
-			r.summary.SaveToApplied.AddInterval(owed.saved, applied)
-			if applied >= owed.released { // Otherwise a chat message carried the list first.
-				r.summary.ReleaseToApplied.AddInterval(owed.released, applied)
-			}
-		}
-	}
-	if final := stored.getFinalList(); r.sender.isFinalList(final.version, final.digest) {
-		r.summary.Counters[CounterAppliedByDevices]++
-		r.isApplied = true
-	} else if current.isAudited {
-		r.addFailure(current, r.getLastChange(), forever, "device %d ended with version %d, which is not the final list", current.index, final.version)
-	}
+// update is an update in one of a user's mailboxes.
+type update struct {
+	mover, version uint32
+	list, payload  uint64
+	mailbox        uint64
+	// arrival is 0 if unknown, and fetched is the time of the first read.
+	arrival, fetched time.Duration
+	uid              uint32
+	// flags has Audited if no device has read it.
+	flags history.Flags
 }
 
 // addUpdate judges the bytes of an update, and keeps it for the other checks.
@@ -201,20 +27,270 @@ func (c *Checker) addUpdate(event history.Event) {
 		c.summary.Counters[CounterInjectedUpdates]++
 		return
 	}
+	recipient := c.getUser(event.User)
 	c.summary.Promises.Privacy.Checked++
 	if event.Flags&history.RevealsRecipient != 0 {
-		c.summary.Promises.Privacy.addViolation("the update of user %d from user %d: %s", event.User, event.Peer, event.Text)
+		c.reportViolation(&c.summary.Promises.Privacy, "the update of %v from %v: %s", recipient, c.getUser(event.Peer), event.Text)
 	}
 	if event.Flags&history.Unreadable != 0 {
-		c.summary.Promises.Reach.addViolation("user %d cannot read the update with UID %d: %s", event.User, event.UID, event.Text)
+		c.reportViolation(&c.summary.Promises.Reach, "%v cannot read the update with UID %d: %s", recipient, event.UID, event.Text)
 		return
 	}
 	c.summary.Counters[CounterFetchedUpdateBytes] += int64(event.Size)
 	c.summary.Maxima[MaximumUpdateBytes] = max(c.summary.Maxima[MaximumUpdateBytes], int64(event.Size))
 	c.summary.Maxima[MaximumKeyPackets] = max(c.summary.Maxima[MaximumKeyPackets], int64(event.Count))
-	recipient := c.getUser(event.User)
 	recipient.updates = append(recipient.updates, update{
 		mover: event.Peer, version: event.Version, list: event.List, payload: event.Message,
-		mailbox: event.Mailbox, uid: event.UID, arrival: event.Reference, flags: event.Flags,
+		mailbox: event.Mailbox, uid: event.UID, arrival: event.Reference, fetched: event.At, flags: event.Flags,
 	})
+}
+
+// sortUpdates orders the updates by mover, version and mailbox, and keeps one entry
+// for a message that several devices, or the audit, fetched.
+func (u *user) sortUpdates() {
+	compare := func(a, b update) int {
+		return cmp.Or(cmp.Compare(a.mover, b.mover), cmp.Compare(a.version, b.version),
+			cmp.Compare(a.mailbox, b.mailbox), cmp.Compare(a.payload, b.payload), cmp.Compare(a.uid, b.uid))
+	}
+	slices.SortFunc(u.updates, compare)
+	distinct := u.updates[:0]
+	for _, next := range u.updates {
+		if len(distinct) == 0 || compare(distinct[len(distinct)-1], next) != 0 {
+			distinct = append(distinct, next)
+			continue
+		}
+		last := &distinct[len(distinct)-1]
+		last.flags = (last.flags|next.flags)&^history.Audited | last.flags&next.flags
+		last.arrival, last.fetched = max(last.arrival, next.arrival), min(last.fetched, next.fetched)
+	}
+	u.updates = distinct
+}
+
+// findUpdates returns the sorted updates from one mover.
+func (u *user) findUpdates(mover uint32) []update {
+	start, _ := slices.BinarySearchFunc(u.updates, mover, func(entry update, mover uint32) int { return cmp.Compare(entry.mover, mover) })
+	end := start
+	for end < len(u.updates) && u.updates[end].mover == mover {
+		end++
+	}
+	return u.updates[start:end]
+}
+
+// groupUpdates yields the sorted updates of each mover.
+func (u *user) groupUpdates() iter.Seq[[]update] {
+	return func(yield func([]update) bool) {
+		for start := 0; start < len(u.updates); {
+			group := u.findUpdates(u.updates[start].mover)
+			if !yield(group) {
+				return
+			}
+			start += len(group)
+		}
+	}
+}
+
+// findArrival returns when the user got a list of at least version: in a mailbox, or
+// on every device. isExact is false if it may have been earlier.
+func (u *user) findArrival(mover, version uint32) (arrival time.Duration, isExact bool) {
+	arrival, isExact = forever, true
+	for _, candidate := range u.findUpdates(mover) {
+		if candidate.version >= version {
+			arrival, isExact = min(arrival, cmp.Or(candidate.arrival, candidate.fetched)), isExact && candidate.arrival != 0
+		}
+	}
+	last := -forever
+	for _, current := range u.devices {
+		if !current.isLost() {
+			applied, _ := current.contacts[mover].findApplication(version)
+			last = max(last, applied)
+		}
+	}
+	if last != -forever {
+		arrival = min(arrival, last)
+	}
+	return arrival, isExact
+}
+
+// newUpdateDelivery describes where the change to owed is.
+func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligibleSince time.Duration) *delivery {
+	d := c.newDelivery(mover, recipient, max(owed.at, eligibleSince))
+	for _, list := range mover.lists[slices.Index(mover.lists, owed):] {
+		if list.published == forever || eligibleSince > list.at {
+			continue
+		}
+		held := holding{requested: list.at, acquired: list.published, known: d.findKnownList(list.origin, list.at)}
+		upload := interval{min(list.call.start, list.at), list.published}
+		for _, candidate := range list.relays[:min(len(list.relays), 2)] {
+			if !c.hasFaultOnUpload(list.origin, candidate, upload) {
+				held.relays = append(held.relays, candidate)
+			}
+		}
+		if held.relays == nil {
+			held.relays, held.isAmbiguous = c.listRemaining(mover.relays, upload.start), true
+		}
+		if held.relays != nil {
+			d.holdings = append(d.holdings, held)
+		}
+	}
+	for _, current := range mover.devices {
+		for _, event := range current.accountEvents {
+			if event.List != 0 && event.Version >= owed.version {
+				d.addSource(current, event.At)
+			}
+		}
+		// Any device can read a published change from the account record.
+		if owed.published != forever && !c.faults.hasAnyLoss(mover.recordRelays, interval{owed.at, forever}) &&
+			!c.hasFaultOnUpload(owed.origin, owed.relays[0], interval{owed.at, owed.published}) && eligibleSince <= 0 {
+			d.addSource(current, owed.published)
+		}
+	}
+	d.addSource(owed.origin, owed.at)
+	return d
+}
+
+// hasFaultOnUpload reports whether target may have been no usable holder for source in period.
+func (c *Checker) hasFaultOnUpload(source *device, target relay, period interval) bool {
+	// A relay needs some time to connect again after an outage.
+	period.start -= toleratedOutage
+	return c.faults.get(target).outages.overlap(period) || source.outages[target].overlap(period) ||
+		c.listRecordOutages(source.owner, target).overlap(period)
+}
+
+// listRecordOutages returns when holder cannot reach two of the user's record relays.
+func (c *Checker) listRecordOutages(owner *user, holder relay) intervals {
+	var outages []intervals
+	for _, target := range owner.recordRelays {
+		outages = append(outages, c.faults.listLinkOutages(holder, target))
+	}
+	return findOverlaps(outages)
+}
+
+// checkReach counts at most one violation or exemption for a mover and a contact.
+func (c *Checker) checkReach(index uint32, recipient *user) {
+	eligibility, since := c.plan.GetEligibility(index, recipient.index)
+	if eligibility != Eligible {
+		return
+	}
+	if c.isUserLost(index) {
+		c.summary.Counters[CounterPairsNotJudged]++
+		return
+	}
+	mover := c.findUser(index)
+	if len(mover.lists) == 1 {
+		return
+	}
+	pair := reachCheck{Checker: c, mover: mover, recipient: recipient, eligibleSince: since}
+	for _, owed := range mover.lists[1:] {
+		pair.checkChange(owed)
+	}
+	pair.checkFinalLists()
+	switch {
+	case pair.isUnjudged && !pair.isViolated:
+		c.summary.Counters[CounterPairsNotJudged]++
+		return
+	case pair.exemption != "" && !pair.isViolated:
+		c.summary.Exemptions["update_"+pair.exemption]++
+	}
+	c.summary.Promises.Reach.Checked++
+}
+
+// reachCheck holds the combined outcome for one mover and one contact.
+type reachCheck struct {
+	*Checker
+	outcome
+	mover, recipient *user
+	eligibleSince    time.Duration
+}
+
+func (r *reachCheck) addOutcome(next outcome, format string, arguments ...any) {
+	if next.isViolated && !r.isViolated {
+		r.reportViolation(&r.summary.Promises.Reach, "%v to %v: "+format, append([]any{r.mover, r.recipient}, arguments...)...)
+	}
+	r.isViolated, r.isUnjudged, r.exemption = r.isViolated || next.isViolated, r.isUnjudged || next.isUnjudged, cmp.Or(r.exemption, next.exemption)
+}
+
+func (r *reachCheck) checkChange(owed *ownList) {
+	var path *delivery
+	getPath := func() *delivery {
+		if path == nil {
+			path = r.newUpdateDelivery(r.mover, r.recipient, owed, r.eligibleSince)
+		}
+		return path
+	}
+	arrival, isExact := r.recipient.findArrival(r.mover.index, owed.version)
+	switch {
+	case arrival <= owed.at+reachTimeout:
+	case !isExact:
+		r.summary.Counters[CounterArrivedAtUnknownTime]++
+	case owed.at >= r.end:
+		r.addOutcome(outcome{exemption: "merged_in_audit"}, "")
+		return
+	default:
+		result := getPath().judge(arrival, getPath().computeArrivalDeadline(arrival))
+		r.addOutcome(result, "version %d, saved at %v and due at %v, reached a mailbox: %v", owed.version, moment(owed.at), moment(result.due), moment(arrival))
+	}
+	if !r.plan.HasContact(r.recipient.index, r.mover.index) {
+		return
+	}
+	for _, current := range r.recipient.devices {
+		applied, isKnown := current.contacts[r.mover.index].findApplication(owed.version)
+		if !isKnown {
+			r.summary.Counters[CounterAppliedAtUnknownTime]++
+		}
+		if current.isLost() || !isKnown || len(current.online) == 0 && applied != forever {
+			continue
+		}
+		result := r.judgeApplication(getPath(), current, owed, applied)
+		r.addOutcome(result, "version %d, saved at %v and due at %v, was applied on %v: %v", owed.version, moment(owed.at), moment(result.due), current, moment(applied))
+		if isOnline := current.online.cover(interval{owed.at, min(applied, r.end)}); isOnline && (applied != forever || result.isViolated) {
+			path.addLatency(&r.summary.SaveToApplied, &r.summary.HealthySaveToApplied, &r.summary.FaultySaveToApplied, current, interval{owed.at, applied})
+			if release := r.estimateRelease(owed, applied); applied >= release { // Otherwise a chat message carried the list first.
+				r.summary.ReleaseToApplied.AddInterval(release, applied)
+			}
+		}
+	}
+}
+
+// judgeApplication also requires that target has the list after a restore, if a sibling has it.
+func (r *reachCheck) judgeApplication(path *delivery, target *device, owed *ownList, applied time.Duration) outcome {
+	result := path.judgeDevice(target, applied)
+	if result.isViolated || !target.isAudited() || target.contacts[r.mover.index].getFinalList().version >= owed.version {
+		return result
+	}
+	if applied != forever {
+		result = outcome{exemption: "missing_" + string(causeDeviceRestored), isViolated: target.findLoss(applied) == forever}
+	}
+	return r.judgeSiblingCopy(target, result, func(sibling *device) time.Duration {
+		applied, _ := sibling.contacts[r.mover.index].findApplication(owed.version)
+		return applied
+	})
+}
+
+// estimateRelease returns the end of the last hold that covers owed and ended before applied.
+func (r *reachCheck) estimateRelease(owed *ownList, applied time.Duration) time.Duration {
+	release := forever
+	for _, list := range r.mover.lists[slices.Index(r.mover.lists, owed):] {
+		end := list.at + r.options.Hold
+		if list.flags&history.Immediate != 0 {
+			end = list.at
+		}
+		if list == owed || list.at < release && end <= applied {
+			release = end
+		}
+	}
+	return release
+}
+
+func (r *reachCheck) checkFinalLists() {
+	final, isApplied := r.mover.getFinalList(), false
+	for _, current := range r.recipient.devices {
+		stored := current.contacts[r.mover.index].getFinalList()
+		if stored.digest == final.digest && !current.isLost() {
+			r.summary.Counters[CounterAppliedByDevices]++
+			isApplied = true
+		}
+	}
+	if isApplied {
+		r.summary.Counters[CounterAppliedDeliveries]++
+	}
 }

@@ -47,8 +47,8 @@ type listedRecipient struct {
 // Spearman's for their order, and Kruskal and Wallis's for their chunks.
 func (c *Checker) checkShuffle(owner *user) {
 	var activity map[uint64]Activity
-	for _, uploaded := range owner.mover.announcements {
-		if len(uploaded.recipients) < minSampleCount {
+	for _, recipients := range owner.uploads {
+		if len(recipients) < minSampleCount {
 			continue
 		}
 		if activity == nil {
@@ -57,7 +57,7 @@ func (c *Checker) checkShuffle(owner *user) {
 				activity[history.Digest(entry.Address)] = entry
 			}
 		}
-		c.summary.addShuffleSamples(uploaded.recipients, activity)
+		c.summary.addShuffleSamples(recipients, activity)
 	}
 }
 
@@ -98,7 +98,8 @@ func (s *Summary) addShuffleSamples(recipients []listedRecipient, activity map[u
 	s.ChunkMembership.merge(membership)
 }
 
-func (s *Summary) settleShuffle() {
+// Settle judges the statistical tests. Call it once, after the last Merge.
+func (s *Summary) Settle() {
 	for subject, test := range map[string]ChiSquared{"order": s.RecipientOrder, "chunk membership": s.ChunkMembership} {
 		if score := test.ComputeScore(); score > maxShuffleScore {
 			s.Promises.Privacy.addViolation("the %s of recipients depends on their activity: %.1f standard deviations from chance", subject, score)

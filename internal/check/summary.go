@@ -4,7 +4,7 @@ import "fmt"
 
 const (
 	maxExampleCount  = 5
-	maxExampleLength = 200
+	maxExampleLength = 300
 )
 
 // The keys of Summary.Counters.
@@ -13,10 +13,6 @@ const (
 	CounterMovers = "movers"
 	// CounterChangesSaved counts the changes that contacts are owed.
 	CounterChangesSaved = "changes_saved"
-	// CounterChangesLostWithDevice counts changes whose only copy was on a lost device.
-	CounterChangesLostWithDevice = "changes_lost_with_device"
-	// CounterChunks counts uploaded chunks that were not cancelled.
-	CounterChunks = "chunks"
 	// CounterDecryptedDeliveries counts deliveries that were decrypted with the
 	// recipient's own key. The others were matched to a decrypted payload.
 	CounterDecryptedDeliveries = "deliveries_decrypted_by_recipient"
@@ -28,24 +24,22 @@ const (
 	CounterAppliedByDevices = "final_lists_applied_by_devices"
 	// CounterAppliedAtUnknownTime counts changes that only the audit saw applied.
 	CounterAppliedAtUnknownTime = "changes_applied_at_unknown_time"
-	// CounterRepeatedCopies counts further copies of an update in one mailbox.
+	// CounterArrivedAtUnknownTime counts updates whose relay had a wrong clock.
+	CounterArrivedAtUnknownTime = "updates_arrived_at_unknown_time"
+	// CounterRepeatedCopies counts further copies of a version in one mailbox.
 	CounterRepeatedCopies = "repeated_update_copies"
+	// CounterSecondPayloads counts further payloads of a version in any mailboxes of
+	// a contact. Each was sent by another holder, or uploaded again.
+	CounterSecondPayloads = "second_update_payloads"
 	// CounterFetchedUpdateBytes sums the sizes of all fetched updates.
 	CounterFetchedUpdateBytes = "fetched_update_bytes"
 	// CounterInjectedUpdates counts fetched updates that a fault made.
 	CounterInjectedUpdates = "injected_updates_fetched"
-	// CounterUnreachableContacts counts eligible contacts with no mailbox left.
-	CounterUnreachableContacts = "unreachable_contacts"
-	// CounterUnreachableChat counts messages to users with no mailbox left.
-	CounterUnreachableChat = "chat_to_unreachable_users"
-	// CounterRedirections counts uploads that repeat an update to a contact who moved.
-	CounterRedirections = "redirections"
-	// CounterUncheckedBetweenHosts counts deliveries between hosts that a loss of
-	// data might excuse. Neither host can tell, so they are not judged.
-	CounterUncheckedBetweenHosts = "unchecked_between_hosts"
-	// CounterSecondUpdatesBetweenHosts counts contacts who got a second set from
-	// another host in a run with faults. The mover's host judges the set.
-	CounterSecondUpdatesBetweenHosts = "second_updates_between_hosts"
+	// CounterPairsNotJudged counts pairs of a mover and a contact without a verdict,
+	// because the mover or a relay on their path was on a lost host.
+	CounterPairsNotJudged = "pairs_not_judged"
+	// CounterChatNotJudged counts the messages without a verdict, for the second reason.
+	CounterChatNotJudged = "chat_not_judged"
 	// CounterChatViaOldAddress counts stored messages that were sent to a removed address.
 	CounterChatViaOldAddress = "chat_via_old_address"
 )
@@ -80,15 +74,26 @@ func (r *Result) merge(other *Result) {
 	r.Examples = r.Examples[:min(len(r.Examples), maxExampleCount)]
 }
 
-// Promises holds the five verdicts. Checked counts pairs of a mover and an
-// eligible contact for Reach, stored lists for NoRegression, chat messages for
-// Drain, bursts for Budget, and fetched updates for Privacy.
+// Promises holds the verdicts on the five promises, and on four rules that follow from them.
 type Promises struct {
-	Reach        Result `json:"reach"`
+	// Reach checks pairs of a mover and an eligible contact.
+	Reach Result `json:"reach"`
+	// NoRegression checks stored lists.
 	NoRegression Result `json:"no_regression"`
-	Drain        Result `json:"drain"`
-	Budget       Result `json:"budget"`
-	Privacy      Result `json:"privacy"`
+	// Drain checks chat messages.
+	Drain Result `json:"drain"`
+	// Budget checks the versions that a contact got from a mover.
+	Budget Result `json:"budget"`
+	// Privacy checks fetched updates.
+	Privacy Result `json:"privacy"`
+	// NoRepeats checks the copies of a version in a contact's mailboxes.
+	NoRepeats Result `json:"no_repeats"`
+	// Forwarding checks unfetched mail in the mailboxes of removed addresses.
+	Forwarding Result `json:"forwarding"`
+	// DevicesAgree checks the own lists and the sent messages of a user's devices.
+	DevicesAgree Result `json:"devices_agree"`
+	// Status checks the reported counts of reached contacts.
+	Status Result `json:"status"`
 }
 
 // NamedResult is a Result with the name of its promise.
@@ -101,7 +106,8 @@ type NamedResult struct {
 func (p *Promises) List() []NamedResult {
 	return []NamedResult{
 		{"reach", &p.Reach}, {"no_regression", &p.NoRegression}, {"drain", &p.Drain},
-		{"budget", &p.Budget}, {"privacy", &p.Privacy},
+		{"budget", &p.Budget}, {"privacy", &p.Privacy}, {"no_repeats", &p.NoRepeats},
+		{"forwarding", &p.Forwarding}, {"devices_agree", &p.DevicesAgree}, {"status", &p.Status},
 	}
 }
 
@@ -113,28 +119,33 @@ type Summary struct {
 	// mailboxes, at most one for each mover, contact and burst.
 	ContactDeliveries int64            `json:"contact_deliveries"`
 	FaultsFired       map[string]int64 `json:"faults_fired"`
-	// SecondSets and Excused count what faults explain, by cause.
+	// SecondSets counts the contacts with an exempt second set, and Exemptions all
+	// other exempt failures. The keys are the causes.
 	SecondSets map[string]int64 `json:"second_sets"`
-	Excused    map[string]int64 `json:"excused"`
+	Exemptions map[string]int64 `json:"excused"`
 	Counters   map[string]int64 `json:"counters"`
 	Maxima     map[string]int64 `json:"maxima"`
 
 	SaveToApplied    Histogram `json:"save_to_applied"`
 	ReleaseToApplied Histogram `json:"release_to_applied"`
 	ChatLatency      Histogram `json:"chat_latency"`
+	// The healthy histograms have the samples without a fault on their path, and the
+	// faulty ones the others. HealthyPeakChat covers the messages of Options.Peak.
+	HealthySaveToApplied Histogram `json:"healthy_save_to_applied"`
+	FaultySaveToApplied  Histogram `json:"faulty_save_to_applied"`
+	HealthyChat          Histogram `json:"healthy_chat"`
+	FaultyChat           Histogram `json:"faulty_chat"`
+	HealthyPeakChat      Histogram `json:"healthy_peak_chat"`
 
 	// RecipientOrder and ChunkMembership test uploads against the contacts' activity.
 	RecipientOrder  ChiSquared `json:"recipient_order"`
 	ChunkMembership ChiSquared `json:"chunk_membership"`
-
-	UpdateLedger Ledger `json:"update_ledger"`
-	ChatLedger   Ledger `json:"chat_ledger"`
 }
 
 // NewSummary returns the summary of no hosts.
 func NewSummary() *Summary {
 	return &Summary{
-		FaultsFired: map[string]int64{}, SecondSets: map[string]int64{}, Excused: map[string]int64{},
+		FaultsFired: map[string]int64{}, SecondSets: map[string]int64{}, Exemptions: map[string]int64{},
 		Counters: map[string]int64{}, Maxima: map[string]int64{},
 	}
 }
@@ -149,7 +160,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.ContactDeliveries += other.ContactDeliveries
 	addCounts(s.FaultsFired, other.FaultsFired)
 	addCounts(s.SecondSets, other.SecondSets)
-	addCounts(s.Excused, other.Excused)
+	addCounts(s.Exemptions, other.Exemptions)
 	addCounts(s.Counters, other.Counters)
 	s.RecipientOrder.merge(other.RecipientOrder)
 	s.ChunkMembership.merge(other.ChunkMembership)
@@ -159,25 +170,15 @@ func (s *Summary) Merge(other *Summary) {
 	s.SaveToApplied.Merge(other.SaveToApplied)
 	s.ReleaseToApplied.Merge(other.ReleaseToApplied)
 	s.ChatLatency.Merge(other.ChatLatency)
-	s.UpdateLedger.merge(&other.UpdateLedger)
-	s.ChatLedger.merge(&other.ChatLedger)
+	s.HealthySaveToApplied.Merge(other.HealthySaveToApplied)
+	s.FaultySaveToApplied.Merge(other.FaultySaveToApplied)
+	s.HealthyChat.Merge(other.HealthyChat)
+	s.FaultyChat.Merge(other.FaultyChat)
+	s.HealthyPeakChat.Merge(other.HealthyPeakChat)
 }
 
 func addCounts(total, counts map[string]int64) {
 	for name, count := range counts {
 		total[name] += count
 	}
-}
-
-// Settle judges the deliveries between hosts and the statistical tests. Call it
-// once, after the last Merge.
-//
-// The merged summary does not say whether the recipient of a missing delivery
-// was online, so each one counts as an unfinished latency.
-func (s *Summary) Settle() {
-	s.settleShuffle()
-	missingUpdates := s.UpdateLedger.settle(&s.Promises.Reach, "the final list")
-	s.SaveToApplied.Unfinished += missingUpdates
-	s.ReleaseToApplied.Unfinished += missingUpdates
-	s.ChatLatency.Unfinished += s.ChatLedger.settle(&s.Promises.Drain, "a chat message")
 }

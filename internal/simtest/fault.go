@@ -93,6 +93,9 @@ func (w *World) applyFault(step schedule.Line, target *machine) error {
 		undo = func() { target.node.fullCount.Add(-1) }
 	case "wrong_clock":
 		offset := must(schedule.ParseDuration(step.Arguments[1]))
+		if target.node != nil {
+			target.node.relay.hasWrongClock.Store(true)
+		}
 		target.addClockOffset(offset, (*clock.Clock).Step)
 		undo = func() { target.addClockOffset(-offset, (*clock.Clock).Step) }
 	default:

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
@@ -81,9 +82,9 @@ func (t *target) destroyData(ctx context.Context, destroy func() (isEffective bo
 	return isEffective, t.node.WaitUntilRedundant(ctx)
 }
 
-func (i *Injector) recordDeviceEvent(kind history.Kind, selected disk) {
+func (i *Injector) recordDeviceEvent(kind history.Kind, selected disk, copiedAt time.Duration) {
 	if id := selected.device; id != nil {
-		i.users.Record(history.Event{Kind: kind, At: i.getElapsed(), User: uint32(id.User), Device: uint32(id.Device)})
+		i.users.Append(history.Event{Kind: kind, At: i.getElapsed(), Reference: copiedAt, User: uint32(id.User), Device: uint32(id.Device)})
 	}
 }
 
@@ -97,7 +98,7 @@ func (i *Injector) eraseDisk(ctx context.Context, fault instance, chosen *target
 		if err := errors.Join(selected.erase(chosen), i.waitForEnd(ctx, fault)); err != nil || selected.device == nil {
 			return err
 		}
-		defer i.recordDeviceEvent(history.DeviceRestored, selected)
+		defer i.recordDeviceEvent(history.DeviceRestored, selected, 0)
 		return i.relinkDevice(ctx, *selected.device)
 	})
 	return true, err
@@ -123,14 +124,13 @@ func (i *Injector) loseDevice(ctx context.Context, fault instance, chosen *targe
 		return false, nil
 	}
 	return true, chosen.restart(ctx, func() error {
-		i.recordDeviceEvent(history.DeviceLost, selected)
+		i.recordDeviceEvent(history.DeviceLost, selected, 0)
 		return selected.erase(chosen)
 	})
 }
 
 // restoreOldDisk copies the data at the start of the fault, and puts the copy
-// back at its end. The process is killed for each step. For a client process, it
-// moves the start of event to the second step.
+// back at its end. The process is killed for each step.
 func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *target, event *history.Event) (isEffective bool, err error) {
 	selected, found := i.selectDisk(fault, chosen)
 	if !found {
@@ -152,21 +152,18 @@ func (i *Injector) restoreOldDisk(ctx context.Context, fault instance, chosen *t
 		})
 	}
 	_, err = restartWith(func() error { return nil }, copyDirectory)
-	if chosen.node == nil {
-		// The process runs between the two restarts, so each is an outage of its own.
-		copying := *event
-		copying.At = i.getElapsed()
-		i.users.Record(copying)
-	}
+	// The process runs between the two restarts, so each is an outage of its own.
+	i.recordOutage(*event)
 	if err := errors.Join(err, i.waitForEnd(ctx, fault)); err != nil {
 		return false, err
 	}
-	if chosen.node == nil {
-		event.Reference = i.getElapsed()
-	}
 	return chosen.destroyData(ctx, func() (bool, error) {
+		outage := *event
+		outage.Reference = i.getElapsed()
+		defer i.recordOutage(outage)
+		event.Flags &^= history.Outage
 		return restartWith(func() error {
-			i.recordDeviceEvent(history.DeviceRestored, selected)
+			i.recordDeviceEvent(history.DeviceRestored, selected, fault.start)
 			return selected.erase(chosen)
 		}, func(live, saved string) error {
 			if isMissing(saved) {
@@ -204,4 +201,10 @@ func copyDirectory(source, destination string) error {
 		}
 		return os.WriteFile(filepath.Join(destination, path), content, 0o600)
 	})
+}
+
+// recordOutage records that the target of event has been down from event.Reference until now.
+func (i *Injector) recordOutage(event history.Event) {
+	event.At, event.Flags = i.getElapsed(), event.Flags&^history.LosesData|history.Outage
+	i.users.Append(event)
 }

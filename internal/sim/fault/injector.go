@@ -22,10 +22,6 @@ import (
 	"example.org/vostok/internal/sim/scenario"
 )
 
-// remoteRecoveryTime is added to a fault on another host, whose real end this
-// host does not see.
-const remoteRecoveryTime = time.Minute
-
 // process is a localnet.Node or a host.Process.
 type process interface {
 	// Kill ends the process with SIGKILL. It returns an error if the process had
@@ -178,8 +174,11 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 	case fault.Kind.TargetsRelay():
 		event.Mailbox = history.Digest(population.FormatRelayDomain(fault.relay))
 		targets := i.selectNodes(ctx, fault)
-		if len(targets) == 0 { // Another host has the node.
-			event.At = fault.start + fault.Duration.Duration + remoteRecoveryTime
+		if len(targets) == 0 {
+			return nil // The host that has the node exports the event.
+		}
+		if i.settings.Relays.IsReplicated(fault.relay) && !fault.Kind.IsPermanent() {
+			event.Count = uint32(targets[0].node.Number())
 		}
 		for _, chosen := range targets {
 			wasEffective, hitErr := i.hitTarget(ctx, fault, chosen, &event)
@@ -192,10 +191,10 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 		updateCount, err = i.users.TamperWithUpdates(ctx, fault.failure, fault.random, func() error { return i.waitForEnd(ctx, fault) })
 		isEffective = updateCount > 0
 	}
-	if event.At = max(event.At, i.getElapsed()); isEffective {
+	if event.At = i.getElapsed(); isEffective {
 		event.Flags |= history.Effective
 	}
-	i.users.Record(event)
+	i.users.Append(event)
 	return err
 }
 
@@ -210,7 +209,7 @@ func (i *Injector) classifyFault(fault instance) history.Flags {
 		return history.Outage | history.LosesData | history.Permanent
 	case scenario.EmptyDisk, scenario.OldDisk:
 		if fault.Kind.TargetsRelay() && !i.settings.Relays.IsReplicated(fault.relay) {
-			return history.Outage | history.LosesData
+			return history.LosesData
 		}
 	}
 	return history.Outage

@@ -36,6 +36,10 @@ func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target
 		return i.offsetClock(ctx, fault, chosen)
 	case scenario.EmptyDisk:
 		return chosen.destroyData(ctx, func() (bool, error) {
+			defer i.recordOutage(*event)
+			if event.Flags &^= history.Outage; event.Flags&history.LosesData != 0 {
+				event.Reference = 0
+			}
 			return chosen.useExclusively(func() (bool, error) { return i.eraseDisk(ctx, fault, chosen) })
 		})
 	case scenario.OldDisk:

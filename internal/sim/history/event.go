@@ -25,81 +25,78 @@ import (
 // unless its comment says otherwise.
 type Kind uint8
 
-// The event kinds.
+// The event kinds. Those of a user's own relay list have Version, List, and Text
+// (see FormatList).
 const (
 	// DeviceOnline: the device started to run, or restarted after a crash.
 	DeviceOnline Kind = iota + 1
-	// DeviceOffline: the device stopped on schedule.
+	// DeviceOffline: the device stopped.
 	DeviceOffline
 	// DeviceLost: the device and its profile are gone permanently.
 	DeviceLost
-	// ChangeRequested: recorded before the call that changes the relay list.
-	// Version and List, as they are before the change.
+	// DeviceRestored: the device's profile was replaced. Reference (when the
+	// replacement was copied; 0 for a new profile).
+	DeviceRestored
+	// ChangeRequested: recorded before the call that changes the relay list, with
+	// the list as it is then. Flags (Immediate, NoForward, RetiresLocator).
 	ChangeRequested
-	// ChangeSaved: a change is in the durable outbox. Version, List.
+	// ChangeSaved: a change is in the durable outbox.
 	ChangeSaved
-	// AnnouncementUploaded: a relay confirmed that it holds an announcement.
-	// Message (digest of the announcement ID), Mailbox (digest of the relay's
-	// domain), Version, Count (chunks), Reference (when the release is due).
-	AnnouncementUploaded
-	// AnnouncementReleased: a relay reported the release. Message, Mailbox,
-	// Version, Count.
-	AnnouncementReleased
-	// AnnouncementCancelled: a relay confirmed the cancellation. Message, Mailbox.
-	AnnouncementCancelled
+	// ChangeQueued: the call has said that the device may go offline. Version,
+	// Reference (the start of the call).
+	ChangeQueued
+	// OwnListSeen: the device has this list, whichever device made it.
+	OwnListSeen
+	// RecordRelaysSeen: the device's certificate names record relays. Text (their domains).
+	RecordRelaysSeen
+	// StatusReported: the result of a status request. Version, Count (contacts reached).
+	StatusReported
+	// RecipientListed: one address of an upload, in the upload's order. Message
+	// (identifies the request), List (digest of the address), Count (index of the group).
+	RecipientListed
 	// UpdateFetched: an update was read from a mailbox, by a device or by the
 	// audit. Peer (the user whose list it carries), Version, List, Message
 	// (digest of the encrypted payload), Mailbox (digest of the address), UID,
 	// Count (key packets), Size (bytes), Reference (arrival in the mailbox, 0
 	// if unknown), Flags, Text (the cause of a privacy or format flag).
 	UpdateFetched
+	// MailFetched: other encrypted mail was read from a mailbox of a mover. Message
+	// (digest of the Message-ID), List (digest of the sender's address), Mailbox, Flags (Audited).
+	MailFetched
 	// ContactUpdated: the device stored a list for a contact. Peer, Version, List.
 	// The events of one device must be recorded in commit order.
 	ContactUpdated
-	// ChatSent: a chat message is in the sender's durable outbox. Peer (the
-	// recipient), Message (an identifier that is unique in the run).
+	// ChatSent: a chat message is in the sender's durable outbox. Peer (a recipient;
+	// a group message has one event for each), Message (unique in the run).
 	ChatSent
-	// ChatStored: the device stored a chat message. Peer (the sender), Message,
-	// Reference (when the send was scheduled), Flags (ViaOldAddress). A second
-	// event for the same message and device is a duplicate.
+	// ChatSubmitted: a relay has accepted the message. Peer, Message, Mailbox
+	// (digest of the relay's domain).
+	ChatSubmitted
+	// ChatStored: the device stored a chat message. Peer (the sender, who is the user
+	// for a message of a sibling), Message, Reference (when the send was scheduled),
+	// Flags (ViaOldAddress). A second event for the same message and device is a duplicate.
 	ChatStored
-	// AccountAudited: the device's own list after the run. Version, List. It
-	// also declares that the device's contacts and inbox were audited.
+	// AccountAudited: the device's own list after the run. It also declares that
+	// the device's contacts and messages were audited.
 	AccountAudited
 	// ContactAudited: a stored contact after the run. Peer, Version, List.
 	// Contacts that never changed their list may be omitted.
 	ContactAudited
-	// ChatAudited: one row of the device's inbox after the run. Peer, Message.
+	// ChatAudited: one of the device's messages after the run. Peer (the sender), Message.
 	// A second event for the same message and device is a duplicate.
 	ChatAudited
-	// FaultFired: a fault has ended. Text (its kind), Reference (its scheduled
-	// start), Flags, and its target: Mailbox (digest of a relay's domain), or Peer
-	// (index of a client process).
+	// FaultFired: a fault has ended, or a permanent one has begun. Text (its kind),
+	// Reference (its start; for LosesData, the time that the data went back to), Flags.
+	// Its target is a relay (Mailbox, the digest of the domain; Count, the number of
+	// one node of three, or 0 for the whole relay), a client process (OnClient;
+	// Peer, its index) or a device (OnDevice; User, Device). If List is the digest of a
+	// relay's domain, the fault affects only the traffic between the target and that relay.
 	FaultFired
-	// DeviceRestored: the device's profile was replaced by an old or a new one.
-	DeviceRestored
 	// ActionFinished: the device completed an entry of its schedule. Count (the
 	// index). A restarted client process resumes after it; the checker ignores it.
 	ActionFinished
-	// AnnouncementOffered: an upload is about to be sent. Message, Mailbox.
-	AnnouncementOffered
-	// AnnouncementFailed: a request about an announcement got no answer, or the
-	// relay's failure. Message, Mailbox.
-	AnnouncementFailed
-	// RecipientListed: one address of an upload, in the upload's order. Message,
-	// Mailbox, List (digest of the address), Count (index of the chunk).
-	RecipientListed
-	// RecordWritten: a relay confirmed the write of a record. Mailbox (digest of
-	// the domain that has the copy), List (digest of the domain that forwarded the
-	// request), Reference (when the request was sent), Flags (Locator), and for a
-	// locator Version.
-	RecordWritten
-	// RecordConflicted: the relay answered a write with another record. The fields
-	// are those of RecordWritten.
-	RecordConflicted
-	// RecordFailed: a write failed, or had no answer when the device ended the
-	// request. The fields are those of RecordWritten.
-	RecordFailed
+	// MailboxTampered: a fault has read the user's updates, to store them again.
+	MailboxTampered
 
 	kindLimit
 )
@@ -109,7 +106,7 @@ type Flags uint32
 
 // The event flags.
 const (
-	// Audited marks an update that the audit read, rather than a running device.
+	// Audited marks mail that the audit read, rather than a running device.
 	Audited Flags = 1 << iota
 	// Decrypted marks an update that was decrypted with the recipient's own key.
 	Decrypted
@@ -121,11 +118,15 @@ const (
 	Injected
 	// ViaOldAddress marks a chat message that was sent to a removed address.
 	ViaOldAddress
-	// Redirection marks the events of an announcement that repeats an update to a contact's new address.
-	Redirection
+	// Immediate marks a change that is released without a hold.
+	Immediate
+	// NoForward marks a change that starts no forwarding.
+	NoForward
+	// RetiresLocator marks a change that blocked contacts must not learn.
+	RetiresLocator
 	// Effective marks a fault that was seen to take effect on this host.
 	Effective
-	// Outage marks a fault that can delay deliveries.
+	// Outage marks a fault during which its target may not work.
 	Outage
 	// LosesData marks a fault that destroys the only copy of a relay's data.
 	LosesData
@@ -135,10 +136,12 @@ const (
 	SkipsTime
 	// OnClient marks a fault whose target is a client process.
 	OnClient
+	// OnDevice marks a fault whose target is one device.
+	OnDevice
 	// Restarts marks a fault that ends with a restart of its client process.
 	Restarts
-	// Locator marks a write of the locator record, rather than the account record.
-	Locator
+	// OutboundOnly marks a fault that only keeps a relay from connecting to others.
+	OutboundOnly
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take
@@ -158,7 +161,7 @@ type Event struct {
 	Version uint32
 	// List is the DigestList of a relay list.
 	List uint64
-	// Message identifies a chat message, payload, announcement or fault.
+	// Message identifies a chat message, payload or upload.
 	Message uint64
 	// Mailbox is the Digest of an address or of a relay's host.
 	Mailbox uint64
@@ -183,10 +186,14 @@ func Digest[Data ~string | ~[]byte](data Data) uint64 {
 
 // DigestList returns the digest of a set of addresses, in any order.
 func DigestList[Address ~string](addresses []Address) uint64 {
-	sorted := make([]string, len(addresses))
-	for index, address := range addresses {
-		sorted[index] = string(address)
+	return Digest(FormatList(slices.Sorted(slices.Values(addresses))))
+}
+
+// FormatList returns the Text for addresses or domains, in their order.
+func FormatList[Entry ~string](entries []Entry) string {
+	texts := make([]string, len(entries))
+	for index, entry := range entries {
+		texts[index] = string(entry)
 	}
-	slices.Sort(sorted)
-	return Digest(strings.Join(sorted, ","))
+	return strings.Join(texts, ",")
 }

@@ -19,7 +19,7 @@ import (
 // CRC-32 of its body, both 32-bit little-endian, and then the body: one or
 // more events.
 const (
-	fileHeader        = "vostok history 1\n"
+	fileHeader        = "vostok history 2\n"
 	fileExtension     = ".history"
 	frameHeaderLength = 8
 	maxEventsPerFrame = 4096
@@ -121,7 +121,7 @@ func Read(source io.Reader, visit func(Event)) error {
 	var body []byte
 	for err == nil {
 		if body, err = readFrame(reader, body); err == nil {
-			err = visitFrame(body, visit)
+			err = Decode(body, visit)
 		}
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -149,7 +149,8 @@ func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 	return body, nil
 }
 
-func visitFrame(body []byte, visit func(Event)) error {
+// Decode calls visit for each event in the concatenated results of Encode.
+func Decode(body []byte, visit func(Event)) error {
 	for len(body) > 0 {
 		event, rest, err := decodeEvent(body)
 		if err != nil {
@@ -160,3 +161,6 @@ func visitFrame(body []byte, visit func(Event)) error {
 	}
 	return nil
 }
+
+// Encode appends event to buffer, for a transfer to another host.
+func Encode(buffer []byte, event Event) []byte { return appendEvent(buffer, &event) }

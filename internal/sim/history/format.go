@@ -8,23 +8,22 @@ import (
 
 var kindNames = [kindLimit]string{
 	DeviceOnline: "device-online", DeviceOffline: "device-offline", DeviceLost: "device-lost", DeviceRestored: "device-restored",
-	ChangeRequested: "change-requested", ChangeSaved: "change-saved",
-	AnnouncementOffered: "announcement-offered", AnnouncementUploaded: "announcement-uploaded", AnnouncementFailed: "announcement-failed",
-	AnnouncementReleased: "announcement-released", AnnouncementCancelled: "announcement-cancelled", RecipientListed: "recipient-listed",
-	UpdateFetched: "update-fetched", ContactUpdated: "contact-updated", ChatSent: "chat-sent", ChatStored: "chat-stored",
+	ChangeRequested: "change-requested", ChangeSaved: "change-saved", ChangeQueued: "change-queued", OwnListSeen: "own-list-seen",
+	RecordRelaysSeen: "record-relays-seen", StatusReported: "status-reported", RecipientListed: "recipient-listed",
+	UpdateFetched: "update-fetched", MailFetched: "mail-fetched", ContactUpdated: "contact-updated",
+	ChatSent: "chat-sent", ChatSubmitted: "chat-submitted", ChatStored: "chat-stored",
 	AccountAudited: "account-audited", ContactAudited: "contact-audited", ChatAudited: "chat-audited",
-	RecordWritten: "record-written", RecordConflicted: "record-conflicted", RecordFailed: "record-failed",
-	FaultFired: "fault", ActionFinished: "action-finished",
+	FaultFired: "fault", ActionFinished: "action-finished", MailboxTampered: "mailbox-tampered",
 }
 
 // flagNames follows the order of the bits.
 var flagNames = strings.Fields(`audited decrypted unreadable reveals-recipient injected via-old-address
-	redirection effective outage loses-data permanent skips-time on-client restarts locator`)
+	immediate no-forward retires-locator effective outage loses-data permanent skips-time on-client on-device restarts outbound-only`)
 
 // String describes the event on one line, without the fields that are zero.
 func (e Event) String() string {
 	line := fmt.Appendf(nil, "%v %s", e.At.Round(time.Millisecond), kindNames[e.Kind%kindLimit])
-	if e.Kind != FaultFired {
+	if e.Kind != FaultFired || e.Flags&OnDevice != 0 {
 		line = fmt.Appendf(line, " user=%d device=%d", e.User, e.Device)
 	}
 	for _, field := range []struct {

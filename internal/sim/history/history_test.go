@@ -104,7 +104,7 @@ func FuzzDecodeEvent(f *testing.F) {
 		f.Add(appendEvent(nil, &event))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = visitFrame(data, func(expected Event) {
+		_ = Decode(data, func(expected Event) {
 			if actual, _, err := decodeEvent(appendEvent(nil, &expected)); err != nil || actual != expected {
 				t.Fatalf("decoded %+v with error %v, expected %+v", actual, err, expected)
 			}

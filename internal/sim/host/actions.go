@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/observe"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/scenario"
 )
@@ -18,6 +19,9 @@ import (
 // maxAttemptsWithStoppedRelay limits the attempts of a Sync that may be failing
 // only because one of the user's relays is gone.
 const maxAttemptsWithStoppedRelay = 2
+
+// destinationTimeout is how long a user tries one relay before choosing another.
+const destinationTimeout = 10 * time.Minute
 
 // retryBackoff spaces the attempts of a user whose command has failed.
 var retryBackoff = clock.Backoff{Initial: time.Second, Max: 30 * time.Second}
@@ -38,18 +42,31 @@ func (d *device) retry(ctx context.Context, operation string, attempt func() err
 
 // performChange returns once a relay has queued the announcement.
 func (d *device) performChange(ctx context.Context, change population.Change) error {
-	d.record(newListEvent(history.ChangeRequested, 0, d.getOwnList()))
+	requestedAt, plannedRelay := d.host.GetElapsed(), change.Relay
+	request := observe.NewListEvent(history.ChangeRequested, d.getOwnList())
+	if change.Now {
+		request.Flags = history.Immediate
+	}
+	d.recorder.Record(request)
+	d.recorder.Record(history.Event{Kind: history.RecordRelaysSeen, Text: history.FormatList(d.host.users.ListRecordRelays(d.id.User))})
 	var state client.ChangeState
+	chosenAt := requestedAt
 	err := d.retry(ctx, fmt.Sprintf("%s on relay %d", change.Action, change.Relay), func() (err error) {
 		state, err = d.requestChange(ctx, change)
+		if now := d.host.GetElapsed(); err != nil && change.Action != scenario.ActionRemove {
+			d.host.addCounts(Counts{FailedChanges: 1})
+			if now-chosenAt > destinationTimeout || d.host.isRelayLost(population.FormatRelayDomain(change.Relay)) {
+				change.Relay, chosenAt = d.chooseOtherRelay(change.Relay), now
+			}
+		}
 		return err
 	})
 	if err == nil && state != client.ChangeStateQueued {
 		err = d.retry(ctx, "queue the announcement", func() error {
 			syncErr := d.client.Sync(ctx)
 			status, err := d.client.GetStatus(ctx)
-			if err == nil && status.State == client.ChangeStateSaved && d.host.users.IsReachable(d.id.User) {
-				err = errors.Join(fmt.Errorf("the state is still %q", status.State), syncErr)
+			if state = status.State; err == nil && state == client.ChangeStateSaved && d.host.users.IsReachable(d.id.User) && !d.hasLostRelay() {
+				err = errors.Join(fmt.Errorf("the state is still %q", state), syncErr)
 			}
 			return err
 		})
@@ -57,12 +74,32 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 	if err != nil {
 		return err
 	}
-	// With several devices, the result depends on what this one knew.
-	if list := d.getOwnList().Addresses; d.host.users.GetDeviceCount(d.id.User) == 1 && !isListOnRelays(list, change.Relays) {
-		return fmt.Errorf("%s on relay %d gave the addresses %v, expected one on each of the relays %v", change.Action, change.Relay, list, change.Relays)
+	list := d.getOwnList()
+	d.recorder.Record(observe.NewListEvent(history.OwnListSeen, list))
+	if state != client.ChangeStateSaved {
+		d.recorder.Record(history.Event{Kind: history.ChangeQueued, Version: list.Version, Reference: requestedAt})
+	}
+	// With several devices or after another destination, the result is not the planned one.
+	if d.host.users.GetDeviceCount(d.id.User) == 1 && change.Relay == plannedRelay && len(d.host.users.ListChanges(d.id.User)) == 1 &&
+		!d.host.isResumed() && !isListOnRelays(list.Addresses, change.Relays) {
+		return fmt.Errorf("%s on relay %d gave the addresses %v, expected one on each of the relays %v", change.Action, change.Relay, list.Addresses, change.Relays)
 	}
 	d.host.addCounts(Counts{Changes: 1})
 	return nil
+}
+
+// chooseOtherRelay returns the next relay after failed that the user does not use
+// and that is not known to close.
+func (d *device) chooseOtherRelay(failed int) int {
+	count := d.host.settings.Scenario.Relays.Count
+	for offset := 1; offset < count; offset++ {
+		candidate := 1 + (failed-1+offset)%count
+		domain := population.FormatRelayDomain(candidate)
+		if !slices.Contains(d.host.users.ListUsedDomains(d.id.User), domain) && !d.host.users.IsStopped(domain) && !d.host.isRelayLost(domain) {
+			return candidate
+		}
+	}
+	return failed
 }
 
 // requestChange does nothing if the list already has the change, as it may after
@@ -80,9 +117,6 @@ func (d *device) requestChange(ctx context.Context, change population.Change) (c
 		result, err = d.client.AddAddress(ctx, domain)
 	case change.Action == scenario.ActionRemove && exists && count > 1:
 		result, err = d.client.RemoveAddress(ctx, own.String())
-	case list.Version != population.InitialVersion && d.host.isResumed():
-		// The process may have been killed between the commit and the event.
-		d.record(newListEvent(history.ChangeSaved, 0, list))
 	}
 	return result.State, err
 }
@@ -137,7 +171,7 @@ func (d *device) catchUp(ctx context.Context) error {
 	attemptCount := 0
 	return d.retry(ctx, "sync", func() error {
 		err := d.client.Sync(ctx)
-		if attemptCount++; attemptCount >= maxAttemptsWithStoppedRelay && d.host.users.HasUsedStoppedRelay(d.id.User) {
+		if attemptCount++; attemptCount >= maxAttemptsWithStoppedRelay && err != nil && (d.host.users.HasUsedStoppedRelay(d.id.User) || d.hasLostRelay()) {
 			return nil
 		}
 		return err
@@ -145,6 +179,6 @@ func (d *device) catchUp(ctx context.Context) error {
 }
 
 func (d *device) goOffline(context.Context) error {
-	d.record(history.Event{Kind: history.DeviceOffline})
+	d.recorder.Record(history.Event{Kind: history.DeviceOffline})
 	return nil
 }

@@ -14,13 +14,12 @@ import (
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapclient"
 
-	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/observe"
 	"example.org/vostok/internal/sim/population"
 )
 
@@ -93,6 +92,9 @@ func (h *Host) selectAuditedDevices(user int, hasTime bool) (devices []DeviceID)
 
 func (h *Host) auditUser(ctx context.Context, user int, devices []DeviceID) (err error) {
 	defer func() { err = errors.Join(err, h.archiveProfiles(user)) }()
+	if slices.ContainsFunc(h.users.ListUsedDomains(user), func(domain string) bool { return slices.Contains(h.settings.LostRelays, domain) }) {
+		devices = nil // Each would wait for the lost relay.
+	}
 	if !h.users.IsOnline(user) {
 		// This comes first, because relays delete what every device has acknowledged.
 		err := h.auditMailboxes(ctx, user)
@@ -145,11 +147,23 @@ func (h *Host) auditDevices(ctx context.Context, user int, ids []DeviceID) (err 
 		}
 	}
 	for _, d := range devices {
-		if err := errors.Join(d.catchUp(ctx), d.recordFinalState()); err != nil {
+		if err := errors.Join(d.catchUp(ctx), d.recorder.RecordFinalState(d.client, population.InitialVersion), d.recordStatus(ctx)); err != nil {
 			return describeDeviceError(d.id, err)
 		}
 	}
 	return nil
+}
+
+// recordStatus asks for the status of a mover, if this host has all contacts to compare it with.
+func (d *device) recordStatus(ctx context.Context) error {
+	if !d.recorder.IsMover || d.host.settings.Partition.Count > 1 {
+		return nil
+	}
+	status, err := d.client.GetStatus(ctx)
+	if err == nil {
+		d.recorder.RecordStatus(status)
+	}
+	return err
 }
 
 // needsClientAudit reports whether a user's devices must run in the audit.
@@ -158,35 +172,6 @@ func (h *Host) needsClientAudit(user int) bool {
 	changes := h.users.ListChanges(user)
 	return h.users.IsOnline(user) || h.users.IsAuditedByClient(user) || len(h.users.ListReceivedMessages(user)) > 0 ||
 		slices.ContainsFunc(changes, func(change population.Change) bool { return change.Device != changes[0].Device })
-}
-
-// recordFinalState records the device's list, contacts and inbox.
-func (d *device) recordFinalState() error {
-	contacts, err := d.client.ListContacts()
-	if err != nil {
-		return err
-	}
-	messages, err := d.client.ListMessages(client.MessageQuery{IncomingOnly: true})
-	if err != nil {
-		return err
-	}
-	d.record(newListEvent(history.AccountAudited, 0, d.getOwnList()))
-	for _, contact := range contacts {
-		if contact.Version == population.InitialVersion {
-			continue
-		}
-		peer, found := d.host.keyring.findPeer(d.id.User, contact.Fingerprint)
-		if !found {
-			return fmt.Errorf("the profile has the unknown contact %s", contact.Fingerprint)
-		}
-		d.record(newListEvent(history.ContactAudited, peer, cert.RelayList{Addresses: contact.Addresses, Version: contact.Version}))
-	}
-	for _, message := range messages {
-		if event, found := d.newChatEvent(history.ChatAudited, message); found {
-			d.record(event)
-		}
-	}
-	return nil
 }
 
 // listAccounts returns the user's current and draining accounts.
@@ -226,12 +211,8 @@ func (h *Host) listAccounts(ctx context.Context, user int) ([]population.Account
 	return accounts, nil
 }
 
-// auditMailboxes records every update in the user's mailboxes.
+// auditMailboxes records the mail in the user's mailboxes.
 func (h *Host) auditMailboxes(ctx context.Context, user int) error {
-	identity, err := h.keyring.deriveIdentity(user)
-	if err != nil {
-		return err
-	}
 	accounts, err := h.listAccounts(ctx, user)
 	if err != nil {
 		return err
@@ -240,14 +221,17 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 	for _, account := range accounts {
 		addresses = append(addresses, account.Address)
 	}
-	recipient := h.newRecipient(user, identity, addresses)
+	recorder, err := h.newRecorder(DeviceID{User: user}, addresses)
+	if err != nil {
+		return err
+	}
 	var events []history.Event
 	for _, account := range accounts {
-		if h.users.IsStopped(account.Address.Domain()) {
+		if h.users.IsStopped(account.Address.Domain()) || slices.Contains(h.settings.LostRelays, account.Address.Domain()) {
 			continue
 		}
-		err := h.scanMailbox(ctx, account, func(mail fetchedMail) {
-			if event, isUpdate := h.inspectMail(user, recipient, mail); isUpdate {
+		err := h.scanMailbox(ctx, account, func(mail observe.Mail) {
+			if event, isRecorded := recorder.InspectMail(mail); isRecorded {
 				event.Flags |= history.Audited
 				events = append(events, event)
 			}
@@ -262,7 +246,7 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 
 // scanMailbox calls visit for each mail of account, and changes nothing. It
 // shares no code with the client's fetcher, which the audit is a check of.
-func (h *Host) scanMailbox(ctx context.Context, account population.Account, visit func(fetchedMail)) error {
+func (h *Host) scanMailbox(ctx context.Context, account population.Account, visit func(observe.Mail)) error {
 	return h.openSession(ctx, account, func(session *imapclient.Client) error { return h.scanSession(session, account, visit) })
 }
 
@@ -281,7 +265,7 @@ func (h *Host) openSession(ctx context.Context, account population.Account, use 
 	return use(session)
 }
 
-func (h *Host) scanSession(session *imapclient.Client, account population.Account, visit func(fetchedMail)) error {
+func (h *Host) scanSession(session *imapclient.Client, account population.Account, visit func(observe.Mail)) error {
 	selected, err := session.Select("INBOX", &imap.SelectOptions{ReadOnly: true}).Wait()
 	if err != nil || selected.NumMessages == 0 {
 		return err
@@ -295,9 +279,8 @@ func (h *Host) scanSession(session *imapclient.Client, account population.Accoun
 		if err != nil {
 			return err
 		}
-		visit(fetchedMail{
-			mailbox: account.Address, uid: uint32(message.UID), raw: message.FindBodySection(section),
-			fetchedAt: h.getElapsed(), arrivedAt: h.convertArrival(account.Address.Domain(), message.InternalDate),
+		visit(observe.Mail{
+			Mailbox: account.Address, UID: uint32(message.UID), Raw: message.FindBodySection(section), ArrivedAt: message.InternalDate,
 		})
 	}
 	return command.Close()

@@ -8,6 +8,8 @@ type Counts struct {
 	Profiles int
 	// Changes is the number of completed changes of relay lists.
 	Changes int
+	// FailedChanges is the number of attempts to add an address that returned an error.
+	FailedChanges int
 	// AppliedUpdates is the number of pairs of an online user and a mover in
 	// which the former's first device has stored the latter's last list.
 	AppliedUpdates int
@@ -25,6 +27,7 @@ type Counts struct {
 func (c *Counts) Add(other Counts) {
 	c.Profiles += other.Profiles
 	c.Changes += other.Changes
+	c.FailedChanges += other.FailedChanges
 	c.AppliedUpdates += other.AppliedUpdates
 	c.SentMessages += other.SentMessages
 	c.StoredMessages += other.StoredMessages

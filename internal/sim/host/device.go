@@ -1,16 +1,13 @@
 package host
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"sync"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
 )
@@ -19,7 +16,7 @@ import (
 type device struct {
 	host     *Host
 	id       DeviceID
-	identity *cert.Identity
+	recorder *observe.Recorder
 	client   *client.Client
 	logger   *slog.Logger
 	// inspectsMail is false in the audit, which reads the mailboxes directly.
@@ -44,24 +41,23 @@ func (h *Host) openProfile(id DeviceID, options client.Options) (*client.Client,
 }
 
 func (h *Host) newDevice(id DeviceID, inspectsMail bool, openClient func(DeviceID, client.Options) (*client.Client, error)) (*device, error) {
-	identity, err := h.keyring.deriveIdentity(id.User)
+	recorder, err := h.newRecorder(id, nil)
 	if err != nil {
 		return nil, err
 	}
 	d := &device{
-		host: h, id: id, identity: identity, inspectsMail: inspectsMail,
+		host: h, id: id, recorder: recorder, inspectsMail: inspectsMail,
 		logger: h.logger.With("user", id.User, "device", id.Device), stopRunning: func() error { return nil },
 	}
+	recorder.AnnotateChat = d.annotateChat
 	timers := h.settings.Scenario.Timers
 	d.client, err = openClient(id, client.Options{
-		Network:      h.network,
-		Clock:        h.deviceClock,
-		Logger:       d.logger,
-		OnEvent:      d.handleEvent,
-		Announcement: client.AnnouncementOptions{Hold: timers.Hold.Duration, MaxHold: timers.MaxHold.Duration},
-		WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
-			return observe.WrapTransport(next, h.getElapsed, d.record)
-		},
+		Network:           h.network,
+		Clock:             h.deviceClock,
+		Logger:            d.logger,
+		OnEvent:           d.handleEvent,
+		Announcement:      client.AnnouncementOptions{Hold: timers.Hold.Duration, MaxHold: timers.MaxHold.Duration},
+		WrapHTTPTransport: recorder.WrapTransport,
 	})
 	if err != nil {
 		return nil, err
@@ -72,17 +68,12 @@ func (h *Host) newDevice(id DeviceID, inspectsMail bool, openClient func(DeviceI
 	return d, nil
 }
 
-// readOwnList avoids GetStatus, whose request would add to the relays' load.
 func (d *device) readOwnList() (cert.RelayList, error) {
-	exported, err := d.client.ExportContact()
+	certificate, err := observe.ReadOwnCertificate(d.client)
 	if err != nil {
 		return cert.RelayList{}, err
 	}
-	cards, cardErrors, err := vcard.Parse(bytes.NewReader(exported))
-	if len(cards) != 1 {
-		return cert.RelayList{}, errors.Join(append(cardErrors, err, errors.New("the exported vCard is unusable"))...)
-	}
-	return cards[0].Certificate.RelayList(), nil
+	return certificate.RelayList(), nil
 }
 
 // getOwnList returns the user's list as this device knows it. A sibling can
@@ -101,7 +92,7 @@ func (d *device) getOwnList() cert.RelayList {
 
 // startRunning puts the device online.
 func (d *device) startRunning(ctx context.Context) {
-	d.record(history.Event{Kind: history.DeviceOnline})
+	d.recorder.Record(history.Event{Kind: history.DeviceOnline})
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan error, 1)
 	go func() { result <- d.client.Run(ctx) }()
@@ -112,12 +103,3 @@ func (d *device) startRunning(ctx context.Context) {
 }
 
 func (d *device) close() error { return errors.Join(d.stopRunning(), d.client.Close()) }
-
-// record appends an event of this device, at the current time unless it has one.
-func (d *device) record(event history.Event) {
-	event.User, event.Device = uint32(d.id.User), uint32(d.id.Device)
-	if event.At == 0 {
-		event.At = d.host.getElapsed()
-	}
-	d.host.history.Append(event)
-}

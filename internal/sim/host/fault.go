@@ -11,7 +11,6 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/machine"
 )
 
@@ -30,9 +29,9 @@ func (h *Host) attachMachine(ctx context.Context) error {
 	return simulated.InstallSQLite()
 }
 
-// convertArrival turns a relay's timestamp into a time of the run. It returns 0,
+// ConvertArrival turns a relay's timestamp into a time of the run. It returns 0,
 // which means unknown, if a fault makes that relay's clock unusable.
-func (h *Host) convertArrival(domain string, arrival time.Time) time.Duration {
+func (h *Host) ConvertArrival(domain string, arrival time.Time) time.Duration {
 	var relay int
 	_, _ = fmt.Sscanf(domain, "relay%d", &relay) // Every domain comes from FormatRelayDomain.
 	offset, isKnown := h.settings.Scenario.GetClockError(relay)
@@ -58,9 +57,6 @@ func (p *Process) Kill() error {
 func (h *Host) FollowClock(runnerClock *clock.Clock, start time.Time) {
 	h.network, h.start = h.network.WithClock(runnerClock), start
 }
-
-// Record appends an event to the history.
-func (h *Host) Record(event history.Event) { h.history.Append(event) }
 
 // GetProfileDirectory returns the directory of a device's profile.
 func (h *Host) GetProfileDirectory(id DeviceID) string { return h.settings.GetProfileDirectory(id) }

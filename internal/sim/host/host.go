@@ -44,6 +44,8 @@ type Settings struct {
 	Environment []string
 	// CPUProfileDirectory, if set, receives a CPU profile of each phase.
 	CPUProfileDirectory string
+	// LostRelays are the relays that the audit skips, because their hosts are lost.
+	LostRelays []string
 	// SeedTime is the time that the ages of contacts count back from.
 	SeedTime time.Time
 	// ResumedStart is the origin of the schedule if this process continues the
@@ -138,9 +140,6 @@ func describeDeviceError(id DeviceID, err error) error {
 	}
 	return fmt.Errorf("device %d of user %d: %w", id.Device, id.User, err)
 }
-
-// getElapsed returns the simulated time since the start of the run.
-func (h *Host) getElapsed() time.Duration { return h.network.Clock().Now().Sub(h.start) }
 
 // waitUntil waits for a time of the schedule.
 func (h *Host) waitUntil(ctx context.Context, at time.Duration) error {

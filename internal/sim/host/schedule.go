@@ -157,7 +157,7 @@ func (d *device) performActions(ctx context.Context, actions []action) error {
 		if err := next.perform(d, ctx); err != nil {
 			return err
 		}
-		d.record(history.Event{Kind: history.ActionFinished, Count: uint32(next.index)})
+		d.recorder.Record(history.Event{Kind: history.ActionFinished, Count: uint32(next.index)})
 	}
 	return nil
 }

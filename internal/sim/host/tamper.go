@@ -90,19 +90,19 @@ func (h *Host) useMailbox(ctx context.Context, user int, use func(*imapclient.Cl
 // takeUpdates returns the genuine updates in a mailbox. It records their
 // arrival, so that the checker does not blame the product for the delay.
 func (h *Host) takeUpdates(ctx context.Context, user int, removes bool) (updates [][]byte, err error) {
-	identity, err := h.keyring.deriveIdentity(user)
+	recorder, err := h.newRecorder(DeviceID{User: user}, nil)
 	if err != nil {
 		return nil, err
 	}
-	recipient := h.newRecipient(user, identity, nil)
+	recorder.Record(history.Event{Kind: history.MailboxTampered})
 	var uids imap.UIDSet
 	err = h.useMailbox(ctx, user, func(session *imapclient.Client) error {
 		updates, uids = nil, nil
-		return h.scanSession(session, h.users.ListAccounts(user)[0], func(mail fetchedMail) {
-			if event, isUpdate := h.inspectMail(user, recipient, mail); isUpdate && event.Flags&history.Injected == 0 {
+		return h.scanSession(session, h.users.ListAccounts(user)[0], func(mail observe.Mail) {
+			if event, _ := recorder.InspectMail(mail); event.Kind == history.UpdateFetched && event.Flags&history.Injected == 0 {
 				h.history.Append(event)
-				updates = append(updates, mail.raw)
-				uids.AddNum(imap.UID(mail.uid))
+				updates = append(updates, mail.Raw)
+				uids.AddNum(imap.UID(mail.UID))
 			}
 		})
 	})

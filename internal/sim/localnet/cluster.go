@@ -43,7 +43,7 @@ func (n *Network) placeNodes() error {
 				host := hosts[hostIndex]
 				block = portBlock{
 					base: host.Port + 1 + nodeCounts[hostIndex]*blockSize,
-					host: host.Host, listenHost: host.GetListenHost(), isRemote: hostIndex != n.options.Cluster.Index,
+					host: host.Host, listenHost: host.GetListenHost(), hostIndex: hostIndex, isRemote: hostIndex != n.options.Cluster.Index,
 				}
 				if nodeCounts[hostIndex]++; block.base+blockSize > math.MaxUint16 {
 					return fmt.Errorf("the ports after %s do not suffice for its relays", host)
@@ -58,4 +58,21 @@ func (n *Network) placeNodes() error {
 // HasRelay reports whether this host runs a node of the relay at domain.
 func (n *Network) HasRelay(domain string) bool {
 	return slices.ContainsFunc(n.nodes, func(candidate *Node) bool { return candidate.entry.Domain == domain })
+}
+
+// ListRelaysLostWith returns the domains of the relays that have no majority of their
+// nodes outside the given hosts.
+func (n *Network) ListRelaysLostWith(hosts []int) (domains []string) {
+	lostCounts := map[string]int{}
+	for _, current := range n.remoteNodes {
+		if slices.Contains(hosts, current.ports.hostIndex) {
+			lostCounts[current.entry.Domain]++
+		}
+	}
+	for _, domain := range n.options.Domains {
+		if count := lostCounts[domain]; count > 0 && 2*count > len(n.listMembers(domain)) {
+			domains = append(domains, domain)
+		}
+	}
+	return domains
 }

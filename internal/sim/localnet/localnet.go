@@ -91,7 +91,8 @@ type Network struct {
 	// sharedProxyCount is the number of leading proxies that carry several relays.
 	sharedProxyCount int
 	// coreLimit is the argument of LimitCores.
-	coreLimit atomic.Int64
+	coreLimit   atomic.Int64
+	hasLostHost atomic.Bool
 	// remoteNodes run on other hosts. They appear only in the network files.
 	remoteNodes []*Node
 

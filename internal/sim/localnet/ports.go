@@ -40,8 +40,9 @@ type portBlock struct {
 	// host is the name by which others reach the node, and listenHost the host
 	// part of its listen addresses.
 	host, listenHost string
-	// isRemote is true if another host of the cluster runs the node.
-	isRemote bool
+	// hostIndex is the host of the cluster that runs the node, and isRemote is true if that is another.
+	hostIndex int
+	isRemote  bool
 }
 
 func reservePorts(count int) ([]portBlock, error) {

@@ -2,21 +2,16 @@ package observe
 
 import (
 	"bytes"
-	"io"
-	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/sim/history"
 )
 
@@ -141,53 +136,4 @@ func FuzzInspectUpdate(f *testing.F) {
 			t.Fatalf("accepted %+v, which Alice did not sign", event)
 		}
 	})
-}
-
-type fixedResponse string
-
-func (body fixedResponse) RoundTrip(*http.Request) (*http.Response, error) {
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, nil
-}
-
-func TestTransportRecordsAnnouncementStates(t *testing.T) {
-	for body, expected := range map[fixedResponse][]history.Kind{
-		`{"state":"held","chunk_count":3}`:                                    {history.AnnouncementUploaded},
-		`{"code":"conflict","announcement":{"state":"done","chunk_count":3}}`: {history.AnnouncementReleased},
-		`{"state":"cancelled","chunk_count":3}`:                               {history.AnnouncementCancelled},
-		`{"code":"not_found"}`:                                                nil,
-	} {
-		var actual []history.Kind
-		wrapped := WrapTransport(body, func() time.Duration { return time.Minute }, func(event history.Event) {
-			if event.Count == 3 && event.Message == history.Digest("id") && event.Mailbox == history.Digest("a.test") {
-				actual = append(actual, event.Kind)
-			}
-		})
-		_, err := api.NewClient(wrapped).GetAnnouncement(t.Context(), api.Credentials{Address: "alice@a.test"}, "id", api.DetailNone)
-		if err != nil || !slices.Equal(actual, expected) {
-			t.Errorf("body %s: recorded %v, expected %v; error %v", body, actual, expected, err)
-		}
-	}
-}
-
-func TestTransportRecordsTheOutcomeOfEachRecordWrite(t *testing.T) {
-	write := &record.Record{}
-	operations := []api.RecordOperation{
-		{Relay: "b.test"}, {Relay: "b.test", Write: write, IfSequence: new(uint64(1))}, {Relay: "b.test", Write: write},
-	}
-	for body, expected := range map[fixedResponse][]history.Kind{
-		`{"results":[{},{},{}]}`: {history.RecordWritten, history.RecordWritten},
-		`{"results":[{},{"error":{"code":"conflict"}},{"error":{"code":"unavailable"}}]}`: {history.RecordConflicted, history.RecordFailed},
-		`{"code":"unavailable"}`: {history.RecordFailed, history.RecordFailed},
-	} {
-		var actual []history.Kind
-		wrapped := WrapTransport(body, func() time.Duration { return time.Minute }, func(event history.Event) {
-			if event.Mailbox == history.Digest("b.test") && event.List == history.Digest("a.test") && (event.Flags == history.Locator) == (len(actual) == 1) {
-				actual = append(actual, event.Kind)
-			}
-		})
-		_, _ = api.NewClient(wrapped).ExchangeRecords(t.Context(), api.Credentials{Address: "alice@a.test"}, operations)
-		if !slices.Equal(actual, expected) {
-			t.Errorf("body %s: recorded %v, expected %v", body, actual, expected)
-		}
-	}
 }

@@ -1,111 +1,36 @@
 package observe
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
-	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/sim/history"
 )
 
-// largeUploadSampling lists the recipients of one in so many uploads with
-// several chunks. The statistical tests need no more.
-const largeUploadSampling = 8
+// largeUploadSampling lists the recipients of one in so many uploads with more than
+// smallUploadSize. The statistical tests need no more.
+const largeUploadSampling, smallUploadSize = 8, 200
 
-// WrapTransport returns a transport that calls record with the state of an
-// announcement, or the outcome of a record write, from each API response, before
-// the client sees the response.
-// record sets User and Device. now returns the time for history.Event.At.
-func WrapTransport(next http.RoundTripper, now func() time.Duration, record func(history.Event)) http.RoundTripper {
-	return &transport{next, now, record}
+// WrapTransport returns a transport that records the order of the recipients of each upload.
+func (r *Recorder) WrapTransport(next http.RoundTripper) http.RoundTripper {
+	return &transport{next, r}
 }
 
 type transport struct {
-	next   http.RoundTripper
-	now    func() time.Duration
-	record func(history.Event)
+	next     http.RoundTripper
+	recorder *Recorder
 }
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == api.PathRecordExchange {
-		return t.exchangeRecords(request)
-	}
-	id, isAnnouncement := strings.CutPrefix(request.URL.Path, api.PathAnnouncements)
-	if !isAnnouncement {
-		return t.next.RoundTrip(request)
-	}
-	// The relay computes release_in after this time, so the release time errs
-	// on the early side and latencies from it on the long side.
-	requested := t.now()
-	event := history.Event{At: requested, Message: history.Digest(id), Mailbox: history.Digest(request.URL.Hostname())}
-	if api.ID(id).IsRedirect() {
-		event.Flags = history.Redirection
-	}
-	if request.Method == http.MethodPut {
-		if err := t.recordUpload(request, event); err != nil {
-			return nil, err
+	if request.Method == http.MethodPut && (request.URL.Path == api.PathUploads || strings.HasPrefix(request.URL.Path, api.PathAnnouncements)) {
+		if err := t.recordUpload(request); err != nil {
+			return nil, fmt.Errorf("inspect upload: %w", err)
 		}
 	}
-	response, body, err := t.fetchResponse(request)
-	if err != nil || response.StatusCode >= http.StatusInternalServerError {
-		event.Kind, event.At = history.AnnouncementFailed, t.now()
-		t.record(event)
-		return response, err
-	}
-	status := parseStatus(body)
-	event.Version, event.Count = status.Version, uint32(status.ChunkCount)
-	switch status.State {
-	case api.StateHeld:
-		event.Kind, event.Reference = history.AnnouncementUploaded, requested+time.Duration(status.ReleaseIn)
-	case api.StateReleased, api.StateDone:
-		event.Kind = history.AnnouncementReleased
-	case api.StateCancelled:
-		event.Kind = history.AnnouncementCancelled
-	default:
-		return response, nil
-	}
-	t.record(event)
-	return response, nil
-}
-
-func (t *transport) fetchResponse(request *http.Request) (*http.Response, []byte, error) {
-	response, err := t.next.RoundTrip(request)
-	if err != nil {
-		return nil, nil, err
-	}
-	body, err := io.ReadAll(response.Body)
-	if err := errors.Join(err, response.Body.Close()); err != nil {
-		return nil, nil, err
-	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, body, nil
-}
-
-// recordUpload records an upload before it is sent, since its reply may be lost.
-func (t *transport) recordUpload(request *http.Request, event history.Event) error {
-	var upload api.Announcement
-	if err := decodeRequest(request, &upload); err != nil {
-		return fmt.Errorf("inspect upload: %w", err)
-	}
-	event.Kind = history.AnnouncementOffered
-	t.record(event)
-	chunks := upload.Recipients.Chunks
-	if len(chunks) > 1 && event.Message%largeUploadSampling != 0 {
-		return nil
-	}
-	for index, chunk := range chunks {
-		for _, recipient := range chunk.Recipients {
-			event.Kind, event.Count, event.List = history.RecipientListed, uint32(index), history.Digest(recipient.Address.String())
-			t.record(event)
-		}
-	}
-	return nil
+	return t.next.RoundTrip(request)
 }
 
 // CloseIdleConnections forwards to the wrapped transport.
@@ -113,18 +38,51 @@ func (t *transport) CloseIdleConnections() {
 	(&http.Client{Transport: t.next}).CloseIdleConnections()
 }
 
-// parseStatus returns the status in a response or in a conflict error, and the
-// zero value for any other body.
-func parseStatus(body []byte) api.AnnouncementStatus {
-	var response struct {
-		api.AnnouncementStatus
-		Conflict *api.AnnouncementStatus `json:"announcement"`
+// recordUpload records only the first upload of a process, because a standby or a
+// repetition may have the same order, which would count one sample twice.
+func (t *transport) recordUpload(request *http.Request) error {
+	if t.recorder.hasUploaded.Swap(true) {
+		return nil
 	}
-	if json.Unmarshal(body, &response) != nil {
-		return api.AnnouncementStatus{}
+	reader, err := request.GetBody()
+	if err != nil {
+		return err
 	}
-	if response.Conflict != nil {
-		return *response.Conflict
+	defer reader.Close()
+	body, err := io.ReadAll(reader)
+	if err != nil {
+		return err
 	}
-	return response.AnnouncementStatus
+	events, err := listRecipients(request.URL.Path, body)
+	id := history.Digest(body)
+	if len(events) > smallUploadSize && id%largeUploadSampling != 0 {
+		return err
+	}
+	for _, event := range events {
+		event.Kind, event.Message = history.RecipientListed, id
+		t.recorder.Record(event)
+	}
+	return err
+}
+
+// listRecipients returns List and Count for each recipient of an upload, in its order.
+func listRecipients(path string, body []byte) (events []history.Event, err error) {
+	if path != api.PathUploads {
+		var announcement api.Announcement
+		err = api.DecodeBody(body, &announcement)
+		for index, chunk := range announcement.Recipients.Chunks {
+			for _, recipient := range chunk.Recipients {
+				events = append(events, history.Event{List: history.Digest(recipient.Address), Count: uint32(index)})
+			}
+		}
+		return events, err
+	}
+	var upload api.Upload
+	err = api.DecodeBody(body, &upload)
+	for index, group := range upload.Groups {
+		for _, recipient := range group.Recipients {
+			events = append(events, history.Event{List: history.Digest(recipient.Address), Count: uint32(index)})
+		}
+	}
+	return events, err
 }

@@ -1,7 +1,7 @@
 // Package observe derives history events from the bytes that a simulated
 // client exchanges with relays.
 //
-// [Inspector] reads fetched updates and [WrapTransport] reads API responses.
+// Start at [Recorder]. Its [Inspector] reads fetched updates.
 // The inspector parses and decrypts with the standard library and go-crypto,
 // not with the product's message code, so that a defect there cannot hide itself.
 package observe

@@ -1,23 +1,26 @@
-// Package peer lets the hosts of a run agree on a few values without a
-// coordinator: the start time, and whether every relay has settled.
+// Package peer lets the hosts of a run agree on a few values, and on which hosts are
+// lost, and lets them exchange the events that their checkers need.
 //
-// The only operation is [Group.ComputeMaximum], an all-reduce in the pattern of
-// the dissemination barrier (Hensgen, Finkel and Manber, 1988): in step k, host
-// i reads the value of host i-2^k. A round among n hosts takes ceil(log2 n)
-// requests on each. Hosts only read each other's values, over plain HTTP.
+// In each round of [Group.ComputeMaximum], the first host that is not lost reads
+// the values of all hosts, and the others read its result. Hosts only read from each
+// other, over plain HTTP.
 package peer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -26,7 +29,8 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// lingerTimeout limits how long Close keeps the last round available.
 	lingerTimeout = 30 * time.Second
-	maxValueSize  = 64 << 10
+	// maxConcurrentTransfers bounds the memory of Exchange.
+	maxConcurrentTransfers = 32
 )
 
 // ErrMismatch means that another host runs another scenario or host list.
@@ -40,85 +44,154 @@ type Options struct {
 	// RunID is the same on exactly those hosts that run the same thing.
 	RunID string
 	// SilenceTimeout is how long a host may fail to answer before it counts as
-	// missing. A host that answers may take any time to reach a round.
+	// lost. A host that answers may take any time to reach a round.
 	SilenceTimeout time.Duration
+}
+
+// round is a host's own value until IsFinal, and then the result.
+type round struct {
+	Value   string
+	IsFinal bool
+	// Lost maps the index of each lost host to its failure.
+	Lost map[int]string
 }
 
 // Group is one host's membership. Its methods must not be called concurrently.
 type Group struct {
-	options   Options
-	stepCount int
-	server    *http.Server
-	client    *http.Client
-	// missing holds the failure of each host that is no longer asked.
-	missing map[int]error
+	options Options
+	server  *http.Server
+	client  *http.Client
+	lost    map[int]string
 
-	mutex sync.Mutex
-	// values holds what this host published, one entry per step of each round.
-	values []string
-	// readCount is the number of values that other hosts have read.
+	mutex  sync.Mutex
+	rounds []round
+	// readCount is the number of reads of the newest result.
 	readCount int
-	// changed is closed and replaced when values or readCount changes.
+	// getEvents is set by Exchange.
+	getEvents func(host int) [][]byte
+	// changed is closed and replaced when one of these fields changes.
 	changed chan struct{}
 }
 
 // Join starts to listen on this host's address.
 func Join(options Options) (*Group, error) {
-	g := &Group{options: options, missing: map[int]error{}, changed: make(chan struct{})}
+	g := &Group{options: options, lost: map[int]string{}, changed: make(chan struct{})}
 	if len(options.Hosts) <= 1 {
 		return g, nil
 	}
-	g.stepCount = bits.Len(uint(len(options.Hosts) - 1))
 	own := options.Hosts[options.Index]
 	listener, err := net.Listen("tcp", Address{own.GetListenHost(), own.Port}.String())
 	if err != nil {
 		return nil, fmt.Errorf("listen for the other hosts: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /v1/{run}/{step}", g.serveValue)
+	mux.HandleFunc("GET /v2/{run}/{resource}/{number}", g.serveResource)
 	g.server = &http.Server{Handler: mux, ReadHeaderTimeout: pollTimeout}
-	g.client = &http.Client{Transport: &http.Transport{}, Timeout: 3 * pollTimeout}
+	g.client = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: pollTimeout}).DialContext, ResponseHeaderTimeout: 2 * pollTimeout}}
 	go g.server.Serve(listener) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return g, nil
 }
 
 // ComputeMaximum returns the greatest of the values that the hosts pass to their
-// next call, and so waits for all of them. If a host is missing, the hosts may
-// get different results; see ListMissing.
+// next call, and so waits for all of them that are not lost. It fails on a host that
+// the others count as lost.
 func (g *Group) ComputeMaximum(ctx context.Context, value string) (string, error) {
-	hostCount := len(g.options.Hosts)
-	for step := range g.stepCount {
-		var position int
-		g.update(func() { position, g.values = len(g.values), append(g.values, value) })
-		source := (g.options.Index - 1<<step + hostCount) % hostCount
-		if g.missing[source] != nil {
+	if g.server == nil {
+		return value, nil
+	}
+	number := len(g.rounds)
+	g.update(func() { g.rounds, g.readCount = append(g.rounds, round{Value: value}), 0 })
+	result, err := g.findResult(ctx, number)
+	if err != nil {
+		return "", err
+	}
+	g.update(func() { g.rounds[number] = result })
+	if maps.Copy(g.lost, result.Lost); result.Lost[g.options.Index] != "" {
+		return "", fmt.Errorf("the other hosts have continued without this one: %s", result.Lost[g.options.Index])
+	}
+	return result.Value, nil
+}
+
+func (g *Group) findResult(ctx context.Context, number int) (result round, err error) {
+	for index := range g.options.Index {
+		if g.lost[index] != "" {
 			continue
 		}
-		other, err := g.readValue(ctx, g.options.Hosts[source], position)
-		if err != nil {
-			err = fmt.Errorf("host %d (%s): %w", source, g.options.Hosts[source], err)
-			if ctx.Err() != nil || errors.Is(err, ErrMismatch) {
-				return "", err
-			}
-			g.missing[source] = err
-		}
-		value = max(value, other)
-	}
-	return value, nil
-}
-
-// ListMissing returns an error for each host that stopped answering this one.
-func (g *Group) ListMissing() []error {
-	var failures []error
-	for index := range g.options.Hosts {
-		if err := g.missing[index]; err != nil {
-			failures = append(failures, err)
+		if err := g.readJSON(ctx, index, "result", number, &result); err == nil {
+			return result, nil
+		} else if err := g.markLost(ctx, index, err); err != nil {
+			return result, err
 		}
 	}
-	return failures
+	replies, failures := make([]round, len(g.options.Hosts)), make([]error, len(g.options.Hosts))
+	var readers sync.WaitGroup
+	for index := range replies {
+		if index != g.options.Index && g.lost[index] == "" {
+			readers.Go(func() { failures[index] = g.readJSON(ctx, index, "value", number, &replies[index]) })
+		}
+	}
+	readers.Wait()
+	result = round{Value: g.rounds[number].Value, IsFinal: true}
+	for index, reply := range replies {
+		if reply.IsFinal { // A host that is now lost had finished the round.
+			return reply, nil
+		}
+		if result.Value = max(result.Value, reply.Value); failures[index] != nil {
+			err = errors.Join(err, g.markLost(ctx, index, failures[index]))
+		}
+	}
+	result.Lost = maps.Clone(g.lost)
+	return result, err
 }
 
-// Close waits until the other hosts have read this one's values, or until ctx
+// markLost returns failure if it does not mean that the host is lost.
+func (g *Group) markLost(ctx context.Context, index int, failure error) error {
+	failure = fmt.Errorf("host %d (%s): %w", index, g.options.Hosts[index], failure)
+	if ctx.Err() != nil || errors.Is(failure, ErrMismatch) {
+		return failure
+	}
+	g.lost[index] = failure.Error()
+	return nil
+}
+
+// ListLost returns the indexes of the lost hosts, ascending.
+func (g *Group) ListLost() []int { return slices.Sorted(maps.Keys(g.lost)) }
+
+// Exchange offers each host the concatenation of getEvents for its index, and calls
+// receive, one call at a time, with what each other host offers this one. Afterwards
+// ListLost has every host whose offer is missing.
+func (g *Group) Exchange(ctx context.Context, getEvents func(host int) [][]byte, receive func([]byte) error) error {
+	g.update(func() { g.getEvents = getEvents })
+	if _, err := g.ComputeMaximum(ctx, ""); err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var transfers errgroup.Group
+	transfers.SetLimit(maxConcurrentTransfers)
+	lost := maps.Clone(g.lost)
+	for offset := 1; offset < len(g.options.Hosts); offset++ {
+		if index := (g.options.Index + offset) % len(g.options.Hosts); lost[index] == "" {
+			transfers.Go(func() error {
+				content, err := g.read(ctx, index, "events", g.options.Index)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err != nil {
+					return g.markLost(ctx, index, err)
+				}
+				return receive(content)
+			})
+		}
+	}
+	err := transfers.Wait()
+	// A host that is lost after this point has delivered its events, and is no loss to this one.
+	missing := g.lost
+	g.lost = lost
+	_, barrierErr := g.ComputeMaximum(ctx, "")
+	g.lost = missing
+	return errors.Join(err, barrierErr)
+}
+
+// Close waits until the other hosts have read this one's last result, or until ctx
 // ends, and stops listening.
 func (g *Group) Close(ctx context.Context) error {
 	if g.server == nil {
@@ -126,7 +199,9 @@ func (g *Group) Close(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lingerTimeout)
 	defer cancel()
-	g.waitUntil(ctx, func() bool { return g.readCount >= len(g.values) })
+	if lost := g.ListLost(); len(g.rounds) > 0 && (g.options.Index == 0 || len(lost) >= g.options.Index && lost[g.options.Index-1] == g.options.Index-1) {
+		g.waitUntil(ctx, func() bool { return g.readCount >= len(g.options.Hosts)-len(lost)-1 })
+	}
 	g.client.CloseIdleConnections()
 	_ = g.server.Shutdown(ctx) // It completes responses in progress, and fails only when ctx ends.
 	return g.server.Close()
@@ -157,56 +232,87 @@ func (g *Group) waitUntil(ctx context.Context, condition func() bool) bool {
 	}
 }
 
-func (g *Group) serveValue(writer http.ResponseWriter, request *http.Request) {
-	position, err := strconv.Atoi(request.PathValue("step"))
-	if err != nil || position < 0 || request.PathValue("run") != g.options.RunID {
+// serveResource ignores write errors, because the reader repeats a failed request.
+func (g *Group) serveResource(writer http.ResponseWriter, request *http.Request) {
+	number, err := strconv.Atoi(request.PathValue("number"))
+	if err != nil || number < 0 || request.PathValue("run") != g.options.RunID {
 		writer.WriteHeader(http.StatusConflict)
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), pollTimeout)
 	defer cancel()
-	if !g.waitUntil(ctx, func() bool { return position < len(g.values) }) {
+	var selected round
+	var getEvents func(int) [][]byte
+	resource := request.PathValue("resource")
+	switch isReady := g.waitUntil(ctx, func() bool {
+		if getEvents = g.getEvents; resource == "events" || number >= len(g.rounds) {
+			return resource == "events" && getEvents != nil
+		}
+		selected = g.rounds[number]
+		return selected.IsFinal || resource == "value"
+	}); {
+	case !isReady:
 		writer.WriteHeader(http.StatusNoContent)
-		return
+	case resource == "events":
+		for _, part := range getEvents(number) {
+			_, _ = writer.Write(part)
+		}
+	default:
+		_ = json.NewEncoder(writer).Encode(selected)
+		if resource == "result" {
+			g.update(func() {
+				if number == len(g.rounds)-1 {
+					g.readCount++
+				}
+			})
+		}
 	}
-	var value string
-	g.update(func() { value, g.readCount = g.values[position], g.readCount+1 })
-	_, _ = io.WriteString(writer, value) // The reader repeats a failed request.
 }
 
-func (g *Group) readValue(ctx context.Context, source Address, position int) (string, error) {
-	url := fmt.Sprintf("http://%s/v1/%s/%d", source, g.options.RunID, position)
+func (g *Group) readJSON(ctx context.Context, index int, resource string, number int, result *round) error {
+	content, err := g.read(ctx, index, resource, number)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(content, result)
+}
+
+// read waits for a resource of another host for as long as that host answers.
+func (g *Group) read(ctx context.Context, index int, resource string, number int) ([]byte, error) {
+	url := fmt.Sprintf("http://%s/v2/%s/%s/%d", g.options.Hosts[index], g.options.RunID, resource, number)
 	for lastAnswer := time.Now(); ; {
-		status, value, err := g.requestValue(ctx, url)
+		status, content, err := g.request(ctx, url)
 		switch {
 		case err == nil && status == http.StatusOK:
-			return value, nil
+			return content, nil
 		case err == nil && status == http.StatusNoContent:
 			lastAnswer = time.Now()
 			continue
 		case err == nil:
-			return "", ErrMismatch
+			return nil, ErrMismatch
 		case time.Since(lastAnswer) > g.options.SilenceTimeout:
-			return "", fmt.Errorf("no answer for %v: %w", g.options.SilenceTimeout, err)
+			return nil, fmt.Errorf("no answer for %v: %w", g.options.SilenceTimeout, err)
 		}
 		select {
 		case <-ctx.Done():
-			return "", context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		case <-time.After(retryInterval):
 		}
 	}
 }
 
-func (g *Group) requestValue(ctx context.Context, url string) (status int, value string, err error) {
+func (g *Group) request(ctx context.Context, url string) (status int, content []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout+g.options.SilenceTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return 0, "", err
+		return 0, nil, err
 	}
 	response, err := g.client.Do(request)
 	if err != nil {
-		return 0, "", err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxValueSize))
-	return response.StatusCode, string(body), err
+	content, err = io.ReadAll(response.Body)
+	return response.StatusCode, content, err
 }

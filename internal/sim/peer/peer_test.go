@@ -53,7 +53,7 @@ func TestEveryHostGetsTheMaximumOfEachRound(t *testing.T) {
 						t.Errorf("host %d of %d got %q with error %v, expected %q", index, hostCount, actual, err, expected)
 					}
 				}
-				if err := errors.Join(append(group.ListMissing(), group.Close(t.Context()))...); err != nil {
+				if err := group.Close(t.Context()); err != nil || len(group.ListLost()) > 0 {
 					t.Errorf("host %d of %d: %v", index, hostCount, err)
 				}
 			})
@@ -73,12 +73,30 @@ func TestRoundWaitsForAHostThatAnswers(t *testing.T) {
 	}
 }
 
-func TestSilentHostIsReportedAsMissing(t *testing.T) {
-	group := joinGroup(t, Options{Hosts: reserveAddresses(t, 2), RunID: "run", SilenceTimeout: time.Millisecond})
-	value, err := group.ComputeMaximum(t.Context(), "a")
-	if missing := group.ListMissing(); err != nil || value != "a" || len(missing) != 1 || !strings.Contains(missing[0].Error(), "host 1") {
-		t.Fatalf("got %q with error %v and missing hosts %v", value, err, missing)
+func TestSurvivorsAgreeOnLostHostsAndExchangeEvents(t *testing.T) {
+	hosts, lost := reserveAddresses(t, 5), []int{0, 3}
+	groups := map[int]*Group{}
+	for _, index := range []int{1, 2, 4} {
+		groups[index] = joinGroup(t, Options{Hosts: hosts, Index: index, RunID: "run", SilenceTimeout: time.Millisecond})
 	}
+	var workers sync.WaitGroup
+	for index, group := range groups {
+		workers.Go(func() {
+			value, err := group.ComputeMaximum(t.Context(), fmt.Sprint(index))
+			if err != nil || value != "4" || !slices.Equal(group.ListLost(), lost) {
+				t.Errorf("host %d got %q with error %v and the lost hosts %v, expected \"4\" and %v", index, value, err, group.ListLost(), lost)
+			}
+			var received []string
+			err = group.Exchange(t.Context(), func(host int) [][]byte { return [][]byte{[]byte("for "), fmt.Append(nil, host)} }, func(events []byte) error {
+				received = append(received, string(events))
+				return nil
+			})
+			if expected := slices.Repeat([]string{fmt.Sprint("for ", index)}, 2); errors.Join(err, group.Close(t.Context())) != nil || !slices.Equal(received, expected) {
+				t.Errorf("host %d received %q with error %v, expected %q", index, received, err, expected)
+			}
+		})
+	}
+	workers.Wait()
 }
 
 func TestHostOfAnotherRunIsAnError(t *testing.T) {

@@ -2,7 +2,8 @@
 // report.json and report.html.
 //
 // Each host saves one small file with [WriteHost]. [Merge] reads any number of
-// them; a host whose file is absent makes the report fail. The host file and
+// them; a host whose file is absent makes the report fail, unless the others saw it
+// fail during the run. The host file and
 // report.json are versioned.
 package report
 
@@ -83,6 +84,8 @@ type Host struct {
 	Index   int            `json:"index"`
 	Check   *check.Summary `json:"check"`
 	Usage   Usage          `json:"usage"`
+	// LostHosts stopped answering during the run.
+	LostHosts []int `json:"lost_hosts,omitempty"`
 	// Timeline may be nil.
 	Timeline *timeline.Timeline `json:"timeline,omitempty"`
 	// Errors lists what kept the host from running the scenario as written.

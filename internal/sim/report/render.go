@@ -67,7 +67,7 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
 	return slices.DeleteFunc([]table{
 		promises, latencies, costs, buildCountTable("Fault", "Fired", r.FaultsFired),
-		buildCountTable("Cause of a second set", "Sets", r.SecondSets), buildCountTable("Cause of an excused loss", "Deliveries", r.Excused),
+		buildCountTable("Cause of a second set", "Contacts", r.SecondSets), buildCountTable("Cause of an exemption", "Deliveries", r.Exemptions),
 	}, func(section table) bool { return len(section.Rows) == 0 })
 }
 

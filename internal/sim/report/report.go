@@ -18,16 +18,20 @@ import (
 type Report struct {
 	Version int `json:"version"`
 	Run
-	// Passed is true if every host reported, with no error and no violation.
+	// Passed is true if every host reported or was lost, with no error and no violation.
 	Passed       bool     `json:"passed"`
 	MissingHosts []int    `json:"missing_hosts"`
 	Errors       []string `json:"errors,omitempty"`
+	// LostHosts failed during the run. JudgedShare is the share of the pairs of a mover
+	// and a contact with a verdict; it assumes that the lost hosts had as many as the others.
+	LostHosts   []int   `json:"lost_hosts,omitempty"`
+	JudgedShare float64 `json:"judged_share"`
 
 	Promises    check.Promises   `json:"promises"`
 	FaultsFired map[string]int64 `json:"faults_fired"`
-	// SecondSets and Excused count what faults explain, by cause.
+	// SecondSets and Exemptions count what faults explain, by cause.
 	SecondSets        map[string]int64 `json:"second_sets"`
-	Excused           map[string]int64 `json:"excused"`
+	Exemptions        map[string]int64 `json:"excused"`
 	ContactDeliveries int64            `json:"contact_deliveries"`
 	Usage
 
@@ -47,6 +51,12 @@ type Report struct {
 	// the time in which announcements are released.
 	QuietChatLatency Latency `json:"quiet_chat_latency_seconds"`
 	PeakChatLatency  Latency `json:"peak_chat_latency_seconds"`
+	// The healthy latencies have the samples with no fault on their path, and the faulty ones the others.
+	HealthySaveToApplied   Latency `json:"healthy_save_to_applied_seconds"`
+	FaultySaveToApplied    Latency `json:"faulty_save_to_applied_seconds"`
+	HealthyChatLatency     Latency `json:"healthy_chat_latency_seconds"`
+	FaultyChatLatency      Latency `json:"faulty_chat_latency_seconds"`
+	HealthyPeakChatLatency Latency `json:"healthy_peak_chat_latency_seconds"`
 
 	Timeline timeline.Timeline `json:"timeline"`
 
@@ -118,7 +128,7 @@ func (s Seconds) String() string {
 func Merge(directories ...string) (*Report, error) {
 	report := &Report{Version: formatVersion, MissingHosts: []int{}}
 	total := check.NewSummary()
-	seen := map[int]bool{}
+	seen, isLost := map[int]bool{}, map[int]bool{}
 	for _, directory := range directories {
 		err := visitHosts(directory, func(host Host) error {
 			if len(seen) == 0 {
@@ -132,6 +142,9 @@ func Merge(directories ...string) (*Report, error) {
 			}
 			seen[host.Index] = true
 			total.Merge(host.Check)
+			for _, index := range host.LostHosts {
+				isLost[index] = true
+			}
 			report.merge(host.Usage)
 			if host.Timeline != nil {
 				report.Timeline.Merge(host.Timeline)
@@ -149,7 +162,9 @@ func Merge(directories ...string) (*Report, error) {
 		return nil, fmt.Errorf("no file named %s is in %s", hostFilePattern, strings.Join(directories, ", "))
 	}
 	for index := range report.HostCount {
-		if !seen[index] {
+		if !seen[index] && isLost[index] {
+			report.LostHosts = append(report.LostHosts, index)
+		} else if !seen[index] {
 			report.MissingHosts = append(report.MissingHosts, index)
 		}
 	}
@@ -164,7 +179,7 @@ func (r Run) describe() string {
 
 func (r *Report) setResults(total *check.Summary) {
 	r.Promises, r.FaultsFired, r.ContactDeliveries = total.Promises, total.FaultsFired, total.ContactDeliveries
-	r.SecondSets, r.Excused, r.Counters, r.Maxima = total.SecondSets, total.Excused, total.Counters, total.Maxima
+	r.SecondSets, r.Exemptions, r.Counters, r.Maxima = total.SecondSets, total.Exemptions, total.Counters, total.Maxima
 	r.RecipientOrder, r.ChunkMembership = summarizeShuffle(total.RecipientOrder), summarizeShuffle(total.ChunkMembership)
 	r.SaveToApplied = summarizeLatency(&total.SaveToApplied)
 	r.ReleaseToApplied = summarizeLatency(&total.ReleaseToApplied)
@@ -176,6 +191,13 @@ func (r *Report) setResults(total *check.Summary) {
 	r.DeliveriesPerSecond = computeRatio(deliveries, r.WindowSeconds)
 	r.FederationBytesPerDelivery = computeRatio(float64(r.FederationBytes), deliveries)
 	r.StoredBytesPerDelivery = computeRatio(float64(r.RelayStoredBytes), deliveries)
+	if judged := float64(r.Promises.Reach.Checked); judged > 0 {
+		reportedShare := 1 - float64(len(r.LostHosts)+len(r.MissingHosts))/float64(max(r.HostCount, 1))
+		r.JudgedShare = reportedShare * judged / max(judged+float64(r.Counters[check.CounterPairsNotJudged]), 1)
+	}
+	r.HealthySaveToApplied, r.FaultySaveToApplied = summarizeLatency(&total.HealthySaveToApplied), summarizeLatency(&total.FaultySaveToApplied)
+	r.HealthyChatLatency, r.FaultyChatLatency = summarizeLatency(&total.HealthyChat), summarizeLatency(&total.FaultyChat)
+	r.HealthyPeakChatLatency = summarizeLatency(&total.HealthyPeakChat)
 	r.Passed = r.Err() == nil
 }
 

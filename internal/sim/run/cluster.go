@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -43,7 +44,7 @@ func (r *runner) joinPeers() (*peer.Group, error) {
 		return nil, err
 	}
 	return peer.Join(peer.Options{
-		Hosts: r.options.Hosts, Index: r.options.HostIndex, SilenceTimeout: hostSilenceTimeout,
+		Hosts: r.options.Hosts, Index: r.options.HostIndex, SilenceTimeout: cmp.Or(r.options.SilenceTimeout, hostSilenceTimeout),
 		RunID: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(encoded, r.options.Hosts))),
 	})
 }
@@ -59,8 +60,8 @@ func (r *runner) agreeOnNetworkSeed(ctx context.Context) (seed networkSeed, err 
 	if err != nil {
 		return seed, err
 	}
-	chosen, err := r.peers.ComputeMaximum(ctx, string(proposal))
-	if err := errors.Join(append(r.peers.ListMissing(), err)...); err != nil {
+	chosen, err := r.computeMaximum(ctx, string(proposal))
+	if err != nil {
 		return seed, err
 	}
 	err = json.Unmarshal([]byte(chosen), &seed)
@@ -69,7 +70,7 @@ func (r *runner) agreeOnNetworkSeed(ctx context.Context) (seed networkSeed, err 
 
 // agreeOnTime returns the latest of the times that the hosts propose.
 func (r *runner) agreeOnTime(ctx context.Context, proposal time.Time) (time.Time, error) {
-	latest, err := r.peers.ComputeMaximum(ctx, proposal.UTC().Format(sortableTimeLayout))
+	latest, err := r.computeMaximum(ctx, proposal.UTC().Format(sortableTimeLayout))
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -78,8 +79,57 @@ func (r *runner) agreeOnTime(ctx context.Context, proposal time.Time) (time.Time
 
 // waitForPeers returns once every host has called it.
 func (r *runner) waitForPeers(ctx context.Context) error {
-	_, err := r.peers.ComputeMaximum(ctx, "")
+	_, err := r.computeMaximum(ctx, "")
 	return err
+}
+
+// computeMaximum is peer.Group.ComputeMaximum, and also acts on the loss of hosts.
+func (r *runner) computeMaximum(ctx context.Context, value string) (string, error) {
+	result, err := r.peers.ComputeMaximum(ctx, value)
+	if err != nil || r.relays == nil {
+		return result, err
+	}
+	if lost := r.peers.ListLost(); len(lost) > len(r.result.LostHosts) {
+		domains := r.relays.ListRelaysLostWith(lost)
+		r.result.LostHosts = lost
+		r.lostRelays.Store(&domains)
+		r.relays.StopWaitingForRedundancy()
+		err = r.settings.WriteLostRelays(domains)
+	}
+	return result, err
+}
+
+func (r *runner) getLostRelays() []string {
+	if domains := r.lostRelays.Load(); domains != nil {
+		return *domains
+	}
+	return nil
+}
+
+// runBesidePeers returns once work has returned on every host. Meanwhile it keeps
+// asking the others, so that work learns of a lost host.
+func (r *runner) runBesidePeers(ctx context.Context, work func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	for state := stateBusy; ; {
+		select {
+		case err := <-result:
+			if state = stateSettled; err != nil {
+				return err
+			}
+		case <-time.After(r.getPollInterval()):
+		}
+		if total, err := r.computeMaximum(ctx, state); err != nil && state == stateBusy && ctx.Err() != nil {
+			return errors.Join(err, <-result)
+		} else if err != nil || total == stateSettled {
+			return err
+		}
+	}
+}
+
+// getPollInterval keeps the first host below 400 requests per second.
+func (r *runner) getPollInterval() time.Duration {
+	return max(settlePollInterval, time.Duration(len(r.options.Hosts))*5*time.Millisecond)
 }
 
 // waitUntilSettled reports whether the relays of all hosts became idle before
@@ -105,7 +155,7 @@ func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool
 		} else if status != nil {
 			state = stateBusy
 		}
-		if state, err = r.peers.ComputeMaximum(ctx, state); err != nil || state == stateTimedOut {
+		if state, err = r.computeMaximum(ctx, state); err != nil || state == stateTimedOut {
 			return false, err
 		}
 		if settledRounds++; state == stateBusy {
@@ -113,7 +163,7 @@ func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool
 			select {
 			case <-ctx.Done():
 				return false, ctx.Err()
-			case <-time.After(settlePollInterval):
+			case <-time.After(r.getPollInterval()):
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/host"
@@ -12,7 +13,12 @@ import (
 )
 
 func (r *runner) isSettled(status server.Status) bool {
-	return isSettledDespiteLosses(status, r.users.IsStopped, r.faults.LosesData)
+	if len(r.result.LostHosts) > 0 && status.Cluster != nil && status.Cluster.Nodes[status.Cluster.Node-1].Leader != 0 {
+		status.Cluster = nil // A lost node does not return.
+	}
+	return isSettledDespiteLosses(status, func(domain string) bool {
+		return r.users.IsStopped(domain) || slices.Contains(r.getLostRelays(), domain)
+	}, r.faults.LosesData)
 }
 
 // isSettledDespiteLosses ignores what stays queued for days: mail for relays that
@@ -41,7 +47,7 @@ func (r *runner) shareJoinFiles(ctx context.Context, files []server.JoinFile) (s
 			return nil, err
 		}
 	}
-	chosen, err := r.peers.ComputeMaximum(ctx, string(proposal))
+	chosen, err := r.computeMaximum(ctx, string(proposal))
 	if err != nil {
 		return nil, err
 	}

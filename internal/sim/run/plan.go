@@ -1,12 +1,41 @@
 package run
 
 import (
+	"context"
+	"iter"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/population"
 )
+
+// checkHistory judges this host's users, with the events that the other hosts export.
+func (r *runner) checkHistory(ctx context.Context) error {
+	periods, hostCount := r.getPeriods(), r.settings.Partition.Count
+	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
+	checker := check.New(plan{r.users, r.settings}, check.Options{
+		Hold: r.getHold(), BurstWindow: r.getHold() * 10 / 12, PeakStart: periods.PeakStart, PeakEnd: periods.PeakEnd,
+	})
+	findHost := func(user uint32) int { return int(user) % hostCount }
+	exporter := check.NewExporter(checker, findHost)
+	add := exporter.Add
+	if hostCount == 1 {
+		add = checker.Add
+	}
+	if err := history.ReadDirectory(r.settings.GetHistoryDirectory(), add); err != nil {
+		return err
+	}
+	if err := r.peers.Exchange(ctx, exporter.Finish(), func(events []byte) error { return history.Decode(events, checker.Import) }); err != nil {
+		return err
+	}
+	lost := r.peers.ListLost()
+	checker.SetLostHosts(func(user uint32) bool { return slices.Contains(lost, findHost(user)) }, r.relays.ListRelaysLostWith(lost))
+	r.result.LostHosts, r.result.Check = lost, checker.Finish()
+	return nil
+}
 
 // plan tells the checker what the scenario expects of one host's users.
 type plan struct {
@@ -14,21 +43,53 @@ type plan struct {
 	settings host.Settings
 }
 
-func (p plan) IsLocal(user uint32) bool { return p.settings.Partition.Contains(int(user)) }
+func convertUsers(users []int) []uint32 {
+	converted := make([]uint32, len(users))
+	for index, user := range users {
+		converted[index] = uint32(user)
+	}
+	return converted
+}
 
-func (p plan) IsReachable(user uint32) bool { return p.users.IsReachable(int(user)) }
+func (p plan) ScanLocalUsers() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for user := range p.settings.Partition.ScanUsers(p.users) {
+			if !yield(uint32(user)) {
+				return
+			}
+		}
+	}
+}
+
+func (p plan) GetInitialAddresses(user uint32) (addresses []string) {
+	for _, own := range p.users.GetInitialList(int(user)).Addresses {
+		addresses = append(addresses, own.String())
+	}
+	return addresses
+}
+
+func (p plan) ListAnnouncers(recipient uint32) []uint32 {
+	return convertUsers(p.users.ListAnnouncers(int(recipient)))
+}
+
+func (p plan) ListContacts(mover uint32) []uint32 {
+	return convertUsers(p.users.ListContacts(int(mover)))
+}
+
+func (p plan) GetEligibility(mover, contact uint32) (check.Eligibility, time.Duration) {
+	if p.HasContact(mover, contact) && p.users.IsEligible(int(mover), int(contact)) {
+		return check.Eligible, 0
+	}
+	return check.Ineligible, 0
+}
 
 func (p plan) HasContact(user, peer uint32) bool { return p.users.AreContacts(int(user), int(peer)) }
 
-func (p plan) IsEligible(mover, contact uint32) bool {
-	return p.users.AreContacts(int(mover), int(contact)) && p.users.IsEligible(int(mover), int(contact))
-}
+func (p plan) IsBlocked(user, peer uint32) bool { return p.users.IsBlocked(int(user), int(peer)) }
 
 func (p plan) FindProcess(user, device uint32) uint32 {
 	return uint32(p.settings.FindProcess(p.users, host.DeviceID{User: int(user), Device: int(device)}))
 }
-
-func (p plan) ListRelays(user uint32) []string { return p.users.ListUsedDomains(int(user)) }
 
 func (p plan) ListActivity(mover uint32) (activity []check.Activity) {
 	for _, contact := range p.users.ListEligibleContacts(int(mover)) {
@@ -37,20 +98,4 @@ func (p plan) ListActivity(mover uint32) (activity []check.Activity) {
 		}
 	}
 	return activity
-}
-
-func (p plan) ListEligible(mover uint32) []uint32 {
-	var contacts []uint32
-	for _, contact := range p.users.ListEligibleContacts(int(mover)) {
-		contacts = append(contacts, uint32(contact))
-	}
-	return contacts
-}
-
-func (p plan) ListChangeTimes(mover uint32) []time.Duration {
-	var times []time.Duration
-	for _, change := range p.users.ListChanges(int(mover)) {
-		times = append(times, change.At)
-	}
-	return times
 }

@@ -95,10 +95,21 @@ func (t *progressTracker) report() {
 		return
 	}
 	progress := Progress{Phase: t.phase, Elapsed: time.Since(t.started), Expected: t.expected, StoppedRelays: t.stoppedRelays}
-	for _, getCounts := range t.sources {
-		progress.Actual.Add(getCounts())
-	}
+	progress.Actual = t.sumCounts()
 	t.onProgress(progress)
+}
+
+func (t *progressTracker) sumCounts() (total host.Counts) {
+	for _, getCounts := range t.sources {
+		total.Add(getCounts())
+	}
+	return total
+}
+
+func (t *progressTracker) getActual() host.Counts {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.sumCounts()
 }
 
 // startReporting reports periodically, until stop is called.

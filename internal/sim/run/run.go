@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,10 @@ const (
 	profilesPerProcess = 100
 )
 
+// CounterFailedChanges is the key in report.Report.Counters of the attempts to add an
+// address that returned an error.
+const CounterFailedChanges = "failed_change_attempts"
+
 // Options configure a run.
 type Options struct {
 	// Executable is the vostok command. The default is the running program.
@@ -55,6 +60,9 @@ type Options struct {
 	// are for ExecuteShare; by default this is the only host.
 	Hosts     []peer.Address
 	HostIndex int
+	// SilenceTimeout is how long another host may be silent before it counts as lost.
+	// The default is 3 minutes.
+	SilenceTimeout time.Duration
 	// StartAt, if set, is the earliest real time at which the schedule starts.
 	// It never starts before every host is ready.
 	StartAt time.Time
@@ -79,6 +87,8 @@ type runner struct {
 	start time.Time
 	// result collects what goes into the report.
 	result report.Host
+	// lostRelays holds the domains of the relays on lost hosts.
+	lostRelays atomic.Pointer[[]string]
 	// failureMutex serializes recordFailure.
 	failureMutex sync.Mutex
 }
@@ -178,21 +188,16 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	if r.peers, err = r.joinPeers(); err != nil {
 		return err
 	}
-	if err := errors.Join(r.simulate(ctx), r.peers.Close(ctx)); err != nil {
+	defer func() { err = errors.Join(err, r.peers.Close(ctx)) }()
+	if err := r.simulate(ctx); err != nil {
 		return err
-	}
-	for _, failure := range r.peers.ListMissing() {
-		r.result.Errors = append(r.result.Errors, failure.Error())
 	}
 	r.progress.enterPhase(PhaseCheck)
-	if err := r.completeTimeline(); err != nil {
+	if err := r.checkHistory(ctx); err != nil {
 		return err
 	}
-	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
-	timers := r.settings.Scenario.Timers
-	r.result.Check, err = check.SummarizeHost(r.settings.GetHistoryDirectory(), plan{r.users, r.settings},
-		check.Options{Hold: timers.Hold.Duration, MaxHold: timers.MaxHold.Duration, BurstWindow: timers.Hold.Duration * 10 / 12})
-	return err
+	r.result.Check.Counters[CounterFailedChanges] = int64(r.progress.getActual().FailedChanges)
+	return r.result.Timeline.AddHistory(r.settings.GetHistoryDirectory(), r.getPeriods())
 }
 
 // simulate runs the phases that need the relays.
@@ -237,7 +242,7 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	}
 	r.progress.enterPhase(PhaseAudit)
 	// The relays run until the other hosts have audited their mailboxes here.
-	return errors.Join(r.recordFailure(ctx, "audit", r.audit(ctx)), r.waitForPeers(ctx))
+	return r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx)) })
 }
 
 func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
@@ -361,6 +366,7 @@ func (r *runner) tolerateFailure(ctx context.Context, operation string, err erro
 // fault has touched.
 func (r *runner) audit(ctx context.Context) error {
 	settings := r.settings
+	settings.LostRelays = r.getLostRelays()
 	settings.ProcessCount = max(1, countUsefulProcesses(r.progress.expected.AuditedUsers))
 	r.processes = nil
 	defer r.stopProcesses()

@@ -36,7 +36,7 @@ type SoakResult struct {
 	Promises    check.Promises   `json:"promises"`
 	FaultsFired map[string]int64 `json:"faults_fired"`
 	SecondSets  map[string]int64 `json:"second_sets"`
-	Excused     map[string]int64 `json:"excused"`
+	Exemptions  map[string]int64 `json:"excused"`
 }
 
 // Soak runs a scenario with many seeds. If ctx ends, it returns the result of
@@ -61,7 +61,7 @@ func Soak(ctx context.Context, settings *scenario.Scenario, options SoakOptions)
 				result.FailedSeeds = append(result.FailedSeeds, seeded.Seed)
 			}
 			if outcome != nil {
-				total.Merge(&check.Summary{Promises: outcome.Promises, FaultsFired: outcome.FaultsFired, SecondSets: outcome.SecondSets, Excused: outcome.Excused})
+				total.Merge(&check.Summary{Promises: outcome.Promises, FaultsFired: outcome.FaultsFired, SecondSets: outcome.SecondSets, Exemptions: outcome.Exemptions})
 			}
 			options.OnResult(seeded.Seed, err)
 			return nil
@@ -69,7 +69,7 @@ func Soak(ctx context.Context, settings *scenario.Scenario, options SoakOptions)
 	}
 	err := group.Wait()
 	slices.Sort(result.FailedSeeds)
-	result.Promises, result.FaultsFired, result.SecondSets, result.Excused = total.Promises, total.FaultsFired, total.SecondSets, total.Excused
+	result.Promises, result.FaultsFired, result.SecondSets, result.Exemptions = total.Promises, total.FaultsFired, total.SecondSets, total.Exemptions
 	return result, err
 }
 

@@ -75,12 +75,11 @@ func (r *runner) sampleRelays(ctx context.Context, course *timeline.Timeline) []
 	return slices.Collect(maps.Values(relays))
 }
 
-// completeTimeline adds what the clients observed.
-func (r *runner) completeTimeline() error {
+func (r *runner) getPeriods() timeline.Periods {
 	waves := r.settings.Scenario.Waves
 	periods := timeline.Periods{IsOnline: r.users.IsOnline, QuietEnd: waves[0].Start.Duration, PeakStart: waves[0].Start.Duration + r.getHold()}
 	for _, wave := range waves {
 		periods.PeakEnd = max(periods.PeakEnd, wave.GetEnd()+r.getHold())
 	}
-	return r.result.Timeline.AddHistory(r.settings.GetHistoryDirectory(), periods)
+	return periods
 }

@@ -52,16 +52,15 @@ func (r *runner) runWindow(ctx context.Context) error {
 
 	r.progress.enterPhase(PhaseSchedule)
 	defer r.startSampling(ctx)()
-	measured, err := r.runSchedule(ctx, deadline)
-	if measured.usage.Nodes == nil && err != nil {
-		return err
-	}
-	// The users of a lost host's relays never finish, and the others still count.
-	if err := r.tolerateFailure(ctx, "finish the schedule", err); err != nil {
-		return err
-	}
-	r.progress.enterPhase(PhaseSettle)
-	if err := r.waitForPeers(ctx); err != nil {
+	var measured window
+	err := r.runBesidePeers(ctx, func() (err error) {
+		if measured, err = r.runSchedule(ctx, deadline); measured.usage.Nodes == nil && err != nil {
+			return err
+		}
+		r.progress.enterPhase(PhaseSettle)
+		return r.tolerateFailure(ctx, "finish the schedule", err)
+	})
+	if err != nil {
 		return err
 	}
 	// After a timeout the run continues, and the audit shows what is missing.
@@ -71,7 +70,10 @@ func (r *runner) runWindow(ctx context.Context) error {
 	}
 	finishContext, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
-	if err := r.recordFailure(ctx, "finish the online devices", r.callProcesses(finishContext, (*host.Process).Finish)); err != nil {
+	err = r.runBesidePeers(ctx, func() error {
+		return r.recordFailure(ctx, "finish the online devices", r.callProcesses(finishContext, (*host.Process).Finish))
+	})
+	if err != nil {
 		return err
 	}
 	if isSettled {

@@ -27,7 +27,7 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 				arrivals[pair] = arrival
 			}
 		case history.ChatStored:
-			if periods.IsOnline(int(event.User)) {
+			if periods.IsOnline(int(event.User)) && event.Peer != event.User {
 				t.addChat(event.Reference, event.At, periods)
 			}
 		case history.FaultFired:

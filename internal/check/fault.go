@@ -1,0 +1,170 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+// relay is the digest of a domain.
+type relay = uint64
+
+// dataLoss destroyed, at its end, what a disk had stored since its start.
+type dataLoss struct {
+	interval
+	isPermanent bool
+}
+
+type relayFaults struct {
+	// outages affect all traffic, and outboundOutages the connections that the relay opens.
+	outages, outboundOutages intervals
+	partitions               map[relay]intervals
+	losses                   []dataLoss
+	// nodeOutages has the faults of single nodes. Only two at once are an outage.
+	nodeOutages map[uint32]intervals
+}
+
+type faultIndex struct {
+	relays    map[relay]*relayFaults
+	processes map[uint32][]history.Event
+	jumps     intervals
+}
+
+func newFaultIndex() faultIndex {
+	return faultIndex{relays: map[relay]*relayFaults{}, processes: map[uint32][]history.Event{}}
+}
+
+// get returns faults that the caller must not modify.
+func (f *faultIndex) get(target relay) *relayFaults {
+	if found := f.relays[target]; found != nil {
+		return found
+	}
+	return &relayFaults{}
+}
+
+func (f *faultIndex) edit(target relay) *relayFaults {
+	f.relays[target] = f.get(target)
+	return f.relays[target]
+}
+
+func (c *Checker) addFault(event history.Event) {
+	period := interval{event.Reference, event.At}
+	switch flags := event.Flags; {
+	case flags&history.SkipsTime != 0:
+		c.faults.jumps = append(c.faults.jumps, period)
+	case flags&history.Permanent != 0:
+		target := c.faults.edit(event.Mailbox)
+		target.outages = append(target.outages, interval{event.Reference, forever})
+		target.losses = append(target.losses, dataLoss{interval{-forever, event.Reference}, true})
+	case flags&history.LosesData != 0:
+		target := c.faults.edit(event.Mailbox)
+		target.losses = append(target.losses, dataLoss{interval: period})
+	case flags&history.Outage == 0:
+	case flags&history.OnClient != 0:
+		c.faults.processes[event.Peer] = append(c.faults.processes[event.Peer], event)
+	case flags&history.OnDevice != 0:
+		target := c.getDevice(event)
+		setEntry(&target.outages, event.List, append(target.outages[event.List], period))
+	case flags&history.OutboundOnly != 0:
+		target := c.faults.edit(event.Mailbox)
+		target.outboundOutages = append(target.outboundOutages, period)
+	case event.List != 0:
+		for _, pair := range [][2]relay{{event.Mailbox, event.List}, {event.List, event.Mailbox}} {
+			target := c.faults.edit(pair[0])
+			setEntry(&target.partitions, pair[1], append(target.partitions[pair[1]], period))
+		}
+	case event.Count != 0:
+		target := c.faults.edit(event.Mailbox)
+		setEntry(&target.nodeOutages, event.Count, append(target.nodeOutages[event.Count], period))
+	default:
+		target := c.faults.edit(event.Mailbox)
+		target.outages = append(target.outages, period)
+	}
+}
+
+func (f *faultIndex) combineNodeOutages() {
+	for _, target := range f.relays {
+		target.outages = append(target.outages, findOverlaps(slices.Collect(maps.Values(target.nodeOutages)))...).merge()
+	}
+}
+
+func (f *faultIndex) isUp(target relay, at time.Duration) bool {
+	return !f.get(target).outages.contain(at)
+}
+
+// listLinkOutages returns when source cannot pass mail to destination.
+func (f *faultIndex) listLinkOutages(source, destination relay) intervals {
+	from, to := f.get(source), f.get(destination)
+	if source == destination {
+		return from.outages
+	}
+	// The destination connects back to verify a new link.
+	return slices.Concat(from.outages, from.outboundOutages, from.partitions[destination], to.outages, to.outboundOutages)
+}
+
+func (f *faultIndex) isLinked(source, destination relay, at time.Duration) bool {
+	return !f.listLinkOutages(source, destination).contain(at)
+}
+
+// hasLoss reports whether target lost, by the end of period, data that it may have stored in period.
+func (f *faultIndex) hasLoss(target relay, period interval) bool {
+	return slices.ContainsFunc(f.get(target).losses, func(loss dataLoss) bool { return period.start < loss.end && loss.end <= period.end })
+}
+
+func (f *faultIndex) hasAnyLoss(targets []relay, period interval) bool {
+	return slices.ContainsFunc(targets, func(target relay) bool { return f.hasLoss(target, period) })
+}
+
+// isDisturbed reports whether any fault hit one of targets in period, even one
+// that the relay should survive. It classifies latencies, and exempts nothing.
+func (f *faultIndex) isDisturbed(targets []relay, period interval) bool {
+	return slices.ContainsFunc(targets, func(target relay) bool {
+		found := f.relays[target]
+		if found == nil {
+			return false
+		}
+		all := slices.Concat(found.outages, found.outboundOutages, slices.Concat(slices.Collect(maps.Values(found.nodeOutages))...))
+		for _, peer := range targets {
+			all = append(all, found.partitions[peer]...)
+		}
+		return all.overlap(period) || f.hasLoss(target, period)
+	})
+}
+
+// appendBounds appends the times at which a fault of one of targets begins or ends.
+func (f *faultIndex) appendBounds(times []time.Duration, targets []relay) []time.Duration {
+	for _, target := range targets {
+		found := f.get(target)
+		times = found.outboundOutages.appendBounds(found.outages.appendBounds(times))
+		for _, peer := range targets {
+			times = found.partitions[peer].appendBounds(times)
+		}
+		for _, loss := range found.losses {
+			times = append(times, loss.end)
+		}
+	}
+	return f.jumps.appendBounds(times)
+}
+
+// maxRestartSkew is how much later than the restart of a device the end of the
+// fault that caused it may be recorded.
+const maxRestartSkew = 10 * time.Second
+
+// listProcessOutages returns the faults of a local device's client process. One
+// that restarts the process lasts until the device runs again.
+func (c *Checker) listProcessOutages(target *device) (outages intervals) {
+	if len(c.faults.processes) == 0 {
+		return nil
+	}
+	for _, event := range c.faults.processes[c.plan.FindProcess(target.owner.index, target.index)] {
+		period := interval{event.Reference, event.At}
+		index := slices.IndexFunc(target.restarts, func(at time.Duration) bool { return at >= max(event.Reference, event.At-maxRestartSkew) })
+		if event.Flags&history.Restarts != 0 && index >= 0 && target.online.cover(interval{event.At, target.restarts[index]}) {
+			period.end = max(period.end, target.restarts[index])
+		}
+		outages = append(outages, period)
+	}
+	return outages
+}

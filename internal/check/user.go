@@ -1,0 +1,359 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+type user struct {
+	index   uint32
+	isLocal bool
+	// isTampered is true if a fault has copied or removed the user's updates.
+	isTampered bool
+	devices    []*device
+	updates    []update
+	mail       []fetchedMail
+	// sentChat has an entry for each message and recipient.
+	sentChat map[chatKey]*sentChat
+	uploads  map[uint64][]listedRecipient
+
+	// The remaining fields are set by resolveUser. lists starts with the initial
+	// list; each later entry has other addresses than the one before.
+	lists []*ownList
+	// relays holds those of all lists.
+	relays, recordRelays []relay
+	// signed holds every version and list that a device of the user had.
+	signed     []signedList
+	burstCount int
+}
+
+// signedList is one version of a relay list, and when it was observed.
+type signedList struct {
+	at      time.Duration
+	version uint32
+	digest  uint64
+}
+
+func makeSignedList(event history.Event) signedList {
+	return signedList{at: event.At, version: event.Version, digest: event.List}
+}
+
+// ownList is a list of a user, with the time at which it was saved.
+type ownList struct {
+	signedList
+	// mailboxes and relays are newest first.
+	mailboxes []uint64
+	relays    []relay
+	// origin had the list first. flags are those of its request.
+	origin *device
+	flags  history.Flags
+	// call is the command that said that origin may go offline. Its end is forever without one.
+	call interval
+	// published is when the user's relays must have known of the change.
+	published time.Duration
+}
+
+func newOwnList(addresses []string) *ownList {
+	list := &ownList{signedList: signedList{at: -forever, digest: history.DigestList(addresses)}, published: -forever}
+	for _, address := range addresses {
+		_, domain, _ := strings.Cut(address, "@")
+		list.mailboxes, list.relays = append(list.mailboxes, history.Digest(address)), append(list.relays, history.Digest(domain))
+	}
+	return list
+}
+
+type device struct {
+	owner *user
+	index uint32
+	// audited is the device's own list after the run. Its digest is 0 without an audit.
+	audited signedList
+	// online includes the time between a crash and the restart, unless the crash was recorded.
+	online   intervals
+	restarts []time.Duration
+	// outages maps a relay, or 0 for all, to the times at which the device cannot reach it.
+	outages map[relay]intervals
+	// losses are the restores of the profile, and its permanent loss.
+	losses []dataLoss
+	// accountEvents are about the user's own list, in order.
+	accountEvents []history.Event
+	contacts      map[uint32]*storedContact
+	chat          map[uint64]*storedChat
+}
+
+// getUser returns the state of a user, which it creates if necessary.
+func (c *Checker) getUser(index uint32) *user {
+	if c.users[index] == nil {
+		c.users[index] = &user{index: index}
+	}
+	return c.users[index]
+}
+
+// findUser is getUser for Finish, which has resolved all users with events.
+func (c *Checker) findUser(index uint32) *user {
+	found := c.getUser(index)
+	if found.lists == nil {
+		c.resolveUser(found)
+	}
+	return found
+}
+
+func (c *Checker) getDevice(event history.Event) *device {
+	owner := c.getUser(event.User)
+	index := slices.IndexFunc(owner.devices, func(candidate *device) bool { return candidate.index == event.Device })
+	if index < 0 {
+		index, owner.devices = len(owner.devices), append(owner.devices, &device{owner: owner, index: event.Device})
+	}
+	return owner.devices[index]
+}
+
+func (d *device) addPresence(event history.Event) {
+	isOnline := len(d.online) > 0 && d.online[len(d.online)-1].end == forever
+	switch {
+	case event.Kind == history.DeviceLost:
+		d.losses = append(d.losses, dataLoss{interval{-forever, event.At}, true})
+	case event.Kind == history.DeviceRestored:
+		d.losses = append(d.losses, dataLoss{interval: interval{event.Reference, event.At}})
+	case event.Kind == history.DeviceOnline && !isOnline:
+		d.online = append(d.online, interval{event.At, forever})
+	case event.Kind == history.DeviceOnline:
+		d.restarts = append(d.restarts, event.At)
+	case event.Kind == history.DeviceOffline && isOnline:
+		d.online[len(d.online)-1].end = event.At
+	}
+}
+
+func (d *device) addAccountEvent(event history.Event) {
+	if event.Kind == history.AccountAudited {
+		d.audited = makeSignedList(event)
+	}
+	d.accountEvents = append(d.accountEvents, event)
+}
+
+func (d *device) isAudited() bool { return d.audited.digest != 0 }
+
+func (d *device) isLost() bool {
+	return slices.ContainsFunc(d.losses, func(loss dataLoss) bool { return loss.isPermanent })
+}
+
+// findLoss returns when the device lost what it had stored at the given time, or forever.
+func (d *device) findLoss(stored time.Duration) time.Duration {
+	lost := forever
+	for _, loss := range d.losses {
+		if loss.start <= stored && stored <= loss.end {
+			lost = min(lost, loss.end)
+		}
+	}
+	return lost
+}
+
+// isRunning reports whether the device is online, and no fault keeps it from all relays.
+func (d *device) isRunning(at time.Duration) bool {
+	return d.online.contain(at) && !d.outages[0].contain(at)
+}
+
+func (c *Checker) isConnected(source *device, target relay, at time.Duration) bool {
+	return source.isRunning(at) && !source.outages[target].contain(at) && c.faults.isUp(target, at)
+}
+
+func (d *device) appendBounds(times []time.Duration) []time.Duration {
+	for _, outages := range d.outages {
+		times = outages.appendBounds(times)
+	}
+	for _, loss := range d.losses {
+		times = append(times, loss.end)
+	}
+	return d.online.appendBounds(times)
+}
+
+// resolveUser derives the user's lists and bursts from the events of the devices.
+func (c *Checker) resolveUser(owner *user) {
+	owner.sortUpdates()
+	owner.lists = []*ownList{newOwnList(c.plan.GetInitialAddresses(owner.index))}
+	var changes []*ownList
+	for _, current := range owner.devices {
+		if owner.isLocal {
+			if outages := c.listProcessOutages(current); outages != nil {
+				setEntry(&current.outages, 0, append(current.outages[0], outages...))
+			}
+		}
+		end := c.end
+		for _, loss := range current.losses {
+			if loss.isPermanent {
+				end = min(end, loss.end)
+			}
+		}
+		for index := range current.online {
+			current.online[index].end = min(current.online[index].end, end)
+		}
+		changes = c.collectLists(changes, current)
+	}
+	slices.SortStableFunc(changes, func(a, b *ownList) int { return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.at, b.at)) })
+	for _, next := range changes {
+		owner.signed = append(owner.signed, next.signedList)
+		if last := owner.lists[len(owner.lists)-1]; next.digest != last.digest {
+			owner.lists = append(owner.lists, next)
+		}
+	}
+	for index, list := range owner.lists {
+		owner.relays = append(owner.relays, list.relays...)
+		if index > 0 {
+			list.published = min(list.call.end, c.findSessionEnd([]*device{list.origin}, list.relays, list.at))
+			if list.call.end == forever && list.published > list.origin.findLoss(list.at) {
+				list.published = forever
+			}
+		}
+	}
+	owner.relays, owner.recordRelays = removeDuplicates(owner.relays), removeDuplicates(owner.recordRelays)
+	owner.burstCount = c.countBursts(owner)
+}
+
+func removeDuplicates[Value cmp.Ordered](values []Value) []Value {
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// collectLists appends the lists that source had. A crash can hide a ChangeSaved
+// event, so a list that first appears after a request without one dates from that request.
+func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
+	var request history.Event
+	for _, event := range source.accountEvents {
+		switch event.Kind {
+		case history.StatusReported:
+			continue
+		case history.RecordRelaysSeen:
+			for domain := range strings.SplitSeq(event.Text, ",") {
+				source.owner.recordRelays = append(source.owner.recordRelays, history.Digest(domain))
+			}
+			continue
+		case history.ChangeQueued:
+			for _, list := range lists {
+				if list.origin == source && list.version <= event.Version && list.call.end == forever && source.findLoss(list.at) > event.At {
+					list.call = interval{event.Reference, event.At}
+				}
+			}
+			continue
+		}
+		list := newOwnList(strings.Split(event.Text, ","))
+		list.signedList, list.origin, list.call = makeSignedList(event), source, interval{forever, forever}
+		if request.Kind != 0 && event.Version > request.Version {
+			list.flags = request.Flags
+			if event.Kind == history.AccountAudited {
+				list.at = request.At
+			}
+			request = history.Event{}
+		}
+		if lists = append(lists, list); event.Kind == history.ChangeRequested {
+			request = event
+		}
+	}
+	return lists
+}
+
+// countBursts counts a change that is released at once as a burst of its own. A
+// change was saved between its request and its event, so the result is the greater
+// of the counts for those two times. A request without an event counts if the list
+// changed afterwards.
+func (c *Checker) countBursts(owner *user) (count int) {
+	var starts, ends []time.Duration
+	for _, current := range owner.devices {
+		for index, event := range current.accountEvents {
+			if event.Kind != history.ChangeRequested {
+				continue
+			}
+			later := current.accountEvents[index+1:]
+			next := slices.IndexFunc(later, func(other history.Event) bool { return other.List != 0 })
+			if next >= 0 && later[next].List == event.List && later[next].Kind != history.ChangeSaved {
+				continue
+			}
+			end := event.At
+			if next >= 0 && later[next].Kind == history.ChangeSaved {
+				end = later[next].At
+			}
+			if event.Flags&history.Immediate != 0 {
+				count++
+			} else {
+				starts, ends = append(starts, event.At), append(ends, end)
+			}
+		}
+	}
+	return count + max(c.groupBursts(starts), c.groupBursts(ends))
+}
+
+func (c *Checker) groupBursts(times []time.Duration) (count int) {
+	var first time.Duration
+	for _, at := range slices.Sorted(slices.Values(times)) {
+		if count == 0 || at-first > c.options.BurstWindow {
+			count, first = count+1, at
+		}
+	}
+	return count
+}
+
+// findList returns the list that a holder of version knows.
+func (u *user) findList(version uint32) *ownList {
+	found := u.lists[0]
+	for _, list := range u.lists[1:] {
+		if list.version <= version {
+			found = list
+		}
+	}
+	return found
+}
+
+// findPublishedList returns the newest list that the user's relays must know at the given time.
+func (u *user) findPublishedList(at time.Duration) *ownList {
+	found := u.lists[0]
+	for _, list := range u.lists[1:] {
+		if list.published <= at {
+			found = list
+		}
+	}
+	return found
+}
+
+func (u *user) getFinalList() *ownList { return u.lists[len(u.lists)-1] }
+
+// findSessionEnd returns the first time at which one of devices has been connected
+// for sessionTimeout since start to all of targets that still exist, or forever.
+func (c *Checker) findSessionEnd(devices []*device, targets []relay, start time.Duration) time.Duration {
+	end := forever
+	for _, current := range devices {
+		if len(current.online) == 0 {
+			continue
+		}
+		bounds := c.faults.appendBounds(current.appendBounds(nil), targets)
+		end = min(end, computeDeadline(start, sessionTimeout, bounds, func(at time.Duration) cause {
+			remaining := c.listRemaining(targets, at)
+			if len(remaining) == 0 || slices.ContainsFunc(remaining, func(target relay) bool { return !c.isConnected(current, target, at) }) {
+				return causeDeviceOffline
+			}
+			return ""
+		}).at)
+	}
+	return end
+}
+
+// listRemaining returns those of targets that are not permanently removed at the given time.
+func (c *Checker) listRemaining(targets []relay, at time.Duration) []relay {
+	return slices.DeleteFunc(slices.Clone(targets), func(target relay) bool { return c.faults.get(target).outages.cover(interval{at, forever}) })
+}
+
+// hasFlagAfter reports whether a change after old has flag.
+func (u *user) hasFlagAfter(old *ownList, flag history.Flags) bool {
+	return slices.ContainsFunc(u.lists[slices.Index(u.lists, old)+1:], func(list *ownList) bool { return list.flags&flag != 0 })
+}
+
+// findOwnList returns the user's list as the device has it, or must have it, at the given time.
+func (d *device) findOwnList(at time.Duration) *ownList {
+	found := d.owner.findPublishedList(at)
+	for _, list := range d.owner.lists[1:] {
+		if list.origin == d && list.at <= at && at < d.findLoss(list.at) && list.version > found.version {
+			found = list
+		}
+	}
+	return found
+}
