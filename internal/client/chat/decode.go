@@ -3,7 +3,6 @@ package chat
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/mail"
 
 	"example.org/vostok/internal/api"
@@ -26,11 +25,8 @@ const (
 	maxHandshakeSize = 256 << 10
 )
 
-var (
-	// ErrUnverified means that a message has no signature that proves its sender.
-	ErrUnverified = errors.New("message has no valid signature by a known key")
-	errTooLarge   = fmt.Errorf("message is larger than %d bytes", fetch.MaxMessageSize)
-)
+// ErrUnverified means that a message has no signature that proves its sender.
+var ErrUnverified = errors.New("message has no valid signature by a known key")
 
 // IncomingMail is a fetched mail after the work that needs no transaction.
 type IncomingMail struct {
@@ -109,7 +105,9 @@ func (c *Service) decodeAlone(first IncomingMail) (incoming IncomingMail, err er
 func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptions) IncomingMail {
 	incoming := IncomingMail{Message: message}
 	if message.Raw == nil {
-		incoming.Err = errTooLarge
+		if incoming.Err = message.Err; message.Err == nil {
+			incoming.Received = &pgpmime.Received{Kind: pgpmime.KindUpdate} // Another mailbox had it.
+		}
 		return incoming
 	}
 	const maxHeaderSize = 256 << 10

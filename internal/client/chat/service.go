@@ -17,6 +17,7 @@ type Service struct {
 	Hooks    Hooks
 
 	certificates certificateCache
+	downloads    downloadClaims
 	cursor       messageCursor
 }
 

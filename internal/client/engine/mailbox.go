@@ -56,6 +56,8 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if err != nil {
 		return nil, err
 	}
+	session.Claim = c.Chat.ClaimDownload
+	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
 	if reader.lastUID == 0 {
 		return reader, nil
@@ -86,8 +88,8 @@ func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) error {
 	reader, err := open(ctx, mailbox)
 	if err == nil {
+		defer reader.Close() // The requests below use its connection.
 		_, err = c.fetchNewMail(ctx, reader)
-		reader.Close()
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))

@@ -57,7 +57,7 @@ func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity u
 		}
 		if incoming.Err != nil {
 			c.Logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.Err)
-		} else if needsCopies && incoming.Report == nil && !incoming.IsNotice {
+		} else if needsCopies && incoming.Raw != nil && incoming.Report == nil && !incoming.IsNotice {
 			if err := tx.QueueMailCopy(incoming.Raw); err != nil {
 				return err
 			}

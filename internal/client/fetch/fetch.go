@@ -1,8 +1,3 @@
-// Package fetch reads a mailbox over IMAP (RFC 9051).
-//
-// Start at Dial. A Session yields messages in batches, so that the caller can
-// store many with one fsync, and waits for new ones with IDLE (RFC 2177). It
-// keeps no position: the caller stores the cursor together with the messages.
 package fetch
 
 import (
@@ -12,18 +7,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"net"
 	"slices"
-	"sync/atomic"
+	"strconv"
+	"strings"
 	"time"
-
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapclient"
-
-	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/network"
 )
 
 const (
@@ -33,347 +21,243 @@ const (
 	// A batch ends at whichever of these limits it reaches first.
 	maxBatchMessages = 512
 	maxBatchSize     = 4 << 20
+	// maxSmallSize is the greatest size of a message that is downloaded without a Claim.
+	maxSmallSize = 256 << 10
+	// maxListedCount bounds the messages that await their download.
+	maxListedCount = 1 << 21
 
 	// digestPrefixSize covers the Message-ID or the DKIM signature of a message.
 	digestPrefixSize = 1024
-
-	// appendPieceSize is how much of an upload must pass per responseTimeout.
-	appendPieceSize = 64 << 10
-
-	// The timeouts are in real time. responseTimeout is the longest silence of
-	// a server that owes a response.
-	connectTimeout  = 20 * time.Second
-	responseTimeout = 30 * time.Second
-	// idleRefreshInterval ends an IDLE before servers and middleboxes do.
-	idleRefreshInterval = 10 * time.Minute
+	// tailSize covers the signature and the authentication tag of an encrypted message.
+	tailSize = 2048
 )
 
 var (
-	// ErrLoginRefused means that the server rejected the credentials.
-	ErrLoginRefused = errors.New("login refused")
-	// ErrMessageRefused means that the server will never accept the message.
-	ErrMessageRefused = errors.New("message refused")
-
-	errTruncatedBody = errors.New("message is truncated")
+	errTooLarge = fmt.Errorf("message is larger than %d bytes", MaxMessageSize)
+	errDamaged  = errors.New("the relay's copy of the message is damaged")
 )
 
 // Message is one message of the mailbox.
 type Message struct {
 	UID uint32
-	// Raw is nil if the message is larger than MaxMessageSize.
+	// Raw is nil if Err is set, and for a message that Session.Claim knew.
 	Raw []byte
 	// ArrivedAt is when the mailbox got the message, by the relay's clock.
 	ArrivedAt time.Time
+	// Err says why the message can never be downloaded.
+	Err error
 }
 
-// ComputeDigest identifies a message by its first bytes. The result is empty if
-// Raw is nil.
+func computeDigest(data []byte) string {
+	digest := sha256.Sum256(data)
+	return hex.EncodeToString(digest[:16])
+}
+
+// ComputeDigest identifies a message by its first bytes. The result is empty if Raw is nil.
 func (m Message) ComputeDigest() string {
 	if m.Raw == nil {
 		return ""
 	}
-	digest := sha256.Sum256(m.Raw[:min(len(m.Raw), digestPrefixSize)])
-	return hex.EncodeToString(digest[:16])
+	return computeDigest(m.Raw[:min(len(m.Raw), digestPrefixSize)])
 }
 
-// Session is a connection with the INBOX selected. Its methods must not be
-// called concurrently. After an error, only Close is valid.
-type Session struct {
-	client      *imapclient.Client
-	connection  *watchedConnection
-	uidValidity uint32
-	// uidNext is 0 if the server did not report it.
-	uidNext uint32
-	// newMail holds a value if the server announced mail since the last Fetch
-	// began.
-	newMail chan struct{}
-}
-
-// Dial logs in as owner and selects the INBOX.
-func Dial(ctx context.Context, relays *network.Network, owner address.Address, password string) (*Session, error) {
-	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	connection, err := relays.DialTLS(dialContext, owner.Domain(), network.IMAP)
-	if err != nil {
-		return nil, err
+// ComputeTailDigest returns the digest that Session.Claim gets for the message in any mailbox,
+// since relays change only its header. The result is empty for a small message.
+func (m Message) ComputeTailDigest() string {
+	if len(m.Raw) <= maxSmallSize {
+		return ""
 	}
-	return newSession(ctx, connection, owner, password)
+	return computeDigest(m.Raw[len(m.Raw)-tailSize:])
 }
 
-func newSession(ctx context.Context, connection net.Conn, owner address.Address, password string) (*Session, error) {
-	s := &Session{connection: newWatchedConnection(connection), newMail: make(chan struct{}, 1)}
-	s.client = imapclient.New(s.connection, &imapclient.Options{
-		UnilateralDataHandler: &imapclient.UnilateralDataHandler{Mailbox: s.handleMailboxData},
-	})
-	err := s.runExchange(ctx, func() error {
-		if err := s.client.Login(owner.String(), password).Wait(); err != nil {
-			var response *imap.Error
-			if errors.As(err, &response) && response.Code == imap.ResponseCodeAuthenticationFailed {
-				return fmt.Errorf("%w: %w", ErrLoginRefused, err)
-			}
-			return fmt.Errorf("IMAP login: %w", err)
-		}
-		selected, err := s.client.Select("INBOX", nil).Wait()
-		if err != nil {
-			return fmt.Errorf("IMAP select: %w", err)
-		}
-		s.uidValidity, s.uidNext = selected.UIDValidity, uint32(selected.UIDNext)
-		return nil
-	})
-	if err != nil {
-		s.Close()
-		return nil, err
+// listing holds the messages that the server has named and Fetch has not yet yielded. It keeps
+// the content of only as many as fit a batch.
+type listing struct {
+	entries  []fetchData
+	bodySize int
+	// isPushed is set once the server sends new messages by itself.
+	isPushed bool
+}
+
+func (l *listing) add(data fetchData) error {
+	if len(l.entries) == maxListedCount {
+		return fmt.Errorf("mailbox has more than %d new messages", maxListedCount)
 	}
-	return s, nil
-}
-
-func (s *Session) handleMailboxData(data *imapclient.UnilateralDataMailbox) {
-	if data.NumMessages != nil {
-		select {
-		case s.newMail <- struct{}{}:
-		default:
-		}
+	if (data.isPartial && len(data.Raw) > maxSmallSize) || l.bodySize >= maxBatchSize {
+		data.Raw = nil
 	}
+	l.entries, l.bodySize = append(l.entries, data), l.bodySize+len(data.Raw)
+	return nil
 }
 
-// UIDValidity identifies the UID sequence of the mailbox. UIDs that were seen
-// under another value mean nothing in this session.
-func (s *Session) UIDValidity() uint32 { return s.uidValidity }
+// download returns the section of each of uids that still exists.
+func (s *Session) download(ctx context.Context, uids []uint32, section string) (map[uint32]fetchData, error) {
+	texts, found := make([]string, len(uids)), make(map[uint32]fetchData)
+	for index, uid := range uids {
+		texts[index] = strconv.FormatUint(uint64(uid), 10)
+	}
+	allowance := 2 * MaxMessageSize
+	request := &command{text: "UID FETCH " + strings.Join(texts, ",") + " (UID BODY.PEEK[]" + section + ")", onData: func(next response) bool {
+		_, rest := cutValue(next.text)
+		keyword, list := cutValue(rest)
+		if !strings.EqualFold(keyword, "FETCH") {
+			return false
+		}
+		data, err := parseFetch(list, next.literals)
+		if _, isRequested := slices.BinarySearch(uids, data.UID); err != nil || !data.hasBody || !isRequested {
+			return false
+		}
+		if allowance -= len(data.Raw); allowance < 0 {
+			s.connection.socket.Close() // The server has understated the sizes.
+		}
+		found[data.UID] = data
+		return true
+	}}
+	err := s.connection.run(ctx, request)
+	if _, isStatus := errors.AsType[*statusError](err); err != nil && !isStatus {
+		return nil, fmt.Errorf("IMAP fetch: %w", err) // The reader may still write to found.
+	} else if err != nil && !hasCode(err, "EXPUNGEISSUED") {
+		return found, fmt.Errorf("IMAP fetch: %w", err)
+	}
+	return found, nil
+}
 
-// CheckCursor reports whether the mailbox continues the history in which the
-// message with the given UID had the given digest. It does not if UIDVALIDITY has
-// changed, or if the server has come back with an old disk and assigns that UID
-// again. An empty digest matches any message.
+// CheckCursor reports whether the mailbox continues the history in which the message with the
+// given UID had the given digest. It does not if UIDVALIDITY has changed, or if the server has
+// come back with an old disk and assigns that UID again. An empty digest matches any message.
 func (s *Session) CheckCursor(ctx context.Context, uidValidity, uid uint32, digest string) (isValid bool, err error) {
-	if uidValidity != s.uidValidity || (s.uidNext != 0 && uid >= s.uidNext) {
+	if uidNext := readLocked(s, &s.uidNext); uidValidity != s.UIDValidity() || (uidNext != 0 && uid >= uidNext) {
 		return false, nil
 	}
 	if digest == "" {
 		return true, nil
 	}
-	section := &imap.FetchItemBodySection{Peek: true, Partial: &imap.SectionPartial{Size: digestPrefixSize}}
-	err = s.runExchange(ctx, func() error {
-		command := s.client.Fetch(imap.UIDSetNum(imap.UID(uid)), &imap.FetchOptions{UID: true, BodySection: []*imap.FetchItemBodySection{section}})
-		// The message is missing if it was acknowledged and deleted. One that has
-		// taken its UID cannot have been.
-		isValid = true
-		return s.consumeBatches(command, uid-1, func(batch []Message) error {
-			isValid = batch[0].ComputeDigest() == digest
-			return nil
-		})
-	})
-	return isValid, err
+	found, err := s.download(ctx, []uint32{uid}, fmt.Sprintf("<0.%d>", digestPrefixSize))
+	if hasCode(err, "CORRUPTION") {
+		return true, nil
+	}
+	// The message is missing if it was acknowledged and deleted. One that has taken its UID
+	// cannot have been.
+	data, exists := found[uid]
+	return !exists || data.ComputeDigest() == digest, err
 }
 
-// Close drops the connection.
-func (s *Session) Close() {
-	s.connection.disarm()
-	_ = s.client.Close() // Nothing is buffered that could be lost.
+// listNewMessages returns the messages above afterUID in order, some with their content.
+func (s *Session) listNewMessages(ctx context.Context, afterUID uint32) ([]fetchData, error) {
+	isAnnounced, uidNext := len(s.newMail) > 0, readLocked(s, &s.uidNext)
+	s.clearNewMail()
+	// Just after SELECT, UIDNEXT says how much there can be.
+	isCounted := !s.hasFetched && !isAnnounced && uidNext != 0
+	s.hasFetched = true
+	if !s.isPushed && afterUID != math.MaxUint32 && (!isCounted || uidNext > afterUID+1) {
+		items := "UID INTERNALDATE RFC822.SIZE"
+		if !isCounted || uidNext-afterUID <= maxBatchMessages {
+			items += fmt.Sprintf(" BODY.PEEK[]<0.%d>", maxSmallSize+1)
+		}
+		// With "*" as the upper bound, the server would send its last message again whenever
+		// there is no new one (RFC 9051, section 6.4.9).
+		request := fmt.Sprintf("UID FETCH %d:%d (%%s)", afterUID+1, uint32(math.MaxUint32))
+		err := s.connection.run(ctx, &command{text: fmt.Sprintf(request, items)})
+		if hasCode(err, "CORRUPTION") {
+			err = s.connection.run(ctx, &command{text: fmt.Sprintf(request, "UID INTERNALDATE RFC822.SIZE")})
+		}
+		if err != nil && !hasCode(err, "EXPUNGEISSUED") {
+			return nil, fmt.Errorf("IMAP fetch: %w", err)
+		}
+	}
+	s.mutex.Lock()
+	entries := s.listing.entries
+	s.listing.entries, s.listing.bodySize = nil, 0
+	s.mutex.Unlock()
+	slices.SortStableFunc(entries, func(first, second fetchData) int { return cmp.Compare(first.UID, second.UID) })
+	entries = slices.CompactFunc(entries, func(first, second fetchData) bool { return first.UID == second.UID })
+	return slices.DeleteFunc(entries, func(entry fetchData) bool { return entry.UID <= afterUID }), nil
 }
 
-// runExchange calls exchange, and closes the connection under it if ctx ends or
-// the server stays silent for responseTimeout.
-func (s *Session) runExchange(ctx context.Context, exchange func() error) error {
-	stop := context.AfterFunc(ctx, func() { s.connection.Close() })
-	defer stop()
-	s.connection.arm()
-	defer s.connection.disarm()
-	err := exchange()
-	switch {
-	case err == nil:
-		return nil
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case s.connection.timedOut.Load():
-		return fmt.Errorf("IMAP server sent nothing for %v: %w", responseTimeout, err)
+// Fetch passes every message with a UID above afterUID to consume, in batches and in ascending
+// order of UID. It stops at the first error of consume. afterUID must not decrease between calls.
+func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Message) error) error {
+	s.lastUID = max(s.lastUID, afterUID)
+	entries, err := s.listNewMessages(ctx, afterUID)
+	for len(entries) > 0 && err == nil {
+		// A large message is a batch of its own.
+		length, size := 1, entries[0].size
+		for ; entries[0].size <= maxSmallSize && length < min(len(entries), maxBatchMessages) && size < maxBatchSize && entries[length].size <= maxSmallSize; length++ {
+			size += entries[length].size
+		}
+		if err = s.consumeBatch(ctx, entries[:length], consume); err == nil {
+			s.lastUID = entries[length-1].UID
+		}
+		clear(entries[:length])
+		entries = entries[length:]
 	}
 	return err
 }
 
-// Fetch passes every message with a UID above afterUID to consume, in batches
-// and in ascending order of UID. It stops at the first error of consume.
-func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Message) error) error {
-	select {
-	case <-s.newMail:
-	default:
-	}
-	if afterUID == math.MaxUint32 {
-		return nil
-	}
-	// With "*" as the upper bound, the server would send its last message
-	// again whenever there is no new one (RFC 9051, section 6.4.9).
-	uids := imap.UIDSet{{Start: imap.UID(afterUID + 1), Stop: math.MaxUint32}}
-	options := &imap.FetchOptions{UID: true, InternalDate: true, BodySection: []*imap.FetchItemBodySection{{Peek: true}}}
-	return s.runExchange(ctx, func() error {
-		command := s.client.Fetch(uids, options)
-		return s.consumeBatches(command, afterUID, consume)
-	})
-}
-
-func (s *Session) consumeBatches(command *imapclient.FetchCommand, afterUID uint32, consume func([]Message) error) (err error) {
-	defer func() {
-		if err == nil {
-			return
+func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume func([]Message) error) error {
+	switch first := entries[0]; {
+	case first.size > MaxMessageSize:
+		return consume([]Message{{UID: first.UID, ArrivedAt: first.ArrivedAt, Err: errTooLarge}})
+	case first.size > maxSmallSize && first.Raw == nil && s.Claim != nil:
+		tails, err := s.download(ctx, []uint32{first.UID}, fmt.Sprintf("<%d.%d>", first.size-tailSize, tailSize))
+		if err != nil && !hasCode(err, "CORRUPTION") {
+			return err
 		}
-		s.connection.Close()
-		// The library's reader blocks until the command is drained. A failed read
-		// of a body has released it already, and draining would race with it.
-		if !errors.Is(err, errTruncatedBody) {
-			_ = command.Close()
-		}
-	}()
-	for {
-		batch, isLast, err := readBatch(command)
+		isKnown, release, err := s.Claim(ctx, computeDigest(tails[first.UID].Raw), first.size)
 		if err != nil {
-			return fmt.Errorf("IMAP fetch: %w", err)
+			return err
 		}
-		if len(batch) > 0 {
-			if batch[0].UID <= afterUID {
-				return fmt.Errorf("IMAP fetch: server sent UID %d after UID %d", batch[0].UID, afterUID)
-			}
-			afterUID = batch[len(batch)-1].UID
-			s.connection.disarm()
-			if err := consume(batch); err != nil {
-				return err
-			}
-			s.connection.arm()
+		if isKnown {
+			return consume([]Message{first.Message})
 		}
-		if isLast {
-			return nil
+		defer release()
+	}
+	batch, err := s.completeBatch(ctx, entries)
+	if err != nil || len(batch) == 0 {
+		return err
+	}
+	return consume(batch)
+}
+
+// completeBatch downloads the missing content of entries, and leaves out expunged messages.
+func (s *Session) completeBatch(ctx context.Context, entries []fetchData) (batch []Message, err error) {
+	var missing []uint32
+	for _, entry := range entries {
+		if entry.Raw == nil {
+			missing = append(missing, entry.UID)
 		}
 	}
-}
-
-// readBatch returns the next messages of command, sorted by UID.
-func readBatch(command *imapclient.FetchCommand) (batch []Message, isLast bool, err error) {
-	for size := 0; len(batch) < maxBatchMessages && size < maxBatchSize; {
-		data := command.Next()
-		if data == nil {
-			isLast, err = true, command.Close()
-			break
-		}
-		message, hasBody, err := readMessage(data)
-		if err != nil {
-			return nil, false, err
-		}
-		if hasBody {
-			batch = append(batch, message)
-			size += len(message.Raw)
-		}
+	var found map[uint32]fetchData
+	if len(missing) > 0 {
+		s.isBusy.Store(true)
+		defer s.isBusy.Store(false)
+		found, err = s.download(ctx, missing, "")
 	}
-	slices.SortFunc(batch, func(first, second Message) int { return cmp.Compare(first.UID, second.UID) })
-	return batch, isLast, err
-}
-
-// readMessage reads one FETCH response. It has no body if it only reports
-// flags, or if another session has expunged the message.
-func readMessage(data *imapclient.FetchMessageData) (message Message, hasBody bool, err error) {
-	for item := data.Next(); item != nil; item = data.Next() {
-		switch item := item.(type) {
-		case imapclient.FetchItemDataUID:
-			message.UID = uint32(item.UID)
-		case imapclient.FetchItemDataInternalDate:
-			message.ArrivedAt = item.Time.UTC()
-		case imapclient.FetchItemDataBodySection:
-			if item.Literal == nil {
-				continue
-			}
-			hasBody = true
-			if item.Literal.Size() > MaxMessageSize {
-				continue
-			}
-			message.Raw = make([]byte, item.Literal.Size())
-			if _, err := io.ReadFull(item.Literal, message.Raw); err != nil {
-				return message, false, fmt.Errorf("%w: %w", errTruncatedBody, err)
-			}
-		}
+	isDamaged := hasCode(err, "CORRUPTION")
+	if err != nil && !isDamaged {
+		return nil, err
 	}
-	return message, hasBody, nil
-}
-
-// WaitForMail returns when the mailbox may hold mail that the last Fetch did not
-// yield. It sends nothing while it waits.
-func (s *Session) WaitForMail(ctx context.Context) error {
-	if len(s.newMail) > 0 {
-		return nil
-	}
-	return s.runExchange(ctx, func() error {
-		idle, err := s.client.Idle()
-		if err != nil {
-			return fmt.Errorf("IMAP idle: %w", err)
-		}
-		s.connection.disarm()
-		select {
-		case <-s.newMail:
-		case <-s.client.Closed():
-		case <-time.After(idleRefreshInterval):
-		}
-		s.connection.arm()
-		// The next command need not wait for the server to confirm the end of
-		// the IDLE, and fails if the connection has.
-		if err := idle.Close(); err != nil {
-			return fmt.Errorf("IMAP idle: %w", err)
-		}
-		return nil
-	})
-}
-
-// Append adds a message to the INBOX. After ErrMessageRefused the session is
-// still usable.
-func (s *Session) Append(ctx context.Context, raw []byte) error {
-	return s.runExchange(ctx, func() error {
-		command := s.client.Append("INBOX", int64(len(raw)), nil)
-		var writeErr error
-		for piece := range slices.Chunk(raw, appendPieceSize) {
-			s.connection.arm()
-			if _, writeErr = command.Write(piece); writeErr != nil {
-				break
+	for index, entry := range entries {
+		switch data, isFound := found[entry.UID]; {
+		case entry.Raw != nil:
+		case isFound && data.Raw == nil:
+			entry.Err = errTooLarge
+		case isFound:
+			entry.Raw = data.Raw
+		case isDamaged && len(missing) == 1:
+			entry.Err = errDamaged
+		case isDamaged:
+			// The damaged message may have ended the response, so each is tried alone.
+			alone, err := s.completeBatch(ctx, entries[index:index+1])
+			if err != nil {
+				return nil, err
 			}
+			batch = append(batch, alone...)
+			continue
+		default:
+			continue
 		}
-		closeErr := command.Close()
-		_, err := command.Wait()
-		if response, ok := errors.AsType[*imap.Error](err); ok && response.Code == imap.ResponseCodeTooBig {
-			return fmt.Errorf("%w: %w", ErrMessageRefused, err)
-		}
-		return cmp.Or(err, writeErr, closeErr)
-	})
-}
-
-// watchedConnection closes itself if it is armed and receives nothing for
-// responseTimeout. A read deadline cannot do this, because the IMAP library
-// clears it between responses.
-type watchedConnection struct {
-	net.Conn
-	timer    *time.Timer
-	armed    atomic.Bool
-	timedOut atomic.Bool
-}
-
-func newWatchedConnection(connection net.Conn) *watchedConnection {
-	c := &watchedConnection{Conn: connection}
-	c.timer = time.AfterFunc(responseTimeout, func() {
-		if c.armed.Load() {
-			c.timedOut.Store(true)
-			connection.Close()
-		}
-	})
-	return c
-}
-
-func (c *watchedConnection) arm() {
-	c.timer.Reset(responseTimeout)
-	c.armed.Store(true)
-}
-
-func (c *watchedConnection) disarm() {
-	c.armed.Store(false)
-	c.timer.Stop()
-}
-
-func (c *watchedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if c.armed.Load() {
-		c.timer.Reset(responseTimeout)
+		batch = append(batch, entry.Message)
 	}
-	return count, err
+	return batch, nil
 }

@@ -6,10 +6,13 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/clock"
@@ -67,6 +70,7 @@ type Profile struct {
 	Name     string
 
 	HTTPTransport *http.Transport
+	Tunnels       *fetch.Tunnels
 	API           *api.Client
 	Submitter     *submit.Submitter
 
@@ -90,13 +94,21 @@ func New(options Options) *Profile {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	c.HTTPTransport = c.Network.NewHTTPTransport()
-	var transport http.RoundTripper = c.HTTPTransport
+	c.Tunnels = &fetch.Tunnels{Fallback: c.HTTPTransport, IsEligible: isTunneled}
+	var transport http.RoundTripper = c.Tunnels
 	if options.WrapHTTPTransport != nil {
 		transport = options.WrapHTTPTransport(transport)
 	}
 	c.API = api.NewClient(skippingTransport{transport})
 	c.Submitter = submit.New(c.Network)
 	return c
+}
+
+// isTunneled selects the frequent requests, none of which is a long poll.
+func isTunneled(request *http.Request) bool {
+	return slices.ContainsFunc([]string{"/progress", "/devices/", "/drain"}, func(route string) bool {
+		return strings.HasPrefix(request.URL.Path, api.PathPrefix+route)
+	})
 }
 
 // Close releases the profile and the connections. Calls in progress, Run among

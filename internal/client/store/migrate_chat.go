@@ -33,6 +33,8 @@ CREATE TABLE handshakes (
 	PRIMARY KEY (token, recipients)
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE downloads (digest TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
+
 CREATE TABLE timers (
 	chat       TEXT PRIMARY KEY,
 	seconds    INTEGER NOT NULL,

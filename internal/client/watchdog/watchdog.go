@@ -26,7 +26,7 @@ const (
 // ErrSilent means that the peer made no progress.
 var ErrSilent = errors.New("server sent nothing")
 
-// Connection is a net.Conn that is watched during Run.
+// Connection is a net.Conn that is watched during Run, or as SetArmed says.
 type Connection struct {
 	net.Conn
 
@@ -60,28 +60,33 @@ func (c *Connection) Run(ctx context.Context, exchange func() error) error {
 	c.SetArmed(true)
 	err := exchange()
 	c.SetArmed(false)
+	if err != nil && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return c.Explain(err)
+}
 
+// Explain wraps the error of a read or write in ErrSilent if the timeout has caused it.
+func (c *Connection) Explain(err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.flushedAt = time.Time{}
-	switch {
-	case err == nil:
-		return nil
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case c.isExpired:
+	if err != nil && c.isExpired {
 		return fmt.Errorf("%w for %v: %w", ErrSilent, Timeout, err)
 	}
 	return err
 }
 
-// SetArmed suspends and resumes the watch within Run.
+// SetArmed says whether the peer owes a reply. Repeating a value counts as no progress.
 func (c *Connection) SetArmed(isArmed bool) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isArmed && !c.isArmed {
+		c.flushedAt = time.Time{}
+		c.timer.Reset(Timeout)
+	} else if !isArmed {
+		c.timer.Stop()
+	}
 	c.isArmed = isArmed
-	c.timer.Stop()
-	c.mutex.Unlock()
-	c.recordProgress(0)
 }
 
 // CloseAfter closes the connection unless Run is called within delay.

@@ -1,0 +1,249 @@
+// Package fetch reads a mailbox over IMAP (RFC 9051).
+//
+// Start at Dial. A Session yields messages in batches, so that the caller can store many with
+// one fsync. A Vostok relay pushes new ones (docs/imap.md), and with any other the session
+// waits in IDLE (RFC 2177). The caller stores the cursor together with the messages.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/network"
+)
+
+// The durations are in real time.
+const (
+	connectTimeout = 20 * time.Second
+	// keepAliveInterval is the longest silence, which servers and middleboxes tolerate.
+	keepAliveInterval = 10 * time.Minute
+)
+
+var (
+	// ErrLoginRefused means that the server rejected the credentials.
+	ErrLoginRefused = errors.New("login refused")
+	// ErrMessageRefused means that the server will never accept the message.
+	ErrMessageRefused = errors.New("message refused")
+)
+
+// Session is a connection with the INBOX selected. Its methods must not be called
+// concurrently. After an error, only Close is valid.
+type Session struct {
+	// Claim, unless nil, is called before the download of a large message, with the digest of
+	// its end and its size. If it returns isKnown, the message is yielded without content.
+	// Otherwise release is called once the message is consumed or has failed.
+	Claim func(ctx context.Context, tailDigest string, size int64) (isKnown bool, release func(), err error)
+
+	connection *connection
+	owner      address.Address
+	// onClose is set by Tunnels.
+	onClose func()
+	// isBusy is set during a bulk transfer.
+	isBusy atomic.Bool
+	// newMail holds a value if the server announced mail since the last Fetch began.
+	newMail chan struct{}
+	// lastUID is the greatest UID that Fetch has yielded or was told to skip.
+	lastUID              uint32
+	hasFetched, isPushed bool
+
+	// mutex guards what the reader writes.
+	mutex        sync.Mutex
+	capabilities []string
+	// uidNext is 0 if the server did not report it.
+	uidValidity, uidNext uint32
+	epoch                string
+	onProgress           func()
+	listing              listing
+}
+
+// Dial logs in as owner and selects the INBOX.
+func Dial(ctx context.Context, relays *network.Network, owner address.Address, password string) (*Session, error) {
+	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := relays.DialTLS(dialContext, owner.Domain(), network.IMAP)
+	if err != nil {
+		return nil, err
+	}
+	return newSession(ctx, socket, owner, password)
+}
+
+var quoter = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "", "\n", "")
+
+func quote(text string) string { return `"` + quoter.Replace(text) + `"` }
+
+// newSession takes one round trip.
+func newSession(ctx context.Context, socket net.Conn, owner address.Address, password string) (*Session, error) {
+	s := &Session{owner: owner, newMail: make(chan struct{}, 1)}
+	s.connection = newConnection(socket, s.applyResponse)
+	go s.connection.readResponses()
+	// The message count of SELECT announces nothing new.
+	isCount := func(next response) bool { return strings.HasSuffix(strings.ToUpper(next.text), " EXISTS") }
+	err := s.connection.run(ctx, &command{text: "LOGIN " + quote(owner.String()) + " " + quote(password)}, &command{text: "SELECT INBOX", onData: isCount})
+	if err == nil && s.UIDValidity() == 0 {
+		err = errors.New("server reported no UIDVALIDITY")
+	}
+	if err != nil {
+		if s.Close(); hasCode(err, "AUTHENTICATIONFAILED") {
+			return nil, fmt.Errorf("%w: %w", ErrLoginRefused, err)
+		}
+		return nil, fmt.Errorf("IMAP login: %w", err)
+	}
+	return s, nil
+}
+
+// applyResponse runs on the reader's goroutine.
+func (s *Session) applyResponse(next response) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first, rest := cutValue(next.text)
+	second, list := cutValue(rest)
+	switch first, second = strings.ToUpper(first), strings.ToUpper(second); {
+	case first == "OK":
+		s.applyCode(cutCode(next.text))
+	case next.tag != "*":
+	case first == "CAPABILITY":
+		s.applyCode(first, rest)
+	case first == "BYE":
+		return fmt.Errorf("server closed the connection: %.300q", rest)
+	case first == "XVOSTOK" && second == "PROGRESS" && s.onProgress != nil:
+		s.onProgress()
+	case second == "EXISTS" && !s.listing.isPushed:
+		s.announceMail()
+	case second == "FETCH":
+		data, err := parseFetch(list, next.literals)
+		if err != nil || data.UID == 0 || !data.hasSize {
+			return err
+		}
+		if s.listing.isPushed {
+			s.announceMail()
+		}
+		return s.listing.add(data)
+	}
+	return nil
+}
+
+func (s *Session) applyCode(name, arguments string) {
+	number, _ := strconv.ParseUint(arguments, 10, 32)
+	switch name {
+	case "CAPABILITY":
+		s.capabilities = strings.Fields(strings.ToUpper(arguments))
+	case "UIDVALIDITY":
+		s.uidValidity = uint32(number)
+	case "UIDNEXT":
+		s.uidNext = uint32(number)
+	case "XEPOCH":
+		s.epoch = arguments
+	}
+}
+
+func (s *Session) announceMail() {
+	select {
+	case s.newMail <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Session) clearNewMail() {
+	select {
+	case <-s.newMail:
+	default:
+	}
+}
+
+func readLocked[Value any](s *Session, field *Value) Value {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return *field
+}
+
+func (s *Session) hasExtension() bool {
+	return slices.Contains(readLocked(s, &s.capabilities), "XVOSTOK")
+}
+
+// UIDValidity identifies the UID sequence of the mailbox. UIDs that were seen under another
+// value mean nothing in this session.
+func (s *Session) UIDValidity() uint32 { return readLocked(s, &s.uidValidity) }
+
+// Epoch changes when a Vostok relay may have lost state. Other relays have none.
+func (s *Session) Epoch() string { return readLocked(s, &s.epoch) }
+
+// SetProgressHandler sets the function that is called when a Vostok relay has news of the
+// account's outgoing mail, from the first WaitForMail on. It must neither block nor use s.
+func (s *Session) SetProgressHandler(onProgress func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.onProgress = onProgress
+}
+
+// Close drops the connection.
+func (s *Session) Close() {
+	if s.onClose != nil {
+		s.onClose()
+	}
+	s.connection.socket.Close()
+	<-s.connection.closed
+}
+
+// WaitForMail returns when the mailbox may hold mail that the last Fetch did not yield.
+func (s *Session) WaitForMail(ctx context.Context) (err error) {
+	// waitForNews returns false after keepAliveInterval.
+	waitForNews := func() bool {
+		timer := time.NewTimer(keepAliveInterval)
+		defer timer.Stop()
+		select {
+		case <-s.newMail:
+		case <-s.connection.closed:
+			err = s.connection.err
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-timer.C:
+			return false
+		}
+		return true
+	}
+	if !s.hasExtension() {
+		if len(s.newMail) > 0 {
+			return nil
+		}
+		// The next command need not wait for the completion of the IDLE.
+		idleErr := s.connection.runInTwoSteps(ctx, &command{text: "IDLE"}, func() []byte {
+			waitForNews()
+			return []byte("DONE")
+		})
+		return errors.Join(idleErr, err)
+	}
+	if !s.isPushed {
+		s.mutex.Lock()
+		s.isPushed, s.listing.isPushed = true, true
+		s.mutex.Unlock()
+		err = s.connection.run(ctx, &command{text: fmt.Sprint("XVOSTOK PUSH ", max(s.lastUID+1, s.lastUID))})
+	}
+	for err == nil && !waitForNews() {
+		err = s.connection.run(ctx, &command{text: "NOOP"})
+	}
+	return err
+}
+
+// Append adds a message to the INBOX. After ErrMessageRefused the session is still usable.
+func (s *Session) Append(ctx context.Context, raw []byte) error {
+	s.isBusy.Store(true)
+	defer s.isBusy.Store(false)
+	appended := &command{text: fmt.Sprintf("APPEND INBOX {%d}", len(raw))}
+	err := s.connection.runInTwoSteps(ctx, appended, func() []byte { return raw })
+	if err == nil {
+		err = s.connection.wait(ctx, appended)
+	}
+	if hasCode(err, "TOOBIG") {
+		return fmt.Errorf("%w: %w", ErrMessageRefused, err)
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"example.org/vostok/internal/address"
+)
+
+// maxTunneledSize is the greatest size of a tunneled request's body, in bytes.
+const maxTunneledSize = 256 << 10
+
+// Tunnels is an http.RoundTripper that sends an account's short API requests over its open
+// IMAP session, which spares the relay a TLS handshake. It is safe for concurrent use.
+type Tunnels struct {
+	// Fallback gets the other requests, and those whose session fails. All are idempotent.
+	Fallback http.RoundTripper
+	// IsEligible reports whether the relay answers a request at once.
+	IsEligible func(*http.Request) bool
+
+	mutex    sync.Mutex
+	sessions []*Session
+}
+
+// Add offers session until it is closed. It does nothing for a relay without the extension.
+func (t *Tunnels) Add(session *Session) {
+	if !session.hasExtension() {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sessions = append(t.sessions, session)
+	session.onClose = func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.sessions = slices.DeleteFunc(t.sessions, func(open *Session) bool { return open == session })
+	}
+}
+
+func (t *Tunnels) findSession(request *http.Request) *Session {
+	user, _, _ := request.BasicAuth()
+	if address.Address(user).Domain() != request.URL.Host || request.ContentLength > maxTunneledSize || !t.IsEligible(request) {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, session := range slices.Backward(t.sessions) {
+		if session.owner.String() == user && !session.isBusy.Load() {
+			return session
+		}
+	}
+	return nil
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
+	session := t.findSession(request)
+	if session == nil || (request.Body != nil && request.GetBody == nil) {
+		return t.Fallback.RoundTrip(request)
+	}
+	body := []byte{}
+	if request.Body != nil {
+		copied, err := request.GetBody()
+		if err == nil {
+			body, err = io.ReadAll(copied)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	status, content, err := session.callAPI(request.Context(), request.Method, request.URL.RequestURI(), body)
+	if err != nil {
+		return t.Fallback.RoundTrip(request)
+	}
+	return &http.Response{StatusCode: status, Header: http.Header{}, Body: io.NopCloser(bytes.NewReader(content)), Request: request}, nil
+}
+
+// callAPI is safe for concurrent use with the other methods.
+func (s *Session) callAPI(ctx context.Context, method, target string, body []byte) (int, []byte, error) {
+	var status int
+	var content []byte
+	err := s.connection.run(ctx, &command{text: "XVOSTOK API " + quote(method) + " " + quote(target), literal: body, onData: func(next response) bool {
+		rest, isReply := strings.CutPrefix(next.text, "XVOSTOK API ")
+		if isReply && len(next.literals) == 1 {
+			status, _ = strconv.Atoi(strings.TrimSuffix(rest, " "+literalMark))
+			content = next.literals[0]
+		}
+		return isReply
+	}})
+	if err != nil {
+		return 0, nil, err
+	}
+	if status == 0 {
+		return 0, nil, errors.New("server sent no API response")
+	}
+	return status, content, nil
+}
