@@ -91,6 +91,7 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			reloads := make(chan os.Signal, 1)
 			signal.Notify(reloads, syscall.SIGHUP)
 			defer signal.Stop(reloads)
+			governor.LimitHeap(config.Limits.GetMemoryBytes())
 			go governor.Run(command.Context())
 			running, err := server.Start(command.Context(), config, options)
 			if err != nil {

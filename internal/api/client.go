@@ -195,3 +195,7 @@ func decodeResponse(httpStatus int, data []byte, result any) error {
 	}
 	return nil
 }
+
+// QueryInvitation is the query parameter of PUT PathAccount, and of a sign-up link,
+// that has the token of an invitation.
+const QueryInvitation = "invitation"

@@ -59,6 +59,9 @@ func (c ErrorCode) HTTPStatus() int {
 type Error struct {
 	Code    ErrorCode `json:"code"`
 	Message string    `json:"message"`
+	// RetryAfter, unless 0, is when to repeat a request that got CodeRateLimited. The
+	// relay is working, so the refusal is no reason to give it up.
+	RetryAfter Duration `json:"retry_after,omitempty"`
 	// Announcement is the current status, in a CodeConflict about an announcement.
 	Announcement *AnnouncementStatus `json:"announcement,omitempty"`
 }

@@ -4,12 +4,22 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"runtime/debug"
 	"strconv"
 	"strings"
 )
 
 // assumedMemoryBytes stands for a machine that does not report its memory.
 const assumedMemoryBytes = 4 << 30
+
+// LimitHeap makes the collector work harder before the process exceeds memoryBytes.
+// The rest is left to the program's code and the kernel's socket buffers. Only a main
+// package may call it. The environment variable GOMEMLIMIT takes precedence.
+func LimitHeap(memoryBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryBytes / 4 * 3)
+	}
+}
 
 // DetectMemoryBytes returns the memory that this process may use: the least of
 // the machine's memory and the limits of its Linux control groups.

@@ -42,18 +42,20 @@ const (
 	Submission
 	IMAP
 	HTTPS
+	// SubmissionSTARTTLS is optional, and only other clients use it.
+	SubmissionSTARTTLS
 )
 
-// Services returns every Service.
+// Services returns the services that every relay has.
 func Services() []Service { return []Service{SMTP, Submission, IMAP, HTTPS} }
 
 func (s Service) String() string {
-	return [...]string{SMTP: "smtp", Submission: "submission", IMAP: "imap", HTTPS: "https"}[s]
+	return [...]string{SMTP: "smtp", Submission: "submission", IMAP: "imap", HTTPS: "https", SubmissionSTARTTLS: "submission_starttls"}[s]
 }
 
 // StandardPort returns the port of the service on the internet.
 func (s Service) StandardPort() int {
-	return [...]int{SMTP: 25, Submission: 465, IMAP: 993, HTTPS: 443}[s]
+	return [...]int{SMTP: 25, Submission: 465, IMAP: 993, HTTPS: 443, SubmissionSTARTTLS: 587}[s]
 }
 
 // DialFunc opens a connection, as net.Dialer.DialContext does.

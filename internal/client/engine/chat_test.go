@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
@@ -22,7 +24,6 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/relay/relaytest"
-	"pgregory.net/rapid"
 )
 
 // testDevice is a Client on a relaytest network that records its events.
@@ -315,7 +316,7 @@ func TestMailThatASiblingStillLacksIsNotFetchedAgain(t *testing.T) {
 func TestNoReplayTieFutureDateGossipOrCardRegressesAList(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
-	d, login := createTestDevice(t, relays, 0), relays.CreateAccount(0)
+	d, login := createTestDevice(t, relays, 0), api.Credentials{Address: "gossiper@relay.test"}
 	card, err := d.ExportContact()
 	requireNoError(t, err)
 	cards, _, err := vcard.Parse(bytes.NewReader(card))

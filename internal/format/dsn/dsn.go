@@ -62,7 +62,12 @@ type Report struct {
 
 // Format returns the message with which sender's relay notifies sender.
 func Format(report Report, sender address.Address, date time.Time) []byte {
-	domain, token := sender.Domain(), rand.Text()
+	return FormatFrom(sender.Domain(), report, sender, date)
+}
+
+// FormatFrom returns the message with which the relay at domain notifies sender.
+func FormatFrom(domain string, report Report, sender address.Address, date time.Time) []byte {
+	token := rand.Text()
 	messageID := SanitizeText(report.MessageID)
 	subject := "Delayed Mail (still being retried)"
 	var summary, status strings.Builder

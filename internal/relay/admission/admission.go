@@ -1,31 +1,34 @@
-// Package admission limits what one client can take from a relay: connections,
-// failed logins, new accounts and recipients. It also paces uploads under overload.
+// Package admission decides who is charged for a request, and limits what one
+// client can take from a relay: connections, failed logins, new accounts,
+// recipients and uploads. docs/limits.md describes each limit.
 //
 // A client is an IPv4 address or an IPv6 /64 network. The counts are in memory,
 // and start again when the relay does.
 package admission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
-	"slices"
-	"sync"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/ratelimit"
-	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
-// ipv6ClientBits is the length of the prefix that one subscriber gets at least.
-const ipv6ClientBits = 64
+// uploadSlots is the total of the budget for uploads that are being decoded and
+// committed. It bounds what chat waits for in the store.
+const uploadSlots = 128
 
-// Limits are the settings of a Gate.
+// Limits are the settings of a Gate. Except for Accounts, 0 means no limit.
 type Limits struct {
 	// Accounts bounds the active accounts. Zero closes sign-ups.
 	Accounts int
@@ -38,116 +41,121 @@ type Limits struct {
 	ConnectionsPerClient int
 	SignUpsPerHour       int
 	FailedLoginsPerHour  int
+	// NewRecipientsPerHour bounds the recipients of all new accounts of one client.
+	NewRecipientsPerHour int
 	ExemptNetworks       []netip.Prefix
 }
 
 // Gate enforces Limits. It implements account.Gate, and is safe for concurrent
 // use.
 type Gate struct {
-	limits       Limits
-	store        *store.Store
-	recipients   *ratelimit.Limiter[address.Address]
-	signUps      *ratelimit.Limiter[netip.Prefix]
-	failedLogins *ratelimit.Limiter[netip.Prefix]
-	uploads      *uploadQueue
+	limits        Limits
+	store         *store.Store
+	clock         *clock.Clock
+	memory        *budget.Budget
+	recipients    *ratelimit.Limiter[address.Address]
+	newRecipients *ratelimit.Limiter[budget.Owner]
+	signUps       *ratelimit.Limiter[budget.Owner]
+	failedLogins  *ratelimit.Limiter[budget.Owner]
+	uploads       *budget.Budget
+	handshakes    *budget.Budget
+	connections   connectionTable
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
-
-	mutex               sync.Mutex
-	connectionCount     int
-	connectionsByClient map[netip.Prefix]int
 }
 
-// New returns a Gate for the accounts in database.
-func New(database *store.Store, timeSource *clock.Clock, limits Limits) *Gate {
-	return &Gate{
-		limits: limits, store: database, connectionsByClient: map[netip.Prefix]int{}, uploads: newUploadQueue(),
-		recipients:   ratelimit.New[address.Address](timeSource, limits.RecipientsPerHour, time.Hour),
-		signUps:      ratelimit.New[netip.Prefix](timeSource, limits.SignUpsPerHour, time.Hour),
-		failedLogins: ratelimit.New[netip.Prefix](timeSource, limits.FailedLoginsPerHour, time.Hour),
+// New returns a Gate for the accounts in database. memory may be nil.
+func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, limits Limits) *Gate {
+	for _, limit := range []*int{
+		&limits.Connections, &limits.RecipientsPerHour, &limits.ConnectionsPerClient, &limits.SignUpsPerHour,
+		&limits.FailedLoginsPerHour, &limits.NewRecipientsPerHour,
+	} {
+		*limit = cmp.Or(*limit, math.MaxInt32)
 	}
+	gate := &Gate{
+		limits: limits, store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), handshakes: budget.New(computeHandshakeSlots(runtime.NumCPU())),
+		recipients:    ratelimit.New[address.Address](timeSource, limits.RecipientsPerHour, time.Hour),
+		newRecipients: ratelimit.New[budget.Owner](timeSource, limits.NewRecipientsPerHour, time.Hour),
+		signUps:       ratelimit.New[budget.Owner](timeSource, limits.SignUpsPerHour, time.Hour),
+		failedLogins:  ratelimit.New[budget.Owner](timeSource, limits.FailedLoginsPerHour, time.Hour),
+	}
+	gate.connections.initialize(limits.Connections)
+	return gate
 }
 
-// identifyClient returns the client at a "host:port" address. isLimited is false
-// for an exempt or unknown client.
-func (g *Gate) identifyClient(remoteAddress string) (client netip.Prefix, isLimited bool) {
-	parsed, err := netip.ParseAddrPort(remoteAddress)
-	if err != nil {
-		return client, false
-	}
-	ip := parsed.Addr().Unmap().WithZone("")
-	if slices.ContainsFunc(g.limits.ExemptNetworks, func(exempt netip.Prefix) bool { return exempt.Contains(ip) }) {
-		return client, false
-	}
-	return netip.PrefixFrom(ip, min(ip.BitLen(), ipv6ClientBits)).Masked(), true
+// LimitError is a refusal by a rate limit. It matches account.ErrLimited, and its
+// text is safe to show to the peer.
+type LimitError struct {
+	reason string
+	// RetryAfter is the time until the same request is within the limit.
+	RetryAfter time.Duration
 }
+
+func newLimitError(retryAfter time.Duration, format string, limit int) error {
+	return &LimitError{fmt.Sprintf(format, limit), retryAfter}
+}
+
+func (e *LimitError) Error() string {
+	return fmt.Sprintf("%s; try again in %v", e.reason, (e.RetryAfter + time.Second - 1).Truncate(time.Second))
+}
+
+func (e *LimitError) Unwrap() error { return account.ErrLimited }
 
 // AdmitLogin refuses a client that has had too many failed logins.
 func (g *Gate) AdmitLogin(ctx context.Context) error {
-	if client, isLimited := g.identifyClient(account.GetRemoteAddress(ctx)); isLimited && g.failedLogins.IsExhausted(client) {
-		g.refusedLogins.Add(1)
-		return fmt.Errorf("your IP address has exceeded %d failed logins per hour; %w", g.limits.FailedLoginsPerHour, account.ErrLimited)
+	if from := getOrigin(ctx); from.isLimited {
+		if delay := g.failedLogins.GetDelay(from.client, 1); delay > 0 {
+			g.refusedLogins.Add(1)
+			return newLimitError(delay, "your IP address has exceeded %d failed logins per hour", g.limits.FailedLoginsPerHour)
+		}
 	}
 	return nil
 }
 
 // RecordWrongPassword counts a failed login.
 func (g *Gate) RecordWrongPassword(ctx context.Context) {
-	if client, isLimited := g.identifyClient(account.GetRemoteAddress(ctx)); isLimited {
-		g.failedLogins.Allow(client, 1)
+	if from := getOrigin(ctx); from.isLimited {
+		g.failedLogins.Allow(from.client, 1)
 	}
 }
 
-// AdmitSignUp refuses a new account if the relay is full or shutting down, or if
-// the client has made too many.
-func (g *Gate) AdmitSignUp(ctx context.Context) error {
-	capacity, err := g.GetCapacity(ctx)
-	if err != nil {
+// AdmitCopies refuses, with a *LimitError, what would take sender past its rate of
+// recipients. A request that exceeds a rate by itself uses up a whole hour, so that
+// it is only delayed too.
+func (g *Gate) AdmitCopies(sender address.Address, recipientCount int) error {
+	if delay := g.recipients.Take(sender, min(recipientCount, g.limits.RecipientsPerHour)); delay > 0 {
+		return newLimitError(delay, "your account has exceeded %d recipients per hour", g.limits.RecipientsPerHour)
+	}
+	return nil
+}
+
+// AdmitRecipients is AdmitCopies for a request, with a context from ChargeAccount.
+// It also charges a new account's recipients to its client.
+func (g *Gate) AdmitRecipients(ctx context.Context, sender address.Address, recipientCount int) error {
+	if err := g.AdmitCopies(sender, recipientCount); err != nil {
 		return err
 	}
-	switch client, isLimited := g.identifyClient(account.GetRemoteAddress(ctx)); {
-	case capacity.Shutdown.Notice != nil:
-		err = fmt.Errorf("%w, because it shuts down on %s", account.ErrSignUpsClosed, capacity.Shutdown.Notice.Date.Format(time.DateOnly))
-	case capacity.FreeAccounts == 0:
-		err = fmt.Errorf("%w, because it has reached its limit of %d", account.ErrSignUpsClosed, g.limits.Accounts)
-	case isLimited && !g.signUps.Allow(client, 1):
-		err = fmt.Errorf("your IP address has exceeded %d new accounts per hour; %w", g.limits.SignUpsPerHour, account.ErrLimited)
-	default:
-		return nil
-	}
-	g.refusedSignUps.Add(1)
-	return err
-}
-
-// AdmitRecipients refuses, with account.ErrLimited, a request that would take the
-// sender past its rate of recipients. One that exceeds the rate by itself uses up
-// a whole hour, so that it is only delayed too.
-func (g *Gate) AdmitRecipients(sender address.Address, recipientCount int) error {
-	if g.recipients.Allow(sender, min(recipientCount, g.limits.RecipientsPerHour)) {
-		return nil
-	}
-	return fmt.Errorf("your account has exceeded %d recipients per hour; %w", g.limits.RecipientsPerHour, account.ErrLimited)
-}
-
-// Capacity says whether a relay takes new users.
-type Capacity struct {
-	Shutdown shutdown.State
-	// FreeAccounts is the number of accounts that can still be created.
-	FreeAccounts uint64
-}
-
-// GetCapacity returns the current capacity.
-func (g *Gate) GetCapacity(ctx context.Context) (capacity Capacity, err error) {
-	err = g.store.View(ctx, func(reader store.Reader) error {
-		if capacity.Shutdown, err = shutdown.Load(reader); err != nil || capacity.Shutdown.Notice != nil {
-			return err
+	if from := getOrigin(ctx); from.isLimited && budget.GetOwner(ctx) == from.client {
+		if delay := g.newRecipients.Take(from.client, min(recipientCount, g.limits.NewRecipientsPerHour)); delay > 0 {
+			g.recipients.Take(sender, -min(recipientCount, g.limits.RecipientsPerHour))
+			return newLimitError(delay, "the new accounts of your IP address have exceeded %d recipients per hour", g.limits.NewRecipientsPerHour)
 		}
-		activeCount, err := account.Count(reader, account.Active)
-		capacity.FreeAccounts = uint64(max(int64(g.limits.Accounts)-int64(activeCount), 0))
-		return err
-	})
-	return capacity, err
+	}
+	return nil
 }
+
+// AdmitUpload waits for the turn of ctx's owner to decode and commit an upload. The
+// caller must have read the whole body, so that a slow client delays no other, and
+// calls release afterwards. An overloaded relay returns budget.ErrBusy.
+func (g *Gate) AdmitUpload(ctx context.Context) (release func(), err error) {
+	slot, err := g.uploads.ReserveWithin(ctx, MaxRequestWait, budget.GetOwner(ctx), 1)
+	return slot.Release, err
+}
+
+// MaxRequestWait is how long an API request waits for a resource. It is shorter
+// than the timeouts of clients, so that they learn when to return, and no work is
+// done for one that has given up.
+const MaxRequestWait = 8 * time.Second
 
 // Stats counts the open connections, and the refusals since the start.
 type Stats struct {
@@ -157,7 +165,5 @@ type Stats struct {
 
 // GetStats returns the current counts.
 func (g *Gate) GetStats() Stats {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return Stats{uint64(g.connectionCount), g.refusedConnections.Load(), g.refusedLogins.Load(), g.refusedSignUps.Load()}
+	return Stats{uint64(g.connections.getCount()), g.refusedConnections.Load(), g.refusedLogins.Load(), g.refusedSignUps.Load()}
 }

@@ -1,16 +1,14 @@
 package admission
 
 import (
-	"fmt"
 	"net"
-	"sync"
 	"time"
 )
 
 const (
 	// A refusal costs a TLS handshake. Past this many at once, a connection is
 	// closed without one.
-	maxConcurrentRefusals = 32
+	maxConcurrentRefusals = 16
 	refusalTimeout        = 5 * time.Second
 )
 
@@ -33,20 +31,26 @@ type limitedListener struct {
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
-		connection, err := l.Listener.Accept()
+		socket, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		release, reason := l.gate.admitConnection(connection.RemoteAddr().String())
-		if release != nil {
-			return &countedConnection{Conn: connection, release: release}, nil
+		accepted := &connection{Conn: socket, gate: l.gate, origin: l.gate.identifyClient(socket.RemoteAddr().String())}
+		accepted.origin.connection = accepted
+		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.ConnectionsPerClient)
+		if evicted != nil {
+			l.gate.refusedConnections.Add(1)
+			evicted.Close()
+		}
+		if reason == "" {
+			return accepted, nil
 		}
 		l.gate.refusedConnections.Add(1)
 		select {
 		case l.refusals <- struct{}{}:
-			go l.refuseConnection(connection, reason)
+			go l.refuseConnection(socket, reason)
 		default:
-			connection.Close()
+			socket.Close()
 		}
 	}
 }
@@ -57,39 +61,4 @@ func (l *limitedListener) refuseConnection(connection net.Conn, reason string) {
 	if connection.SetDeadline(time.Now().Add(refusalTimeout)) == nil {
 		l.refuse(connection, reason)
 	}
-}
-
-// admitConnection returns either the function to call when the connection is
-// closed, or the reason for a refusal.
-func (g *Gate) admitConnection(remoteAddress string) (release func(), reason string) {
-	client, isLimited := g.identifyClient(remoteAddress)
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.connectionCount >= g.limits.Connections {
-		return nil, fmt.Sprintf("the relay is at its limit of %d connections; try again later", g.limits.Connections)
-	}
-	if isLimited && g.connectionsByClient[client] >= g.limits.ConnectionsPerClient {
-		return nil, fmt.Sprintf("your IP address is at its limit of %d connections; try again later", g.limits.ConnectionsPerClient)
-	}
-	g.connectionCount++
-	g.connectionsByClient[client]++
-	return func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.connectionCount--
-		if g.connectionsByClient[client]--; g.connectionsByClient[client] == 0 {
-			delete(g.connectionsByClient, client)
-		}
-	}, ""
-}
-
-type countedConnection struct {
-	net.Conn
-	release     func()
-	releaseOnce sync.Once
-}
-
-func (c *countedConnection) Close() error {
-	c.releaseOnce.Do(c.release)
-	return c.Conn.Close()
 }

@@ -24,7 +24,7 @@ const (
 	// MaxWait is how long Reserve waits before it returns ErrBusy.
 	MaxWait = 30 * time.Second
 	// maxWaitersPerOwner bounds the queue of one owner.
-	maxWaitersPerOwner = 1024
+	maxWaitersPerOwner = 4096
 )
 
 // ErrBusy is a temporary refusal. Its text is safe to show to the peer.
@@ -72,6 +72,11 @@ func New(total int64) *Budget { return &Budget{total: total, shares: map[Owner]*
 // each other until MaxWait. Pass each network transfer under the reservation
 // through [Reservation.Reader] or [Reservation.Writer].
 func (b *Budget) Reserve(ctx context.Context, owner Owner, amount int64) (*Reservation, error) {
+	return b.ReserveWithin(ctx, MaxWait, owner, amount)
+}
+
+// ReserveWithin is like Reserve, with maxWait instead of MaxWait.
+func (b *Budget) ReserveWithin(ctx context.Context, maxWait time.Duration, owner Owner, amount int64) (*Reservation, error) {
 	if b == nil {
 		return &Reservation{}, nil
 	}
@@ -93,7 +98,7 @@ func (b *Budget) Reserve(ctx context.Context, owner Owner, amount int64) (*Reser
 	b.updateShare(current)
 	b.mutex.Unlock()
 
-	timeout := time.NewTimer(MaxWait)
+	timeout := time.NewTimer(maxWait)
 	defer timeout.Stop()
 	err := ErrBusy
 	select {

@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"context"
 	"net/http"
 
 	"example.org/vostok/internal/address"
@@ -27,7 +28,7 @@ func (h AnnouncementAPI) ListRoutes() []Route {
 
 func (h AnnouncementAPI) putAnnouncement(request *http.Request, owner address.Address) (any, error) {
 	return serveUpload(request, h.Gate, func(id api.ID, upload api.Announcement) (any, error) {
-		if err := h.admitRecipients(owner, upload.Recipients); err != nil {
+		if err := h.admitRecipients(request.Context(), owner, upload.Recipients); err != nil {
 			return nil, err
 		}
 		return h.Outbox.Upload(request.Context(), owner, id, upload)
@@ -37,7 +38,7 @@ func (h AnnouncementAPI) putAnnouncement(request *http.Request, owner address.Ad
 func (h AnnouncementAPI) patchAnnouncement(request *http.Request, owner address.Address) (any, error) {
 	return serveUpload(request, h.Gate, func(id api.ID, amendment api.Amendment) (any, error) {
 		if amendment.Recipients != nil {
-			if err := h.admitRecipients(owner, *amendment.Recipients); err != nil {
+			if err := h.admitRecipients(request.Context(), owner, *amendment.Recipients); err != nil {
 				return nil, err
 			}
 		}
@@ -54,12 +55,12 @@ func serveUpload[Body any](request *http.Request, gate *admission.Gate, commit f
 	return serveLargeBody(request, gate, func(body Body) (any, error) { return commit(id, body) })
 }
 
-func (h AnnouncementAPI) admitRecipients(owner address.Address, recipients api.Recipients) error {
+func (h AnnouncementAPI) admitRecipients(ctx context.Context, owner address.Address, recipients api.Recipients) error {
 	recipientCount := 0
 	for _, chunk := range recipients.Chunks {
 		recipientCount += len(chunk.Recipients)
 	}
-	return h.Gate.AdmitRecipients(owner, recipientCount)
+	return h.Gate.AdmitRecipients(ctx, owner, recipientCount)
 }
 
 func (h AnnouncementAPI) deleteAnnouncement(request *http.Request, owner address.Address) (any, error) {

@@ -5,16 +5,24 @@
 package httpd
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
@@ -22,14 +30,19 @@ import (
 // maxSmallBodySize limits the requests that carry no announcement.
 const maxSmallBodySize = 64 << 10
 
-// maxPreallocatedBodySize bounds the memory that a request takes before its body
-// has arrived.
-const maxPreallocatedBodySize = 128 << 10
+const (
+	// A response of more than maxUnchargedResponseBytes takes a reservation.
+	maxUnchargedResponseBytes = 16 << 10
+	// A client that is refused for overload is told to return after a random time
+	// between busyRetryDelay and twice that, so that the excess does not return at once.
+	busyRetryDelay = 5 * time.Second
+)
 
-// Options are the dependencies and settings of a Handler. All are required.
+// Options are the dependencies and settings of a Handler. Only Memory is optional.
 type Options struct {
 	Store     *store.Store
 	Gate      *admission.Gate
+	Memory    *budget.Budget
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
 	Clock     *clock.Clock
@@ -81,12 +94,7 @@ func New(options Options) *Handler {
 		{"/", AccessPublic, rejectUnknownPath},
 	}, options.Routes...) {
 		h.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
-			owner, err := h.authenticate(request, route.Access)
-			var result any
-			if err == nil {
-				result, err = route.Serve(request, owner)
-			}
-			h.writeResponse(writer, request, result, err)
+			h.serveRoute(route, writer, request)
 		})
 	}
 	return h
@@ -102,43 +110,103 @@ func rejectUnknownPath(request *http.Request, _ address.Address) (any, error) {
 	return nil, api.Errorf(api.CodeInvalidRequest, "the API has no %s %.100q", request.Method, request.URL.Path)
 }
 
-// authenticate creates the account at its first login, as IMAP and SMTP do.
-func (h *Handler) authenticate(request *http.Request, required Access) (address.Address, error) {
-	if required == AccessPublic {
-		return "", nil
-	}
-	user, password, found := request.BasicAuth()
-	if !found {
-		return "", api.Errorf(api.CodeUnauthorized, "request has no Basic credentials")
-	}
-	owner, err := address.Parse(user)
-	if err != nil {
-		return "", api.Errorf(api.CodeUnauthorized, "user name: %v", err)
-	}
-	ctx := account.WithRemoteAddress(request.Context(), request.RemoteAddr)
-	if required == AccessActive {
-		return owner, h.options.Accounts.Authenticate(ctx, owner, password)
-	}
-	_, err = h.options.Accounts.Login(ctx, owner, password)
-	return owner, err
+type holderKey struct{}
+
+// ServeTunneled answers a request that holder has sent on a connection of another
+// protocol, on which it has logged in.
+func (h *Handler) ServeTunneled(request *http.Request, holder account.Account) (status int, body []byte) {
+	response := bufferedResponse{header: http.Header{}, status: http.StatusOK}
+	h.mux.ServeHTTP(&response, request.WithContext(context.WithValue(request.Context(), holderKey{}, holder)))
+	return response.status, response.Bytes()
 }
 
-func (h *Handler) writeResponse(writer http.ResponseWriter, request *http.Request, result any, err error) {
-	status := http.StatusOK
-	if err != nil {
-		refusal := h.classifyError(request, err)
-		result, status = refusal, refusal.Code.HTTPStatus()
+type bufferedResponse struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (r *bufferedResponse) Header() http.Header    { return r.header }
+func (r *bufferedResponse) WriteHeader(status int) { r.status = status }
+
+func (h *Handler) serveRoute(route Route, writer http.ResponseWriter, request *http.Request) {
+	ctx, owner, err := h.authenticate(request, route.Access)
+	var result any
+	if err == nil {
+		memory := &requestMemory{budget: h.options.Memory}
+		result, err = func() (any, error) {
+			defer func() { memory.reservation.Release() }()
+			return route.Serve(request.WithContext(context.WithValue(ctx, requestMemoryKey{}, memory)), owner)
+		}()
 	}
-	if status == http.StatusUnauthorized {
+	var body []byte
+	if err == nil && result != nil {
+		body, err = json.Marshal(result)
+	}
+	var output io.Writer = writer
+	if err == nil && len(body) > maxUnchargedResponseBytes {
+		var reservation *budget.Reservation
+		if reservation, err = h.options.Memory.TryReserve(budget.GetOwner(ctx), int64(len(body))); err == nil {
+			defer reservation.Release()
+			output = reservation.Writer(writer, func() { abortConnection(ctx) })
+		}
+	}
+	switch {
+	case err != nil:
+		writeRefusal(writer, h.classifyError(request, err))
+	case result == nil:
+		writer.WriteHeader(http.StatusNoContent)
+	default:
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = output.Write(body) // It fails only if the client is gone.
+	}
+}
+
+// authenticate creates the account at its first login, as IMAP and SMTP do. The
+// context that it returns is charged for the account.
+func (h *Handler) authenticate(request *http.Request, required Access) (ctx context.Context, owner address.Address, err error) {
+	if ctx = request.Context(); required == AccessPublic {
+		return ctx, "", nil
+	}
+	holder, isTunneled := ctx.Value(holderKey{}).(account.Account)
+	if !isTunneled {
+		user, password, found := request.BasicAuth()
+		if !found {
+			return nil, "", api.Errorf(api.CodeUnauthorized, "request has no Basic credentials")
+		}
+		if owner, err = address.Parse(user); err != nil {
+			return nil, "", api.Errorf(api.CodeUnauthorized, "user name: %v", err)
+		}
+		if request.URL.RawQuery != "" {
+			ctx = admission.WithInvitation(ctx, request.URL.Query().Get(api.QueryInvitation))
+		}
+		if holder, err = h.options.Accounts.Login(ctx, owner, password); err != nil {
+			return nil, "", err
+		}
+		ctx = h.options.Gate.ChargeAccount(ctx, holder)
+	}
+	if required == AccessActive && holder.State != account.Active {
+		return nil, "", account.ErrRetired
+	}
+	return ctx, holder.Address, nil
+}
+
+func writeRefusal(writer http.ResponseWriter, refusal *api.Error) {
+	if refusal.Code == api.CodeUnauthorized {
 		writer.Header().Set("WWW-Authenticate", `Basic realm="vostok"`)
 	}
-	if result == nil {
-		writer.WriteHeader(http.StatusNoContent)
-		return
+	if refusal.RetryAfter > 0 {
+		writer.Header().Set("Retry-After", strconv.FormatFloat(math.Ceil(time.Duration(refusal.RetryAfter).Seconds()), 'f', 0, 64))
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(result) // It fails only if the client is gone.
+	writer.WriteHeader(refusal.Code.HTTPStatus())
+	_ = json.NewEncoder(writer).Encode(refusal) // It fails only if the client is gone.
+}
+
+// NewBusyRefusal returns the error that tells a client when to return to an
+// overloaded relay.
+func NewBusyRefusal(reason string) *api.Error {
+	return &api.Error{Code: api.CodeRateLimited, Message: reason, RetryAfter: api.Duration(busyRetryDelay + rand.N(busyRetryDelay))}
 }
 
 // classifyError returns what the client is told. The cause of an internal error
@@ -147,7 +215,12 @@ func (h *Handler) classifyError(request *http.Request, err error) *api.Error {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	}
+	if limit, isLimit := errors.AsType[*admission.LimitError](err); isLimit {
+		return &api.Error{Code: api.CodeRateLimited, Message: limit.Error(), RetryAfter: api.Duration(limit.RetryAfter + time.Millisecond)}
+	}
 	switch {
+	case errors.Is(err, budget.ErrBusy):
+		return NewBusyRefusal(budget.ErrBusy.Error())
 	case errors.Is(err, account.ErrRetired):
 		return api.Errorf(api.CodeRetired, "%v", err)
 	case errors.Is(err, account.ErrSignUpsClosed):

@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/budget"
 )
 
 func parseID(request *http.Request) (api.ID, error) {
@@ -43,15 +45,37 @@ func decodeBody[Body any](request *http.Request, limit int64) (body Body, err er
 	return parseBody[Body](data)
 }
 
-func readBody(request *http.Request, limit int64) ([]byte, error) {
+// A request is charged for its body, the decoded form and the transaction.
+const bodyCopyCount = 4
+
+// requestMemory has the reservation for the body of one request.
+type requestMemory struct {
+	budget      *budget.Budget
+	reservation *budget.Reservation
+}
+
+type requestMemoryKey struct{}
+
+// readBody charges the body to the request's owner until the route has returned.
+func readBody(request *http.Request, limit int64) (data []byte, err error) {
+	ctx, size := request.Context(), request.ContentLength
+	if size == 0 {
+		return nil, nil
+	} else if size < 0 {
+		size = limit
+	}
 	var buffer bytes.Buffer
-	if request.ContentLength <= limit {
-		buffer.Grow(int(min(max(request.ContentLength, 0), maxPreallocatedBodySize)) + bytes.MinRead)
-		if _, err := buffer.ReadFrom(io.LimitReader(request.Body, limit+1)); err != nil {
+	if size <= limit {
+		memory := ctx.Value(requestMemoryKey{}).(*requestMemory)
+		if memory.reservation, err = memory.budget.ReserveWithin(ctx, admission.MaxRequestWait, budget.GetOwner(ctx), bodyCopyCount*size); err != nil {
+			return nil, err
+		}
+		buffer.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
+		if _, err := buffer.ReadFrom(io.LimitReader(memory.reservation.Reader(request.Body, func() { abortConnection(ctx) }), limit+1)); err != nil {
 			return nil, api.Errorf(api.CodeUnavailable, "request body is incomplete")
 		}
 	}
-	if max(request.ContentLength, int64(buffer.Len())) > limit {
+	if max(size, int64(buffer.Len())) > limit {
 		return nil, api.Errorf(api.CodeTooLarge, "request body exceeds %d bytes", limit)
 	}
 	return buffer.Bytes(), nil

@@ -25,7 +25,7 @@ func (h UploadAPI) ListRoutes() []Route {
 
 func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any, error) {
 	return serveLargeBody(request, h.Gate, func(upload api.Upload) (any, error) {
-		if err := h.Gate.AdmitRecipients(owner, upload.CountRecipients()); err != nil {
+		if err := h.Gate.AdmitRecipients(request.Context(), owner, upload.CountRecipients()); err != nil {
 			return nil, err
 		}
 		return h.Holder.Put(request.Context(), owner, upload)
@@ -43,7 +43,7 @@ func serveLargeBody[Body any](request *http.Request, gate *admission.Gate, commi
 	if err != nil {
 		return nil, err
 	}
-	release, err := gate.AdmitUpload(request.Context(), len(data))
+	release, err := gate.AdmitUpload(request.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -1,135 +1,246 @@
 package imapd
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
+	"io"
 	"slices"
-
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapserver"
-	"github.com/emersion/go-message/textproto"
+	"strings"
 
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
 
-// A page ends at either limit. No snapshot stays open while a page is written
-// to a slow client, and no command makes a transaction larger than a page.
 const (
-	maxPageMessages = 256
-	maxPageBytes    = 256 << 10
+	// maxFetchItems bounds how often one FETCH reads each message.
+	maxFetchItems = 16
+	// entryBytes estimates the memory of an entry, and contentOverheadBytes that of
+	// an open message beside its bytes.
+	entryBytes           = 256
+	contentOverheadBytes = 8 << 10
+	dateTimeLayout       = "02-Jan-2006 15:04:05 -0700"
 )
 
-// entry is a selected message.
-type entry struct {
-	mailbox.Message
-	sequenceNumber uint32
-	raw            []byte // nil unless requested
+// fetchItem is one data item of RFC 3501 section 6.4.5.
+type fetchItem struct {
+	// name is as in the response.
+	name string
+	// section is nil unless the item is a part of the message.
+	section  *section
+	setsSeen bool
+	// maxSize, unless 0, omits the item from a larger message.
+	maxSize int64
 }
 
-// visitPages calls visit with consecutive pages of the messages in spans. It
-// reads the contents of those that needsContents selects, unless that is nil.
-// The caller holds the mutex.
-func (s *session) visitPages(spans []span, needsContents func(mailbox.Message) bool, visit func(page []entry) error) error {
-	for len(spans) > 0 {
-		var page []entry
-		byteCount := 0
-		isPageOpen := func() bool { return len(page) < maxPageMessages && byteCount < maxPageBytes }
-		err := s.view(func(reader store.Reader) error {
-			for ; len(spans) > 0; spans = spans[1:] {
-				err := s.scanSpan(reader, spans[0], func(index int, message mailbox.Message) (more bool, err error) {
-					next := entry{Message: message, sequenceNumber: uint32(index + 1)}
-					if needsContents != nil && needsContents(message) {
-						next.raw, err = s.Mailboxes.ReadMessage(reader, message)
-						next.Size = int64(len(next.raw))
-					}
-					page, byteCount, spans[0].start = append(page, next), byteCount+len(next.raw), index+1
-					return isPageOpen(), err
-				})
-				if err != nil || !isPageOpen() {
-					return err
-				}
-			}
-			return nil
-		})
-		if err == nil && len(page) > 0 {
-			err = visit(page)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+// section is a section-spec with its partial range.
+type section struct {
+	path []uint32
+	// specifier is "", HEADER, HEADER.FIELDS, HEADER.FIELDS.NOT, MIME or TEXT.
+	specifier  string
+	fieldNames []string
+	// length is 0 for the whole section.
+	offset, length int64
 }
 
-func (s *session) Fetch(writer *imapserver.FetchWriter, set imap.NumSet, options *imap.FetchOptions) error {
-	if len(options.BinarySection) > 0 || len(options.BinarySectionSize) > 0 {
-		return newRefusal(imap.ResponseCodeCannot, "the BINARY extension is not supported")
+func (s *session) runFetch(c *command) error {
+	c.expect(' ')
+	set := c.readNumberSet()
+	c.expect(' ')
+	var items []fetchItem
+	c.readItemOrList(func() { items = append(items, c.readFetchItems()...) })
+	if len(items) > maxFetchItems {
+		c.fail("FETCH exceeds %d items", maxFetchItems)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	needsContents := options.Envelope || options.BodyStructure != nil || len(options.BodySection) > 0
-	contentFilter := func(message mailbox.Message) bool { return needsContents || options.RFC822Size && message.IsSlice() }
-	setsSeen := !s.selected.readOnly && slices.ContainsFunc(options.BodySection, func(section *imap.FetchItemBodySection) bool {
-		return !section.Peek
-	})
-	options.Flags = options.Flags || setsSeen
-	return s.visitPages(s.selected.resolveSet(set), contentFilter, func(page []entry) error {
+	if err := c.readEnd(); err != nil {
+		return err
+	}
+	setsSeen := !s.selection.isReadOnly && slices.ContainsFunc(items, func(item fetchItem) bool { return item.setsSeen })
+	if setsSeen && !slices.Contains(items, fetchItem{name: "FLAGS"}) {
+		items = slices.Insert(items, 0, fetchItem{name: "FLAGS"})
+	}
+	return s.visitPages(s.selection.uids.resolveSet(set, c.isUID), maxPageMessages, func(page []entry) error {
 		if setsSeen {
 			if err := s.updateFlags(page, 0, mailbox.FlagSeen); err != nil {
 				return err
 			}
 		}
-		return writePage(writer, page, options)
+		return s.writePage(page, items)
 	})
 }
 
-func writePage(writer *imapserver.FetchWriter, page []entry, options *imap.FetchOptions) error {
+// readFetchItems returns no item for UID, which every response has.
+func (c *command) readFetchItems() []fetchItem {
+	switch name := c.readKeyword(); name {
+	case "UID":
+	case "FAST", "ALL", "FULL":
+		items := []fetchItem{{name: "FLAGS"}, {name: "INTERNALDATE"}, {name: "RFC822.SIZE"}, {name: "ENVELOPE"}, {name: "BODY"}}
+		return items[:3+slices.Index([]string{"FAST", "ALL", "FULL"}, name)]
+	case "FLAGS", "INTERNALDATE", "RFC822.SIZE", "ENVELOPE", "BODYSTRUCTURE":
+		return []fetchItem{{name: name}}
+	case "RFC822", "RFC822.HEADER", "RFC822.TEXT":
+		specifier := strings.TrimPrefix(name[len("RFC822"):], ".")
+		return []fetchItem{{name: name, section: &section{specifier: specifier}, setsSeen: specifier != "HEADER"}}
+	case "BODY", "BODY.PEEK":
+		if name == "BODY" && !c.hasNext('[') {
+			return []fetchItem{{name: name}}
+		}
+		item := c.readSectionItem()
+		item.setsSeen = name == "BODY"
+		return []fetchItem{item}
+	default:
+		c.fail("unknown FETCH item %.20s", name)
+	}
+	return nil
+}
+
+func (c *command) readSectionItem() fetchItem {
+	var parsed section
+	var labels []string
+	c.expect('[')
+	for hasMore := !c.hasNext(']'); hasMore && c.err == nil; hasMore = parsed.specifier == "" && c.accept('.') {
+		if len(c.line) > 0 && isDigit(c.line[0]) && len(parsed.path) < maxPartDepth {
+			parsed.path = append(parsed.path, c.readPositiveNumber())
+			labels = append(labels, formatNumber(parsed.path[len(parsed.path)-1]))
+		} else {
+			parsed.specifier = c.readKeyword()
+			labels = append(labels, parsed.specifier)
+		}
+	}
+	name := "BODY[" + strings.Join(labels, ".")
+	switch parsed.specifier {
+	case "HEADER.FIELDS", "HEADER.FIELDS.NOT":
+		c.expect(' ')
+		labels = nil
+		c.readList(func() {
+			field := c.readString()
+			if parsed.fieldNames = append(parsed.fieldNames, field); field == "" || strings.ContainsFunc(field, isSpecialInFieldName) {
+				field = formatString(field)
+			}
+			labels = append(labels, field)
+		})
+		name += " (" + strings.Join(labels, " ") + ")"
+	case "", "HEADER", "TEXT":
+	default:
+		if parsed.specifier != "MIME" || len(parsed.path) == 0 {
+			c.fail("unknown section %.20s", parsed.specifier)
+		}
+	}
+	c.expect(']')
+	if name += "]"; c.accept('<') {
+		parsed.offset = int64(c.readNumber())
+		c.expect('.')
+		parsed.length = int64(c.readPositiveNumber())
+		c.expect('>')
+		name += "<" + formatNumber(parsed.offset) + ">"
+	}
+	return fetchItem{name: name, section: &parsed}
+}
+
+func isSpecialInFieldName(character rune) bool {
+	return character > '~' || !isKeywordCharacter(byte(character))
+}
+
+func (item fetchItem) appliesTo(message entry) bool {
+	return item.maxSize == 0 || message.Size <= item.maxSize
+}
+
+func (item fetchItem) needsContent(message entry) bool {
+	switch item.name {
+	case "FLAGS", "INTERNALDATE":
+		return false
+	case "RFC822.SIZE":
+		return message.IsSlice()
+	}
+	return item.appliesTo(message)
+}
+
+// writePage writes a FETCH response for each message that still exists. It holds
+// one header and one chunk of one message at a time.
+func (s *session) writePage(page []entry, items []fetchItem) error {
+	var largestSize int64
 	for _, message := range page {
-		if err := writeMessage(writer.CreateMessage(message.sequenceNumber), message, options); err != nil {
+		if slices.ContainsFunc(items, func(item fetchItem) bool { return item.needsContent(message) }) {
+			largestSize = max(largestSize, message.Size+contentOverheadBytes)
+		}
+	}
+	if largestSize > 0 || len(page) > maxPageMessages {
+		release, err := s.reserveMemory(int64(len(page))*entryBytes + min(largestSize, store.ChunkBytes) + min(largestSize, maxHeaderBytes))
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	for _, message := range page {
+		if err := s.writeMessage(message, items); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func writeMessage(response *imapserver.FetchResponseWriter, message entry, options *imap.FetchOptions) (err error) {
-	// Close releases the connection's encoder, so it must also run on failure.
-	defer func() { err = errors.Join(err, response.Close()) }()
-	response.WriteUID(imap.UID(message.UID))
-	if options.Flags {
-		response.WriteFlags(formatFlags(message.Flags))
+// openMessage reports a message that was deleted after its page was read as not found.
+func (s *session) openMessage(message entry) (content *io.SectionReader, found bool, err error) {
+	if content, err = s.Mailboxes.OpenMessage(s.ctx, message.Message); errors.Is(err, store.ErrBlobNotFound) {
+		return nil, false, nil
 	}
-	if options.InternalDate {
-		response.WriteInternalDate(message.Received)
-	}
-	if options.RFC822Size {
-		response.WriteRFC822Size(message.Size)
-	}
-	if options.Envelope {
-		// A malformed header yields the fields that precede the error.
-		header, _ := textproto.ReadHeader(bufio.NewReader(bytes.NewReader(message.raw)))
-		response.WriteEnvelope(imapserver.ExtractEnvelope(header))
-	}
-	if options.BodyStructure != nil {
-		response.WriteBodyStructure(imapserver.ExtractBodyStructure(bytes.NewReader(message.raw)))
-	}
-	for _, section := range options.BodySection {
-		contents := extractSection(message.raw, section)
-		literal := response.WriteBodySection(section, int64(len(contents)))
-		_, err := literal.Write(contents)
-		if err := errors.Join(err, literal.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return content, err == nil, err
 }
 
-// extractSection returns the whole message byte for byte, without parsing it.
-func extractSection(raw []byte, section *imap.FetchItemBodySection) []byte {
-	if section.Specifier == imap.PartSpecifierNone && len(section.Part) == 0 && section.Partial == nil {
-		return raw
+func (s *session) writeMessage(message entry, items []fetchItem) error {
+	var root *part
+	if slices.ContainsFunc(items, func(item fetchItem) bool { return item.needsContent(message) }) {
+		content, found, err := s.openMessage(message)
+		if !found {
+			return err
+		}
+		root = newMessagePart(content)
 	}
-	return imapserver.ExtractBodySection(bytes.NewReader(raw), section)
+	s.conn.Print("* ", formatNumber(message.index+1), " FETCH (UID ", formatNumber(message.UID))
+	for _, item := range items {
+		if !item.appliesTo(message) {
+			continue
+		}
+		s.conn.Print(" ", item.name, " ")
+		switch item.name {
+		case "FLAGS":
+			s.conn.Print(formatFlags(message.Flags))
+		case "INTERNALDATE":
+			s.conn.Print(`"`, message.Received.UTC().Format(dateTimeLayout), `"`)
+		case "RFC822.SIZE":
+			size := message.Size
+			if root != nil {
+				size = root.content.Size()
+			}
+			s.conn.Print(formatNumber(size))
+		case "ENVELOPE":
+			s.conn.Print(formatEnvelope(root.readHeader()))
+		case "BODY", "BODYSTRUCTURE":
+			s.writeStructure(root, item.name == "BODYSTRUCTURE")
+		default:
+			s.writeSection(root, item.section)
+		}
+	}
+	if root != nil && root.state.err != nil {
+		// Completing the response would confirm wrong content.
+		s.conn.Fail(root.state.err)
+		if !errors.Is(root.state.err, store.ErrBlobNotFound) && s.ctx.Err() == nil {
+			s.Logger.Error("cannot read a message", "error", root.state.err)
+		}
+	}
+	s.conn.Print(")\r\n")
+	return s.conn.Err()
+}
+
+func (s *session) writeSection(root *part, requested *section) {
+	content := root.openSection(requested)
+	if content == nil {
+		content = io.NewSectionReader(bytes.NewReader(nil), 0, 0)
+	}
+	offset := min(requested.offset, content.Size())
+	size := content.Size() - offset
+	if requested.length > 0 {
+		size = min(size, requested.length)
+	}
+	s.conn.Print("{", formatNumber(size), "}\r\n")
+	s.conn.CopyFrom(io.NewSectionReader(content, offset, size), size)
 }

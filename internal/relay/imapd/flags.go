@@ -1,10 +1,9 @@
 package imapd
 
 import (
+	"cmp"
+	"slices"
 	"strings"
-
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapserver"
 
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -14,99 +13,96 @@ const allFlags = mailbox.FlagSeen | mailbox.FlagAnswered | mailbox.FlagFlagged |
 
 var flagNames = [...]struct {
 	bit  mailbox.Flags
-	name imap.Flag
+	name string
 }{
-	{mailbox.FlagSeen, imap.FlagSeen},
-	{mailbox.FlagAnswered, imap.FlagAnswered},
-	{mailbox.FlagFlagged, imap.FlagFlagged},
-	{mailbox.FlagDeleted, imap.FlagDeleted},
-	{mailbox.FlagDraft, imap.FlagDraft},
+	{mailbox.FlagSeen, "Seen"},
+	{mailbox.FlagAnswered, "Answered"},
+	{mailbox.FlagFlagged, "Flagged"},
+	{mailbox.FlagDeleted, "Deleted"},
+	{mailbox.FlagDraft, "Draft"},
 }
 
-func formatFlags(flags mailbox.Flags) (names []imap.Flag) {
+func formatFlags(flags mailbox.Flags) string {
+	var names []string
 	for _, flag := range flagNames {
 		if flags&flag.bit != 0 {
-			names = append(names, flag.name)
+			names = append(names, `\`+flag.name)
 		}
 	}
-	return names
+	return "(" + strings.Join(names, " ") + ")"
 }
 
-// parseFlags ignores keywords, as RFC 3501, section 7.1 allows for flags that
-// are not in PERMANENTFLAGS.
-func parseFlags(names ...imap.Flag) (flags mailbox.Flags) {
-	for _, name := range names {
-		for _, flag := range flagNames {
-			if strings.EqualFold(string(name), string(flag.name)) {
-				flags |= flag.bit
-			}
+// parseFlag returns the system flag with a name that has no backslash, or 0.
+func parseFlag(name string) mailbox.Flags {
+	for _, flag := range flagNames {
+		if strings.EqualFold(name, flag.name) {
+			return flag.bit
 		}
 	}
-	return flags
+	return 0
+}
+
+// readFlag returns 0 for a keyword, as RFC 3501 section 7.1 allows for flags
+// that are not in PERMANENTFLAGS.
+func (d *decoder) readFlag() mailbox.Flags {
+	if isSystem, name := d.accept('\\'), d.readWhile("a flag", isAtomCharacter); isSystem {
+		return parseFlag(name)
+	}
+	return 0
 }
 
 func (selected *selection) checkWritable() error {
-	if selected.readOnly {
-		return newRefusal(imap.ResponseCodeCannot, "the mailbox was opened read-only")
+	if selected.isReadOnly {
+		return newRefusal("CANNOT", "the mailbox was opened read-only")
 	}
 	return nil
 }
 
-func (s *session) Store(writer *imapserver.FetchWriter, set imap.NumSet, change *imap.StoreFlags, _ *imap.StoreOptions) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.selected.checkWritable(); err != nil {
+func (s *session) runStore(c *command) error {
+	c.expect(' ')
+	set := c.readNumberSet()
+	c.expect(' ')
+	operation, isSilent := strings.CutSuffix(strings.ToUpper(c.readWhile("FLAGS", isAtomCharacter)), ".SILENT")
+	var cleared, added mailbox.Flags
+	for c.expect(' '); ; {
+		if c.readItemOrList(func() { added |= c.readFlag() }); !c.accept(' ') {
+			break
+		}
+	}
+	switch operation {
+	case "FLAGS":
+		cleared = allFlags
+	case "-FLAGS":
+		cleared, added = added, 0
+	case "+FLAGS":
+	default:
+		c.fail("expected FLAGS, +FLAGS or -FLAGS")
+	}
+	if err := cmp.Or(c.readEnd(), s.selection.checkWritable()); err != nil {
 		return err
 	}
-	cleared, added := mailbox.Flags(0), parseFlags(change.Flags...)
-	switch change.Op {
-	case imap.StoreFlagsSet:
-		cleared = allFlags
-	case imap.StoreFlagsDel:
-		cleared, added = added, 0
-	}
-	return s.visitPages(s.selected.resolveSet(set), nil, func(page []entry) error {
-		if err := s.updateFlags(page, cleared, added); err != nil || change.Silent {
+	return s.visitPages(s.selection.uids.resolveSet(set, c.isUID), maxScanRows, func(page []entry) error {
+		if err := s.updateFlags(page, cleared, added); err != nil || isSilent {
 			return err
 		}
-		return writePage(writer, page, &imap.FetchOptions{Flags: true})
+		return s.writePage(page, []fetchItem{{name: "FLAGS"}})
 	})
 }
 
 // updateFlags changes the flags in the store and in page.
 func (s *session) updateFlags(page []entry, cleared, added mailbox.Flags) error {
-	return s.update(func(tx *store.Tx) (err error) {
+	if !slices.ContainsFunc(page, func(message entry) bool { return message.Flags&^cleared|added != message.Flags }) {
+		return nil
+	}
+	if added&mailbox.FlagDeleted != 0 {
+		defer s.server.deletions.record(s.owner, page)
+	}
+	return s.Store.Update(s.ctx, func(tx *store.Tx) (err error) {
 		for index := range page {
 			if page[index].Flags, _, err = s.Mailboxes.UpdateFlags(tx, s.owner, page[index].UID, cleared, added); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
-}
-
-// Expunge serves EXPUNGE and CLOSE. The EXPUNGE responses come from the Poll
-// that follows the command.
-func (s *session) Expunge(_ *imapserver.ExpungeWriter, set *imap.UIDSet) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.selected.checkWritable(); err != nil {
-		return err
-	}
-	spans := []span{{0, len(s.selected.uids)}}
-	if set != nil {
-		spans = s.selected.resolveSet(*set)
-	}
-	return s.visitPages(spans, nil, func(page []entry) error {
-		var uids []uint32
-		for _, message := range page {
-			if message.Flags&mailbox.FlagDeleted != 0 {
-				uids = append(uids, message.UID)
-			}
-		}
-		if len(uids) == 0 {
-			return nil
-		}
-		return s.update(func(tx *store.Tx) error { return s.Mailboxes.Expunge(tx, s.owner, uids) })
 	})
 }

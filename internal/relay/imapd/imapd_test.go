@@ -2,17 +2,23 @@ package imapd_test
 
 import (
 	"bufio"
-	"bytes"
+	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/imapd"
 	"example.org/vostok/internal/relay/mailbox"
@@ -26,8 +32,10 @@ const (
 
 type testServer struct {
 	*mailboxtest.Fixture
-	t        *testing.T
-	endpoint string
+	t                *testing.T
+	endpoint         string
+	tokens           chan string
+	progressWatchers chan func()
 }
 
 // failingWriter fails the test if the server logs an error.
@@ -40,18 +48,32 @@ func (w failingWriter) Write(entry []byte) (int, error) {
 
 func startServer(t *testing.T, messageCount int) *testServer {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice)
+	memory := budget.New(64 << 20)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
+	result := &testServer{f, t, listener.Addr().String(), make(chan string, 100), make(chan func(), 100)}
 	server := imapd.New(imapd.Dependencies{
-		Store: f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, MaxMessageBytes: 100,
+		Store: f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, MaxMessageBytes: 1 << 20, QuotaBytes: 1 << 20,
+		Gate: admission.New(f.Store, f.Clock, memory, admission.Limits{}), Memory: memory,
 		Logger: slog.New(slog.NewTextHandler(failingWriter{t}, nil)),
-		CheckMessage: func(raw []byte) error {
-			if bytes.Contains(raw, []byte("cleartext")) {
-				return errors.New("not encrypted")
-			}
+		ServerMetadata: map[string]func(context.Context) string{
+			"/shared/admin":        func(context.Context) string { return "" },
+			"/shared/comment":      func(context.Context) string { return `a "relay"` },
+			"/shared/vendor/limit": func(context.Context) string { return "1000" },
+		},
+		AddDeviceToken: func(_ context.Context, _ address.Address, token string) error {
+			result.tokens <- token
 			return nil
+		},
+		ServeAPI: func(request *http.Request, holder account.Account) (int, []byte) {
+			body, _ := io.ReadAll(request.Body)
+			return http.StatusCreated, fmt.Appendf(nil, "%s %s %s %s", holder.Address, request.Method, request.URL, body)
+		},
+		WatchProgress: func(_ address.Address, notify func()) func() {
+			result.progressWatchers <- notify
+			return func() {}
 		},
 	})
 	served := make(chan error)
@@ -60,8 +82,10 @@ func startServer(t *testing.T, messageCount int) *testServer {
 		if err := errors.Join(server.Close(), <-served); err != nil {
 			t.Error(err)
 		}
+		if held := memory.GetStats().Held; held != 0 {
+			t.Errorf("%d bytes are still reserved", held)
+		}
 	})
-	result := &testServer{f, t, listener.Addr().String()}
 	for index := range messageCount {
 		result.deliverMessage(index + 1)
 	}
@@ -82,8 +106,7 @@ type testConnection struct {
 	reader *bufio.Reader
 }
 
-// connect opens a connection and runs commands, which must succeed.
-func (s *testServer) connect(commands ...string) *testConnection {
+func (s *testServer) dial() net.Conn {
 	conn, err := net.Dial("tcp", s.endpoint)
 	if err != nil {
 		s.t.Fatal(err)
@@ -92,6 +115,12 @@ func (s *testServer) connect(commands ...string) *testConnection {
 	if err := conn.SetDeadline(time.Now().Add(time.Minute)); err != nil {
 		s.t.Fatal(err)
 	}
+	return conn
+}
+
+// connect opens a connection and runs commands, which must succeed.
+func (s *testServer) connect(commands ...string) *testConnection {
+	conn := s.dial()
 	c := &testConnection{s.t, conn.(*net.TCPConn), bufio.NewReader(conn)}
 	c.readThrough("* OK")
 	for _, command := range commands {
@@ -255,11 +284,20 @@ func TestFlagsAndSearch(t *testing.T) {
 func TestAppendStoresEqualBytesOnce(t *testing.T) {
 	s := startServer(t, 0)
 	c := s.connect(loginCommand, "SELECT INBOX")
-	command := fmt.Sprintf("APPEND INBOX {%d+}\r\n%s", len(formatMessage(1)), formatMessage(1))
-	c.expectUntagged(command, "1 EXISTS")
-	c.expectUntagged(command)
-	c.expectReply("APPEND INBOX {9+}\r\ncleartext", "tag NO", "not encrypted")
-	c.expectReply("APPEND INBOX {101}", "tag NO [TOOBIG]")
+	formatAppend := func(from address.Address, payloadBytes int) string {
+		payload := append(binary.BigEndian.AppendUint32([]byte{0xd2, 0xff}, uint32(payloadBytes)), make([]byte, payloadBytes)...)
+		data := pgpmime.Envelope{From: from, MessageID: "1", KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: payload}.Encode()
+		return fmt.Sprintf("APPEND INBOX (\\Seen) \"01-Jan-2026 00:00:00 +0000\" {%d+}\r\n%s", len(data), data)
+	}
+	for index, command := range []string{formatAppend(alice, 10), formatAppend(alice, 600<<10)} {
+		c.expectReply(command, fmt.Sprintf("* %d EXISTS\r\ntag OK [APPENDUID %d %[1]d]", index+1, s.GetStatus(alice).UIDValidity))
+		c.expectUntagged(command)
+		_, data, _ := strings.Cut(command, "\r\n")
+		c.expectReply("FETCH * BODY.PEEK[]", data+")")
+	}
+	c.expectReply(formatAppend("bob@"+mailboxtest.Domain, 10), "tag NO", "another address")
+	c.expectReply("APPEND INBOX {27+}\r\nFrom: a@b.test\r\n\r\ncleartext", "tag NO", "encryption needed")
+	c.expectReply("APPEND INBOX {1048577}", "tag NO [TOOBIG]")
 }
 
 func TestRefusalsNameTheCause(t *testing.T) {
@@ -281,6 +319,8 @@ func FuzzSession(f *testing.F) {
 		"a UID FETCH 1:* (BODY[1.2.MIME]<3.9> BODYSTRUCTURE ENVELOPE)\r\n", "a FETCH 0:* BODY[]<9999.1>\r\n",
 		"a STORE 1:9 FLAGS (\\Deleted)\r\nb UID EXPUNGE 2:*\r\n", "a IDLE\r\nNOT DONE\r\nb CLOSE\r\nc FETCH 1 UID\r\n",
 		"a SEARCH OR 1:* NOT (UID $ KEYWORD x)\r\n", "a APPEND INBOX {50+}\r\ntruncated", "a SELECT x\r\nb EXPUNGE\r\n",
+		"a XVOSTOK PUSH 1\r\nb XVOSTOK API GET / {2}\r\nxy\r\n", "a GETMETADATA (DEPTH 1) \"\" (/shared)\r\nb STATUS INBOX (UNSEEN)\r\n",
+		"a FETCH 1 (RFC822.HEADER BODY[HEADER.FIELDS.NOT (\"a b\" {1+}\r\nc)] FULL)\r\nb LIST {1}\r\n% \"\\\"\"\r\n",
 	} {
 		f.Add(seed)
 	}

@@ -1,114 +1,134 @@
 package imapd
 
 import (
-	"cmp"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapserver"
-
-	"example.org/vostok/internal/relay/mailbox"
 )
 
-// predicate reports whether a message matches search criteria.
+const (
+	// maxSearchKeys bounds the work per message, and the nesting.
+	maxSearchKeys = 64
+	dateLayout    = "2-Jan-2006"
+)
+
+// predicate reports whether a message matches a search key.
 type predicate func(entry) bool
 
-func (s *session) Search(kind imapserver.NumKind, criteria *imap.SearchCriteria, _ *imap.SearchOptions) (*imap.SearchData, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	matches, err := s.selected.compileCriteria(criteria)
-	if err != nil {
-		return nil, err
+// searchParser compiles the keys of RFC 3501 section 6.4.4.
+type searchParser struct {
+	*command
+	uids         *uidList
+	keyCount     int
+	comparesSize bool
+}
+
+func (s *session) runSearch(c *command) error {
+	parser := searchParser{command: c, uids: &s.selection.uids}
+	var conditions []predicate
+	for c.expect(' '); len(conditions) == 0 || c.accept(' '); {
+		conditions = append(conditions, parser.readKey())
 	}
-	var needsContents func(mailbox.Message) bool
-	if comparesSize(criteria) {
-		needsContents = mailbox.Message.IsSlice
+	if err := c.readEnd(); err != nil {
+		return err
 	}
-	var result imap.SearchData
-	var sequenceNumbers imap.SeqSet
-	var uids imap.UIDSet
-	err = s.visitPages([]span{{0, len(s.selected.uids)}}, needsContents, func(page []entry) error {
+	isMatch := matchAll(conditions)
+	s.conn.Print("* SEARCH")
+	defer s.conn.Print("\r\n")
+	return s.visitPages([]span{{0, s.selection.uids.length}}, 4*maxPageMessages, func(page []entry) error {
 		for _, message := range page {
-			if !matches(message) {
-				continue
+			if parser.comparesSize && message.IsSlice() {
+				content, found, err := s.openMessage(message)
+				if err != nil {
+					return err
+				} else if found {
+					message.Size = content.Size()
+				}
 			}
-			if kind == imapserver.NumKindUID {
-				uids.AddNum(imap.UID(message.UID))
-				result.Max = message.UID
-			} else {
-				sequenceNumbers.AddNum(message.sequenceNumber)
-				result.Max = message.sequenceNumber
+			if number := uint32(message.index + 1); isMatch(message) {
+				if c.isUID {
+					number = message.UID
+				}
+				s.conn.Print(" ", formatNumber(number))
 			}
-			result.Min = cmp.Or(result.Min, result.Max)
-			result.Count++
 		}
 		return nil
 	})
-	result.All = sequenceNumbers
-	if kind == imapserver.NumKindUID {
-		result.All = uids
-	}
-	return &result, err
 }
 
-func comparesSize(criteria *imap.SearchCriteria) bool {
-	nested := slices.Clone(criteria.Not)
-	for _, alternatives := range criteria.Or {
-		nested = append(nested, alternatives[:]...)
-	}
-	return criteria.Larger != 0 || criteria.Smaller != 0 ||
-		slices.ContainsFunc(nested, func(inner imap.SearchCriteria) bool { return comparesSize(&inner) })
-}
-
-func (selected *selection) compileCriteria(criteria *imap.SearchCriteria) (predicate, error) {
-	if len(criteria.Header)+len(criteria.Body)+len(criteria.Text) > 0 || !criteria.SentSince.IsZero() || !criteria.SentBefore.IsZero() {
-		return nil, newRefusal(imap.ResponseCodeCannot, "searching message contents is not supported, because all mail is encrypted")
-	}
-	conditions := []predicate{func(message entry) bool { return matchAttributes(criteria, message) }}
-	for _, set := range criteria.SeqNum {
-		conditions = append(conditions, selected.compileSet(set))
-	}
-	for _, set := range criteria.UID {
-		conditions = append(conditions, selected.compileSet(set))
-	}
-	for index := range criteria.Not {
-		negated, err := selected.compileCriteria(&criteria.Not[index])
-		if err != nil {
-			return nil, err
-		}
-		conditions = append(conditions, func(message entry) bool { return !negated(message) })
-	}
-	for index := range criteria.Or {
-		first, firstErr := selected.compileCriteria(&criteria.Or[index][0])
-		second, secondErr := selected.compileCriteria(&criteria.Or[index][1])
-		if err := cmp.Or(firstErr, secondErr); err != nil {
-			return nil, err
-		}
-		conditions = append(conditions, func(message entry) bool { return first(message) || second(message) })
-	}
+func matchAll(conditions []predicate) predicate {
 	return func(message entry) bool {
 		return !slices.ContainsFunc(conditions, func(condition predicate) bool { return !condition(message) })
-	}, nil
-}
-
-func (selected *selection) compileSet(set imap.NumSet) predicate {
-	spans := selected.resolveSet(set)
-	return func(message entry) bool {
-		position, _ := slices.BinarySearchFunc(spans, int(message.sequenceNumber), func(indexes span, sequenceNumber int) int {
-			return cmp.Compare(indexes.end, sequenceNumber)
-		})
-		return position < len(spans) && spans[position].start < int(message.sequenceNumber)
 	}
 }
 
-func matchAttributes(criteria *imap.SearchCriteria, message entry) bool {
-	receivedDay := message.Received.Truncate(24 * time.Hour)
-	lacksFlag := func(name imap.Flag) bool { return message.Flags&parseFlags(name) == 0 }
-	return !slices.ContainsFunc(criteria.Flag, lacksFlag) &&
-		message.Flags&parseFlags(criteria.NotFlag...) == 0 &&
-		!receivedDay.Before(criteria.Since) &&
-		(criteria.Before.IsZero() || receivedDay.Before(criteria.Before)) &&
-		(criteria.Larger == 0 || message.Size > criteria.Larger) &&
-		(criteria.Smaller == 0 || message.Size < criteria.Smaller)
+func matchAlways(result bool) predicate { return func(entry) bool { return result } }
+
+// readKey returns a predicate that is valid only if the command has no error.
+func (p *searchParser) readKey() predicate {
+	if p.keyCount++; p.keyCount > maxSearchKeys && p.err == nil {
+		p.err = newRefusal("LIMIT", "the search exceeds "+formatNumber(maxSearchKeys)+" keys")
+	}
+	switch {
+	case p.err != nil:
+		return nil
+	case p.hasNext('('):
+		var conditions []predicate
+		p.readList(func() { conditions = append(conditions, p.readKey()) })
+		return matchAll(conditions)
+	case p.hasNext('*') || len(p.line) > 0 && isDigit(p.line[0]):
+		return p.readSetKey(false)
+	}
+	name := p.readKeyword()
+	flagName, isNegated := strings.CutPrefix(name, "UN")
+	if flag := parseFlag(flagName); flag != 0 {
+		return func(message entry) bool { return (message.Flags&flag == 0) == isNegated }
+	}
+	switch name {
+	case "ALL", "OLD", "NEW", "RECENT": // No message is recent.
+		return matchAlways(name == "ALL" || name == "OLD")
+	}
+	p.expect(' ')
+	return p.readKeyWithArgument(name)
+}
+
+func (p *searchParser) readKeyWithArgument(name string) predicate {
+	switch name {
+	case "CHARSET", "KEYWORD", "UNKEYWORD":
+		p.readString()
+		return matchAlways(name != "KEYWORD")
+	case "UID":
+		return p.readSetKey(true)
+	case "NOT":
+		negated := p.readKey()
+		return func(message entry) bool { return !negated(message) }
+	case "OR":
+		first := p.readKey()
+		p.expect(' ')
+		second := p.readKey()
+		return func(message entry) bool { return first(message) || second(message) }
+	case "LARGER", "SMALLER":
+		size := int64(p.readNumber())
+		p.comparesSize = true
+		return func(message entry) bool { return message.Size != size && (message.Size > size) == (name == "LARGER") }
+	case "BEFORE", "ON", "SINCE":
+		day, err := time.Parse(dateLayout, p.readString())
+		if err != nil {
+			p.fail("expected a date such as 1-Feb-2026")
+		}
+		return func(message entry) bool {
+			order := message.Received.Truncate(24 * time.Hour).Compare(day)
+			return name == "BEFORE" && order < 0 || name == "ON" && order == 0 || name == "SINCE" && order >= 0
+		}
+	case "BCC", "BODY", "CC", "FROM", "HEADER", "SENTBEFORE", "SENTON", "SENTSINCE", "SUBJECT", "TEXT", "TO":
+		p.err = newRefusal("CANNOT", "searching message contents is not supported, because all mail is encrypted")
+	default:
+		p.fail("unknown search key %.20s", name)
+	}
+	return nil
+}
+
+func (p *searchParser) readSetKey(isUID bool) predicate {
+	spans := p.uids.resolveSet(p.readNumberSet(), isUID)
+	return func(message entry) bool { return containsIndex(spans, message.index) }
 }

@@ -1,189 +1,228 @@
 package imapd
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapserver"
-
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
 
+const (
+	// maxPageMessages bounds the rows that a command holds while it writes to a
+	// slow client. No snapshot stays open meanwhile.
+	maxPageMessages = 64
+	// maxScanRows bounds the rows of one snapshot or transaction, where none are
+	// held during a write.
+	maxScanRows = 1024
+	// A uidList of up to maxUnchargedRuns counts as part of its connection.
+	maxUnchargedRuns = 512
+	runBytes         = 8
+)
+
 // selection is the client's view of the mailbox.
 type selection struct {
-	// uids are the messages that the client was told of, ascending. The
-	// sequence number of a message is its index plus 1.
-	uids []uint32
+	// uids are the messages that the client was told of.
+	uids        uidList
+	uidValidity uint32
 	// nextUID is the mailbox's next UID when uids was last extended.
-	nextUID   uint32
-	readOnly  bool
-	stopWatch func()
+	nextUID    uint32
+	isReadOnly bool
+	stopWatch  func()
+	// memory covers chargedRuns runs of uids.
+	memory      *budget.Reservation
+	chargedRuns int
+
+	// deletions is nil until the first expunge.
+	deletions *deletionLog
+	// expunged has the indexes that this session has expunged since the last refresh.
+	expunged []span
+
+	// stopProgressWatch is nil unless mail is pushed. Then every message below
+	// pushUID has been sent.
+	stopProgressWatch func()
+	pushUID           uint32
 }
 
-func (s *session) Select(name string, options *imap.SelectOptions) (*imap.SelectData, error) {
-	if err := checkMailboxName(name); err != nil {
-		return nil, err
-	}
-	selected := &selection{readOnly: options.ReadOnly}
-	selected.stopWatch = s.Mailboxes.Watch(s.owner, s.handleChange)
-	var listing mailbox.Listing
-	var status mailbox.Status
-	err := s.view(func(reader store.Reader) (err error) {
-		if status, err = s.Mailboxes.GetStatus(reader, s.owner); err == nil && status.MessageCount > 0 {
-			listing, err = s.Mailboxes.ListUIDs(reader, s.owner, 0)
-		}
+// entry is a selected message.
+type entry struct {
+	mailbox.Message
+	index int
+}
+
+func (s *session) runSelect(c *command, isReadOnly bool) error {
+	err := c.readInboxName()
+	if c.err != nil {
 		return err
-	})
+	}
+	if s.unselect(); err != nil {
+		return err
+	}
+	status, err := s.getStatus()
 	if err != nil {
-		selected.stopWatch()
-		return nil, err
+		return err
 	}
-	selected.uids, selected.nextUID = listing.UIDs, status.NextUID
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.selected = selected
-	flags := formatFlags(allFlags)
-	return &imap.SelectData{
-		Flags: flags, PermanentFlags: flags, NumMessages: uint32(len(selected.uids)),
-		UIDNext: imap.UID(status.NextUID), UIDValidity: status.UIDValidity,
-	}, nil
-}
-
-func (s *session) Unselect() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.selected != nil {
-		s.selected.stopWatch()
-		s.selected = nil
+	if s.selection == nil || s.selection.uidValidity != status.UIDValidity {
+		s.dropSelection()
+		s.selection = &selection{uidValidity: status.UIDValidity, stopWatch: s.Mailboxes.Watch(s.owner, s.handleChange)}
 	}
+	selected := s.selection
+	s.takeChanges()
+	if _, _, err := s.refreshSelection(true, status.MessageCount-selected.uids.length > maxScanRows); err != nil {
+		s.dropSelection()
+		return err
+	}
+	s.state, selected.isReadOnly, c.code = stateSelected, isReadOnly, "READ-WRITE"
+	flags, permanentFlags := formatFlags(allFlags), formatFlags(allFlags)
+	if isReadOnly {
+		c.code, permanentFlags = "READ-ONLY", formatFlags(0)
+	}
+	s.conn.Print("* FLAGS ", flags, "\r\n* OK [PERMANENTFLAGS ", permanentFlags, "] flags\r\n* ", formatNumber(selected.uids.length),
+		" EXISTS\r\n* 0 RECENT\r\n* OK [UIDVALIDITY ", formatNumber(status.UIDValidity), "] UID validity\r\n* OK [UIDNEXT ",
+		formatNumber(selected.nextUID), "] next UID\r\n* OK [XEPOCH ", status.Epoch, "] epoch\r\n")
 	return nil
 }
 
-func (s *session) Poll(writer *imapserver.UpdateWriter, allowExpunge bool) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.reportChanges(writer, allowExpunge)
+func (s *session) runUnselect(c *command) error {
+	if err := c.readEnd(); err != nil {
+		return err
+	}
+	s.unselect()
+	return nil
 }
 
-// reportChanges sends EXPUNGE and EXISTS responses for what changed since the
-// last call. The caller holds the mutex.
-func (s *session) reportChanges(writer *imapserver.UpdateWriter, allowExpunge bool) error {
-	selected := s.selected
-	if selected == nil || !s.changes.swapStale(false) {
-		return nil
+func (s *session) unselect() {
+	s.stopPush()
+	s.state = stateAuthenticated
+}
+
+func (s *session) dropSelection() {
+	if selected := s.selection; selected != nil {
+		s.stopPush()
+		selected.stopWatch()
+		selected.memory.Release()
+		s.server.deletions.remove(s.owner, selected.deletions)
+		s.selection = nil
 	}
+}
+
+// refreshSelection brings uids up to date, and returns the former indexes of the
+// messages that it has removed. It changes nothing if it fails.
+func (s *session) refreshSelection(removes, isLarge bool) (removed []span, hasGrown bool, err error) {
+	selected := s.selection
 	var listing mailbox.Listing
-	var removedIndexes []int
-	err := s.view(func(reader store.Reader) (err error) {
-		if listing, err = s.Mailboxes.ListUIDs(reader, s.owner, selected.nextUID); err == nil && allowExpunge {
-			removedIndexes, err = s.findRemoved(reader, len(selected.uids)+len(listing.UIDs)-listing.MessageCount)
+	var removedCount int
+	err = s.scan(isLarge, func(reader store.Reader) error {
+		if err := s.Accounts.CheckAccess(reader, s.owner); err != nil {
+			return err
+		}
+		if listing, err = s.Mailboxes.ListUIDs(reader, s.owner, selected.nextUID); err != nil {
+			return err
+		}
+		if removedCount = selected.uids.length + len(listing.UIDs) - listing.MessageCount; removes {
+			removed, err = s.findRemoved(reader, removedCount)
 		}
 		return err
 	})
 	if err != nil {
-		s.changes.swapStale(true)
-		return err
+		return nil, false, err
 	}
-	for _, index := range slices.Backward(removedIndexes) {
-		if err := writer.WriteExpunge(uint32(index + 1)); err != nil {
+	uids := selected.uids
+	if len(removed) > 0 {
+		uids.remove(removed)
+	}
+	for _, uid := range listing.UIDs {
+		uids.appendRun(uid, 1)
+	}
+	if runCount := cap(uids.runs); runCount > max(selected.chargedRuns, maxUnchargedRuns) {
+		memory, err := s.Memory.TryReserve(budget.GetOwner(s.ctx), int64(runCount)*runBytes)
+		if err != nil {
+			return nil, false, err
+		}
+		selected.memory.Release()
+		selected.memory, selected.chargedRuns = memory, runCount
+	}
+	selected.uids, selected.nextUID, selected.expunged = uids, listing.NextUID, nil
+	if !removes && removedCount > 0 {
+		s.handleChange(mailbox.ChangeRemoval)
+	}
+	return removed, len(listing.UIDs) > 0, nil
+}
+
+// findRemoved returns the indexes of the removedCount selected messages that no
+// longer exist. They are mostly those that this session has expunged, or else the
+// oldest, so the search usually reads one row.
+func (s *session) findRemoved(reader store.Reader, removedCount int) (removed []span, err error) {
+	all := []span{{0, s.selection.uids.length}}
+	if removedCount <= 0 {
+		return nil, nil
+	}
+	if removedCount >= all[0].end {
+		return all, nil
+	}
+	for _, candidates := range [][]span{s.selection.expunged, all} {
+		foundCount := 0
+		removed = nil
+		for _, indexes := range candidates {
+			next := indexes.start
+			addGap := func(end int) {
+				removed, foundCount, next = appendSpan(removed, span{next, end}), foundCount+end-next, end+1
+			}
+			err := s.scanSpan(reader, indexes, func(message entry) bool {
+				addGap(message.index)
+				return foundCount < removedCount
+			})
+			if err != nil {
+				return nil, err
+			}
+			if foundCount < removedCount {
+				addGap(indexes.end)
+			}
+		}
+		if foundCount == removedCount {
+			break
+		}
+	}
+	return removed, nil
+}
+
+// scanSpan visits those messages of indexes that still exist.
+func (s *session) scanSpan(reader store.Reader, indexes span, visit func(entry) (more bool)) error {
+	if indexes.start >= indexes.end {
+		return nil
+	}
+	uids := &s.selection.uids
+	lastUID := uids.getUID(indexes.end - 1)
+	return s.Mailboxes.Scan(reader, s.owner, uids.getUID(indexes.start), func(message mailbox.Message) (bool, error) {
+		return message.UID <= lastUID && visit(entry{message, uids.countThrough(message.UID) - 1}) && message.UID < lastUID, nil
+	})
+}
+
+// visitPages calls visit, outside any snapshot, with consecutive pages of the
+// messages in spans. visit must not keep the page.
+func (s *session) visitPages(spans []span, pageLength int, visit func(page []entry) error) error {
+	spans = slices.Clone(spans)
+	var page []entry
+	for scannedCount := 0; len(spans) > 0; scannedCount += len(page) {
+		page = page[:0]
+		err := s.scan(scannedCount >= maxScanRows, func(reader store.Reader) error {
+			for ; len(spans) > 0; spans = spans[1:] {
+				err := s.scanSpan(reader, spans[0], func(message entry) bool {
+					page, spans[0].start = append(page, message), message.index+1
+					return len(page) < pageLength
+				})
+				if err != nil || len(page) == pageLength {
+					return err
+				}
+			}
+			return nil
+		})
+		if err == nil && len(page) > 0 {
+			err = visit(page)
+		}
+		if err != nil {
 			return err
 		}
-		selected.uids[index] = 0
 	}
-	if len(removedIndexes) > 0 {
-		selected.uids = slices.Clone(slices.DeleteFunc(selected.uids, func(uid uint32) bool { return uid == 0 }))
-	}
-	selected.uids, selected.nextUID = append(selected.uids, listing.UIDs...), listing.NextUID
-	if len(selected.uids) != listing.MessageCount {
-		s.changes.swapStale(true)
-	}
-	if len(listing.UIDs) == 0 {
-		return nil
-	}
-	return writer.WriteNumMessages(uint32(len(selected.uids)))
-}
-
-// findRemoved returns the ascending indexes of the removedCount selected
-// messages that no longer exist. Mail is mostly deleted oldest first, so the
-// scan usually ends at its first row.
-func (s *session) findRemoved(reader store.Reader, removedCount int) (indexes []int, err error) {
-	uids, next := s.selected.uids, 0
-	if 0 < removedCount && removedCount < len(uids) {
-		err = s.Mailboxes.Scan(reader, s.owner, 0, func(message mailbox.Message) (bool, error) {
-			for ; next < len(uids) && uids[next] < message.UID; next++ {
-				indexes = append(indexes, next)
-			}
-			next++
-			return len(indexes) < removedCount && next < len(uids), nil
-		})
-	}
-	for ; len(indexes) < removedCount && next < len(uids); next++ {
-		indexes = append(indexes, next)
-	}
-	return indexes, err
-}
-
-// span is the half-open range [start, end) of indexes into selection.uids.
-type span struct{ start, end int }
-
-// resolveSet returns the messages that set names, as ascending disjoint spans.
-// Numbers that name no message are ignored.
-func (selected *selection) resolveSet(set imap.NumSet) []span {
-	count := len(selected.uids)
-	if count == 0 {
-		return nil
-	}
-	var spans []span
-	switch set := set.(type) {
-	case imap.SeqSet:
-		for _, numbers := range set {
-			first, last := orderRange(numbers.Start, numbers.Stop, uint32(count))
-			spans = append(spans, span{int(min(first-1, uint32(count))), int(min(last, uint32(count)))})
-		}
-	case imap.UIDSet:
-		for _, numbers := range set {
-			first, last := orderRange(uint32(numbers.Start), uint32(numbers.Stop), selected.uids[count-1])
-			start, _ := slices.BinarySearch(selected.uids, first)
-			end, found := slices.BinarySearch(selected.uids, last)
-			if found {
-				end++
-			}
-			spans = append(spans, span{start, end})
-		}
-	}
-	slices.SortFunc(spans, func(first, second span) int { return cmp.Compare(first.start, second.start) })
-	var disjoint []span
-	covered := 0
-	for _, next := range spans {
-		if next.start = max(next.start, covered); next.start < next.end {
-			disjoint, covered = append(disjoint, next), next.end
-		}
-	}
-	return disjoint
-}
-
-// orderRange replaces "*", which the library represents as 0, by highest, and
-// orders the ends (RFC 3501, section 9, seq-range).
-func orderRange(start, stop, highest uint32) (first, last uint32) {
-	start, stop = cmp.Or(start, highest), cmp.Or(stop, highest)
-	return min(start, stop), max(start, stop)
-}
-
-// scanSpan visits those messages of indexes that still exist, with their index.
-func (s *session) scanSpan(reader store.Reader, indexes span, visit func(index int, message mailbox.Message) (bool, error)) error {
-	uids, index := s.selected.uids, indexes.start
-	if index >= indexes.end {
-		return nil
-	}
-	return s.Mailboxes.Scan(reader, s.owner, uids[index], func(message mailbox.Message) (bool, error) {
-		for index < indexes.end && uids[index] < message.UID {
-			index++
-		}
-		if index == indexes.end {
-			return false, nil
-		}
-		return visit(index, message)
-	})
+	return nil
 }

@@ -1,53 +1,75 @@
 // Package imapd serves each account's mailbox as the INBOX of an IMAP4rev1
-// server (RFC 3501) with IDLE (RFC 2177) and UIDPLUS (RFC 4315).
+// server (RFC 3501). docs/imap.md lists the extensions, and specifies XVOSTOK.
 //
 // There are no other mailboxes and no keywords. SEARCH does not match on
-// message contents, which are encrypted.
+// message contents, which are encrypted. Start reading at session.Resume.
 package imapd
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"net"
-	"strings"
-	"sync"
+	"net/http"
 
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapserver"
-
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/wire"
 )
 
-const defaultMaxMessageBytes = 50 << 20
+const (
+	defaultMaxMessageBytes = 50 << 20
+	// readBufferBytes holds a typical command. Every idle connection has one buffer.
+	readBufferBytes = 512
+	// scanSlots is the total of the budget for scans of large mailboxes. It lets
+	// one owner use two processors at most.
+	scanSlots = 8
+)
+
+var (
+	commandCount = counter.New("imap_commands", "IMAP commands that were received.")
+	wakeUpCount  = counter.New("wake_ups", "Times that an idle IMAP connection was woken for new mail or progress.")
+)
 
 // Dependencies are the collaborators of a Server.
 type Dependencies struct {
 	Store     *store.Store
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
-	// Clock and Logger are optional.
+	Gate      *admission.Gate
+
+	// The remaining fields are optional.
+	Memory *budget.Budget
 	Clock  *clock.Clock
 	Logger *slog.Logger
 	// MaxMessageBytes bounds APPEND. Zero means 50 MiB.
 	MaxMessageBytes int64
-	// CheckMessage, unless nil, refuses an APPEND by returning an error, whose
-	// text the client sees.
-	CheckMessage func(raw []byte) error
+	// QuotaBytes is the limit on chat that GETQUOTA reports.
+	QuotaBytes int64
+	// ServerMetadata has the function that returns the value of each server
+	// annotation (RFC 5464), by its name in lower case. "" stands for NIL.
+	ServerMetadata map[string]func(context.Context) string
+	// AddDeviceToken stores a token for push notifications.
+	AddDeviceToken func(ctx context.Context, owner address.Address, token string) error
+	// ServeAPI answers the request of an account that has logged in.
+	ServeAPI func(request *http.Request, holder account.Account) (status int, body []byte)
+	// WatchProgress calls notify, which does not block, whenever the progress of
+	// owner's outgoing mail may have changed.
+	WatchProgress func(owner address.Address, notify func()) (stop func())
 }
 
-// Server is an IMAP server.
+// Server is an IMAP server. Its listeners must provide TLS: passwords are accepted
+// on every connection.
 type Server struct {
+	*wire.Server
 	dependencies Dependencies
-	protocol     *imapserver.Server
-	ctx          context.Context
-	cancel       context.CancelFunc
-	serving      sync.RWMutex // read-locked by each Serve
+	scans        *budget.Budget
+	deletions    deletionLogs
 }
 
 // New returns a Server.
@@ -55,55 +77,7 @@ func New(dependencies Dependencies) *Server {
 	dependencies.Logger = cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler))
 	dependencies.Clock = cmp.Or(dependencies.Clock, clock.System())
 	dependencies.MaxMessageBytes = cmp.Or(dependencies.MaxMessageBytes, defaultMaxMessageBytes)
-	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{dependencies: dependencies, ctx: ctx, cancel: cancel}
-	server.protocol = imapserver.New(&imapserver.Options{
-		Caps:   imap.CapSet{imap.CapIMAP4rev1: {}, imap.CapUIDPlus: {}},
-		Logger: protocolLogger{dependencies.Logger},
-		// Serve requires TLS. The library cannot see it through a wrapped
-		// connection.
-		InsecureAuth: true,
-		NewSession: func(conn *imapserver.Conn) (imapserver.Session, *imapserver.GreetingData, error) {
-			connection := conn.NetConn().(*bufferedConnection)
-			return &session{
-				Dependencies: &server.dependencies, ctx: ctx, connection: connection, remoteAddress: connection.RemoteAddr().String(),
-				stopCloser: context.AfterFunc(ctx, func() { connection.Conn.Close() }),
-			}, nil, nil
-		},
-	})
+	server := &Server{dependencies: dependencies, scans: budget.New(scanSlots)}
+	server.Server = wire.NewServer(dependencies.Logger, readBufferBytes, server.newSession)
 	return server
-}
-
-// Serve accepts connections until the listener or the Server is closed, and
-// then returns nil. The listener must provide TLS: passwords are accepted on
-// every connection.
-func (s *Server) Serve(listener net.Listener) error {
-	s.serving.RLock()
-	defer s.serving.RUnlock()
-	stopCloser := context.AfterFunc(s.ctx, func() { listener.Close() })
-	defer stopCloser()
-	return s.protocol.Serve(bufferingListener{listener, &sync.Pool{New: func() any { return new(bytes.Buffer) }}})
-}
-
-// Close closes all listeners and connections, and waits for Serve to return. It
-// does not use the library's Close, which races with a Serve or a connection
-// that has just started.
-func (s *Server) Close() error {
-	s.cancel()
-	s.serving.Lock()
-	defer s.serving.Unlock()
-	return nil
-}
-
-// protocolLogger adapts slog to the library's logger. Apart from panics, the
-// library logs peers' disconnections and syntax errors, with their network
-// addresses and input, so those entries are reduced to their format string.
-type protocolLogger struct{ logger *slog.Logger }
-
-func (l protocolLogger) Printf(format string, arguments ...any) {
-	if strings.HasPrefix(format, "panic") {
-		l.logger.Error("IMAP session panicked", "message", fmt.Sprintf(format, arguments...))
-		return
-	}
-	l.logger.Debug("IMAP session error", "kind", strings.TrimSuffix(format, ": %v"))
 }

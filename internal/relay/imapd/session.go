@@ -2,213 +2,304 @@ package imapd
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-	"io"
-	"math"
-	"runtime/debug"
-	"slices"
+	"os"
+	"strconv"
 	"strings"
-	"sync"
-
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapserver"
+	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/account"
-	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/wire"
 )
 
 const (
-	inboxName          = "INBOX"
-	hierarchyDelimiter = '/'
+	// loginTimeout and logoutTimeout limit the silence of a client before and
+	// after its login (RFC 3501 section 5.4).
+	loginTimeout  = 3 * time.Minute
+	logoutTimeout = 35 * time.Minute
+	// maxMalformedCommands ends a connection that is not speaking IMAP.
+	maxMalformedCommands = 20
 )
 
-// session is one connection. The library calls its methods one at a time,
-// but Idle and reportWhileIdle run on other goroutines.
+// state is a stage of RFC 3501 section 3, as a bit.
+type state byte
+
+const (
+	stateNotAuthenticated state = 1 << iota
+	stateAuthenticated
+	stateSelected
+	stateLogout
+
+	stateLoggedIn = stateAuthenticated | stateSelected
+	stateAny      = stateNotAuthenticated | stateLoggedIn
+)
+
+// session is one connection. Only changes is used by other goroutines.
 type session struct {
 	*Dependencies
-	ctx           context.Context
-	remoteAddress string
-	stopCloser    func() bool
-	owner         address.Address
+	server *Server
+	// ctx carries the owner that is charged.
+	ctx  context.Context
+	conn *wire.Conn
 
-	connection *bufferedConnection
-	changes    changeTracker
-
-	mutex    sync.Mutex // guards selected and its fields
-	selected *selection
+	state       state
+	owner       address.Address
+	lastInputAt time.Time
+	// idleTag is the tag of the IDLE command in progress, or "".
+	idleTag        string
+	malformedCount int
+	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
+	selection *selection
+	changes   changeTracker
 }
 
-func newRefusal(code imap.ResponseCode, text string) error {
-	return &imap.Error{Type: imap.StatusResponseTypeNo, Code: code, Text: text}
+// command is one command while it runs.
+type command struct {
+	decoder
+	tag string
+	// isUID is set after the prefix UID.
+	isUID bool
+	// code, unless empty, is the response code of a successful completion.
+	code string
 }
 
-func newInboxOnlyRefusal() error {
-	return newRefusal(imap.ResponseCodeCannot, "INBOX is the only mailbox")
+// handler describes a command. run reads the arguments through c.readEnd before
+// it has any effect, and writes the untagged responses.
+type handler struct {
+	states state
+	run    func(s *session, c *command) error
+	// forbidsExpunge is set if no EXPUNGE response may be sent during the form
+	// without UID (RFC 3501 section 7.4.1).
+	forbidsExpunge bool
 }
 
-func checkMailboxName(name string) error {
-	if !strings.EqualFold(name, inboxName) {
-		return newRefusal(imap.ResponseCodeNonExistent, "INBOX is the only mailbox")
+var handlers = map[string]handler{
+	"CAPABILITY":   {states: stateAny, run: (*session).runCapability},
+	"NOOP":         {states: stateAny, run: (*session).runNoop},
+	"LOGOUT":       {states: stateAny, run: (*session).runLogout},
+	"ID":           {states: stateAny, run: (*session).runID},
+	"LOGIN":        {states: stateNotAuthenticated, run: (*session).runLogin},
+	"AUTHENTICATE": {states: stateNotAuthenticated, run: (*session).runAuthenticate},
+	"SELECT":       {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, false) }},
+	"EXAMINE":      {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, true) }},
+	"LIST":         {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runList(c, "LIST") }},
+	"LSUB":         {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runList(c, "LSUB") }},
+	"NAMESPACE":    {states: stateLoggedIn, run: (*session).runNamespace},
+	"STATUS":       {states: stateLoggedIn, run: (*session).runStatus},
+	"SUBSCRIBE":    {states: stateLoggedIn, run: (*session).runSubscribe},
+	"UNSUBSCRIBE":  {states: stateLoggedIn, run: refuseOtherMailbox},
+	"CREATE":       {states: stateLoggedIn, run: refuseOtherMailbox},
+	"DELETE":       {states: stateLoggedIn, run: refuseOtherMailbox},
+	"RENAME":       {states: stateLoggedIn, run: refuseOtherMailbox},
+	"APPEND":       {states: stateLoggedIn, run: (*session).runAppend},
+	"IDLE":         {states: stateLoggedIn, run: (*session).runIdle},
+	"GETQUOTAROOT": {states: stateLoggedIn, run: (*session).runGetQuotaRoot},
+	"GETQUOTA":     {states: stateLoggedIn, run: (*session).runGetQuota},
+	"GETMETADATA":  {states: stateLoggedIn, run: (*session).runGetMetadata},
+	"SETMETADATA":  {states: stateLoggedIn, run: (*session).runSetMetadata},
+	"XVOSTOK":      {states: stateLoggedIn, run: (*session).runExtension},
+	"CHECK":        {states: stateSelected, run: (*session).runNoop},
+	"CLOSE":        {states: stateSelected, run: (*session).runClose},
+	"UNSELECT":     {states: stateSelected, run: (*session).runUnselect},
+	"EXPUNGE":      {states: stateSelected, run: (*session).runExpunge},
+	"COPY":         {states: stateSelected, run: refuseOtherMailbox, forbidsExpunge: true},
+	"FETCH":        {states: stateSelected, run: (*session).runFetch, forbidsExpunge: true},
+	"STORE":        {states: stateSelected, run: (*session).runStore, forbidsExpunge: true},
+	"SEARCH":       {states: stateSelected, run: (*session).runSearch, forbidsExpunge: true},
+}
+
+// refusal is the error that a tagged NO or BAD reports.
+type refusal struct{ status, code, text string }
+
+func (r *refusal) Error() string { return r.text }
+
+func newRefusal(code, text string) error { return &refusal{"NO", code, text} }
+
+func newSyntaxError(text string) error { return &refusal{"BAD", "", text} }
+
+func (s *Server) newSession(ctx context.Context, conn *wire.Conn) wire.Session {
+	created := &session{
+		Dependencies: &s.dependencies, server: s, ctx: s.dependencies.Gate.ChargeConnection(ctx, conn.GetSocket()), conn: conn,
+		state: stateNotAuthenticated, lastInputAt: time.Now(),
 	}
-	return nil
+	conn.Print("* OK [CAPABILITY ", created.formatCapabilities(), "] Vostok is ready\r\n")
+	return created
 }
 
-// translateError turns an error of the services into a reply.
-func (s *session) translateError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, account.ErrDenied):
-		return newRefusal(imap.ResponseCodeAuthenticationFailed, err.Error())
-	case errors.Is(err, account.ErrLimited):
-		return newRefusal(imap.ResponseCodeLimit, err.Error())
-	case errors.Is(err, mailbox.ErrNotFound):
-		return newRefusal(imap.ResponseCodeNonExistent, "the account was deleted")
-	}
-	if s.ctx.Err() == nil {
-		s.Logger.Error("IMAP command failed", "error", err)
-	}
-	return newRefusal(imap.ResponseCodeUnavailable, "temporary failure, try again later")
-}
-
-// view reads on another goroutine, because Pebble's call depth would double the
-// stack that the connection keeps while it is idle.
-func (s *session) view(function func(store.Reader) error) error {
-	result := make(chan error, 1)
-	go func() {
-		defer func() {
-			if value := recover(); value != nil {
-				result <- fmt.Errorf("panic: %v\n%s", value, debug.Stack())
-			}
-		}()
-		result <- s.Dependencies.Store.View(s.ctx, function)
-	}()
-	return s.translateError(<-result)
-}
-
-func (s *session) update(function func(*store.Tx) error) error {
-	return s.translateError(s.Dependencies.Store.Update(s.ctx, function))
-}
-
-func (s *session) Close() error {
-	s.stopCloser()
-	return s.Unselect()
-}
-
-func (s *session) Login(username, password string) error {
-	owner, err := address.Parse(username)
-	if err != nil {
-		return newRefusal(imap.ResponseCodeAuthenticationFailed, "the user name is not a valid mail address")
-	}
-	if _, err := s.Accounts.Login(account.WithRemoteAddress(s.ctx, s.remoteAddress), owner, password); err != nil {
-		return s.translateError(err)
-	}
-	s.owner = owner
-	return nil
-}
-
-func (s *session) Create(string, *imap.CreateOptions) error         { return newInboxOnlyRefusal() }
-func (s *session) Delete(string) error                              { return newInboxOnlyRefusal() }
-func (s *session) Rename(string, string, *imap.RenameOptions) error { return newInboxOnlyRefusal() }
-func (s *session) Copy(imap.NumSet, string) (*imap.CopyData, error) {
-	return nil, newInboxOnlyRefusal()
-}
-func (s *session) Subscribe(name string) error { return checkMailboxName(name) }
-func (s *session) Unsubscribe(string) error    { return newInboxOnlyRefusal() }
-
-func (s *session) List(writer *imapserver.ListWriter, reference string, patterns []string, _ *imap.ListOptions) error {
-	if len(patterns) == 0 { // a request for the delimiter (RFC 3501, section 6.3.8)
-		return writer.WriteList(&imap.ListData{Attrs: []imap.MailboxAttr{imap.MailboxAttrNoSelect}, Delim: hierarchyDelimiter})
-	}
-	if !slices.ContainsFunc(patterns, func(pattern string) bool { return matchInbox(reference + pattern) }) {
-		return nil
-	}
-	return writer.WriteList(&imap.ListData{Attrs: []imap.MailboxAttr{imap.MailboxAttrNoInferiors}, Delim: hierarchyDelimiter, Mailbox: inboxName})
-}
-
-// matchInbox collapses runs of wildcards first, because the library's matcher
-// backtracks on each of them.
-func matchInbox(pattern string) bool {
-	collapsed := slices.CompactFunc([]byte(strings.ReplaceAll(strings.ToUpper(pattern), "%", "*")), func(first, second byte) bool {
-		return first == '*' && second == '*'
-	})
-	return imapserver.MatchList(inboxName, hierarchyDelimiter, "", string(collapsed))
-}
-
-func (s *session) Status(name string, options *imap.StatusOptions) (*imap.StatusData, error) {
-	if err := checkMailboxName(name); err != nil {
-		return nil, err
-	}
-	var status mailbox.Status
-	var unseenCount, deletedCount uint32
-	var deletedBytes int64
-	err := s.view(func(reader store.Reader) (err error) {
-		status, err = s.Mailboxes.GetStatus(reader, s.owner)
-		if err != nil || !options.NumUnseen && !options.NumDeleted && !options.DeletedStorage {
-			return err
+// Resume implements wire.Session.
+func (s *session) Resume() (isOpen bool) {
+	for {
+		timeout := logoutTimeout
+		if s.state == stateNotAuthenticated {
+			timeout = loginTimeout
 		}
-		return s.Mailboxes.Scan(reader, s.owner, 0, func(message mailbox.Message) (bool, error) {
-			if message.Flags&mailbox.FlagSeen == 0 {
-				unseenCount++
-			}
-			if message.Flags&mailbox.FlagDeleted != 0 {
-				deletedCount++
-				deletedBytes += message.Size
-			}
-			return true, nil
-		})
-	})
-	return &imap.StatusData{
-		Mailbox: inboxName, UIDValidity: status.UIDValidity, UIDNext: imap.UID(status.NextUID),
-		NumMessages: new(uint32(status.MessageCount)), NumRecent: new(uint32), NumUnseen: &unseenCount,
-		NumDeleted: &deletedCount, DeletedStorage: &deletedBytes,
-		Size: new(status.ChatBytes + status.UpdateBytes), AppendLimit: new(s.AppendLimit()),
-	}, err
-}
-
-// AppendLimit implements imapserver.SessionAppendLimit.
-func (s *session) AppendLimit() uint32 { return uint32(min(s.MaxMessageBytes, math.MaxUint32)) }
-
-// Append delivers a message to the session's own mailbox. The same bytes are
-// stored once, so a device can repeat a copy whose reply it lost. Flags and
-// dates in the command are ignored.
-func (s *session) Append(name string, literal imap.LiteralReader, _ *imap.AppendOptions) (*imap.AppendData, error) {
-	if err := checkMailboxName(name); err != nil {
-		return nil, err
-	}
-	raw, err := io.ReadAll(literal)
-	if err != nil {
-		return nil, err
-	}
-	if int64(len(raw)) != literal.Size() {
-		return nil, io.ErrUnexpectedEOF
-	}
-	if s.CheckMessage != nil {
-		if err := s.CheckMessage(raw); err != nil {
-			return nil, newRefusal(imap.ResponseCodeCannot, err.Error())
+		hasInput, err := s.conn.WaitForInput(s.lastInputAt.Add(timeout))
+		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			s.logOut("", "no command for "+timeout.String())
+		case err != nil:
+			return false
+		case !hasInput:
+			s.handleWakeUp()
+		case s.idleTag != "":
+			s.finishIdle()
+		default:
+			s.runCommand()
+		}
+		if hasInput {
+			s.lastInputAt = time.Now()
+		}
+		if s.state == stateLogout {
+			return false
+		}
+		if s.isListening() && !s.conn.HasBufferedInput() {
+			s.conn.Flush()
+			return true
 		}
 	}
-	digest := sha256.Sum256(raw)
-	var results []envelope.Result
-	err = s.update(func(tx *store.Tx) (err error) {
-		results, err = s.Mailboxes.Deliver(tx, envelope.Envelope{
-			From: s.owner, Recipients: []address.Address{s.owner}, Data: raw,
-			SourceDomain: s.owner.Domain(), DeduplicationKey: append([]byte(s.owner), digest[:]...),
-		})
-		return err
-	})
+}
+
+// Close implements wire.Session.
+func (s *session) Close() { s.dropSelection() }
+
+// logOut ends the session after the current command.
+func (s *session) logOut(code, text string) {
+	s.writeStatus("*", "BYE", code, text)
+	s.state = stateLogout
+}
+
+func (s *session) runCommand() {
+	commandCount.Add(1)
+	c := &command{decoder: decoder{session: s}}
+	defer c.releaseMemory()
+	c.readLine()
+	if c.tag = c.readWhile("a tag", isTagCharacter); c.tag == "" {
+		c.tag = "*"
+	}
+	c.expect(' ')
+	name := c.readKeyword()
+	if c.isUID = name == "UID"; c.isUID {
+		c.expect(' ')
+		name = c.readKeyword()
+	}
+	selected, isKnown := handlers[name]
+	err := c.err
 	switch {
 	case err != nil:
-		return nil, err
-	case results[0].Status == envelope.Deferred:
-		return nil, newRefusal(imap.ResponseCodeOverQuota, results[0].Reason)
-	case results[0].Status == envelope.Refused:
-		return nil, newRefusal(imap.ResponseCodeCannot, results[0].Reason)
+	case !isKnown || c.isUID && !selected.forbidsExpunge && name != "EXPUNGE":
+		err = newSyntaxError("unknown command")
+	case selected.states&s.state == 0:
+		err = newSyntaxError(name + " is not valid in this state")
+	default:
+		err = selected.run(s, c)
 	}
-	return nil, nil
+	c.discardRemainder()
+	c.releaseMemory()
+	if err == nil && s.state == stateSelected {
+		if s.reportChanges(c.isUID || !selected.forbidsExpunge); s.state == stateLogout {
+			return // An OK would say that the client is current.
+		}
+	}
+	if s.idleTag == "" {
+		s.completeCommand(c.tag, c.code, err)
+	}
+}
+
+func (s *session) completeCommand(tag, code string, err error) {
+	if err == nil {
+		s.malformedCount = 0
+		s.writeStatus(tag, "OK", code, "completed")
+		return
+	}
+	cause := s.translateError(err)
+	s.writeStatus(tag, cause.status, cause.code, cause.text)
+	if cause.status == "BAD" {
+		if s.malformedCount++; s.malformedCount >= maxMalformedCommands {
+			s.logOut("", "too many malformed commands")
+		}
+	}
+}
+
+// translateError returns what the client is told. The cause of an internal error
+// goes to the log only.
+func (s *session) translateError(err error) *refusal {
+	if cause, isRefusal := errors.AsType[*refusal](err); isRefusal {
+		return cause
+	}
+	switch {
+	case errors.Is(err, account.ErrDenied):
+		return &refusal{"NO", "AUTHENTICATIONFAILED", err.Error()}
+	case errors.Is(err, account.ErrLimited):
+		return &refusal{"NO", "LIMIT", err.Error()}
+	case errors.Is(err, budget.ErrBusy):
+		return &refusal{"NO", "UNAVAILABLE", budget.ErrBusy.Error()}
+	case errors.Is(err, mailbox.ErrNotFound):
+		return &refusal{"NO", "NONEXISTENT", "the account was deleted"}
+	case s.ctx.Err() == nil && s.conn.Err() == nil:
+		s.Logger.Error("IMAP command failed", "error", err)
+	}
+	return &refusal{"NO", "UNAVAILABLE", "temporary failure, try again later"}
+}
+
+func (s *session) writeStatus(tag, status, code, text string) {
+	s.conn.Print(tag, " ", status, " ")
+	if code != "" {
+		s.conn.Print("[", code, "] ")
+	}
+	s.conn.Print(dsn.SanitizeText(text), "\r\n")
+}
+
+// formatString returns text as a quoted string if it can be one, and else as a literal.
+func formatString(text string) string {
+	if strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		text = strings.ReplaceAll(text, "\x00", "")
+		return "{" + strconv.Itoa(len(text)) + "}\r\n" + text
+	}
+	return strconv.Quote(text) // It escapes only quotes and backslashes in printable ASCII.
+}
+
+// formatNullableString returns NIL for the empty string.
+func formatNullableString(text string) string {
+	if text == "" {
+		return "NIL"
+	}
+	return formatString(text)
+}
+
+func formatNumber[Number ~int | ~int64 | ~uint32](number Number) string {
+	return strconv.FormatInt(int64(number), 10)
+}
+
+// scan reads without a Raft round. A scan that isLarge waits for its owner's turn.
+func (s *session) scan(isLarge bool, read func(store.Reader) error) error {
+	if err := s.conn.Err(); err != nil {
+		return err
+	}
+	if isLarge {
+		slot, err := s.server.scans.Reserve(s.ctx, budget.GetOwner(s.ctx), 1)
+		if err != nil {
+			return err
+		}
+		defer slot.Release()
+	}
+	return s.Store.ViewLocal(s.ctx, read)
+}
+
+// reserveMemory charges byteCount to the session's owner until release is called.
+// Meanwhile a client that stalls loses its connection.
+func (s *session) reserveMemory(byteCount int64) (release func(), err error) {
+	reservation, err := s.Memory.Reserve(s.ctx, budget.GetOwner(s.ctx), byteCount)
+	if err != nil {
+		return nil, err
+	}
+	stopWatch := s.conn.Watch(reservation)
+	return func() {
+		stopWatch()
+		reservation.Release()
+	}, nil
 }

@@ -2,10 +2,9 @@
 package ratelimit
 
 import (
+	"math"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"example.org/vostok/internal/clock"
 )
@@ -16,47 +15,67 @@ const generationSize = 1 << 15
 
 // Limiter is safe for concurrent use.
 type Limiter[Key comparable] struct {
-	clock *clock.Clock
-	burst int
-	limit rate.Limit
+	clock  *clock.Clock
+	amount float64
+	period time.Duration
 
 	mutex             sync.Mutex
-	current, previous map[Key]*rate.Limiter
+	current, previous map[Key]bucket
+}
+
+// bucket is full at its zero value.
+type bucket struct {
+	used      float64
+	updatedAt time.Time
 }
 
 // New returns a Limiter that allows each key amount at once, and amount per
 // period in the long run.
 func New[Key comparable](timeSource *clock.Clock, amount int, period time.Duration) *Limiter[Key] {
-	return &Limiter[Key]{clock: timeSource, burst: amount, limit: rate.Limit(float64(amount) / period.Seconds())}
+	return &Limiter[Key]{clock: timeSource, amount: float64(amount), period: period}
 }
 
 // Allow takes cost tokens from the bucket of key, if it has them.
-func (l *Limiter[Key]) Allow(key Key, cost int) bool {
-	return cost == 0 || l.getBucket(key, true).AllowN(l.clock.Now(), cost)
-}
+func (l *Limiter[Key]) Allow(key Key, cost int) bool { return l.Take(key, cost) == 0 }
 
-// IsExhausted reports whether the bucket of key has less than one token.
-func (l *Limiter[Key]) IsExhausted(key Key) bool {
-	bucket := l.getBucket(key, false)
-	return bucket != nil && bucket.TokensAt(l.clock.Now()) < 1
-}
-
-func (l *Limiter[Key]) getBucket(key Key, create bool) *rate.Limiter {
+// Take is like Allow. It returns 0 on success, and else the time until the bucket
+// has cost tokens. A negative cost returns tokens.
+func (l *Limiter[Key]) Take(key Key, cost int) (delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if bucket := l.current[key]; bucket != nil {
-		return bucket
+	state := l.getBucket(key)
+	if delay = l.computeDelay(state, cost); delay == 0 {
+		state.used += float64(cost)
 	}
-	bucket := l.previous[key]
-	if bucket == nil && !create {
-		return nil
+	if _, found := l.current[key]; !found && (l.current == nil || len(l.current) >= generationSize) {
+		l.previous, l.current = l.current, map[Key]bucket{}
 	}
-	if bucket == nil {
-		bucket = rate.NewLimiter(l.limit, l.burst)
+	l.current[key] = state
+	return delay
+}
+
+// GetDelay returns what Take would return, and takes nothing.
+func (l *Limiter[Key]) GetDelay(key Key, cost int) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.computeDelay(l.getBucket(key), cost)
+}
+
+func (l *Limiter[Key]) computeDelay(state bucket, cost int) time.Duration {
+	missing := max(state.used+float64(cost)-l.amount, 0)
+	if missing == 0 || cost <= 0 {
+		return 0
 	}
-	if l.current == nil || len(l.current) >= generationSize {
-		l.previous, l.current = l.current, map[Key]*rate.Limiter{}
+	return time.Duration(math.Ceil(min(missing/l.amount, 1) * float64(l.period)))
+}
+
+// getBucket returns the bucket of key, refilled to the present.
+func (l *Limiter[Key]) getBucket(key Key) bucket {
+	state, found := l.current[key]
+	if !found {
+		state = l.previous[key]
 	}
-	l.current[key] = bucket
-	return bucket
+	now := l.clock.Now()
+	refill := l.amount * float64(max(now.Sub(state.updatedAt), 0)) / float64(l.period)
+	return bucket{max(state.used-refill, 0), now}
 }

@@ -10,7 +10,7 @@ import (
 func TestBucketsAreIndependentAndRefill(t *testing.T) {
 	timeSource := clock.System()
 	limiter := New[string](timeSource, 10, 1000*time.Hour)
-	if limiter.IsExhausted("a") || !limiter.Allow("a", 10) || limiter.Allow("a", 1) || !limiter.IsExhausted("a") || !limiter.Allow("b", 10) {
+	if limiter.GetDelay("a", 1) != 0 || !limiter.Allow("a", 10) || limiter.Allow("a", 1) || limiter.GetDelay("a", 1).Round(time.Hour) != 100*time.Hour || !limiter.Allow("b", 10) {
 		t.Fatal("expected exactly 10 tokens for each key")
 	}
 	timeSource.Jump(500 * time.Hour)

@@ -42,6 +42,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 	handleCPUProfile(mux)
 	s.addClusterRoutes(mux)
 	s.handleShutdown(mux)
+	s.handleSignUp(mux)
 	server := newHTTPServer(s.options.Logger, mux)
 	go server.Serve(socket) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return server, nil

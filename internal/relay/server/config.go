@@ -44,6 +44,7 @@ type Config struct {
 	DKIM       DKIMConfig       `toml:"dkim"`
 	Outbound   OutboundConfig   `toml:"outbound"`
 	Limits     LimitsConfig     `toml:"limits"`
+	Apps       AppsConfig       `toml:"apps" comment:"What Delta Chat gets from this relay beside mail."`
 	Outbox     OutboxConfig     `toml:"outbox" comment:"Announcements of relay changes."`
 	Federation FederationConfig `toml:"federation" comment:"Mail to and from other relays."`
 	Retention  RetentionConfig  `toml:"retention"`
@@ -52,11 +53,12 @@ type Config struct {
 
 // ListenConfig holds the listen address of each public service.
 type ListenConfig struct {
-	SMTP       string `toml:"smtp" comment:"Mail from other relays, with STARTTLS."`
-	Submission string `toml:"submission" comment:"Mail from users, with implicit TLS."`
-	IMAP       string `toml:"imap" comment:"IMAP, with implicit TLS."`
-	HTTPS      string `toml:"https" comment:"The HTTPS API."`
-	Cluster    string `toml:"cluster" comment:"The other nodes of a three-node relay. Empty means the address by which they know this node."`
+	SMTP               string `toml:"smtp" comment:"Mail from other relays, with STARTTLS."`
+	Submission         string `toml:"submission" comment:"Mail from users, with implicit TLS."`
+	SubmissionSTARTTLS string `toml:"submission_starttls" comment:"The same with STARTTLS, or 'off'. Empty means port 587 if submission is on port 465."`
+	IMAP               string `toml:"imap" comment:"IMAP, with implicit TLS."`
+	HTTPS              string `toml:"https" comment:"The HTTPS API."`
+	Cluster            string `toml:"cluster" comment:"The other nodes of a three-node relay. Empty means the address by which they know this node."`
 }
 
 func (l ListenConfig) getAddress(service network.Service) string {
@@ -146,6 +148,7 @@ func NewConfig(directory, domain string) Config {
 		TLS:        TLSConfig{CertificateFile: "tls.crt", KeyFile: "tls.key"},
 		DKIM:       DKIMConfig{Selector: mailauth.DefaultSelector, KeyFile: "dkim.key"},
 		Limits:     newLimitsConfig(),
+		Apps:       AppsConfig{NotifierURL: defaultNotifierURL},
 		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
 		Records:    RecordsConfig{QuotaBytes: 2 << 30},
 		Outbox:     OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
@@ -220,6 +223,7 @@ func (c *Config) validate() error {
 	}
 	return errors.Join(
 		c.Limits.validate(),
+		c.Apps.validate(),
 		checkPositive("records.quota_bytes", c.Records.QuotaBytes),
 		checkListenAddress("listen.smtp", c.Listen.SMTP),
 		checkListenAddress("listen.submission", c.Listen.Submission),

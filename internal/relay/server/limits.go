@@ -11,11 +11,11 @@ import (
 	"net/http"
 	"net/netip"
 
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
 )
 
@@ -25,6 +25,11 @@ const (
 	// Buffers get a quarter of the memory, up to maxBufferBytes. More would only
 	// lengthen the queue before the store.
 	maxBufferBytes = 512 << 20
+	// baseMemoryBytes is left for the store's caches and the program itself.
+	baseMemoryBytes = 256 << 20
+	minConnections  = 1000
+	// maxRefusedHeaderBytes is what is read of a request on a refused connection.
+	maxRefusedHeaderBytes = 16 << 10
 )
 
 // LimitsConfig holds the limits on sizes, connections and logins. A client is an
@@ -36,11 +41,12 @@ type LimitsConfig struct {
 	MemoryBytes      int64 `toml:"memory_bytes" comment:"The memory that the relay fits itself into. 0 means that of the machine, or the limit of its container or service."`
 
 	Accounts             int            `toml:"accounts" comment:"Sign-ups close at this many active accounts. 0 closes them now."`
-	Connections          int            `toml:"connections" comment:"Open connections on all ports. Keep it below the limit of file descriptors."`
+	Connections          int            `toml:"connections" comment:"Open connections on all ports. The memory and the limit of file descriptors may allow fewer."`
 	RecipientsPerHour    int            `toml:"recipients_per_hour" comment:"Recipients of the mail and the updates of one account. More are deferred."`
 	ConnectionsPerClient int            `toml:"connections_per_client" comment:"A client is an IPv4 address or an IPv6 /64 network."`
 	SignUpsPerHour       int            `toml:"sign_ups_per_hour" comment:"New accounts from one client."`
 	FailedLoginsPerHour  int            `toml:"failed_logins_per_hour" comment:"Past this many wrong passwords, a client's logins are deferred."`
+	NewRecipientsPerHour int            `toml:"new_recipients_per_hour" comment:"Recipients of all accounts of one client in their first day. More are deferred."`
 	ExemptNetworks       []netip.Prefix `toml:"exempt_networks" comment:"The limits per client do not apply to these, such as a reverse proxy."`
 }
 
@@ -49,7 +55,7 @@ func newLimitsConfig() LimitsConfig {
 	return LimitsConfig{
 		MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes,
 		Accounts: 1_000_000, Connections: 500_000, RecipientsPerHour: 250_000,
-		ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000,
+		ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000, NewRecipientsPerHour: 250_000,
 		ExemptNetworks: listPrivateNetworks(),
 	}
 }
@@ -62,6 +68,7 @@ func (l LimitsConfig) validate() error {
 		checkPositive("limits.connections", l.Connections),
 		checkPositive("limits.recipients_per_hour", l.RecipientsPerHour),
 		checkPositive("limits.connections_per_client", l.ConnectionsPerClient),
+		checkPositive("limits.new_recipients_per_hour", l.NewRecipientsPerHour),
 		checkPositive("limits.sign_ups_per_hour", l.SignUpsPerHour),
 		checkPositive("limits.failed_logins_per_hour", l.FailedLoginsPerHour),
 		checkPositive("limits.message_bytes", l.MessageBytes),
@@ -80,8 +87,19 @@ func (l LimitsConfig) GetMemoryBytes() int64 {
 
 // buildAdmissionServices builds what the other services charge their work to.
 func (s *Server) buildAdmissionServices(set *services) {
-	set.memory = budget.New(min(s.config.Limits.GetMemoryBytes()/4, maxBufferBytes))
-	set.gate = admission.New(s.store, s.options.Clock, s.config.Limits.getAdmissionLimits())
+	limits, memoryBytes := s.config.Limits.getAdmissionLimits(), s.config.Limits.GetMemoryBytes()
+	bufferBytes := min(memoryBytes/4, maxBufferBytes)
+	limits.Connections = min(limits.Connections, computeConnectionLimit(memoryBytes-bufferBytes, getDescriptorLimit()))
+	s.options.Logger.Debug("limits", "memory_bytes", memoryBytes, "buffer_bytes", bufferBytes, "connections", limits.Connections)
+	set.memory = budget.New(bufferBytes)
+	set.gate = admission.New(s.store, s.options.Clock, set.memory, limits)
+}
+
+// computeConnectionLimit returns how many public connections fit into the memory and
+// the descriptors, beside the store's files and the links to other relays.
+func computeConnectionLimit(memoryBytes int64, descriptorLimit int) int {
+	byMemory := max((memoryBytes-baseMemoryBytes)/admission.ConnectionBytes, minConnections)
+	return int(min(byMemory, int64(descriptorLimit-min(descriptorLimit/2, 512+descriptorLimit/50))))
 }
 
 // listPrivateNetworks returns the loopback and private ranges (RFC 1918, RFC 4193).
@@ -95,7 +113,8 @@ func listPrivateNetworks() (networks []netip.Prefix) {
 func (l LimitsConfig) getAdmissionLimits() admission.Limits {
 	return admission.Limits{
 		Accounts: l.Accounts, Connections: l.Connections, RecipientsPerHour: l.RecipientsPerHour, ConnectionsPerClient: l.ConnectionsPerClient,
-		SignUpsPerHour: l.SignUpsPerHour, FailedLoginsPerHour: l.FailedLoginsPerHour, ExemptNetworks: l.ExemptNetworks,
+		SignUpsPerHour: l.SignUpsPerHour, FailedLoginsPerHour: l.FailedLoginsPerHour, NewRecipientsPerHour: l.NewRecipientsPerHour,
+		ExemptNetworks: l.ExemptNetworks,
 	}
 }
 
@@ -103,19 +122,19 @@ func (l LimitsConfig) getAdmissionLimits() admission.Limits {
 // Write errors are ignored: the connection is closed next in any case.
 func buildRefusal(service network.Service, tlsConfig *tls.Config) admission.RefuseFunc {
 	return func(connection net.Conn, reason string) {
-		if service != network.SMTP {
+		if service != network.SMTP && service != network.SubmissionSTARTTLS {
 			connection = tls.Server(connection, tlsConfig)
 		}
 		switch service {
-		case network.SMTP, network.Submission:
+		case network.SMTP, network.Submission, network.SubmissionSTARTTLS:
 			fmt.Fprintf(connection, "421 4.7.0 %s\r\n", reason)
 		case network.IMAP:
 			fmt.Fprintf(connection, "* BYE [UNAVAILABLE] %s\r\n", reason)
 		case network.HTTPS:
 			// A client takes a response that precedes its request for an error.
-			if _, err := http.ReadRequest(bufio.NewReader(io.LimitReader(connection, maxHeaderBytes))); err == nil {
+			if _, err := http.ReadRequest(bufio.NewReader(io.LimitReader(connection, maxRefusedHeaderBytes))); err == nil {
 				fmt.Fprint(connection, "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nContent-Type: application/json\r\n\r\n")
-				_ = json.NewEncoder(connection).Encode(api.Errorf(api.CodeRateLimited, "%s", reason))
+				_ = json.NewEncoder(connection).Encode(httpd.NewBusyRefusal(reason))
 			}
 		}
 		connection.Close()

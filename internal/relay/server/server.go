@@ -180,7 +180,7 @@ func (s *Server) bindSockets() error {
 		}
 		s.sockets[service] = listener.NewSwitch(socket)
 	}
-	return nil
+	return s.bindSTARTTLSSocket()
 }
 
 // Addr returns the address on which service listens.

@@ -20,6 +20,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/outbox"
 	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/push"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/shutdown"
@@ -45,6 +46,7 @@ type services struct {
 	holder      *holder.Service
 	drains      *drain.Service
 	records     *records.Service
+	push        *push.Service // nil without a notifier
 
 	// routes are the API endpoints. Each service adds its own when it is built.
 	routes []httpd.Route
@@ -114,6 +116,9 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"drain":       set.drains.Run,
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
+	}
+	if set.push != nil {
+		set.startGoroutine(ctx, s.options.Logger, "push", func() error { return set.push.Run(ctx) })
 	}
 	for service, server := range set.servers {
 		socket := s.wrapListener(set, service, attach(service))

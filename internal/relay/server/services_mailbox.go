@@ -33,7 +33,7 @@ func (s *Server) buildDrainServices(set *services) {
 	logger := s.options.Logger
 	set.drains = drain.New(drain.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: set.expiryClock, Logger: logger,
-		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitRecipients, GetClosingDate: shutdown.GetClosingDate,
+		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitCopies, GetClosingDate: shutdown.GetClosingDate,
 	})
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
 	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: s.options.Clock, Logger: logger})

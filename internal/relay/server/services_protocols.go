@@ -5,11 +5,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/imapd"
@@ -18,54 +19,82 @@ import (
 	"example.org/vostok/internal/relay/website"
 )
 
-// maxHeaderBytes limits the header of an HTTP request.
-const maxHeaderBytes = 256 << 10
+// ALPN identifiers with which Delta Chat reaches the mail protocols on the HTTPS port.
+const (
+	protocolIMAP = "imap"
+	protocolSMTP = "smtp"
+)
 
 func (s *Server) buildProtocolServers(set *services) map[network.Service]protocolServer {
-	timeSource, logger, maxMessageBytes := s.options.Clock, s.options.Logger, s.config.Limits.MessageBytes
+	timeSource, logger, limits := s.options.Clock, s.options.Logger, s.config.Limits
 	smtpOptions := smtpd.Options{
 		Domain: s.config.Domain, Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue,
-		Clock: timeSource, Logger: logger, TLSConfig: s.tlsConfig, LookupTXT: s.options.Network.LookupTXT,
-		MaxMessageBytes: maxMessageBytes,
-		AdmitRecipients: set.gate.AdmitRecipients, HandlePostmasterMail: set.shutdown.HandleMail,
+		Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger, TLSConfig: set.gate.LimitHandshakes(s.tlsConfig),
+		LookupTXT: s.options.Network.LookupTXT, MaxMessageBytes: limits.MessageBytes, HandlePostmasterMail: set.shutdown.HandleMail,
 	}
-	httpsServer := newHTTPServer(logger, s.buildHTTPHandler(set))
+	apiHandler := s.buildAPIHandler(set)
+	submissionServer := smtpd.NewSubmission(smtpOptions)
+	imapDependencies := imapd.Dependencies{
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
+		MaxMessageBytes: limits.MessageBytes, QuotaBytes: limits.ChatQuotaBytes, ServerMetadata: s.buildServerMetadata(),
+		ServeAPI: apiHandler.ServeTunneled, WatchProgress: set.queue.Watch,
+	}
+	if set.push = s.buildPushService(set); set.push != nil {
+		imapDependencies.AddDeviceToken = set.push.AddToken
+	}
+	imapServer := imapd.New(imapDependencies)
+	httpsServer := httpd.NewServer(logger, set.gate, s.buildHTTPHandler(set, apiHandler))
 	httpsServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
-		peer.Protocol: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { set.peers.ServeLink(stream) },
+		peer.Protocol: func(_ *http.Server, stream *tls.Conn, _ http.Handler) {
+			admission.StopMetering(stream)
+			set.peers.ServeLink(stream)
+		},
+		protocolIMAP: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { imapServer.ServeConnection(stream) },
+		protocolSMTP: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { submissionServer.ServeConnection(stream) },
 	}
-	return map[network.Service]protocolServer{
-		network.SMTP:       smtpd.NewInbound(smtpOptions),
-		network.Submission: smtpd.NewSubmission(smtpOptions),
-		network.IMAP: imapd.New(imapd.Dependencies{
-			Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Clock: s.options.Clock, Logger: logger,
-			MaxMessageBytes: maxMessageBytes, CheckMessage: pgpmime.CheckEncrypted,
-		}),
-		network.HTTPS: httpsServer,
+	servers := map[network.Service]protocolServer{
+		network.SMTP: smtpd.NewInbound(smtpOptions), network.Submission: submissionServer, network.IMAP: imapServer, network.HTTPS: httpsServer,
 	}
+	if s.sockets[network.SubmissionSTARTTLS] != nil {
+		servers[network.SubmissionSTARTTLS] = submissionServer
+	}
+	return servers
 }
 
 // wrapListener adds the limits and TLS to the socket of service.
 func (s *Server) wrapListener(set *services, service network.Service, attached net.Listener) net.Listener {
 	socket := set.gate.LimitListener(attached, buildRefusal(service, s.tlsConfig))
-	// The SMTP servers add TLS themselves, because one of them needs STARTTLS.
 	switch service {
-	case network.IMAP:
-		socket = tls.NewListener(socket, s.tlsConfig)
+	case network.SMTP, network.SubmissionSTARTTLS:
+		return socket
 	case network.HTTPS:
-		socket = tls.NewListener(set.gate.PaceListener(socket), s.addChallenges(set.peers.BuildServerConfig()))
+		return tls.NewListener(socket, set.gate.LimitHandshakes(addMailProtocols(s.addChallenges(set.peers.BuildServerConfig()))))
 	}
-	return socket
+	return tls.NewListener(socket, set.gate.LimitHandshakes(s.tlsConfig))
 }
 
-func (s *Server) buildHTTPHandler(set *services) http.Handler {
+func addMailProtocols(config *tls.Config) *tls.Config {
+	config.NextProtos = append(slices.Clip(config.NextProtos), "http/1.1", protocolIMAP, protocolSMTP)
+	return config
+}
+
+func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 	set.routes = append(set.routes, httpd.ProgressAPI{Store: s.store, Queue: set.queue, Clock: s.options.Clock}.ListRoutes()...)
-	mux := http.NewServeMux()
-	mux.Handle(api.PathPrefix+"/", httpd.New(httpd.Options{
+	return httpd.New(httpd.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,
-		Clock: s.options.Clock, Logger: s.options.Logger,
+		Memory: set.memory, Clock: s.options.Clock, Logger: s.options.Logger,
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
 		RecordRelays: s.config.listRecordRelays(s.options.Network), Gate: set.gate,
-	}))
+	})
+}
+
+func (s *Server) buildHTTPHandler(set *services, apiHandler *httpd.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(api.PathPrefix+"/", apiHandler)
+	for _, path := range httpd.ListSignUpPaths() {
+		mux.HandleFunc(path, apiHandler.ServeSignUp)
+	}
+	s.addIrohRoutes(mux)
 	mux.Handle("/", website.New(website.Options{
 		Domain: s.config.Domain, Gate: set.gate, Logger: s.options.Logger, GetSubscriptionLink: set.shutdown.GetInvitation,
 		IMAPPort: s.getPublicPort(network.IMAP), SubmissionPort: s.getPublicPort(network.Submission),
@@ -100,7 +129,7 @@ func newHTTPServer(logger *slog.Logger, handler http.Handler) *http.Server {
 		ReadTimeout:       5 * time.Minute,
 		WriteTimeout:      10 * time.Minute,
 		IdleTimeout:       peer.IdleTimeout + time.Minute,
-		MaxHeaderBytes:    maxHeaderBytes,
+		MaxHeaderBytes:    httpd.MaxHeaderBytes,
 		// These messages are failed handshakes, with the peer's IP address.
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}

@@ -21,6 +21,8 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/mailauth"
@@ -121,17 +123,22 @@ func (f *fixture) startRelay(relay *testRelay, inboundListener, submissionListen
 	})
 	requireNoError(f.t, err)
 	relay.LookupTXT = f.network.LookupTXT
+	relay.Memory = budget.New(64 << 20)
+	relay.Gate = admission.New(relay.Store, f.clock, relay.Memory, admission.Limits{})
 	relay.inbound = NewInbound(relay.Options)
 	submission := NewSubmission(relay.Options)
 	var running sync.WaitGroup
 	var runErrors [3]error
 	running.Go(func() { runErrors[0] = relay.Queue.Run(ctx) })
 	running.Go(func() { runErrors[1] = relay.inbound.Serve(inboundListener) })
-	running.Go(func() { runErrors[2] = submission.Serve(submissionListener) })
+	running.Go(func() { runErrors[2] = submission.Serve(tls.NewListener(submissionListener, relay.TLSConfig)) })
 	f.t.Cleanup(func() {
 		cancel()
 		closeErr := errors.Join(relay.inbound.Close(), submission.Close())
 		running.Wait()
+		if held := relay.Memory.GetStats().Held; held != 0 {
+			f.t.Errorf("%d bytes are still reserved", held)
+		}
 		transport.Close()
 		requireNoError(f.t, errors.Join(closeErr, errors.Join(runErrors[:]...), relay.Store.Close()))
 	})

@@ -1,127 +1,102 @@
 package smtpd
 
 import (
-	"context"
-	"io"
-
-	"github.com/emersion/go-smtp"
+	"cmp"
+	"slices"
+	"strings"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/wire"
 )
 
-// NewInbound returns the server for other relays, with STARTTLS (RFC 3207).
-func NewInbound(options Options) *Server {
-	return newServer(options, func(s *Server, connection *smtp.Conn) smtp.Session {
-		_, hasTLS := connection.TLSConnectionState()
-		return &inboundSession{transaction: transaction{server: s}, hasTLS: hasTLS}
-	})
+// NewInbound returns the server for other relays.
+func NewInbound(options Options) *Server { return newServer(options, inboundPolicy{}) }
+
+type inboundPolicy struct{}
+
+func (inboundPolicy) offersLogin() bool { return false }
+
+func (inboundPolicy) reachCrashPoint() { crashpoint.Reach("relay.inbound.after-commit") }
+
+func (inboundPolicy) checkSender(_ *session, path string) (from address.Address, err error) {
+	if path == "" {
+		return "", nil
+	}
+	if from, err = address.Parse(path); err != nil {
+		return "", newReply(501, "5.1.7 malformed sender: "+err.Error())
+	}
+	return from, nil
 }
 
-type inboundSession struct {
-	transaction
-	hasTLS bool
-}
-
-// Mail implements smtp.Session.
-func (s *inboundSession) Mail(text string, _ *smtp.MailOptions) (err error) {
-	if !s.hasTLS {
-		return newReply(530, 7, 0, "STARTTLS required")
-	}
-	if text == "" {
-		return nil
-	}
-	if s.from, err = address.Parse(text); err != nil {
-		return newReply(501, 1, 7, "malformed sender: "+err.Error())
+// checkRecipient accepts unknown and full mailboxes too, because a stock relay
+// abandons the message for all its recipients at the first refusal.
+func (inboundPolicy) checkRecipient(s *session, recipient address.Address) error {
+	if recipient.Domain() != s.Domain {
+		return newReply(550, "5.7.1 this relay accepts mail only for "+s.Domain)
 	}
 	return nil
 }
 
-// Rcpt implements smtp.Session.
-func (s *inboundSession) Rcpt(text string, _ *smtp.RcptOptions) error {
-	recipient, err := parseRecipient(text)
-	if err != nil {
-		return err
-	}
-	options := &s.server.options
-	if recipient.Domain() != options.Domain {
-		return newReply(550, 7, 1, "this relay accepts mail only for "+options.Domain)
-	}
-	if recipient == notice.Sender(options.Domain) {
-		// It is a contact of subscribers, so their updates name it. A stock relay
-		// would abandon the whole transaction at a refusal here.
-		return nil
-	}
-	var result envelope.Result
-	err = options.Store.View(s.server.ctx, func(reader store.Reader) error {
-		result, err = options.Mailboxes.CheckRecipient(reader, recipient)
-		return err
-	})
-	if err != nil {
-		return s.server.reportInternalError(err)
-	}
-	if result.Status != envelope.Delivered {
-		return convertResult(result)
-	}
-	s.recipients = append(s.recipients, recipient)
-	return nil
-}
-
-// Data implements smtp.Session.
-func (s *inboundSession) Data(reader io.Reader) error {
-	data, err := readData(reader)
-	if err != nil {
-		return err
-	}
-	if len(s.recipients) == 0 {
-		return newReply(550, 1, 1, "no such mailbox")
-	}
-	options := &s.server.options
-	ctx, cancel := context.WithTimeout(s.server.ctx, intake.KeyLookupTimeout)
-	defer cancel()
-	message, refusal := intake.CheckInbound(ctx, envelope.Envelope{From: s.from, Recipients: s.recipients, Data: data}, options.LookupTXT)
+func (inboundPolicy) prepareMessage(s *session, received *wire.Message) (storeFunc, error) {
+	message, refusal := intake.CheckInboundBody(s.ctx, s.Store, received.Envelope, s.LookupTXT)
 	if refusal != nil {
-		return convertResult(*refusal)
+		return nil, convertResult(*refusal)
 	}
-	var results []envelope.Result
-	err = options.Store.UpdateUrgently(s.server.ctx, func(tx *store.Tx) error {
-		results, err = options.Mailboxes.Deliver(tx, message)
-		return err
-	})
+	messageID, err := readMessageID(s, message)
 	if err != nil {
-		return s.server.reportInternalError(err)
+		return nil, err
 	}
-	crashpoint.Reach("relay.inbound.after-commit")
-	return combineResults(results)
-}
-
-// combineResults returns the one reply that SMTP has for all recipients. If
-// they differ it asks for a retry, which those who have the message drop.
-func combineResults(results []envelope.Result) error {
-	isUniform := true
-	for _, result := range results {
-		if result.Status == envelope.Deferred {
-			return convertResult(result)
+	return func(tx *store.Tx) (*reply, error) {
+		results, err := s.Mailboxes.Deliver(tx, message)
+		if err != nil {
+			return nil, err
 		}
-		isUniform = isUniform && result.Status == results[0].Status
-	}
-	if !isUniform {
-		return newReply(451, 2, 0, "a mailbox closed during the transaction, try again")
-	}
-	if results[0].Status == envelope.Refused {
-		return convertResult(results[0])
-	}
-	return nil
+		// SMTP has one reply for all recipients. After a deferral, those who have the
+		// message drop the retry.
+		combined := slices.MinFunc(results, func(first, second envelope.Result) int { return cmp.Compare(first.Status, second.Status) })
+		if combined.Status == envelope.Delivered && messageID != "" {
+			err = s.reportRefusals(tx, message, messageID, results)
+		}
+		return convertResult(combined), err
+	}, nil
 }
 
-func convertResult(result envelope.Result) error {
-	reply := &smtp.SMTPError{Code: result.Code, Message: result.Reason}
-	if enhancedStatusPattern.MatchString(result.Reason) {
-		reply.EnhancedCode = smtp.NoEnhancedCode
+// readMessageID returns "" unless message may need a notification. That goes only
+// to a sender whose domain has signed the message, so it is no backscatter.
+func readMessageID(s *session, message envelope.Envelope) (string, error) {
+	if len(message.Recipients) == 1 || message.Class != envelope.Chat || message.From == "" || message.From.Domain() != message.SourceDomain {
+		return "", nil
 	}
-	return reply
+	data, err := message.OpenData(s.ctx, s.Store)
+	if err != nil {
+		return "", err
+	}
+	header, err := mailauth.ReadHeader(data)
+	return strings.Trim(header.MessageID, "<>"), err
+}
+
+// reportRefusals tells the sender of an accepted message which recipients refused it.
+func (s *session) reportRefusals(tx *store.Tx, message envelope.Envelope, messageID string, results []envelope.Result) error {
+	report := dsn.Report{MessageID: messageID}
+	for index, result := range results {
+		// The postmaster is a contact of subscribers, so their updates name it.
+		if recipient := message.Recipients[index]; result.Status == envelope.Refused && recipient != notice.Sender(s.Domain) {
+			status := cmp.Or(enhancedStatusPattern.FindString(result.Reason), "5.0.0")
+			report.Recipients = append(report.Recipients, dsn.Recipient{Address: recipient, Action: dsn.Failed, Status: status, Diagnostic: result.String()})
+		}
+	}
+	if len(report.Recipients) == 0 {
+		return nil
+	}
+	return s.Queue.Enqueue(tx, envelope.Envelope{
+		Recipients: []address.Address{message.From}, Data: dsn.FormatFrom(s.Domain, report, message.From, s.Clock.Now()), SourceDomain: s.Domain,
+	}, queue.Origin{})
 }

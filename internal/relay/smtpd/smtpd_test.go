@@ -181,21 +181,6 @@ func TestForwardedMailPassesTheNextRelay(t *testing.T) {
 	}
 }
 
-func FuzzInboundSession(f *testing.F) {
-	relays := newFixture(f)
-	f.Add("", bob.String(), relays.signMessage(alice.Domain(), buildMessage(alice, "m1", 10)))
-	f.Add(alice.String(), carol.String(), "From: alice@one.test\r\n\r\nhello\r\n")
-	f.Fuzz(func(t *testing.T, from, recipient, data string) {
-		session := &inboundSession{transaction: transaction{server: relays.relays[bob.Domain()].inbound}, hasTLS: true}
-		if session.Mail(from, nil) != nil || session.Rcpt(recipient, nil) != nil || session.Data(strings.NewReader(data)) != nil {
-			return
-		}
-		if session.recipients[0] != bob || !strings.Contains(data, "-----BEGIN PGP MESSAGE-----") {
-			t.Fatalf("accepted %q for %s", data, session.recipients[0])
-		}
-	})
-}
-
 func TestInboundRewritesABounceAndKeepsOnlyTheSendersDomain(t *testing.T) {
 	f := newFixture(t)
 	buildBounce := func(failed ...address.Address) string {

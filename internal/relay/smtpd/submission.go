@@ -1,12 +1,10 @@
 package smtpd
 
 import (
+	"encoding/base64"
 	"errors"
-	"io"
 	"slices"
-
-	"github.com/emersion/go-sasl"
-	"github.com/emersion/go-smtp"
+	"strings"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -16,121 +14,116 @@ import (
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/wire"
 )
 
-// NewSubmission returns the server for the relay's users, with implicit TLS
-// (RFC 8314 section 3.3). It registers the handler for queue.KindSubmission, so
-// call it before the queue runs.
+// NewSubmission returns the server for the relay's users. It registers the handler
+// for queue.KindSubmission, so call it before the queue runs.
 func NewSubmission(options Options) *Server {
-	s := newServer(options, func(s *Server, connection *smtp.Conn) smtp.Session {
-		return &submissionSession{transaction: transaction{server: s}, remoteAddress: connection.Conn().RemoteAddr().String()}
-	})
-	s.implicitTLS = true
+	s := newServer(options, submissionPolicy{})
 	options.Queue.HandleResults(queue.KindSubmission, s.notifySender)
 	return s
 }
 
-type submissionSession struct {
-	transaction
-	remoteAddress string
-	login         address.Address
+// runAuth implements PLAIN (RFC 4954, RFC 4616). A first login creates the account.
+func (s *session) runAuth(arguments string) error {
+	mechanism, response, hasResponse := strings.Cut(arguments, " ")
+	switch {
+	case !s.policy.offersLogin():
+		return newReply(502, "5.5.1 this port has no authentication")
+	case !s.conn.HasTLS():
+		return replyNeedsTLS
+	case !s.isGreeted || s.login != "":
+		return newReply(503, "5.5.1 AUTH must follow EHLO, and can succeed once")
+	case !strings.EqualFold(mechanism, "PLAIN"):
+		return newReply(504, "5.5.4 the only mechanism is PLAIN")
+	case !hasResponse:
+		s.addReply(newReply(334, ""))
+		response, _ = s.readCommand()
+	}
+	decoded, err := base64.StdEncoding.DecodeString(response)
+	fields := strings.Split(string(decoded), "\x00")
+	if err != nil || len(fields) != 3 {
+		return newReply(501, "5.5.2 expected a PLAIN response in base64")
+	}
+	if fields[0] != "" && fields[0] != fields[1] {
+		return newReply(535, "5.7.8 authorization identity must be empty or equal the user name")
+	}
+	return s.logIn(fields[1], fields[2])
 }
 
-// AuthMechanisms implements smtp.AuthSession.
-func (s *submissionSession) AuthMechanisms() []string { return []string{sasl.Plain} }
-
-// Auth implements smtp.AuthSession. A first login creates the account.
-func (s *submissionSession) Auth(mechanism string) (sasl.Server, error) {
-	if mechanism != sasl.Plain {
-		return nil, smtp.ErrAuthUnknownMechanism
+func (s *session) logIn(userName, password string) error {
+	login, err := address.Parse(userName)
+	if err != nil {
+		return newReply(535, "5.7.8 user name must be an address: "+err.Error())
 	}
-	return sasl.NewPlainServer(func(identity, username, password string) error {
-		if identity != "" && identity != username {
-			return newReply(535, 7, 8, "authorization identity must be empty or equal the user name")
-		}
-		login, err := address.Parse(username)
-		if err != nil {
-			return newReply(535, 7, 8, "user name must be an address: "+err.Error())
-		}
-		err = s.server.options.Accounts.Authenticate(account.WithRemoteAddress(s.server.ctx, s.remoteAddress), login, password)
-		if errors.Is(err, account.ErrLimited) {
-			return newReply(454, 7, 0, err.Error())
-		}
-		if errors.Is(err, account.ErrDenied) {
-			return newReply(535, 7, 8, err.Error())
-		}
-		if err != nil {
-			return s.server.reportInternalError(err)
-		}
-		s.login = login
-		return nil
-	}), nil
-}
-
-// Mail implements smtp.Session.
-func (s *submissionSession) Mail(text string, _ *smtp.MailOptions) error {
-	if s.login == "" {
-		return newReply(530, 7, 0, "authentication required")
+	holder, err := s.Accounts.Login(s.ctx, login, password)
+	if err == nil && holder.State != account.Active {
+		err = account.ErrRetired
 	}
-	if from, err := address.Parse(text); err != nil || from != s.login {
-		return newReply(553, 7, 1, "MAIL FROM must be the login address")
+	switch {
+	case errors.Is(err, account.ErrDenied):
+		return newReply(535, "5.7.8 "+err.Error())
+	case errors.Is(err, account.ErrLimited):
+		return newReply(454, "4.7.0 "+err.Error())
+	case err != nil:
+		return err
 	}
-	s.from = s.login
+	s.ctx, s.login = s.Gate.ChargeAccount(s.ctx, holder), login
+	s.addReply(newReply(235, "2.7.0 authenticated"))
 	return nil
 }
 
-// Rcpt implements smtp.Session. It accepts unknown recipients too, because
-// Delta Chat abandons the whole message at the first refusal.
-func (s *submissionSession) Rcpt(text string, _ *smtp.RcptOptions) error {
-	recipient, err := parseRecipient(text)
-	if err == nil {
-		s.recipients = append(s.recipients, recipient)
+type submissionPolicy struct{}
+
+func (submissionPolicy) offersLogin() bool { return true }
+
+func (submissionPolicy) reachCrashPoint() { crashpoint.Reach("relay.submission.after-commit") }
+
+func (submissionPolicy) checkSender(s *session, path string) (address.Address, error) {
+	if s.login == "" {
+		return "", newReply(530, "5.7.0 authentication required")
 	}
-	return err
+	if from, err := address.Parse(path); err != nil || from != s.login {
+		return "", newReply(553, "5.7.1 MAIL FROM must be the login address")
+	}
+	return s.login, nil
 }
 
-// Data implements smtp.Session.
-func (s *submissionSession) Data(reader io.Reader) error {
-	data, err := readData(reader)
-	if err != nil {
-		return err
-	}
-	message, header, refusal := intake.Check(s.from, data)
+// checkRecipient accepts unknown recipients too, because Delta Chat abandons the
+// whole message at the first refusal.
+func (submissionPolicy) checkRecipient(*session, address.Address) error { return nil }
+
+func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (storeFunc, error) {
+	message, header, refusal := intake.CheckBody(s.ctx, s.Store, received.Envelope)
 	if refusal != nil {
-		return convertResult(*refusal)
+		return nil, convertResult(*refusal)
 	}
-	message.Recipients = s.recipients
 	if header.From != s.login {
-		return newReply(554, 7, 1, "the From field must be the login address")
+		return nil, newReply(554, "5.7.1 the From field must be the login address")
 	}
-	if admit := s.server.options.AdmitRecipients; admit != nil {
-		if err := admit(s.login, len(s.recipients)); err != nil {
-			return newReply(451, 7, 1, err.Error())
+	if err := s.Gate.AdmitRecipients(s.ctx, s.login, len(message.Recipients)); err != nil {
+		return nil, err
+	}
+	if index := slices.Index(message.Recipients, notice.Sender(s.Domain)); index >= 0 && s.HandlePostmasterMail != nil {
+		// Nothing that the postmaster acts on is large enough to have a body handle.
+		if !message.HasBody() {
+			if err := s.HandlePostmasterMail(s.ctx, s.login, message.Data); err != nil {
+				return nil, err
+			}
 		}
+		message.Recipients = slices.Delete(message.Recipients, index, index+1)
 	}
-	postmaster := notice.Sender(s.login.Domain())
-	if handle := s.server.options.HandlePostmasterMail; handle != nil && slices.Contains(s.recipients, postmaster) {
-		if err := handle(s.server.ctx, s.login, data); err != nil {
-			return s.server.reportInternalError(err)
+	terms := queue.Terms{Owner: s.login, IsTracked: true, Origin: queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}}
+	return func(tx *store.Tx) (*reply, error) {
+		err := s.Accounts.CheckAccess(tx, terms.Owner)
+		if err != nil || len(message.Recipients) == 0 {
+			return replyOK, err
 		}
-		message.Recipients = slices.DeleteFunc(s.recipients, func(recipient address.Address) bool { return recipient == postmaster })
-		if len(message.Recipients) == 0 {
-			return nil
+		ticket, err := s.Queue.Append(tx, message, terms)
+		if errors.Is(err, queue.ErrLimited) { // Append has written nothing, so the other messages can commit.
+			return convertRefusal(err), nil
 		}
-	}
-	origin := queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}
-	var ticket queue.Ticket
-	err = s.server.options.Store.UpdateUrgently(s.server.ctx, func(tx *store.Tx) (err error) {
-		ticket, err = s.server.options.Queue.Append(tx, message, queue.Terms{Owner: s.login, IsTracked: true, Origin: origin})
-		return err
-	})
-	if errors.Is(err, queue.ErrLimited) {
-		return newReply(452, 3, 1, err.Error())
-	}
-	if err != nil {
-		return s.server.reportInternalError(err)
-	}
-	crashpoint.Reach("relay.submission.after-commit")
-	// The library takes the text of any reply, a positive one too, as an error.
-	return newReply(250, 0, 0, api.FormatSubmissionReply(api.Ticket(ticket.String())))
+		return newReply(250, "2.0.0 "+api.FormatSubmissionReply(api.Ticket(ticket.String()))), err
+	}, nil
 }

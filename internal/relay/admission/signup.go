@@ -1,0 +1,205 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	tableSignUpMode  = store.Table(0xd0) + iota // -> index in signUpModes
+	tableInvitations                            // digest of the token -> Invitation
+)
+
+const invitationVersion = 1
+
+// SignUpMode says who can create an account.
+type SignUpMode string
+
+// The modes. An operator can create accounts in each.
+const (
+	SignUpOpen         SignUpMode = "open"
+	SignUpByInvitation SignUpMode = "invitation"
+	SignUpClosed       SignUpMode = "closed"
+)
+
+// signUpModes is in the order of the values that are stored on disk.
+var signUpModes = []SignUpMode{SignUpOpen, SignUpByInvitation, SignUpClosed}
+
+var errInvalidInvitation = fmt.Errorf("%w without a valid invitation", account.ErrSignUpsClosed)
+
+// Capacity says whether a relay takes new users.
+type Capacity struct {
+	Shutdown shutdown.State
+	SignUp   SignUpMode
+	// FreeAccounts is the number of accounts that anyone can still create.
+	FreeAccounts uint64
+	isFull       bool
+}
+
+// GetCapacity returns the current capacity.
+func (g *Gate) GetCapacity(ctx context.Context) (capacity Capacity, err error) {
+	err = g.store.ViewLocal(ctx, func(reader store.Reader) error {
+		modeIndex, err := store.GetUint(reader, store.NewKey(tableSignUpMode))
+		if err != nil {
+			return err
+		}
+		capacity.SignUp = signUpModes[min(modeIndex, uint64(len(signUpModes)-1))]
+		if capacity.Shutdown, err = shutdown.Load(reader); err != nil || capacity.Shutdown.Notice != nil {
+			return err
+		}
+		activeCount, err := account.Count(reader, account.Active)
+		freeCount := max(int64(g.limits.Accounts)-int64(activeCount), 0)
+		if capacity.isFull = freeCount == 0; capacity.SignUp == SignUpOpen {
+			capacity.FreeAccounts = uint64(freeCount)
+		}
+		return err
+	})
+	return capacity, err
+}
+
+// SetSignUpMode takes effect at once, and is durable.
+func (g *Gate) SetSignUpMode(ctx context.Context, mode SignUpMode) error {
+	modeIndex := slices.Index(signUpModes, mode)
+	if modeIndex < 0 {
+		return fmt.Errorf("sign-up mode is %q, expected one of %q", mode, signUpModes)
+	}
+	return g.store.Update(ctx, func(tx *store.Tx) error {
+		tx.SetUint(store.NewKey(tableSignUpMode), uint64(modeIndex))
+		return nil
+	})
+}
+
+// CheckSignUp returns the error that AdmitSignUp would return for a client that is
+// within its rate and has no invitation.
+func (g *Gate) CheckSignUp(ctx context.Context) error {
+	needsInvitation, err := g.checkCapacity(ctx)
+	if needsInvitation {
+		return errInvalidInvitation
+	}
+	return err
+}
+
+func (g *Gate) checkCapacity(ctx context.Context) (needsInvitation bool, err error) {
+	switch capacity, err := g.GetCapacity(ctx); {
+	case err != nil:
+		return false, err
+	case capacity.Shutdown.Notice != nil:
+		return false, fmt.Errorf("%w, because it shuts down on %s", account.ErrSignUpsClosed, capacity.Shutdown.Notice.Date.Format(time.DateOnly))
+	case capacity.SignUp == SignUpClosed:
+		return false, account.ErrSignUpsClosed
+	case capacity.isFull:
+		return false, fmt.Errorf("%w, because it has reached its limit of %d", account.ErrSignUpsClosed, g.limits.Accounts)
+	default:
+		return capacity.SignUp == SignUpByInvitation, nil
+	}
+}
+
+// AdmitSignUp refuses a new account if the relay is closed, full or shutting down,
+// or if the client has made too many. It uses up the invitation of ctx, if the relay
+// requires one.
+func (g *Gate) AdmitSignUp(ctx context.Context) error {
+	needsInvitation, err := g.checkCapacity(ctx)
+	if from := getOrigin(ctx); err == nil && from.isLimited {
+		if delay := g.signUps.Take(from.client, 1); delay > 0 {
+			err = newLimitError(delay, "your IP address has exceeded %d new accounts per hour", g.limits.SignUpsPerHour)
+		}
+	}
+	if err == nil && needsInvitation {
+		err = g.useInvitation(ctx)
+	}
+	if err != nil {
+		g.refusedSignUps.Add(1)
+	}
+	return err
+}
+
+// Invitation lets its holders create accounts while sign-up is by invitation.
+type Invitation struct {
+	RemainingUses uint64    `json:"uses"`
+	ExpiresAt     time.Time `json:"expires_at"`
+}
+
+type invitationKey struct{}
+
+// WithInvitation returns a context whose sign-up presents token.
+func WithInvitation(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, invitationKey{}, token)
+}
+
+func buildInvitationKey(token string) store.Key {
+	digest := sha256.Sum256([]byte(token))
+	return store.NewKey(tableInvitations).AppendString(string(digest[:]))
+}
+
+func putInvitation(tx *store.Tx, key []byte, invitation Invitation) {
+	if invitation.RemainingUses == 0 {
+		tx.Delete(key)
+		return
+	}
+	tx.Set(key, store.NewEncoder(invitationVersion).PutUint(invitation.RemainingUses).PutTime(invitation.ExpiresAt).Bytes())
+}
+
+func decodeInvitation(value []byte) (Invitation, error) {
+	row := store.NewDecoder(value, invitationVersion)
+	return Invitation{row.ReadUint(), row.ReadTime()}, row.Finish()
+}
+
+// CreateInvitation returns the token of a new invitation, and deletes the expired ones.
+func (g *Gate) CreateInvitation(ctx context.Context, invitation Invitation) (token string, err error) {
+	token = rand.Text()
+	return token, g.store.Update(ctx, func(tx *store.Tx) error {
+		table := store.NewKey(tableInvitations)
+		err := tx.Scan(table, table.End(), func(key, value []byte) (bool, error) {
+			stored, err := decodeInvitation(value)
+			if err == nil && !g.clock.Now().Before(stored.ExpiresAt) {
+				tx.Delete(slices.Clone(key))
+			}
+			return true, err
+		})
+		putInvitation(tx, buildInvitationKey(token), invitation)
+		return err
+	})
+}
+
+// RevokeInvitation returns an error unless token was a stored invitation.
+func (g *Gate) RevokeInvitation(ctx context.Context, token string) error {
+	return g.store.Update(ctx, func(tx *store.Tx) error {
+		_, found, err := tx.Get(buildInvitationKey(token))
+		if err == nil && !found {
+			return errors.New("the invitation is unknown or used up")
+		}
+		tx.Delete(buildInvitationKey(token))
+		return err
+	})
+}
+
+func (g *Gate) useInvitation(ctx context.Context) error {
+	token, _ := ctx.Value(invitationKey{}).(string)
+	if token == "" {
+		return errInvalidInvitation
+	}
+	return g.store.Update(ctx, func(tx *store.Tx) error {
+		key := buildInvitationKey(token)
+		value, found, err := tx.Get(key)
+		if err != nil || !found {
+			return cmp.Or(err, errInvalidInvitation)
+		}
+		invitation, err := decodeInvitation(value)
+		if err != nil || !g.clock.Now().Before(invitation.ExpiresAt) {
+			return cmp.Or(err, errInvalidInvitation)
+		}
+		invitation.RemainingUses--
+		putInvitation(tx, key, invitation)
+		return nil
+	})
+}

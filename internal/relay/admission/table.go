@@ -1,0 +1,147 @@
+package admission
+
+import (
+	"cmp"
+	"container/list"
+	"fmt"
+	"sync"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"example.org/vostok/internal/relay/budget"
+)
+
+const groupTreeDegree = 16
+
+// connectionTable shares the limit on connections max-min fairly. When it is full,
+// a new connection replaces the oldest one of the owner that has most, unless its
+// own client has nearly as many.
+type connectionTable struct {
+	limit int
+
+	mutex  sync.Mutex
+	groups map[budget.Owner]*connectionGroup
+	// ranked has the groups of each class, in the order of eviction.
+	ranked [budget.Established + 1]*btreemap.BTreeMap[groupRank, *connectionGroup]
+	counts [budget.Established + 1]int
+	// clientCounts has the connections of each limited client, whoever their owner is.
+	clientCounts map[budget.Owner]int
+	sequence     uint64
+}
+
+// connectionGroup has the connections of one owner, oldest first.
+type connectionGroup struct {
+	owner       budget.Owner
+	connections list.List
+	sequence    uint64
+}
+
+type groupRank struct {
+	count    int
+	sequence uint64
+}
+
+func (g *connectionGroup) getRank() groupRank { return groupRank{g.connections.Len(), g.sequence} }
+
+func compareRanks(first, second groupRank) int {
+	return cmp.Or(cmp.Compare(second.count, first.count), cmp.Compare(first.sequence, second.sequence))
+}
+
+func (t *connectionTable) initialize(limit int) {
+	t.limit, t.groups, t.clientCounts = limit, map[budget.Owner]*connectionGroup{}, map[budget.Owner]int{}
+	for class := range t.ranked {
+		t.ranked[class] = btreemap.New[groupRank, *connectionGroup](groupTreeDegree, compareRanks)
+	}
+}
+
+func (t *connectionTable) getCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.counts[budget.Stranger] + t.counts[budget.Established]
+}
+
+// add returns the reason for a refusal, or else "" and perhaps a connection that
+// the caller must close.
+func (t *connectionTable) add(added *connection, clientLimit int) (evicted *connection, reason string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	client := added.origin.client
+	if added.origin.isLimited && t.clientCounts[client] >= clientLimit {
+		return nil, fmt.Sprintf("your IP address is at its limit of %d connections; try again later", clientLimit)
+	}
+	if t.counts[budget.Stranger]+t.counts[budget.Established] >= t.limit {
+		if evicted = t.selectEvicted(client); evicted == nil {
+			return nil, fmt.Sprintf("the relay is at its limit of %d connections; try again later", t.limit)
+		}
+		t.removeLocked(evicted)
+	}
+	t.clientCounts[client]++
+	t.link(added, client)
+	return evicted, ""
+}
+
+// selectEvicted lets a client without connections replace any stranger while
+// strangers have over half of the limit. However many addresses they use, an
+// established account can then still connect and log in.
+func (t *connectionTable) selectEvicted(client budget.Owner) *connection {
+	ownCount := t.clientCounts[client]
+	for class, ranked := range t.ranked {
+		rank, largest, found := ranked.Min()
+		if found && (rank.count > ownCount+1 || ownCount == 0 && budget.Class(class) == budget.Stranger && t.counts[class] > t.limit/2) {
+			return largest.connections.Front().Value.(*connection)
+		}
+	}
+	return nil
+}
+
+// transfer charges an open connection to owner.
+func (t *connectionTable) transfer(moved *connection, owner budget.Owner) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if moved.group != nil && moved.group.owner != owner {
+		t.unlink(moved)
+		t.link(moved, owner)
+	}
+}
+
+// remove does nothing for a connection that is not in the table.
+func (t *connectionTable) remove(removed *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if removed.group != nil {
+		t.removeLocked(removed)
+	}
+}
+
+func (t *connectionTable) removeLocked(removed *connection) {
+	t.unlink(removed)
+	client := removed.origin.client
+	if t.clientCounts[client]--; t.clientCounts[client] == 0 {
+		delete(t.clientCounts, client)
+	}
+}
+
+func (t *connectionTable) link(added *connection, owner budget.Owner) {
+	group := t.groups[owner]
+	if group == nil {
+		t.sequence++
+		group = &connectionGroup{owner: owner, sequence: t.sequence}
+		t.groups[owner] = group
+	}
+	t.ranked[owner.Class].Delete(group.getRank())
+	added.group, added.element = group, group.connections.PushBack(added)
+	t.ranked[owner.Class].ReplaceOrInsert(group.getRank(), group)
+	t.counts[owner.Class]++
+}
+
+func (t *connectionTable) unlink(removed *connection) {
+	group := removed.group
+	t.ranked[group.owner.Class].Delete(group.getRank())
+	if group.connections.Remove(removed.element); group.connections.Len() > 0 {
+		t.ranked[group.owner.Class].ReplaceOrInsert(group.getRank(), group)
+	} else {
+		delete(t.groups, group.owner)
+	}
+	removed.group, removed.element = nil, nil
+	t.counts[group.owner.Class]--
+}

@@ -1,0 +1,107 @@
+package httpd
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/wire"
+)
+
+const (
+	// MaxHeaderBytes limits the header of a request. It fits the 1,000 recipients
+	// that a stock relay names in one.
+	MaxHeaderBytes = 128 << 10
+	// writeStepBytes is what a response must move within wire.ProgressTimeout.
+	writeStepBytes = 16 << 10
+)
+
+var requestCount = counter.New("https_requests", "Requests on the HTTPS port, without those on links.")
+
+type connectionKey struct{}
+
+// NewServer returns the server of the public HTTPS port. Its timeouts measure
+// progress, and the context of each request is charged to the request's client.
+func NewServer(logger *slog.Logger, gate *admission.Gate, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			admission.StopMetering(request.Context().Value(connectionKey{}).(net.Conn))
+			progress := &progressWriter{writer, http.NewResponseController(writer)}
+			if request.Body != http.NoBody {
+				body := &progressReader{request.Body, progress.controller}
+				body.extendDeadline() // This also covers a body that the handler leaves unread.
+				request = request.WithContext(request.Context())
+				request.Body = body
+			}
+			defer progress.extendDeadline()
+			handler.ServeHTTP(progress, request)
+		}),
+		ConnContext: func(ctx context.Context, stream net.Conn) context.Context {
+			return context.WithValue(gate.ChargeConnection(ctx, stream), connectionKey{}, stream)
+		},
+		ConnState: func(stream net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				admission.MeterInput(stream)
+			}
+		},
+		ReadHeaderTimeout: time.Minute,
+		WriteTimeout:      wire.ProgressTimeout,
+		IdleTimeout:       peer.IdleTimeout + time.Minute,
+		MaxHeaderBytes:    MaxHeaderBytes,
+		// These messages are failed handshakes, with the peer's IP address.
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// abortConnection interrupts the transfers of the request with ctx.
+func abortConnection(ctx context.Context) {
+	if stream, found := ctx.Value(connectionKey{}).(net.Conn); found {
+		if secured, isTLS := stream.(interface{ NetConn() net.Conn }); isTLS {
+			stream = secured.NetConn() // A TLS closure alert could block.
+		}
+		stream.Close()
+	}
+}
+
+type progressReader struct {
+	io.ReadCloser
+	controller *http.ResponseController
+}
+
+func (r *progressReader) extendDeadline() {
+	_ = r.controller.SetReadDeadline(time.Now().Add(wire.ProgressTimeout)) // It fails only if the next read does.
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	r.extendDeadline()
+	return r.ReadCloser.Read(buffer)
+}
+
+type progressWriter struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+}
+
+// Unwrap serves http.ResponseController.
+func (w *progressWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *progressWriter) extendDeadline() {
+	_ = w.controller.SetWriteDeadline(time.Now().Add(wire.ProgressTimeout)) // It fails only if the next write does.
+}
+
+func (w *progressWriter) Write(data []byte) (writtenCount int, err error) {
+	for writtenCount < len(data) && err == nil {
+		var count int
+		w.extendDeadline()
+		count, err = w.ResponseWriter.Write(data[writtenCount:min(len(data), writtenCount+writeStepBytes)])
+		writtenCount += count
+	}
+	return writtenCount, err
+}
