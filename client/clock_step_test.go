@@ -47,7 +47,9 @@ func TestClockIsMeasuredOnOtherRelaysWhileTheFirstHangs(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
 	f.createContactOf(mover, 0)
-	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	mover.refusePath(api.PathUploads) // The device's clock then decides the hold.
+	_, err := mover.Move(t.Context(), f.Domain(1), client.MoveOptions{})
+	f.requireSuccess(err)
 	var answerCount atomic.Int32
 	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
 		if request.URL.Path != api.PathInfo {

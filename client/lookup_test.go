@@ -1,13 +1,20 @@
 package client_test
 
 import (
+	"bytes"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/locator"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/vcard"
 )
 
 // syncUntil lets protocol time pass in steps, with a sync of every device in
@@ -80,10 +87,29 @@ func TestReachWhenTheOldRelayDiesAndAllItsUsersMove(t *testing.T) {
 	})
 }
 
+func (d *recordingDevice) getLocatorKey() record.Key {
+	encoded, err := d.ExportContact()
+	d.fixture.requireSuccess(err)
+	cards, _, err := vcard.Parse(bytes.NewReader(encoded))
+	d.fixture.requireSuccess(err)
+	found, err := locator.Parse(cards[0].Certificate.Locator())
+	d.fixture.requireSuccess(err)
+	return found.Key
+}
+
+func mentionsRecord(request *http.Request, key record.Key) bool {
+	text := []byte(request.URL.Path)
+	if request.GetBody != nil {
+		body, _ := request.GetBody()
+		text, _ = io.ReadAll(body)
+	}
+	return bytes.Contains(text, []byte(key.String()))
+}
+
 func TestLookupsGoThroughTheOwnRelay(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
-	f.createContactOf(mover, 0)
+	locatorKey := f.createContactOf(mover, 0).getLocatorKey()
 	f.Stop(0)
 	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
 	f.WaitUntil("the update is served", func() bool { return mover.requireStatus().State == client.ChangeStateServed })
@@ -91,19 +117,20 @@ func TestLookupsGoThroughTheOwnRelay(t *testing.T) {
 		t.Errorf("status is %+v, expected one contact whose relay is awaited", status)
 	}
 
-	countExchanges := func(jump time.Duration) (count int) {
-		f.Clock().Jump(jump)
-		mover.takeRequests()
-		mover.requireSync()
-		for _, request := range mover.takeRequests() {
-			if strings.Contains(request, "record") {
-				count++
-				if request != f.Domain(1)+" POST record-exchange" {
-					t.Errorf("request %q does not go through the own relay", request)
-				}
+	var lookupCount atomic.Int32
+	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if mentionsRecord(request, locatorKey) {
+			if lookupCount.Add(1); request.URL.Host != f.Domain(1) || request.URL.Path != api.PathRecordExchange {
+				t.Errorf("request %s does not go through the own relay", request.URL)
 			}
 		}
-		return count
+		return next.RoundTrip(request)
+	})
+	countExchanges := func(jump time.Duration) int32 {
+		f.Clock().Jump(jump)
+		lookupCount.Store(0)
+		mover.requireSync()
+		return lookupCount.Load()
 	}
 	// The contact has not moved, so each lookup asks all three record relays.
 	for _, jump := range []time.Duration{6 * time.Minute, 15 * time.Minute} {
@@ -118,19 +145,19 @@ func TestLookupsContinueWhileTheNextChangeIsHeld(t *testing.T) {
 	mover := f.createUser(0)
 	contact := f.createContactOf(mover, 0)
 	f.Stop(0)
-	f.requireQueued(contact.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
 	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
 	f.WaitUntil("the update is served", func() bool { return mover.requireStatus().State == client.ChangeStateServed })
 	mover.requireSync()
 
-	second := f.requireQueued(mover.Move(t.Context(), f.Domain(3), client.MoveOptions{}))
+	second := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(3)))
+	f.requireQueued(contact.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
 	f.Clock().Jump(6 * time.Minute)
 	mover.requireSync()
 	if !mover.knowsAddressesOf(contact) {
 		t.Fatal("the contact was not looked up during the hold of the second change")
 	}
 
-	// The held announcement gets the new address, so no redirect is needed.
+	// The held version gets the new address, and the first is never sent there.
 	f.Clock().Jump(5*time.Minute + 15*time.Second)
 	mover.requireSync()
 	f.Clock().Jump(10 * time.Minute)

@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
@@ -98,7 +99,7 @@ func (d *recordingDevice) recordEvent(event client.Event) {
 
 func isUpdateMail(raw []byte) bool {
 	header, _, _ := bytes.Cut(raw, []byte("\r\n\r\n"))
-	return bytes.Contains(header, []byte(address.UpdateLocalPart+"@")) && !bytes.Contains(header, []byte("vostok-receipt."))
+	return bytes.Contains(header, []byte(address.UpdateLocalPart+"@"))
 }
 
 func (f *moveFixture) requireSuccess(err error) {
@@ -194,6 +195,19 @@ func (d *recordingDevice) requireList(mover *recordingDevice, expected client.Ch
 func (f *moveFixture) releaseAll() {
 	f.t.Helper()
 	f.Clock().Jump(21 * time.Minute)
+	// A standby, or the holder of an older version, ends in the round after the release.
+	settled := make(chan struct{})
+	defer close(settled)
+	go func() {
+		for {
+			select {
+			case <-settled:
+				return
+			case <-time.After(time.Second):
+				f.Clock().Jump(holder.RoundInterval)
+			}
+		}
+	}()
 	f.WaitUntilSettled()
 }
 

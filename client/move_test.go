@@ -30,10 +30,6 @@ func TestBudgetThreeChangesFor5200ContactsMakeOneSet(t *testing.T) {
 	f.requireQueued(mover.RemoveAddress(t.Context(), login.Address.String()))
 	f.Clock().Jump(5 * time.Minute)
 	last := f.requireQueued(mover.Move(t.Context(), f.Domain(3), client.MoveOptions{}))
-	uploads := slices.DeleteFunc(mover.takeRequests(), func(request string) bool { return !strings.HasSuffix(request, "PUT announcements") })
-	if len(uploads) != 1 {
-		t.Errorf("uploads are %q, expected one", uploads)
-	}
 	f.releaseAll() // The mover is offline.
 
 	parallel.ForEach(contactCount, func(index int) {
@@ -59,7 +55,7 @@ func TestMoveHoldsTheUpdateAndDrainsTheOldAddress(t *testing.T) {
 	mover.takeRequests()
 
 	moved := f.requireQueued(mover.Move(t.Context(), "https://"+strings.ToUpper(f.Domain(1))+"/", client.MoveOptions{}))
-	expectedRequests := []string{"relay1.test PUT drain", "relay2.test POST record-exchange", "relay2.test PUT account", "relay2.test PUT announcements"}
+	expectedRequests := []string{"relay1.test POST record-exchange", "relay1.test PUT drain", "relay2.test POST record-exchange", "relay2.test PUT account", "relay2.test PUT uploads"}
 	if requests := mover.takeRequests(); !slices.Equal(requests, expectedRequests) {
 		t.Errorf("requests are %q, expected %q", requests, expectedRequests)
 	}
@@ -133,7 +129,7 @@ func TestReachSurvivesALostUploadOrReply(t *testing.T) {
 			mover := f.createUser(0)
 			contact := f.createContactOf(mover, 0)
 			mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-				if !strings.HasPrefix(request.URL.Path, api.PathAnnouncements) {
+				if !strings.HasPrefix(request.URL.Path, api.PathUploads) {
 					return next.RoundTrip(request)
 				}
 				if isDelivered {
@@ -159,19 +155,18 @@ func TestReachSurvivesALostUploadOrReply(t *testing.T) {
 	}
 }
 
-func TestAmendmentFailsOverAndCancelsTheFirstAnnouncement(t *testing.T) {
+func TestHolderThatMissedTheSecondChangeSendsNothing(t *testing.T) {
 	f := startMoveFixture(t, 3)
 	mover := f.createUser(0)
 	contact := f.createContactOf(mover, 0)
 	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
 	f.Stop(1)
 	moved := f.requireQueued(mover.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
-	if status := mover.requireStatus(); !slices.Equal(status.UncancelledRelays, []string{f.Domain(1)}) || status.OutboxRelay != f.Domain(2) {
-		t.Errorf("status is %+v, expected an outstanding cancellation on %s", status, f.Domain(1))
+	if status := mover.requireStatus(); status.OutboxRelay != f.Domain(2) {
+		t.Errorf("status is %+v, expected the holder %s", status, f.Domain(2))
 	}
 	f.Clock().Jump(15 * time.Minute)
-	f.Restart(1)
-	mover.requireSync()
+	f.Restart(1) // The mover is offline.
 	f.releaseAll()
 	contact.requireList(mover, moved, 1)
 }
@@ -292,7 +287,7 @@ func TestReachSurvivesTheLossOfTheOutboxRelaysDisk(t *testing.T) {
 			mover := f.createUser(0)
 			contact := f.createContactOf(mover, 2)
 			f.Stop(2)
-			added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(1)))
+			added := f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
 			if isReleased {
 				f.syncUntil("the update is served", []*recordingDevice{mover}, func() bool { return mover.requireStatus().State == client.ChangeStateServed })
 				mover.requireSync()

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
@@ -25,7 +24,7 @@ func TestAccountRecordIsWrittenOnceTheRelayAnswersAgain(t *testing.T) {
 	var isUploaded, isWritten atomic.Bool
 	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
 		switch {
-		case strings.HasPrefix(request.URL.Path, api.PathAnnouncements):
+		case strings.HasPrefix(request.URL.Path, api.PathUploads):
 			isUploaded.Store(true)
 		case request.URL.Path == api.PathRecordExchange && !isUploaded.Load():
 			return nil, context.DeadlineExceeded
@@ -40,7 +39,7 @@ func TestAccountRecordIsWrittenOnceTheRelayAnswersAgain(t *testing.T) {
 	}
 }
 
-// Waiting for the timeout of each relay in turn made amendments miss the release.
+// Waiting for the timeout of each relay in turn made uploads miss the release.
 func TestAccountRecordIsWrittenWhileTheFirstRelayHangs(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
@@ -79,25 +78,25 @@ func isAccountRecordExchange(request *http.Request, ownDomains ...string) bool {
 }
 
 // A record relay that hangs holds up every request that names it.
-func TestAmendmentDoesNotWaitForAHangingCopy(t *testing.T) {
+func TestUploadDoesNotWaitForAHangingCopy(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
 	sibling := f.linkSibling(mover)
 	f.createContactOf(mover, 0)
 	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
-	amended := make(chan struct{})
-	markAmended := sync.OnceFunc(func() { close(amended) })
+	uploaded := make(chan struct{})
+	markUploaded := sync.OnceFunc(func() { close(uploaded) })
 	var hangingCount, timeoutCount atomic.Int32
 	sibling.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-		if request.Method == http.MethodPatch {
-			markAmended()
+		if request.Method == http.MethodPut && request.URL.Path == api.PathUploads {
+			markUploaded()
 		}
 		if request.URL.Path != api.PathRecordExchange || !isAccountRecordExchange(request, f.Domain(0)) {
 			return next.RoundTrip(request)
 		}
 		hangingCount.Add(1)
 		select {
-		case <-amended:
+		case <-uploaded:
 			return next.RoundTrip(request)
 		case <-request.Context().Done():
 			if errors.Is(request.Context().Err(), context.DeadlineExceeded) {
@@ -110,31 +109,4 @@ func TestAmendmentDoesNotWaitForAHangingCopy(t *testing.T) {
 	if hangingCount.Load() == 0 || timeoutCount.Load() != 0 {
 		t.Errorf("%d of %d requests for the hanging copy ran until their timeout, expected 0 of at least 1", timeoutCount.Load(), hangingCount.Load())
 	}
-}
-
-func TestOutboxRelayThatReturnsIsAmendedWhileTheFailoverHangs(t *testing.T) {
-	f := startMoveFixture(t, 2)
-	mover := f.createUser(0)
-	contact := f.createContactOf(mover, 0)
-	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
-	var hasFailed, isOutboxBack atomic.Bool
-	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-		isAnnouncement := strings.HasPrefix(request.URL.Path, api.PathAnnouncements)
-		switch {
-		case isAnnouncement && request.URL.Hostname() == f.Domain(1) && !isOutboxBack.Load():
-			hasFailed.Store(true)
-			return nil, errInjected
-		case isAnnouncement && request.Method == http.MethodPut && hasFailed.Load():
-			isOutboxBack.Store(true)
-			for request.Context().Err() == nil {
-				f.Clock().Jump(10 * time.Second)
-				time.Sleep(50 * time.Millisecond)
-			}
-			return nil, request.Context().Err()
-		}
-		return next.RoundTrip(request)
-	})
-	added := f.requireQueued(mover.AddAddress(t.Context(), f.Domain(0)))
-	f.releaseAll()
-	contact.requireList(mover, added, 1)
 }

@@ -90,7 +90,7 @@ func TestRunningSiblingLearnsOfAMoveOffADeadRelay(t *testing.T) {
 	moved := f.requireQueued(first.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
 	f.WaitUntil("the sibling has the new address", func() bool { return sibling.hasAddresses(moved.Addresses) })
 	f.WaitUntil("the sibling sees the queued announcement", func() bool { return sibling.requireStatus().State == client.ChangeStateQueued })
-	if requests := sibling.takeRequests(); slices.ContainsFunc(requests, func(request string) bool { return strings.HasSuffix(request, "PUT announcements") }) {
+	if requests := sibling.takeRequests(); slices.ContainsFunc(requests, func(request string) bool { return strings.HasSuffix(request, "PUT uploads") }) {
 		t.Errorf("the sibling uploaded the chunks too: %q", requests)
 	}
 }
@@ -100,7 +100,7 @@ func TestSiblingTakesOverFromALostDevice(t *testing.T) {
 	first := f.createUser(0)
 	contact := f.createContactOf(first, 2)
 	sibling := f.linkSibling(first)
-	first.refusePath(api.PathAnnouncements)
+	first.refusePath(api.PathUploads)
 	moved, err := first.Move(t.Context(), f.Domain(1), client.MoveOptions{})
 	if err != nil || moved.State != client.ChangeStateSaved {
 		t.Fatalf("move returned %+v and error %v, expected the state saved", moved, err)
@@ -116,7 +116,7 @@ func TestSiblingWithAWrongClockKeepsTheHold(t *testing.T) {
 	f.deviceClock = clock.System()
 	sibling := f.linkSibling(first)
 	f.deviceClock.Jump(365 * 24 * time.Hour)
-	first.refusePath(api.PathAnnouncements)
+	first.refusePath(api.PathUploads)
 	_, err := first.Move(t.Context(), f.Domain(1), client.MoveOptions{})
 	f.requireSuccess(err)
 	sibling.requireSync()

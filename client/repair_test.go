@@ -55,6 +55,7 @@ func TestLateWriterOnStockRelayGetsOneMoreUpdate(t *testing.T) {
 	moved := f.requireQueued(user.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
 	f.WaitUntilSettled()
 
+	// The stranger becomes a contact by writing, and gets the update as a late one.
 	writeAndRequireUpdates := func(senders []staleContact, expectedRepairCount int) {
 		t.Helper()
 		for _, sender := range senders {
@@ -64,8 +65,8 @@ func TestLateWriterOnStockRelayGetsOneMoreUpdate(t *testing.T) {
 		user.requireSync()
 		f.WaitUntilSettled()
 		stockCount, vostokCount, strangerCount := len(f.FetchMail(onStock.login)), len(f.FetchMail(onVostok.login)), len(f.FetchMail(stranger.login))
-		if stockCount != 1+expectedRepairCount || vostokCount != 1 || strangerCount != 0 {
-			t.Fatalf("contacts have %d, %d and %d updates, expected %d, 1 and 0", stockCount, vostokCount, strangerCount, 1+expectedRepairCount)
+		if stockCount != 1+expectedRepairCount || vostokCount != 1 || strangerCount != expectedRepairCount {
+			t.Fatalf("contacts have %d, %d and %d updates, expected %d, 1 and %d", stockCount, vostokCount, strangerCount, 1+expectedRepairCount, expectedRepairCount)
 		}
 		if repairCount := user.requireStatus().Contacts.Repaired; repairCount != expectedRepairCount {
 			t.Fatalf("status counts %d repairs, expected %d", repairCount, expectedRepairCount)
@@ -75,10 +76,10 @@ func TestLateWriterOnStockRelayGetsOneMoreUpdate(t *testing.T) {
 	writeAndRequireUpdates([]staleContact{onStock, onVostok}, 0)
 	for range 2 {
 		f.Clock().Jump(2 * day)
-		writeAndRequireUpdates([]staleContact{onStock, onStock, onVostok, stranger}, 1)
+		writeAndRequireUpdates([]staleContact{onStock, onStock, stranger}, 1)
 	}
 	repair, err := pgpmime.Decrypt(onStock.Identity, f.FetchMail(onStock.login)[1], nil)
-	if err != nil || repair.KeyPacketCount != 1 || repair.Certificate.RelayList().Version != moved.Version {
-		t.Fatalf("repair is %+v, %v; expected version %d for one recipient", repair, err, moved.Version)
+	if err != nil || repair.Certificate.RelayList().Version != moved.Version {
+		t.Fatalf("repair is %+v, %v; expected version %d", repair, err, moved.Version)
 	}
 }

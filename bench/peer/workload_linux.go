@@ -93,7 +93,7 @@ func buildAnnouncement(users *population.Population, mover int, eligible []keyup
 	if err != nil {
 		return nil, err
 	}
-	chunks, _, err := keyupdate.BuildChunks(sessionKey, eligible, cryptorand.Reader)
+	chunks, _, err := keyupdate.BuildChunks(sessionKey, eligible, time.Now(), cryptorand.Reader)
 	var built []builtChunk
 	for _, chunk := range chunks {
 		built = append(built, builtChunk{Chunk: chunk, from: from, payload: payloads.Select(chunk.SEIPDVersion)})

@@ -43,6 +43,9 @@ many accounts each still takes.`,
 				}
 			}
 			result, err := device.Move(ctx, relay, options)
+			if err == nil && (options.NoForward || options.RetireLocator) {
+				err = app.warnOfSharedGroups(device)
+			}
 			if err != nil || !wait {
 				return result, err
 			}

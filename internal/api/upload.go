@@ -49,6 +49,9 @@ type Upload struct {
 	// Release is the account's release record for Version, signed by ReleaseKey.
 	ReleaseKey record.Key    `json:"release_key"`
 	Release    record.Record `json:"release"`
+	// IsPublished means that two record relays have confirmed a release record with the
+	// same sequence number, so the holder need not write it.
+	IsPublished bool `json:"published,omitempty"`
 	// ProgressSeed signs the progress record of Version, and EncryptionKey encrypts
 	// both records. Each has 32 bytes.
 	ProgressSeed  []byte `json:"progress_seed"`

@@ -64,13 +64,13 @@ func (a *Announcer) BuildRecipients(addresses ...address.Address) (recipients ap
 				Fingerprint: certificate.Fingerprint(), Certificate: certificate.Bytes(), Addresses: []address.Address{recipient},
 			})
 		}
-		built, _, err := keyupdate.BuildChunks(a.sessionKey, contacts, rand.Reader)
+		built, _, err := keyupdate.BuildChunks(a.sessionKey, contacts, time.Now(), rand.Reader)
 		if err != nil {
 			a.t.Fatal(err)
 		}
 		chunk := api.Chunk{SEIPDVersion: built[0].SEIPDVersion}
 		for _, recipient := range built[0].Recipients {
-			chunk.Recipients = append(chunk.Recipients, api.Recipient(recipient))
+			chunk.Recipients = append(chunk.Recipients, api.Recipient{Address: recipient.Address, KeyPacket: recipient.KeyPacket})
 		}
 		recipients.Chunks = append(recipients.Chunks, chunk)
 	}

@@ -23,7 +23,7 @@ var (
 	changeCrashPoints = []string{
 		"client.move.after-sign-up", "client.move.after-save", "client.record.after-exchange", "client.announce.before-upload",
 		"client.announce.after-upload", "client.announce.before-amend", "client.announce.after-amend", "client.drain.before-request",
-		"client.drain.after-request", "client.announce.before-cancel", "client.announce.after-cancel", "client.locator.before-write",
+		"client.drain.after-request", "client.move.after-publish", "client.locator.before-write",
 	}
 	sendCrashPoints = []string{"client.send.after-queue", "client.send.after-submit"}
 	runCrashPoints  = []string{"client.fetch.before-store", "client.fetch.after-store", "client.fetch.after-acknowledge", "client.lookup.after-merge"}

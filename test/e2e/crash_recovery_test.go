@@ -12,7 +12,6 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/server"
-	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -35,39 +34,8 @@ func (c *crashTest) createAccount(owner address.Address) api.Credentials {
 	return login
 }
 
-func TestCrashDuringCancellationLeavesOneSet(t *testing.T) {
-	runForEachPoint(t, []string{"client.announce.before-cancel", "client.announce.after-cancel", "relay.outbox.after-cancel"}, func(t *testing.T, point string) {
-		c := newCrashTest(t, point, 1, nil)
-		alice := createProfile(t, c.relays.NetworkFile(), "relay1.test")
-		contact := createOfflineContact(t, c.network, "offline@relay1.test")
-		alice.importCards(contact.exportCard())
-		c.moveProfile(alice, "relay2.test")
-		firstOutbox := c.relays.ListNodes("relay2.test")[0]
-		requireNoError(t, firstOutbox.Kill())
-		c.moveProfile(alice, "relay3.test")
-		requireNoError(t, firstOutbox.Start(t.Context()))
-		defer c.superviseRelays()()
-
-		waitUntil(t, func() error {
-			c.runWithCrash(alice, "sync")
-			status, err := server.GetStatus(t.Context(), firstOutbox.Directory())
-			if err == nil && status.HeldAnnouncements != 0 {
-				return errors.New("the first outbox relay still holds its announcement")
-			}
-			return err
-		})
-		c.moveProfile(alice, "relay3.test", "--now")
-		waitUntil(t, c.waitUntilSettled)
-		addresses := alice.listOwnAddresses()
-		if updates := contact.fetchUpdates(t); len(updates) != 1 || updates[0].List != history.DigestList(addresses) {
-			t.Errorf("the contact has the updates %+v, expected one with the list %q", updates, addresses)
-		}
-		c.requireCrash()
-	})
-}
-
 func TestCrashDuringLookupStillReachesMovedContact(t *testing.T) {
-	runForEachPoint(t, []string{"client.locator.before-write", "client.lookup.after-merge", "client.lookup.after-redirect"}, func(t *testing.T, point string) {
+	runForEachPoint(t, []string{"client.lookup.after-merge", "client.announce.before-upload", "client.announce.after-upload"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, crashTimeScale, nil)
 		alice, bob := createProfile(t, c.relays.NetworkFile(), "relay1.test"), createProfile(t, c.relays.NetworkFile(), "relay1.test")
 		alice.importCards(bob.exportCard())

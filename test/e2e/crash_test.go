@@ -30,7 +30,7 @@ const (
 func listCrashPoints() []string {
 	points := []string{
 		timerCrashPoint,
-		"client.move.after-sign-up", "client.move.after-save",
+		"client.move.after-sign-up", "client.move.after-publish", "client.move.after-save",
 		"client.announce.before-upload", "client.announce.after-upload",
 		"client.announce.before-amend", "client.announce.after-amend",
 		"client.drain.before-request", "client.drain.after-request",
@@ -38,7 +38,7 @@ func listCrashPoints() []string {
 		"client.fetch.before-store", "client.fetch.after-store", "client.fetch.after-acknowledge",
 		"relay.submission.after-commit", "relay.inbound.after-commit",
 		"relay.outbox.after-upload", "relay.outbox.after-amend",
-		"relay.outbox.after-release",
+		"relay.outbox.after-release", "relay.outbox.before-report",
 		"relay.queue.after-send", "relay.queue.after-record", "relay.drain.after-start",
 	}
 	// These cover the commits that have no name.

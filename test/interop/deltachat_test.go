@@ -140,7 +140,7 @@ func TestDeltaChatAppliesChunksAndSlicesOfBothVersions(t *testing.T) {
 		sessionKey, err := keyupdate.NewSessionKey(rand.Reader)
 		requireNoError(t, err)
 		others := slices.Repeat([]keyupdate.Contact{{Certificate: other, Addresses: []address.Address{"other@mail.test"}}}, keyupdate.ChunkSize-1)
-		chunks, _, err := keyupdate.BuildChunks(sessionKey, append(others, bobContact), rand.Reader)
+		chunks, _, err := keyupdate.BuildChunks(sessionKey, append(others, bobContact), time.Now(), rand.Reader)
 		requireNoError(t, err)
 		for _, isSlice := range []bool{false, true} {
 			var keyPackets [][]byte

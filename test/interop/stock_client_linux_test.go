@@ -99,7 +99,7 @@ func TestDeviceHoldsABurstOnAStockRelay(t *testing.T) {
 	if err != nil || last.State != client.ChangeStateSaved || !strings.Contains(last.Problem, "must be online") {
 		t.Fatalf("result is %+v, error %v; the device must not be told that it may go offline", last, err)
 	}
-	n.Clock().Jump(8 * time.Minute)
+	n.Clock().Jump(time.Minute)
 	requireNoError(t, alice.Sync(t.Context()))
 	if status := alice.getStatus(); status.WaitingFor != client.WaitDevice || status.ReleaseAt.IsZero() || status.Contacts.Pending != 211 {
 		t.Fatalf("status during the hold is %+v", status)
@@ -233,13 +233,16 @@ func TestCrashDuringAMoveToAStockRelayCostsNoSecondSet(t *testing.T) {
 			n := startMixedNetwork(t)
 			alice := newVostokUser(t, n.Network, 0, "Alice")
 			contacts := alice.importStockContacts(3)
+			n.deadAddresses = alice.getStatus().Addresses
+			n.Stop(0) // The draining relay would take the upload.
 			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+testName+"$")
 			command.Env = append(os.Environ(), profileVariable+"="+alice.directory, networkVariable+"="+n.NetworkFile(), crashpoint.EnvironmentVariable+"="+point)
 			if output, _ := command.CombinedOutput(); !bytes.Contains(output, []byte(crashpoint.LogPrefix)) {
 				t.Fatalf("the process did not crash:\n%s", output)
 			}
-			requireNoError(t, alice.Sync(t.Context()))
-			requireNoError(t, alice.Sync(t.Context()))
+			for range 2 {
+				_ = alice.Sync(t.Context()) // The old relay is down.
+			}
 			if messageCount, copyCount := n.countMessageIDs(contacts, alice.getStatus().Addresses); messageCount != 1 || copyCount != expectedCopyCount {
 				t.Errorf("%d messages with %d copies, expected 1 with %d", messageCount, copyCount, expectedCopyCount)
 			}
@@ -255,7 +258,9 @@ func TestForwardedMailPassesTheStockRules(t *testing.T) {
 	moved, err := alice.Move(t.Context(), stockDomain, client.MoveOptions{})
 	requireNoError(t, err)
 	bob.sendText(aliceFingerprint, "to the old address")
-	bobMoved := bob.moveNow(0)
+	bobMoved, err := bob.Move(t.Context(), n.Domain(0), client.MoveOptions{})
+	requireNoError(t, err)
+	n.Clock().Jump(13 * time.Minute)
 	n.waitUntilAllSettled()
 	for _, raw := range n.waitForStockMail(moved.Address, 2) {
 		requireNoError(t, checkStockRules(raw))

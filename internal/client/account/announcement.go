@@ -15,8 +15,11 @@ const (
 	maxAnnouncements = 32
 )
 
-// Announcement is what the devices know about one set of updates. The fields
-// from ID to Secret never change, and the others only grow.
+// Announcement is one set of updates from before uploads existed. Devices create
+// none any more. They finish those in an upgraded profile, and keep merging them so
+// that a sibling that is not upgraded finds its own in the account record.
+//
+// The fields from ID to Secret never change, and the others only grow.
 type Announcement struct {
 	ID api.ID `json:"id"`
 	// Generation is greater than that of every announcement that the opening
@@ -86,40 +89,4 @@ func (s *State) mergeAnnouncements(incoming []Announcement) bool {
 // PutAnnouncement merges announcement into the state.
 func (s *State) PutAnnouncement(announcement Announcement) {
 	s.Merge(&State{Announcements: []Announcement{announcement}})
-}
-
-// FindAnnouncement returns the announcement with the given ID.
-func (s *State) FindAnnouncement(id api.ID) (announcement Announcement, found bool) {
-	for _, candidate := range s.Announcements {
-		if candidate.ID == id {
-			return candidate, true
-		}
-	}
-	return Announcement{}, false
-}
-
-// NextGeneration returns the generation that outranks every known announcement.
-func (s *State) NextGeneration() int {
-	if len(s.Announcements) == 0 {
-		return 1
-	}
-	return s.Announcements[len(s.Announcements)-1].Generation + 1
-}
-
-// ApplyReceipt records the receipt with the given outer Message-ID, and reports
-// whether messageID is the receipt of one of the account's announcements.
-func (s *State) ApplyReceipt(messageID string) bool {
-	id, version, ok := api.ParseReceiptID(messageID)
-	if !ok {
-		return false
-	}
-	announcement, found := s.FindAnnouncement(id)
-	// A version from the future would suppress later announcements.
-	if !found || version == 0 || version > s.Version() {
-		return false
-	}
-	announcement.ReleasedVersion = version
-	announcement.Served, announcement.Complete = true, api.IsCompleteReceipt(messageID)
-	s.PutAnnouncement(announcement)
-	return true
 }

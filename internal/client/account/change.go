@@ -50,6 +50,9 @@ type Change struct {
 
 func (c Change) editsList() bool { return len(c.Added) > 0 || len(c.Removed) > 0 }
 
+// Hides reports whether the change keeps the new list from those who knew the old one.
+func (c Change) Hides() bool { return c.Unforwarded || c.RetiresLocator }
+
 func compareChanges(a, b Change) int {
 	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Time, b.Time), cmp.Compare(a.ID, b.ID))
 }
@@ -109,20 +112,30 @@ func (s *State) CheckEdit(addedCount int, removed []address.Address) error {
 
 // ListAddresses returns the relay list: one to five addresses, newest first.
 //
-// Concurrent changes can conflict. A removal that would empty the list is
-// skipped, and an addition beyond the limit removes the oldest address.
-func (s *State) ListAddresses() []address.Address {
+// Concurrent changes can conflict. If they remove every address, the list keeps the
+// one whose first removal is dated last, because the drains of the others may have
+// ended. An addition beyond the limit removes the oldest address.
+func (s *State) ListAddresses() []address.Address { return computeList(s.Changes) }
+
+func computeList(changes []Change) []address.Address {
 	var list []address.Address
-	for _, change := range s.Changes {
+	var lastRemoved address.Address
+	var lastRemovedAt Timestamp
+	for _, change := range changes {
 		for _, added := range slices.Backward(change.Added) {
 			if !slices.Contains(list, added.Address) {
 				list = slices.Insert(list, 0, added.Address)
 			}
 		}
 		for _, removed := range change.Removed {
-			if index := slices.Index(list, removed); index >= 0 && len(list) > 1 {
-				list = slices.Delete(list, index, index+1)
+			if index := slices.Index(list, removed); index >= 0 {
+				if list = slices.Delete(list, index, index+1); change.Time >= lastRemovedAt {
+					lastRemoved, lastRemovedAt = removed, change.Time
+				}
 			}
+		}
+		if len(list) == 0 && lastRemoved != "" {
+			list = append(list, lastRemoved)
 		}
 		list = list[:min(len(list), api.MaxAddresses)]
 	}
@@ -148,6 +161,14 @@ func (s *State) ListRemovedAddresses() []address.Address {
 func (s *State) IsUnforwarded(mailbox address.Address) bool {
 	return slices.ContainsFunc(s.Changes, func(change Change) bool {
 		return change.Unforwarded && slices.Contains(change.Removed, mailbox)
+	})
+}
+
+// IsHiddenFrom reports whether the relay of a removed address must take no part in
+// announcing later lists.
+func (s *State) IsHiddenFrom(mailbox address.Address) bool {
+	return slices.ContainsFunc(s.Changes, func(change Change) bool {
+		return change.Hides() && slices.Contains(change.Removed, mailbox)
 	})
 }
 
@@ -221,54 +242,50 @@ func (s *State) HasConcurrentChanges() bool {
 	return false
 }
 
-// ListChangesAfter returns the changes of the list that raised the version
-// above the given one, assuming that concurrent changes became known in the
-// order of their times. The result is sorted by time, never includes the
-// creation of the account, and is empty only if version is at least RequiredVersion.
-func (s *State) ListChangesAfter(version uint32) []Change {
-	if version >= s.RequiredVersion() {
-		return nil
-	}
-	var before, after []Change
-	for index, change := range s.sortChangesByCausalTime()[1:] {
-		switch {
-		case !change.editsList():
-		case computeVersion(change.causalTime, index+2) > version:
-			after = append(after, change.Change)
-		default:
-			before = append(before, change.Change)
+// GetLastListChange returns the last change that edits the list, in the order of
+// application.
+func (s *State) GetLastListChange() Change {
+	for _, change := range slices.Backward(s.Changes) {
+		if change.editsList() {
+			return change
 		}
 	}
-	if len(after) == 0 {
-		return before[len(before)-1:]
-	}
-	slices.SortStableFunc(after, func(a, b Change) int { return cmp.Compare(a.Time, b.Time) })
-	return after
+	return Change{}
 }
 
-// orderedChange is a change with its causal time: its Time, raised to that of
-// the changes that the saving device must have known.
-type orderedChange struct {
-	Change
-	causalTime Timestamp
-}
-
-// sortChangesByCausalTime returns all changes, so that one that a wrong clock
-// dated in the past still follows the changes that it was based on.
-func (s *State) sortChangesByCausalTime() []orderedChange {
-	sorted := make([]orderedChange, 0, len(s.Changes))
+// GetLatestListTime returns the latest time of a change that edits the list.
+func (s *State) GetLatestListTime() time.Time {
+	var latest Timestamp
 	for _, change := range s.Changes {
-		ordered, index := orderedChange{change, change.Time}, len(sorted)
-		if index > 0 {
-			knownCount := min(max(change.Sequence, 1), index)
-			ordered.causalTime = max(change.Time, sorted[knownCount-1].causalTime)
+		if change.editsList() {
+			latest = max(latest, change.Time)
 		}
-		for index > 0 && sorted[index-1].causalTime > ordered.causalTime {
-			index--
-		}
-		sorted = slices.Insert(sorted, index, ordered)
 	}
-	return sorted
+	return latest.Time()
+}
+
+// ListChangesSince returns the changes of the list that are dated at or after since,
+// without the creation of the account.
+func (s *State) ListChangesSince(since time.Time) []Change {
+	return slices.DeleteFunc(slices.Clone(s.Changes[1:]), func(change Change) bool {
+		return !change.editsList() || change.Time.Time().Before(since)
+	})
+}
+
+// ListAddressesSince returns the addresses that were in the list after a change that
+// is dated at or after since: the current ones first, then the others, newest first.
+func (s *State) ListAddressesSince(since time.Time) []address.Address {
+	addresses := s.ListAddresses()
+	for count := len(s.Changes) - 1; count > 1; count-- {
+		if change := s.Changes[count-1]; change.editsList() && !change.Time.Time().Before(since) {
+			for _, mailbox := range computeList(s.Changes[:count]) {
+				if !slices.Contains(addresses, mailbox) {
+					addresses = append(addresses, mailbox)
+				}
+			}
+		}
+	}
+	return addresses
 }
 
 // SelectClockOffset returns the correction of the device's clock, given how far

@@ -54,8 +54,7 @@ func (s *State) LocatorEpoch() string {
 	return ""
 }
 
-// HasSiblings reports whether a second device was ever linked. Without one, the
-// account record has no reader and is not written.
+// HasSiblings reports whether a second device was ever linked.
 func (s *State) HasSiblings() bool { return len(s.Devices) > 1 }
 
 // MarshalCompressed returns the content of the account record: the output of

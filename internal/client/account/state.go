@@ -1,5 +1,5 @@
 // Package account holds the state that all devices of one user share: the
-// changes of the relay list, the linked devices and the announcements.
+// changes of the relay list, the linked devices, and how far the newest list is announced.
 //
 // Start at [State]. [State.Merge] is commutative, associative and idempotent,
 // and the relay list and its version are pure functions of the set of changes,
@@ -34,6 +34,7 @@ type State struct {
 	Devices []Device `json:"devices,omitempty"`
 	// Announcements is sorted by rank, the highest last.
 	Announcements []Announcement `json:"announcements,omitempty"`
+	Release       Release        `json:"release,omitzero"`
 }
 
 // New returns the state of an account whose relay list is logins. Its version
@@ -70,6 +71,7 @@ func (s *State) Clone() *State {
 		Changes:       slices.Clone(s.Changes),
 		Devices:       slices.Clone(s.Devices),
 		Announcements: slices.Clone(s.Announcements),
+		Release:       s.Release,
 	}
 }
 
@@ -77,7 +79,8 @@ func (s *State) Clone() *State {
 func (s *State) Merge(other *State) bool {
 	changes := mergeSorted(&s.Changes, other.Changes, compareChanges, func(*Change, Change) bool { return false })
 	devices := mergeSorted(&s.Devices, other.Devices, compareDevices, (*Device).merge)
-	return s.mergeAnnouncements(other.Announcements) || changes || devices
+	hasNewRelease := s.Release.merge(other.Release)
+	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.
@@ -96,13 +99,14 @@ func (s *State) Digest() string {
 	}
 	for _, device := range s.Devices {
 		data = strconv.AppendBool(append(append(data, device.ID...), 1), device.Unlinked)
+		data = strconv.AppendInt(data, int64(device.Protocol), 10)
 	}
 	for _, entry := range s.Announcements {
 		data = append(append(data, entry.ID...), 2)
 		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, entry.OfferedVersion), entry.ReleasedVersion)
 		data = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(data, entry.Served), entry.Complete), entry.Closed)
 	}
-	sum := sha256.Sum256(data)
+	sum := sha256.Sum256(s.Release.appendDigest(data))
 	return hex.EncodeToString(sum[:12])
 }
 
@@ -153,7 +157,7 @@ func (s *State) validate() error {
 		return errors.New("the first change adds no address")
 	}
 	if !isStrictlySorted(s.Changes, compareChanges) || !isStrictlySorted(s.Devices, compareDevices) ||
-		!isStrictlySorted(s.Announcements, compareAnnouncements) {
+		!isStrictlySorted(s.Announcements, compareAnnouncements) || !isStrictlySorted(s.Release.Reopenings, compareReopenings) {
 		return errors.New("entries are repeated or out of order")
 	}
 	for _, change := range s.Changes {
@@ -199,7 +203,12 @@ type Device struct {
 	Reserved bool `json:"reserved,omitempty"`
 	// Unlinked is final: a device that is linked again gets a new ID.
 	Unlinked bool `json:"unlinked,omitempty"`
+	// Protocol is below CurrentProtocol for a device that does not know uploads.
+	Protocol int `json:"protocol,omitempty"`
 }
+
+// CurrentProtocol is the Device.Protocol of this release.
+const CurrentProtocol = 2
 
 func compareDevices(a, b Device) int { return cmp.Compare(a.ID, b.ID) }
 
@@ -209,11 +218,15 @@ func (d *Device) merge(other Device) bool {
 	d.Name = max(d.Name, other.Name)
 	d.Reserved = d.Reserved || other.Reserved
 	d.Unlinked = d.Unlinked || other.Unlinked
+	d.Protocol = max(d.Protocol, other.Protocol)
 	return *d != before
 }
 
-// PutDevice merges device into the state.
+// PutDevice merges device into the state. One that is new runs this release.
 func (s *State) PutDevice(device Device) {
+	if _, found := slices.BinarySearchFunc(s.Devices, device, compareDevices); !found {
+		device.Protocol = CurrentProtocol
+	}
 	s.Merge(&State{Devices: []Device{device}})
 }
 

@@ -1,37 +1,36 @@
-// Package announce decides what a device does next to tell the contacts about
-// its relay list and to drain its removed addresses.
+// Package announce decides what a device does to tell the contacts about its relay
+// list, and to keep its records.
 //
-// Start at [Pass]. The loop is level-triggered: it compares the account state
-// with what the relays report and returns one idempotent step at a time, so any
-// device can finish the work of another and no crash loses a step. The package
-// does no I/O; the caller supplies time, randomness and results.
-// docs/protocol.md states the rules.
+// Start at [Evidence]. [Evidence.Assess] compares the address book with what holders
+// and records have shown, and [Evidence.PlanUploads] returns the requests that are
+// missing. Both are level-triggered, so any device can finish the work of another
+// and no crash loses a step. The package does no I/O; the caller supplies time and
+// results. docs/protocol.md states the invariants.
 package announce
 
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/clock"
 )
 
 // Default values of Timers.
 const (
 	DefaultHold          = 12 * time.Minute
-	DefaultFailoverGrace = 4 * time.Minute
+	DefaultFailoverGrace = 5 * time.Minute
 )
 
 const (
-	// giveUpAfter is how long a relay can be unreachable before the device
-	// stops cancelling an announcement or draining an address there.
+	// giveUpAfter is how long relays keep an upload or a drain.
 	giveUpAfter = 30 * 24 * time.Hour
 
-	// During the first day of an outage, retries are at most maxRetryDelay
-	// apart, which is below the time that a returning relay waits for
-	// cancellations.
+	// During the first day of an outage, retries are at most maxRetryDelay apart.
 	minRetryDelay   = 5 * time.Second
 	maxRetryDelay   = time.Minute
 	longOutage      = 24 * time.Hour
@@ -40,40 +39,37 @@ const (
 
 // Timers are the durations of the protocol. Zero fields take their defaults.
 type Timers struct {
-	// Hold is the time from the last change of a burst to the release.
+	// Hold is the time from the first upload of a burst to the release.
 	Hold time.Duration
-	// MaxHold limits the time from the first change of a burst to the release.
-	// Its default is 5/3 of Hold.
-	MaxHold time.Duration
-	// FailoverGrace is how long after the release deadline an unreachable
-	// outbox relay is still trusted to have delivered.
+	// FailoverGrace is how long a holder may be overdue before another gets the upload.
 	FailoverGrace time.Duration
 }
 
 func (t Timers) withDefaults() Timers {
-	t.Hold = cmp.Or(t.Hold, DefaultHold)
-	t.MaxHold = cmp.Or(t.MaxHold, t.Hold*5/3)
-	t.FailoverGrace = cmp.Or(t.FailoverGrace, DefaultFailoverGrace)
-	return t
+	return Timers{Hold: cmp.Or(t.Hold, DefaultHold), FailoverGrace: cmp.Or(t.FailoverGrace, DefaultFailoverGrace)}
 }
 
 // Validate returns an error if a relay would refuse the timers.
 func (t Timers) Validate() error {
 	t = t.withDefaults()
-	if t.Hold < 0 || t.Hold > t.MaxHold || t.MaxHold > api.MaxHold || t.FailoverGrace < 0 {
-		return fmt.Errorf("invalid timers: expected 0 < hold (%v) <= maximum hold (%v) <= %v and a positive failover grace (%v)",
-			t.Hold, t.MaxHold, api.MaxHold, t.FailoverGrace)
+	if t.Hold < 0 || t.Hold > api.MaxHold || t.FailoverGrace < 0 {
+		return fmt.Errorf("invalid timers: expected 0 < hold (%v) <= %v and a positive failover grace (%v)", t.Hold, api.MaxHold, t.FailoverGrace)
 	}
 	return nil
 }
 
-// minHold is the hold of an overdue announcement. It lets devices that upload
-// concurrently cancel all but one.
+// minHold is the hold of a change that is uploaded late, in which concurrent
+// uploads find each other. It also separates the release from the first check.
 func (t Timers) minHold() time.Duration { return t.Hold / 12 }
 
-// takeoverDelay is how long a device leaves the work to a sibling that has just
-// written the account record. Otherwise all would build and upload the chunks.
-func (t Timers) takeoverDelay() time.Duration { return t.Hold / 24 }
+// uploadTime is what an upload may take. A device leaves that long to a sibling
+// that has just written the account record, and joins no hold that ends sooner.
+func (t Timers) uploadTime() time.Duration { return t.Hold / 24 }
+
+// burstWindow bounds the distance between two changes that may share a release.
+func (t Timers) burstWindow() time.Duration { return 2 * t.Hold }
+
+func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
 
 // Failure is an uninterrupted series of failed requests.
 type Failure struct {
@@ -108,16 +104,11 @@ type Progress struct {
 	// ClockOffset corrects the device's clock to the median of all clocks. The
 	// caller adds it to every time that it passes to this package.
 	ClockOffset time.Duration `json:"clock_offset,omitempty"`
-	// Checked describes the last pass that ran to its end.
-	Checked Checkpoint `json:"checked,omitzero"`
-	// Recipients is this device's eligible set, as last merged into an announcement.
-	Recipients MergedRecipients `json:"recipients,omitzero"`
-	// Report is the last status of the announcement that carries the newest list.
-	Report Report `json:"report,omitzero"`
-	// Failures has an entry for each announcement whose outbox relay fails.
-	Failures map[api.ID]Failure `json:"failures,omitempty"`
-	// NoOutbox is set while no relay is reachable that could hold an announcement.
-	NoOutbox Failure `json:"no_outbox,omitzero"`
+	// Stage is how far StageVersion has come; see [Account.GetStage].
+	Stage        Stage  `json:"stage,omitempty"`
+	StageVersion uint32 `json:"stage_version,omitempty"`
+	// OwnChange is the last change of the list that was saved on this device.
+	OwnChange api.ID `json:"own_change,omitempty"`
 	// Copies has an entry for each relay that keeps the account record.
 	Copies map[string]Copy `json:"copies,omitempty"`
 	// Locators has an entry for each record relay, and RecordRelaysCheckedAt is
@@ -130,32 +121,6 @@ type Progress struct {
 	SiblingActiveAt time.Time `json:"sibling_active_at,omitzero"`
 	// Drains has an entry for each address whose drain this device has handled.
 	Drains map[address.Address]Drain `json:"drains,omitempty"`
-}
-
-// Checkpoint lets a pass end without a request when nothing is due.
-type Checkpoint struct {
-	At time.Time `json:"at"`
-	// Subject identifies the version and the announcements that were checked.
-	Subject string `json:"subject"`
-	// Next is the time of the next request, or zero.
-	Next time.Time `json:"next,omitzero"`
-	// FailoverAt is when the device turns to another relay, or zero.
-	FailoverAt time.Time `json:"failover_at,omitzero"`
-	// NextRecipients is when to compare the eligible set again, or zero.
-	NextRecipients time.Time `json:"next_recipients,omitzero"`
-}
-
-// MergedRecipients is the digest of an eligible set that an announcement includes.
-type MergedRecipients struct {
-	ID     api.ID `json:"id"`
-	Digest []byte `json:"digest"`
-}
-
-// Report is a status that an outbox relay returned.
-type Report struct {
-	ID     api.ID                 `json:"id"`
-	At     time.Time              `json:"at"`
-	Status api.AnnouncementStatus `json:"status"`
 }
 
 // Account is the shared state together with one device's progress. The caller
@@ -172,7 +137,7 @@ type Stage string
 const (
 	// StageUnchanged means that the relay list never changed.
 	StageUnchanged Stage = "unchanged"
-	// StageSaved means that no relay is known to have the change.
+	// StageSaved means that no relay is known to have the update of some contact.
 	StageSaved Stage = "saved"
 	// StageQueued means that a relay holds it and needs no device to release it.
 	StageQueued Stage = "queued"
@@ -182,39 +147,50 @@ const (
 	StageServed Stage = "served"
 )
 
-// FindCarrier returns the stage of the newest change and the announcement that
-// has brought it furthest. The announcement is the zero value if there is none.
-func FindCarrier(state *account.State) (Stage, account.Announcement) {
-	required := state.RequiredVersion()
-	if required == 0 {
-		return StageUnchanged, account.Announcement{}
+// GetStage returns the stage of the newest change, as of the last reconciliation.
+func (a *Account) GetStage() Stage {
+	switch required := a.State.RequiredVersion(); {
+	case required == 0:
+		return StageUnchanged
+	case required != a.Progress.StageVersion:
+		return StageSaved
 	}
-	stage, carrier := StageSaved, account.Announcement{}
-	for _, entry := range state.Announcements {
-		switch {
-		case entry.ReleasedVersion >= required && entry.IsServed():
-			return StageServed, entry
-		case entry.ReleasedVersion >= required && !entry.Closed:
-			stage, carrier = StageReleased, entry
-		case entry.IsOpen() && entry.HeldVersion >= required && entry.Holder == "" && stage != StageReleased:
-			stage, carrier = StageQueued, entry
-		case entry.IsOpen() && stage == StageSaved:
-			carrier = entry
-		}
-	}
-	return stage, carrier
+	return a.Progress.Stage
 }
 
-// FindLastServed returns the served announcement with the newest list, which
-// need not be the current one. Its ID is empty if there is none.
-func FindLastServed(state *account.State) (last account.Announcement) {
-	if stage, carrier := FindCarrier(state); stage == StageServed {
-		return carrier
-	}
-	for _, entry := range state.Announcements {
-		if entry.IsServed() && entry.ReleasedVersion > last.ReleasedVersion {
-			last = entry
+// ComputeEligibilityTime returns the time from which the contacts' ages count:
+// that of the newest change, on which all devices agree whatever their clocks do
+// later. A device whose clock is behind it has dated its contacts by that clock,
+// and uses it instead.
+func (a *Account) ComputeEligibilityTime(deviceTime time.Time) time.Time {
+	return clock.Earliest(a.State.GetLatestListTime(), deviceTime)
+}
+
+// IsInBurst reports whether a change at now may share its release with an earlier one.
+func (a *Account) IsInBurst(timers Timers, now time.Time) bool {
+	return len(a.State.ListChangesSince(now.Add(-timers.withDefaults().burstWindow()))) > 0
+}
+
+// ComputeKeyEpoch identifies the tag secret and the keys of the release records. A
+// change that hides the list replaces them for the first burst after its own uploads
+// have expired: until then, its former holders must see that they are superseded.
+func (a *Account) ComputeKeyEpoch() string {
+	burst := a.State.ListChangesSince(a.State.GetLatestListTime().Add(-2 * DefaultHold))
+	for _, change := range slices.Backward(a.State.Changes) {
+		if change.Hides() && len(burst) > 0 && burst[0].Time.Time().Sub(change.Time.Time()) > giveUpAfter {
+			return string(change.ID)
 		}
 	}
-	return last
+	return ""
+}
+
+// DescribeOutdatedDevice names a linked device, other than self, that runs a release
+// from before uploads and would announce each change again. It is empty if there is none.
+func (a *Account) DescribeOutdatedDevice(self api.ID) string {
+	for _, device := range a.State.Devices {
+		if device.ID != self && !device.Unlinked && !device.Reserved && device.Protocol < account.CurrentProtocol {
+			return fmt.Sprintf("your device %q runs an older Vostok, so contacts may get each update twice; upgrade it", cmp.Or(device.Name, string(device.ID)))
+		}
+	}
+	return ""
 }

@@ -1,15 +1,17 @@
 package announce
 
 import (
+	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/locator"
+	"example.org/vostok/internal/format/release"
 )
 
 // recordRelayCheck is how often a device renews its locator record, which also
@@ -55,7 +57,7 @@ func PlanLocatorWrites(a *Account, timers Timers, force bool, now time.Time) (ho
 func ApplyLocatorWrite(a *Account, host string, version uint32, err error, now time.Time) {
 	known := Copy{At: now, Digest: formatLocatorDigest(version)}
 	if err != nil {
-		known = Copy{At: now, Failure: a.Progress.Locators[host].Failure.extend(err, now)}
+		known = Copy{At: now, Failure: a.Progress.Locators[host].Failure.extend(err, now), IsUnsupported: api.HasCode(err, api.CodeForbidden)}
 	}
 	if a.Progress.Locators == nil {
 		a.Progress.Locators = make(map[string]Copy)
@@ -76,50 +78,106 @@ func (p *Progress) SetClockOffset(offset time.Duration) {
 	p.ClockOffset = offset
 }
 
+// listLiveRecordRelays leaves out those that refuse writes or have failed for a week.
 func (a *Account) listLiveRecordRelays() []string {
 	return slices.DeleteFunc(slices.Clone(a.State.ListRecordRelays()), func(host string) bool {
 		known := a.Progress.Locators[host]
-		return !known.Failure.Since.IsZero() && known.At.Sub(known.Failure.Since) >= recordRelayCheck
+		return known.IsUnsupported || !known.Failure.Since.IsZero() && known.At.Sub(known.Failure.Since) >= recordRelayCheck
 	})
 }
 
-// ComputeReplacementTime returns when to look for other record relays, or zero
-// while the account has enough live ones.
-func ComputeReplacementTime(a *Account, now time.Time) time.Time {
-	switch checkedAt := a.Progress.RecordRelaysCheckedAt; {
-	case len(a.listLiveRecordRelays()) == locator.MaxRelays:
+// listOwnDomains returns the relays that the user has or had an address on.
+func (a *Account) listOwnDomains() []string {
+	return listDomains(slices.Concat(a.State.ListAddresses(), a.State.ListRemovedAddresses()))
+}
+
+// ComputeReplacementTime returns when to look for other record relays, or zero. They
+// change only between bursts, because holders must agree on them.
+func ComputeReplacementTime(a *Account, timers Timers, now time.Time) time.Time {
+	live, checkedAt := a.listLiveRecordRelays(), a.Progress.RecordRelaysCheckedAt
+	isOwn := func(host string) bool { return slices.Contains(a.listOwnDomains(), host) }
+	due := checkedAt.Add(recordRelayCheck)
+	switch stage := a.GetStage(); {
+	case len(live) == locator.MaxRelays && !slices.ContainsFunc(live, isOwn), stage != StageUnchanged && stage != StageServed:
 		return time.Time{}
 	case now.Before(checkedAt):
-		return now
-	default:
-		return checkedAt.Add(recordRelayCheck)
+		due = now
 	}
-}
-
-// SelectRecordRelays returns the live record relays of a together with as many
-// of a relay's suggestions as are missing. It returns nil if it adds none.
-// Relays that the user has or had an address on do not count, nor does newRelay.
-func SelectRecordRelays(a *Account, suggestions []string, newRelay string) []string {
-	excluded := append([]string{newRelay}, a.State.ListRecordRelays()...)
-	for _, mailbox := range slices.Concat(a.State.ListAddresses(), a.State.ListRemovedAddresses()) {
-		excluded = append(excluded, mailbox.Domain())
-	}
-	live := a.listLiveRecordRelays()
-	added := DrawRecordRelays(suggestions, excluded, locator.MaxRelays-len(live))
-	if len(added) == 0 {
-		return nil
-	}
-	return append(live, added...)
-}
-
-// DrawRecordRelays returns at most count distinct, valid suggestions at random.
-func DrawRecordRelays(suggestions, excluded []string, count int) []string {
-	var drawn []string
-	for _, index := range rand.Perm(len(suggestions)) {
-		domain, err := address.ParseDomain(suggestions[index])
-		if err == nil && len(drawn) < count && !slices.Contains(excluded, domain) && !slices.Contains(drawn, domain) {
-			drawn = append(drawn, domain)
+	for _, known := range a.Progress.Locators {
+		if known.IsUnsupported && known.Failure.Since.After(checkedAt) {
+			due = now
 		}
 	}
-	return drawn
+	if burstEnd := a.State.GetLatestListTime().Add(timers.withDefaults().burstWindow()); a.State.RequiredVersion() != 0 && due.Before(burstEnd) {
+		return burstEnd
+	}
+	return due
+}
+
+// Candidates are the relays that could keep an account's records.
+type Candidates struct {
+	// Secret orders the suggestions: alike on all devices of an account, and
+	// differently for each account.
+	Secret [32]byte
+	// Suggested are from the public list.
+	Suggested []string
+	// Own are the relays of current addresses, or of the one being added, that have a
+	// record store. They fill the positions that no other operator can.
+	Own []string
+	// Hidden are being removed by a change that hides the new list from them.
+	Hidden []string
+}
+
+// SelectRecordRelays returns the account's record relays with the dead, refusing and
+// hidden ones replaced, and the missing ones added. It returns nil if that changes
+// nothing, or only drops a relay that may return. With keepsLive, one of the user's own
+// relays stays although another operator's is available.
+func SelectRecordRelays(a *Account, candidates Candidates, keepsLive bool) []string {
+	current, own := a.State.ListRecordRelays(), slices.Concat(a.listOwnDomains(), candidates.Own)
+	isHidden := func(host string) bool { return slices.Contains(candidates.Hidden, host) }
+	live := slices.DeleteFunc(a.listLiveRecordRelays(), isHidden)
+	selected := slices.DeleteFunc(slices.Clone(live), func(host string) bool { return !keepsLive && slices.Contains(own, host) })
+	unusedOwn := slices.DeleteFunc(slices.Clone(candidates.Own), func(host string) bool { return slices.Contains(current, host) })
+	selected = fillRecordRelays(selected, slices.Concat(rankSuggestions(candidates, slices.Concat(own, current)), live, unusedOwn))
+	if !slices.ContainsFunc(current, isHidden) && !slices.ContainsFunc(selected, func(host string) bool { return !slices.Contains(current, host) }) {
+		return nil
+	}
+	return selected
+}
+
+// DrawRecordRelays returns the record relays of a new account.
+func DrawRecordRelays(candidates Candidates) []string {
+	return fillRecordRelays(nil, append(rankSuggestions(candidates, candidates.Own), candidates.Own...))
+}
+
+func fillRecordRelays(selected, ranked []string) []string {
+	for _, host := range ranked {
+		if len(selected) < locator.MaxRelays && !slices.Contains(selected, host) {
+			selected = append(selected, host)
+		}
+	}
+	return selected
+}
+
+// rankSuggestions returns the valid suggestions in the order of a keyed hash, with one
+// relay of each operator before any second one.
+func rankSuggestions(candidates Candidates, excluded []string) []string {
+	tagger := release.NewTagger(candidates.Secret)
+	var valid, first, repeated []string
+	ranks := map[string]release.Tag{}
+	for _, suggestion := range candidates.Suggested {
+		if domain, err := address.ParseDomain(suggestion); err == nil && !slices.Contains(excluded, domain) {
+			valid, ranks[domain] = append(valid, domain), tagger.ComputeTextTag(domain)
+		}
+	}
+	slices.SortFunc(valid, func(a, b string) int { return cmp.Compare(ranks[a], ranks[b]) })
+	operators := map[string]bool{}
+	for _, domain := range valid {
+		if operator := address.GetRegisteredDomain(domain); operators[operator] {
+			repeated = append(repeated, domain)
+		} else {
+			operators[operator], first = true, append(first, domain)
+		}
+	}
+	return append(first, repeated...)
 }

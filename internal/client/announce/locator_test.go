@@ -27,7 +27,7 @@ func TestOutageMeasuredAcrossClockStepReplacesNoRecordRelay(t *testing.T) {
 			ApplyLocatorWrite(a, "a.test", state.Version(), errors.New("connection refused"), at)
 		}
 		a.Progress.SetClockOffset(correction)
-		if actual := SelectRecordRelays(a, []string{"d.test"}, ""); !slices.Equal(actual, expected) {
+		if actual := SelectRecordRelays(a, Candidates{Suggested: []string{"d.test"}}, false); !slices.Equal(actual, expected) {
 			t.Errorf("after a correction by %v the record relays become %q, expected %q", correction, actual, expected)
 		}
 	}

@@ -87,29 +87,12 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 		return contact, nil
 	}
 	c.EmitOnCommit(tx, ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
-	if err := notifyIfUpdateIsUndelivered(tx); err != nil {
-		return contact, err
-	}
 	if source == SourceLookup {
 		if err := c.Hooks.QueueContactChanges(tx, fingerprint); err != nil {
 			return contact, err
 		}
 	}
 	return contact, nil
-}
-
-// notifyIfUpdateIsUndelivered wakes Run if the user's own update may have to be
-// redirected. Waking it for every contact that moves would cost more than the
-// contact's update does.
-func notifyIfUpdateIsUndelivered(tx *store.Tx) error {
-	if tx.HasNotified(store.AllTopics) {
-		return nil
-	}
-	tracker, err := LoadTracker(tx)
-	if err == nil && len(tracker.Targets) > 0 {
-		tx.NotifyWatcher()
-	}
-	return err
 }
 
 // RecordSighting advances LastSeen. A contact without a relay list is reached at

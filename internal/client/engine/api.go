@@ -160,30 +160,18 @@ func (c *Client) QueueDraft(ctx context.Context, draft chat.Draft) (message chat
 // An error means that nothing changed. Once the change is saved, a failure to
 // queue it is reported in the result, and Sync or Run finishes the work.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
-	ctx, err := c.refresh(ctx, changeRefreshTimeout)
-	if err != nil {
-		return move.ChangeResult{}, err
-	}
 	return c.Moves.Move(ctx, relay, options)
 }
 
 // AddAddress adds a new address on relay to the relay list. Errors and the
 // result are as for Move.
 func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
-	ctx, err := c.refresh(ctx, changeRefreshTimeout)
-	if err != nil {
-		return move.ChangeResult{}, err
-	}
 	return c.Moves.AddAddress(ctx, relay)
 }
 
 // RemoveAddress removes one of at least two current addresses and starts its
 // drain. Errors and the result are as for Move.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
-	ctx, err := c.refresh(ctx, changeRefreshTimeout)
-	if err != nil {
-		return move.ChangeResult{}, err
-	}
 	return c.Moves.RemoveAddress(ctx, text)
 }
 

@@ -266,9 +266,11 @@ func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	alice.sendText(bob, "backlog", chat.MessageStateSubmitted)
 	relays.WaitUntilSettled()
-	_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{Now: true})
+	_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{})
 	requireNoError(t, err)
-	alice.sendText(bob, "late", chat.MessageStateSubmitted)
+	alice.sendText(bob, "late", chat.MessageStateSubmitted) // The update is still held.
+	relays.Clock().Jump(13 * time.Minute)
+	relays.WaitUntilSettled()
 	bob.syncAndExpectInbox("backlog", "late")
 	if fetchedCount, storedCount := len(listEvents[profile.MessageFetched](bob)), len(listEvents[chat.MessageStored](bob)); fetchedCount < 4 || storedCount != 2 {
 		t.Errorf("fetched %d mails and stored %d messages, expected both copies of each and 2", fetchedCount, storedCount)

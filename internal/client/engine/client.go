@@ -3,6 +3,7 @@
 package engine
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -49,21 +50,22 @@ func newClient(options profile.Options) *Client {
 	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts, ListUnreached: c.listUnreached}
 	c.Siblings = &siblings.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Outgoing: c.Outgoing}
 	c.Outgoing.Hooks = outgoing.Hooks{HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
-	c.Records.Hooks = records.Hooks{
-		ReconcileAnnouncements: c.Moves.ReconcileAnnouncements,
-	}
 	c.Contacts.Hooks = contacts.Hooks{
 		QueueContactChanges: c.Outgoing.QueueContactChanges,
 	}
 	c.Chat.Hooks = chat.Hooks{
 		SubmitOutgoing:   c.submitAfterRefresh,
 		AdoptMessage:     c.Outgoing.AdoptMessage,
-		PlanRepair:       c.PlanRepair,
+		PlanRepair:       c.Moves.ReopenLateWriter,
 		ApplyAccountSync: c.Moves.ApplyAccountSync,
 		ApplyContactSync: c.Siblings.ApplyMail,
 	}
 	c.Moves.Hooks = move.Hooks{
 		ReconcileChange: c.ReconcileChange,
+		Refresh: func(ctx context.Context) error {
+			_, err := c.refresh(ctx, changeRefreshTimeout)
+			return err
+		},
 	}
 	return c
 }

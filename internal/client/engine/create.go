@@ -12,7 +12,6 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/locator"
 )
 
 // Create generates a key, creates an address on relay, and stores both in a new
@@ -32,7 +31,7 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	login := profile.GenerateCredentials(domain)
 	requestContext, cancel := context.WithTimeout(ctx, profile.APITimeout)
 	defer cancel()
-	info, _, err := c.Moves.EnsureAccount(requestContext, login, c.DeviceID)
+	info, isStock, err := c.Moves.EnsureAccount(requestContext, login, c.DeviceID)
 	c.HTTPTransport.CloseIdleConnections()
 	if err != nil {
 		return nil, fmt.Errorf("create an address on %s: %w", domain, err)
@@ -48,8 +47,11 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	}
 	err = c.CreateStore(ctx, directory, func(tx *store.Tx) error {
 		mailboxes := []store.Mailbox{{Address: login.Address, Password: login.Password}}
-		recordRelays := announce.DrawRecordRelays(info.RecordRelays, []string{domain}, locator.MaxRelays)
-		if err := c.Records.InitializeAccount(tx, mailboxes, recordRelays, uint32(now.Unix())); err != nil {
+		candidates := c.Records.NewCandidates()
+		if candidates.Suggested = info.RecordRelays; !isStock {
+			candidates.Own = []string{domain}
+		}
+		if err := c.Records.InitializeAccount(tx, mailboxes, announce.DrawRecordRelays(candidates), uint32(now.Unix())); err != nil {
 			return err
 		}
 		return tx.SetAcknowledgedCursor(login.Address, store.Cursor{}, c.Clock.Now())

@@ -86,8 +86,7 @@ func (c *Client) applyMail(tx *store.Tx, mailbox profile.Address, incoming *chat
 		return c.Outgoing.ApplyReport(tx, *incoming.Report)
 	}
 	if incoming.Received == nil {
-		_, err := c.Records.ApplyReceipt(tx, incoming.OuterID)
-		return err
+		return nil
 	}
 	received := incoming.Received
 	if isKeyRequest, err := c.Chat.ApplyKeyRequest(tx, received); isKeyRequest {

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
@@ -24,7 +26,6 @@ import (
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
-	"pgregory.net/rapid"
 )
 
 const offlineDevicePassword = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
@@ -101,7 +102,7 @@ func (d *offlineDevice) buildUpdate(certificate *cert.Certificate) []byte {
 	payloads, err := keyupdate.BuildPayloads(sessionKey, certificate, from, rand.Reader)
 	requireNoError(d.t, err)
 	recipient := keyupdate.Contact{Certificate: d.user.Certificate.Bytes(), Addresses: []profile.Address{d.user.Address}}
-	chunks, _, err := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{recipient}, rand.Reader)
+	chunks, _, err := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{recipient}, time.Now(), rand.Reader)
 	requireNoError(d.t, err)
 	return keyupdate.Assemble(from, pgpmime.NewMessageID(), time.Now(), [][]byte{chunks[0].Recipients[0].KeyPacket}, payloads.V2)
 }

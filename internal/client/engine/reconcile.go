@@ -1,12 +1,13 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 )
@@ -19,14 +20,20 @@ func (c *Client) reconcileAccount(ctx context.Context) error {
 		_, err := c.Moves.ReconcileAnnouncements(ctx, true)
 		return err
 	})
-	_, checkErr := c.reconcileRedirects(ctx)
 	_, lookupErr := c.Lookups.Reconcile(ctx, true)
-	_, redirectErr := c.reconcileRedirects(ctx)
-	lookupErr = cmp.Or(checkErr, lookupErr, redirectErr)
-	// The lookups may have found that the outbox relay lost the announcement.
+	// The lookups may have found new addresses.
 	_, repeatErr := c.Moves.ReconcileAnnouncements(ctx, false)
-	_, repairErr := c.reconcileRepairs(ctx)
-	return errors.Join(err, c.DropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr, c.DropRelayFailure(ctx, "repair updates", repairErr))
+	return errors.Join(err, c.DropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr)
+}
+
+// listUnreached returns the contacts that the user's update does not reach.
+func (c *Client) listUnreached(context.Context) (map[profile.Fingerprint]int64, error) {
+	unreached, err := profile.Read(c.Profile, move.ListUnreached)
+	causes := make(map[profile.Fingerprint]int64, len(unreached))
+	for contact, since := range unreached {
+		causes[contact] = since.Unix()
+	}
+	return causes, err
 }
 
 // ReconcileChange calls announceChange while it starts the drains and writes the
@@ -67,21 +74,16 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 	}
 	return []step{
 		{"submit messages", store.TopicOutgoing, c.Outgoing.Reconcile},
-		{"announce relay change", store.TopicOther, func(ctx context.Context) (time.Time, error) {
-			// A sibling may have written only copies that are not watched.
-			a, err := c.Records.ReadAccount()
-			if err != nil {
-				return time.Time{}, err
-			}
-			force := c.hasIncident.Swap(false) || isFirstPass && a.State.HasSiblings()
+		{"announce relay change", store.TopicOther | store.TopicContact, func(ctx context.Context) (time.Time, error) {
+			// A sibling may have written only copies that are not watched, and a restored
+			// profile lacks its own later changes.
+			force := c.hasIncident.Swap(false) || isFirstPass
 			isFirstPass = false
 			return c.Moves.ReconcileAnnouncements(ctx, force)
 		}},
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
 		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
-		{"redirect updates", store.TopicOther, c.reconcileRedirects},
-		{"repair updates", store.TopicOther, c.reconcileRepairs},
 		{"delete expired messages", store.TopicChat, c.Chat.DeleteExpiredMessages},
 		{"answer invitations", store.TopicChat, c.Chat.SubmitHandshakes},
 		{"report messages", store.TopicChat, c.newMessageReporter()},

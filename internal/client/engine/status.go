@@ -3,19 +3,12 @@ package engine
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/contacts"
-	"example.org/vostok/internal/client/lookup"
 	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
-	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 )
@@ -49,8 +42,8 @@ type Status struct {
 	Problem  string          `json:"problem,omitempty"`
 	Contacts ContactProgress `json:"contacts"`
 	Drains   []DrainStatus   `json:"drains"`
-	// UncancelledRelays may hold an outdated announcement, and release it unless
-	// Sync or Run reaches them first. Contacts would then get a second update.
+	// UncancelledRelays is always empty: a relay that holds an outdated list finds
+	// that out by itself.
 	UncancelledRelays []string `json:"uncancelled_relays,omitempty"`
 	// RecordRelays are where contacts look the user up if all addresses fail.
 	RecordRelays []string `json:"record_relays"`
@@ -85,8 +78,7 @@ const (
 type ContactProgress struct {
 	// Reached contacts have the update in at least one mailbox.
 	Reached int `json:"reached"`
-	// Redirected contacts had moved. A relay has accepted the update for their
-	// new addresses.
+	// Redirected contacts had moved, and have the update at a new address.
 	Redirected int `json:"redirected"`
 	// Repaired contacts were sent the update again, because they wrote to an old
 	// address after their stock relay may have deleted it. They are also counted
@@ -97,7 +89,7 @@ type ContactProgress struct {
 	// Refused contacts have no address left that accepts it.
 	Refused int `json:"refused"`
 	// LeftOut contacts are blocked, were last seen over three years ago, are not
-	// among the 5,000 most recently seen, or were added after the release.
+	// among the 5,000 most recently seen, or were added over 30 days after the change.
 	LeftOut int `json:"left_out"`
 }
 
@@ -113,9 +105,9 @@ type DrainStatus struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// GetStatus returns the status. It asks the outbox relay for the progress, and
-// if that fails, it reports the failure in Status.Problem and counts every
-// contact as pending that is not known to be reached.
+// GetStatus returns the status. It asks the relays for the progress, and if that
+// fails, it reports the failure in Status.Problem and counts every contact as pending
+// that is not known to be reached.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	a, err := c.Records.ReadAccount()
 	if err != nil {
@@ -125,57 +117,34 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		Fingerprint:  c.Identity.Fingerprint(),
 		Addresses:    a.State.ListAddresses(),
 		Version:      a.State.Version(),
-		State:        records.ChangeStateUnchanged,
 		Drains:       listDrains(a),
 		RecordRelays: append([]string{}, a.State.ListRecordRelays()...),
 	}
-	if status.Shutdowns, err = c.ListShutdownNotices(); err != nil || a.State.RequiredVersion() == 0 {
-		return status, err
+	if status.Shutdowns, err = c.ListShutdownNotices(); err != nil {
+		return Status{}, err
 	}
-
-	report, problem := c.refreshReport(ctx, a)
-	stage, carrier := announce.FindCarrier(a.State)
-	if stage == announce.StageQueued && problem == "" && report.Status.State == "" {
-		stage = announce.StageSaved // The relay has lost the announcement.
-	}
-	if (stage == announce.StageSaved && carrier.Holder == "") || report.ID != carrier.ID {
-		report = announce.Report{} // It is about another list.
-	}
-	status.State, status.Problem = records.ChangeState(stage), problem
-	status.OutboxRelay, status.ChunkCount = carrier.Outbox.Domain(), report.Status.ChunkCount
-	if stage != announce.StageServed && report.Status.State == api.StateHeld {
-		status.ReleaseAt = records.ConvertToDeviceTime(a, report.At.Add(time.Duration(report.Status.ReleaseIn)))
-	}
-	if problem != "" && stage != announce.StageServed {
-		status.FailoverAt = records.ConvertToDeviceTime(a, a.Progress.Checked.FailoverAt)
-	}
-
-	for _, entry := range a.State.Announcements {
-		if entry.IsOpen() && entry.ID != carrier.ID && entry.OfferedVersion != 0 {
-			status.UncancelledRelays = append(status.UncancelledRelays, entry.Outbox.Domain())
-		}
-	}
-
-	recipients, err := c.Moves.ReadRecipients(ctx, a)
+	requestCtx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
+	defer cancel()
+	view, err := c.Moves.GetProgress(requestCtx, true)
 	if err != nil {
 		return Status{}, err
 	}
-	tracker, err := profile.Read(c.Profile, contacts.LoadTracker)
-	if err != nil {
-		return Status{}, err
-	}
-	tracker.Follow(carrier.ID, time.Time{}, c.Clock.Now())
-	tracker.IsChecked = tracker.IsChecked || (carrier.Complete && stage == announce.StageServed)
-	status.Contacts = countContacts(recipients, report.Status, tracker)
-	repairs, err := profile.Read(c.Profile, func(tx *store.Tx) (repairState, error) { return loadRepairs(tx, carrier) })
-	if err != nil {
-		return Status{}, err
-	}
-	status.Contacts.Repaired = len(repairs.Repaired)
-	if status.WaitingFor = status.selectWaitReason(); move.NeedsDevice(a.State) {
-		status.WaitingFor = WaitDevice
-	}
+	status.applyProgress(view)
+	status.Problem = cmp.Or(status.Problem, a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.DeviceID))
 	return status, nil
+}
+
+func (s *Status) applyProgress(view announce.View) {
+	if s.State = records.ChangeState(view.Stage); view.Stage == announce.StageUnchanged {
+		return
+	}
+	s.Problem, s.ReleaseAt, s.FailoverAt, s.Contacts = view.Problem, view.ReleaseAt, view.FailoverAt, countContacts(view)
+	if len(view.Holders) > 0 {
+		s.OutboxRelay = view.Holders[0]
+	}
+	if s.ChunkCount, s.WaitingFor = view.ChunkCount, s.selectWaitReason(); view.IsHeldByDevice {
+		s.WaitingFor = WaitDevice
+	}
 }
 
 func (s Status) selectWaitReason() WaitReason {
@@ -194,78 +163,22 @@ func (s Status) selectWaitReason() WaitReason {
 	return WaitContactRelays
 }
 
-// refreshReport asks the outbox relay about the newest change and applies the
-// answer to a, without storing it. If the relay fails, it returns the last
-// stored report with the failure.
-func (c *Client) refreshReport(ctx context.Context, a *announce.Account) (report announce.Report, problem string) {
-	_, carrier := announce.FindCarrier(a.State)
-	stored := a.Progress.Report
-	switch {
-	case carrier.ID == "":
-		return stored, move.DescribeProblem(a)
-	case carrier.Served && carrier.Holder != "" && carrier.Holder != c.DeviceID:
-		return announce.Report{}, ""
-	case stored.ID == carrier.ID && stored.Status.State == api.StateDone && stored.Status.Refused == 0:
-		return stored, ""
-	}
-	report, err := c.requestReport(ctx, a, carrier, statusRequestTimeout)
-	if err != nil && (carrier.Complete || !api.HasCode(err, api.CodeNotFound)) {
-		return stored, err.Error()
-	}
-	announce.ApplyReport(a.State, report)
-	if stage, _ := announce.FindCarrier(a.State); stage == announce.StageSaved {
-		return report, move.DescribeProblem(a)
-	}
-	return report, ""
-}
-
-func (c *Client) requestReport(ctx context.Context, a *announce.Account, entry account.Announcement, timeout time.Duration) (announce.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if entry.Holder != "" {
-		status, err := c.Moves.GetHeldStatus(a, entry)
-		return announce.Report{ID: entry.ID, At: c.Records.GetCorrectedTime(a), Status: status}, err
-	}
-	login, _ := a.State.FindCredentials(entry.Outbox)
-	status, err := c.API.GetAnnouncement(ctx, login, entry.ID, api.DetailUndelivered)
-	return announce.Report{ID: entry.ID, At: c.Records.GetCorrectedTime(a), Status: status}, err
-}
-
-// countContacts translates the relay's outcomes per address into contacts.
-// tracker belongs to the same announcement as status, and is changed.
-func countContacts(recipients move.RecipientSet, status api.AnnouncementStatus, tracker *lookup.Tracker) ContactProgress {
-	progress := ContactProgress{LeftOut: len(recipients.All) - len(recipients.Eligible)}
-	isReleased := status.State == api.StateReleased || status.State == api.StateDone
-	switch {
-	case isReleased && len(status.Undelivered) >= status.Pending+status.Refused:
-		tracker.ApplyUndelivered(status.Undelivered, recipients.ListEligibleForLookup())
-	case !tracker.IsChecked:
-		// While the relay is delivering, it names only some of the undelivered
-		// addresses. Each of them can keep at most one contact from the update.
-		progress.Reached = min(max(len(recipients.Eligible)-status.Pending-status.Refused, 0), status.Delivered)
-		progress.Pending = len(recipients.Eligible) - progress.Reached
-		return progress
-	}
-	isRefused := make(map[address.Address]bool)
-	for _, recipient := range status.Undelivered {
-		isRefused[recipient.Address] = recipient.Refused
-	}
-	for _, contact := range recipients.Eligible {
-		switch target, isTarget := tracker.Targets[contact.Fingerprint]; {
-		case !isTarget:
-			progress.Reached++
-		case target.IsRedirected:
+func countContacts(view announce.View) ContactProgress {
+	progress := ContactProgress{LeftOut: view.LeftOutCount}
+	for _, contact := range view.Contacts {
+		switch {
+		case contact.State == announce.ContactReached && contact.IsRedirected:
 			progress.Redirected++
-		case slices.ContainsFunc(contact.Addresses, func(mailbox address.Address) bool { return !isRefused[mailbox] }):
-			progress.Pending++
-		default:
+		case contact.State == announce.ContactReached:
+			progress.Reached++
+		case contact.State == announce.ContactRefused:
 			progress.Refused++
+		default:
+			progress.Pending++
 		}
-	}
-	// The relay has no record of a contact that was added after the release.
-	if excess := progress.Reached - status.Delivered; isReleased && excess > 0 {
-		progress.Reached -= excess
-		progress.LeftOut += excess
+		if contact.IsRepaired {
+			progress.Repaired++
+		}
 	}
 	return progress
 }

@@ -1,12 +1,16 @@
 package move
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -20,187 +24,270 @@ const (
 	// DrainLockName names the lock that serializes drain requests.
 	DrainLockName = "drain"
 
-	// The timeouts are in real time.
-	chunksRequestTimeout = 3 * time.Minute
-	// retryPause is in protocol time, and maxRetryPause in real time.
-	retryPause    = 30 * time.Second
-	maxRetryPause = 2 * time.Second
+	evidenceStateName = "release_evidence"
+
+	// uploadTimeout limits a request with recipients, in real time.
+	uploadTimeout = 3 * time.Minute
+	// maxPlans lets a pass try each of the account's relays. maxRestarts bounds how
+	// often it follows a sibling's newer version.
+	maxPlans    = 2 * api.MaxAddresses
+	maxRestarts = 3
 )
 
-func (c *Service) newPass(force bool) *announce.Pass {
-	return announce.NewPass(c.GetTimers(), rand.Reader, force)
-}
+var errNoHolder = errors.New("none of your relays takes the updates")
 
-// ReconcileAnnouncements runs one pass, and returns when the next is due, or
-// zero. With force it does not wait for timers.
+// ReconcileAnnouncements compares the current list with the current contacts, merges
+// the account record and uploads what is pending. It returns when to call it again,
+// or zero. Unless something is new or due it makes no request; with force it asks the
+// relays in any case. A relay's failure is no error: it is recorded and retried.
 func (c *Service) ReconcileAnnouncements(ctx context.Context, force bool) (next time.Time, err error) {
 	unlock, err := c.Store.Lock(ctx, announcementLockName)
 	if err != nil {
 		return time.Time{}, err
 	}
 	defer unlock()
-	return c.runPass(ctx, c.newPass(force), true, c.Clock.Mark())
+	return (&pass{Service: c, proxy: c.Records.NewRecordProxy(), force: force}).run(ctx)
 }
 
-// passExecutor performs the steps of one announce.Pass.
-type passExecutor struct {
-	client *Service
-	// account is a copy from the transaction that chose the current step.
-	account    announce.Account
-	recipients RecipientSet
-	proxy      *records.RecordProxy
+// pass is one reconciliation. Its caller holds announcementLockName, which only saves
+// duplicate work: concurrent passes are as safe as sibling devices.
+type pass struct {
+	*Service
+	proxy              *records.RecordProxy
+	force, releasesNow bool
+	// hasSaved means that the pass has just saved a change, and so has merged the account
+	// record and measured the clock. created is the address that it added on a Vostok
+	// relay, and firstVersion is set if the change starts a burst.
+	hasSaved     bool
+	created      address.Address
+	firstVersion uint32
+	// attachedSequence is that of the release record that went with the change.
+	attachedSequence uint64
+
+	account  *announce.Account
+	keys     releaseKeys
+	contacts []announce.Contact
+	book     *announce.Book
+	evidence *announce.Evidence
+	// answers is in the order of the account's mailboxes.
+	answers    []announce.Answer
+	assessment *announce.Assessment
 }
 
-// runPass runs pass to its end. The caller holds announcementLockName, which
-// only saves duplicate work: concurrent passes are as safe as sibling devices.
-// With needsClock it corrects the clock before any timer can decide a step. It
-// also does so if the clock has been set since measured.
-func (c *Service) runPass(ctx context.Context, pass *announce.Pass, needsClock bool, measured clock.Mark) (next time.Time, err error) {
-	executor := passExecutor{client: c, proxy: c.Records.NewRecordProxy()}
-	var step announce.Step
-	var result announce.Result
-	for {
-		var hasStepped bool
-		err := c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) (err error) {
-			// A clock that is set during a request, or while this transaction waits
-			// for its lock, would decide the timers of the following steps.
-			if hasStepped = c.Records.HasClockStepped(&measured); !hasStepped {
-				pass.Apply(a, step, result, now)
-				step, err = pass.Next(a, now)
-			}
-			executor.account = *a
-			return err
-		})
+func (p *pass) getTime() time.Time { return p.Records.GetCorrectedTime(p.account) }
+
+func (p *pass) run(ctx context.Context) (next time.Time, err error) {
+	if err := p.markUpgraded(ctx); err != nil {
+		return time.Time{}, err
+	}
+	force := p.force && !p.hasSaved
+	for range maxRestarts {
+		recordNext, err := p.proxy.MergeAccountRecord(ctx, force)
+		if err == nil {
+			next, err = p.announceVersion(ctx)
+		}
+		// A relay that has just answered may carry the writes that failed before.
+		if force = p.hasSeenNewerVersion() || p.hasSaved && !p.hasSharedState(); err == nil && (force || len(p.answers) > 0) {
+			recordNext, err = p.Records.NewRecordProxy().MergeAccountRecord(ctx, force)
+		}
 		if err != nil {
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
 		}
-		if hasStepped {
-			if err := c.Records.CorrectClock(ctx, &executor.account); err != nil {
-				return time.Time{}, err
-			}
+		if p.account, err = p.Records.ReadAccount(); err != nil {
+			return time.Time{}, err
+		}
+		if force = false; p.evidence != nil && p.evidence.Version != p.account.State.RequiredVersion() {
 			continue
 		}
-		if step.Action == announce.ActionWait {
-			next = records.ConvertToDeviceTime(&executor.account, step.Until)
-			if err := c.mailAccountState(ctx, &executor.account); err != nil {
-				return clock.Earliest(next, c.Clock.Now().Add(profile.RetryBackoff.Max)), c.DropRelayFailure(ctx, "mail account state", err)
-			}
+		next = clock.Earliest(records.ConvertToDeviceTime(p.account, next), recordNext)
+		if err := p.mailAccountState(ctx, p.account); err != nil {
+			return clock.Earliest(next, p.Clock.Now().Add(profile.RetryBackoff.Max)), p.DropRelayFailure(ctx, "mail account state", err)
+		}
+		return next, ctx.Err()
+	}
+	return p.Clock.Now(), nil
+}
+
+// markUpgraded tells the siblings that this device knows uploads.
+func (p *pass) markUpgraded(ctx context.Context) error {
+	a, err := p.Records.ReadAccount()
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(a.State.Devices, func(device account.Device) bool { return device.ID == p.DeviceID })
+	if index < 0 || a.State.Devices[index].Protocol >= account.CurrentProtocol {
+		return nil
+	}
+	device := a.State.Devices[index]
+	device.Protocol = account.CurrentProtocol
+	return p.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+		stored.State.PutDevice(device)
+		return nil
+	})
+}
+
+func (p *pass) hasSeenNewerVersion() bool {
+	return slices.ContainsFunc(p.answers, func(answer announce.Answer) bool {
+		return len(answer.Uploads) > 0 && answer.Uploads[len(answer.Uploads)-1].Version > p.evidence.Version
+	})
+}
+
+// hasSharedState reports whether any copy of the account record had the state when the pass read it.
+func (p *pass) hasSharedState() bool {
+	if p.account == nil {
+		return true
+	}
+	digest := p.account.State.Digest()
+	return slices.ContainsFunc(p.account.ListRecordHosts(), func(host string) bool { return p.account.Progress.Copies[host].Digest == digest })
+}
+
+// load reads the account, and the contacts and the evidence unless the list never changed.
+func (p *pass) load(ctx context.Context) (err error) {
+	p.evidence, p.answers, p.assessment = nil, nil, nil
+	if p.account, err = p.Records.ReadAccount(); err != nil || p.account.State.RequiredVersion() == 0 {
+		return err
+	}
+	if p.contacts, err = p.readContacts(ctx); err != nil {
+		return err
+	}
+	if p.evidence, err = profile.Read(p.Profile, loadEvidence); err != nil {
+		return err
+	}
+	p.evidence.Follow(p.account)
+	p.keys = p.deriveKeys(p.account)
+	p.tagContacts()
+	p.assess()
+	return nil
+}
+
+func loadEvidence(tx *store.Tx) (*announce.Evidence, error) {
+	evidence, err := profile.LoadJSONState[announce.Evidence](tx, evidenceStateName)
+	return &evidence, err
+}
+
+func (p *pass) tagContacts() {
+	p.book = announce.NewBook(p.contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.ComputeEligibilityTime(p.Clock.Now()))
+}
+
+func (p *pass) assess() {
+	p.assessment = p.evidence.Assess(p.account, p.book, p.evidence.ListOlderHeld(p.answers), p.GetTimers(), p.getTime())
+}
+
+func (p *pass) isImmediate() bool {
+	return p.releasesNow || p.account.State.GetLastListChange().Immediate
+}
+
+// announceVersion returns the corrected time of the next requests.
+func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) {
+	if err := p.load(ctx); err != nil || p.evidence == nil {
+		return time.Time{}, err
+	}
+	isNeeded, next := p.evidence.NeedsRequests(p.account, p.assessment, p.GetTimers(), p.getTime())
+	if !isNeeded && !p.force {
+		if p.assessment.Stage == p.account.GetStage() {
 			return next, nil
 		}
-		if needsClock && (step.Action == announce.ActionObserve || step.Action == announce.ActionProbe) {
-			needsClock = false
-			if err := c.Records.CorrectClock(ctx, &executor.account); err != nil {
-				return time.Time{}, err
+		return next, p.save(ctx)
+	}
+	if err := p.gatherEvidence(ctx); err != nil {
+		return time.Time{}, err
+	}
+	failure, err := p.uploadPending(ctx)
+	if err == nil && p.assessment.IsDueOnDevice(p.getTime()) {
+		failure, err = p.sendFromDevice(ctx)
+		p.assess()
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return time.Time{}, err
+	}
+	p.evidence.Finish(p.assessment, failure, p.GetTimers(), p.getTime())
+	p.assess()
+	return p.evidence.NextCheck, p.save(ctx)
+}
+
+func (p *pass) save(ctx context.Context) error {
+	return p.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
+		a.State.Merge(p.account.State)
+		unreachedCount := len(p.evidence.Unreached)
+		if p.evidence.Record(a, p.assessment, now); len(p.evidence.Unreached) > unreachedCount {
+			tx.NotifyWatcher() // They need lookups.
+		}
+		return profile.SaveJSONState(tx, evidenceStateName, p.evidence)
+	})
+}
+
+// uploadPending uploads until the holders have everything. failure says why they do not.
+func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
+	if p.evidence.Announcement != "" {
+		return nil, nil
+	}
+	var served []address.Address
+	for range maxPlans {
+		hold := p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime())
+		plan := p.evidence.PlanUploads(p.account, p.assessment, p.answers, hold, p.GetTimers(), p.getTime())
+		plan.Steps = slices.DeleteFunc(plan.Steps, func(step announce.Step) bool { return slices.Contains(served, step.Mailbox.Address) })
+		if len(plan.Steps) == 0 {
+			break
+		}
+		p.evidence.MarkRedirected(p.assessment)
+		groups, err := p.buildGroups(ctx, plan)
+		if err != nil {
+			return nil, err
+		}
+		for _, step := range plan.Steps {
+			upload, err := p.buildUpload(step, groups)
+			if err != nil {
+				return nil, err
 			}
+			upload.Hold = api.Duration(p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime()))
+			answer := p.sendUpload(ctx, step.Mailbox, upload)
+			if served = append(served, step.Mailbox.Address); answer.Err != nil && !answer.IsUnsupported() && !step.IsOptional {
+				failure = answer.Err
+			}
+			p.applyAnswer(answer)
 		}
-		if result, err = executor.performWithRechecks(ctx, step); err != nil {
-			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
+		if !p.hasUsableAnswer() {
+			p.askRelays(ctx, p.account.ListMailboxes())
 		}
-		if result.IsAnswered() {
-			// A relay that answers again can also carry the account record.
-			delete(executor.proxy.FailureCounts, step.Login.Address)
+		p.applyHold()
+	}
+	if p.assessment.Stage != announce.StageSaved || p.assessment.IsHeldByDevice {
+		return failure, nil
+	}
+	for _, answer := range p.answers {
+		if !answer.IsUnsupported() {
+			failure = cmp.Or(failure, answer.Err)
 		}
 	}
+	return cmp.Or(failure, errNoHolder), nil
 }
 
-// performStep returns a relay's failure in the result, and a local one as err.
-func (e *passExecutor) performStep(ctx context.Context, step announce.Step) (result announce.Result, err error) {
-	if step.IsRetry {
-		if err := SleepRealTime(ctx, min(e.client.Clock.ToRealDuration(retryPause), maxRetryPause)); err != nil {
-			return result, err
-		}
+// sendUpload repeats a request that fails without a reply once, so that one lost packet
+// causes no failover.
+func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload api.Upload) announce.Answer {
+	answer := announce.Answer{Mailbox: mailbox}
+	if index := p.findAnswer(mailbox); index >= 0 {
+		answer.IsCutOff = p.answers[index].IsCutOff
 	}
-	if step.Announcement.Holder != "" {
-		return e.performHeldStep(ctx, step)
-	}
-	timeout := profile.AccountRequestTimeout
-	switch {
-	case step.Action == announce.ActionUpload || step.Recipients != announce.RecipientsKeep:
-		timeout = chunksRequestTimeout
-	case step.Action == announce.ActionObserve || step.Action == announce.ActionProbe:
-		// A relay that hangs must not hold up the steps on the other relays.
-		timeout = e.client.Clock.ShortenTimeout(timeout)
-	}
-	if step.Action == announce.ActionSyncRecord {
-		result.Copies, err = e.proxy.SyncAccountRecord(ctx, &e.account, step)
-		return result, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-
-	relays, id := e.client.API, step.Announcement.ID
-	switch step.Action {
-	case announce.ActionReadRecipients:
-		e.recipients, err = e.client.ReadRecipients(ctx, &e.account)
-		result.Digest = e.recipients.digest
-	case announce.ActionProbe:
-		result = e.client.probeMailbox(ctx, step.Login)
-	case announce.ActionObserve:
-		result.Status, result.Err = relays.GetAnnouncement(ctx, step.Login, id, api.DetailNone)
-	case announce.ActionUpload:
-		return e.upload(ctx, step)
-	case announce.ActionAmend:
-		return e.amend(ctx, step)
-	case announce.ActionCancel:
-		crashpoint.Reach("client.announce.before-cancel")
-		result.Status, result.Err = relays.CancelAnnouncement(ctx, step.Login, id, step.Version)
-		crashpoint.Reach("client.announce.after-cancel")
-	}
-	return result, err
-}
-
-func (e *passExecutor) upload(ctx context.Context, step announce.Step) (result announce.Result, err error) {
-	upload := api.Announcement{ReleaseAfter: *step.ReleaseAfter, ReleaseDeadline: step.ReleaseDeadline}
-	if upload.Content, err = e.buildContent(step); err != nil {
-		return result, err
-	}
-	if upload.Recipients, err = e.client.BuildRecipients(step.Announcement, e.recipients); err != nil {
-		return result, err
-	}
-	crashpoint.Reach("client.announce.before-upload")
-	result.Status, result.Err = e.client.API.PutAnnouncement(ctx, step.Login, step.Announcement.ID, upload)
-	crashpoint.Reach("client.announce.after-upload")
-	return result, nil
-}
-
-func (e *passExecutor) amend(ctx context.Context, step announce.Step) (result announce.Result, err error) {
-	relays, id := e.client.API, step.Announcement.ID
-	amendment := api.Amendment{IfRevision: step.IfRevision, ReleaseAfter: step.ReleaseAfter}
-	if step.Version != 0 {
-		content, err := e.buildContent(step)
-		if err != nil {
-			return result, err
+	for range 2 {
+		crashpoint.Reach("client.announce.before-upload")
+		if p.firstVersion == 0 {
+			crashpoint.Reach("client.announce.before-amend")
 		}
-		amendment.Content = &content
-	}
-	if step.Recipients != announce.RecipientsKeep {
-		own, err := e.client.BuildRecipients(step.Announcement, e.recipients)
-		if err != nil {
-			return result, err
+		list, err := p.API.PutUpload(ctx, mailbox.Credentials, upload)
+		crashpoint.Reach("client.announce.after-upload")
+		if p.firstVersion == 0 {
+			crashpoint.Reach("client.announce.after-amend")
 		}
-		amendment.Recipients = &own
-	}
-	if step.Recipients == announce.RecipientsMerge {
-		// If the chunks change after this request, IfRevision refuses the amendment.
-		held, err := relays.GetAnnouncement(ctx, step.Login, id, api.DetailChunks)
-		if err != nil {
-			return announce.Result{Err: err}, nil
+		refusal, isRefusal := errors.AsType[*api.Error](err)
+		answer.Uploads, answer.Err = list.Uploads, err
+		if answer.IsUploadLost = err != nil && !answer.IsUnsupported() && (!isRefusal || refusal.Code == api.CodeUnavailable); !answer.IsUploadLost {
+			break
 		}
-		heldRecipients := api.Recipients{Chunks: held.Chunks, Digest: held.RecipientsDigest}
-		*amendment.Recipients = announce.MergeRecipients(*amendment.Recipients, heldRecipients, e.recipients.indexContacts())
 	}
-	crashpoint.Reach("client.announce.before-amend")
-	result.Status, result.Err = relays.AmendAnnouncement(ctx, step.Login, id, amendment)
-	crashpoint.Reach("client.announce.after-amend")
-	return result, nil
-}
-
-func (e *passExecutor) buildContent(step announce.Step) (api.Content, error) {
-	certificate, err := e.client.Records.Certify(e.account.State)
-	if err != nil {
-		return api.Content{}, err
-	}
-	return BuildContent(step.Announcement, certificate)
+	return answer
 }
 
 // SleepRealTime waits for a duration of real time, or until ctx ends.

@@ -1,139 +1,180 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/lookup"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
 )
 
-// RecipientSet is a snapshot of the address book.
-type RecipientSet struct {
-	All, Eligible []keyupdate.Contact
-	// rows has every contact.
-	rows map[profile.Fingerprint]store.Contact
-	// digest is equal on devices whose eligible contacts and addresses are.
-	digest []byte
+// releaseKeys derives the secrets of an account's uploads. Every device gets the same.
+type releaseKeys struct {
+	identity *cert.Identity
+	epoch    string
 }
 
-// ReadRecipients returns the contacts that are eligible for an update.
-func (c *Service) ReadRecipients(ctx context.Context, a *announce.Account) (RecipientSet, error) {
-	set := RecipientSet{rows: make(map[profile.Fingerprint]store.Contact)}
-	err := c.Store.View(ctx, func(tx *store.Tx) error {
-		return tx.ScanContacts(func(contact store.Contact) error {
-			set.All = append(set.All, NewCandidate(contact))
-			set.rows[contact.Fingerprint] = contact
-			return nil
-		})
-	})
-	if err != nil {
-		return RecipientSet{}, err
-	}
-	set.Eligible = keyupdate.SelectEligible(set.All, a.ComputeEligibilityTime(c.Clock.Now()))
-	hash := sha256.New()
-	for _, contact := range set.Eligible {
-		fmt.Fprintln(hash, contact.Fingerprint, address.Join(contact.Addresses, " "))
-	}
-	set.digest = hash.Sum(nil)
-	return set, nil
+func (c *Service) deriveKeys(a *announce.Account) releaseKeys {
+	return releaseKeys{c.Identity, a.ComputeKeyEpoch()}
 }
 
-// NewCandidate converts a contact for the eligibility rule.
-func NewCandidate(contact store.Contact) keyupdate.Contact {
-	return keyupdate.Contact{
-		Fingerprint: contact.Fingerprint,
-		Certificate: contact.Certificate,
-		Addresses:   contact.Addresses,
-		LastSeen:    contact.LastSeen,
-		Blocked:     contact.Blocked,
-	}
+func (k releaseKeys) newTagger() *release.Tagger {
+	return release.NewTagger(k.identity.DeriveSecret("release tags " + k.epoch))
 }
 
-// NewLookupContact converts a contact for the lookup schedule.
-func NewLookupContact(contact store.Contact) lookup.Contact {
-	return lookup.Contact{
-		Fingerprint:     contact.Fingerprint,
-		Version:         contact.Version,
-		Addresses:       contact.Addresses,
-		FormerAddresses: contact.FormerAddresses,
-	}
+func (k releaseKeys) deriveEncryptionKey() [32]byte {
+	return k.identity.DeriveSecret("release encryption " + k.epoch)
 }
 
-// ListEligibleForLookup returns the recipients that can be looked up.
-func (s RecipientSet) ListEligibleForLookup() []lookup.Contact {
-	contacts := make([]lookup.Contact, len(s.Eligible))
-	for index, contact := range s.Eligible {
-		contacts[index] = NewLookupContact(s.rows[contact.Fingerprint])
-	}
-	return contacts
+func (k releaseKeys) deriveProgressSeed(version uint32) [32]byte {
+	return k.identity.DeriveSecret("progress signing " + strconv.FormatUint(uint64(version), 10))
 }
 
-// indexContacts returns the contactIndexes of announce.MergeRecipients.
-func (s RecipientSet) indexContacts() map[address.Address]int {
-	indexes := make(map[address.Address]int, len(s.All))
-	for index, contact := range s.All {
-		for _, mailbox := range slices.Concat(contact.Addresses, s.rows[contact.Fingerprint].FormerAddresses) {
-			indexes[mailbox] = index
-		}
-	}
-	return indexes
-}
-
-func deriveSessionKey(entry account.Announcement) (key keyupdate.SessionKey) {
-	copy(key[:], entry.Secret)
+func (k releaseKeys) deriveSessionKey(id api.KeyID) (key keyupdate.SessionKey) {
+	secret := k.identity.DeriveSecret("update session " + hex.EncodeToString(id[:]))
+	copy(key[:], secret[:])
 	return key
 }
 
-// BuildRecipients encrypts the session key for each recipient.
-func (c *Service) BuildRecipients(entry account.Announcement, set RecipientSet) (api.Recipients, error) {
-	chunks, skipped, err := keyupdate.BuildChunks(deriveSessionKey(entry), set.Eligible, rand.Reader)
-	if err != nil {
-		return api.Recipients{}, err
+// newUpload returns the upload of step without its groups and its hold.
+func (k releaseKeys) newUpload(version uint32, step announce.Step) (upload api.Upload, err error) {
+	signer := record.NewSigner(k.identity.DeriveSecret("release signing " + k.epoch))
+	progressSeed, encryptionKey := k.deriveProgressSeed(version), k.deriveEncryptionKey()
+	upload = api.Upload{
+		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays,
+		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:],
 	}
-	if len(skipped) > 0 {
-		c.Logger.Warn("contacts without a usable key get no update", "count", len(skipped), "first_cause", skipped[0].Reason)
-	}
-	recipients := api.Recipients{Digest: set.digest}
-	for _, chunk := range chunks {
-		converted := api.Chunk{SEIPDVersion: chunk.SEIPDVersion, Recipients: make([]api.Recipient, len(chunk.Recipients))}
-		for index, recipient := range chunk.Recipients {
-			converted.Recipients[index] = api.Recipient(recipient)
-		}
-		recipients.Chunks = append(recipients.Chunks, converted)
-	}
-	return recipients, nil
+	content := release.Release{Version: version, Revision: step.Revision, ProgressKey: record.NewSigner(progressSeed).Key(), Skip: step.Skip}
+	upload.Release, err = content.Seal(signer, encryptionKey)
+	return upload, err
 }
 
-// BuildContent encrypts the user's certificate, and asks for a receipt at the
-// addresses in it.
-func BuildContent(entry account.Announcement, certificate *cert.Certificate) (api.Content, error) {
-	sessionKey, list := deriveSessionKey(entry), certificate.RelayList()
-	payloads, err := keyupdate.BuildPayloads(sessionKey, certificate, address.UpdateSender(entry.Outbox.Domain()), rand.Reader)
-	if err != nil {
-		return api.Content{}, err
+func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact, err error) {
+	err = c.Store.View(ctx, func(tx *store.Tx) error {
+		return tx.ScanContacts(func(row store.Contact) error {
+			contacts = append(contacts, announce.Contact{
+				Contact: keyupdate.Contact{
+					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
+				},
+				FormerAddresses: row.FormerAddresses, IsUnblocked: !row.Blocked && row.BlockRevision != 0,
+			})
+			return nil
+		})
+	})
+	return contacts, err
+}
+
+// buildChunks encrypts sessionKey to each address of recipients. Each result has the
+// recipients of one chunk, in random order, and neither a key ID nor a payload.
+func (p *pass) buildChunks(sessionKey keyupdate.SessionKey, recipients []announce.Recipient) ([]api.Group, error) {
+	contacts := make([]keyupdate.Contact, len(recipients))
+	for index, recipient := range recipients {
+		contacts[index] = recipient.Contact
 	}
-	self := keyupdate.Contact{Certificate: certificate.Bytes(), Addresses: list.Addresses[:1]}
-	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{self}, rand.Reader)
-	if err != nil {
-		return api.Content{}, err
-	}
+	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, contacts, p.getTime(), rand.Reader)
 	if len(skipped) > 0 {
-		return api.Content{}, fmt.Errorf("encrypt receipt: %w", skipped[0].Reason)
+		p.Logger.Warn("contacts without a usable key get no update", "count", len(skipped), "first_cause", skipped[0].Reason)
+		p.evidence.MarkUnusable(contacts, skipped)
 	}
-	return api.Content{
-		Version:  list.Version,
-		Payloads: api.Payloads(payloads),
-		Receipt:  &api.Receipt{To: list.Addresses, KeyPacket: chunks[0].Recipients[0].KeyPacket},
-	}, nil
+	groups := make([]api.Group, len(chunks))
+	for index, chunk := range chunks {
+		groups[index].SEIPDVersion = chunk.SEIPDVersion
+		for _, entry := range chunk.Recipients {
+			target := recipients[entry.ContactIndex].FindTarget(entry.Address)
+			groups[index].Recipients = append(groups[index].Recipients,
+				api.TaggedRecipient{Address: entry.Address, Tag: target.Tag, Counter: target.Counter, KeyPacket: entry.KeyPacket})
+		}
+	}
+	return groups, err
+}
+
+// buildPayloads encrypts the user's certificate for mail from sender.
+func (p *pass) buildPayloads(sessionKey keyupdate.SessionKey, sender address.Address) (keyupdate.Payloads, error) {
+	certificate, err := p.Records.Certify(p.account.State)
+	if err != nil {
+		return keyupdate.Payloads{}, err
+	}
+	return keyupdate.BuildPayloads(sessionKey, certificate, sender, rand.Reader)
+}
+
+// buildGroups returns one group per SEIPD version for the recipients of plan, under a
+// fresh session key, and the groups of its sources. None has a payload yet.
+func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []api.Group, err error) {
+	var id api.KeyID
+	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
+	chunks, err := p.buildChunks(p.keys.deriveSessionKey(id), plan.Recipients)
+	if err != nil {
+		return nil, err
+	}
+	for _, chunk := range chunks {
+		if len(groups) == 0 || groups[len(groups)-1].SEIPDVersion != chunk.SEIPDVersion {
+			groups = append(groups, api.Group{KeyID: id, SEIPDVersion: chunk.SEIPDVersion})
+		}
+		groups[len(groups)-1].Recipients = append(groups[len(groups)-1].Recipients, chunk.Recipients...)
+	}
+	for _, group := range groups {
+		slices.SortStableFunc(group.Recipients, func(a, b api.TaggedRecipient) int { return cmp.Compare(a.Address.Domain(), b.Address.Domain()) })
+	}
+	for _, source := range plan.Sources {
+		inherited, err := p.fetchGroups(ctx, source)
+		p.LogFailure(ctx, "read the recipients of another device's upload", err)
+		groups = append(groups, inherited...)
+	}
+	return groups, nil
+}
+
+func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups []api.Group, err error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	list, err := p.API.ListUploads(ctx, source.Mailbox.Credentials, true)
+	for _, status := range list.Uploads {
+		for index := 0; status.Version == source.Version && index < len(status.Groups); index++ {
+			group, _, err := api.ReadGroup(status.Groups[index])
+			if err != nil {
+				return nil, fmt.Errorf("relay %s: %w", source.Mailbox.Address.Domain(), err)
+			}
+			groups = append(groups, group)
+		}
+	}
+	return groups, err
+}
+
+// buildUpload takes the missing recipients of step from groups, each from the first
+// that has it, and adds the payloads for the relay of step.
+func (p *pass) buildUpload(step announce.Step, groups []api.Group) (api.Upload, error) {
+	upload, err := p.keys.newUpload(p.evidence.Version, step)
+	if err != nil {
+		return upload, err
+	}
+	upload.IsPublished = upload.Release.Sequence == p.attachedSequence && len(p.proxy.ListConfirmed(upload.ReleaseKey)) > api.LeaseRelayCount/2
+	isTaken := map[release.Tag]bool{}
+	for _, group := range groups {
+		group.Recipients = slices.DeleteFunc(slices.Clone(group.Recipients), func(recipient api.TaggedRecipient) bool {
+			tag := recipient.GetDeliveryTag()
+			isUnneeded := isTaken[tag] || !step.Missing.Contains(tag)
+			isTaken[tag] = true
+			return isUnneeded
+		})
+		if len(group.Recipients) == 0 {
+			continue
+		}
+		payloads, err := p.buildPayloads(p.keys.deriveSessionKey(group.KeyID), address.UpdateSender(step.Mailbox.Address.Domain()))
+		if err != nil {
+			return upload, err
+		}
+		group.Payload = payloads.Select(group.SEIPDVersion)
+		upload.Groups = append(upload.Groups, group)
+	}
+	return upload, nil
 }

@@ -1,7 +1,6 @@
 package move
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -18,6 +17,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/record"
 )
 
 // Options modify Move.
@@ -117,6 +117,9 @@ func (c *Service) changeList(ctx context.Context, options Options, plan func(cur
 	if err := c.GetTimers().Validate(); err != nil {
 		return ChangeResult{}, err
 	}
+	if err := c.readBeforeChange(ctx); err != nil {
+		return ChangeResult{}, err
+	}
 	unlock, err := c.Store.Lock(ctx, announcementLockName)
 	if err != nil {
 		return ChangeResult{}, err
@@ -124,43 +127,65 @@ func (c *Service) changeList(ctx context.Context, options Options, plan func(cur
 	unlock = sync.OnceFunc(unlock)
 	defer unlock()
 
-	pass, measured := c.newPass(true), c.Clock.Mark()
-	if options.Now {
-		pass.ReleaseNow()
-	}
-	result, err := c.saveChange(ctx, pass, options, plan)
+	announcement := &pass{Service: c, proxy: c.Records.NewRecordProxy(), force: true, releasesNow: options.Now}
+	result, err := announcement.saveChange(ctx, options, plan)
 	if err != nil {
 		return ChangeResult{}, err
 	}
-	reconcileErr := c.Hooks.ReconcileChange(ctx, false, func() error {
+	err = c.Hooks.ReconcileChange(ctx, false, func() error {
 		defer unlock()
-		_, err := c.runPass(ctx, pass, false, measured)
+		_, err := announcement.run(ctx)
 		return err
 	})
 
 	result.State = records.ChangeStateSaved
-	a, err := c.Records.ReadAccount()
-	if err != nil {
-		result.Problem = err.Error()
-		return result, nil
-	}
-	switch stage, _ := announce.FindCarrier(a.State); {
-	case stage == announce.StageUnchanged:
+	switch view := announcement.getView(); {
+	case view.Stage == announce.StageUnchanged:
 		result.State = records.ChangeStateUnchanged
-	case NeedsDevice(a.State):
-		result.Problem = describeDeviceHold(a)
-	case stage != announce.StageSaved:
+	case view.IsHeldByDevice:
+		result.Problem = view.Holders[0] + " has no outbox, so this device holds them and must be online to send them"
+	case view.Stage != announce.StageSaved:
 		result.State = records.ChangeStateQueued
-	case reconcileErr != nil:
-		result.Problem = reconcileErr.Error()
+	case err != nil:
+		result.Problem = err.Error()
 	default:
-		result.Problem = DescribeProblem(a)
+		result.Problem = view.Problem
 	}
 	return result, nil
 }
 
+// readBeforeChange merges the account record and applies the waiting mail, so that the
+// change starts from the present list and reaches the present contacts. A relay that
+// fails or is slow stops no change.
+func (c *Service) readBeforeChange(ctx context.Context) error {
+	if err := c.MergeAccountRecord(ctx); err != nil {
+		return err
+	}
+	if c.Hooks.Refresh != nil {
+		if err := c.Hooks.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// MergeAccountRecord learns what other devices have saved, within a short deadline.
+// It returns an error only if the profile fails.
+func (c *Service) MergeAccountRecord(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.getRecordDeadline())
+	defer cancel()
+	_, err := c.Records.NewRecordProxy().MergeAccountRecord(ctx, true)
+	return err
+}
+
+// getRecordDeadline leaves time to try a second way to the account record.
+func (c *Service) getRecordDeadline() time.Duration {
+	return c.Records.GetHedgeDelay() + c.Clock.ShortenTimeout(profile.DirectReadTimeout)
+}
+
 // saveChange creates the new address, if any, and commits the change.
-func (c *Service) saveChange(ctx context.Context, pass *announce.Pass, options Options, plan func([]address.Address) listEdit) (ChangeResult, error) {
+func (p *pass) saveChange(ctx context.Context, options Options, plan func([]address.Address) listEdit) (ChangeResult, error) {
+	c := p.Service
 	a, err := c.Records.ReadAccount()
 	if err != nil {
 		return ChangeResult{}, err
@@ -187,6 +212,7 @@ func (c *Service) saveChange(ctx context.Context, pass *announce.Pass, options O
 	}
 	result := ChangeResult{Address: edit.subject}
 	offsets, measured := make(map[string]time.Duration), c.Clock.Mark()
+	candidates := c.Records.NewCandidates()
 	var signUpTime time.Time
 	var signUpMark clock.Mark
 	if edit.addedDomain != "" {
@@ -196,9 +222,8 @@ func (c *Service) saveChange(ctx context.Context, pass *announce.Pass, options O
 			info, isStock, err := c.EnsureAccount(ctx, login, a.State.ListLinkedDevices()...)
 			signUpTime, signUpMark = info.Time, c.Clock.Mark()
 			if err == nil && !isStock {
-				pass.AssumeReachable(login.Address)
+				p.created, candidates.Suggested, candidates.Own = login.Address, info.RecordRelays, []string{edit.addedDomain}
 			}
-			change.RecordRelays = announce.SelectRecordRelays(a, info.RecordRelays, edit.addedDomain)
 			return info, err
 		})
 		if err != nil {
@@ -221,34 +246,90 @@ func (c *Service) saveChange(ctx context.Context, pass *announce.Pass, options O
 		}
 	}
 
-	saved, err := c.CommitChange(ctx, change, offset, measured)
+	for _, removed := range change.Removed {
+		if change.Hides() {
+			candidates.Hidden = append(candidates.Hidden, removed.Domain())
+		}
+	}
+	// The holders of a burst must agree on the record relays, unless privacy needs others.
+	isInBurst := a.IsInBurst(c.GetTimers(), c.Clock.Now().Add(offset))
+	if !isInBurst || slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool { return slices.Contains(candidates.Hidden, host) }) {
+		change.RecordRelays = announce.SelectRecordRelays(a, candidates, isInBurst)
+	}
+	saved, err := p.commitChange(ctx, change, offset, measured)
 	if err != nil {
 		return ChangeResult{}, fmt.Errorf("save change: %w", err)
 	}
 	crashpoint.Reach("client.move.after-save")
 	result.Addresses, result.Version = saved.Addresses, saved.Version
+	if p.hasSaved = true; !isInBurst {
+		p.firstVersion = saved.Version
+	}
 	return result, nil
 }
 
-// CommitChange dates change and stores it. offset is the clock correction that
-// was valid at measured.
-func (c *Service) CommitChange(ctx context.Context, change account.Change, offset time.Duration, measured clock.Mark) (saved ChangeSaved, err error) {
-	err = c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+// commitChange dates change and stores it. offset is the clock correction that was
+// valid at measured. The change goes to the account record first, so that a sibling
+// announces it even if this device never runs again.
+func (p *pass) commitChange(ctx context.Context, change account.Change, offset time.Duration, measured clock.Mark) (saved ChangeSaved, err error) {
+	c := p.Service
+	changed, err := c.Records.ReadAccount()
+	if err != nil {
+		return saved, err
+	}
+	changed.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
+	change.Time = account.NewTimestamp(c.Records.GetCorrectedTime(changed))
+	if err := changed.State.AddChange(change); err != nil {
+		return saved, err
+	}
+	saved = ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
+	locatorKey, err := p.attachRecords(ctx, changed)
+	if err != nil {
+		return saved, err
+	}
+	publishCtx, cancel := context.WithTimeout(ctx, c.getRecordDeadline())
+	defer cancel()
+	copies, err := p.proxy.MergeCopies(publishCtx, changed, changed.ListRecordHosts())
+	if err != nil {
+		return saved, err
+	}
+	crashpoint.Reach("client.move.after-publish")
+	// A sibling may have the change now, so the end of ctx must not report it as not made.
+	return saved, c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		// The clock can also be set while the transaction waits for its lock.
 		a.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
-		change.Time = account.NewTimestamp(c.Records.GetCorrectedTime(a))
-		if err := a.State.AddChange(change); err != nil {
-			return err
+		a.Progress.OwnChange = change.ID
+		a.State.Merge(changed.State)
+		now := c.Records.GetCorrectedTime(a)
+		announce.ApplyCopies(a, copies, now)
+		for _, host := range p.proxy.ListConfirmed(locatorKey) {
+			announce.ApplyLocatorWrite(a, host, saved.Version, nil, now)
 		}
-		saved = ChangeSaved{Addresses: a.State.ListAddresses(), Version: a.State.Version()}
 		c.EmitOnCommit(tx, ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version})
 		return nil
 	})
-	return saved, err
 }
 
-// DescribeProblem returns the recorded failure that holds up the newest change.
-func DescribeProblem(a *announce.Account) string {
-	_, carrier := announce.FindCarrier(a.State)
-	return cmp.Or(a.Progress.Failures[carrier.ID].Reason, a.Progress.NoOutbox.Reason)
+// attachRecords makes the locator and the release record of changed travel with its
+// account record, so that a change costs each record relay one request and one commit.
+func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) (locatorKey record.Key, err error) {
+	relays := changed.State.ListRecordRelays()
+	locatorKey, sealed, err := p.Records.SealLocator(changed)
+	if err != nil {
+		return locatorKey, err
+	}
+	if p.proxy.AttachWrite(relays, locatorKey, sealed); len(relays) < api.LeaseRelayCount {
+		return locatorKey, nil
+	}
+	contacts, err := p.readContacts(ctx)
+	if err != nil {
+		return locatorKey, err
+	}
+	keys := p.deriveKeys(changed)
+	upload, err := keys.newUpload(changed.State.RequiredVersion(), announce.PlanFirstRelease(contacts, keys.newTagger()))
+	if err == nil {
+		p.proxy.AttachWrite(relays, upload.ReleaseKey, upload.Release)
+		p.attachedSequence = upload.Release.Sequence
+	}
+	return locatorKey, err
 }

@@ -20,4 +20,7 @@ type Service struct {
 // Hooks are the calls into packages that import this one.
 type Hooks struct {
 	ReconcileChange func(ctx context.Context, force bool, announceChange func() error) error
+	// Refresh, unless nil, applies the waiting mail within a short deadline. A relay's
+	// failure is no error.
+	Refresh func(ctx context.Context) error
 }

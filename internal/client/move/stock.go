@@ -3,18 +3,13 @@ package move
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
-	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/deviceoutbox"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -22,16 +17,20 @@ import (
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/release"
 )
 
-// This file supports stock chatmail relays, which offer only SMTP and IMAP.
+// This file supports relays that take no uploads: stock chatmail relays, which offer
+// only SMTP and IMAP, and releases of Vostok from before uploads.
 
 const (
-	deviceOutboxStateName   = "device_outbox"
-	deviceOutboxStateFormat = 1
-)
+	deviceOutboxStateName = "stock_outbox"
 
-var errHeldBySibling = errors.New("another of your devices holds the updates, because the relay has no outbox")
+	// A stock relay accepts 60 messages a minute from an account, in bursts of 10.
+	// Updates take half of the burst and four fifths of the rate, so chat still passes.
+	stockBurstSize      = 5
+	stockSubmitInterval = 1250 * time.Millisecond
+)
 
 // EnsureAccount creates the account if it does not exist. On a stock relay the
 // first IMAP login does that, and info has only this device's time.
@@ -47,208 +46,117 @@ func (c *Service) EnsureAccount(ctx context.Context, login api.Credentials, devi
 	return api.Info{Time: c.Clock.Now()}, true, nil
 }
 
-// probeMailbox performs announce.ActionProbe.
-func (c *Service) probeMailbox(ctx context.Context, login api.Credentials) (result announce.Result) {
-	var isStock bool
-	if _, isStock, result.Err = c.EnsureAccount(ctx, login); isStock {
-		result.Holder = c.DeviceID
-	}
-	return result
+// stockMessage is one chunk. A retry sends the same bytes, so that receivers can drop
+// the repetition.
+type stockMessage struct {
+	Recipients []address.Address `json:"recipients"`
+	// Tags has the delivery tag of each of Recipients, which may repeat.
+	Tags []release.Tag `json:"tags"`
+	Data []byte        `json:"data"`
 }
 
-func loadDeviceOutbox(tx *store.Tx) (map[api.ID]deviceoutbox.Entry, error) {
-	entries := make(map[api.ID]deviceoutbox.Entry)
-	if _, found, err := tx.GetState(deviceOutboxStateName); err != nil || !found {
-		return entries, err
-	}
-	encoded, err := tx.RequireState(deviceOutboxStateName, deviceOutboxStateFormat)
+// deviceOutbox has the chunks that a device has built and its relay has not accepted.
+type deviceOutbox struct {
+	// Device tells a profile that was imported from this one that the chunks are not its own.
+	Device   api.ID          `json:"device"`
+	Version  uint32          `json:"version"`
+	Sender   address.Address `json:"sender"`
+	Messages []stockMessage  `json:"messages"`
+}
+
+// sendFromDevice submits the pending updates through a relay that takes no uploads. An
+// address counts as delivered once that relay has accepted its chunk, because no more
+// can be learned. relayErr is set if the relay failed, or refused a whole chunk.
+func (p *pass) sendFromDevice(ctx context.Context) (relayErr, err error) {
+	sender, _ := p.evidence.FindStockMailbox(p.account)
+	outbox, err := p.prepareDeviceOutbox(ctx, sender.Address)
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(encoded, &entries); err != nil {
-		return nil, fmt.Errorf("decode device outbox: %w", err)
-	}
-	return entries, nil
-}
-
-// GetHeldStatus answers for the device outbox what api.GetAnnouncement answers
-// for a relay.
-func (c *Service) GetHeldStatus(a *announce.Account, announcement account.Announcement) (api.AnnouncementStatus, error) {
-	if announcement.Holder != c.DeviceID {
-		if announcement.Served {
-			return api.AnnouncementStatus{State: api.StateDone, Version: announcement.ReleasedVersion, Served: true}, nil
-		}
-		return api.AnnouncementStatus{}, errHeldBySibling
-	}
-	entries, err := profile.Read(c.Profile, loadDeviceOutbox)
-	if err != nil {
-		return api.AnnouncementStatus{}, err
-	}
-	entry := entries[announcement.ID]
-	return entry.GetStatus(api.DetailUndelivered, c.Records.GetCorrectedTime(a))
-}
-
-// heldAnnouncement is the subject of one step on the device outbox. The
-// announcement lock keeps other processes from changing it meanwhile.
-type heldAnnouncement struct {
-	*passExecutor
-	step  announce.Step
-	entry deviceoutbox.Entry
-}
-
-// performHeldStep performs a step for an announcement that has a Holder, and then
-// submits its chunks if they are due.
-func (e *passExecutor) performHeldStep(ctx context.Context, step announce.Step) (result announce.Result, err error) {
-	c := e.client
-	if step.Announcement.Holder != c.DeviceID {
-		return announce.Result{Err: errHeldBySibling}, nil
-	}
-	entries, err := profile.Read(c.Profile, loadDeviceOutbox)
-	if err != nil {
-		return result, err
-	}
-	held := heldAnnouncement{passExecutor: e, step: step, entry: entries[step.Announcement.ID]}
-	if err := held.applyStep(ctx); err != nil {
-		return result, err
-	}
-	relayErr, err := held.submitPending(ctx)
-	if err != nil {
-		return result, err
-	}
-	// The release is reported even if the relay fails, so that the loop no
-	// longer takes the announcement for one that it can amend.
-	if relayErr != nil && step.Announcement.ReleasedVersion != 0 {
-		return announce.Result{Holder: c.DeviceID, Err: relayErr}, nil
-	}
-	result.Holder = c.DeviceID
-	result.Status, result.Err = held.entry.GetStatus(api.DetailNone, c.Records.GetCorrectedTime(&e.account))
-	return result, nil
-}
-
-func (h *heldAnnouncement) applyStep(ctx context.Context) error {
-	step, now := h.step, h.client.Records.GetCorrectedTime(&h.account)
-	switch step.Action {
-	case announce.ActionUpload:
-		h.entry.Upload(step.Version, h.recipients.digest, time.Duration(*step.ReleaseAfter), time.Duration(step.ReleaseDeadline), now)
-	case announce.ActionAmend:
-		h.entry.Amend(step.Version, h.recipients.digest, (*time.Duration)(step.ReleaseAfter), now)
-	case announce.ActionCancel:
-		h.entry.Cancel(step.Version)
-	}
-	if h.entry.IsDue(api.MaxHold, now) && h.isNeeded(now) {
-		messages, err := h.buildMessages(ctx, now)
-		if err != nil {
-			return err
-		}
-		h.entry.Release(messages)
-		defer crashpoint.Reach("client.stock.after-release")
-	} else if step.Action == announce.ActionObserve {
-		return nil
-	}
-	return h.saveEntry(ctx)
-}
-
-// isNeeded is false if the loop is about to amend or cancel the announcement.
-// Unlike a relay, the device knows that, and saves the set.
-func (h *heldAnnouncement) isNeeded(now time.Time) bool {
-	stage, _ := announce.FindCarrier(h.account.State)
-	return stage == announce.StageSaved && announce.IsWinner(&h.account, h.step.Announcement.ID, h.client.GetTimers(), now) &&
-		h.entry.Version >= h.account.State.RequiredVersion()
-}
-
-// buildMessages returns whole chunks, because a stock relay cannot slice them and
-// would take 83 minutes for 5,000 slices. It requires From to be the login.
-func (h *heldAnnouncement) buildMessages(ctx context.Context, now time.Time) ([]deviceoutbox.Message, error) {
-	c, announcement := h.client, h.step.Announcement
-	contacts, err := c.ReadRecipients(ctx, &h.account)
-	if err != nil {
-		return nil, err
-	}
-	recipients, err := c.BuildRecipients(announcement, contacts)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := c.Records.Certify(h.account.State)
-	if err != nil {
-		return nil, err
-	}
-	payloads, err := keyupdate.BuildPayloads(deriveSessionKey(announcement), certificate, announcement.Outbox, rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	var messages []deviceoutbox.Message
-	for _, chunk := range recipients.Chunks {
-		var addresses []address.Address
-		var keyPackets [][]byte
-		for _, recipient := range chunk.Recipients {
-			addresses, keyPackets = append(addresses, recipient.Address), append(keyPackets, recipient.KeyPacket)
-		}
-		slices.Sort(addresses)
-		messages = append(messages, deviceoutbox.Message{
-			Recipients: slices.Compact(addresses),
-			Data:       keyupdate.Assemble(announcement.Outbox, pgpmime.NewMessageID(), now, keyPackets, payloads.Select(chunk.SEIPDVersion)),
-		})
-	}
-	return messages, nil
-}
-
-// submitPending tries each pending chunk once. relayErr is set if the relay
-// failed, or refused a whole chunk; the loop then retries, and finally fails over.
-func (h *heldAnnouncement) submitPending(ctx context.Context) (relayErr, err error) {
-	for index, attemptCount := 0, 0; index < len(h.entry.Pending); attemptCount++ {
-		if err := h.client.Clock.Sleep(ctx, deviceoutbox.ComputePause(attemptCount)); err != nil {
-			return nil, err
-		}
-		message := h.entry.Pending[index]
-		refused, submitErr := h.client.Submitter.Submit(ctx, h.step.Login, message.Recipients, message.Data)
-		switch {
-		case submitErr == nil:
-			crashpoint.Reach("client.stock.after-submit")
-			h.entry.Accept(index, refused)
-			if err := h.saveEntry(ctx); err != nil {
+	for index, attemptCount := 0, 0; index < len(outbox.Messages); attemptCount++ {
+		if attemptCount >= stockBurstSize {
+			if err := p.Clock.Sleep(ctx, stockSubmitInterval); err != nil {
 				return nil, err
 			}
-		case errors.Is(submitErr, submit.ErrRefused) || errors.Is(submitErr, submit.ErrDeferred):
-			relayErr = fmt.Errorf("submit updates to %s: %w", h.step.Login.Address.Domain(), submitErr)
-			index++
-		default:
-			return fmt.Errorf("submit updates to %s: %w", h.step.Login.Address.Domain(), submitErr), nil
+		}
+		message := outbox.Messages[index]
+		refused, submitErr := p.Submitter.Submit(ctx, sender.Credentials, slices.Compact(slices.Sorted(slices.Values(message.Recipients))), message.Data)
+		if submitErr != nil {
+			relayErr, index = fmt.Errorf("submit updates to %s: %w", sender.Address.Domain(), submitErr), index+1
+			if errors.Is(submitErr, submit.ErrRefused) || errors.Is(submitErr, submit.ErrDeferred) {
+				continue
+			}
+			return relayErr, nil
+		}
+		crashpoint.Reach("client.stock.after-submit")
+		var deliveredTags, refusedTags []release.Tag
+		for position, recipient := range message.Recipients {
+			if slices.Contains(refused, recipient) {
+				refusedTags = append(refusedTags, message.Tags[position])
+			} else {
+				deliveredTags = append(deliveredTags, message.Tags[position])
+			}
+		}
+		p.evidence.Delivered = p.evidence.Delivered.Union(release.NewTagSet(deliveredTags))
+		p.evidence.Refused = p.evidence.Refused.Union(release.NewTagSet(refusedTags))
+		outbox.Messages = slices.Delete(outbox.Messages, index, index+1)
+		if err := p.saveDeviceOutbox(ctx, outbox); err != nil {
+			return nil, err
 		}
 	}
 	return relayErr, nil
 }
 
-// saveEntry also drops the entries that no step can ask about any more: those
-// that the account has forgotten, and released ones with an older list.
-func (h *heldAnnouncement) saveEntry(ctx context.Context) error {
-	state := h.account.State
-	return h.client.Store.Update(ctx, func(tx *store.Tx) error {
-		entries, err := loadDeviceOutbox(tx)
-		if err != nil {
-			return err
-		}
-		maps.DeleteFunc(entries, func(id api.ID, _ deviceoutbox.Entry) bool {
-			announcement, found := state.FindAnnouncement(id)
-			return !found || (!announcement.IsOpen() && announcement.ReleasedVersion < state.RequiredVersion())
-		})
-		entries[h.step.Announcement.ID] = h.entry
-		encoded, err := json.Marshal(entries)
-		if err != nil {
-			return err
-		}
-		return tx.PutState(deviceOutboxStateName, store.State{Format: deviceOutboxStateFormat, Value: encoded})
+// prepareDeviceOutbox keeps the stored chunks all of whose recipients are still pending,
+// and builds new ones for the others. They are whole chunks, because a stock relay cannot
+// slice them and would take 83 minutes for 5,000 slices. It requires From to be the login.
+func (p *pass) prepareDeviceOutbox(ctx context.Context, sender address.Address) (deviceOutbox, error) {
+	outbox, err := profile.Read(p.Profile, func(tx *store.Tx) (deviceOutbox, error) {
+		return profile.LoadJSONState[deviceOutbox](tx, deviceOutboxStateName)
 	})
+	if err != nil {
+		return outbox, err
+	}
+	if outbox.Device != p.DeviceID || outbox.Version != p.evidence.Version || outbox.Sender != sender {
+		outbox = deviceOutbox{Device: p.DeviceID, Version: p.evidence.Version, Sender: sender}
+	}
+	pending := p.assessment.ListPendingTags()
+	outbox.Messages = slices.DeleteFunc(outbox.Messages, func(message stockMessage) bool {
+		tags := release.NewTagSet(slices.Clone(message.Tags))
+		if !pending.Includes(tags) {
+			return true
+		}
+		pending = pending.Subtract(tags)
+		return false
+	})
+	sessionKey, err := keyupdate.NewSessionKey(rand.Reader)
+	if err != nil {
+		return outbox, err
+	}
+	chunks, err := p.buildChunks(sessionKey, p.assessment.ListRecipients(pending))
+	if err != nil {
+		return outbox, err
+	}
+	payloads, err := p.buildPayloads(sessionKey, sender)
+	if err != nil {
+		return outbox, err
+	}
+	for _, chunk := range chunks {
+		var message stockMessage
+		var keyPackets [][]byte
+		for _, recipient := range chunk.Recipients {
+			message.Recipients, message.Tags = append(message.Recipients, recipient.Address), append(message.Tags, recipient.GetDeliveryTag())
+			keyPackets = append(keyPackets, recipient.KeyPacket)
+		}
+		message.Data = keyupdate.Assemble(sender, pgpmime.NewMessageID(), p.getTime(), keyPackets, payloads.Select(chunk.SEIPDVersion))
+		outbox.Messages = append(outbox.Messages, message)
+	}
+	defer crashpoint.Reach("client.stock.after-release")
+	return outbox, p.saveDeviceOutbox(ctx, outbox)
 }
 
-// NeedsDevice reports whether the newest change cannot complete unless the device
-// that holds it is online.
-func NeedsDevice(state *account.State) bool {
-	stage, carrier := announce.FindCarrier(state)
-	return carrier.Holder != "" && stage != announce.StageServed
-}
-
-// describeDeviceHold returns ChangeResult.Problem for a change that needsDevice.
-func describeDeviceHold(a *announce.Account) string {
-	_, carrier := announce.FindCarrier(a.State)
-	return carrier.Outbox.Domain() + " has no outbox, so this device holds them and must be online to send them"
+func (p *pass) saveDeviceOutbox(ctx context.Context, outbox deviceOutbox) error {
+	return p.Store.Update(ctx, func(tx *store.Tx) error {
+		return errors.Join(profile.SaveJSONState(tx, deviceOutboxStateName, outbox), profile.SaveJSONState(tx, evidenceStateName, p.evidence))
+	})
 }

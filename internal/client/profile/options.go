@@ -9,14 +9,13 @@ import (
 // AnnouncementOptions are the timers of announcements. Zero fields take their
 // defaults. All devices of an account should use the same values.
 type AnnouncementOptions struct {
-	// Hold is the time from the last change of a burst until the relay releases
+	// Hold is the time from the first change of a burst until the relay releases
 	// the updates. The default is 12 minutes.
 	Hold time.Duration
-	// MaxHold limits the time from the first change of a burst to the release.
-	// The default is 5/3 of Hold.
+	// MaxHold has no effect, because later changes no longer extend a hold.
 	MaxHold time.Duration
-	// FailoverGrace is how long after MaxHold an unreachable relay is still
-	// trusted to have delivered. The default is 4 minutes.
+	// FailoverGrace is how long a relay may be overdue with the updates before the
+	// device gives them to another. The default is 5 minutes.
 	FailoverGrace time.Duration
 	// LookupDelay is how long delivery to a contact has to fail before the
 	// device looks for a newer relay list. The default is 5 minutes.
@@ -26,7 +25,7 @@ type AnnouncementOptions struct {
 // GetTimers returns the announcement timers, with defaults for zero values.
 func (c *Profile) GetTimers() announce.Timers {
 	options := c.Options.Announcement
-	return announce.Timers{Hold: options.Hold, MaxHold: options.MaxHold, FailoverGrace: options.FailoverGrace}
+	return announce.Timers{Hold: options.Hold, FailoverGrace: options.FailoverGrace}
 }
 
 // DirectReadTimeout limits a read from a record relay, in real time.

@@ -74,16 +74,13 @@ type Profile struct {
 	API           *api.Client
 	Submitter     *submit.Submitter
 
-	// siblingWrites has an element after the record watcher has changed the account state.
-	SiblingWrites chan struct{}
-
 	// eventMutex is held during Options.OnEvent.
 	eventMutex sync.Mutex
 }
 
 // New returns a Client without a profile.
 func New(options Options) *Profile {
-	c := &Profile{Options: options, Network: options.Network, Clock: options.Clock, Logger: options.Logger, SiblingWrites: make(chan struct{}, 1)}
+	c := &Profile{Options: options, Network: options.Network, Clock: options.Clock, Logger: options.Logger}
 	if c.Network == nil {
 		c.Network = network.Public(network.PublicOptions{})
 	}

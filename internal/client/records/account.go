@@ -52,7 +52,7 @@ func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
 		return nil, fmt.Errorf("decode account progress: %w", err)
 	}
 	stored.version, stored.mailboxes = stored.State.Version(), stored.ListMailboxes()
-	stored.stage, _ = announce.FindCarrier(stored.State)
+	stored.stage = stored.GetStage()
 	stored.devices = slices.Clone(stored.State.Devices)
 	return &stored, nil
 }
@@ -80,7 +80,7 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 			return err
 		}
 	}
-	if stage, _ := announce.FindCarrier(stored.State); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
+	if stage := stored.GetStage(); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
 		tx.NotifyWatcher()
 		c.EmitOnCommit(tx, AnnouncementChanged{Version: version, State: ChangeState(stage)})
 	}
@@ -165,17 +165,4 @@ func ConvertToDeviceTime(a *announce.Account, corrected time.Time) time.Time {
 		return corrected
 	}
 	return corrected.Add(-a.Progress.ClockOffset)
-}
-
-// ApplyReceipt records a fetched message if its outer Message-ID is that of a
-// receipt from an outbox relay.
-func (c *Service) ApplyReceipt(tx *store.Tx, outerMessageID string) (isReceipt bool, err error) {
-	if _, _, ok := api.ParseReceiptID(outerMessageID); !ok {
-		return false, nil
-	}
-	stored, err := LoadAccount(tx)
-	if err != nil || !stored.State.ApplyReceipt(outerMessageID) {
-		return false, err
-	}
-	return true, c.SaveAccount(tx, stored)
 }

@@ -26,14 +26,10 @@ const (
 	maxUnconfirmedAdvance = 24 * time.Hour
 )
 
-// CorrectClock measures and stores the device's clock offset, unless the newest
-// change is served and no timer depends on it.
+// CorrectClock measures and stores the device's clock offset.
 func (c *Service) CorrectClock(ctx context.Context, a *announce.Account) error {
-	if stage, _ := announce.FindCarrier(a.State); stage == announce.StageServed {
-		return nil
-	}
-	// An amendment may be waiting. All relays but the first are asked after the hedge delay.
-	measureCtx, cancel := context.WithTimeout(ctx, c.getHedgeDelay()+c.Clock.ShortenTimeout(clockRequestTimeout))
+	// An upload may be waiting. All relays but the first are asked after the hedge delay.
+	measureCtx, cancel := context.WithTimeout(ctx, c.GetHedgeDelay()+c.Clock.ShortenTimeout(clockRequestTimeout))
 	defer cancel()
 	offset := c.SelectClockOffset(measureCtx, a, make(map[string]time.Duration))
 	if (offset - a.Progress.ClockOffset).Abs() < clockTolerance {
@@ -139,7 +135,7 @@ func (c *Service) measureClockOffsets(ctx context.Context, domains []string, off
 		if index == 0 && isHedged {
 			select {
 			case <-finished:
-			case <-time.After(c.getHedgeDelay()):
+			case <-time.After(c.GetHedgeDelay()):
 			}
 		}
 		if ctx.Err() != nil {

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/locator"
+	"example.org/vostok/internal/format/record"
 )
 
 const locatorLockName = "locator"
@@ -49,7 +50,7 @@ func (c *Service) ReconcileLocator(ctx context.Context, force bool) (next time.T
 		}
 		now := c.GetCorrectedTime(a)
 		hosts, nextWrite := announce.PlanLocatorWrites(a, c.GetTimers(), force, now)
-		switch replaceAt := announce.ComputeReplacementTime(a, now); {
+		switch replaceAt := announce.ComputeReplacementTime(a, c.GetTimers(), now); {
 		case len(hosts) > 0:
 			err = c.writeLocator(ctx, a, hosts)
 		case !replaceAt.IsZero() && !now.Before(replaceAt):
@@ -65,20 +66,23 @@ func (c *Service) ReconcileLocator(ctx context.Context, force bool) (next time.T
 	return c.Clock.Now(), nil
 }
 
-func (c *Service) writeLocator(ctx context.Context, a *announce.Account, hosts []string) error {
+// SealLocator returns the locator record of the account's current certificate.
+func (c *Service) SealLocator(a *announce.Account) (record.Key, record.Record, error) {
 	certificate, err := c.Certify(a.State)
 	if err != nil {
-		return err
+		return record.Key{}, record.Record{}, err
 	}
 	owner := c.deriveLocator(a.State)
 	sealed, err := owner.Seal(certificate, c.GetCorrectedTime(a))
+	return owner.Key, sealed, err
+}
+
+func (c *Service) writeLocator(ctx context.Context, a *announce.Account, hosts []string) error {
+	key, sealed, err := c.SealLocator(a)
 	if err != nil {
 		return err
 	}
-	var operations []api.RecordOperation
-	for _, host := range hosts {
-		operations = append(operations, api.RecordOperation{Relay: host, Key: owner.Key, Write: &sealed})
-	}
+	operations := listWrites(hosts, key, sealed)
 	crashpoint.Reach("client.locator.before-write")
 	results, err := c.NewRecordProxy().Exchange(ctx, a, operations)
 	if err != nil {
@@ -97,14 +101,19 @@ func (c *Service) writeLocator(ctx context.Context, a *announce.Account, hosts [
 	})
 }
 
+// NewCandidates returns the account's Candidates without any relays.
+func (c *Service) NewCandidates() announce.Candidates {
+	return announce.Candidates{Secret: c.Identity.DeriveSecret("record relay order")}
+}
+
 func (c *Service) replaceRecordRelays(ctx context.Context, a *announce.Account) error {
-	var suggestions []string
+	candidates := c.NewCandidates()
 	for _, mailbox := range a.State.ListAddresses() {
 		requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
 		info, err := c.API.GetInfo(requestCtx, mailbox.Domain())
 		cancel()
 		if err == nil {
-			suggestions = append(suggestions, info.RecordRelays...)
+			candidates.Suggested, candidates.Own = append(candidates.Suggested, info.RecordRelays...), append(candidates.Own, mailbox.Domain())
 		}
 	}
 	id, err := account.NewID(rand.Reader)
@@ -113,13 +122,14 @@ func (c *Service) replaceRecordRelays(ctx context.Context, a *announce.Account) 
 	}
 	// The change's time becomes a version, so a wrong clock must not set it.
 	offset := a.Progress.ClockOffset
-	if len(suggestions) > 0 {
+	isAvailable := announce.SelectRecordRelays(a, candidates, false) != nil
+	if isAvailable {
 		offset = c.SelectClockOffset(ctx, a, make(map[string]time.Duration))
 	}
 	// A replacement that is concurrent with a sibling's move would be announced,
 	// so the siblings' changes are merged first.
-	if a.State.HasSiblings() && announce.SelectRecordRelays(a, suggestions, "") != nil {
-		if _, err := c.Hooks.ReconcileAnnouncements(ctx, true); err != nil {
+	if a.State.HasSiblings() && isAvailable {
+		if _, err := c.NewRecordProxy().MergeAccountRecord(ctx, true); err != nil {
 			return err
 		}
 	}
@@ -129,8 +139,11 @@ func (c *Service) replaceRecordRelays(ctx context.Context, a *announce.Account) 
 			return nil // The length of the outage was measured across a step.
 		}
 		now := c.GetCorrectedTime(stored)
+		if due := announce.ComputeReplacementTime(stored, c.GetTimers(), now); due.IsZero() || now.Before(due) {
+			return nil // A sibling has started a burst.
+		}
 		stored.Progress.RecordRelaysCheckedAt = now
-		state, relays := stored.State, announce.SelectRecordRelays(stored, suggestions, "")
+		state, relays := stored.State, announce.SelectRecordRelays(stored, candidates, false)
 		if relays == nil || !state.CanReplaceRecordRelays() {
 			return nil
 		}

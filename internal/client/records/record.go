@@ -25,9 +25,9 @@ const (
 	minHedgeDelay = 100 * time.Millisecond
 )
 
-// getHedgeDelay returns hedgeDelay in real time. A hedge abandons no request, so
+// GetHedgeDelay returns hedgeDelay in real time. A hedge abandons no request, so
 // it can follow the time scale further than a timeout can.
-func (c *Service) getHedgeDelay() time.Duration {
+func (c *Service) GetHedgeDelay() time.Duration {
 	return max(c.Clock.ToRealDuration(hedgeDelay), minHedgeDelay)
 }
 
@@ -36,18 +36,22 @@ func (c *Service) getHedgeDelay() time.Duration {
 // a relay again that has timed out or has failed twice.
 type RecordProxy struct {
 	client        *Service
-	FailureCounts map[profile.Address]int
+	failureCounts map[profile.Address]int
 	lastFailure   error
 	// preferred is the mailbox whose relay gave the last useful answer.
 	preferred profile.Address
 	// connected has the mailboxes whose relays have reached another relay's copy
 	// of the account record.
 	connected map[profile.Address]bool
+	// reached has, for each mailbox, the hosts of the account record that have answered its relay.
+	reached map[profile.Address][]string
+	// attached travel with the next requests about the account record.
+	attached attachedWrites
 }
 
 // NewRecordProxy returns a proxy for record requests through the user's relays.
 func (c *Service) NewRecordProxy() *RecordProxy {
-	return &RecordProxy{client: c, FailureCounts: make(map[profile.Address]int), connected: make(map[profile.Address]bool)}
+	return &RecordProxy{client: c, failureCounts: make(map[profile.Address]int), connected: make(map[profile.Address]bool), reached: make(map[profile.Address][]string)}
 }
 
 // proxyResponse is the outcome of one exchange through relay.
@@ -74,7 +78,7 @@ func (p *RecordProxy) Exchange(ctx context.Context, a *announce.Account, operati
 			login := waiting[0].Credentials
 			waiting, runningCount = waiting[1:], runningCount+1
 			requests.Go(func() { responses <- p.sendOperations(ctx, login, operations) })
-			hedge = time.After(p.client.getHedgeDelay())
+			hedge = time.After(p.client.GetHedgeDelay())
 		}
 		select {
 		case <-hedge:
@@ -100,9 +104,9 @@ func (p *RecordProxy) Exchange(ctx context.Context, a *announce.Account, operati
 
 // listCandidates returns the mailboxes whose relays exchange asks, in order.
 func (p *RecordProxy) listCandidates(a *announce.Account) (candidates []announce.Mailbox) {
-	for _, mailbox := range a.ListTrustedMailboxes() {
+	for _, mailbox := range a.ListHolderCandidates() {
 		switch {
-		case p.FailureCounts[mailbox.Address] >= maxProxyFailures:
+		case p.failureCounts[mailbox.Address] >= maxProxyFailures:
 		case mailbox.Address == p.preferred:
 			candidates = slices.Insert(candidates, 0, mailbox)
 		default:
@@ -120,9 +124,9 @@ func (p *RecordProxy) sendOperations(ctx context.Context, login api.Credentials,
 }
 
 func (p *RecordProxy) recordFailure(response proxyResponse) {
-	p.FailureCounts[response.relay]++
+	p.failureCounts[response.relay]++
 	if errors.Is(response.err, context.DeadlineExceeded) {
-		p.FailureCounts[response.relay] = maxProxyFailures
+		p.failureCounts[response.relay] = maxProxyFailures
 	}
 	p.lastFailure = response.err
 }
@@ -192,7 +196,7 @@ func (w *RecordWatcher) Reconcile(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	hosts := a.ListRecordHosts()
-	if slices.Equal(hosts, w.hosts) {
+	if !a.State.HasSiblings() || slices.Equal(hosts, w.hosts) {
 		return time.Time{}, nil
 	}
 	if w.stop != nil {
@@ -247,17 +251,8 @@ func (c *Service) waitForSiblingWrite(ctx context.Context, keys accountRecord, h
 
 func (c *Service) applySiblingWrite(ctx context.Context, result announce.CopyResult) error {
 	return c.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
-		before := a.State.Digest()
 		if announce.ApplySiblingWrite(a, result, now) {
 			tx.NotifyWatcher()
-		}
-		if a.State.Digest() != before {
-			tx.OnCommit(func() {
-				select {
-				case c.SiblingWrites <- struct{}{}:
-				default:
-				}
-			})
 		}
 		return nil
 	})

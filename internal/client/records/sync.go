@@ -24,7 +24,7 @@ var (
 	errRecordNotWritten = errors.New("no own relay has forwarded the write of the account record")
 )
 
-// recordSync is one announce.ActionSyncRecord. It sends one request for all
+// recordSync is one round of merging the account record. It sends one request for all
 // copies through the preferred relay. If that fails or is slow, each remaining
 // copy gets its own request through each own relay in turn, and a direct read,
 // so that no unresponsive relay delays the result of another.
@@ -32,7 +32,7 @@ type recordSync struct {
 	proxy   *RecordProxy
 	keys    accountRecord
 	account *announce.Account
-	step    announce.Step
+	hosts   []string
 
 	requests     sync.WaitGroup
 	runningCount int
@@ -56,22 +56,22 @@ type syncReport struct {
 	relayErr, localErr error
 }
 
-// SyncAccountRecord merges the state of a with the copy on each of step.Hosts.
-func (p *RecordProxy) SyncAccountRecord(ctx context.Context, a *announce.Account, step announce.Step) ([]announce.CopyResult, error) {
+// mergeCopies merges the state of a with the copy on each of hosts, through the relays
+// of waiting. Once one copy has answered, the others get only the hedge delay.
+func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, hosts []string, waiting []announce.Mailbox) ([]announce.CopyResult, error) {
 	s := &recordSync{
-		proxy: p, keys: p.client.deriveAccountRecord(), account: a, step: step, reports: make(chan syncReport),
+		proxy: p, keys: p.client.deriveAccountRecord(), account: a, hosts: hosts, reports: make(chan syncReport),
 		results: make(map[string]syncReport), failed: make(map[profile.Address]bool), ended: make(map[profile.Address]bool),
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.requests.Wait()
 	defer cancel()
 
-	waiting := p.listCandidates(a)
 	if len(waiting) > 0 {
-		s.startMerge(ctx, waiting[0].Credentials, step.Hosts)
+		s.startMerge(ctx, waiting[0].Credentials, hosts)
 		waiting = append(waiting[1:], waiting[0])
 	}
-	delay := p.client.getHedgeDelay()
+	delay := p.client.GetHedgeDelay()
 	hedge := time.NewTicker(delay)
 	defer hedge.Stop()
 	var stragglerTimeout <-chan time.Time
@@ -88,22 +88,17 @@ func (p *RecordProxy) SyncAccountRecord(ctx context.Context, a *announce.Account
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return s.listResults(true), nil
 		case <-hedge.C:
 			isHedgeDue = true
 		case <-stragglerTimeout:
 			return s.listResults(true), nil
-		case <-p.client.SiblingWrites:
-			// The sibling's change may need an amendment. A stale signal costs one more round.
-			if isHedgeDue = false; stragglerTimeout == nil {
-				stragglerTimeout = time.After(delay)
-			}
 		case report := <-s.reports:
 			if report.localErr != nil {
 				return nil, report.localErr
 			}
 			isHedgeDue = s.applyReport(report)
-			if stragglerTimeout == nil && !report.isLast && step.MayEndAfter(report.result, a.State) {
+			if stragglerTimeout == nil && report.result.State != nil {
 				stragglerTimeout = time.After(delay)
 			}
 		}
@@ -125,6 +120,9 @@ func (s *recordSync) applyReport(report syncReport) (hasFailed bool) {
 	host := report.result.Host
 	if report.result.Err == nil && report.relay != "" && report.relay.Domain() != host {
 		s.proxy.connected[report.relay], s.proxy.preferred = true, report.relay
+	}
+	if report.result.Err == nil && !slices.Contains(s.proxy.reached[report.relay], host) {
+		s.proxy.reached[report.relay] = append(s.proxy.reached[report.relay], host)
 	}
 	if s.isResolved(host) {
 		return false
@@ -149,16 +147,18 @@ func (s *recordSync) isResolved(host string) bool {
 }
 
 func (s *recordSync) listUnresolved() []string {
-	return slices.DeleteFunc(slices.Clone(s.step.Hosts), s.isResolved)
+	return slices.DeleteFunc(slices.Clone(s.hosts), s.isResolved)
 }
 
 // listResults returns one result per host. isEarly means that requests still run.
 func (s *recordSync) listResults(isEarly bool) (results []announce.CopyResult) {
-	for _, host := range s.step.Hosts {
+	for _, host := range s.hosts {
 		report := s.results[host]
 		switch {
 		case isEarly && !s.isResolved(host):
-			report.result = announce.CopyResult{Host: host, State: report.result.State, IsPending: true}
+			report.result = announce.CopyResult{Host: host, State: report.result.State, Err: fmt.Errorf("relay %s: %w", host, context.DeadlineExceeded)}
+		case report.result.Host == "":
+			report.result = announce.CopyResult{Host: host, Err: errRecordNotWritten}
 		case errors.Is(report.result.Err, errRecordNotWritten) && s.proxy.lastFailure != nil:
 			report.result.Err = s.proxy.lastFailure
 		}
@@ -200,20 +200,20 @@ func (s *recordSync) startRequest(ctx context.Context, relay profile.Address, pe
 
 func (s *recordSync) startMerge(ctx context.Context, login api.Credentials, hosts []string) {
 	s.startRequest(ctx, login.Address, func(report func(announce.CopyResult)) (relayErr, localErr error) {
-		return s.mergeCopies(ctx, login, hosts, report)
+		return s.swapCopies(ctx, login, hosts, report)
 	})
 }
 
-// mergeCopies runs the compare-and-swap loop on hosts through the relay of login.
+// swapCopies runs the compare-and-swap loop on hosts through the relay of login.
 // A copy whose last known content differs gets a compare-and-swap at once, whose
 // conflict serves as the read, so that one request usually suffices.
-func (s *recordSync) mergeCopies(ctx context.Context, login api.Credentials, hosts []string, report func(announce.CopyResult)) (relayErr, localErr error) {
+func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, hosts []string, report func(announce.CopyResult)) (relayErr, localErr error) {
 	state := s.account.State.Clone()
 	digest := state.Digest()
 	var operations []api.RecordOperation
 	for _, host := range hosts {
 		operation := api.RecordOperation{Relay: host, Key: s.keys.signer.Key()}
-		if known := s.account.Progress.Copies[host]; known.Digest != digest {
+		if known := s.account.Progress.Copies[host]; known.Digest != digest && s.account.NeedsAccountRecord() {
 			operation.IfSequence = &known.Sequence
 		}
 		operations = append(operations, operation)
@@ -223,13 +223,15 @@ func (s *recordSync) mergeCopies(ctx context.Context, login api.Credentials, hos
 		if err := s.attachWrites(operations, written); err != nil {
 			return nil, err
 		}
-		response := s.proxy.sendOperations(ctx, login, operations)
+		attached := s.proxy.attached.listPending(hosts)
+		response := s.proxy.sendOperations(ctx, login, slices.Concat(operations, attached))
 		crashpoint.Reach("client.record.after-exchange")
 		if response.err != nil {
 			return response.err, nil
 		}
+		s.proxy.attached.confirm(attached, response.results[len(operations):])
 		var repeated []api.RecordOperation
-		for index, result := range response.results {
+		for index, result := range response.results[:len(operations)] {
 			operation := operations[index]
 			outcome := announce.CopyResult{Host: operation.Relay}
 			switch {
@@ -238,7 +240,7 @@ func (s *recordSync) mergeCopies(ctx context.Context, login api.Credentials, hos
 			case result.Error == nil && operation.Write != nil:
 				outcome.State, outcome.Sequence = written, operation.Write.Sequence
 			default:
-				if outcome = s.keys.open(operation.Relay, result.Record); outcome.Err == nil && !outcome.State.Includes(written) {
+				if outcome = s.keys.open(operation.Relay, result.Record); outcome.Err == nil && s.lacksState(outcome.State, written) {
 					// What was read stays useful if the write fails or is slow.
 					report(announce.CopyResult{Host: operation.Relay, State: outcome.State, Err: errRecordNotWritten})
 					state.Merge(outcome.State)
@@ -254,6 +256,11 @@ func (s *recordSync) mergeCopies(ctx context.Context, login api.Credentials, hos
 		report(announce.CopyResult{Host: operation.Relay, State: state, Err: errRecordContended})
 	}
 	return nil, nil
+}
+
+// lacksState reports whether a copy with the content stored needs a write of state.
+func (s *recordSync) lacksState(stored, state *account.State) bool {
+	return s.account.NeedsAccountRecord() && !stored.Includes(state)
 }
 
 // attachWrites seals state once for all operations that have a condition.
@@ -291,7 +298,7 @@ func (s *recordSync) startDirectReads(ctx context.Context) {
 			if err == nil {
 				result = s.keys.open(host, sealed)
 			}
-			if result.Err == nil && !result.State.Includes(s.account.State) {
+			if result.Err == nil && s.lacksState(result.State, s.account.State) {
 				result.Err = errRecordNotWritten
 			}
 			report(result)

@@ -68,6 +68,9 @@ func (tx *Tx) HasContact(fingerprint cert.Fingerprint) (bool, error) {
 
 // PutContact inserts or replaces a contact.
 func (tx *Tx) PutContact(contact Contact) error {
+	if err := tx.notifyOfContact(contact); err != nil {
+		return err
+	}
 	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12)
 		ON CONFLICT (fingerprint) DO UPDATE
 		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8,
@@ -140,4 +143,19 @@ func (tx *Tx) TakeAwaitedKey(fingerprint cert.Fingerprint) (key AwaitedKey, foun
 		key.LastSeen = decodeTime(lastSeen)
 		return key, err
 	}, "DELETE FROM awaited_keys WHERE fingerprint = ? RETURNING fingerprint, address, last_seen", fingerprint.String())
+}
+
+// notifyOfContact notifies TopicContact before contact is stored, unless that changes
+// nothing on which an update depends. Most chat only advances LastSeen a little.
+func (tx *Tx) notifyOfContact(contact Contact) error {
+	if tx.HasNotified(TopicContact) {
+		return nil
+	}
+	_, isUnchanged, err := getRow(tx, decodeColumn[int],
+		"SELECT 1 FROM contacts WHERE fingerprint = ? AND addresses = ? AND blocked = ? AND certificate = ? AND last_seen > ?",
+		contact.Fingerprint.String(), encodeAddresses(contact.Addresses), contact.Blocked, contact.Certificate, encodeTime(contact.LastSeen.Add(-24*time.Hour)))
+	if err == nil && !isUnchanged {
+		tx.Notify(TopicContact)
+	}
+	return err
 }

@@ -1,4 +1,11 @@
 package store
 
-// migrateRelease upgrades the account state and its announcements from schema version 2.
-func migrateRelease(*Tx) error { return nil }
+import (
+	"errors"
+)
+
+// migrateRelease deletes the states of schema version 2 that the evidence of a release
+// replaces. The announcements in the account state stay, and are finished from there.
+func migrateRelease(tx *Tx) error {
+	return errors.Join(tx.DeleteState("lookup_tracker"), tx.DeleteState("repairs"), tx.DeleteState("device_outbox"))
+}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
@@ -35,6 +36,8 @@ type Chunk struct {
 type Recipient struct {
 	Address   address.Address `json:"address"`
 	KeyPacket []byte          `json:"key_packet"`
+	// ContactIndex is the position of the address's owner in the argument of BuildChunks.
+	ContactIndex int `json:"-"`
 }
 
 // Skipped is a contact to whose certificate nothing can be encrypted.
@@ -51,6 +54,7 @@ func CountChunks(contactCount int) int {
 // chunkMember is a contact while its chunk is being built.
 type chunkMember struct {
 	contact    *Contact
+	index      int
 	key        cert.Recipient
 	seed       [32]byte
 	recipients []Recipient
@@ -60,9 +64,9 @@ type chunkMember struct {
 // BuildChunks distributes contacts at random over at most
 // CountChunks(len(contacts)) chunks, using all cores. Contacts that lack SEIPD
 // version 2 share version 1 chunks, which other contacts fill up. A contact with
-// an unusable key is skipped and blocks no other. The result is a function of
+// a key that is unusable at now is skipped and blocks no other. The result is a function of
 // the arguments and of 32 bytes from random, which must be unpredictable.
-func BuildChunks(sessionKey SessionKey, contacts []Contact, random io.Reader) ([]Chunk, []Skipped, error) {
+func BuildChunks(sessionKey SessionKey, contacts []Contact, now time.Time, random io.Reader) ([]Chunk, []Skipped, error) {
 	var seed [32]byte
 	if _, err := io.ReadFull(random, seed[:]); err != nil {
 		return nil, nil, fmt.Errorf("read seed for chunks: %w", err)
@@ -71,13 +75,15 @@ func BuildChunks(sessionKey SessionKey, contacts []Contact, random io.Reader) ([
 	shuffler := rand.New(source)
 	members := make([]*chunkMember, len(contacts))
 	for index := range members {
-		members[index] = &chunkMember{contact: &contacts[index]}
+		members[index] = &chunkMember{contact: &contacts[index], index: index}
 		_, _ = source.Read(members[index].seed[:]) // ChaCha8.Read never fails.
 	}
 	shuffle(shuffler, members)
 	parallel.ForEach(len(members), func(index int) {
 		member := members[index]
-		member.key, member.err = cert.ParseRecipient(member.contact.Certificate)
+		if member.key, member.err = cert.ParseRecipient(member.contact.Certificate); member.err == nil {
+			member.err = member.key.CheckExpiry(now)
+		}
 	})
 	members, version1ChunkCount := moveVersion1First(members)
 	selectVersion := func(chunkIndex int) int {
@@ -128,7 +134,7 @@ func (m *chunkMember) encryptKey(key []byte, seipdVersion int) {
 	random := rand.NewChaCha8(m.seed)
 	addresses := m.contact.Addresses[:min(len(m.contact.Addresses), cert.MaxAddresses)]
 	for index := 0; index < len(addresses) && m.err == nil; index++ {
-		recipient := Recipient{Address: addresses[index]}
+		recipient := Recipient{Address: addresses[index], ContactIndex: m.index}
 		if recipient.KeyPacket, m.err = pgpmime.BuildKeyPacket(key, seipdVersion, m.key.Key, random); m.err == nil {
 			// One oversized packet would make the relay refuse the whole upload.
 			m.err = CheckKeyPacket(recipient.KeyPacket, seipdVersion)

@@ -35,7 +35,7 @@ func newContacts(certificate *cert.Certificate, firstIndex, count int) []Contact
 
 func buildChunks(t certtest.Failer, contacts []Contact) []Chunk {
 	t.Helper()
-	chunks, skipped, err := BuildChunks(SessionKey{1}, contacts, certtest.NewRandom("chunks"))
+	chunks, skipped, err := BuildChunks(SessionKey{1}, contacts, time.Now(), certtest.NewRandom("chunks"))
 	if err != nil || len(skipped) > 0 {
 		t.Fatal(err, skipped)
 	}
@@ -130,7 +130,7 @@ func TestUnusableKeyBlocksNoOtherContact(t *testing.T) {
 	contacts := newContacts(certtest.NewUser(t, "bob@relay1.test").Certificate, 0, 3)
 	contacts[0].Certificate = []byte("junk")
 	contacts[1].Certificate = contacts[1].Certificate[:bytes.Index(contacts[1].Certificate, []byte("\xcd\x06Vostok"))]
-	chunks, skipped, err := BuildChunks(SessionKey{1}, contacts, certtest.NewRandom("chunks"))
+	chunks, skipped, err := BuildChunks(SessionKey{1}, contacts, time.Now(), certtest.NewRandom("chunks"))
 	if err != nil || len(skipped) != 2 || len(chunks) != 1 || len(chunks[0].Recipients) != 1 || chunks[0].Recipients[0].Address != newAddress(2) {
 		t.Errorf("chunks %v, skipped %v, error %v", chunks, skipped, err)
 	}

@@ -21,9 +21,12 @@ func drawTagSet(random *rand.Rand, count int, limit uint64) TagSet {
 
 // The expected values come from `openssl dgst -sha256 [-mac HMAC]`.
 func TestTagVectors(t *testing.T) {
-	tag := NewTagger([32]byte{}).ComputeTag("bob@b.example")
+	tag := NewTagger([32]byte{}).ComputeTextTag("bob@b.example")
 	if tag != 0x0eea0e376c || tag.WithCounter(0) != tag || tag.WithCounter(1) != 0xfde0f441b1 {
 		t.Errorf("tag is %#x, and %#x with counter 1", tag, tag.WithCounter(1))
+	}
+	if tagger := NewTagger([32]byte{}); tagger.ComputeTag("AB", "bob@b.example") != tagger.ComputeTextTag("AB bob@b.example") {
+		t.Error("the tag of an address is not that of the fingerprint, a space and the address")
 	}
 }
 

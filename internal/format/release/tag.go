@@ -10,12 +10,13 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
 )
 
 // TagSize is the size of an encoded Tag, in bytes.
 const TagSize = 5
 
-// Tag stands for one address in the records of one account. Its value has 40 bits.
+// Tag stands for one address of one contact in the records of one account. Its value has 40 bits.
 type Tag uint64
 
 // Tagger computes the tags of one account. It is not safe for concurrent use.
@@ -27,10 +28,21 @@ type Tagger struct {
 // NewTagger returns the Tagger for an account's tag secret.
 func NewTagger(secret [32]byte) *Tagger { return &Tagger{mac: hmac.New(sha256.New, secret[:])} }
 
-// ComputeTag returns the first five bytes of the HMAC of mailbox.
-func (t *Tagger) ComputeTag(mailbox address.Address) Tag {
+// ComputeTag returns the tag of one address of a contact. It depends on the contact,
+// so that nobody suppresses the update to another by listing the other's address.
+func (t *Tagger) ComputeTag(contact cert.Fingerprint, mailbox address.Address) Tag {
+	t.buffer = append(append(append(t.buffer[:0], contact...), ' '), mailbox...)
+	return t.hashBuffer()
+}
+
+// ComputeTextTag returns the tag of a domain, or of any other text.
+func (t *Tagger) ComputeTextTag(text string) Tag {
+	t.buffer = append(t.buffer[:0], text...)
+	return t.hashBuffer()
+}
+
+func (t *Tagger) hashBuffer() Tag {
 	t.mac.Reset()
-	t.buffer = append(t.buffer[:0], mailbox...)
 	t.mac.Write(t.buffer)
 	t.buffer = t.mac.Sum(t.buffer[:0])
 	return DecodeTag(t.buffer)

@@ -113,8 +113,8 @@ func (s *Service) runBatch(ctx context.Context, entries []*entry) {
 	s.exchange(ctx, tasks, func(t *task, _ time.Time) ([]api.RecordOperation, error) {
 		return t.planRead(t.needsPublication(), t.needsRound), nil
 	}, func(t *task, results []api.RecordResult, now time.Time) {
-		if t.applyRead(t.operations, results, now) >= majority {
-			t.published = t.upload.sealedRelease.Sequence
+		if t.applyRead(t.operations, results, now) >= majority && t.needsPublication() {
+			t.published, t.isDirty = t.upload.sealedRelease.Sequence, true
 		}
 	})
 	var active []*task
@@ -131,11 +131,11 @@ func (s *Service) runBatch(ctx context.Context, entries []*entry) {
 		return t.planNewerRead(), nil
 	}, func(t *task, results []api.RecordResult, now time.Time) { t.applyRead(t.operations, results, now) })
 	if slices.ContainsFunc(active, func(t *task) bool { return t.upload.needsReport }) {
-		crashpoint.Reach("relay.holder.before-report")
+		crashpoint.Reach("relay.outbox.before-report")
 	}
 	s.exchange(ctx, active, (*task).planWrite, func(t *task, results []api.RecordResult, now time.Time) { t.applyWrite(t.operations, results, now) })
 	if slices.ContainsFunc(active, func(t *task) bool { return t.outcome.maySend }) {
-		crashpoint.Reach("relay.holder.after-claim")
+		crashpoint.Reach("relay.outbox.before-release")
 	}
 	s.commitTasks(ctx, tasks)
 }
@@ -284,8 +284,7 @@ func (s *Service) finishTask(ctx context.Context, t *task) {
 
 func (s *Service) commitTask(ctx context.Context, t *task) error {
 	t.next = t.computeWait(s.options.Clock.Now())
-	hasPublished := len(t.operations) > 0 && !t.needsRound && !t.needsPublication()
-	if !t.isDirty && !hasPublished && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.next.isFinished() {
+	if !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.next.isFinished() {
 		return nil
 	}
 	groups := map[store.BlobID]api.Group{}
@@ -332,7 +331,7 @@ func (s *Service) commitTask(ctx context.Context, t *task) error {
 	})
 	if err == nil && hasSent {
 		t.outcome.updateCounters()
-		crashpoint.Reach("relay.holder.after-append")
+		crashpoint.Reach("relay.outbox.after-release")
 	}
 	return err
 }

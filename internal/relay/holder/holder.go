@@ -124,11 +124,14 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 	if err != nil {
 		return list, err
 	}
+	published := s.publishRelease(ctx, request)
 	var uploads []*upload
+	isFirst := false
 	err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
 		if uploads, err = listUploads(tx, owner, 0); err != nil {
 			return err
 		}
+		isFirst = len(uploads) == 0
 		index, found := slices.BinarySearchFunc(uploads, request.Version, func(u *upload, version uint32) int { return int(int64(u.version) - int64(version)) })
 		if !found {
 			uploads = slices.Insert(uploads, index, newUpload(identifier{owner, request.Version}, request))
@@ -137,6 +140,7 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 		if err := s.mergeUpload(tx, stored, request, content, groups); err != nil {
 			return err
 		}
+		s.activateUpload(tx, stored, published)
 		if uploads, err = evictUpload(tx, uploads, stored); err != nil {
 			return err
 		}
@@ -146,7 +150,10 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 	if err != nil {
 		return list, err
 	}
-	crashpoint.Reach("relay.holder.after-upload")
+	crashpoint.Reach("relay.outbox.after-upload")
+	if !isFirst {
+		crashpoint.Reach("relay.outbox.after-amend")
+	}
 	uploadCount.Add(1)
 	// An outage then shows in the status, and holds up no lease.
 	for _, prepared := range groups {
@@ -211,10 +218,37 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	if isNew {
 		s.expiry.Add(tx, u.expiresAt, u.buildKey(tableUploads))
 	}
-	tx.Set(u.buildKey(tableActive), activeRow{dueAt: u.getDueTime()}.encode())
-	id, dueAt := u.identifier, u.getDueTime()
-	tx.OnCommit(func() { s.scheduler.add(id, dueAt, clock.Earliest(dueAt, roundUp(now, batchInterval))) })
 	return saveUpload(tx, u)
+}
+
+// publishRelease returns the sequence number of the request's release record if two
+// record relays have it or a greater one, and otherwise 0. It precedes the reply, after
+// which the device may go offline and rely on older versions being superseded.
+func (s *Service) publishRelease(ctx context.Context, request api.Upload) uint64 {
+	if request.IsPublished || len(request.RecordRelays) == 0 {
+		return request.Release.Sequence
+	}
+	var operations []api.RecordOperation
+	for _, domain := range request.RecordRelays {
+		operations = append(operations, api.RecordOperation{Relay: domain, Key: request.ReleaseKey, Write: &request.Release})
+	}
+	results := slices.DeleteFunc(s.options.Records.ExchangeBatch(ctx, operations), func(result api.RecordResult) bool {
+		return result.Error != nil && result.Error.Code != api.CodeConflict
+	})
+	if len(results) < majority {
+		return 0
+	}
+	return request.Release.Sequence
+}
+
+// activateUpload schedules the next round of u. A published upload needs none before it is due.
+func (s *Service) activateUpload(tx *store.Tx, u *upload, published uint64) {
+	id, dueAt, runAt := u.identifier, u.getDueTime(), u.getDueTime()
+	if published == 0 {
+		runAt = clock.Earliest(dueAt, s.options.Clock.Now().Add(batchInterval))
+	}
+	tx.Set(id.buildKey(tableActive), activeRow{dueAt, published}.encode())
+	tx.OnCommit(func() { s.scheduler.add(id, dueAt, runAt) })
 }
 
 // evictUpload deletes the oldest finished upload other than kept if the account has too many.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapclient"
@@ -165,7 +166,7 @@ func (h *Host) buildUpdate(certificate, recipient *cert.Certificate) ([]byte, er
 		return nil, err
 	}
 	contact := keyupdate.Contact{Fingerprint: recipient.Fingerprint(), Certificate: recipient.Bytes(), Addresses: recipient.RelayList().Addresses}
-	chunks, _, chunksErr := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{contact}, cryptorand.Reader)
+	chunks, _, chunksErr := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{contact}, time.Now(), cryptorand.Reader)
 	payloads, payloadsErr := keyupdate.BuildPayloads(sessionKey, certificate, observe.ForgerAddress, cryptorand.Reader)
 	if err := errors.Join(chunksErr, payloadsErr); err != nil {
 		return nil, err

@@ -1,0 +1,414 @@
+package announce
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/release"
+)
+
+// deathThreshold is the outage after which a relay may have died with the updates
+// that it had accepted.
+const deathThreshold = 10 * time.Minute
+
+// ContactState says what is known about one contact's update.
+type ContactState string
+
+// The values of ContactState.
+const (
+	// ContactReached has the update in a mailbox.
+	ContactReached ContactState = "reached"
+	// ContactHeld has an update that a relay holds or is delivering.
+	ContactHeld ContactState = "held"
+	// ContactFailing has only addresses whose relays are down or defer the update.
+	ContactFailing ContactState = "failing"
+	// ContactRefused has only addresses that refuse it, or no usable key.
+	ContactRefused ContactState = "refused"
+	// ContactNotUploaded has an update that no relay is known to hold.
+	ContactNotUploaded ContactState = "not_uploaded"
+)
+
+// ContactView is the state of one eligible contact.
+type ContactView struct {
+	Fingerprint cert.Fingerprint
+	State       ContactState
+	// Addresses are the contact's current ones.
+	Addresses []address.Address
+	// IsRedirected means that an earlier address had failed, and IsRepaired that the
+	// contact was sent the update again after writing to a removed address.
+	IsRedirected, IsRepaired bool
+	// FailingSince and Reason are set for ContactFailing and ContactRefused.
+	FailingSince time.Time
+	Reason       string
+}
+
+// View is the progress of the newest change. It claims only what the evidence shows.
+type View struct {
+	Version uint32
+	Stage   Stage
+	// Holders are the domains that have the upload, the standby last. With
+	// IsHeldByDevice it is the stock relay through which a device will send.
+	Holders        []string
+	IsHeldByDevice bool
+	// ReleaseAt is the end of the hold, unless that is past. FailoverAt is when the
+	// device turns to another relay if the holder stays unreachable, or zero.
+	ReleaseAt, FailoverAt time.Time
+	// ChunkCount is the size of the set in messages.
+	ChunkCount int
+	// LeftOutCount counts the contacts that are not in Contacts.
+	LeftOutCount int
+	// Problem is the failure that holds up the change or hides its progress.
+	Problem  string
+	Contacts []ContactView
+}
+
+// Assessment compares the address book with the evidence.
+type Assessment struct {
+	View
+	book *Book
+	// pending has the addresses that the holders must have.
+	pending []pendingContact
+	// skip has the addresses that must get no version up to this one.
+	skip release.TagSet
+	// deviceReleaseAt is when this device sends, if no relay takes uploads.
+	deviceReleaseAt time.Time
+	digest          string
+}
+
+type pendingContact struct {
+	taggedContact
+	targets []Target
+	// isHeld means that a holder has some address of the contact.
+	isHeld bool
+}
+
+// holdings is the union of the reports that can be relied on.
+type holdings struct {
+	held, skip release.TagSet
+	// down has the start of each outage, and dead the domains whose deliveries are void.
+	down       map[string]time.Time
+	dead       map[string]bool
+	exceptions map[address.Address]api.UndeliveredRecipient
+}
+
+// isLeased reports whether the holders of the account coordinate through records.
+func isLeased(a *Account) bool { return len(a.State.ListRecordRelays()) == api.LeaseRelayCount }
+
+// computeFailoverTime returns until when a holder that does not answer is relied on.
+func (e *Evidence) computeFailoverTime(report Report, timers Timers) time.Time {
+	if report.Failure.Since.After(e.HoldEnd) {
+		return report.Failure.Since.Add(timers.FailoverGrace)
+	}
+	return e.HoldEnd.Add(timers.FailoverGrace)
+}
+
+func (e *Evidence) collectHoldings(view *View, isLeased bool, timers Timers, now time.Time) holdings {
+	all := holdings{down: map[string]time.Time{}, dead: map[string]bool{}, exceptions: map[address.Address]api.UndeliveredRecipient{}}
+	var standbys []string
+	var revision uint32
+	for _, holder := range slices.Sorted(maps.Keys(e.Reports)) {
+		report := e.Reports[holder]
+		status := report.Upload
+		if status == nil || !isLeased && status.RecipientCount == 0 && len(status.Skip) > 0 {
+			continue // The upload only supersedes older ones.
+		}
+		for domain, outage := range status.Down {
+			all.down[domain] = report.At.Add(-time.Duration(outage))
+			all.dead[domain] = all.dead[domain] || time.Duration(outage) >= deathThreshold
+		}
+		if status.Revision >= revision {
+			revision, all.skip = status.Revision, status.Skip
+		}
+		if !report.Failure.Since.IsZero() {
+			failoverAt := e.computeFailoverTime(report, timers)
+			if view.Problem = report.Failure.Reason; !now.Before(failoverAt) {
+				continue
+			}
+			view.FailoverAt = failoverAt
+		} else if report.IsCutOff {
+			view.Problem = holder.Domain() + " cannot reach your record relays"
+		}
+		all.held = all.held.Union(status.Held)
+		for _, exception := range status.Exceptions {
+			all.exceptions[exception.Address] = exception
+		}
+		if status.IsStandby {
+			standbys = append(standbys, holder.Domain())
+		} else {
+			view.Holders = append(view.Holders, holder.Domain())
+		}
+	}
+	view.Holders = append(view.Holders, standbys...)
+	if slices.ContainsFunc(slices.Collect(maps.Values(e.Reports)), func(report Report) bool {
+		return report.Upload != nil && report.Failure.Since.IsZero() && !report.IsCutOff && report.Upload.Held.Union(e.Delivered).Includes(all.held)
+	}) {
+		view.Problem, view.FailoverAt = "", time.Time{}
+	}
+	return all
+}
+
+// describeFailure returns why target fails, or an empty string.
+func (h holdings) describeFailure(target Target) (reason string, isRefused bool) {
+	if exception, found := h.exceptions[target.Address]; found {
+		return fmt.Sprintf("%s answers %q", target.Address.Domain(), exception.Reason), exception.Refused
+	}
+	if _, isDown := h.down[target.Address.Domain()]; isDown {
+		return target.Address.Domain() + " is unreachable", false
+	}
+	return "", false
+}
+
+// Assess returns what is owed to each contact of book, which must be tagged for the
+// present state of a. olderHeld has the tags that uploads of older versions hold.
+func (e *Evidence) Assess(a *Account, book *Book, olderHeld release.TagSet, timers Timers, now time.Time) *Assessment {
+	timers = timers.withDefaults()
+	result := &Assessment{book: book, View: View{Version: e.Version}}
+	all, shared := e.collectHoldings(&result.View, isLeased(a), timers, now), a.State.GetRelease()
+	all.skip = all.skip.Subtract(book.unblocked)
+	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
+	for _, contact := range book.eligible {
+		// A sibling has blocked a contact whose current addresses are all skipped.
+		if !isOwed(contact) || !slices.ContainsFunc(contact.current, func(target Target) bool { return !all.skip.Contains(target.Tag) }) {
+			continue
+		}
+		view := ContactView{Fingerprint: contact.Fingerprint, Addresses: contact.Addresses, IsRedirected: e.Redirected[contact.Fingerprint]}
+		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return shared.CountReopenings(target.Tag) > 0 })
+		if targets := e.assessContact(&view, contact, all, now); len(targets) > 0 {
+			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded})
+			// The new addresses replace the earlier ones, so that the contact gets one update.
+			for _, former := range contact.former {
+				if all.held.Contains(former.getDeliveryTag()) || olderHeld.Contains(former.Tag) {
+					skip = append(skip, former.Tag)
+				}
+			}
+		}
+		result.Contacts = append(result.Contacts, view)
+	}
+	result.skip = release.NewTagSet(skip)
+	result.LeftOutCount, result.ChunkCount = book.contactCount-len(result.Contacts), keyupdate.CountChunks(len(result.Contacts))
+	e.setStage(result, a, timers, now)
+
+	hash := sha256.New()
+	for _, contact := range result.pending {
+		for _, target := range contact.targets {
+			hash.Write(release.AppendTag(nil, target.getDeliveryTag()))
+		}
+	}
+	result.digest = hex.EncodeToString(hash.Sum(nil)[:12]) + digestTags(book.blocked)
+	return result
+}
+
+func digestTags(tags release.TagSet) string {
+	sum := sha256.Sum256(tags.Append(nil))
+	return hex.EncodeToString(sum[:12])
+}
+
+// buildOwedFilter leaves out two kinds of contacts that no upload has had: those who
+// turn up after the uploads have expired, and those who turn up after a change that
+// hid the list, because writing to an old address must not reveal the new one.
+func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact) bool {
+	summary, changedAt := a.State.GetRelease().Summary, a.State.GetLatestListTime()
+	isExpired := summary != nil && now.Sub(changedAt) > giveUpAfter
+	isHidden := len(e.Offered)+len(e.Delivered) > 0 &&
+		slices.ContainsFunc(a.State.ListChangesSince(changedAt.Add(-giveUpAfter)), func(change account.Change) bool { return change.RetiresLocator })
+	return func(contact taggedContact) bool {
+		if !isExpired && (!isHidden || !contact.LastSeen.After(changedAt)) {
+			return true
+		}
+		return contact.hasTarget(func(target Target) bool {
+			return e.Offered.Contains(target.Tag) || e.Delivered.Contains(target.Tag) || e.Delivered.Contains(target.getDeliveryTag()) ||
+				summary != nil && summary.Undelivered.Contains(target.Tag)
+		})
+	}
+}
+
+// assessContact sets the state in view, and returns the addresses that are pending.
+func (e *Evidence) assessContact(view *ContactView, contact taggedContact, all holdings, now time.Time) (pending []Target) {
+	isDelivered := func(target Target) bool { return e.Delivered.Contains(target.getDeliveryTag()) }
+	isOnItsWay := func(target Target) bool {
+		reason, _ := all.describeFailure(target)
+		return reason == "" && all.held.Contains(target.getDeliveryTag()) && !isDelivered(target)
+	}
+	if contact.hasTarget(func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }) {
+		view.State = ContactReached
+		return nil
+	}
+	if e.Announcement != "" || slices.ContainsFunc(contact.former, isOnItsWay) && !slices.ContainsFunc(contact.current, isOnItsWay) {
+		view.State = ContactHeld
+		return nil
+	}
+	view.FailingSince = now
+	if since, found := e.Unreached[contact.Fingerprint]; found && since.Before(now) {
+		view.FailingSince = since
+	}
+	if unusable, found := e.UnusableKeys[contact.Fingerprint]; found && unusable.CertificateHash == hashCertificate(contact.Certificate) {
+		view.State, view.Reason = ContactRefused, unusable.Reason
+		return nil
+	}
+
+	view.State = ContactRefused
+	isMissing := false
+	for _, target := range contact.current {
+		reason, isRefused := all.describeFailure(target)
+		switch {
+		case all.skip.Contains(target.Tag):
+			continue
+		case e.Refused.Contains(target.getDeliveryTag()):
+			view.Reason = "your relay refuses mail to " + target.Address.Domain()
+			continue
+		case !isDelivered(target):
+			pending, isMissing = append(pending, target), isMissing || !all.held.Contains(target.getDeliveryTag())
+		}
+		if view.Reason = reason; !isRefused {
+			view.State = ContactFailing
+		}
+	}
+	switch {
+	case slices.ContainsFunc(contact.current, isOnItsWay):
+		view.State, view.Reason, view.FailingSince = ContactHeld, "", time.Time{}
+	case isMissing:
+		view.State, view.Reason, view.FailingSince = ContactNotUploaded, "", time.Time{}
+	}
+	return pending
+}
+
+func (e *Evidence) setStage(result *Assessment, a *Account, timers Timers, now time.Time) {
+	hasState := func(state ContactState) bool {
+		return slices.ContainsFunc(result.Contacts, func(contact ContactView) bool { return contact.State == state })
+	}
+	isHolding := now.Before(e.HoldEnd)
+	if isHolding {
+		result.ReleaseAt = e.HoldEnd
+	}
+	stock, hasStock := e.FindStockMailbox(a)
+	switch {
+	case hasState(ContactNotUploaded) || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
+		result.Stage = StageSaved
+	case isHolding:
+		result.Stage = StageQueued
+	case hasState(ContactHeld):
+		result.Stage = StageReleased
+	default:
+		result.Stage = StageServed
+	}
+	switch {
+	case e.Announcement != "":
+		result.Holders = []string{e.Announcement.Domain()}
+	case result.Stage == StageSaved && hasStock && !e.hasAnsweringRelay(a):
+		result.IsHeldByDevice, result.Holders, result.deviceReleaseAt = true, []string{stock.Address.Domain()}, e.HoldEnd
+		// Without records, devices avoid a second set only by taking turns.
+		if a.State.HasSiblings() && a.State.GetLastListChange().ID != a.Progress.OwnChange {
+			result.deviceReleaseAt = e.HoldEnd.Add(timers.Hold)
+		}
+	case result.Stage == StageSaved:
+		result.ReleaseAt = time.Time{}
+	case result.Stage == StageServed && len(result.pending) == 0:
+		result.Problem, result.FailoverAt = "", time.Time{}
+	}
+	if !e.Failure.Since.IsZero() && (result.Stage == StageSaved || result.Problem == "") {
+		result.Problem = e.Failure.Reason
+	}
+}
+
+// FindStockMailbox returns the preferred mailbox on a relay that takes no uploads.
+func (e *Evidence) FindStockMailbox(a *Account) (Mailbox, bool) {
+	for _, mailbox := range a.ListHolderCandidates() {
+		if e.Reports[mailbox.Address].IsUnsupported {
+			return mailbox, true
+		}
+	}
+	return Mailbox{}, false
+}
+
+func (e *Evidence) hasAnsweringRelay(a *Account) bool {
+	return slices.ContainsFunc(a.ListHolderCandidates(), func(mailbox Mailbox) bool {
+		report, found := e.Reports[mailbox.Address]
+		return found && !report.IsUnsupported && report.Failure.Since.IsZero()
+	})
+}
+
+// IsDueOnDevice reports whether this device has to submit the pending updates itself now.
+func (s *Assessment) IsDueOnDevice(now time.Time) bool {
+	return s.IsHeldByDevice && !now.Before(s.deviceReleaseAt)
+}
+
+// IsComplete reports whether nothing is pending or on its way.
+func (s *Assessment) IsComplete() bool { return s.Stage == StageServed && len(s.pending) == 0 }
+
+// Record stores in e and a what later passes and other devices need of assessment.
+func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
+	a.Progress.Stage, a.Progress.StageVersion = assessment.Stage, e.Version
+	e.Unreached = map[cert.Fingerprint]time.Time{}
+	for _, contact := range assessment.Contacts {
+		if !contact.FailingSince.IsZero() {
+			e.Unreached[contact.Fingerprint] = contact.FailingSince
+		}
+	}
+	// Progress records serve as well, so a leased account saves the writes during a surge.
+	_, hasStock := e.FindStockMailbox(a)
+	isUrgent := a.State.HasSiblings() && (!isLeased(a) || hasStock)
+	if assessment.Stage != StageServed || len(e.Delivered) == 0 || !isUrgent && now.Sub(e.HoldEnd) < longOutageDelay {
+		return
+	}
+	var undelivered []release.Tag
+	for _, contact := range assessment.pending {
+		for _, target := range contact.targets {
+			undelivered = append(undelivered, target.Tag)
+		}
+	}
+	summary := &account.Summary{DeliveredCount: len(e.Delivered), Undelivered: release.NewTagSet(undelivered)}
+	if known := a.State.GetRelease().Summary; known == nil || !slices.Equal(known.Undelivered, summary.Undelivered) {
+		a.State.PutRelease(account.Release{Version: e.Version, Summary: summary})
+	}
+}
+
+// UseSummary makes missing evidence start no second set. If the account's summary
+// counts more deliveries than the device has found, the contacts that it does not
+// name count as reached. Call it after the relays have answered.
+func (e *Evidence) UseSummary(a *Account, book *Book) {
+	summary := a.State.GetRelease().Summary
+	if summary == nil || e.HasUsedSummary || len(e.Delivered) >= summary.DeliveredCount {
+		return
+	}
+	var assumed []release.Tag
+	for _, contact := range book.eligible {
+		if !contact.hasTarget(func(target Target) bool { return summary.Undelivered.Contains(target.Tag) }) {
+			for _, target := range contact.current {
+				assumed = append(assumed, target.Tag)
+			}
+		}
+	}
+	e.Delivered, e.HasUsedSummary = e.Delivered.Union(release.NewTagSet(assumed)), true
+}
+
+// SummarizeAnnouncement returns the summary of a served announcement from before
+// uploads, which has not reached the given addresses.
+func (b *Book) SummarizeAnnouncement(undelivered []api.UndeliveredRecipient) *account.Summary {
+	isUndelivered := map[address.Address]bool{}
+	for _, recipient := range undelivered {
+		isUndelivered[recipient.Address] = true
+	}
+	var tags []release.Tag
+	summary := &account.Summary{}
+	for _, contact := range b.eligible {
+		hasFailed := func(target Target) bool { return isUndelivered[target.Address] }
+		if !slices.ContainsFunc(contact.former, hasFailed) && slices.ContainsFunc(contact.current, func(target Target) bool { return !hasFailed(target) }) {
+			summary.DeliveredCount += len(contact.current)
+			continue
+		}
+		for _, target := range contact.current {
+			tags = append(tags, target.Tag)
+		}
+	}
+	summary.Undelivered = release.NewTagSet(tags)
+	return summary
+}

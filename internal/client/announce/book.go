@@ -1,0 +1,90 @@
+package announce
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/release"
+)
+
+// Contact is a row of the address book.
+type Contact struct {
+	keyupdate.Contact
+	FormerAddresses []address.Address
+	// IsUnblocked means that the user has lifted a block.
+	IsUnblocked bool
+}
+
+// Target is one address of one contact.
+type Target struct {
+	Address address.Address
+	Tag     release.Tag
+	// Counter is the number of times that the address or its domain was reopened.
+	Counter uint32
+}
+
+func (t Target) getDeliveryTag() release.Tag { return t.Tag.WithCounter(t.Counter) }
+
+// Book is the address book in terms of tags.
+type Book struct {
+	eligible     []taggedContact
+	contactCount int
+	// known has the addresses of all contacts, eligible or not, with and without counters.
+	known release.TagSet
+	// blocked and unblocked have the addresses of such contacts.
+	blocked, unblocked release.TagSet
+}
+
+type taggedContact struct {
+	*Contact
+	current, former []Target
+}
+
+// NewBook tags contacts, whose ages count from eligibilityTime.
+func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release, eligibilityTime time.Time) *Book {
+	candidates := make([]keyupdate.Contact, len(contacts))
+	tagged := make(map[cert.Fingerprint]taggedContact, len(contacts))
+	var known, blocked, unblocked []release.Tag
+	for index := range contacts {
+		contact := &contacts[index]
+		tagAddresses := func(addresses []address.Address) []Target {
+			targets := make([]Target, len(addresses))
+			for index, mailbox := range addresses {
+				target := Target{Address: mailbox, Tag: tagger.ComputeTag(contact.Fingerprint, mailbox)}
+				if len(shared.Reopenings) > 0 {
+					target.Counter = shared.CountReopenings(target.Tag) + shared.CountReopenings(tagger.ComputeTextTag(mailbox.Domain()))
+				}
+				for counter := range target.Counter + 1 {
+					known = append(known, target.Tag.WithCounter(counter))
+				}
+				if targets[index] = target; contact.Blocked {
+					blocked = append(blocked, target.Tag)
+				} else if contact.IsUnblocked {
+					unblocked = append(unblocked, target.Tag)
+				}
+			}
+			return targets
+		}
+		candidates[index] = contact.Contact
+		current := contact.Addresses[:min(len(contact.Addresses), cert.MaxAddresses)]
+		tagged[contact.Fingerprint] = taggedContact{contact, tagAddresses(current), tagAddresses(contact.FormerAddresses)}
+	}
+	book := &Book{contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
+	for _, contact := range keyupdate.SelectEligible(candidates, eligibilityTime) {
+		book.eligible = append(book.eligible, tagged[contact.Fingerprint])
+	}
+	return book
+}
+
+// hasTarget reports whether a current or former address satisfies matches.
+func (c taggedContact) hasTarget(matches func(Target) bool) bool {
+	return slices.ContainsFunc(c.current, matches) || slices.ContainsFunc(c.former, matches)
+}
+
+// hashCertificate tells whether a contact's key has changed.
+func hashCertificate(certificate []byte) uint32 { return crc32.ChecksumIEEE(certificate) }

@@ -1,0 +1,248 @@
+package announce
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/release"
+)
+
+// Evidence is what one device has seen of the announcement of one version. Losing it
+// costs requests, never an update. Its times are corrected times.
+type Evidence struct {
+	// Version is a RequiredVersion of the account state.
+	Version uint32 `json:"version"`
+	// HoldEnd is when the updates are due. It is zero until SetHold has run.
+	HoldEnd time.Time `json:"hold_end,omitzero"`
+	// PreviousHoldEnd is that of the version before, which a burst shares.
+	PreviousHoldEnd time.Time `json:"previous_hold_end,omitzero"`
+	// IsConfirmed means that a holder has had the version.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
+
+	// Delivered has the delivery tags that a holder, a progress record or the account's
+	// summary has shown. Offered has those that a holder has held.
+	Delivered release.TagSet `json:"delivered,omitempty"`
+	Offered   release.TagSet `json:"offered,omitempty"`
+	// Refused has the tags that a stock relay refused to take from this device.
+	Refused release.TagSet `json:"refused,omitempty"`
+	// HasUsedSummary means that the summary has replaced missing evidence.
+	HasUsedSummary bool `json:"has_used_summary,omitempty"`
+	// Reports has the last answer about the version from each of the account's relays.
+	Reports map[address.Address]Report `json:"reports,omitempty"`
+	// Announcement is set while an announcement from before uploads covers the version.
+	Announcement address.Address `json:"announcement,omitempty"`
+
+	// Redirected has the contacts whose earlier address had failed at an upload.
+	Redirected map[cert.Fingerprint]bool `json:"redirected,omitempty"`
+	// UnusableKeys has the contacts to whose certificate nothing can be encrypted.
+	UnusableKeys map[cert.Fingerprint]UnusableKey `json:"unusable_keys,omitempty"`
+	// Unreached has the contacts all of whose addresses fail, with the start of that.
+	Unreached map[cert.Fingerprint]time.Time `json:"unreached,omitempty"`
+
+	// CheckedAt is the time of the last requests. The next follow at NextCheck, unless
+	// that is zero, or as soon as the assessment has another digest.
+	CheckedAt time.Time `json:"checked_at,omitzero"`
+	NextCheck time.Time `json:"next_check,omitzero"`
+	Digest    string    `json:"digest,omitempty"`
+	// Failure is set while something that is pending cannot be handed to a relay.
+	Failure Failure `json:"failure,omitzero"`
+}
+
+// UnusableKey is the failure of an encryption to one version of a certificate.
+type UnusableKey struct {
+	CertificateHash uint32 `json:"certificate_hash"`
+	Reason          string `json:"reason"`
+}
+
+// Report is the state of one of the account's relays.
+type Report struct {
+	// Upload is from the last answer, which was at At. It is nil if the relay did not
+	// have the version. Its Delivered has moved to the Evidence.
+	Upload *api.UploadStatus `json:"upload,omitempty"`
+	At     time.Time         `json:"at,omitzero"`
+	// Failure is set if the last request failed.
+	Failure Failure `json:"failure,omitzero"`
+	// MayHold means that an upload since the last answer may have had its effect.
+	MayHold bool `json:"may_hold,omitempty"`
+	// IsCutOff means that the relay answers, but reaches too few record relays.
+	IsCutOff bool `json:"is_cut_off,omitempty"`
+	// IsUnsupported means that the relay takes no uploads.
+	IsUnsupported bool `json:"is_unsupported,omitempty"`
+}
+
+// Answer is the outcome of the requests to one relay in one pass.
+type Answer struct {
+	Mailbox Mailbox
+	Uploads []api.UploadStatus
+	// Delivered is from the progress records that were read through the relay.
+	Delivered release.TagSet
+	IsCutOff  bool
+	Err       error
+	// IsUploadLost means that Err is that of an upload without a reply.
+	IsUploadLost bool
+}
+
+// IsUnsupported reports whether the answer is from a stock relay, or from a release
+// of Vostok that has no uploads.
+func (a Answer) IsUnsupported() bool {
+	return errors.Is(a.Err, api.ErrUnsupported) || api.HasCode(a.Err, api.CodeInvalidRequest)
+}
+
+func (a Answer) findUpload(version uint32) *api.UploadStatus {
+	if index := slices.IndexFunc(a.Uploads, func(status api.UploadStatus) bool { return status.Version == version }); index >= 0 {
+		return &a.Uploads[index]
+	}
+	return nil
+}
+
+// Follow starts afresh if the account requires another version.
+func (e *Evidence) Follow(a *Account) {
+	if required := a.State.RequiredVersion(); e.Version != required {
+		*e = Evidence{Version: required, PreviousHoldEnd: e.HoldEnd}
+	}
+	mailboxes := a.ListMailboxes()
+	maps.DeleteFunc(e.Reports, func(holder address.Address, _ Report) bool {
+		return !slices.ContainsFunc(mailboxes, func(mailbox Mailbox) bool { return mailbox.Address == holder })
+	})
+}
+
+// ApplyAnswer records what a relay has said.
+func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
+	if e.Reports == nil {
+		e.Reports = map[address.Address]Report{}
+	}
+	e.Delivered = e.Delivered.Union(answer.Delivered)
+	report := e.Reports[answer.Mailbox.Address]
+	switch listed := answer.findUpload(e.Version); {
+	case answer.IsUnsupported():
+		report = Report{At: now, IsUnsupported: true}
+	case answer.Err != nil:
+		report.Failure, report.MayHold = report.Failure.extend(answer.Err, now), report.MayHold || answer.IsUploadLost
+	case listed == nil:
+		report = Report{At: now, IsCutOff: answer.IsCutOff}
+	default:
+		status := *listed
+		e.Delivered, e.Offered = e.Delivered.Union(status.Delivered), e.Offered.Union(status.Held)
+		status.Delivered, status.Groups = nil, nil
+		report, e.IsConfirmed = Report{Upload: &status, At: now, IsCutOff: answer.IsCutOff}, true
+	}
+	e.Reports[answer.Mailbox.Address] = report
+}
+
+// IsListed reports whether one of answers has the version, so that the hold does not
+// depend on the device's clock.
+func (e *Evidence) IsListed(answers []Answer) bool {
+	return slices.ContainsFunc(answers, func(answer Answer) bool { return answer.findUpload(e.Version) != nil })
+}
+
+// SetHold decides when the version is due. All versions of a burst share the hold of
+// its first upload, so that one set serves them.
+func (e *Evidence) SetHold(answers []Answer, isImmediate bool, timers Timers, now time.Time) {
+	timers = timers.withDefaults()
+	var highest uint32
+	var listedHold time.Duration
+	for _, answer := range answers {
+		for _, status := range answer.Uploads {
+			if hold := time.Duration(status.ReleaseIn); status.Version > highest || status.Version == highest && hold < listedHold {
+				highest, listedHold = status.Version, hold
+			}
+		}
+	}
+	hold := timers.Hold
+	if !e.HoldEnd.IsZero() {
+		hold = min(max(e.HoldEnd.Sub(now), 0), hold)
+	} else if previous := e.PreviousHoldEnd.Sub(now); previous >= timers.uploadTime() {
+		hold = min(previous, hold)
+	}
+	switch {
+	case isImmediate || len(e.Delivered) > 0:
+		hold = 0
+	case highest == e.Version:
+		hold = listedHold
+	case highest != 0 && listedHold >= timers.uploadTime():
+		hold = min(hold, listedHold)
+	}
+	if hold > 0 || e.HoldEnd.IsZero() || e.HoldEnd.After(now) {
+		e.HoldEnd = now.Add(hold)
+	}
+}
+
+// ComputeHold returns Upload.Hold.
+func (e *Evidence) ComputeHold(isImmediate bool, timers Timers, now time.Time) time.Duration {
+	hold := max(e.HoldEnd.Sub(now), 0)
+	if timers = timers.withDefaults(); hold == 0 && !isImmediate && !e.IsConfirmed && len(e.Delivered) == 0 {
+		return timers.minHold()
+	}
+	return hold
+}
+
+// MarkUnusable records the contacts that BuildChunks has skipped.
+func (e *Evidence) MarkUnusable(contacts []keyupdate.Contact, skipped []keyupdate.Skipped) {
+	for _, entry := range skipped {
+		if e.UnusableKeys == nil {
+			e.UnusableKeys = map[cert.Fingerprint]UnusableKey{}
+		}
+		index := slices.IndexFunc(contacts, func(contact keyupdate.Contact) bool { return contact.Fingerprint == entry.Fingerprint })
+		e.UnusableKeys[entry.Fingerprint] = UnusableKey{hashCertificate(contacts[index].Certificate), entry.Reason.Error()}
+	}
+}
+
+// NeedsRequests reports whether a pass has to ask the relays. If it has not, next is
+// when it has to, or zero.
+func (e *Evidence) NeedsRequests(a *Account, assessment *Assessment, timers Timers, now time.Time) (isNeeded bool, next time.Time) {
+	if e.Digest == assessment.digest && !isDue(e.NextCheck, now) && !now.Before(e.CheckedAt) {
+		return false, e.NextCheck
+	}
+	// Otherwise all devices would build and upload the same recipients.
+	activeAt := a.Progress.SiblingActiveAt
+	if takeoverAt := activeAt.Add(timers.withDefaults().uploadTime()); e.CheckedAt.IsZero() && !now.Before(activeAt) && now.Before(takeoverAt) {
+		return false, takeoverAt
+	}
+	return true, time.Time{}
+}
+
+// Finish records the end of a pass that asked the relays. failure is why something
+// could not be handed to a relay, or nil.
+func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, now time.Time) {
+	timers = timers.withDefaults()
+	e.CheckedAt, e.Digest, e.NextCheck = now, assessment.digest, time.Time{}
+	previous := e.Failure
+	if e.Failure = (Failure{}); failure != nil {
+		e.Failure = previous.extend(failure, now)
+		e.NextCheck = e.Failure.computeRetry(timers, now)
+	}
+	age := now.Sub(e.HoldEnd)
+	switch {
+	case assessment.IsHeldByDevice && now.Before(assessment.deviceReleaseAt):
+		e.NextCheck = clock.Earliest(e.NextCheck, assessment.deviceReleaseAt)
+	case age < timers.minHold() && assessment.Stage != StageServed:
+		e.NextCheck = clock.Earliest(e.NextCheck, e.HoldEnd.Add(timers.minHold()))
+	case len(assessment.pending) > 0 || assessment.Stage != StageServed:
+		// A holder that dies is replaced within half of the time for reach.
+		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(min(max(age/8, timers.Hold/4), maxCheckInterval)))
+	case age < giveUpAfter:
+		// Only a loss can change anything, and the relay signals those as well.
+		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(max(age, longOutageDelay)))
+	}
+}
+
+// maxCheckInterval bounds the time between two checks while a contact is pending.
+const maxCheckInterval = 15 * time.Minute
+
+// IsAnnouncementTrusted reports whether the unreachable relay of an announcement from
+// before uploads may still release it in time. Such a hold is at most 5/3 of Hold.
+func (e *Evidence) IsAnnouncementTrusted(entry account.Announcement, timers Timers, now time.Time) bool {
+	timers = timers.withDefaults()
+	if e.HoldEnd.IsZero() {
+		e.HoldEnd = clock.Earliest(entry.OpenedAt.Time().Add(timers.Hold*5/3), now.Add(timers.Hold))
+	}
+	return now.Before(e.HoldEnd.Add(timers.FailoverGrace))
+}

@@ -1,0 +1,287 @@
+package announce
+
+import (
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/release"
+)
+
+// ListHolderCandidates returns the mailboxes whose relays may get an upload: the
+// current ones, then the draining ones from which the list is not hidden.
+func (a *Account) ListHolderCandidates() []Mailbox {
+	return slices.DeleteFunc(a.ListMailboxes(), func(mailbox Mailbox) bool {
+		return mailbox.Draining && a.State.IsHiddenFrom(mailbox.Address)
+	})
+}
+
+// HasUpload reports whether the relay of mailbox had the version when it last answered.
+func (e *Evidence) HasUpload(mailbox Mailbox) bool { return e.Reports[mailbox.Address].Upload != nil }
+
+// IsUsable reports whether the relay of answer can be expected to deliver.
+func (e *Evidence) IsUsable(answer Answer, timers Timers) bool {
+	status := answer.findUpload(e.Version)
+	return answer.Err == nil && !answer.IsCutOff && (status == nil || time.Duration(status.OverdueBy) < timers.withDefaults().FailoverGrace)
+}
+
+// ListOlderHeld returns the tags that uploads of older versions hold.
+func (e *Evidence) ListOlderHeld(answers []Answer) (held release.TagSet) {
+	for _, answer := range answers {
+		for _, status := range answer.Uploads {
+			if status.Version < e.Version {
+				held = held.Union(status.Held)
+			}
+		}
+	}
+	return held
+}
+
+// Step is one upload.
+type Step struct {
+	Mailbox   Mailbox
+	IsStandby bool
+	// RecordRelays, Revision and Skip go into the upload and its release record.
+	RecordRelays []string
+	Revision     uint32
+	Skip         release.TagSet
+	// Missing has the delivery tags to upload, of Plan.Recipients and Plan.Sources.
+	Missing release.TagSet
+	// IsOptional marks an upload that only keeps an older version from being sent.
+	IsOptional bool
+}
+
+// Recipient is a contact with the addresses to upload.
+type Recipient struct {
+	keyupdate.Contact
+	Targets []Target
+}
+
+// Plan is the uploads that are missing.
+type Plan struct {
+	Steps      []Step
+	Recipients []Recipient
+	// Sources are the uploads with recipients that only a sibling knows. Their key
+	// packets are reused with the new payload.
+	Sources []Source
+	// HasHolder is false if no relay can take the upload.
+	HasHolder bool
+}
+
+// Source is one version on one relay.
+type Source struct {
+	Mailbox Mailbox
+	Version uint32
+}
+
+// PlanUploads returns the uploads after which the holders have every pending address,
+// every skipped one, and a hold of at most hold. answers is in the order of ListMailboxes.
+func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Answer, hold time.Duration, timers Timers, now time.Time) (plan Plan) {
+	timers = timers.withDefaults()
+	pending, sources := e.collectPending(a, assessment, answers, timers)
+	holders := e.selectHolders(a, answers, timers, now)
+	template := Step{Skip: assessment.skip[:min(len(assessment.skip), release.MaxTags)]}
+	if isLeased(a) {
+		template.RecordRelays = a.State.ListRecordRelays()
+	}
+	template.Revision = e.computeRevision(answers, template.Skip)
+	var missing release.TagSet
+	for _, answer := range answers {
+		step, status := template, answer.findUpload(e.Version)
+		index := slices.IndexFunc(holders, func(holder Mailbox) bool { return holder.Address == answer.Mailbox.Address })
+		holdsSkipped := slices.ContainsFunc(answer.Uploads, func(listed api.UploadStatus) bool {
+			return listed.Version <= e.Version && slices.ContainsFunc(step.Skip, listed.Held.Contains)
+		})
+		isOutdated := status != nil && len(status.Held) > 0 && time.Duration(status.ReleaseIn) > hold+timers.uploadTime()
+		step.Mailbox, step.IsStandby = answer.Mailbox, index > 0
+		switch {
+		case answer.Err != nil:
+			continue
+		case index >= 0:
+			if step.Missing = pending; status != nil {
+				step.Missing = pending.Subtract(status.Held)
+			}
+			// Holders of older versions learn of the skipped addresses from the release record.
+			needsVersion := status == nil && (hold > 0 || slices.ContainsFunc(e.ListOlderHeld(answers), step.Skip.Contains))
+			hasOldSkip := status != nil && !slices.Equal(status.Skip, step.Skip) && !assessment.IsComplete()
+			if len(step.Missing) == 0 && !needsVersion && !isOutdated && !holdsSkipped && !hasOldSkip {
+				continue
+			}
+		case status != nil && status.RecipientCount > 0 && (isOutdated || holdsSkipped):
+			step.IsStandby, step.IsOptional = status.IsStandby, true
+		case isLeased(a) || len(holders) == 0 || status != nil && status.RecipientCount > 0:
+			continue
+		default:
+			// Without records, only this device can tell a relay that another has taken over.
+			older := e.ListOlderHeld([]Answer{answer})
+			step.Skip = older.Subtract(older.Subtract(pending.Union(e.Delivered).Union(step.Skip)))
+			if step.IsOptional = true; len(step.Skip) == 0 || status != nil && status.Skip.Includes(step.Skip) {
+				continue
+			}
+			step.Revision = e.computeRevision([]Answer{answer}, step.Skip)
+		}
+		plan.Steps, missing = append(plan.Steps, step), missing.Union(step.Missing)
+	}
+	plan.HasHolder, plan.Recipients = len(holders) > 0, assessment.ListRecipients(missing)
+	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.book.known.Contains(tag) }) {
+		plan.Sources = sources
+	}
+	return plan
+}
+
+// PlanFirstRelease returns the Revision and Skip that the first upload of a version has,
+// unless holders report more to skip.
+func PlanFirstRelease(contacts []Contact, tagger *release.Tagger) Step {
+	blocked := slices.DeleteFunc(slices.Clone(contacts), func(contact Contact) bool { return !contact.Blocked })
+	skip := NewBook(blocked, tagger, account.Release{}, time.Time{}).blocked
+	skip = skip[:min(len(skip), release.MaxTags)]
+	return Step{Revision: uint32(len(skip)), Skip: skip}
+}
+
+// computeRevision returns the revision under which skip replaces the listed ones.
+func (e *Evidence) computeRevision(answers []Answer, skip release.TagSet) uint32 {
+	// Of two devices that upload at once, the one that knows more blocks prevails.
+	revision := uint32(len(skip))
+	for _, answer := range answers {
+		if status := answer.findUpload(e.Version); status != nil && slices.Equal(status.Skip, skip) {
+			revision = max(revision, status.Revision)
+		} else if status != nil {
+			revision = max(revision, status.Revision+1)
+		}
+	}
+	return revision
+}
+
+// collectPending returns the delivery tags that the holders must have, and the uploads
+// that have those among them which the address book lacks.
+func (e *Evidence) collectPending(a *Account, assessment *Assessment, answers []Answer, timers Timers) (release.TagSet, []Source) {
+	tags := []release.Tag(assessment.ListPendingTags())
+	var sources []Source
+	for _, answer := range answers {
+		for _, status := range answer.Uploads {
+			isInBurst := status.Version < e.Version && len(status.Delivered) == 0 && float64(e.Version-status.Version) < timers.burstWindow().Seconds()+maxRetryDelay.Seconds()
+			if status.Version != e.Version && !isInBurst || a.State.IsHiddenFrom(answer.Mailbox.Address) {
+				continue
+			}
+			if unknown := status.Held.Subtract(assessment.book.known).Subtract(e.Delivered).Subtract(assessment.skip); len(unknown) > 0 {
+				tags, sources = append(tags, unknown...), append(sources, Source{answer.Mailbox, status.Version})
+			}
+		}
+	}
+	return release.NewTagSet(tags), sources
+}
+
+// selectHolders returns the holder and then the standby, if there is one.
+func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, now time.Time) []Mailbox {
+	recent := a.State.ListAddressesSince(a.State.GetLatestListTime().Add(-timers.Hold))
+	var answering, usable, preferred []Answer
+	for _, answer := range answers {
+		if answer.Err != nil || answer.Mailbox.Draining && a.State.IsHiddenFrom(answer.Mailbox.Address) {
+			continue
+		}
+		if answering = append(answering, answer); e.IsUsable(answer, timers) {
+			usable = append(usable, answer)
+		}
+	}
+	if isLeased(a) {
+		// Two accounts on one relay would fail together.
+		for _, answer := range usable {
+			if slices.Contains(recent, answer.Mailbox.Address) && len(preferred) < 2 &&
+				(len(preferred) == 0 || preferred[0].Mailbox.Address.Domain() != answer.Mailbox.Address.Domain()) {
+				preferred = append(preferred, answer)
+			}
+		}
+	} else if e.isWaitingForHolder(timers, now) {
+		return nil
+	} else if index := findFirstHolder(usable); index >= 0 {
+		preferred = usable[index : index+1]
+	}
+	// If no relay is usable, one that has the version is as good as any other.
+	if index := slices.IndexFunc(answering, func(answer Answer) bool { return answer.findUpload(e.Version) != nil }); index >= 0 {
+		answering = answering[index:]
+	}
+	var holders []Mailbox
+	for _, answer := range preferred {
+		holders = append(holders, answer.Mailbox)
+	}
+	if others := slices.Concat(usable, answering); len(holders) == 0 && len(others) > 0 {
+		return []Mailbox{others[0].Mailbox}
+	}
+	return holders
+}
+
+// isWaitingForHolder reports whether a holder that does not answer may still deliver.
+// Without a lease, an upload to another relay would then make a second set.
+func (e *Evidence) isWaitingForHolder(timers Timers, now time.Time) bool {
+	for _, report := range e.Reports {
+		mayHold := report.MayHold || report.Upload != nil && len(report.Upload.Held) > 0
+		if mayHold && !report.Failure.Since.IsZero() && now.Before(e.computeFailoverTime(report, timers)) {
+			return true
+		}
+	}
+	return false
+}
+
+// findFirstHolder returns the index of the relay that holds the highest version, or -1.
+// Without a lease, the versions of a burst meet only there.
+func findFirstHolder(answers []Answer) int {
+	found, highest := -1, uint32(0)
+	for index, answer := range answers {
+		for _, status := range answer.Uploads {
+			if len(status.Held) > 0 && status.Version > highest {
+				found, highest = index, status.Version
+			}
+		}
+	}
+	return found
+}
+
+// ListRecipients returns the pending contacts with the addresses whose delivery tags are selected.
+func (s *Assessment) ListRecipients(selected release.TagSet) (recipients []Recipient) {
+	for _, contact := range s.pending {
+		recipient := Recipient{Contact: contact.Contact.Contact}
+		recipient.Addresses = nil
+		for _, target := range contact.targets {
+			if selected.Contains(target.getDeliveryTag()) {
+				recipient.Targets, recipient.Addresses = append(recipient.Targets, target), append(recipient.Addresses, target.Address)
+			}
+		}
+		if len(recipient.Targets) > 0 {
+			recipients = append(recipients, recipient)
+		}
+	}
+	return recipients
+}
+
+// ListPendingTags returns the delivery tags of the addresses that the holders must have.
+func (s *Assessment) ListPendingTags() release.TagSet {
+	var tags []release.Tag
+	for _, contact := range s.pending {
+		for _, target := range contact.targets {
+			tags = append(tags, target.getDeliveryTag())
+		}
+	}
+	return release.NewTagSet(tags)
+}
+
+// MarkRedirected notes the pending contacts that were offered the update at an
+// earlier address. Call it before their upload.
+func (e *Evidence) MarkRedirected(assessment *Assessment) {
+	for _, contact := range assessment.pending {
+		if !contact.isHeld && slices.ContainsFunc(contact.former, func(target Target) bool { return e.Offered.Contains(target.Tag) }) {
+			if e.Redirected == nil {
+				e.Redirected = map[cert.Fingerprint]bool{}
+			}
+			e.Redirected[contact.Fingerprint] = true
+		}
+	}
+}
+
+// FindTarget returns the target for one of the recipient's addresses.
+func (r Recipient) FindTarget(mailbox address.Address) Target {
+	return r.Targets[slices.Index(r.Addresses, mailbox)]
+}

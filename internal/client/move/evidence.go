@@ -1,0 +1,220 @@
+package move
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
+)
+
+// gatherAnswers asks as few relays as decide what is pending and who can hold it.
+func (p *pass) gatherAnswers(ctx context.Context) {
+	mailboxes := p.account.ListMailboxes()
+	selectMailboxes := func(isSelected func(announce.Mailbox) bool) []announce.Mailbox {
+		return slices.DeleteFunc(slices.Clone(mailboxes), func(mailbox announce.Mailbox) bool { return !isSelected(mailbox) })
+	}
+	p.checkAnnouncement(ctx)
+	if p.firstVersion == p.account.State.Version() && p.account.State.GetLastListChange().ID == p.account.Progress.OwnChange {
+		// No draining relay can hold an upload of this burst.
+		if p.askRelays(ctx, selectMailboxes(func(mailbox announce.Mailbox) bool { return !mailbox.Draining })); !p.hasUsableAnswer() {
+			p.askRelays(ctx, mailboxes)
+		}
+	} else {
+		p.askRelays(ctx, selectMailboxes(p.evidence.HasUpload))
+		if p.applyLosses(); !p.isSettled() {
+			p.askRelays(ctx, mailboxes)
+			p.applyLosses()
+		}
+	}
+	if slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil || answer.IsUnsupported() }) {
+		p.evidence.UseSummary(p.account, p.book)
+	}
+}
+
+// gatherEvidence is gatherAnswers, after which the hold and p.assessment are up to date.
+func (p *pass) gatherEvidence(ctx context.Context) error {
+	if p.gatherAnswers(ctx); !p.hasSaved && !p.evidence.IsListed(p.answers) && len(p.evidence.Delivered) == 0 {
+		// This device's clock decides the hold.
+		if err := p.Records.CorrectClock(ctx, p.account); err != nil {
+			return err
+		}
+		stored, err := p.Records.ReadAccount()
+		if err != nil {
+			return err
+		}
+		p.account.Progress = stored.Progress
+	}
+	p.applyHold()
+	return nil
+}
+
+// isSettled reports whether the answers so far leave nothing to upload anywhere.
+func (p *pass) isSettled() bool {
+	p.assess()
+	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero()
+}
+
+func (p *pass) applyHold() {
+	if p.evidence.Announcement == "" {
+		p.evidence.SetHold(p.answers, p.isImmediate(), p.GetTimers(), p.getTime())
+	}
+	p.assess()
+}
+
+func (p *pass) hasUsableAnswer() bool {
+	return slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return p.evidence.IsUsable(answer, p.GetTimers()) })
+}
+
+func (p *pass) findAnswer(mailbox announce.Mailbox) int {
+	return slices.IndexFunc(p.answers, func(answer announce.Answer) bool { return answer.Mailbox.Address == mailbox.Address })
+}
+
+func (p *pass) applyAnswer(answer announce.Answer) {
+	p.evidence.ApplyAnswer(answer, p.getTime())
+	if index := p.findAnswer(answer.Mailbox); index >= 0 {
+		p.answers[index] = answer
+		return
+	}
+	mailboxes := p.account.ListMailboxes()
+	p.answers = append(p.answers, answer)
+	slices.SortFunc(p.answers, func(a, b announce.Answer) int {
+		return slices.Index(mailboxes, a.Mailbox) - slices.Index(mailboxes, b.Mailbox)
+	})
+}
+
+// applyLosses reopens the domains whose relays have lost updates of this version.
+func (p *pass) applyLosses() {
+	tagger, reopened := p.keys.newTagger(), account.Release{Version: p.evidence.Version}
+	for _, report := range p.evidence.Reports {
+		for index := 0; report.Upload != nil && index < len(report.Upload.Losses); index++ {
+			loss := report.Upload.Losses[index]
+			reopened.Reopenings = append(reopened.Reopenings, account.Reopening{Scope: tagger.ComputeTextTag(loss.Domain), Incident: tagger.ComputeTextTag(loss.ID)})
+		}
+	}
+	if len(reopened.Reopenings) > 0 && p.account.State.PutRelease(reopened) {
+		p.tagContacts()
+	}
+}
+
+// askRelays asks, concurrently, those of mailboxes that the pass has not asked. Once a
+// usable relay has answered, a draining one without the upload gets only the hedge delay.
+func (p *pass) askRelays(ctx context.Context, mailboxes []announce.Mailbox) {
+	mailboxes = slices.DeleteFunc(slices.Clone(mailboxes), func(mailbox announce.Mailbox) bool { return p.findAnswer(mailbox) >= 0 })
+	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
+	defer cancel()
+	optionalCtx, cancelOptional := context.WithCancel(ctx)
+	defer cancelOptional()
+	startDeadline := sync.OnceValue(func() *time.Timer { return time.AfterFunc(p.Records.GetHedgeDelay(), cancelOptional) })
+	defer func() { startDeadline().Stop() }()
+	if p.hasUsableAnswer() {
+		startDeadline()
+	}
+
+	answers := make([]announce.Answer, len(mailboxes))
+	var requests sync.WaitGroup
+	for index, mailbox := range mailboxes {
+		requestCtx := ctx
+		if mailbox.Draining && !p.evidence.HasUpload(mailbox) && !p.hasSaved {
+			requestCtx = optionalCtx
+		}
+		requests.Go(func() {
+			if answers[index] = p.askRelay(requestCtx, mailbox); p.evidence.IsUsable(answers[index], p.GetTimers()) {
+				startDeadline()
+			}
+		})
+	}
+	requests.Wait()
+	for _, answer := range answers {
+		p.applyAnswer(answer)
+	}
+}
+
+// askRelay lists the relay's uploads. Unless they are all delivered, it also reads the
+// version's progress record through the relay, which shows whether it can connect out.
+func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.Answer {
+	answer := announce.Answer{Mailbox: mailbox}
+	if mailbox.Address != p.created {
+		list, err := p.API.ListUploads(ctx, mailbox.Credentials, false)
+		if answer.Uploads, answer.Err = list.Uploads, err; err != nil {
+			return answer
+		}
+	}
+	relays := p.account.State.ListRecordRelays()
+	requiredCount := min(len(relays), api.LeaseRelayCount-1)
+	isFinished := slices.ContainsFunc(answer.Uploads, func(status api.UploadStatus) bool {
+		return status.Version == p.evidence.Version && len(status.Held) == 0 && len(status.Delivered) > 0
+	})
+	switch {
+	case len(relays) == 0, isFinished, mailbox.Draining && p.account.State.IsHiddenFrom(mailbox.Address):
+		return answer
+	case p.hasSaved && p.proxy.CountReached(mailbox.Address, relays) >= requiredCount:
+		return answer // The version is new, so it has no progress record.
+	}
+
+	key := record.NewSigner(p.keys.deriveProgressSeed(p.evidence.Version)).Key()
+	operations := make([]api.RecordOperation, len(relays))
+	for index, domain := range relays {
+		operations[index] = api.RecordOperation{Relay: domain, Key: key}
+	}
+	// After an error the relay counts as cut off, and may still take the upload.
+	results, _ := p.API.ExchangeRecords(ctx, mailbox.Credentials, operations)
+	for _, result := range results {
+		if result.Error == nil {
+			requiredCount--
+		}
+		if result.Record == nil {
+			continue
+		}
+		if progress, err := release.OpenProgress(*result.Record, key, p.keys.deriveEncryptionKey()); err == nil {
+			answer.Delivered = answer.Delivered.Union(progress.Delivered)
+		}
+	}
+	answer.IsCutOff = requiredCount > 0
+	return answer
+}
+
+// checkAnnouncement follows an announcement from before uploads that carries the
+// version. While its relay holds or delivers it, nothing is pending. Once it is served,
+// it becomes the account's summary. If it is lost, the version is uploaded afresh.
+func (p *pass) checkAnnouncement(ctx context.Context) {
+	p.evidence.Announcement = ""
+	state := p.account.State
+	for _, entry := range slices.Backward(state.Announcements) {
+		if state.GetRelease().Summary != nil || p.evidence.IsConfirmed {
+			return
+		}
+		if max(entry.OfferedVersion, entry.HeldVersion, entry.ReleasedVersion) < p.evidence.Version || entry.Closed && !entry.IsServed() {
+			continue
+		}
+		status, err := p.getAnnouncement(ctx, entry)
+		now := p.getTime()
+		switch isCovering := err == nil && status.Version >= p.evidence.Version && status.State != api.StateCancelled; {
+		case isCovering && status.Served, !isCovering && entry.IsServed():
+			state.PutRelease(account.Release{Version: p.evidence.Version, Summary: p.book.SummarizeAnnouncement(status.Undelivered)})
+			p.evidence.HoldEnd = now
+		case isCovering:
+			p.evidence.Announcement, p.evidence.HoldEnd = entry.Outbox, now.Add(time.Duration(status.ReleaseIn))
+			return
+		case err != nil && !api.HasCode(err, api.CodeNotFound) && p.evidence.IsAnnouncementTrusted(entry, p.GetTimers(), now):
+			p.evidence.Announcement = entry.Outbox
+			return
+		}
+	}
+}
+
+func (p *pass) getAnnouncement(ctx context.Context, entry account.Announcement) (api.AnnouncementStatus, error) {
+	if entry.Holder != "" || entry.Complete {
+		return api.AnnouncementStatus{}, api.Errorf(api.CodeNotFound, "no relay holds the announcement")
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
+	defer cancel()
+	login, _ := p.account.State.FindCredentials(entry.Outbox)
+	return p.API.GetAnnouncement(ctx, login, entry.ID, api.DetailUndelivered)
+}

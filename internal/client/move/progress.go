@@ -1,0 +1,121 @@
+package move
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/release"
+)
+
+// stockRetention is how long a stock relay keeps an update that nobody fetches.
+const stockRetention = 20 * 24 * time.Hour
+
+// GetProgress returns the progress of the newest change, with times on the device's
+// clock. With refresh it asks the relays first. It stores and uploads nothing.
+func (c *Service) GetProgress(ctx context.Context, refresh bool) (announce.View, error) {
+	p := &pass{Service: c, proxy: c.Records.NewRecordProxy()}
+	if err := p.load(ctx); err != nil {
+		return announce.View{}, err
+	}
+	if refresh && p.evidence != nil {
+		p.gatherAnswers(ctx)
+		p.applyHold()
+	}
+	return p.getView(), nil
+}
+
+func (p *pass) getView() announce.View {
+	switch {
+	case p.account != nil && p.account.State.RequiredVersion() == 0:
+		return announce.View{Stage: announce.StageUnchanged}
+	case p.assessment == nil:
+		return announce.View{Stage: announce.StageSaved}
+	}
+	view := p.assessment.View
+	view.ReleaseAt, view.FailoverAt = records.ConvertToDeviceTime(p.account, view.ReleaseAt), records.ConvertToDeviceTime(p.account, view.FailoverAt)
+	for index := range view.Contacts {
+		view.Contacts[index].FailingSince = records.ConvertToDeviceTime(p.account, view.Contacts[index].FailingSince)
+	}
+	return view
+}
+
+// ListUnreached returns the contacts all of whose addresses failed at the last
+// reconciliation, with the start of that on the device's clock. It reads no contact.
+func ListUnreached(tx *store.Tx) (map[profile.Fingerprint]time.Time, error) {
+	a, err := records.LoadAccount(tx)
+	if err != nil || a.State.RequiredVersion() == 0 {
+		return nil, err
+	}
+	evidence, err := loadEvidence(tx)
+	for contact, since := range evidence.Unreached {
+		evidence.Unreached[contact] = records.ConvertToDeviceTime(&a.Account, since)
+	}
+	return evidence.Unreached, err
+}
+
+// ReopenDomain voids the deliveries of the current list to domain, on all devices.
+// Repeating it with the same incident changes nothing.
+func (c *Service) ReopenDomain(tx *store.Tx, domain, incident string) error {
+	a, err := records.LoadAccount(tx)
+	if err != nil || a.State.RequiredVersion() == 0 {
+		return err
+	}
+	tagger := c.deriveKeys(&a.Account).newTagger()
+	return c.reopen(tx, a, tagger.ComputeTextTag(incident), tagger.ComputeTextTag(domain))
+}
+
+func (c *Service) reopen(tx *store.Tx, a *records.StoredAccount, incident release.Tag, scopes ...release.Tag) error {
+	reopened := account.Release{Version: a.State.RequiredVersion()}
+	for _, scope := range scopes {
+		reopened.Reopenings = append(reopened.Reopenings, account.Reopening{Scope: scope, Incident: incident})
+	}
+	if len(scopes) == 0 || !a.State.PutRelease(reopened) {
+		return nil
+	}
+	tx.NotifyWatcher()
+	return c.Records.SaveAccount(tx, a)
+}
+
+// ReopenLateWriter reopens the addresses of a contact who still writes only to removed
+// addresses after a stock relay would have deleted their update. That happens once per version.
+// contact is the row from before the message.
+func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error {
+	mailboxes, err := tx.ListMailboxes()
+	isCurrent := func(mailbox store.Mailbox) bool {
+		return !mailbox.Draining && slices.Contains(message.To, mailbox.Address)
+	}
+	if err != nil || slices.ContainsFunc(mailboxes, isCurrent) {
+		return err
+	}
+	a, err := records.LoadAccount(tx)
+	if err != nil {
+		return err
+	}
+	expiredAt := a.State.GetLatestListTime().Add(stockRetention)
+	if contact.LastSeen.After(expiredAt) {
+		return nil // The contact's earlier message had this effect, or made them a late contact.
+	}
+	isRemoved := func(removed profile.Address) bool { return slices.Contains(message.To, removed) }
+	if message.Date.Before(expiredAt) || c.Records.GetCorrectedTime(&a.Account).Before(expiredAt) || !slices.ContainsFunc(a.State.ListRemovedAddresses(), isRemoved) {
+		return nil
+	}
+	evidence, err := loadEvidence(tx)
+	if err != nil || evidence.Version != a.State.RequiredVersion() {
+		return err
+	}
+	tagger := c.deriveKeys(&a.Account).newTagger()
+	var scopes []release.Tag
+	for _, mailbox := range slices.Concat(contact.Addresses, contact.FormerAddresses) {
+		if tag := tagger.ComputeTag(contact.Fingerprint, mailbox); evidence.Offered.Contains(tag) || evidence.Delivered.Contains(tag) {
+			scopes = append(scopes, tag)
+		}
+	}
+	return c.reopen(tx, a, tagger.ComputeTextTag("late writer"), scopes...)
+}

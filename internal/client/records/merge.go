@@ -1,0 +1,98 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// maxMergeRounds suffices to read, to follow a move to its new relay, and to write back.
+const maxMergeRounds = 4
+
+// MergeAccountRecord writes the state to the copies of the account record that lack
+// it, and merges what they have. With force it also reads the others. It returns when
+// the next write is due, or zero. A relay's failure is recorded and is no error, nor
+// is the end of ctx.
+func (p *RecordProxy) MergeAccountRecord(ctx context.Context, force bool) (next time.Time, err error) {
+	c := p.client
+	var asked []string
+	for range maxMergeRounds {
+		a, err := c.ReadAccount()
+		if err != nil {
+			return time.Time{}, err
+		}
+		now := c.GetCorrectedTime(a)
+		hosts, next := a.PlanAccountMerge(c.GetTimers(), false, now)
+		if force {
+			forced, _ := a.PlanAccountMerge(c.GetTimers(), true, now)
+			hosts = slices.DeleteFunc(forced, func(host string) bool { return slices.Contains(asked, host) && !slices.Contains(hosts, host) })
+		}
+		if asked = append(asked, hosts...); len(hosts) == 0 || ctx.Err() != nil {
+			return ConvertToDeviceTime(a, next), nil
+		}
+		results, err := p.MergeCopies(ctx, a, hosts)
+		if err != nil {
+			return time.Time{}, err
+		}
+		err = c.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, stored *announce.Account, now time.Time) error {
+			before := stored.State.Digest()
+			if announce.ApplyCopies(stored, results, now); stored.State.Digest() != before {
+				tx.NotifyWatcher()
+			}
+			return nil
+		})
+		if err != nil {
+			return time.Time{}, err
+		}
+	}
+	return c.Clock.Now(), nil
+}
+
+// MergeCopies runs one round on hosts with the state of a, which need not be stored.
+// The caller passes the results to announce.ApplyCopies.
+//
+// A relay from which the list is hidden gets its copy directly, because a write
+// through the new relay would name that relay.
+func (p *RecordProxy) MergeCopies(ctx context.Context, a *announce.Account, hosts []string) (results []announce.CopyResult, err error) {
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	startRound := func(proxy *RecordProxy, hosts []string, relays []announce.Mailbox) {
+		requests.Go(func() {
+			roundResults, roundErr := proxy.mergeCopies(ctx, a, hosts, relays)
+			mutex.Lock()
+			defer mutex.Unlock()
+			results, err = append(results, roundResults...), errors.Join(err, roundErr)
+		})
+	}
+	hosts, candidates := slices.Clone(hosts), a.ListHolderCandidates()
+	for _, mailbox := range a.ListMailboxes() {
+		domain := mailbox.Address.Domain()
+		isTrusted := slices.ContainsFunc(candidates, func(candidate announce.Mailbox) bool { return candidate.Address.Domain() == domain })
+		if index := slices.Index(hosts, domain); index >= 0 && !isTrusted {
+			hosts = slices.Delete(hosts, index, index+1)
+			startRound(p.client.NewRecordProxy(), []string{domain}, []announce.Mailbox{mailbox})
+		}
+	}
+	if len(hosts) > 0 {
+		startRound(p, hosts, p.listCandidates(a))
+	}
+	requests.Wait()
+	return results, err
+}
+
+// CountReached returns how many of hosts have answered the relay of mailbox about the
+// account record.
+func (p *RecordProxy) CountReached(mailbox profile.Address, hosts []string) (count int) {
+	for _, host := range hosts {
+		if slices.Contains(p.reached[mailbox], host) {
+			count++
+		}
+	}
+	return count
+}
