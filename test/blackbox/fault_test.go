@@ -167,7 +167,7 @@ func (m *node) listDiskDirectories() []string {
 	if slices.Contains(replicatedDomains, m.domain) {
 		return []string{"store", "raft"}
 	}
-	return []string{"store"}
+	return []string{"store", "store.created"}
 }
 
 // copyDisk returns an image of the node's data, taken while the process is stopped.

@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"sync"
 	"time"
@@ -135,7 +136,15 @@ func (s *Service) signUp(ctx context.Context, owner address.Address, password st
 	if unlock(); err != nil {
 		return Account{}, err
 	}
-	return account, s.store.Update(ctx, func(tx *store.Tx) error { return s.insertAccount(tx, account) })
+	return account, s.store.Update(ctx, func(tx *store.Tx) error {
+		// The address may belong to an account that damage has erased.
+		if loss, err := store.GetLoss(tx); err != nil {
+			return err
+		} else if loss != "" {
+			return fmt.Errorf("this relay accepts no new accounts until its operator has checked its storage; %w", ErrLimited)
+		}
+		return s.insertAccount(tx, account)
+	})
 }
 
 // clientLocks has two locks per client, for fast and for slow hashes, so that the

@@ -26,6 +26,8 @@ func (n *Node) listCommandHandlers() map[string]CallHandler {
 		callPrepareSecret: NewCallHandler(n.prepareSecret),
 		callRetire:        NewCallHandler(n.retire),
 		callSkipPeer:      NewCallHandler(n.skipPeer),
+		callMeasureCommit: NewCallHandler(n.measureCommit),
+		callStoreProbe:    NewCallHandler(n.storeProbe),
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,15 +14,17 @@ import (
 
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/store/segment"
 )
 
 // Entries of Options.Directory.
 const (
-	logDirectoryName = "log"
 	// transitDirectoryName holds the snapshots that are being sent or received.
 	transitDirectoryName = "transit"
 	// replacedDirectoryName holds the store while a snapshot takes its place.
 	replacedDirectoryName = "replaced"
+	// damagedDirectoryName holds a damaged store until a snapshot has replaced it.
+	damagedDirectoryName = "damaged"
 )
 
 // positionVersion is the first byte of the position in the store.
@@ -31,15 +34,15 @@ const positionVersion = 1
 // which node 1 is the only voter until the others have copied it. Nothing else
 // may use database from then on.
 func Found(database *store.Store) error {
-	return errors.Join(applyChanges(database, nil, &raftpb.SnapshotMetadata{
+	return database.GetDisk().ResetLog(encodePosition(&raftpb.SnapshotMetadata{
 		Index: new(uint64(1)), Term: new(uint64(1)),
 		ConfState: &raftpb.ConfState{Voters: []uint64{1}, Learners: []uint64{2, 3}},
-	}), database.Sync())
+	}), 1, 1)
 }
 
 // IsReplicated reports whether database belongs to a node of a cluster.
 func IsReplicated(database *store.Store) (bool, error) {
-	applied, err := readPosition(database)
+	applied, err := readPosition(database.GetDisk())
 	return applied.GetIndex() > 0, err
 }
 
@@ -49,46 +52,34 @@ func IsReplicated(database *store.Store) (bool, error) {
 func Detach(options Options) (err error) {
 	options.applyDefaults()
 	n := &Node{options: options, logger: options.Store.Logger}
-	applied, err := n.openStore()
+	log, err := n.openFiles()
 	if err != nil {
 		return err
 	}
-	database := n.GetStore()
-	defer func() { err = errors.Join(err, database.Close()) }()
-	raftLog, err := n.openLog(applied)
-	if err != nil {
-		return err
+	defer func() { err = errors.Join(err, log.disk.Close()) }()
+	if damaged := n.buildPath(damagedDirectoryName); n.hasPath(damaged) {
+		return fmt.Errorf("this node's store was damaged and has not been replaced; what remains of it is in %s", damaged)
 	}
-	for index := applied.GetIndex() + 1; index <= raftLog.getLastID().Index && err == nil; index++ {
-		var entries []*raftpb.Entry
-		if entries, err = raftLog.Entries(index, index+1, 0); err == nil && entries[0].GetType() == raftpb.EntryNormal {
-			applied.Index, applied.Term = entries[0].Index, entries[0].Term
-			err = applyChanges(database, entries[0].GetData(), applied)
+	for index := log.applied.GetIndex() + 1; index <= log.getLastID().Index; index++ {
+		if err := log.apply(log.getSummary(index).cached, log.applied.GetConfState()); err != nil {
+			return err
 		}
 	}
-	if err = errors.Join(err, raftLog.db.Close()); err != nil {
-		return err
-	}
-	if err := errors.Join(applyChanges(database, nil, &raftpb.SnapshotMetadata{}), database.Sync()); err != nil {
+	if err := log.disk.ResetLog(nil, 0, 0); err != nil {
 		return err
 	}
 	return options.Store.FS.RemoveAll(options.Directory)
 }
 
-// applyChanges writes changes and the position that they lead to, atomically.
-func applyChanges(database *store.Store, changes []byte, applied *raftpb.SnapshotMetadata) error {
-	position, err := proto.MarshalOptions{}.MarshalAppend([]byte{positionVersion}, applied)
-	if err != nil {
-		return err
-	}
-	return database.Apply(changes, position)
+func encodePosition(applied *raftpb.SnapshotMetadata) []byte {
+	position, _ := proto.MarshalOptions{}.MarshalAppend([]byte{positionVersion}, applied) // It has no required field and no string.
+	return position
 }
 
-// readPosition returns the last entry that database has applied, with index 0
-// for none.
-func readPosition(database *store.Store) (*raftpb.SnapshotMetadata, error) {
+// readPosition returns the last entry that disk has applied, with index 0 for none.
+func readPosition(disk *store.Disk) (*raftpb.SnapshotMetadata, error) {
 	applied := &raftpb.SnapshotMetadata{}
-	position, err := database.GetPosition()
+	position, err := disk.GetPosition()
 	if err != nil || len(position) == 0 {
 		return applied, err
 	}
@@ -98,91 +89,116 @@ func readPosition(database *store.Store) (*raftpb.SnapshotMetadata, error) {
 	return applied, proto.Unmarshal(position[1:], applied)
 }
 
-func applyStoreDefaults(options store.Options) store.Options {
-	if options.FS == nil {
-		options.FS = vfs.Default
-	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
-	return options
-}
-
 func (n *Node) buildPath(elements ...string) string {
 	return n.options.Store.FS.PathJoin(append([]string{n.options.Directory}, elements...)...)
 }
 
-// openStore opens the store as a follower's, and returns its position.
-func (n *Node) openStore() (*raftpb.SnapshotMetadata, error) {
+func (n *Node) hasPath(path string) bool {
+	_, err := n.options.Store.FS.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// openFiles opens the store and its log.
+func (n *Node) openFiles() (log *diskLog, err error) {
 	files, replaced := n.options.Store.FS, n.buildPath(replacedDirectoryName)
-	if _, err := files.Stat(n.options.StoreDirectory); errors.Is(err, fs.ErrNotExist) {
-		// A crash may have interrupted replaceStore between its two renames.
-		if err := files.Rename(replaced, n.options.StoreDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// A crash may have interrupted replaceStore between its two renames.
+	if !n.hasPath(n.options.StoreDirectory) && n.hasPath(replaced) {
+		if err := renameDurably(files, replaced, n.options.StoreDirectory); err != nil {
 			return nil, err
 		}
 	}
-	database, err := store.Open(n.options.StoreDirectory, n.options.Store)
+	disk, err := store.OpenDisk(n.options.StoreDirectory, n.options.Store)
 	if err != nil {
 		return nil, err
 	}
-	database.SetLog(followerLog{})
-	applied, err := readPosition(database)
-	if err = errors.Join(err, files.RemoveAll(replaced)); err != nil {
-		return nil, errors.Join(err, database.Close())
+	// With the store's lock, the first call discards the snapshots of an earlier process.
+	if transit := n.buildPath(transitDirectoryName); n.GetDisk() == nil {
+		err = errors.Join(files.RemoveAll(transit), files.MkdirAll(transit, 0o700), segment.SyncDirectory(files, files.PathDir(n.options.Directory)))
 	}
-	n.database.Store(database)
-	return applied, nil
+	if err = errors.Join(err, files.RemoveAll(replaced)); err == nil {
+		err = n.importLegacyLog(disk)
+	}
+	if err == nil {
+		log, err = openLog(disk)
+	}
+	if err == nil && log.applied.GetIndex() > 0 {
+		err = files.RemoveAll(n.buildPath(damagedDirectoryName))
+	}
+	if err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
+	if log.damage != nil {
+		n.logger.Error("the log is damaged, and ends before the damage", "error", log.damage)
+	}
+	return log, nil
 }
 
-// reopenStore makes every reference to the store fail, and keeps its content.
-func (n *Node) reopenStore() error {
-	if err := errors.Join(n.GetStore().Sync(), n.GetStore().Close()); err != nil {
-		return err
-	}
-	_, err := n.openStore()
-	return err
-}
-
-// replaceStore moves the store in directory into place, and returns its position.
-func (n *Node) replaceStore(directory string) (*raftpb.SnapshotMetadata, error) {
-	files := n.options.Store.FS
-	if err := n.GetStore().Close(); err != nil {
+// openDisk is openFiles for a running node.
+func (n *Node) openDisk() (*diskLog, error) {
+	log, err := n.openFiles()
+	if err != nil {
 		return nil, err
 	}
-	if err := files.Rename(n.options.StoreDirectory, n.buildPath(replacedDirectoryName)); err != nil {
+	n.disk.Store(log.disk)
+	ctx, cancel := context.WithCancel(n.ctx)
+	n.stopRepairs = cancel
+	n.goroutines.Go(func() { n.runRepairs(ctx, log.disk) })
+	return log, nil
+}
+
+func (n *Node) closeDisk() error {
+	n.stopRepairs()
+	return n.GetDisk().Close()
+}
+
+// moveStore moves the closed store to name in the node's directory.
+func (n *Node) moveStore(name string) error {
+	files := n.options.Store.FS
+	if err := errors.Join(files.MkdirAll(n.options.Directory, 0o700), files.RemoveAll(n.buildPath(name))); err != nil {
+		return err
+	}
+	return renameDurably(files, n.options.StoreDirectory, n.buildPath(name))
+}
+
+// renameDurably syncs both directories, so that no crash leaves both names.
+func renameDurably(files vfs.FS, oldPath, newPath string) error {
+	if err := files.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return errors.Join(segment.SyncDirectory(files, files.PathDir(newPath)), segment.SyncDirectory(files, files.PathDir(oldPath)))
+}
+
+// setStoreAside keeps the closed store, in case no other node has an intact one.
+func (n *Node) setStoreAside() error {
+	if n.hasPath(n.buildPath(damagedDirectoryName)) {
+		return n.deleteStore() // It has been empty since that one was set aside.
+	}
+	return n.moveStore(damagedDirectoryName)
+}
+
+// deleteStore removes the closed store, atomically.
+func (n *Node) deleteStore() error {
+	const name = transitDirectoryName + "/deleted"
+	if err := errors.Join(n.options.Store.FS.MkdirAll(n.buildPath(transitDirectoryName), 0o700), n.moveStore(name)); err != nil {
+		return err
+	}
+	return n.options.Store.FS.RemoveAll(n.buildPath(name))
+}
+
+// replaceStore moves the store in directory into place, and opens it.
+func (n *Node) replaceStore(directory string) (*diskLog, error) {
+	files := n.options.Store.FS
+	if err := n.closeDisk(); err != nil {
+		return nil, err
+	}
+	if err := n.moveStore(replacedDirectoryName); err != nil {
 		return nil, err
 	}
 	crashpoint.Reach("replica.between-store-renames")
-	if err := errors.Join(syncDirectory(files, n.options.Directory), files.Rename(directory, n.options.StoreDirectory)); err != nil {
+	if err := renameDurably(files, directory, n.options.StoreDirectory); err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(files, files.PathDir(n.options.StoreDirectory)); err != nil {
-		return nil, err
-	}
-	return n.openStore()
-}
-
-// openLog opens the log, and discards the snapshots of an earlier process. The
-// caller holds the store's lock.
-func (n *Node) openLog(applied *raftpb.SnapshotMetadata) (*diskLog, error) {
-	files, transit := n.options.Store.FS, n.buildPath(transitDirectoryName)
-	if err := errors.Join(files.RemoveAll(transit), files.MkdirAll(transit, 0o700), syncDirectory(files, files.PathDir(n.options.Directory))); err != nil {
-		return nil, err
-	}
-	return openLog(n.buildPath(logDirectoryName), store.BuildPebbleOptions(store.Options{
-		FS: files, Logger: n.logger, CacheBytes: logCacheBytes, MemTableBytes: logMemTableBytes,
-	}), applied)
-}
-
-// The log is written once and read from its end.
-const logCacheBytes, logMemTableBytes = 1 << 20, 16 << 20
-
-func syncDirectory(files vfs.FS, path string) error {
-	directory, err := files.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return n.openDisk()
 }
 
 // newRaftLogger sends the library's log to logger at debug level. The node logs

@@ -52,9 +52,9 @@ func (l *loop) tickElection() error {
 	status := l.raft.BasicStatus()
 	if leader := l.node.peers[status.Lead]; leader != nil {
 		isDisconnected := l.silentTicks >= disconnectedTicks && leader.report.Load().Role != RoleLeader
-		// A node that is catching up must not campaign, so Raft gets no ticks.
+		// A node that abstains gives Raft no ticks.
 		// It would then refuse every candidate for the sake of a dead leader.
-		if isDisconnected || l.isCatchingUp() && l.silentTicks > electionTicks {
+		if isDisconnected || l.abstains() && l.silentTicks > electionTicks {
 			l.scheduleCampaign()
 			return l.raft.ForgetLeader()
 		}
@@ -62,7 +62,7 @@ func (l *loop) tickElection() error {
 	isCampaignDue := l.ticksUntilCampaign == 1
 	l.ticksUntilCampaign = max(l.ticksUntilCampaign-1, 0)
 	switch {
-	case l.isCatchingUp():
+	case l.abstains():
 	case isCampaignDue && status.Lead == raft.None && status.RaftState != raft.StateCandidate:
 		return l.raft.Campaign()
 	default:

@@ -20,6 +20,7 @@ import (
 const (
 	testTickInterval = 10 * time.Millisecond
 	waitTimeout      = time.Minute
+	testSegmentBytes = 64 << 10
 )
 
 // cluster runs three nodes in this process, on file systems in memory that
@@ -37,6 +38,7 @@ type cluster struct {
 
 type machine struct {
 	files          *vfs.MemFS
+	wrapFiles      func(vfs.FS) vfs.FS
 	socket         *listener.Switch
 	membershipPath string
 	node           *Node        // nil while stopped
@@ -62,6 +64,10 @@ func bindSocket(t *testing.T) *listener.Switch {
 // startCluster returns a cluster in which every node has a vote.
 func startCluster(t *testing.T, configure func(*cluster)) *cluster {
 	t.Parallel()
+	return newCluster(t, configure)
+}
+
+func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 	c := &cluster{t: t, machines: map[uint64]*machine{}, blocked: map[[2]uint64]bool{}}
 	if configure != nil {
 		configure(c)
@@ -95,9 +101,13 @@ func (c *cluster) start(id uint64) {
 	membership, err := ReadMembership(member.membershipPath)
 	requireNoError(c.t, err)
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("machine", id)
+	files := vfs.FS(member.files)
+	if member.wrapFiles != nil {
+		files = member.wrapFiles(files)
+	}
 	node, err := Start(Options{
 		Membership: membership, MembershipPath: member.membershipPath, StoreDirectory: "/store", Directory: "/raft",
-		Store:    store.Options{FS: member.files, Logger: logger, MemTableBytes: 1 << 20, CacheBytes: 1 << 20},
+		Store:    store.Options{FS: files, Logger: logger, SegmentBytes: testSegmentBytes, MemTableBytes: 1 << 20, CacheBytes: 1 << 20},
 		Listener: member.socket.Attach(), MaxLogBytes: c.maxLogBytes, TickInterval: testTickInterval,
 		Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return c.dial(ctx, id, address) },
 		Lead: func(ctx context.Context, database *store.Store) error {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"time"
+
+	"example.org/vostok/internal/relay/store"
 )
 
 // ErrNotLeader is the error of a store operation on a node that is not the
@@ -25,8 +28,13 @@ type leadership struct {
 
 	// isServing is set once the store has applied all entries of earlier terms.
 	isServing bool
-	// pendingWrites are closed, in order, as their entries are applied.
-	pendingWrites []chan<- struct{}
+	// database is nil until the services have started.
+	database *store.Store
+	speed    commitSpeed
+	// isComparing is set during compareSpeed.
+	isComparing bool
+	// pendingWrites are finished, in order, as their entries are applied.
+	pendingWrites []pendingWrite
 	// pendingReads wait for the heartbeat round with number readRound.
 	pendingReads []chan<- struct{}
 	readRound    uint64
@@ -35,6 +43,12 @@ type leadership struct {
 type proposal struct {
 	changes []byte
 	applied chan<- struct{}
+}
+
+type pendingWrite struct {
+	applied   chan<- struct{}
+	startedAt time.Time
+	byteCount int
 }
 
 // maxReadsPerRound is the capacity of the queue for the next heartbeat round.
@@ -82,10 +96,22 @@ func (l *leadership) waitUntilClosed(ctx context.Context, done <-chan struct{}) 
 	}
 }
 
-// startLeading runs the relay's services for the rest of the term.
-func (n *Node) startLeading(current *leadership) {
-	database := n.GetStore()
-	database.SetLog(current)
+// end makes every operation on the term's store fail, and waits for those in progress.
+func (l *leadership) end() error {
+	if l.cancel(); l.database == nil {
+		return nil
+	}
+	return l.database.Close()
+}
+
+// startServices runs the relay's services for the rest of the term.
+func (l *loop) startServices() {
+	n, current := l.node, l.leadership
+	// The term's services also end when watchLoop withdraws the node.
+	l.publishState()
+	context.AfterFunc(n.state.Load().leaderContext, current.cancel)
+	database := l.log.disk.NewStore(current)
+	current.database = database
 	n.goroutines.Go(func() {
 		n.leadMutex.Lock()
 		defer n.leadMutex.Unlock()
@@ -97,7 +123,7 @@ func (n *Node) startLeading(current *leadership) {
 	})
 }
 
-// resign ends a term whose services have stopped. Raft has no call for that, so
+// resign ends a term without a successor. Raft has no call for that, so
 // the node starts Raft again from its disk, as a follower.
 func (l *loop) resign(stopped *leadership) error {
 	if err := l.processReady(); err != nil || l.leadership != stopped {
@@ -112,9 +138,3 @@ func (l *loop) resign(stopped *leadership) error {
 func (l *leadership) encodeReadRound() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readRound)
 }
-
-// followerLog is the store.Log of a node that is not the leader.
-type followerLog struct{}
-
-func (followerLog) Commit([]byte) error           { return ErrNotLeader }
-func (followerLog) Confirm(context.Context) error { return ErrNotLeader }

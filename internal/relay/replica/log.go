@@ -1,29 +1,25 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-)
 
-// Keys of the log database. An entry's key is entryPrefix and its index.
-const (
-	formatKey    = "f"
-	hardStateKey = "h"
-	baseKey      = "b"
-	entryPrefix  = 'e'
+	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/store/segment"
 )
 
 const (
-	logFormatVersion = 1
 	// entryOverheadBytes makes the size limit of the log bound its entry count too.
 	entryOverheadBytes = 256
+	// maxCachedBytes bounds the applied entries that stay in memory for a follower
+	// that is slightly behind.
+	maxCachedBytes = 4 << 20
+	voteVersion    = 1
 )
 
 // entryID names a log entry.
@@ -39,139 +35,195 @@ func (id entryID) isBefore(other entryID) bool {
 }
 
 type entrySummary struct {
-	term uint64
-	size int64
+	term  uint64
+	size  int64
+	start segment.Position
+	// cached is nil for an applied entry that is only on the disk.
+	cached *raftpb.Entry
 }
 
-// diskLog is the Raft log and the vote of one node. It implements raft.Storage,
-// and belongs to the goroutine of the Raft loop.
+// diskLog is the Raft log and the vote of one node, as records in the store's
+// segments. A record of an entry supersedes the earlier ones from its index on,
+// and each write ends with the vote. It implements raft.Storage, and belongs to
+// the goroutine of the Raft loop.
 type diskLog struct {
-	db        *pebble.DB
+	disk      *store.Disk
 	hardState *raftpb.HardState
 	// applied is the position of the store, which is also the snapshot.
 	applied *raftpb.SnapshotMetadata
-	// base is the last entry that compaction has removed.
-	base entryID
+	// base is the last entry that compaction has removed, and start the position
+	// after it.
+	base  entryID
+	start segment.Position
 	// summaries[i] describes the entry with index base.Index+1+i.
 	summaries []entrySummary
 	sizeBytes int64
+	// No entry up to uncachedIndex is in memory. cachedBytes counts the applied
+	// ones that are.
+	uncachedIndex uint64
+	cachedBytes   int64
+	// damage is why entries were dropped when the log was opened, or nil.
+	damage error
 }
 
-// openLog opens the log that continues a store at position applied. A log that
-// does not contain that position belongs to another copy of the store, and is
-// discarded.
-func openLog(directory string, options *pebble.Options, applied *raftpb.SnapshotMetadata) (*diskLog, error) {
-	db, err := pebble.Open(directory, options)
+// openLog reads the log of disk, and applies its committed entries. A damaged log
+// ends before the damage, which makes the disk an outdated one; see recovery.go.
+func openLog(disk *store.Disk) (_ *diskLog, err error) {
+	l := &diskLog{disk: disk, hardState: &raftpb.HardState{}}
+	if l.applied, err = readPosition(disk); err != nil {
+		return nil, err
+	}
+	start, appliedEnd := disk.GetLogStart()
+	err = l.load(start)
+	isIntact := err == nil && l.contains(l.getAppliedID())
+	if !isIntact && (err == nil || errors.Is(err, store.ErrCorrupt)) {
+		// Only the entries that are not applied matter.
+		err = l.load(store.LogStart{Position: appliedEnd, Term: l.applied.GetTerm(), Index: l.applied.GetIndex()})
+	}
+	if l.damage = disk.GetLogDamage(); errors.Is(err, store.ErrCorrupt) {
+		l.damage, err = err, nil
+	}
+	if err == nil {
+		// The commit index is written without an fsync, so the store may be ahead.
+		l.hardState.Commit = new(min(max(l.hardState.GetCommit(), l.applied.GetIndex()), l.getLastID().Index))
+		l.raiseTerm(l.getLastID().Term)
+		err = l.replayEntries()
+	}
+	if err == nil && (!isIntact || l.damage != nil) {
+		err = l.rewrite()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open Raft log: %w", err)
 	}
-	l := &diskLog{db: db, hardState: &raftpb.HardState{}, applied: applied}
-	if err = l.load(); err == nil && !l.contains(entryID{applied.GetTerm(), applied.GetIndex()}) {
-		err = l.reset(applied)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open Raft log %s: %w", directory, err), db.Close())
-	}
-	// The commit index is written without an fsync, so the store may be ahead.
-	l.hardState.Commit = new(min(max(l.hardState.GetCommit(), applied.GetIndex()), l.getLastID().Index))
-	l.raiseTerm(l.getLastID().Term)
 	return l, nil
 }
 
-func (l *diskLog) load() (err error) {
-	iterator, err := l.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	if iterator.SeekGE([]byte(formatKey)) && string(iterator.Key()) == formatKey {
-		if version := iterator.Value(); len(version) != 1 || version[0] != logFormatVersion {
-			return fmt.Errorf("format version is %v, and this program supports version %d", version, logFormatVersion)
+func (l *diskLog) load(start store.LogStart) error {
+	l.base, l.start, l.summaries, l.sizeBytes = entryID{start.Term, start.Index}, start.Position, nil, 0
+	return l.disk.ScanLog(start.Position, func(record segment.Record) error {
+		switch {
+		case record.Kind == segment.KindVote:
+			row := store.NewDecoder(record.Data, voteVersion)
+			l.hardState = &raftpb.HardState{Term: &record.Term, Vote: new(row.ReadUint()), Commit: &record.Index}
+			return row.Finish()
+		case record.Kind == segment.KindChanges || record.Index <= l.base.Index:
+		case record.Index > l.getLastID().Index+1:
+			return fmt.Errorf("%w: found entry %d at %s, expected entry %d", store.ErrCorrupt, record.Index, record.Start, l.getLastID().Index+1)
+		default:
+			l.appendSummary(record, nil)
 		}
-	}
-	// baseKey sorts before the entries.
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		var entry raftpb.Entry
-		switch key := iterator.Key(); {
-		case string(key) == hardStateKey:
-			err = proto.Unmarshal(iterator.Value(), l.hardState)
-		case string(key) == baseKey:
-			err = proto.Unmarshal(iterator.Value(), &entry)
-			l.base = entryID{entry.GetTerm(), entry.GetIndex()}
-		case key[0] == entryPrefix:
-			err = proto.Unmarshal(iterator.Value(), &entry)
-			if expected := l.getLastID().Index + 1; err == nil && entry.GetIndex() != expected {
-				err = fmt.Errorf("found entry %d, expected entry %d", entry.GetIndex(), expected)
+		return nil
+	})
+}
+
+// replayEntries applies the committed entries that need no Raft, even with a
+// damaged blob, which the peers can repair. It loads the others into memory.
+func (l *diskLog) replayEntries() error {
+	for index := l.applied.GetIndex() + 1; index <= l.getLastID().Index; index++ {
+		record, err := l.disk.ReadRecord(l.getSummary(index).start)
+		switch {
+		case err != nil:
+			return err
+		case index == l.applied.GetIndex()+1 && index <= l.hardState.GetCommit() && record.Kind == segment.KindEntry:
+			if err := l.apply(decodeEntry(record), l.applied.GetConfState()); err != nil {
+				return err
 			}
-			l.appendSummary(&entry)
+		case record.IsPayloadDamaged:
+			l.damage = fmt.Errorf("%w: a blob at %s fails its checksum", store.ErrCorrupt, record.Start)
+			l.truncate(index)
+			l.hardState.Commit = new(min(l.hardState.GetCommit(), index-1))
+		default:
+			l.getSummary(index).cached = decodeEntry(record)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return l.db.Set([]byte(formatKey), []byte{logFormatVersion}, pebble.NoSync)
+	return nil
 }
 
-func buildEntryKey(index uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{entryPrefix}, index)
+func encodeEntry(entry *raftpb.Entry) segment.Record {
+	record := segment.Record{Kind: segment.KindConfiguration, Term: entry.GetTerm(), Index: entry.GetIndex(), Data: entry.GetData()}
+	if entry.GetType() == raftpb.EntryNormal {
+		record.Kind, record.PayloadBytes = segment.KindEntry, store.MeasurePayload(record.Data)
+	}
+	return record
 }
 
-func setMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
-	value, err := proto.Marshal(message)
-	if err != nil {
-		return err
+func decodeEntry(record segment.Record) *raftpb.Entry {
+	entry := &raftpb.Entry{Term: &record.Term, Index: &record.Index, Data: record.Data}
+	if record.Kind == segment.KindConfiguration {
+		entry.Type = raftpb.EntryConfChangeV2.Enum()
 	}
-	return batch.Set(key, value, nil)
+	return entry
 }
 
-// commitBatch writes batch, unless err is set, and releases it.
-func (l *diskLog) commitBatch(batch *pebble.Batch, sync bool, err error) error {
-	switch {
-	case err != nil:
-	case sync:
-		// Unlike Commit, this pair returns an fsync error instead of exiting.
-		if err = l.db.ApplyNoSyncWait(batch, pebble.Sync); err == nil {
-			err = batch.SyncWait()
-		}
-	default:
-		err = batch.Commit(pebble.NoSync)
+func encodeRecords(entries []*raftpb.Entry, hardState *raftpb.HardState) []segment.Record {
+	records := make([]segment.Record, 0, len(entries)+1)
+	for _, entry := range entries {
+		records = append(records, encodeEntry(entry))
 	}
-	if err != nil {
-		return fmt.Errorf("write Raft log: %w", err)
-	}
-	return batch.Close()
+	vote := store.NewEncoder(voteVersion).PutUint(hardState.GetVote()).Bytes()
+	return append(records, segment.Record{Kind: segment.KindVote, Term: hardState.GetTerm(), Index: hardState.GetCommit(), Data: vote})
 }
 
 // save writes hardState, unless it is empty, and entries, which replace any
 // entries from their first index on.
-func (l *diskLog) save(hardState *raftpb.HardState, entries []*raftpb.Entry, sync bool) (err error) {
+func (l *diskLog) save(hardState *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
 	if !raft.IsEmptyHardState(hardState) {
 		l.hardState = hardState
 	}
 	if !sync && len(entries) == 0 {
 		return nil // Only the commit index changed, and the leader repeats it.
 	}
-	batch := l.db.NewBatch()
-	err = setMessage(batch, []byte(hardStateKey), l.hardState)
-	if len(entries) > 0 && entries[0].GetIndex() <= l.getLastID().Index {
-		err = errors.Join(err, batch.DeleteRange(buildEntryKey(entries[0].GetIndex()), buildEntryKey(math.MaxUint64), nil))
-		keptCount := entries[0].GetIndex() - l.base.Index - 1
-		for _, summary := range l.summaries[keptCount:] {
-			l.sizeBytes -= summary.size
-		}
-		l.summaries = l.summaries[:keptCount]
+	records := encodeRecords(entries, l.hardState)
+	if err := l.disk.AppendRecords(records); err != nil {
+		return fmt.Errorf("write Raft log: %w", err)
 	}
-	for _, entry := range entries {
-		err = errors.Join(err, setMessage(batch, buildEntryKey(entry.GetIndex()), entry))
-		l.appendSummary(entry)
+	for index, entry := range entries {
+		l.appendSummary(records[index], entry)
 	}
-	return l.commitBatch(batch, sync, err)
+	return nil
 }
 
-func (l *diskLog) appendSummary(entry *raftpb.Entry) {
-	size := int64(len(entry.GetData()) + entryOverheadBytes)
-	l.summaries = append(l.summaries, entrySummary{entry.GetTerm(), size})
+func (l *diskLog) appendSummary(record segment.Record, cached *raftpb.Entry) {
+	l.truncate(record.Index)
+	size := int64(len(record.Data) + entryOverheadBytes)
+	l.summaries = append(l.summaries, entrySummary{record.Term, size, record.Start, cached})
 	l.sizeBytes += size
+}
+
+// truncate forgets the entries from index on.
+func (l *diskLog) truncate(index uint64) {
+	keptCount := int(index - l.base.Index - 1)
+	for _, summary := range l.summaries[keptCount:] {
+		l.sizeBytes -= summary.size
+	}
+	l.summaries = slices.Delete(l.summaries, keptCount, len(l.summaries))
+}
+
+func (l *diskLog) getSummary(index uint64) *entrySummary { return &l.summaries[index-l.base.Index-1] }
+
+// apply writes the next entry, after which the voters are those of state, to the rows.
+func (l *diskLog) apply(entry *raftpb.Entry, state *raftpb.ConfState) error {
+	applied := &raftpb.SnapshotMetadata{Index: new(entry.GetIndex()), Term: new(entry.GetTerm()), ConfState: state}
+	record, summary := encodeEntry(entry), l.getSummary(entry.GetIndex())
+	record.Start = summary.start
+	if err := l.disk.Apply(record, encodePosition(applied)); err != nil {
+		return err
+	}
+	if l.applied = applied; summary.cached != nil {
+		l.cachedBytes += summary.size
+	}
+	for l.cachedBytes > maxCachedBytes {
+		l.evictEntry(max(l.uncachedIndex, l.base.Index) + 1)
+	}
+	return nil
+}
+
+// evictEntry drops an applied entry from memory.
+func (l *diskLog) evictEntry(index uint64) {
+	if summary := l.getSummary(index); summary.cached != nil {
+		summary.cached, l.cachedBytes = nil, l.cachedBytes-summary.size
+	}
+	l.uncachedIndex = index
 }
 
 // raiseTerm moves to term, with no vote, if it is later. The next save writes it.
@@ -181,37 +233,45 @@ func (l *diskLog) raiseTerm(term uint64) {
 	}
 }
 
-// reset empties the log, so that it continues a store at position applied.
-func (l *diskLog) reset(applied *raftpb.SnapshotMetadata) error {
-	l.applied, l.summaries, l.sizeBytes = applied, nil, 0
-	l.hardState = &raftpb.HardState{Term: new(l.hardState.GetTerm()), Vote: new(l.hardState.GetVote()), Commit: new(applied.GetIndex())}
-	return l.moveBase(entryID{applied.GetTerm(), applied.GetIndex()}, math.MaxUint64)
+// rewrite starts the log again at its end, with only the entries that are not applied.
+func (l *diskLog) rewrite() error {
+	var entries []*raftpb.Entry
+	for index := l.applied.GetIndex() + 1; index <= l.getLastID().Index; index++ {
+		entries = append(entries, l.getSummary(index).cached)
+	}
+	records := encodeRecords(entries, l.hardState)
+	l.base, l.summaries, l.sizeBytes, l.cachedBytes = l.getAppliedID(), nil, 0, 0
+	if err := l.disk.ResetLog(encodePosition(l.applied), l.base.Term, l.base.Index, records...); err != nil {
+		return fmt.Errorf("write Raft log: %w", err)
+	}
+	for index, entry := range entries {
+		l.appendSummary(records[index], entry)
+	}
+	l.start = records[0].Start
+	return nil
 }
 
-// compact removes the oldest entries, up to lastIndex at most, until the log
-// has no more than sizeBytes. The store must have those entries durably.
-func (l *diskLog) compact(lastIndex uint64, sizeBytes int64) error {
-	base := l.base
-	for base.Index < lastIndex && l.sizeBytes > sizeBytes {
-		base = entryID{l.summaries[0].term, base.Index + 1}
-		l.sizeBytes -= l.summaries[0].size
+// compact removes the oldest entries, up to lastIndex at most, while the log has
+// more than sizeBytes or they are in a segment before firstSegment.
+func (l *diskLog) compact(lastIndex uint64, sizeBytes int64, firstSegment uint64) error {
+	previous := l.base
+	for l.base.Index < lastIndex && (l.sizeBytes > sizeBytes || l.summaries[0].start.Segment < firstSegment) {
+		l.evictEntry(l.base.Index + 1)
+		l.base, l.sizeBytes = entryID{l.summaries[0].term, l.base.Index + 1}, l.sizeBytes-l.summaries[0].size
 		l.summaries = l.summaries[1:]
 	}
-	if base == l.base {
+	switch {
+	case len(l.summaries) == 0 && (l.base != previous || l.start.Segment < firstSegment),
+		len(l.summaries) > 0 && l.base.Index == l.applied.GetIndex() && l.summaries[0].start.Segment < firstSegment:
+		return l.rewrite()
+	case len(l.summaries) == 0 || l.summaries[0].start == l.start:
 		return nil
 	}
-	return l.moveBase(base, base.Index+1)
+	l.start = l.summaries[0].start
+	return l.disk.SetLogStart(store.LogStart{Position: l.start, Term: l.base.Term, Index: l.base.Index})
 }
 
-// moveBase records base and deletes the entries before endIndex.
-func (l *diskLog) moveBase(base entryID, endIndex uint64) error {
-	l.base = base
-	batch := l.db.NewBatch()
-	return l.commitBatch(batch, true, errors.Join(
-		batch.DeleteRange(buildEntryKey(0), buildEntryKey(endIndex), nil),
-		setMessage(batch, []byte(baseKey), &raftpb.Entry{Term: &base.Term, Index: &base.Index}),
-		setMessage(batch, []byte(hardStateKey), l.hardState)))
-}
+func (l *diskLog) getAppliedID() entryID { return entryID{l.applied.GetTerm(), l.applied.GetIndex()} }
 
 func (l *diskLog) getLastID() entryID {
 	if len(l.summaries) == 0 {
@@ -242,25 +302,28 @@ func (l *diskLog) Term(index uint64) (uint64, error) {
 	case index > l.getLastID().Index:
 		return 0, raft.ErrUnavailable
 	}
-	return l.summaries[index-l.base.Index-1].term, nil
+	return l.getSummary(index).term, nil
 }
 
+// Entries reports an applied entry that cannot be read intact as compacted, so
+// the follower that needs it gets a snapshot.
 func (l *diskLog) Entries(lowIndex, highIndex, maxSize uint64) (entries []*raftpb.Entry, err error) {
 	if lowIndex <= l.base.Index {
 		return nil, raft.ErrCompacted
 	}
 	var size uint64
 	for index := lowIndex; index < highIndex; index++ {
-		value, closer, err := l.db.Get(buildEntryKey(index))
-		if err != nil {
-			return nil, fmt.Errorf("read Raft log entry %d: %w", index, err)
+		summary := l.getSummary(index)
+		if size += uint64(summary.size); size > maxSize && len(entries) > 0 {
+			break
 		}
-		if size += uint64(len(value)); size > maxSize && len(entries) > 0 {
-			return entries, closer.Close()
-		}
-		entry := &raftpb.Entry{}
-		if err := errors.Join(proto.Unmarshal(value, entry), closer.Close()); err != nil {
-			return nil, fmt.Errorf("read Raft log entry %d: %w", index, err)
+		entry := summary.cached
+		if entry == nil {
+			record, err := l.disk.ReadRecord(summary.start)
+			if err != nil || record.IsPayloadDamaged {
+				return nil, raft.ErrCompacted
+			}
+			entry = decodeEntry(record)
 		}
 		entries = append(entries, entry)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/store"
 )
 
 const (
@@ -25,6 +28,12 @@ const (
 	promotionLagEntries = 64
 	// catchUpLogFactor multiplies the log's size limit while a peer catches up.
 	catchUpLogFactor = 8
+)
+
+var (
+	roundCount     = counter.New("raft_rounds", "Entries and read confirmations that this node started as the leader.")
+	readRoundCount = counter.New("raft_read_rounds", "Raft rounds that only confirmed the leadership for reads.")
+	messageCount   = counter.New("raft_messages", "Raft messages sent to other nodes, heartbeats included.")
 )
 
 // loop is the state of the one goroutine that drives Raft, and that writes the
@@ -44,16 +53,26 @@ type loop struct {
 	ticksUntilCampaign int
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
+	fitness
+	// damage is that of the disk at the last tick.
+	damage store.Damage
 }
 
-func openLoop(n *Node) (*loop, error) {
-	applied, err := n.openStore()
+func openLoop(n *Node) (l *loop, err error) {
+	l = &loop{node: n, peerLogs: map[uint64]peerLog{}}
+	if l.log, err = n.openDisk(); errors.Is(err, store.ErrCorrupt) {
+		n.logger.Error("the store is damaged; copying it from the other nodes", "error", err)
+		if err = n.setStoreAside(); err == nil {
+			l.log, err = n.openDisk()
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	l := &loop{node: n, peerLogs: map[uint64]peerLog{}}
-	if l.log, err = n.openLog(applied); err != nil {
-		return nil, errors.Join(err, n.GetStore().Close())
+	if l.log.damage != nil && l.isSoleVoter() {
+		if err := l.log.disk.RecordLoss(l.log.damage); err != nil {
+			return nil, errors.Join(err, l.close())
+		}
 	}
 	if n.options.IsFounder {
 		if err := l.startRaft(); err != nil {
@@ -64,8 +83,11 @@ func openLoop(n *Node) (*loop, error) {
 	return l, nil
 }
 
-func (l *loop) close() error {
-	return errors.Join(l.node.GetStore().Close(), l.log.db.Close())
+func (l *loop) close() (err error) {
+	if l.leadership != nil {
+		err = l.leadership.end()
+	}
+	return cmp.Or(l.node.closeDisk(), err)
 }
 
 // run returns nil when the node is closed, and otherwise the failure.
@@ -86,6 +108,8 @@ func (l *loop) run() (err error) {
 			if err = context.Cause(l.node.ctx); errors.Is(err, net.ErrClosed) {
 				return nil
 			}
+		case <-l.log.disk.Failed():
+			return l.log.disk.Close()
 		case <-ticker.C:
 			err = l.tick()
 		case next := <-proposals:
@@ -171,6 +195,7 @@ func (l *loop) isCatchingUp() bool { return l.log.getLastID().isBefore(l.floor.l
 func (l *loop) isGrowing() bool { return len(l.log.applied.GetConfState().GetLearners()) > 0 }
 
 func (l *loop) tick() error {
+	l.updateFitness()
 	if l.raft == nil {
 		return l.tickSoleVoter()
 	}
@@ -180,7 +205,13 @@ func (l *loop) tick() error {
 	if l.leadership != nil && l.isGrowing() && !l.node.isCommandRunning.Load() {
 		l.promoteLearners()
 	}
-	return l.compactLog()
+	if l.leadership != nil {
+		l.tickLeadership()
+	}
+	if err := l.compactLog(); err != nil {
+		return err
+	}
+	return l.replaceDamagedRows()
 }
 
 // promoteLearners gives both learners a vote once both have caught up.
@@ -199,7 +230,8 @@ func (l *loop) promoteLearners() {
 	_ = l.raft.ProposeConfChange(change) // The next tick repeats a dropped proposal.
 }
 
-// compactLog trims a log that is over its limit to three quarters of it.
+// compactLog trims a log that is over its limit to three quarters of it, and gives
+// up the segments that the store asks for.
 //
 // Up to a higher limit it keeps the entries that a connected peer lacks. Under
 // load, that peer would otherwise need another snapshot after each snapshot.
@@ -215,13 +247,13 @@ func (l *loop) compactLog() error {
 			}
 		}
 	}
-	if l.log.sizeBytes <= limit || lastIndex <= l.log.base.Index {
+	firstSegment := l.log.disk.GetReleaseRequest()
+	if l.log.sizeBytes > limit {
+		limit = limit * 3 / 4
+	} else if l.log.start.Segment >= firstSegment {
 		return nil
 	}
-	if err := l.node.GetStore().Sync(); err != nil {
-		return err
-	}
-	return l.log.compact(lastIndex, limit*3/4)
+	return l.log.compact(lastIndex, limit, firstSegment)
 }
 
 func (l *loop) propose(next proposal) {
@@ -230,7 +262,8 @@ func (l *loop) propose(next proposal) {
 		l.leadership.cancel()
 		return
 	}
-	l.leadership.pendingWrites = append(l.leadership.pendingWrites, next.applied)
+	l.leadership.pendingWrites = append(l.leadership.pendingWrites, pendingWrite{next.applied, time.Now(), len(next.changes)})
+	roundCount.Add(1)
 }
 
 // startReadRound confirms the leadership once for all waiting reads.
@@ -241,24 +274,9 @@ func (l *loop) startReadRound(first chan<- struct{}) {
 		current.pendingReads = append(current.pendingReads, <-current.reads)
 	}
 	current.readRound++
+	roundCount.Add(1)
+	readRoundCount.Add(1)
 	l.raft.ReadIndex(current.encodeReadRound())
-}
-
-// transferLeadership asks the peer with the longest log to take over.
-func (l *loop) transferLeadership() error {
-	if l.leadership == nil || l.isGrowing() {
-		return nil
-	}
-	var best, bestMatch uint64
-	for id, progress := range l.raft.Status().Progress {
-		if remote := l.node.peers[id]; remote != nil && remote.report.Load().Role == RoleFollower && progress.Match >= bestMatch {
-			best, bestMatch = id, progress.Match
-		}
-	}
-	if best != raft.None {
-		l.raft.TransferLeader(best)
-	}
-	return nil
 }
 
 // processReady does all the writing, sending and applying that Raft asks for.
@@ -308,10 +326,10 @@ func (l *loop) updateLeadership() error {
 	isLeader := status.RaftState == raft.StateLeader
 	if previous := l.leadership; previous != nil && (!isLeader || previous.term != status.GetTerm()) {
 		previous.cancel()
-		l.leadership = nil
+		l.leadership, l.silentTicks = nil, 0
 		l.publishState()
 		// A goroutine of the old services must not write during a later term.
-		if err := l.node.reopenStore(); err != nil {
+		if err := previous.end(); err != nil {
 			return err
 		}
 	}
@@ -344,30 +362,27 @@ func (l *loop) finishReads(states []raft.ReadState) {
 }
 
 func (l *loop) applyEntry(entry *raftpb.Entry) error {
-	applied := &raftpb.SnapshotMetadata{Index: new(entry.GetIndex()), Term: new(entry.GetTerm()), ConfState: l.log.applied.GetConfState()}
-	changes := entry.GetData()
+	state := l.log.applied.GetConfState()
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
 		var change raftpb.ConfChangeV2
-		if err := proto.Unmarshal(changes, &change); err != nil {
+		if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
 			return err
 		}
-		changes, applied.ConfState = nil, l.raft.ApplyConfChange(&change)
+		state = l.raft.ApplyConfChange(&change)
 	}
-	if err := applyChanges(l.node.GetStore(), changes, applied); err != nil {
+	if err := l.log.apply(entry, state); err != nil {
 		return err
 	}
-	l.log.applied = applied
 	switch current := l.leadership; {
 	case current == nil || current.term != entry.GetTerm():
 	case !current.isServing:
-		current.isServing = true
-		// The term's services also end when watchLoop withdraws the node.
-		l.publishState()
-		context.AfterFunc(l.node.state.Load().leaderContext, current.cancel)
-		l.node.startLeading(current)
-	case len(changes) > 0:
+		if current.isServing = true; !l.awaitsUpgrade() {
+			l.startServices()
+		}
+	case entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0:
 		crashpoint.Reach("replica.after-commit")
-		close(current.pendingWrites[0])
+		current.speed.add(current.pendingWrites[0])
+		close(current.pendingWrites[0].applied)
 		current.pendingWrites = current.pendingWrites[1:]
 	}
 	return nil
@@ -375,6 +390,7 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 
 func (l *loop) publishState() {
 	report := Report{Role: RoleFollower, Term: l.log.hardState.GetTerm(), AppliedIndex: l.log.applied.GetIndex(), LogBytes: l.log.sizeBytes}
+	report.Unfit, report.Damage = l.unfit, l.damage.String()
 	if l.raft != nil {
 		report.Leader = l.raft.BasicStatus().Lead
 	}

@@ -44,7 +44,7 @@ type Options struct {
 	// rewrites when it learns of a replacement.
 	Membership     Membership
 	MembershipPath string
-	// StoreDirectory holds the store, and Directory the log and the snapshots
+	// StoreDirectory holds the store with the log, and Directory the snapshots
 	// in transit. They must be on one file system.
 	StoreDirectory, Directory string
 	// Store configures the store. Its FS and Logger also serve the node.
@@ -57,7 +57,7 @@ type Options struct {
 	// Found, and served from the store until then, may set it.
 	IsFounder bool
 	// MaxLogBytes bounds the log. A node that is further behind gets a
-	// snapshot, during which the log may grow to four times the size.
+	// snapshot, during which the log may grow to eight times the size.
 	MaxLogBytes int64
 	// TickInterval is the heartbeat interval, and a tenth of the election timeout.
 	TickInterval time.Duration
@@ -87,8 +87,10 @@ type Node struct {
 	// inbox holds the functions that the Raft loop is to run.
 	inbox chan func(*loop) error
 
-	database atomic.Pointer[store.Store]
-	state    atomic.Pointer[publishedState]
+	disk atomic.Pointer[store.Disk]
+	// stopRepairs ends the repairs of disk. It belongs to the Raft loop.
+	stopRepairs func()
+	state       atomic.Pointer[publishedState]
 	// publishMutex serializes the writers of state.
 	publishMutex sync.Mutex
 	// blockedTicks counts the ticks since the Raft loop last published its state.
@@ -144,7 +146,7 @@ func Start(options Options) (*Node, error) {
 }
 
 func (o *Options) applyDefaults() {
-	o.Store = applyStoreDefaults(o.Store)
+	o.Store = o.Store.ApplyDefaults()
 	o.MaxLogBytes = cmp.Or(o.MaxLogBytes, DefaultMaxLogBytes)
 	o.TickInterval = cmp.Or(o.TickInterval, defaultTickInterval)
 	if o.Dial == nil {
@@ -156,9 +158,9 @@ func (o *Options) applyDefaults() {
 // failed or it was replaced. Close then returns the cause.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 
-// GetStore returns the node's store, for statistics. The node closes it and
-// opens another after each leadership and each snapshot.
-func (n *Node) GetStore() *store.Store { return n.database.Load() }
+// GetDisk returns the node's copy of the store. The node closes it and opens another
+// when it installs a snapshot.
+func (n *Node) GetDisk() *store.Disk { return n.disk.Load() }
 
 // Close hands the leadership over, if the node has it, and stops the node.
 func (n *Node) Close() error {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -27,12 +28,22 @@ type greeting struct {
 	Members Members `json:"members"`
 	// Log is set in the answer, unless the greeting is refused.
 	Log *peerLog `json:"log,omitempty"`
+	// Version is streamVersion, or 0 from the previous release.
+	Version int `json:"version,omitempty"`
+	// Token is set in the answer, and identifies the stream.
+	Token string `json:"token,omitempty"`
 }
 
 // peer is this node's link to another. Each direction has its own stream.
 type peer struct {
-	id        uint64
-	sendQueue chan *raftpb.Message
+	id uint64
+	// sendQueue holds appends, and controlQueue all other messages.
+	sendQueue, controlQueue chan *raftpb.Message
+	// lastAppend is the latest message in sendQueue. It belongs to the Raft loop.
+	lastAppend   appendRange
+	latestStream atomic.Pointer[inboundStream]
+	// isLegacy is set while the outbound stream leads to the previous release.
+	isLegacy atomic.Bool
 	// report has RoleUnreachable while there is no outbound stream.
 	report            atomic.Pointer[Report]
 	inbound, outbound connectionSlot
@@ -40,9 +51,15 @@ type peer struct {
 }
 
 func newPeer(id uint64) *peer {
-	remote := &peer{id: id, sendQueue: make(chan *raftpb.Message, sendQueueCapacity)}
+	remote := &peer{id: id, sendQueue: make(chan *raftpb.Message, sendQueueCapacity), controlQueue: make(chan *raftpb.Message, sendQueueCapacity)}
 	remote.report.Store(&Report{Role: RoleUnreachable, Problem: "not connected yet"})
 	return remote
+}
+
+// appendRange identifies an append.
+type appendRange struct {
+	term, index uint64
+	entryCount  int
 }
 
 // offer queues message, unless it cannot be sent soon. Raft repeats what is lost.
@@ -50,8 +67,17 @@ func (p *peer) offer(message *raftpb.Message) bool {
 	if p.report.Load().Role == RoleUnreachable {
 		return false
 	}
+	queue := p.controlQueue
+	if message.GetType() == raftpb.MsgApp {
+		// Each answer to a heartbeat repeats a probe that a slow link still holds.
+		next := appendRange{message.GetTerm(), message.GetIndex(), len(message.GetEntries())}
+		if next == p.lastAppend && len(p.sendQueue) > 0 {
+			return true
+		}
+		queue, p.lastAppend = p.sendQueue, next
+	}
 	select {
-	case p.sendQueue <- message:
+	case queue <- message:
 		return true
 	default:
 		return false
@@ -102,11 +128,20 @@ func (n *Node) runStream(remote *peer) error {
 	group, ctx := errgroup.WithContext(n.ctx)
 	defer closeWhenDone(ctx, connection)()
 	stream := newChannel(connection, tls.Client, n.tlsConfig)
-	if err := n.greetPeer(stream, remote.id); err != nil {
+	defer remote.isLegacy.Store(false)
+	answer, err := n.greetPeer(stream, remote)
+	if err != nil {
 		return err
 	}
-	for len(remote.sendQueue) > 0 {
-		<-remote.sendQueue // The message may be for an earlier process of remote.
+	for _, queue := range []chan *raftpb.Message{remote.sendQueue, remote.controlQueue} {
+		for len(queue) > 0 {
+			<-queue // The message may be for an earlier process of remote.
+		}
+	}
+	controlQueue := remote.controlQueue
+	if answer.Version >= streamVersion {
+		controlQueue = nil
+		group.Go(func() error { return n.runControl(ctx, remote, answer.Token) })
 	}
 	group.Go(func() error {
 		for {
@@ -117,31 +152,45 @@ func (n *Node) runStream(remote *peer) error {
 			remote.report.Store(&report)
 		}
 	})
-	group.Go(func() error { return remote.sendMessages(ctx, stream) })
+	group.Go(func() error {
+		return remote.sendMessages(ctx, stream, remote.sendQueue, controlQueue, n.options.TickInterval)
+	})
 	return group.Wait()
 }
 
-// sendMessages writes the queue to stream. An append without entries mostly carries
-// a new commit index, for which nobody waits. It stays in the buffer until the next
-// message, which is at the latest the next heartbeat, and so costs no round trip.
-func (p *peer) sendMessages(ctx context.Context, stream *channel) (err error) {
-	for needsFlush := false; err == nil; {
+// sendMessages writes two queues, of which either may be nil, to stream. An append
+// without entries mostly carries a new commit index, for which nobody waits. It stays
+// in the buffer until the next message, or for maxDelay, and so costs no round trip.
+func (*peer) sendMessages(ctx context.Context, stream *channel, appends, others <-chan *raftpb.Message, maxDelay time.Duration) (err error) {
+	timer := time.NewTimer(maxDelay)
+	defer timer.Stop()
+	for needsFlush, isTimerSet := false, true; err == nil; {
+		var message *raftpb.Message
 		select {
-		case message := <-p.sendQueue:
-			needsFlush = needsFlush || message.GetType() != raftpb.MsgApp || len(message.GetEntries()) > 0
-			if err = stream.writeMessage(message); err == nil && needsFlush && len(p.sendQueue) == 0 {
-				needsFlush, err = false, stream.writer.Flush()
-			}
+		case message = <-appends:
+		case message = <-others:
+		case <-timer.C:
+			needsFlush, isTimerSet = true, false
 		case <-ctx.Done():
-			err = ctx.Err()
+			return ctx.Err()
+		}
+		if message != nil {
+			needsFlush = needsFlush || message.GetType() != raftpb.MsgApp || len(message.GetEntries()) > 0
+			err = stream.writeMessage(message)
+			messageCount.Add(1)
+		}
+		if err == nil && needsFlush && len(appends)+len(others) == 0 {
+			needsFlush, err = false, stream.writer.Flush()
+		} else if !needsFlush && !isTimerSet {
+			isTimerSet = true
+			timer.Reset(maxDelay)
 		}
 	}
 	return err
 }
 
-func (n *Node) greetPeer(stream *channel, id uint64) error {
-	var answer greeting
-	err := stream.sendJSON(greeting{Node: n.id, Members: n.GetMembership().Members})
+func (n *Node) greetPeer(stream *channel, remote *peer) (answer greeting, err error) {
+	err = stream.sendJSON(greeting{Node: n.id, Members: n.GetMembership().Members, Version: streamVersion})
 	if err == nil {
 		err = stream.receiveJSON(&answer)
 	}
@@ -150,13 +199,20 @@ func (n *Node) greetPeer(stream *channel, id uint64) error {
 	}
 	switch {
 	case err != nil:
-		return err
-	case answer.Node != id:
-		return fmt.Errorf("node %d answers at the address of node %d", answer.Node, id)
+		return answer, err
+	case answer.Node != remote.id:
+		return answer, fmt.Errorf("node %d answers at the address of node %d", answer.Node, remote.id)
 	case answer.Log == nil:
-		return errors.New("the node refused the greeting; its log has the reason")
+		return answer, errors.New("the node refused the greeting; its log has the reason")
 	}
-	return n.enqueue(n.ctx, func(l *loop) error { return l.recordPeerLog(id, *answer.Log) })
+	remote.isLegacy.Store(answer.Version < streamVersion)
+	return answer, n.enqueue(n.ctx, func(l *loop) error {
+		if !remote.outbound.holds(stream.socket.Conn) {
+			return nil // The answer may be from before restartEmpty.
+		}
+		l.updateFitness()
+		return l.recordPeerLog(remote.id, *answer.Log)
+	})
 }
 
 // acceptGreeting takes over the sender's news of replacements, and refuses a
@@ -205,6 +261,10 @@ func (n *Node) servePeer(connection net.Conn) error {
 	switch kind := connectionKind(preamble[1]); kind {
 	case kindForward:
 		return n.serveForwarded(connection)
+	case kindControl:
+		return n.serveControl(connection)
+	case kindBlobs:
+		return n.serveBlobs(connection)
 	case kindCall:
 		return n.serveCall(connection)
 	case kindSnapshot:
@@ -222,44 +282,49 @@ func (n *Node) serveStream(connection net.Conn) error {
 	group, ctx := errgroup.WithContext(n.ctx)
 	defer closeWhenDone(ctx, connection)()
 	stream := newChannel(connection, tls.Server, n.tlsConfig)
-	remote, err := n.answerGreeting(stream, connection)
+	inbound := &inboundStream{ctx, connection, rand.Text()}
+	remote, err := n.answerGreeting(stream, inbound)
 	if err != nil {
 		return err
 	}
-	stream.socket.readTimeout = 0 // Followers send each other nothing.
 	group.Go(func() error { return n.sendReports(ctx, stream) })
-	group.Go(func() error {
-		for {
-			message, err := stream.receiveMessage()
-			if err != nil {
-				return err
-			}
-			err = n.enqueue(ctx, func(l *loop) error {
-				// A later greeting may come from a process that has forgotten
-				// this message, and was answered without it.
-				if remote.inbound.holds(connection) {
-					l.step(message)
-				}
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-		}
-	})
+	group.Go(func() error { return n.receiveMessages(remote, inbound, stream) })
 	return group.Wait()
 }
 
-// answerGreeting makes connection the only stream from its sender.
-func (n *Node) answerGreeting(stream *channel, connection net.Conn) (*peer, error) {
+// receiveMessages passes the messages on one of inbound's connections to Raft.
+func (n *Node) receiveMessages(remote *peer, inbound *inboundStream, source *channel) error {
+	source.socket.readTimeout = 0 // Followers send each other nothing.
+	for {
+		message, err := source.receiveMessage()
+		if err != nil {
+			return err
+		}
+		err = n.enqueue(inbound.ctx, func(l *loop) error {
+			// A later greeting may come from a process that has forgotten
+			// this message, and was answered without it.
+			if remote.inbound.holds(inbound.connection) {
+				l.step(message)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// answerGreeting makes inbound the only stream from its sender.
+func (n *Node) answerGreeting(stream *channel, inbound *inboundStream) (*peer, error) {
 	var received greeting
 	if err := stream.receiveJSON(&received); err != nil {
 		return nil, err
 	}
-	answer := greeting{Node: n.id}
+	answer := greeting{Node: n.id, Version: streamVersion, Token: inbound.token}
 	refusal := n.acceptGreeting(received)
 	if refusal == nil {
-		n.peers[received.Node].inbound.replace(connection)
+		n.peers[received.Node].inbound.replace(inbound.connection)
+		n.peers[received.Node].latestStream.Store(inbound)
 		var log peerLog
 		if err := n.call(func(l *loop) (err error) { log, err = l.describeLog(received.Node); return err }); err != nil {
 			return nil, err

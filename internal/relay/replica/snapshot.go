@@ -2,7 +2,9 @@ package replica
 
 import (
 	"archive/tar"
+	"cmp"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +19,7 @@ import (
 
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/store/segment"
 )
 
 // A snapshot is a checkpoint of the store, sent as a Raft message followed by
@@ -25,6 +28,8 @@ const (
 	stagingDirectoryName = "incoming"
 	// snapshotTimeout limits each wait, such as for the fsync of a large file.
 	snapshotTimeout = time.Minute
+	// snapshotReserveBytes must stay free for the log that follows a snapshot.
+	snapshotReserveBytes = 64 << 20
 )
 
 // snapshotResult is the receiver's answer.
@@ -35,12 +40,12 @@ type snapshotResult struct {
 // startSnapshotTransfer sends a snapshot in the background, and tells Raft the
 // outcome. Raft asks for no other until then.
 func (n *Node) startSnapshotTransfer(remote *peer, message *raftpb.Message) {
-	database := n.GetStore()
+	disk := n.GetDisk()
 	n.goroutines.Go(func() {
 		status := raft.SnapshotFailure
 		// A transfer from an earlier term may still be running.
 		if remote.isSendingSnapshot.CompareAndSwap(false, true) {
-			if err := n.sendSnapshot(database, remote.id, message); err == nil {
+			if err := n.sendSnapshot(disk, remote.id, message); err == nil {
 				status = raft.SnapshotFinish
 			} else if n.ctx.Err() == nil {
 				n.logger.Warn("could not send a snapshot", "node", remote.id, "error", err)
@@ -49,18 +54,38 @@ func (n *Node) startSnapshotTransfer(remote *peer, message *raftpb.Message) {
 			remote.isSendingSnapshot.Store(false)
 		}
 		_ = n.enqueue(n.ctx, func(l *loop) error { // It fails only if the node has stopped.
-			l.raft.ReportSnapshot(remote.id, status)
+			if l.raft != nil {
+				l.raft.ReportSnapshot(remote.id, status)
+			}
 			return nil
 		})
 	})
 }
 
-func (n *Node) sendSnapshot(database *store.Store, id uint64, message *raftpb.Message) (err error) {
+func (n *Node) sendSnapshot(disk *store.Disk, id uint64, message *raftpb.Message) (err error) {
 	files, directory := n.options.Store.FS, n.buildPath(transitDirectoryName, strconv.FormatUint(id, 10))
 	defer func() { err = errors.Join(err, files.RemoveAll(directory)) }()
-	if err := database.Checkpoint(directory); err != nil {
+	if n.peers[id].isLegacy.Load() {
+		return errors.New("the node runs the previous release, which cannot read this store; upgrade it")
+	}
+	if report := n.peers[id].report.Load(); report.Role == RoleUnreachable || report.Role == RoleRecovering {
+		return fmt.Errorf("the node has the role %q", report.Role)
+	}
+	damaged, err := disk.Checkpoint(n.ctx, directory)
+	if err != nil {
 		return err
 	}
+	// The snapshot must not replace an intact copy of a blob with a damaged one.
+	if count, err := n.repairBlobs(n.ctx, disk, id, damaged); err != nil {
+		return fmt.Errorf("ask the node for %d damaged blobs: %w", len(damaged), err)
+	} else if count > 0 {
+		return fmt.Errorf("the snapshot had %d damaged blobs, which are now repaired", count)
+	}
+	size, err := measurePath(files, directory)
+	if err != nil {
+		return err
+	}
+	message.Snapshot = &raftpb.Snapshot{Metadata: message.GetSnapshot().GetMetadata(), Data: binary.AppendUvarint(nil, size)}
 	connection, err := n.dialPeer(n.ctx, id, kindSnapshot)
 	if err != nil {
 		return err
@@ -114,11 +139,16 @@ func (n *Node) acceptSnapshot(message *raftpb.Message, archive *tar.Reader) (err
 			err = errors.Join(err, files.RemoveAll(directory))
 		}
 	}()
+	if err := n.makeRoom(message); err != nil {
+		return err
+	}
 	if err := extractArchive(archive, files, directory); err != nil {
 		return err
 	}
 	// The checkpoint is later than the message, so it supplies its own position.
-	staged, err := store.Open(directory, n.options.Store)
+	options := n.options.Store
+	options.MustExist = true
+	staged, err := store.OpenDisk(directory, options)
 	if err != nil {
 		return err
 	}
@@ -135,13 +165,64 @@ func (n *Node) acceptSnapshot(message *raftpb.Message, archive *tar.Reader) (err
 
 // installSnapshot replaces the store with the staged one.
 func (l *loop) installSnapshot() error {
-	applied, err := l.node.replaceStore(l.node.buildPath(transitDirectoryName, stagingDirectoryName))
+	log, err := l.node.replaceStore(l.node.buildPath(transitDirectoryName, stagingDirectoryName))
 	if err != nil {
 		return fmt.Errorf("install snapshot: %w", err)
 	}
 	crashpoint.Reach("replica.after-store-replaced")
-	l.node.logger.Info("installed a snapshot", "index", applied.GetIndex())
-	return l.log.reset(applied)
+	l.node.logger.Info("installed a snapshot", "index", log.applied.GetIndex())
+	// Raft keeps its reference to l.log.
+	log.hardState = &raftpb.HardState{Term: new(l.log.hardState.GetTerm()), Vote: new(l.log.hardState.GetVote()), Commit: new(log.applied.GetIndex())}
+	*l.log, l.damage = *log, store.Damage{}
+	return l.log.save(nil, nil, true)
+}
+
+// makeRoom deletes this node's own copies of the store if the snapshot in message
+// does not fit beside them, and would fit without.
+func (n *Node) makeRoom(message *raftpb.Message) error {
+	files, damaged := n.options.Store.FS, n.buildPath(damagedDirectoryName)
+	// The previous release sends no size.
+	size, _ := binary.Uvarint(message.GetSnapshot().GetData())
+	storeBytes := n.GetDisk().GetStats().DiskBytes
+	size = cmp.Or(size, storeBytes)
+	usage, err := files.GetDiskUsage(n.options.Directory)
+	if err != nil || usage.AvailBytes >= size+snapshotReserveBytes {
+		return nil //nolint:nilerr // A file system that cannot report its usage counts as having room.
+	}
+	damagedBytes, _ := measurePath(files, damaged) // It is 0 if there is none.
+	if usage.AvailBytes+damagedBytes+storeBytes < size+snapshotReserveBytes {
+		return fmt.Errorf("%w: the snapshot has %d bytes, and %d are free on node %d", store.ErrDiskFull, size, usage.AvailBytes+damagedBytes+storeBytes, n.id)
+	}
+	var refusal error
+	err = n.call(func(l *loop) error {
+		// Only a current leader's store is known to have all that this one has.
+		if l.raft == nil || l.raft.BasicStatus().Lead != message.GetFrom() || l.log.applied.GetIndex() >= message.GetSnapshot().GetMetadata().GetIndex() {
+			refusal = errors.New("the snapshot is not from the current leader, or is not needed")
+			return nil
+		}
+		if err := files.RemoveAll(damaged); err != nil || usage.AvailBytes+damagedBytes >= size+snapshotReserveBytes {
+			return err
+		}
+		n.logger.Warn("deleting the outdated store, because a snapshot does not fit beside it", "snapshot_bytes", size, "available_bytes", usage.AvailBytes)
+		return l.restartEmpty(n.deleteStore)
+	})
+	return errors.Join(err, refusal)
+}
+
+// measurePath returns the size of a file, or of all files in a directory.
+func measurePath(files vfs.FS, path string) (size uint64, err error) {
+	info, err := files.Stat(path)
+	if err != nil {
+		return 0, err
+	} else if !info.IsDir() {
+		return uint64(info.Size()), nil
+	}
+	names, err := files.List(path)
+	for _, name := range names {
+		childSize, childErr := measurePath(files, files.PathJoin(path, name))
+		size, err = size+childSize, errors.Join(err, childErr)
+	}
+	return size, err
 }
 
 // writeArchive adds the file or directory root/name to archive, as name.
@@ -197,7 +278,7 @@ func extractArchive(archive *tar.Reader, files vfs.FS, root string) error {
 		}
 	}
 	for _, directory := range directories {
-		if err := syncDirectory(files, directory); err != nil {
+		if err := segment.SyncDirectory(files, directory); err != nil {
 			return err
 		}
 	}

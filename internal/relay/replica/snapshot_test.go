@@ -59,5 +59,5 @@ func TestSnapshotSupersedesAStalledTransfer(t *testing.T) {
 		return !isFree
 	})
 	sender := c.getNode(leader)
-	requireNoError(t, sender.sendSnapshot(sender.GetStore(), receiver, newMessage(leader)))
+	requireNoError(t, sender.sendSnapshot(sender.GetDisk(), receiver, newMessage(leader)))
 }

@@ -35,6 +35,10 @@ type Report struct {
 	LogBytes     int64  `json:"log_bytes"`
 	// Problem says why a peer is unreachable.
 	Problem string `json:"problem,omitempty"`
+	// Unfit says why the node leaves the leadership to the others.
+	Unfit Unfitness `json:"unfit,omitempty"`
+	// Damage describes stored data that the node has not repaired yet.
+	Damage string `json:"damage,omitempty"`
 }
 
 // NodeStatus describes one node.
@@ -60,7 +64,7 @@ const maxRedundantLagEntries = 1024
 func (s Status) IsRedundant() bool {
 	roleCounts := map[Role]int{}
 	for _, node := range s.Nodes {
-		if node.Leader == 0 || slices.ContainsFunc(s.Nodes, func(other NodeStatus) bool {
+		if node.Leader == 0 || node.Damage != "" || slices.ContainsFunc(s.Nodes, func(other NodeStatus) bool {
 			return other.Leader != node.Leader || other.Term != node.Term || other.AppliedIndex > node.AppliedIndex+maxRedundantLagEntries
 		}) {
 			return false

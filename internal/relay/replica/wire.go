@@ -27,6 +27,10 @@ const (
 	kindForward connectionKind = 'F'
 	// kindCall carries one request to another node, and its reply.
 	kindCall connectionKind = 'C'
+	// kindControl carries the messages of a stream that have no entries.
+	kindControl connectionKind = 'H'
+	// kindBlobs carries copies of blobs to a node whose own are damaged.
+	kindBlobs connectionKind = 'B'
 )
 
 const (

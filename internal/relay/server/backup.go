@@ -73,26 +73,36 @@ func writeOfflineBackup(ctx context.Context, directory string, output io.Writer)
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeBackup(config, database.Checkpoint, output), database.Close())
+	return errors.Join(writeBackup(ctx, config, database.GetDisk(), output), database.Close())
 }
 
-func (s *Server) serveBackup(writer http.ResponseWriter, _ *http.Request) {
-	hasCheckpoint := false
-	err := errors.Join(http.NewResponseController(writer).SetWriteDeadline(time.Time{}), writeBackup(s.config, func(directory string) error {
-		err := s.useServices(func(*services) error { return s.store.Checkpoint(directory) })
-		hasCheckpoint = err == nil
-		return err
-	}, writer))
-	if err != nil && hasCheckpoint {
+func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request) {
+	// The view shows that this node leads, and so has every confirmed write.
+	err := s.useServices(func(*services) error { return s.store.View(request.Context(), func(store.Reader) error { return nil }) })
+	output := &watchedWriter{Writer: writer}
+	if err = errors.Join(err, http.NewResponseController(writer).SetWriteDeadline(time.Time{})); err == nil {
+		err = writeBackup(request.Context(), s.config, s.getDisk(), output)
+	}
+	if err != nil && output.hasWritten {
 		s.options.Logger.Error("backup failed", "error", err) // The client sees a truncated archive.
 	} else if err != nil {
 		writeAdminResponse(writer, nil, err)
 	}
 }
 
+type watchedWriter struct {
+	io.Writer
+	hasWritten bool
+}
+
+func (w *watchedWriter) Write(data []byte) (int, error) {
+	w.hasWritten = true
+	return w.Writer.Write(data)
+}
+
 // writeBackup puts its checkpoint in the admin directory, where the hard links
 // work and the next start removes what a crash leaves.
-func writeBackup(config Config, writeCheckpoint func(directory string) error, output io.Writer) (err error) {
+func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io.Writer) (err error) {
 	if err := os.MkdirAll(config.resolvePath(adminDirectoryName), 0o700); err != nil {
 		return err
 	}
@@ -101,8 +111,10 @@ func writeBackup(config Config, writeCheckpoint func(directory string) error, ou
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(temporary)) }()
-	if err := writeCheckpoint(filepath.Join(temporary, storeDirectoryName)); err != nil {
+	if damaged, err := disk.Checkpoint(ctx, filepath.Join(temporary, storeDirectoryName)); err != nil {
 		return err
+	} else if len(damaged) > 0 {
+		return fmt.Errorf("%w: %s; see `vostok relay status`", store.ErrCorrupt, store.Damage{BlobCount: len(damaged)})
 	}
 	archive := backup.NewWriter(output, config.Domain, time.Now())
 	if err := addSettings(archive, config); err != nil {
@@ -166,7 +178,7 @@ func prepareRestoredStore(ctx context.Context, directory string) (totals mailbox
 	if _, err := os.Stat(config.resolvePath(storeDirectoryName)); err != nil {
 		return totals, err
 	}
-	database, err := store.Open(config.resolvePath(storeDirectoryName), store.Options{})
+	database, err := store.Open(config.resolvePath(storeDirectoryName), store.Options{MustExist: true})
 	if err != nil {
 		return totals, err
 	}
@@ -184,7 +196,7 @@ func prepareRestoredStore(ctx context.Context, directory string) (totals mailbox
 		return totals, err
 	}
 	// An empty position detaches the store from the cluster that it came from.
-	return totals, errors.Join(database.Apply(nil, nil), database.Update(ctx, mailbox.BeginEpoch))
+	return totals, errors.Join(database.GetDisk().ResetLog(nil, 0, 0), database.Update(ctx, mailbox.BeginEpoch))
 }
 
 // moveRestoredFiles moves the configuration file last, so that an interrupted

@@ -31,7 +31,7 @@ func buildReplicaOptions(config Config, options Options) replica.Options {
 		MembershipPath: config.resolvePath(membershipFileName),
 		StoreDirectory: config.resolvePath(storeDirectoryName),
 		Directory:      config.resolvePath(replicaDirectoryName),
-		Store:          buildStoreOptions(options),
+		Store:          buildStoreOptions(config, options),
 		Dial:           options.DialNode,
 	}
 }

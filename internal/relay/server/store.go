@@ -4,22 +4,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
+	"io/fs"
+"syscall"
 
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
+"example.org/vostok/internal/relay/mailbox"
+"example.org/vostok/internal/relay/store/segment"
 )
 
-const storeDirectoryName = "store"
+const (
+	storeDirectoryName = "store"
+	// StoreMarkerName is an empty directory beside the store of a one-node relay.
+	// It tells a store that is missing from one that was never created.
+	StoreMarkerName = "store.created"
+)
 
-func buildStoreOptions(options Options) store.Options {
-	return store.Options{FS: options.FS, Logger: options.Logger}
+func buildStoreOptions(config Config, options Options) store.Options {
+	return store.Options{
+		FS: options.FS, Logger: options.Logger, Clock: options.Clock,
+		MemoryBytes: min(config.Limits.GetMemoryBytes()/5, store.DefaultMemoryBytes),
+	}.ApplyDefaults()
 }
 
 // openStore opens the store of a one-node relay.
 func openStore(ctx context.Context, config Config, options Options) (*store.Store, error) {
-	database, err := store.Open(config.resolvePath(storeDirectoryName), buildStoreOptions(options))
-	if err != nil {
+	storeOptions, marker := buildStoreOptions(config, options), config.resolvePath(StoreMarkerName)
+	_, err := storeOptions.FS.Stat(marker)
+	hasMarker := !errors.Is(err, fs.ErrNotExist)
+	database, err := store.Open(config.resolvePath(storeDirectoryName), storeOptions)
+	if errors.Is(err, store.ErrCorrupt) {
+		return nil, fmt.Errorf("%w; mount the store or restore a backup, or, to start with no accounts and let anyone take their addresses, delete %s and %s",
+			err, config.resolvePath(storeDirectoryName), marker)
+	} else if err != nil {
 		return nil, describeStoreError(config, err)
 	}
 	isReplicated, err := replica.IsReplicated(database)
@@ -28,6 +45,9 @@ func openStore(ctx context.Context, config Config, options Options) (*store.Stor
 	}
 	if err == nil {
 		err = prepareStore(ctx, database, config.Domain)
+	}
+	if err == nil && !hasMarker {
+		err = errors.Join(storeOptions.FS.MkdirAll(marker, 0o700), segment.SyncDirectory(storeOptions.FS, storeOptions.FS.PathDir(marker)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -48,7 +68,16 @@ func prepareStore(ctx context.Context, database *store.Store, domain string) err
 	if err := checkDomain(ctx, database, domain); err != nil {
 		return err
 	}
-	return database.Migrate(ctx, listMigrations(domain))
+	if err := database.Migrate(ctx, listMigrations(domain)); err != nil {
+		return err
+	}
+	return database.Update(ctx, func(tx *store.Tx) error {
+		// The lost transactions may have assigned UIDs.
+		if hasLoss, err := tx.TakeNewLoss(); err != nil || !hasLoss {
+			return err
+		}
+		return mailbox.BeginEpoch(tx)
+	})
 }
 
 // checkDomain records domain in a new store, and refuses one of another domain.

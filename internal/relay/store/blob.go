@@ -6,9 +6,6 @@ import (
 	"fmt"
 )
 
-// maxCachedReferenceCounts bounds overlay.referenceCounts to about 24 MiB.
-const maxCachedReferenceCounts = 800_000
-
 // BlobID identifies an immutable, reference-counted value. It is opaque, never
 // zero and never reused.
 type BlobID uint64
@@ -116,7 +113,7 @@ func (tx *Tx) getReferenceCount(id BlobID) (uint64, error) {
 func (tx *Tx) setReferenceCount(id BlobID, count uint64) {
 	tx.SetUint(buildReferenceKey(id), count)
 	counts := tx.overlay.referenceCounts
-	if len(counts) >= maxCachedReferenceCounts {
+	if len(counts) >= tx.overlay.maxReferenceCounts {
 		clear(counts)
 	}
 	if count == 0 {
@@ -131,11 +128,14 @@ func (tx *Tx) allocateBlobID(flags BlobID) (BlobID, error) {
 	return BlobID(number<<1) | flags, err
 }
 
-func (tx *Tx) setBlobData(id BlobID, data []byte) { tx.Set(buildBlobKey(id), data) }
+func (tx *Tx) setBlobData(id BlobID, data []byte) {
+	tx.overlay.blobs.add(id, data)
+	tx.overlay.byteCount += len(data)
+}
 
 func (tx *Tx) deleteBlob(id BlobID) error {
 	if !id.isChunked() {
-		tx.Delete(buildBlobKey(id))
+		tx.overlay.blobs.deleted = append(tx.overlay.blobs.deleted, id)
 		if cache := tx.cache; id.isShared() {
 			tx.OnCommit(func() { cache.remove(id) })
 		}
@@ -149,7 +149,9 @@ func (tx *Tx) deleteBlob(id BlobID) error {
 	return err
 }
 
-func buildBlobKey(id BlobID) Key { return NewKey(tableBlobs).AppendUint64(uint64(id)) }
+func buildLegacyBlobKey(id BlobID) Key { return NewKey(tableBlobs).AppendUint64(uint64(id)) }
+
+func buildLocationKey(id BlobID) Key { return NewKey(tableBlobLocations).AppendUint64(uint64(id)) }
 
 func buildReferenceKey(id BlobID) Key { return NewKey(tableBlobReferences).AppendUint64(uint64(id)) }
 

@@ -6,14 +6,7 @@ import (
 	"sync"
 )
 
-const (
-	blobSegmentBytes = 256 << 10
-	// The cache may take a blobCacheDivisor-th of the size of the message rows,
-	// within these limits. That holds all payloads on a relay where each has 50
-	// recipients; on smaller relays few are read twice.
-	blobCacheDivisor                     = 6
-	minBlobCacheBytes, maxBlobCacheBytes = 8 << 20, 512 << 20
-)
+const blobSegmentBytes = 256 << 10
 
 // blobCache holds committed shared blobs, and finds them by ID or by content. It
 // evicts the oldest segment first. It has no pointer per blob, so its size costs
@@ -46,15 +39,8 @@ type blobLocation struct {
 	start, end    uint32
 }
 
-func newBlobCache() *blobCache {
-	return &blobCache{seed: maphash.MakeSeed(), maxBytes: minBlobCacheBytes, locations: map[BlobID]blobLocation{}, idsByHash: map[uint64]BlobID{}}
-}
-
-// setMailSize sets the limit, which applies from the next segment on.
-func (c *blobCache) setMailSize(diskBytes uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.maxBytes = min(max(diskBytes/blobCacheDivisor, minBlobCacheBytes), maxBlobCacheBytes)
+func newBlobCache(maxBytes int) *blobCache {
+	return &blobCache{seed: maphash.MakeSeed(), maxBytes: uint64(max(maxBytes, blobSegmentBytes)), locations: map[BlobID]blobLocation{}, idsByHash: map[uint64]BlobID{}}
 }
 
 func (c *blobCache) get(id BlobID) (data []byte, found bool) {

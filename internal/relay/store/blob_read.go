@@ -4,43 +4,39 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"example.org/vostok/internal/relay/store/segment"
 )
 
 var (
 	// ErrCorrupt means that stored data failed its checksum or is missing. For a
 	// blob, it affects that blob alone. A three-node relay repairs it.
-	ErrCorrupt = errors.New("stored data is damaged")
+	ErrCorrupt = segment.ErrCorrupt
+	// ErrBlobLost is the ErrCorrupt of a blob that the operator has given up.
+	ErrBlobLost = fmt.Errorf("%w beyond repair", ErrCorrupt)
 	// ErrBlobNotFound means that a blob has been deleted or has expired.
 	ErrBlobNotFound = errors.New("blob does not exist")
 )
 
+// wholeBlob, as the length of a range at offset 0, stands for the blob's size.
+const wholeBlob = -1
+
 // blobReader implements the blob methods of Reader on the rows of one state.
 type blobReader struct {
 	rows  rowReader
+	disk  *Disk
 	cache *blobCache
-	// isCommitted is false in a transaction, whose blobs must not enter the cache.
-	isCommitted bool
+	// uncommitted is nil outside a transaction.
+	uncommitted *blobChanges
 }
 
-func (r blobReader) GetBlob(id BlobID) ([]byte, error) {
-	if id.isChunked() {
-		list, err := readChunkList(r.rows, id)
-		if err != nil {
-			return nil, err
-		}
-		return r.readChunks(list, 0, list.size)
+func (r blobReader) GetBlob(id BlobID) ([]byte, error) { return r.readRange(id, 0, wholeBlob) }
+
+func (r blobReader) GetBlobRange(id BlobID, offset, length int64) ([]byte, error) {
+	if length < 0 {
+		return nil, fmt.Errorf("length %d of a blob's range is negative", length)
 	}
-	if data, found := r.cache.get(id); found {
-		return data, nil
-	}
-	data, found, err := r.rows.Get(buildBlobKey(id))
-	if err == nil && !found {
-		err = fmt.Errorf("blob %d: %w", id, ErrBlobNotFound)
-	}
-	if err == nil && r.isCommitted && id.isShared() {
-		r.cache.put(id, data)
-	}
-	return data, err
+	return r.readRange(id, offset, length)
 }
 
 func (r blobReader) GetBlobSize(id BlobID) (int64, error) {
@@ -48,34 +44,55 @@ func (r blobReader) GetBlobSize(id BlobID) (int64, error) {
 		list, err := readChunkList(r.rows, id)
 		return list.size, err
 	}
+	if blob, found := r.findUncommitted(id); found {
+		return blob.size, nil
+	}
+	if location, found, err := readLocation(r.rows, id); found || err != nil {
+		return location.Size, err
+	}
 	data, err := r.GetBlob(id)
 	return int64(len(data)), err
 }
 
-func (r blobReader) GetBlobRange(id BlobID, offset, length int64) ([]byte, error) {
+func (r blobReader) findUncommitted(id BlobID) (blob newBlob, found bool) {
+	if r.uncommitted == nil {
+		return blob, false
+	}
+	return r.uncommitted.find(id)
+}
+
+func (r blobReader) readRange(id BlobID, offset, length int64) (data []byte, err error) {
 	if id.isChunked() {
-		list, err := readChunkList(r.rows, id)
-		if err != nil {
+		return r.readChunks(id, offset, length)
+	}
+	if data, found := r.cache.get(id); found {
+		return sliceRange(data, offset, length)
+	}
+	if blob, found := r.findUncommitted(id); found {
+		if length, err = resolveRange(offset, length, blob.size); err != nil {
 			return nil, err
 		}
-		return r.readChunks(list, offset, length)
+		return segment.ReadBlocks(uint64(id), blob.size, offset, length, func(buffer []byte, storedOffset int64) error {
+			copy(buffer, r.uncommitted.payload[blob.offset+storedOffset:])
+			return nil
+		})
 	}
-	data, err := r.GetBlob(id)
+	if data, err = r.disk.readBlob(r.rows, id, offset, length); err == nil && id.isShared() && length == wholeBlob {
+		r.cache.put(id, data)
+	}
+	return data, err
+}
+
+func (r blobReader) readChunks(id BlobID, offset, length int64) (data []byte, err error) {
+	list, err := readChunkList(r.rows, id)
 	if err == nil {
-		err = checkRange(offset, length, int64(len(data)))
+		length, err = resolveRange(offset, length, list.size)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return slices.Clip(data[offset : offset+length]), nil
-}
-
-func (r blobReader) readChunks(list chunkList, offset, length int64) (data []byte, err error) {
-	if err := checkRange(offset, length, list.size); err != nil {
-		return nil, err
-	}
 	for end := offset + length; offset < end; {
-		part, err := r.GetBlobRange(list.chunks[offset/ChunkBytes], offset%ChunkBytes, min(end-offset, ChunkBytes-offset%ChunkBytes))
+		part, err := r.readRange(list.chunks[offset/ChunkBytes], offset%ChunkBytes, min(end-offset, ChunkBytes-offset%ChunkBytes))
 		if err != nil || int64(len(part)) == length {
 			return part, err
 		}
@@ -85,9 +102,67 @@ func (r blobReader) readChunks(list chunkList, offset, length int64) (data []byt
 	return data, nil
 }
 
-func checkRange(offset, length, size int64) error {
-	if offset < 0 || length < 0 || offset > size || length > size-offset {
-		return fmt.Errorf("range of %d bytes at offset %d is outside a blob of %d bytes", length, offset, size)
+// readBlob reads a range of a committed blob that is not chunked, and reports
+// damage.
+func (d *Disk) readBlob(rows rowReader, id BlobID, offset, length int64) ([]byte, error) {
+	location, found, err := readLocation(rows, id)
+	if err == nil && !found {
+		var data []byte
+		if data, found, err = rows.Get(buildLegacyBlobKey(id)); found {
+			return sliceRange(data, offset, length)
+		} else if err == nil {
+			location, found, err = readLocation(d.getRows(), id) // It may just have moved.
+		}
 	}
-	return nil
+	if err != nil {
+		return nil, err
+	} else if !found {
+		return nil, fmt.Errorf("blob %d: %w", id, ErrBlobNotFound)
+	}
+	if length, err = resolveRange(offset, length, location.Size); err != nil {
+		return nil, err
+	}
+	return d.readLocatedBlob(locatedBlob{id, location}, offset, length)
+}
+
+// readLocatedBlob follows a blob whose file has been collected since its location
+// was read.
+func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64) ([]byte, error) {
+	for blob.File != 0 {
+		data, readErr := d.files.ReadBlob(uint64(blob.id), blob.Location, offset, length)
+		if !errors.Is(readErr, ErrCorrupt) {
+			return data, readErr
+		}
+		current, found, err := readLocation(d.getRows(), blob.id)
+		switch {
+		case err != nil:
+			return nil, err
+		case !found:
+			return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobNotFound)
+		case current == blob.Location:
+			d.reportDamagedBlob(blob.id, readErr)
+			return nil, readErr
+		}
+		blob.Location = current
+	}
+	return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobLost)
+}
+
+func sliceRange(data []byte, offset, length int64) ([]byte, error) {
+	length, err := resolveRange(offset, length, int64(len(data)))
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clip(data[offset : offset+length]), nil
+}
+
+// resolveRange returns the length of a range that is inside a blob of size bytes.
+func resolveRange(offset, length, size int64) (int64, error) {
+	if length == wholeBlob {
+		return size, nil
+	}
+	if offset < 0 || offset > size || length > size-offset {
+		return 0, fmt.Errorf("range of %d bytes at offset %d is outside a blob of %d bytes", length, offset, size)
+	}
+	return length, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 )
 
@@ -21,6 +22,8 @@ const (
 	// maxExpiredBodies bounds one transaction of expireBodies.
 	maxExpiredBodies = 16
 )
+
+var chunkBuffers = sync.Pool{New: func() any { return new([ChunkBytes]byte) }}
 
 // Body is a blob that WriteBody has stored.
 type Body struct {
@@ -40,7 +43,9 @@ type chunkList struct {
 // [Tx.RetainBlob] with its ID. From then on it is a blob like any other.
 // The caller limits the length of source. An error of source is returned as it is.
 func (s *Store) WriteBody(ctx context.Context, source io.Reader) (body Body, err error) {
-	buffer := make([]byte, ChunkBytes)
+	pooled := chunkBuffers.Get().(*[ChunkBytes]byte)
+	defer chunkBuffers.Put(pooled)
+	buffer := pooled[:]
 	for length := ChunkBytes; length == ChunkBytes; {
 		if length, err = readChunk(source, buffer); err == nil && (length > 0 || body.ID == 0) {
 			var id BlobID

@@ -53,18 +53,17 @@ func (m *boundedMap[V]) remove(key string) {
 	delete(m.old, key)
 }
 
-func (m *boundedMap[V]) clear() { m.young, m.old, m.youngBytes = nil, nil, 0 }
-
 // Cache keeps values that transactions derive from rows, and that they may
 // modify in place. Its owner must update or remove a value whenever it changes
 // those rows. Any value can be evicted at any time. Those that a failed
-// transaction touched are dropped, as are all after a failed commit or SetLog.
+// transaction touched are dropped.
 //
 // A Cache belongs to one Store, and is used only in transactions.
 type Cache[V any] struct {
 	entries boundedMap[V]
-	// epoch is the overlay's cacheEpoch for which entries are valid.
-	epoch uint64
+	// overlay is that of the Store whose rows the entries come from.
+	overlay        *overlay
+	requestedBytes int
 	// touchedKeys are the keys that lastTx has used.
 	lastTx      *Tx
 	touchedKeys []string
@@ -77,8 +76,10 @@ type Cache[V any] struct {
 }
 
 // NewCache returns a Cache of about maxBytes, whose values take valueBytes each.
+// If the Caches of a Store ask for more than their part of Options.MemoryBytes, each
+// gets the same fraction of its maxBytes.
 func NewCache[V any](maxBytes, valueBytes int) *Cache[V] {
-	return &Cache[V]{entries: boundedMap[V]{maxBytes: maxBytes, measure: func(V) int { return valueBytes }}, cold: make(chan struct{})}
+	return &Cache[V]{entries: boundedMap[V]{maxBytes: maxBytes, measure: func(V) int { return valueBytes }}, requestedBytes: maxBytes, cold: make(chan struct{})}
 }
 
 // Get returns the value of key, if it is cached.
@@ -106,7 +107,7 @@ func (c *Cache[V]) Remove(tx *Tx, key string) {
 
 func (c *Cache[V]) touchKey(tx *Tx, key string) {
 	if c.lastTx != tx {
-		c.checkEpoch(tx)
+		c.attachToStore(tx)
 		c.lastTx, c.touchedKeys = tx, c.touchedKeys[:0]
 		tx.overlay.rollbacks = append(tx.overlay.rollbacks, func() {
 			for _, touched := range c.touchedKeys {
@@ -122,11 +123,26 @@ func (c *Cache[V]) touchKey(tx *Tx, key string) {
 	}
 }
 
-// checkEpoch drops the entries, and the page being preloaded, if the store has
-// invalidated them.
-func (c *Cache[V]) checkEpoch(tx *Tx) {
-	if c.epoch != tx.overlay.cacheEpoch {
-		c.epoch, c.staleKeys = tx.overlay.cacheEpoch, nil
-		c.entries.clear()
+// cacheShare is one Cache's claim on the memory of a Store.
+type cacheShare struct {
+	requestedBytes int
+	maxBytes       *int
+}
+
+// attachToStore gives the Cache its share of the memory of tx's Store. It drops the
+// entries, and the page being preloaded, that came from another Store.
+func (c *Cache[V]) attachToStore(tx *Tx) {
+	if c.overlay == tx.overlay {
+		return
+	}
+	c.overlay, c.staleKeys = tx.overlay, nil
+	c.entries.young, c.entries.old, c.entries.youngBytes = nil, nil, 0
+	c.overlay.derivedCaches = append(c.overlay.derivedCaches, cacheShare{c.requestedBytes, &c.entries.maxBytes})
+	totalBytes := 0
+	for _, share := range c.overlay.derivedCaches {
+		totalBytes += share.requestedBytes
+	}
+	for _, share := range c.overlay.derivedCaches {
+		*share.maxBytes = int(float64(share.requestedBytes) * min(1, float64(c.overlay.derivedBytes)/float64(max(totalBytes, 1))))
 	}
 }

@@ -1,45 +1,44 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/counter"
 )
 
-// A group ends at either limit, which bounds the latency of its first member.
+// A group ends at any of these limits, which bounds the latency of its first member.
 const (
 	maxGroupRequests = 1024
-	maxGroupBytes    = 1 << 20
+	maxGroupBytes    = 512 << 10
+	maxGroupTime     = 20 * time.Millisecond
+	// urgentGroupTime is the execution time after which a group with an urgent
+	// member takes no other transaction. It is about that of an fsync.
+	urgentGroupTime = 2 * time.Millisecond
 )
 
-// urgentGroupTime is the execution time after which a group with an urgent member
-// takes no other transaction. It is about that of an fsync, so that constant chat
-// leaves the others half of the commit loop.
-const urgentGroupTime = 2 * time.Millisecond
+// A transaction is charged its execution time, and these for its share of a commit.
+const costPerTransaction, costPerByte = 10 * time.Microsecond, 10 * time.Nanosecond
 
-// request is one call of Update.
-type request struct {
-	ctx       context.Context
-	maxDelay  time.Duration
-	isUrgent  bool
-	function  func(*Tx) error
-	callbacks []func()
-	err       error
-	done      chan struct{}
-}
+// MaxTransactionBytes bounds the rows and blobs that one transaction writes, and so
+// the entries of the replicated log.
+const MaxTransactionBytes = 64 << 20
+
+// ErrTooLarge means that a transaction wrote more than MaxTransactionBytes.
+var ErrTooLarge = errors.New("transaction is too large")
+
+var (
+	transactionCount = counter.New("transactions", "Transactions that the store ran, also those that failed or wrote nothing.")
+	commitCount      = counter.New("commits", "Groups of transactions that wrote something.")
+)
 
 // Update runs function as one atomic transaction and returns after its fsync.
 //
-// Functions run one at a time and see all earlier writes. They run in arrival
-// order, except that those of UpdateUrgently go first.
+// Functions run one at a time and see all earlier writes. Those of one [Owner] run
+// in arrival order, and owners share the commit time equally.
 // They run on the store's goroutine, so they must not block, use the network,
 // or call Update or View. If function returns an error or panics, or if ctx
 // ends before function starts, the transaction has no effect. Once function
@@ -59,111 +58,74 @@ func (s *Store) UpdateWithin(ctx context.Context, maxDelay time.Duration, functi
 	return s.submitRequest(&request{ctx: ctx, maxDelay: maxDelay, function: function})
 }
 
-// UpdateUrgently is like Update, but overtakes the waiting transactions and
-// shortens its group. It is for chat.
+// UpdateUrgently is like Update, but overtakes the waiting transactions, unless its
+// owner has used up its share, and shortens its group. It is for chat.
 func (s *Store) UpdateUrgently(ctx context.Context, function func(*Tx) error) error {
 	return s.submitRequest(&request{ctx: ctx, isUrgent: true, function: function})
 }
 
 func (s *Store) submitRequest(pending *request) error {
-	if err := s.beginOperation(); err != nil {
+	if err := s.gate.enter(); err != nil {
 		return err
 	}
-	defer s.operations.Done()
-	if s.space.fs.blockedCount.Load() > 0 {
+	defer s.gate.leave()
+	if s.disk.fs.blockedCount.Load() > 0 {
 		return ErrDiskFull
 	}
-	pending.done = make(chan struct{})
-	select {
-	case s.requests <- pending:
-	case <-pending.ctx.Done():
-		return pending.ctx.Err()
+	if err := pending.ctx.Err(); err != nil {
+		return err
 	}
+	pending.done = make(chan struct{})
+	s.requests.push(pending)
 	<-pending.done
 	return pending.err
 }
 
 func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
-	for first := range s.requests {
-		for waiting := s.collectRequests(first); len(waiting) > 0; {
-			waiting = s.commitGroup(waiting)
+	var members []*request
+	for s.requests.waitUntilDue() {
+		members = s.executeGroup(members[:0])
+		err := s.commitOverlay()
+		// Failed and read-only transactions also wait for the fsync: their result
+		// may depend on an earlier write of the same group.
+		for _, member := range members {
+			member.finish(err)
 		}
+		transactionCount.Add(len(members))
+		clear(members)
 	}
 }
 
-// collectRequests returns first and the requests that arrive before one of them
-// is due.
-func (s *Store) collectRequests(first *request) []*request {
-	waiting := []*request{first}
-	if first.maxDelay <= 0 {
-		return waiting
-	}
-	deadline, timer := time.Now().Add(first.maxDelay), time.NewTimer(first.maxDelay)
-	defer timer.Stop()
-	for len(waiting) < maxGroupRequests {
-		select {
-		case <-timer.C:
-			return waiting
-		case next := <-s.requests: // Close waits for first, so the channel is open.
-			if waiting = append(waiting, next); next.maxDelay <= 0 {
-				return waiting
-			}
-			if next.maxDelay < time.Until(deadline) {
-				deadline = time.Now().Add(next.maxDelay)
-				timer.Reset(next.maxDelay)
-			}
-		}
-	}
-	return waiting
-}
-
-// commitGroup commits waiting, and requests that have arrived since, under one
-// fsync. It returns those that did not fit.
-func (s *Store) commitGroup(waiting []*request) (remaining []*request) {
-	s.groupMutex.Lock()
-	defer s.groupMutex.Unlock()
+// executeGroup runs waiting requests against the overlay, and appends them to members.
+func (s *Store) executeGroup(members []*request) []*request {
 	start := time.Now()
-	var memberCount, urgentCount int
-	for ; s.overlay.byteCount < maxGroupBytes; memberCount++ {
-		for len(waiting) < maxGroupRequests && len(s.requests) > 0 {
-			waiting = append(waiting, <-s.requests)
-		}
-		candidates := waiting[memberCount:]
-		if len(candidates) == 0 {
+	var elapsed time.Duration
+	for hasUrgent := false; len(members) < maxGroupRequests && s.overlay.byteCount < maxGroupBytes && elapsed < maxGroupTime; {
+		pending := s.requests.pop(!hasUrgent || elapsed < urgentGroupTime)
+		if pending == nil {
 			break
 		}
-		// Each group has one transaction in arrival order, so that none starves.
-		index := slices.IndexFunc(candidates, func(candidate *request) bool { return candidate.isUrgent })
-		if index >= 0 && (memberCount > 0 || index == 0) {
-			urgent := candidates[index]
-			copy(candidates[1:], candidates[:index])
-			candidates[0] = urgent
-			urgentCount++
-		} else if urgentCount > 0 && time.Since(start) > urgentGroupTime {
-			break
-		}
-		s.executeRequest(candidates[0])
+		previousBytes, previousElapsed := s.overlay.byteCount, elapsed
+		s.executeRequest(pending)
+		members, hasUrgent, elapsed = append(members, pending), hasUrgent || pending.isUrgent, time.Since(start)
+		s.requests.charge(pending, costPerTransaction+elapsed-previousElapsed+time.Duration(s.overlay.byteCount-previousBytes)*costPerByte)
 	}
-	err := s.commitOverlay()
-	if err != nil {
-		s.overlay.invalidateCaches()
-	}
-	// Failed and read-only transactions also wait for the fsync: their result
-	// may depend on an earlier write of the same group.
-	for _, member := range waiting[:memberCount] {
-		member.finish(err)
-	}
-	return waiting[memberCount:]
+	return members
 }
 
 func (s *Store) executeRequest(pending *request) {
-	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil || s.logFailure != nil {
+	if pending.err = pending.ctx.Err(); pending.err != nil || s.failure != nil {
 		return
 	}
-	tx := &Tx{overlay: s.overlay, space: s.space}
-	tx.blobReader = blobReader{rows: uncachedReader{tx}, cache: s.blobs}
-	if pending.err = s.callFunction(pending.function, tx); pending.err == nil {
+	tx := &Tx{overlay: s.overlay, space: s.disk.space}
+	tx.blobReader = blobReader{rows: uncachedReader{tx}, disk: s.disk, cache: s.blobs, uncommitted: &s.overlay.blobs}
+	previousBytes := s.overlay.byteCount
+	pending.err = s.callFunction(pending.function, tx)
+	if byteCount := s.overlay.byteCount - previousBytes; pending.err == nil && byteCount > MaxTransactionBytes {
+		pending.err = fmt.Errorf("%w: it writes %d bytes, and the limit is %d", ErrTooLarge, byteCount, MaxTransactionBytes)
+	}
+	if pending.err == nil {
 		pending.callbacks = tx.callbacks
 	}
 	s.overlay.endTransaction(pending.err == nil)
@@ -180,40 +142,18 @@ func (s *Store) callFunction(function func(*Tx) error, tx *Tx) (err error) {
 }
 
 func (s *Store) commitOverlay() error {
-	if s.bytesSinceResize += s.overlay.byteCount; s.bytesSinceResize > minBlobCacheBytes {
-		s.resizeBlobCache()
-	}
-	batch, err := s.overlay.extractBatch()
+	changes, err := s.overlay.extractChanges()
 	switch {
-	case s.failure != nil || s.logFailure != nil || err != nil:
-		return cmp.Or(s.failure, s.logFailure, err)
-	case s.log != nil:
-		return errors.Join(s.commitToLog(batch), batch.Close())
-	case batch.Empty():
-		return batch.Close()
-	}
-	if s.failure = s.commitLocally(batch); s.failure != nil {
-		s.logger.Error("commit failed; the store refuses further writes", "error", s.failure)
-		close(s.failed)
+	case s.failure != nil:
+	case err != nil:
+		s.failure = err
+	case changes == nil:
+		return s.log.Confirm(context.Background())
+	default:
+		commitCount.Add(1)
+		s.failure = s.log.Commit(changes)
 	}
 	return s.failure
-}
-
-// commitLocally makes batch durable and only then visible to View.
-func (s *Store) commitLocally(batch *pebble.Batch) error {
-	if err := s.writeDurably(batch); err != nil {
-		return fmt.Errorf("commit: %w", err)
-	}
-	crashpoint.Reach("relay.store.after-sync")
-	return errors.Join(s.publishSnapshot(), batch.Close())
-}
-
-// writeDurably returns an fsync error, for which Pebble's Apply would exit.
-func (s *Store) writeDurably(batch *pebble.Batch) error {
-	if err := s.db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
-		return err
-	}
-	return batch.SyncWait()
 }
 
 func (r *request) finish(commitErr error) {

@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// findSpanEnd is a pebble.SpanPolicyFunc that keeps blobs, mail and the queue in
-// files of their own. The queue's tombstones and the blobs' references would
+// findSpanEnd is a pebble.SpanPolicyFunc that keeps the rows of blobs, mail and the
+// queue in files of their own. The tombstones of the queue and of the blobs would
 // otherwise make compactions rewrite the mail beside them.
 func findSpanEnd(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
 	for _, boundary := range []Table{tableBlobs, tableBlobReferences, TableMessages, TableMessages + 1, TableQueue, TableFederation} {
@@ -23,6 +23,9 @@ func findSpanEnd(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err 
 // would be most of an idle relay's CPU time.
 type serialScheduler struct {
 	db pebble.DBForCompaction
+	// isStopped returns true once a table is damaged, which Pebble would try to
+	// compact again and again.
+	isStopped func() bool
 
 	mutex          sync.Mutex
 	isUnregistered bool
@@ -45,7 +48,7 @@ func (s *serialScheduler) Unregister() {
 func (s *serialScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isUnregistered || s.isGranted {
+	if s.isUnregistered || s.isGranted || s.isStopped() {
 		s.wasRefused = true
 		return false, nil
 	}
@@ -69,7 +72,7 @@ func (s *serialScheduler) Done() {
 func (s *serialScheduler) beginOffer(isFirst bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isGranted = !s.isUnregistered && (isFirst || s.wasRefused); s.isGranted {
+	if s.isGranted = !s.isUnregistered && !s.isStopped() && (isFirst || s.wasRefused); s.isGranted {
 		s.offers.Add(1)
 	}
 	s.wasRefused = false

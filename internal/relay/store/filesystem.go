@@ -1,7 +1,10 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"path"
 	"sync/atomic"
@@ -9,45 +12,72 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/vostok/internal/relay/counter"
 )
 
-// fullDiskRetryInterval separates the attempts of a write to a full disk.
-const fullDiskRetryInterval = 100 * time.Millisecond
+// retryInterval separates the attempts of an operation that lacks a resource.
+const retryInterval = 100 * time.Millisecond
 
-// storeFS changes two behaviours of a file system. A write to a full disk
-// blocks until there is room, because Pebble cannot continue after a failed
-// write to its log or manifest. And preallocation is ignored, because Pebble
-// reserves a whole memtable's size for each log, even in an empty store.
+var (
+	fsyncCount       = counter.New("fsyncs", "Calls of fsync and fdatasync on the store's files.")
+	writtenByteCount = counter.New("written_bytes", "Bytes written to the store's files.")
+)
+
+// storeFS changes these behaviours of a file system:
+//
+//   - An operation that lacks disk space or a descriptor blocks until there is one,
+//     because Pebble cannot continue after a failed write to its manifest.
+//   - Any other failed write, and any failed fsync, is the failure of the Disk.
+//   - Preallocation is ignored, because Pebble reserves a whole memtable's size for
+//     its log, which stays empty.
+//   - Manifests have mirrors.
 type storeFS struct {
 	vfs.FS
 	logger *slog.Logger
-	// blockedCount is the number of operations that are waiting for room.
+	// blockedCount is the number of operations that are waiting.
 	blockedCount atomic.Int32
+	// failure ends with the first failed write as its cause.
+	failure    context.Context
+	setFailure context.CancelCauseFunc
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+func newStoreFS(options Options) *storeFS {
+	s := &storeFS{FS: options.FS, logger: options.Logger}
+	s.failure, s.setFailure = context.WithCancelCause(context.Background())
+	return s
 }
 
-func (fs *storeFS) retryWhileFull(operation func() error) error {
+func (s *storeFS) fail(err error) {
+	if s.failure.Err() == nil {
+		s.logger.Error("a write failed; the store refuses further writes", "error", err)
+		s.setFailure(fmt.Errorf("store has failed: %w", err))
+	}
+}
+
+func lacksResource(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+func (s *storeFS) retryOperation(operation func() error) error {
 	err := operation()
-	if !isOutOfSpace(err) {
+	if !lacksResource(err) {
 		return err
 	}
-	if fs.blockedCount.Add(1) == 1 {
-		fs.logger.Error("disk is full; writes wait until there is room", "error", err)
+	if s.blockedCount.Add(1) == 1 {
+		s.logger.Error("disk is full or descriptors are used up; new writes are refused until that ends", "error", err)
 	}
-	defer fs.blockedCount.Add(-1)
-	for isOutOfSpace(err) {
-		time.Sleep(fullDiskRetryInterval)
+	defer s.blockedCount.Add(-1)
+	for lacksResource(err) {
+		time.Sleep(retryInterval)
 		err = operation()
 	}
 	return err
 }
 
-func (fs *storeFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
-	result := &storeFile{fs: fs}
-	err := fs.retryWhileFull(func() (err error) {
+func (s *storeFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+	result := &storeFile{fs: s}
+	err := s.retryOperation(func() (err error) {
 		result.File, err = open()
 		return err
 	})
@@ -57,23 +87,59 @@ func (fs *storeFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 	return result, nil
 }
 
-func (fs *storeFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
-	if extension := path.Ext(name); err == nil && (extension == ".sst" || extension == ".blob") {
-		file = &bufferedFile{File: file}
+// createFile is Create without a mirror or a buffer.
+func (s *storeFS) createFile(name string) (vfs.File, error) {
+	if err := context.Cause(s.failure); err != nil {
+		time.Sleep(retryInterval) // Pebble repeats a failed flush at once.
+		return nil, err
+	}
+	file, err := s.openFile(func() (vfs.File, error) { return s.FS.Create(name, vfs.WriteCategoryUnspecified) })
+	if err != nil {
+		s.fail(err)
 	}
 	return file, err
 }
 
-func (fs *storeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openFile(func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+func (s *storeFS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.createFile(name)
+	if err != nil {
+		return nil, err
+	}
+	if extension := path.Ext(name); extension == ".sst" || extension == ".blob" {
+		return &bufferedFile{File: file}, nil
+	}
+	if mirrorPath := s.buildMirrorPath(name); mirrorPath != "" {
+		mirror, err := s.createFile(mirrorPath)
+		if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		return mirroredFile{file, mirror}, nil
+	}
+	return file, nil
 }
 
-func (fs *storeFS) Rename(oldName, newName string) error {
-	return fs.retryWhileFull(func() error { return fs.FS.Rename(oldName, newName) })
+func (s *storeFS) Remove(name string) error {
+	if mirrorPath := s.buildMirrorPath(name); mirrorPath != "" {
+		if err := s.FS.Remove(mirrorPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.FS.Remove(name)
 }
 
-func (fs *storeFS) Unwrap() vfs.FS { return fs.FS }
+func (s *storeFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return s.openFile(func() (vfs.File, error) { return s.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (s *storeFS) OpenDir(name string) (vfs.File, error) {
+	return s.openFile(func() (vfs.File, error) { return s.FS.OpenDir(name) })
+}
+
+func (s *storeFS) Rename(oldName, newName string) error {
+	return s.retryOperation(func() error { return s.FS.Rename(oldName, newName) })
+}
+
+func (s *storeFS) Unwrap() vfs.FS { return s.FS }
 
 // storeFile does not retry Sync: after a failed fsync, the kernel may have
 // dropped the data.
@@ -83,12 +149,30 @@ type storeFile struct {
 }
 
 func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
-	err = f.fs.retryWhileFull(func() error {
+	err = f.fs.retryOperation(func() error {
 		count, err := f.File.Write(data[writtenCount:])
 		writtenCount += count
 		return err
 	})
-	return writtenCount, err
+	writtenByteCount.Add(writtenCount)
+	return writtenCount, f.checkResult(err)
+}
+
+func (f *storeFile) Sync() error {
+	fsyncCount.Add(1)
+	return f.checkResult(f.File.Sync())
+}
+
+func (f *storeFile) SyncData() error {
+	fsyncCount.Add(1)
+	return f.checkResult(f.File.SyncData())
+}
+
+func (f *storeFile) checkResult(err error) error {
+	if err != nil {
+		f.fs.fail(err)
+	}
+	return err
 }
 
 func (*storeFile) Preallocate(_, _ int64) error { return nil }

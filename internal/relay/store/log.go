@@ -1,122 +1,277 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/store/segment"
 )
 
-// changesVersion is the first byte of the changes that a Log carries. The rest
-// is a Pebble batch.
-const changesVersion = 1
+// maxUnflushedSegments bounds the log that a start replays.
+const maxUnflushedSegments = 4
 
-// Log replicates a Store's writes. Without one, the Store commits to its own
-// disk.
-type Log interface {
-	// Commit is called for one group of transactions at a time, and owns
-	// changes. It returns nil once they are durable and it has passed them to
-	// [Store.Apply]. After an error their outcome is unknown, and every Update
-	// fails until the next SetLog.
-	Commit(changes []byte) error
-	// Confirm returns nil if, at some time after the call began, this Store had
-	// applied every committed change. It is called before each View, and before
-	// a group that wrote nothing returns.
-	Confirm(ctx context.Context) error
+// LogStart is where the part of the log begins that Raft still needs.
+type LogStart struct {
+	segment.Position
+	// Term and Index name the entry before that position.
+	Term, Index uint64
 }
 
-// SetLog sends all later groups to log, or to the local disk if log is nil. It
-// waits for the group in progress, drops cached state and clears a failure of
-// the previous Log.
-func (s *Store) SetLog(log Log) {
-	s.groupMutex.Lock()
-	defer s.groupMutex.Unlock()
-	s.logFailure = nil
-	s.overlay.invalidateCaches()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.log = log
+// cursor ties the rows to the log. Each batch writes it, so that it matches
+// whatever Pebble has flushed.
+type cursor struct {
+	// replayStart follows the last record that the rows reflect.
+	replayStart segment.Position
+	// logStart is never after replayStart.
+	logStart LogStart
 }
 
-// Apply atomically writes changes, which may be empty, and position, and makes
-// them visible to View. It does not wait for an fsync. It may be called while
-// [Log.Commit] is blocked, and does not keep its arguments.
-//
-// Changes that did not come from this Store's current Log bypass its cache, so
-// call SetLog after applying them and before the next Update that can commit.
-func (s *Store) Apply(changes, position []byte) error {
-	if err := s.beginOperation(); err != nil {
+const cursorVersion = 1
+
+func (c cursor) encode() []byte {
+	return NewEncoder(cursorVersion).PutUint(c.replayStart.Segment).PutInt(c.replayStart.Offset).
+		PutUint(c.logStart.Segment).PutInt(c.logStart.Offset).PutUint(c.logStart.Term).PutUint(c.logStart.Index).Bytes()
+}
+
+func readCursor(reader rowReader) (c cursor, err error) {
+	value, found, err := reader.Get(cursorKey)
+	if err != nil || !found {
+		return cursor{}, err
+	}
+	row := NewDecoder(value, cursorVersion)
+	c.replayStart = segment.Position{Segment: row.ReadUint(), Offset: row.ReadInt()}
+	c.logStart = LogStart{segment.Position{Segment: row.ReadUint(), Offset: row.ReadInt()}, row.ReadUint(), row.ReadUint()}
+	return c, row.Finish()
+}
+
+// recoverLog applies the committed change sets that Pebble had not flushed, and
+// starts a new segment. Raft's entries are applied by Raft.
+func (d *Disk) recoverLog(mode diskMode) (err error) {
+	if d.cursor, err = readCursor(d.getRows()); err != nil {
 		return err
 	}
-	defer s.operations.Done()
-	batch := s.db.NewBatch()
-	if len(changes) > 0 {
-		if changes[0] != changesVersion {
-			return fmt.Errorf("replicated changes have version %d, expected %d", changes[0], changesVersion)
-		}
-		if err := batch.SetRepr(bytes.Clone(changes[1:])); err != nil {
-			return fmt.Errorf("decode replicated changes: %w", err)
-		}
+	position, _, err := d.getRows().Get(NewKey(tablePosition))
+	if err != nil {
+		return err
 	}
-	s.applyMutex.Lock()
-	defer s.applyMutex.Unlock()
-	err := batch.Set(NewKey(tablePosition), position, nil)
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+	d.isReplicated, d.flushedSegment = mode == modeNode || len(position) > 0, d.cursor.replayStart.Segment
+	var applyErr error
+	end, err := d.files.Recover(d.cursor.replayStart, func(record segment.Record) error {
+		if record.Kind == segment.KindChanges {
+			applyErr = d.applyRecord(record, nil)
+		}
+		return applyErr
+	})
+	if errors.Is(err, ErrCorrupt) && applyErr == nil && mode != modeCopy {
+		if d.logDamage, err = err, nil; !d.isReplicated {
+			err = d.RecordLoss(d.logDamage)
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("apply replicated changes: %w", err)
-	}
-	return errors.Join(s.publishSnapshot(), batch.Close())
-}
-
-// GetPosition returns the position of the last Apply, or nil if there was none.
-func (s *Store) GetPosition() ([]byte, error) {
-	if err := s.beginOperation(); err != nil {
-		return nil, err
-	}
-	defer s.operations.Done()
-	position, _, err := pebbleReader{s.db}.Get(NewKey(tablePosition))
-	return position, err
-}
-
-// Sync makes every completed Apply durable.
-func (s *Store) Sync() error {
-	if err := s.beginOperation(); err != nil {
 		return err
 	}
-	defer s.operations.Done()
-	batch := s.db.NewBatch()
-	if err := errors.Join(batch.LogData(nil, nil), s.writeDurably(batch)); err != nil {
-		return fmt.Errorf("sync store: %w", err)
-	}
-	return batch.Close()
-}
-
-// Checkpoint writes a consistent, durable copy that Open accepts to directory,
-// which must not exist. It holds every completed Update and Apply. On the same
-// file system, most of its files are hard links.
-func (s *Store) Checkpoint(directory string) error {
-	if err := s.beginOperation(); err != nil {
+	if d.log, err = d.files.StartLog(end, d.options.SegmentBytes); err != nil || d.logDamage == nil {
 		return err
 	}
-	defer s.operations.Done()
-	if err := s.space.checkSpace(); err != nil {
-		return fmt.Errorf("write checkpoint %s: %w", directory, err)
+	return d.flush() // On one node, this moves the cursor past the damage.
+}
+
+// GetLogDamage returns the damage at which the log ended when it was opened, or nil.
+func (d *Disk) GetLogDamage() error { return d.logDamage }
+
+// localLog is the Log of a one-node relay.
+type localLog struct{ disk *Disk }
+
+func (l localLog) Commit(changes []byte) error {
+	records := []segment.Record{{Kind: segment.KindChanges, Data: changes, PayloadBytes: MeasurePayload(changes)}}
+	return l.disk.write(func() error {
+		if err := l.disk.log.Append(records); err != nil {
+			return err
+		}
+		crashpoint.Reach("relay.store.after-sync")
+		return l.disk.applyRecord(records[0], nil)
+	})
+}
+
+func (localLog) Confirm(context.Context) error { return nil }
+
+// write calls change under writeMutex. An error from it is the Disk's failure.
+func (d *Disk) write(change func() error) error {
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
+	if err := d.getFailure(); err != nil {
+		return err
 	}
-	if err := s.db.Checkpoint(directory, pebble.WithFlushedWAL()); err != nil {
-		return fmt.Errorf("write checkpoint %s: %w", directory, err)
+	if err := change(); err != nil {
+		d.fs.fail(err)
+		return err
 	}
 	return nil
 }
 
-// commitToLog is the replicated counterpart of commitLocally.
-func (s *Store) commitToLog(batch *pebble.Batch) error {
-	if batch.Empty() {
-		return s.log.Confirm(context.Background())
+// commitBatch writes batch with the cursor, and releases it. The caller holds
+// writeMutex.
+func (d *Disk) commitBatch(batch *pebble.Batch) error {
+	if err := errors.Join(batch.Set(cursorKey, d.cursor.encode(), nil), batch.Commit(pebble.NoSync)); err != nil {
+		return fmt.Errorf("write rows: %w", err)
 	}
-	s.logFailure = s.log.Commit(append([]byte{changesVersion}, batch.Repr()...))
-	return s.logFailure
+	d.lastFlush = nil
+	d.invalidateSnapshot()
+	return batch.Close()
+}
+
+// applyRecord writes the change set in record, and position unless it is nil. The
+// caller holds writeMutex.
+func (d *Disk) applyRecord(record segment.Record, position []byte) error {
+	batch := d.db.NewBatch()
+	if record.Kind != segment.KindConfiguration && len(record.Data) > 0 {
+		if err := d.addChanges(batch, record); err != nil {
+			return fmt.Errorf("apply the change set at %s: %w", record.Start, err)
+		}
+	}
+	if position != nil {
+		if err := batch.Set(NewKey(tablePosition), position, nil); err != nil {
+			return err
+		}
+	}
+	if d.cursor.replayStart = record.GetEnd(); !d.isReplicated {
+		d.cursor.logStart = LogStart{Position: d.cursor.replayStart}
+	}
+	if err := d.commitBatch(batch); err != nil {
+		return err
+	}
+	d.written.notify()
+	if record.Start.Segment < d.flushedSegment+maxUnflushedSegments {
+		return nil
+	}
+	return d.startFlush()
+}
+
+func (d *Disk) startFlush() (err error) {
+	d.flushedSegment = d.cursor.replayStart.Segment
+	d.lastFlush, err = d.db.AsyncFlush()
+	return err
+}
+
+// flush makes all rows durable, so that a start replays nothing before this call.
+func (d *Disk) flush() error {
+	var flushed <-chan struct{}
+	err := d.write(func() (err error) {
+		if !d.isReplicated && d.log != nil && d.cursor.replayStart != d.log.GetEnd() {
+			d.cursor = cursor{d.log.GetEnd(), LogStart{Position: d.log.GetEnd()}}
+			err = d.commitBatch(d.db.NewBatch())
+		}
+		if err == nil && d.lastFlush == nil {
+			err = d.startFlush()
+		}
+		flushed = d.lastFlush
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-d.Failed():
+	}
+	return d.getFailure()
+}
+
+// RecordLoss durably notes that no other node has what cause destroyed; see [GetLoss].
+func (d *Disk) RecordLoss(cause error) error {
+	description := fmt.Sprintf("confirmed writes from before %s were lost: %v", d.options.Clock.Now().UTC().Format(time.RFC3339), cause)
+	d.logger.Error("the store has lost confirmed writes", "error", cause)
+	err := d.write(func() error {
+		batch := d.db.NewBatch()
+		return errors.Join(batch.Set(lossKey, []byte(description), nil), batch.Set(newLossKey, nil, nil), d.commitBatch(batch))
+	})
+	if err != nil {
+		return err
+	}
+	return d.flush()
+}
+
+// The remaining methods are for the owner of a replicated Disk, which calls them
+// from one goroutine, and not after Close.
+
+// AppendRecords makes records durable with one write and one fsync, and sets their
+// Start.
+func (d *Disk) AppendRecords(records []segment.Record) error {
+	return d.write(func() error { return d.log.Append(records) })
+}
+
+// ReadRecord returns the record at start, which must not be before the log's start.
+func (d *Disk) ReadRecord(start segment.Position) (segment.Record, error) {
+	return d.files.ReadRecord(start)
+}
+
+// ScanLog calls visit for each record from start on. Its data is valid only during
+// the call.
+func (d *Disk) ScanLog(start segment.Position, visit func(segment.Record) error) error {
+	_, err := d.files.Scan(start, d.log.GetEnd(), visit)
+	return err
+}
+
+// Apply atomically writes the change set in record, which may be empty, and
+// position, and makes them visible to View. record must be in the log, after the
+// last applied one. Apply does not wait for an fsync, or keep its arguments.
+func (d *Disk) Apply(record segment.Record, position []byte) error {
+	return d.write(func() error { return d.applyRecord(record, position) })
+}
+
+// GetPosition returns the position of the last Apply or ResetLog, or nil.
+func (d *Disk) GetPosition() ([]byte, error) {
+	position, _, err := d.getRows().Get(NewKey(tablePosition))
+	return position, err
+}
+
+// GetLogStart returns where the log starts, and the place after the last record
+// that was applied.
+func (d *Disk) GetLogStart() (start LogStart, applied segment.Position) {
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
+	return d.cursor.logStart, d.cursor.replayStart
+}
+
+// SetLogStart gives up the records before start, all of which must have been
+// applied or superseded. A crash may undo it.
+func (d *Disk) SetLogStart(start LogStart) error {
+	defer d.written.notify()
+	return d.write(func() error {
+		if d.cursor.logStart = start; d.cursor.replayStart.IsBefore(start.Position) {
+			d.cursor.replayStart = start.Position
+		}
+		return d.commitBatch(d.db.NewBatch())
+	})
+}
+
+// GetReleaseRequest returns the segment before which the log should be given up
+// soon, because it holds deleted mail or is damaged.
+func (d *Disk) GetReleaseRequest() uint64 { return d.releaseBefore.Load() }
+
+// ResetLog durably sets the position, and empties the log, which then follows the
+// entry with term and index and holds only records. An empty position makes the
+// store that of a one-node relay.
+func (d *Disk) ResetLog(position []byte, term, index uint64, records ...segment.Record) error {
+	err := d.write(func() error {
+		end := d.log.GetEnd()
+		if len(records) > 0 {
+			if err := d.log.Append(records); err != nil {
+				return err
+			}
+		}
+		d.cursor, d.isReplicated = cursor{end, LogStart{end, term, index}}, len(position) > 0
+		batch := d.db.NewBatch()
+		return errors.Join(batch.Set(NewKey(tablePosition), position, nil), d.commitBatch(batch))
+	})
+	if err != nil {
+		return err
+	}
+	d.written.notify()
+	return d.flush()
 }

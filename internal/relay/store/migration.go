@@ -5,6 +5,16 @@ import (
 	"fmt"
 )
 
+// formatVersion is the version of the table layout that this package reads and
+// writes. It also opens the previous one; see [Store.Migrate].
+const formatVersion, previousFormatVersion = 3, 2
+
+// HasPreviousFormat reports whether the previous release can still use the rows.
+func (d *Disk) HasPreviousFormat() bool {
+	version, err := readFormatVersion(d.getRows())
+	return err == nil && version == previousFormatVersion
+}
+
 // Migration rewrites one package's rows from store format 2 to format 3.
 type Migration struct {
 	// Name identifies the Migration's stored cursor, and never changes.
@@ -19,18 +29,26 @@ type Migration struct {
 // migrations in order. It continues an interrupted call, and does nothing for a
 // store of the current format. Call it before any other use of the rows.
 func (s *Store) Migrate(ctx context.Context, migrations []Migration) error {
+	var isStarted bool
 	err := s.Update(ctx, func(tx *Tx) error {
 		version, err := readFormatVersion(tx)
 		if err != nil || version == formatVersion {
 			return err
 		}
-		// The previous release refuses the store from here on.
+		isStarted = true
 		tx.Set(NewKey(tableFormat), []byte{formatVersion})
 		for _, migration := range migrations {
 			tx.Set(buildMigrationKey(migration), nil)
 		}
 		return nil
 	})
+	if err == nil && isStarted {
+		// The previous release reads no segment, so only a flushed version stops it.
+		if err = s.gate.enter(); err == nil {
+			err = s.disk.flush()
+			s.gate.leave()
+		}
+	}
 	for _, migration := range migrations {
 		for isPending := true; isPending && err == nil; {
 			err = s.Update(ctx, func(tx *Tx) (err error) {

@@ -10,7 +10,6 @@ import (
 
 const (
 	overlayDegree       = 16
-	rowCacheBytes       = 32 << 20
 	maxCachedValueBytes = 4 << 10
 )
 
@@ -29,8 +28,12 @@ type keyedRow struct {
 // Repeated writes of a key become one, and Pebble receives them sorted, which
 // is the order in which its memtable inserts fastest.
 type overlay struct {
-	db   *pebble.DB
-	rows *btreemap.BTreeMap[[]byte, row]
+	committed pebbleReader
+	batch     pebble.Batch // reused by extractChanges
+	blobs     blobChanges
+	// keptBlobs has the lengths of the slices of blobs as of the last endTransaction.
+	keptBlobs struct{ addedCount, deletedCount, payloadBytes int }
+	rows      *btreemap.BTreeMap[[]byte, row]
 	// arena holds the keys and values of rows. Each group reuses it.
 	arena     []byte
 	byteCount int // of all writes, also replaced ones
@@ -41,9 +44,11 @@ type overlay struct {
 	// for the tables that transactions never read through it.
 	isTableCached [256]bool
 	// referenceCounts holds those of the blobs that transactions have changed.
-	referenceCounts map[BlobID]uint64
-	// cacheEpoch changes when cached state may no longer match the database.
-	cacheEpoch uint64
+	referenceCounts    map[BlobID]uint64
+	maxReferenceCounts int
+	// derivedCaches share derivedBytes.
+	derivedCaches []cacheShare
+	derivedBytes  int
 
 	// undoLog and rollbacks undo the current transaction.
 	undoLog   []undoRecord
@@ -56,17 +61,13 @@ type undoRecord struct {
 	wasWritten bool // whether the overlay had the key
 }
 
-func newOverlay(db *pebble.DB) *overlay {
+func newOverlay(committed pebbleReader, memory memoryPlan) *overlay {
+	const referenceCountBytes = 32
 	return &overlay{
-		db: db, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare), referenceCounts: map[BlobID]uint64{},
-		cache: boundedMap[row]{maxBytes: rowCacheBytes, measure: func(cached row) int { return cap(cached.value) }},
+		committed: committed, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare), derivedBytes: memory.derivedBytes,
+		referenceCounts: map[BlobID]uint64{}, maxReferenceCounts: memory.referenceBytes / referenceCountBytes,
+		cache: boundedMap[row]{maxBytes: memory.rowBytes, measure: func(cached row) int { return cap(cached.value) }},
 	}
-}
-
-func (o *overlay) invalidateCaches() {
-	o.cache.clear()
-	clear(o.referenceCounts)
-	o.cacheEpoch++
 }
 
 // getRow returns a row whose value the caller owns.
@@ -87,7 +88,7 @@ func (o *overlay) readRow(key []byte) (result row, err error) {
 	if _, written, found := o.rows.Get(key); found {
 		return written.clone(), nil
 	}
-	result.value, result.exists, err = pebbleReader{o.db}.Get(key)
+	result.value, result.exists, err = o.committed.Get(key)
 	return result, err
 }
 
@@ -123,11 +124,13 @@ func (o *overlay) endTransaction(succeeded bool) {
 	if !succeeded {
 		o.rollBack()
 	}
+	o.keptBlobs.addedCount, o.keptBlobs.deletedCount, o.keptBlobs.payloadBytes = len(o.blobs.added), len(o.blobs.deleted), len(o.blobs.payload)
 	clear(o.undoLog)
 	o.undoLog, o.rollbacks = o.undoLog[:0], o.rollbacks[:0]
 }
 
 func (o *overlay) rollBack() {
+	o.blobs = blobChanges{o.blobs.added[:o.keptBlobs.addedCount], o.blobs.deleted[:o.keptBlobs.deletedCount], o.blobs.payload[:o.keptBlobs.payloadBytes]}
 	for _, record := range slices.Backward(o.undoLog) {
 		if bytes.HasPrefix(record.key, NewKey(tableBlobReferences)) {
 			delete(o.referenceCounts, parseBlobKey(record.key))
@@ -164,7 +167,7 @@ func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (b
 		}
 		return err
 	}
-	err := pebbleReader{o.db}.Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
+	err := o.committed.Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
 		for len(written) > 0 && bytes.Compare(written[0].key, key) <= 0 {
 			replacesKey := bytes.Equal(written[0].key, key)
 			if err := visitFirstWritten(); err != nil || !more || replacesKey {
@@ -180,21 +183,28 @@ func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (b
 	return err
 }
 
-// extractBatch moves the writes into a new batch.
-func (o *overlay) extractBatch() (batch *pebble.Batch, err error) {
-	const recordOverhead = 8
-	batch = o.db.NewBatchWithSize(o.byteCount + (o.rows.Len()+2)*recordOverhead)
+// extractChanges moves the writes into a change set. It returns nil if there are none.
+func (o *overlay) extractChanges() (changes []byte, err error) {
 	for key, written := range o.rows.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
 		if written.exists {
-			err = batch.Set(key, written.value, nil)
+			err = o.batch.Set(key, written.value, nil)
 		} else {
-			err = batch.Delete(key, nil)
+			err = o.batch.Delete(key, nil)
 		}
 		if err != nil {
 			break
 		}
 	}
+	// Every change of a blob also changes a row.
+	if !o.batch.Empty() {
+		changes = o.blobs.encode(o.batch.Repr())
+	}
+	o.batch.Reset()
 	o.rows.Clear(true)
+	if o.blobs = (blobChanges{o.blobs.added[:0], o.blobs.deleted[:0], o.blobs.payload[:0]}); cap(o.blobs.payload) > 4*maxGroupBytes {
+		o.blobs.payload = nil
+	}
 	o.arena, o.byteCount = o.arena[:0], 0
-	return batch, err
+	o.endTransaction(true)
+	return changes, err
 }

@@ -56,7 +56,7 @@ func (c *Cache[V]) Preload(ctx context.Context, database *Store, readPage PageRe
 		if err != nil || !hasMore {
 			return errors.Join(readErr, err)
 		}
-		readErr = database.View(ctx, func(reader Reader) (err error) {
+		readErr = database.ViewLocal(ctx, func(reader Reader) (err error) {
 			page, hasMore, err = readPage(reader)
 			return err
 		})
@@ -69,7 +69,7 @@ func (c *Cache[V]) Preload(ctx context.Context, database *Store, readPage PageRe
 // insertPage adds the entries that no transaction has used since the page began.
 // It evicts nothing.
 func (c *Cache[V]) insertPage(tx *Tx, page []CacheEntry[V]) (hasCapacity bool) {
-	if c.checkEpoch(tx); c.staleKeys == nil {
+	if c.attachToStore(tx); c.staleKeys == nil {
 		return true
 	}
 	for _, entry := range page {

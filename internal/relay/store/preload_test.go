@@ -50,7 +50,6 @@ func TestPreloadSkipsWhatChangedAfterItsRead(t *testing.T) {
 		"no change":     {[]func() error{changeNothing}, map[string]uint64{"0": 1, "1": 1, "2": 1}, nil},
 		"transaction":   {[]func() error{changeRows}, map[string]uint64{"0": 2, "2": 1}, nil},
 		"earlier page":  {[]func() error{changeRows, changeNothing}, map[string]uint64{"0": 2, "1": 2, "2": 1}, nil},
-		"invalidation":  {[]func() error{func() error { s.SetLog(nil); return nil }}, nil, nil},
 		"error in page": {[]func() error{func() error { return errAborted }}, nil, errAborted},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,8 +2,6 @@ package store
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,7 +61,7 @@ func TestFullDiskDelaysWritesAndLosesNone(t *testing.T) {
 			}
 			confirmedCounts <- confirmedCount
 		}()
-		for s.space.fs.blockedCount.Load() == 0 {
+		for s.disk.fs.blockedCount.Load() == 0 {
 			time.Sleep(time.Millisecond)
 		}
 		if err := s.Update(t.Context(), putTestBlob); !errors.Is(err, ErrDiskFull) {
@@ -76,19 +74,5 @@ func TestFullDiskDelaysWritesAndLosesNone(t *testing.T) {
 			t.Fatalf("full after %d writes: the store has %d transactions, expected %d", writeCount, actual, expected)
 		}
 		requireNoError(t, recovered.Verify(t.Context()))
-	}
-}
-
-func TestFlushedLogsAreDeleted(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	s := openTestStore(t, fileSystem)
-	for range 10 {
-		requireNoError(t, s.Update(t.Context(), putTestBlob))
-	}
-	requireNoError(t, errors.Join(s.db.Flush(), s.Close()))
-	names, err := fileSystem.List("store")
-	requireNoError(t, err)
-	if logs := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") && name != "archive" }); len(logs) != 1 {
-		t.Fatalf("the store has %q, expected one log", logs)
 	}
 }

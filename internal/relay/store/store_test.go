@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -18,6 +19,8 @@ import (
 )
 
 const tableTest Table = 0xf0
+
+const testSegmentBytes = 256 << 10
 
 var errAborted = errors.New("aborted by the test")
 
@@ -36,7 +39,7 @@ func requireNoError(t testingT, err error) {
 
 func openTestStore(t testingT, fileSystem vfs.FS) *Store {
 	t.Helper()
-	s, err := Open("store", Options{FS: fileSystem, CacheBytes: 1 << 20, MemTableBytes: 256 << 10})
+	s, err := Open("store", Options{FS: fileSystem, CacheBytes: 1 << 20, MemTableBytes: 256 << 10, SegmentBytes: testSegmentBytes})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = s.Close() }) // fails after an injected error
 	return s
@@ -63,11 +66,11 @@ func incrementRow(tx *Tx, index int) error {
 }
 
 // interceptLogSyncs returns a file system that calls hook before each fsync of
-// the write-ahead log.
+// a segment.
 func interceptLogSyncs(hook func() error) vfs.FS {
 	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
-		if isSync && strings.HasSuffix(operation.Path, ".log") {
+		if isSync && strings.HasSuffix(operation.Path, ".seg") {
 			return hook()
 		}
 		return nil
@@ -81,7 +84,7 @@ func updateAsOneGroup(t testingT, s *Store, functions []func(*Tx) error) (result
 		for _, function := range functions {
 			pending := &request{ctx: context.Background(), function: function, done: make(chan struct{})}
 			requests = append(requests, pending)
-			s.requests <- pending
+			s.requests.push(pending)
 		}
 		return nil
 	}))
@@ -193,9 +196,6 @@ func TestWriteIsInvisibleAndUnconfirmedBeforeSync(t *testing.T) {
 		})
 	}()
 	<-syncStarted
-	for isVisibleInPebble := false; !isVisibleInPebble; {
-		_, isVisibleInPebble, _ = pebbleReader{s.db}.Get(buildTestKey(0))
-	}
 	if rows := readRows(t, s); len(rows) != 0 || isConfirmed.Load() || len(result) != 0 {
 		t.Errorf("during the fsync: rows %v, callback ran %v, Update returned %v", rows, isConfirmed.Load(), len(result) != 0)
 	}
@@ -217,7 +217,7 @@ func TestUrgentUpdateOvertakesWaitingOnes(t *testing.T) {
 					t.Error(err)
 				}
 			})
-			for len(s.requests) <= index {
+			for countWaitingRequests(s) <= index {
 				runtime.Gosched()
 			}
 		}
@@ -225,6 +225,56 @@ func TestUrgentUpdateOvertakesWaitingOnes(t *testing.T) {
 	}))
 	if writers.Wait(); !slices.Equal(order, []int{2, 0, 1}) {
 		t.Fatalf("transactions ran in the order %v, expected [2 0 1]", order)
+	}
+}
+
+func countWaitingRequests(s *Store) int {
+	s.requests.mutex.Lock()
+	defer s.requests.mutex.Unlock()
+	return s.requests.count
+}
+
+func TestOwnerWithManyLargeTransactionsDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openTestStore(t, vfs.NewMem())
+		var order []Owner
+		var writers sync.WaitGroup
+		requireNoError(t, s.Update(t.Context(), func(*Tx) error {
+			for _, owner := range slices.Concat(slices.Repeat([]Owner{"heavy"}, 50), slices.Repeat([]Owner{"light"}, 20)) {
+				writers.Go(func() {
+					requireNoError(t, s.Update(WithOwner(t.Context(), owner), func(tx *Tx) error {
+						if order = append(order, owner); owner == "heavy" {
+							return putTestBlob(tx)
+						}
+						return incrementRow(tx, 1)
+					}))
+				})
+				synctest.Wait()
+			}
+			return nil
+		}))
+		if writers.Wait(); slices.Contains(order[22:], "light") {
+			t.Fatalf("transactions ran in the order %v, expected at most two heavy ones before the last light one", order)
+		}
+	})
+}
+
+func TestFailedSyncOfATableStopsTheStore(t *testing.T) {
+	var isFailing atomic.Bool
+	s := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(operation.Path, ".sst") && isFailing.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	isFailing.Store(true)
+	go func() {
+		for s.Update(t.Context(), func(tx *Tx) error { tx.Set(buildTestKey(0), make([]byte, 20<<10)); return nil }) == nil {
+		}
+	}()
+	<-s.Failed()
+	if err := s.Close(); !errors.Is(err, errorfs.ErrInjected) {
+		t.Fatalf("Close returned %v, expected the injected error", err)
 	}
 }
 

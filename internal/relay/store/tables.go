@@ -7,11 +7,23 @@ type Table byte
 const (
 	tableFormat Table = 0x01 + iota
 	tableCounters
+	// tableBlobs holds the blobs of store format 2, and names the counter of all.
 	tableBlobs
 	tableBlobReferences
 	tablePosition
 	tableChunkLists
 	tablePendingBodies
+	tableBlobLocations
+	// tableLocal describes one Disk.
+	tableLocal
+)
+
+// The rows of tableLocal.
+var (
+	cursorKey  = NewKey(tableLocal).AppendByte(1)
+	purgeKey   = NewKey(tableLocal).AppendByte(2)
+	lossKey    = NewKey(tableLocal).AppendByte(3)
+	newLossKey = NewKey(tableLocal).AppendByte(4)
 )
 
 // Each package owns the 16 table numbers that start at its constant, and names
@@ -35,6 +47,8 @@ const (
 	TableReplica      Table = 0x90
 	TableShutdown     Table = 0xa0
 	TableCertificate  Table = 0xb0
+	TableAdmission    Table = 0xd0
+	TablePush         Table = 0xe0
 )
 
 // TableMessages is the mailbox table that holds most rows of a relay.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,28 +55,19 @@ func (s *Store) view(ctx context.Context, needsConfirmation bool, function func(
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := s.beginOperation(); err != nil {
+	if err := s.gate.enter(); err != nil {
 		return err
 	}
-	defer s.operations.Done()
-	s.mutex.Lock()
-	if log := s.log; log != nil && needsConfirmation {
-		s.mutex.Unlock()
-		if err := log.Confirm(ctx); err != nil {
+	defer s.gate.leave()
+	if needsConfirmation {
+		if err := s.log.Confirm(ctx); err != nil {
 			return err
 		}
-		s.mutex.Lock()
 	}
-	current := s.durable
-	current.references.Add(1)
-	s.mutex.Unlock()
-	defer func() {
-		if err := current.release(); err != nil {
-			s.logger.Error("cannot close snapshot", "error", err)
-		}
-	}()
-	rows := pebbleReader{current.state}
-	return function(viewReader{rows, blobReader{rows: rows, cache: s.blobs, isCommitted: true}})
+	current := s.disk.acquireSnapshot()
+	defer current.release()
+	rows := pebbleReader{current.state, s.disk}
+	return function(viewReader{rows, blobReader{rows: rows, disk: s.disk, cache: s.blobs}})
 }
 
 // viewReader implements Reader on a snapshot.
@@ -84,39 +76,50 @@ type viewReader struct {
 	blobReader
 }
 
-// snapshot is a reference-counted Pebble snapshot. Readers need one because
-// Pebble makes a batch visible before its fsync ends.
+// snapshot is a reference-counted Pebble snapshot, which the views between two
+// writes share.
 type snapshot struct {
 	state      *pebble.Snapshot
 	references atomic.Int32
 }
 
-func newSnapshot(db *pebble.DB) *snapshot {
-	result := &snapshot{state: db.NewSnapshot()}
-	result.references.Store(1)
-	return result
-}
-
-func (s *snapshot) release() error {
-	if s.references.Add(-1) > 0 {
-		return nil
+func (s *snapshot) release() {
+	if s.references.Add(-1) == 0 {
+		_ = s.state.Close() // It returns no error.
 	}
-	return s.state.Close()
 }
 
-// publishSnapshot makes the current state visible to View. No commit may be in
-// progress.
-func (s *Store) publishSnapshot() error {
-	next := newSnapshot(s.db)
-	s.mutex.Lock()
-	previous := s.durable
-	s.durable = next
-	s.mutex.Unlock()
-	return previous.release()
+func (d *Disk) acquireSnapshot() *snapshot {
+	d.snapshotMutex.Lock()
+	defer d.snapshotMutex.Unlock()
+	if d.snapshot == nil {
+		d.snapshot = &snapshot{state: d.db.NewSnapshot()}
+		d.snapshot.references.Store(1)
+	}
+	d.snapshot.references.Add(1)
+	return d.snapshot
+}
+
+// invalidateSnapshot makes later views see the current rows.
+func (d *Disk) invalidateSnapshot() {
+	d.snapshotMutex.Lock()
+	previous := d.snapshot
+	d.snapshot = nil
+	d.snapshotMutex.Unlock()
+	if previous != nil {
+		previous.release()
+	}
 }
 
 // pebbleReader reads the rows of the database or of a snapshot.
-type pebbleReader struct{ source pebble.Reader }
+type pebbleReader struct {
+	source pebble.Reader
+	disk   *Disk
+}
+
+func (r pebbleReader) describeError(err error) error {
+	return fmt.Errorf("read rows: %w", cmp.Or(r.disk.classifyError(err), err))
+}
 
 func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
 	value, closer, err := r.source.Get(key)
@@ -124,7 +127,7 @@ func (r pebbleReader) Get(key []byte) ([]byte, bool, error) {
 		return nil, false, nil
 	}
 	if err != nil {
-		return nil, false, fmt.Errorf("read row: %w", err)
+		return nil, false, r.describeError(err)
 	}
 	value = bytes.Clone(value)
 	return value, true, closer.Close()
@@ -136,17 +139,17 @@ func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) (b
 	}
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return fmt.Errorf("scan rows: %w", err)
+		return r.describeError(err)
 	}
 	defer func() {
 		if closeErr := iterator.Close(); closeErr != nil && err == nil {
-			err = fmt.Errorf("scan rows: %w", closeErr)
+			err = r.describeError(closeErr)
 		}
 	}()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return fmt.Errorf("scan rows: %w", err)
+			return r.describeError(err)
 		}
 		if more, err := visit(iterator.Key(), value); err != nil || !more {
 			return err

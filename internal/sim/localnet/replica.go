@@ -32,6 +32,8 @@ func (n *Node) ListDataDirectories() []string {
 	directories := []string{filepath.Join(n.directory, "store")}
 	if n.isReplicated() {
 		directories = append(directories, filepath.Join(n.directory, "raft"))
+	} else {
+		directories = append(directories, filepath.Join(n.directory, server.StoreMarkerName))
 	}
 	return directories
 }

@@ -37,6 +37,15 @@ func (f faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return &appendedFile{File: file, machine: f.machine, name: name}, nil
 }
 
+// OpenReadWrite is for overwriting with bytes that a power failure may keep.
+func (f faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &appendedFile{File: file, machine: f.machine, name: name}, nil
+}
+
 // ReuseForWrite creates a new file, as the interface allows, so that every
 // write is an append.
 func (f faultyFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/relay/store"
+)
+
+// A node replaces a damaged blob with a peer's copy. Blobs never change, so any
+// copy that passes its checksums is right.
+const (
+	maxBlobsPerRequest = 1024
+	// repairBatchBytes bounds the memory of a repair.
+	repairBatchBytes = 8 << 20
+	// maxRepairDelay is the longest wait between two attempts.
+	maxRepairDelay = time.Minute
+)
+
+// blobHeader precedes each blob of the answer.
+type blobHeader struct {
+	// Size is negative if the peer has no intact copy.
+	Size int `json:"size"`
+}
+
+// runRepairs repairs the blobs of disk until ctx ends.
+func (n *Node) runRepairs(ctx context.Context, disk *store.Disk) {
+	var retry <-chan time.Time
+	for delay := n.options.TickInterval; ; {
+		select {
+		case <-disk.DamageFound():
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		for _, id := range n.ListPeers() {
+			if count, err := n.repairBlobs(ctx, disk, id, disk.ListDamagedBlobs()); err != nil {
+				n.logger.Debug("could not copy damaged blobs", "node", id, "error", err)
+			} else if count > 0 {
+				n.logger.Warn("repaired damaged blobs", "count", count, "from_node", id)
+			}
+		}
+		if disk.GetDamage().BlobCount == 0 {
+			retry, delay = nil, n.options.TickInterval
+		} else {
+			retry, delay = time.After(delay), min(2*delay, maxRepairDelay)
+		}
+	}
+}
+
+// repairBlobs replaces those of ids that node id has, and returns their number.
+func (n *Node) repairBlobs(ctx context.Context, disk *store.Disk, id uint64, ids []store.BlobID) (count int, err error) {
+	if len(ids) == 0 {
+		return 0, nil
+	}
+	connection, err := n.dialPeer(ctx, id, kindBlobs)
+	if err != nil {
+		return 0, err
+	}
+	defer closeWhenDone(ctx, connection)()
+	stream := newChannel(connection, tls.Client, n.tlsConfig)
+	stream.socket.readTimeout = snapshotTimeout
+	contents, byteCount := map[store.BlobID][]byte{}, 0
+	for request := range slices.Chunk(ids, maxBlobsPerRequest) {
+		if err := stream.sendJSON(request); err != nil {
+			return count, err
+		}
+		for _, blob := range request {
+			data, found, err := receiveBlob(stream)
+			if found {
+				contents[blob], byteCount, count = data, byteCount+len(data), count+1
+			}
+			if err == nil && byteCount >= repairBatchBytes {
+				err = disk.RepairBlobs(contents)
+				contents, byteCount = map[store.BlobID][]byte{}, 0
+			}
+			if err != nil {
+				return count, err
+			}
+		}
+	}
+	return count, disk.RepairBlobs(contents)
+}
+
+func receiveBlob(stream *channel) (data []byte, found bool, err error) {
+	var header blobHeader
+	if err := stream.receiveJSON(&header); err != nil || header.Size < 0 {
+		return nil, false, err
+	}
+	if header.Size > maxFrameBytes {
+		return nil, false, fmt.Errorf("a blob has %d bytes, and the limit is %d", header.Size, maxFrameBytes)
+	}
+	data = make([]byte, header.Size)
+	_, err = io.ReadFull(stream.reader, data)
+	return data, err == nil, err
+}
+
+// serveBlobs is the other end of repairBlobs.
+func (n *Node) serveBlobs(connection net.Conn) error {
+	defer closeWhenDone(n.ctx, connection)()
+	stream := newChannel(connection, tls.Server, n.tlsConfig)
+	for {
+		var request []store.BlobID
+		if err := stream.receiveJSON(&request); err != nil {
+			return err
+		}
+		stream.socket.readTimeout, stream.socket.writeTimeout = snapshotTimeout, snapshotTimeout
+		for _, id := range request {
+			data, err := n.GetDisk().ReadBlob(id)
+			header := blobHeader{len(data)}
+			if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobNotFound) {
+				header.Size = -1
+			} else if err != nil {
+				return err
+			}
+			if err := stream.sendJSON(header); err != nil {
+				return err
+			}
+			_, _ = stream.writer.Write(data) // The next flush returns the error.
+		}
+		if err := stream.writer.Flush(); err != nil {
+			return err
+		}
+	}
+}
+
+// replaceDamagedRows empties a follower whose rows are damaged, once the other
+// nodes can do without it. Until then its log still counts toward a majority.
+func (l *loop) replaceDamagedRows() error {
+	leaderID := l.raft.BasicStatus().Lead
+	if l.damage.Rows == "" || l.node.peers[leaderID] == nil {
+		return nil
+	}
+	thirdID := getThirdNode(l.node.id, leaderID)
+	leader, third := l.node.peers[leaderID].report.Load(), l.node.peers[thirdID].report.Load()
+	// Two damaged followers take turns.
+	isThirdReady := third.hasVote() && (third.Unfit != UnfitDamaged || l.node.id < thirdID)
+	if leader.Role != RoleLeader || leader.Unfit == UnfitDamaged || !isThirdReady && !l.isGrowing() {
+		return nil
+	}
+	l.node.logger.Warn("copying the store from the other nodes, because it is damaged")
+	return l.restartEmpty(l.node.setStoreAside)
+}
+
+// restartEmpty calls removeStore, and then does what a start with an empty disk does.
+func (l *loop) restartEmpty(removeStore func() error) error {
+	l.raft, l.peerLogs, l.floor, l.damage = nil, map[uint64]peerLog{}, voteFloor{}, store.Damage{}
+	for _, remote := range l.node.peers {
+		remote.inbound.replace(nil)
+		remote.outbound.replace(nil)
+	}
+	if err := l.node.closeDisk(); err != nil {
+		return err
+	}
+	if err := removeStore(); err != nil {
+		return err
+	}
+	log, err := l.node.openDisk()
+	if err == nil {
+		l.log = log
+	}
+	return err
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/store/segment"
+)
+
+const (
+	// scrubBytesPerSecond is the scrubber's average rate, which takes about 0.02%
+	// of a core. The least interval between its passes grows from
+	// minScrubInterval after a start to steadyScrubInterval.
+	scrubBytesPerSecond                                     = 256 << 10
+	minScrubInterval, steadyScrubInterval, maxScrubInterval = time.Minute, 15 * time.Minute, 24 * time.Hour
+	// The scrubber pauses after each scrubStepBytes, so that it leaves the disk to
+	// the relay's work.
+	scrubStepBytes, scrubPause = 4 << 20, 10 * time.Millisecond
+)
+
+var scrubbedByteCount = counter.New("scrubbed_bytes", "Stored bytes whose checksums were verified apart from reads.")
+
+// runScrubber verifies all stored data at the start and then regularly.
+func (d *Disk) runScrubber() {
+	for isFirst, start := true, time.Now(); ; isFirst = false {
+		var totalBytes, stepBytes int64
+		progress := func(byteCount int64) error {
+			if totalBytes, stepBytes = totalBytes+byteCount, stepBytes+byteCount; stepBytes >= scrubStepBytes {
+				stepBytes = 0
+				time.Sleep(scrubPause)
+			}
+			return d.ctx.Err()
+		}
+		err := d.scrub(progress)
+		if err == nil && !isFirst { // Opening has read the log.
+			err = d.scrubLog(progress)
+		}
+		if err != nil && d.ctx.Err() == nil && !errors.Is(err, ErrCorrupt) {
+			d.logger.Error("cannot verify the store", "error", err)
+		}
+		interval := min(max(time.Since(start)/10, minScrubInterval), steadyScrubInterval)
+		select {
+		case <-time.After(min(max(time.Duration(totalBytes/scrubBytesPerSecond)*time.Second, interval), maxScrubInterval)):
+		case <-d.damage.rescan:
+		case <-d.ctx.Done():
+			return
+		}
+	}
+}
+
+// scrub reads every table and blob from its file, past all caches, and reports the
+// damage. It calls progress after each, and returns its error.
+func (d *Disk) scrub(progress func(byteCount int64) error) error {
+	countBytes := func(byteCount int64) error {
+		scrubbedByteCount.Add(int(byteCount))
+		return progress(byteCount)
+	}
+	return cmp.Or(d.scrubTables(countBytes), d.scrubBlobs(countBytes))
+}
+
+func (d *Disk) listTables() ([]pebble.SSTableInfo, error) {
+	levels, err := d.db.SSTables()
+	return slices.Concat(levels...), err
+}
+
+func (d *Disk) scrubTables(progress func(byteCount int64) error) error {
+	tables, err := d.listTables()
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		name := table.BackingSSTNum.String() + ".sst"
+		if err := d.verifyTable(name); err != nil {
+			current, listErr := d.listTables()
+			if listErr != nil || !slices.ContainsFunc(current, func(other pebble.SSTableInfo) bool { return other.BackingSSTNum == table.BackingSSTNum }) {
+				continue // A compaction has replaced it.
+			}
+			if err = fmt.Errorf("%s: %w", name, err); errors.Is(describeOpenError(err), ErrCorrupt) {
+				d.reportDamagedRows(err)
+				return nil
+			}
+			return err
+		}
+		if err := progress(int64(table.Size)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disk) verifyTable(name string) error {
+	file, err := d.fs.Open(d.fs.PathJoin(d.directory, name))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(d.ctx, readable, d.pebbleOptions.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
+	d.files.CloseHandles()
+	suspects := map[BlobID]bool{}
+	for _, id := range d.ListDamagedBlobs() {
+		suspects[id] = true
+	}
+	err := d.scanLocations(func(page []locatedBlob) error {
+		for _, blob := range page {
+			_, err := d.readLocatedBlob(blob, 0, blob.Size)
+			if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrBlobLost) {
+				delete(suspects, blob.id)
+			} else if err != nil && !errors.Is(err, ErrBlobLost) && !errors.Is(err, ErrBlobNotFound) {
+				return err
+			}
+			if err := progress(blob.Size); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for id := range suspects { // Their files are back, or they are gone.
+		d.damage.removeBlobs(id)
+	}
+	if !d.hasLegacyBlobs.Load() {
+		return nil
+	}
+	table := NewKey(tableBlobs)
+	return d.getRows().Scan(table, table.End(), func(_, value []byte) (bool, error) { return true, progress(int64(len(value))) })
+}
+
+// scrubLog makes the store independent of a damaged log, whose changes it still has
+// in memory. On one node it always flushes, which bounds what later damage can cost.
+func (d *Disk) scrubLog(progress func(byteCount int64) error) error {
+	d.writeMutex.lock()
+	start, end, isReplicated := d.cursor.logStart.Position, d.log.GetEnd(), d.isReplicated
+	d.writeMutex.unlock()
+	if !isReplicated {
+		start = segment.Position{Segment: end.Segment}
+	}
+	_, err := d.files.Scan(start, end, func(record segment.Record) error { return progress(int64(len(record.Data))) })
+	if current, _ := d.GetLogStart(); errors.Is(err, ErrCorrupt) && (!isReplicated || current.Position == start) {
+		d.logger.Warn("the log is damaged; continuing in a new segment", "error", err)
+		err = d.releaseLog()
+	} else if errors.Is(err, ErrCorrupt) {
+		err = nil // The collector has removed what was being read.
+	}
+	if err != nil || isReplicated {
+		return err
+	}
+	return d.flush()
+}
+
+// Verify reads all tables and blobs from their files, and checks that blobs and
+// their reference counts correspond. Its error is ErrCorrupt if anything is damaged.
+func (s *Store) Verify(ctx context.Context) error {
+	return s.View(ctx, func(reader Reader) error {
+		if err := s.disk.scrub(func(int64) error { return ctx.Err() }); err != nil {
+			return err
+		}
+		if description := s.disk.GetDamage().String(); description != "" {
+			return fmt.Errorf("%w: %s", ErrCorrupt, description)
+		}
+		var blobCount, referencedCount int
+		err := reader.Scan(NewKey(tableBlobs), NewKey(tableLocal), func(key, _ []byte) (more bool, err error) {
+			switch Table(key[0]) {
+			case tableBlobs, tableBlobLocations:
+				blobCount++
+			case tableChunkLists:
+				var list chunkList
+				list, err = readChunkList(reader, parseBlobKey(key))
+				blobCount += 1 - len(list.chunks)
+			case tableBlobReferences, tablePendingBodies:
+				referencedCount++
+				_, err = reader.GetBlobSize(parseBlobKey(key))
+			}
+			return ctx.Err() == nil, err
+		})
+		if err == nil && ctx.Err() == nil && blobCount != referencedCount {
+			return fmt.Errorf("%w: the store has %d blobs and %d reference counts", ErrCorrupt, blobCount, referencedCount)
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+}

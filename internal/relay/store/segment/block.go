@@ -1,0 +1,120 @@
+package segment
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A blob is stored as blocks of blockDataBytes, each followed by its checksum, so
+// that a range is one read. The checksum also covers the blob's ID and the
+// block's index, and stays the same in every file and on every node.
+const (
+	blockDataBytes = 4 << 10
+	checksumBytes  = 4
+	blockBytes     = blockDataBytes + checksumBytes
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// computeChecksum returns the CRC-32C of data, which starts from a value that
+// depends on first and second. Misplaced data therefore fails too.
+func computeChecksum(first, second uint64, data []byte) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15 // odd, with evenly spread bits
+	return crc32.Update(uint32(((first+1)*multiplier+second)*multiplier>>32), checksumTable, data)
+}
+
+// GetStoredSize returns the length of the blocks of a blob of size bytes.
+func GetStoredSize(size int64) int64 {
+	return size + (size+blockDataBytes-1)/blockDataBytes*checksumBytes
+}
+
+// AppendBlocks appends the stored form of blob id to output.
+func AppendBlocks(output []byte, id uint64, data []byte) []byte {
+	output = slices.Grow(output, int(GetStoredSize(int64(len(data)))))
+	var index uint64
+	for block := range slices.Chunk(data, blockDataBytes) {
+		output = binary.LittleEndian.AppendUint32(append(output, block...), computeChecksum(id, index, block))
+		index++
+	}
+	return output
+}
+
+// ReadBlocks returns length bytes at offset of blob id, which has size bytes. The
+// range must be inside the blob. read fills a buffer from the stored form.
+func ReadBlocks(id uint64, size, offset, length int64, read func(buffer []byte, storedOffset int64) error) ([]byte, error) {
+	if length == 0 {
+		return nil, nil
+	}
+	index := offset / blockDataBytes
+	end := min(((offset+length-1)/blockDataBytes+1)*blockBytes, GetStoredSize(size))
+	stored := make([]byte, end-index*blockBytes)
+	if err := read(stored, index*blockBytes); err != nil {
+		return nil, err
+	}
+	data := stored[:0]
+	for block := range slices.Chunk(stored, blockBytes) {
+		content := block[:len(block)-checksumBytes]
+		if computeChecksum(id, uint64(index), content) != binary.LittleEndian.Uint32(block[len(content):]) {
+			return nil, fmt.Errorf("%w: block %d fails its checksum", ErrCorrupt, index)
+		}
+		data = append(data, content...)
+		index++
+	}
+	return slices.Clip(data[offset%blockDataBytes:][:length]), nil
+}
+
+// Location is where the blocks of a blob lie.
+type Location struct {
+	File   FileID
+	Offset int64
+	// Size is the length of the blob, without checksums.
+	Size int64
+}
+
+// ReadBlob is ReadBlocks for the blob at location.
+func (f *Files) ReadBlob(id uint64, location Location, offset, length int64) ([]byte, error) {
+	data, err := ReadBlocks(id, location.Size, offset, length, func(buffer []byte, storedOffset int64) error {
+		return f.ReadAt(location.File, buffer, location.Offset+storedOffset)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("blob %d in %s: %w", id, location.File, err)
+	}
+	return data, nil
+}
+
+const archiveBufferBytes = 256 << 10
+
+// Archive is a new file that holds nothing but the blocks of blobs.
+type Archive struct {
+	id     FileID
+	file   vfs.File
+	writer *bufio.Writer
+	size   int64
+}
+
+// CreateArchive starts an archive. The caller must close it.
+func (f *Files) CreateArchive() (*Archive, error) {
+	id := identifyArchive(f.lastArchiveNumber.Add(1))
+	file, err := f.createFile(id)
+	if err != nil {
+		return nil, err
+	}
+	return &Archive{id: id, file: file, writer: bufio.NewWriterSize(file, archiveBufferBytes)}, nil
+}
+
+// Add appends the stored form of a blob of size bytes. Close reports a failure.
+func (a *Archive) Add(blocks []byte, size int64) Location {
+	location := Location{a.id, a.size, size}
+	_, _ = a.writer.Write(blocks) // The writer keeps its error.
+	a.size += int64(len(blocks))
+	return location
+}
+
+// Close makes the archive durable.
+func (a *Archive) Close() error { return errors.Join(a.writer.Flush(), a.file.Sync(), a.file.Close()) }
