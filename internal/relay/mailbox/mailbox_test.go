@@ -40,12 +40,16 @@ func requireElements[T comparable](t mailboxtest.T, actual []T, expected ...T) {
 
 func countRowsContaining(f *mailboxtest.Fixture, text string) (rowCount int) {
 	f.View(func(reader store.Reader) error {
-		return reader.Scan(nil, nil, func(_, value []byte) (bool, error) {
+		countValue := func(value []byte, err error) error {
 			if bytes.Contains(value, []byte(text)) {
 				rowCount++
 			}
-			return true, nil
-		})
+			return err
+		}
+		if err := store.ScanBlobs(reader, func(id store.BlobID) error { return countValue(reader.GetBlob(id)) }); err != nil {
+			return err
+		}
+		return reader.Scan(nil, nil, func(_, value []byte) (bool, error) { return true, countValue(value, nil) })
 	})
 	return rowCount
 }

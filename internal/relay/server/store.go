@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-"syscall"
+	"syscall"
 
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
-"example.org/vostok/internal/relay/mailbox"
-"example.org/vostok/internal/relay/store/segment"
+	"example.org/vostok/internal/relay/store/segment"
 )
 
 const (
@@ -24,6 +24,8 @@ func buildStoreOptions(config Config, options Options) store.Options {
 	return store.Options{
 		FS: options.FS, Logger: options.Logger, Clock: options.Clock,
 		MemoryBytes: min(config.Limits.GetMemoryBytes()/5, store.DefaultMemoryBytes),
+		// This is half of what computeConnectionLimit leaves.
+		MaxOpenFiles: min(getDescriptorLimit()/4, 256+getDescriptorLimit()/100),
 	}.ApplyDefaults()
 }
 

@@ -156,3 +156,9 @@ func buildLocationKey(id BlobID) Key { return NewKey(tableBlobLocations).AppendU
 func buildReferenceKey(id BlobID) Key { return NewKey(tableBlobReferences).AppendUint64(uint64(id)) }
 
 func parseBlobKey(key []byte) BlobID { return BlobID(NewKeyDecoder(key).ReadUint64()) }
+
+// ScanBlobs calls visit for each blob that has a reference, in the order of their IDs.
+func ScanBlobs(reader Reader, visit func(BlobID) error) error {
+	table := NewKey(tableBlobReferences)
+	return reader.Scan(table, table.End(), func(key, _ []byte) (bool, error) { return true, visit(parseBlobKey(key)) })
+}
