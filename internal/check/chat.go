@@ -95,9 +95,10 @@ func (c *Checker) newChatDelivery(sent *sentChat, message uint64, recipient *use
 		}
 	}
 	for _, submission := range sent.submissions {
+		requested := max(sent.at, submission.At-requestTimeout)
 		d.holdings = append(d.holdings, holding{
-			relays: []relay{submission.Mailbox}, requested: max(sent.at, submission.At-time.Minute), acquired: submission.At,
-			known: d.findKnownList(c.getDevice(submission), submission.At),
+			relays: []relay{submission.Mailbox}, requested: requested, acquired: requested,
+			known: d.findKnownList(c.getDevice(submission), requested),
 		})
 	}
 	return d
@@ -129,6 +130,7 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 			c.reportViolation(&c.summary.Promises.Drain, "the message that %v sent at %v, due at %v, is on %v: %v",
 				path.sender, moment(path.start), moment(result.due), current, moment(stored))
 		}
+		total.isViolated = total.isViolated || result.isViolated
 		total.isUnjudged, total.exemption = total.isUnjudged || result.isUnjudged, cmp.Or(total.exemption, result.exemption)
 		period := interval{path.start, stored}
 		if found != nil && found.scheduled != 0 {
@@ -144,7 +146,7 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 		c.summary.Counters[CounterChatNotJudged]++
 		return
 	}
-	if c.summary.Promises.Drain.Checked++; total.exemption != "" {
+	if c.summary.Promises.Drain.Checked++; total.exemption != "" && !total.isViolated {
 		c.summary.Exemptions["chat_"+total.exemption]++
 	}
 }

@@ -51,6 +51,7 @@ type deadline struct {
 func computeDeadline(start, timeout time.Duration, bounds []time.Duration, findCause func(time.Duration) cause) deadline {
 	result := deadline{at: start + timeout, blockedAt: forever}
 	var longest time.Duration
+	var blocked cause
 	from := start
 	for _, until := range removeDuplicates(append(bounds, forever)) {
 		if until <= from {
@@ -59,7 +60,11 @@ func computeDeadline(start, timeout time.Duration, bounds []time.Duration, findC
 		if from >= result.at {
 			break
 		}
-		if blocked := findCause(from); blocked != "" {
+		previous := blocked
+		if blocked = findCause(from); blocked != "" {
+			if until == forever && blocked == causeSenderOffline {
+				blocked = cmp.Or(previous, blocked) // All devices are offline after the run.
+			}
 			if result.blockedAt = min(result.blockedAt, from); until == forever {
 				result.at, result.cause = forever, blocked
 				break
@@ -74,12 +79,15 @@ func computeDeadline(start, timeout time.Duration, bounds []time.Duration, findC
 	return result
 }
 
+// requestTimeout is the part of a successful call in which the sender is taken to have a path.
+const requestTimeout = time.Minute
+
 // holding says that relays have a delivery for the addresses that the sender knew at acquired.
 type holding struct {
 	relays []relay
 	// isAmbiguous means that only one of relays has it, and the history does not say which.
 	isAmbiguous bool
-	// requested is before the relays stored it, and acquired after.
+	// requested is before the relays stored it, and acquired is when the successful request began.
 	requested, acquired time.Duration
 	known               *ownList
 }
@@ -317,6 +325,9 @@ func (d *delivery) judge(actual time.Duration, due deadline) outcome {
 // excuses nothing that target should have fetched before it.
 func (d *delivery) judgeDevice(target *device, stored time.Duration) (result outcome) {
 	if stored <= d.start+reachTimeout || len(target.online) == 0 && (stored != forever || !target.isAudited()) {
+		return outcome{}
+	}
+	if stored != forever && stored <= d.addFetchTime(target, deadline{at: d.start + reachTimeout}).at {
 		return outcome{}
 	}
 	horizons := []time.Duration{stored}

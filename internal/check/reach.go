@@ -119,6 +119,9 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 			continue
 		}
 		held := holding{requested: list.at, acquired: list.published, known: d.findKnownList(list.origin, list.at)}
+		if list.published == list.call.end {
+			held.acquired = max(list.at, list.published-requestTimeout)
+		}
 		upload := interval{min(list.call.start, list.at), list.published}
 		for _, candidate := range list.relays[:min(len(list.relays), 2)] {
 			if !c.hasFaultOnUpload(list.origin, candidate, upload) {

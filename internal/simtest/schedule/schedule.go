@@ -24,6 +24,9 @@ import (
 	"time"
 )
 
+// maxTime keeps sums of times from overflowing.
+const maxTime = 20 * 365 * 24 * time.Hour
+
 // Line is a declaration or a step.
 type Line struct {
 	// At is the time of a step since the start of the schedule.
@@ -56,7 +59,7 @@ func Parse(text string) (Schedule, error) {
 			var line Line
 			line, err = parsed.parseLine(declarationGrammars, fields)
 			parsed.Declarations = append(parsed.Declarations, line)
-		} else if at, timeErr := ParseDuration(timeText); timeErr != nil || at < 0 {
+		} else if at, timeErr := ParseDuration(timeText); timeErr != nil || at < 0 || at > maxTime || previous > maxTime {
 			err = fmt.Errorf("%q is not a time such as 90s, 1h30m or +5m", fields[0])
 		} else {
 			if isRelative {

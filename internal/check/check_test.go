@@ -1,0 +1,203 @@
+package check
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+func TestReachInMailbox(t *testing.T) {
+	late, timely := deliverUpdate(5*time.Hour, movedVersion, 1), deliverUpdate(13*time.Minute, movedVersion, 1)
+	node := func(number uint32) history.Event {
+		event := failRelay("b.test", 2*time.Minute, 290*time.Minute, history.Outage)
+		event.Count = number
+		return event
+	}
+	partition := func(peer string) history.Event {
+		event := failRelay("b.test", 2*time.Minute, 290*time.Minute, history.Outage)
+		event.List = history.Digest(peer)
+		return event
+	}
+	runCases(t, append(moveAlice(), auditDevice(carol, 0)), []testCase{
+		{"timely", events{timely}, ""},
+		{"missing", nil, "reach"},
+		{"late", events{late}, "reach"},
+		{"late with brief faults of an unrelated relay", append(repeatFault("c.test"), late), "reach"},
+		{"late with brief faults on its path", append(repeatFault("b.test"), late), "reach"},
+		{"late with a disk loss at hour 100", events{late, failRelay("b.test", 0, 100*time.Hour, history.LosesData)}, "reach"},
+		{"late with one node down", events{late, node(1)}, "reach"},
+		{"late with two nodes down", events{late, node(1), node(2)}, "update_late_recipient_relay_down"},
+		{"late with an unrelated partition", events{late, partition("c.test")}, "reach"},
+		{"late with a partition from the holder", events{late, partition("n.test")}, "update_late_partition"},
+		{"an hour after an outage", events{late, failRelay("b.test", 0, 4*time.Hour, history.Outage)}, "reach"},
+		{"missing after the only holder died", events{removeRelay("n.test", 5*time.Minute)}, "update_missing_sender_offline"},
+		{"missing after the holder died later", events{removeRelay("n.test", time.Hour)}, "reach"},
+		{"missing after the old relay died", events{removeRelay("a.test", 5*time.Minute)}, "reach"},
+		{"missing without a relay", events{removeRelay("b.test", 5*time.Minute)}, "update_missing_recipient_without_relay"},
+		{"missing after a restore", events{failRelay("b.test", time.Minute, time.Hour, history.LosesData)}, "update_missing_sender_offline_after_loss"},
+		{"missing after a restore with the mover online", events{failRelay("b.test", time.Minute, time.Hour, history.LosesData), goOnline(2*time.Hour, alice, 0)}, "reach"},
+	})
+}
+
+func TestSecondAddressIsAnotherPath(t *testing.T) {
+	change := changeList(time.Minute, alice, initialAddresses[alice], movedVersion, movedList+","+initialAddresses[alice])
+	requireVerdict(t, judgeEvents(append(change, removeRelay("n.test", 5*time.Minute), auditDevice(carol, 0))), "reach")
+}
+
+func TestReachOnDevices(t *testing.T) {
+	apply := func(at time.Duration) history.Event {
+		return storeContact(history.ContactUpdated, at, movedVersion, movedList)
+	}
+	runCases(t, append(moveAlice(), deliverUpdate(13*time.Minute, movedVersion, 1), auditDevice(carol, 0)), []testCase{
+		{"online", events{goOnline(0, bob, 0), apply(13 * time.Minute)}, ""},
+		{"online and late", events{goOnline(0, bob, 0), apply(40 * time.Minute)}, "reach"},
+		{"returns", events{goOnline(9*time.Hour, bob, 0), apply(9*time.Hour + time.Minute)}, ""},
+		{"returns and is late", events{goOnline(9*time.Hour, bob, 0), apply(10 * time.Hour)}, "reach"},
+		{"never, with a disk loss at hour 100", events{goOnline(0, bob, 0), failRelay("b.test", 0, 100*time.Hour, history.LosesData)}, "reach"},
+		{"not even in the audit", events{auditDevice(bob, 0)}, "reach"},
+	})
+}
+
+func TestBudgetAndRepeats(t *testing.T) {
+	second := func(at time.Duration) events {
+		return append(changeList(at, alice, movedList, movedVersion+1, "alice@m.test"), deliverUpdate(at+12*time.Minute, movedVersion+1, 2))
+	}
+	repeat := deliverUpdate(20*time.Minute, movedVersion, 2)
+	runCases(t, append(moveAlice(), deliverUpdate(13*time.Minute, movedVersion, 1)), []testCase{
+		{"two bursts", second(12 * time.Minute), ""},
+		{"two sets in a burst", second(9 * time.Minute), "budget"},
+		{"two sets after a short outage", append(second(9*time.Minute), failRelay("n.test", 10*time.Minute, 13*time.Minute, history.Outage)), "budget"},
+		{"two sets after a long outage", append(second(9*time.Minute), failRelay("n.test", 8*time.Minute, 13*time.Minute, history.Outage)), causeLongOutage},
+		{"read twice", events{deliverUpdate(13*time.Minute, movedVersion, 1)}, ""},
+		{"stored twice", events{repeat}, "no_repeats"},
+		{"stored twice with an unrelated loss", events{repeat, removeRelay("c.test", 15*time.Minute)}, "no_repeats"},
+		{"stored twice with a later loss", events{repeat, removeRelay("n.test", time.Hour)}, "no_repeats"},
+		{"stored twice after a loss", events{repeat, failRelay("n.test", 0, 15*time.Minute, history.LosesData)}, "repeat_" + causeDataLost},
+	})
+}
+
+func TestRegressionPrivacyAndStatus(t *testing.T) {
+	flagged := func(user uint32, flags history.Flags) history.Event {
+		event := deliverUpdate(13*time.Minute, movedVersion, 1)
+		event.User, event.Flags = user, flags
+		return event
+	}
+	status := func(at time.Duration, count uint32) history.Event {
+		return history.Event{Kind: history.StatusReported, At: at, User: alice, Version: movedVersion, Count: count}
+	}
+	current := storeContact(history.ContactUpdated, 14*time.Minute, movedVersion, movedList)
+	old := storeContact(history.ContactUpdated, time.Hour, 1, initialAddresses[alice])
+	runCases(t, append(moveAlice(), flagged(bob, 0), describeList(history.AccountAudited, auditTime, alice, movedVersion, movedList)), []testCase{
+		{"older version", events{current, old}, "no_regression"},
+		{"older version after a restore", events{current, {Kind: history.DeviceRestored, At: 30 * time.Minute, User: bob}, old}, ""},
+		{"unsigned list", events{storeContact(history.ContactUpdated, time.Hour, 9, "alice@forged.test")}, "no_regression"},
+		{"leak", events{flagged(bob, history.RevealsRecipient)}, "privacy"},
+		{"blocked recipient", events{flagged(carol, 0)}, "privacy"},
+		{"unreadable", events{flagged(bob, history.Unreadable)}, "reach"},
+		{"true status", events{status(14*time.Minute, 1)}, ""},
+		{"early status", events{status(5*time.Minute, 1)}, "status"},
+		{"status counts addresses", events{status(14*time.Minute, 2)}, "status"},
+		{"sibling keeps the old list", events{auditDevice(alice, 1)}, "devices_agree"},
+	})
+}
+
+func TestChat(t *testing.T) {
+	const message = 7
+	store := func(kind history.Kind, at time.Duration, device uint32) history.Event {
+		return history.Event{Kind: kind, At: at, User: bob, Device: device, Peer: alice, Message: message}
+	}
+	submitted := history.Event{Kind: history.ChatSubmitted, At: time.Minute, User: alice, Peer: bob, Message: message, Mailbox: history.Digest("a.test")}
+	stored := events{submitted, store(history.ChatStored, 2*time.Minute, 0), store(history.ChatAudited, auditTime, 0)}
+	restored := history.Event{Kind: history.DeviceRestored, At: time.Hour, User: bob}
+	runCases(t, events{{Kind: history.ChatSent, At: time.Minute, User: alice, Peer: bob, Message: message}, goOnline(0, bob, 0), auditDevice(bob, 0)}, []testCase{
+		{"once", stored, ""},
+		{"never", events{submitted}, "drain"},
+		{"twice", append(stored, store(history.ChatStored, time.Hour, 0)), "drain"},
+		{"stored and then lost", stored[:2], "drain"},
+		{"only on one device", append(stored, auditDevice(bob, 1)), "drain"},
+		{"never left a device without a relay", events{goOnline(0, alice, 0), removeRelay("a.test", 0)}, "chat_missing_sender_cut_off"},
+		{"never left a connected device", events{goOnline(0, alice, 0)}, "drain"},
+		{"lost with the only device", append(stored[:2:2], restored), "chat_missing_device_restored"},
+		{"lost although a sibling has it", append(stored[:2:2], restored, goOnline(0, bob, 1), store(history.ChatStored, 2*time.Minute, 1)), "drain"},
+	})
+}
+
+func TestForwarding(t *testing.T) {
+	find := func(mailbox string, flags history.Flags) history.Event {
+		return history.Event{Kind: history.MailFetched, At: auditTime, User: alice, Message: 1, Mailbox: history.Digest(mailbox), Flags: flags}
+	}
+	old := find(initialAddresses[alice], history.Audited)
+	runCases(t, append(moveAlice(), deliverUpdate(13*time.Minute, movedVersion, 1), old), []testCase{
+		{"forwarded", events{find(movedList, history.Audited)}, ""},
+		{"fetched", events{find(initialAddresses[alice], 0)}, ""},
+		{"only in the old mailbox", nil, "forwarding"},
+	})
+}
+
+func TestAnotherHostJudgesLikeTheSame(t *testing.T) {
+	const hostCount = 2
+	for name, test := range map[string]struct {
+		received events
+		isLost   bool
+		expected string
+	}{
+		"missing":       {nil, false, "reach"},
+		"stored twice":  {events{deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(14*time.Minute, movedVersion, 2)}, false, "no_repeats"},
+		"second set":    {events{deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(14*time.Minute, movedVersion+1, 2)}, false, "budget"},
+		"dead relay":    {events{removeRelay("b.test", time.Minute)}, false, "update_missing_recipient_without_relay"},
+		"mover is lost": {nil, true, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			exporter := NewExporter(New(fixedPlan{[]uint32{alice, carol}}, Options{}), func(user uint32) int { return int(user) % hostCount })
+			for _, event := range moveAlice() {
+				exporter.Add(event)
+			}
+			checker := New(fixedPlan{[]uint32{bob}}, Options{})
+			for _, event := range test.received {
+				checker.Add(event)
+			}
+			if test.isLost {
+				checker.SetLostHosts(func(user uint32) bool { return user != bob }, nil)
+			} else if err := history.Decode(slices.Concat(exporter.Finish()(1)...), checker.Import); err != nil {
+				t.Fatal(err)
+			}
+			summary := checker.Finish()
+			requireVerdict(t, summary, test.expected)
+			if judged, unjudged := summary.Promises.Reach.Checked, summary.Counters[CounterPairsNotJudged]; judged+unjudged != 1 || (unjudged == 1) != test.isLost {
+				t.Errorf("%d pairs are judged and %d are not", judged, unjudged)
+			}
+		})
+	}
+}
+
+func TestShuffleTestDetectsOrderByActivity(t *testing.T) {
+	for isShuffled, expected := range map[bool]string{true: "", false: "privacy"} {
+		summary, activity, random := NewSummary(), map[uint64]Activity{}, rand.New(rand.NewPCG(1, 1))
+		var recipients []listedRecipient
+		for contact := range uint32(400) {
+			address := history.Digest(strconv.Itoa(int(contact)))
+			activity[address], recipients = Activity{Contact: contact, Age: time.Duration(contact)}, append(recipients, listedRecipient{address: address})
+		}
+		if isShuffled {
+			random.Shuffle(len(recipients), func(a, b int) { recipients[a], recipients[b] = recipients[b], recipients[a] })
+		}
+		summary.addShuffleSamples(recipients, activity)
+		summary.Settle()
+		requireVerdict(t, summary, expected)
+	}
+}
+
+func TestHistogramRanksUnfinishedAsInfinite(t *testing.T) {
+	var histogram Histogram
+	for seconds := range time.Duration(99) {
+		histogram.AddInterval(0, (seconds+1)*time.Second)
+	}
+	histogram.AddInterval(0, forever)
+	if median, highest := histogram.ComputeQuantile(0.5), histogram.ComputeQuantile(1); median < 50 || median > 52 || highest < 1e300 {
+		t.Errorf("the median is %v and the maximum %v, expected 50 to 52 and infinity", median, highest)
+	}
+}
