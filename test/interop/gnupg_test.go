@@ -2,17 +2,21 @@ package interop
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/base64"
 	"fmt"
 	"net/mail"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -113,10 +117,63 @@ func TestGnuPGChatsWithVostok(t *testing.T) {
 		t.Errorf("GnuPG did not verify the signature:\n%s", status)
 	}
 
-	armored, _ := carol.runCommand([]byte("Content-Type: text/plain\n\nanswer"), "--armor", "--textmode", "--sign", "--encrypt", "--recipient", alice.Fingerprint().String())
-	answer := fmt.Sprintf("From: <%s>\nMessage-ID: <answer@mail.test>\n"+
-		"Content-Type: multipart/encrypted; protocol=\"application/pgp-encrypted\"; boundary=b\n\n"+
-		"--b\nContent-Type: application/pgp-encrypted\n\nVersion: 1\n\n--b\nContent-Type: application/octet-stream\n\n%s\n--b--\n", carol.login.Address, armored)
-	requireNoError(t, relays.SubmitMail(carol.login, []byte(strings.ReplaceAll(answer, "\n", "\r\n")), aliceCard.Address))
+	carol.submitMail(relays, aliceCard, "Content-Type: text/plain\n\nanswer", "--textmode", "--sign")
 	alice.waitForTexts("answer")
+}
+
+// submitMail encrypts content to the holder of card, with further arguments for GnuPG.
+func (u gnupgUser) submitMail(relays *relaytest.Network, card vcard.Card, content string, arguments ...string) {
+	u.t.Helper()
+	armored, _ := u.runCommand([]byte(content), append(arguments, "--armor", "--encrypt", "--recipient", card.Certificate.Fingerprint().String())...)
+	raw := fmt.Sprintf("From: <%s>\nMessage-ID: <%s@mail.test>\n"+
+		"Content-Type: multipart/encrypted; protocol=\"application/pgp-encrypted\"; boundary=b\n\n"+
+		"--b\nContent-Type: application/pgp-encrypted\n\nVersion: 1\n\n--b\nContent-Type: application/octet-stream\n\n%s\n--b--\n", u.login.Address, rand.Text(), armored)
+	requireNoError(u.t, relays.SubmitMail(u.login, []byte(strings.ReplaceAll(raw, "\n", "\r\n")), card.Address))
+	relays.WaitUntilSettled()
+}
+
+func (u gnupgUser) getFingerprint() string {
+	u.t.Helper()
+	return parseCard(u.t, u.exportCard()).Certificate.Fingerprint().String()
+}
+
+func TestGnuPGSignsWithASubkeyUntilItsRevocationIsImported(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	carol, alice := newGnuPGUser(t, relays.CreateAccount(0), "future-default"), newVostokUser(t, relays, 0, "Alice")
+	aliceCard := parseCard(t, alice.exportCard())
+	carol.runCommand(aliceCard.Certificate.Bytes(), "--import")
+	carol.runCommand(nil, "--passphrase", "", "--quick-add-key", carol.getFingerprint(), "rsa3072", "sign")
+	keyFile, _ := carol.runCommand(nil, "--armor", "--export", carol.getFingerprint())
+	contact := alice.importCard(keyFile)
+
+	carol.submitMail(relays, aliceCard, "\ncombined", "--sign", "--compress-algo", "bzip2")
+	const signed = "Content-Type: text/plain\r\n\r\ndetached"
+	signature, _ := carol.runCommand([]byte(signed), "--armor", "--detach-sign")
+	carol.submitMail(relays, aliceCard, fmt.Sprintf("Content-Type: multipart/signed; protocol=\"application/pgp-signature\"; boundary=s\r\n\r\n"+
+		"--s\r\n%s\r\n--s\r\nContent-Type: application/pgp-signature\r\n\r\n%s\r\n--s--\r\n", signed, signature))
+	alice.waitForTexts("combined", "detached")
+
+	revocation, err := os.ReadFile(filepath.Join(carol.homeDirectory, "openpgp-revocs.d", contact.String()+".rev"))
+	requireNoError(t, err)
+	alice.importCard(revocation)
+	carol.submitMail(relays, aliceCard, "\nrevoked", "--sign")
+	alice.waitForTexts("combined", "detached")
+	if message, err := alice.Send(t.Context(), contact, "hello"); err != nil || message.State != client.MessageStateFailed || !strings.Contains(message.Failure, "revoked") {
+		t.Errorf("Send = %+v, %v", message, err)
+	}
+}
+
+func TestExpiredGnuPGKeyIsUsedAgainOnceExtended(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	carol, alice := newGnuPGUser(t, relays.CreateAccount(0), "future-default"), newVostokUser(t, relays, 0, "Alice")
+	carol.login = relays.CreateAccount(0)
+	carol.runCommand(nil, "--faked-system-time", "20200101T000000", "--passphrase", "", "--quick-generate-key", carol.login.Address.String(), "future-default", "default", "1y")
+	contact := alice.importCard(carol.exportCard())
+	if message, err := alice.Send(t.Context(), contact, "hello"); err != nil || message.State != client.MessageStateFailed || !strings.Contains(message.Failure, "expired") {
+		t.Errorf("Send = %+v, %v", message, err)
+	}
+	carol.runCommand(nil, "--quick-set-expire", contact.String(), "1y")
+	alice.sendText(alice.importCard(carol.exportCard()), "again")
 }

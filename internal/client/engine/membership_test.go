@@ -1,0 +1,202 @@
+package engine
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/relay/relaytest"
+)
+
+func (d *testDevice) getCertificate() *cert.Certificate {
+	d.t.Helper()
+	own, err := profile.Read(d.Profile, profile.GetOwnCertificate)
+	requireNoError(d.t, err)
+	return own
+}
+
+// exchangeMail lets the devices sync in turn, often enough for an invitation.
+func exchangeMail(devices ...*testDevice) {
+	for range 3 {
+		for _, d := range devices {
+			d.t.Helper()
+			d.relays.WaitUntilSettled()
+			syncDevices(d)
+		}
+	}
+}
+
+func TestMessageWaitsForAMembersKey(t *testing.T) {
+	relays, carol, bob := startChat(t, 2)
+	login := relays.CreateAccount(0)
+	alice := certtest.NewUser(t, login.Address)
+	sendToBob := func(message pgpmime.Message) {
+		message.From, message.MessageID, message.Date = alice.Address, pgpmime.NewMessageID(), time.Now()
+		raw, err := pgpmime.Encrypt(alice.Identity, alice.Certificate, []*cert.Certificate{bob.getCertificate()}, message)
+		requireNoError(t, err)
+		requireNoError(t, relays.SubmitMail(login, raw, bob.getFirstLogin().Address))
+	}
+	sendToBob(pgpmime.Message{Text: "welcome", To: []profile.Address{bob.getFirstLogin().Address, carol.getFirstLogin().Address}, Headers: map[string]string{
+		"chat-group-id": "abcdefghijk", "chat-group-member-fpr": fmt.Sprint(bob.Fingerprint(), " ", carol.Fingerprint()),
+	}})
+	bob.syncAndExpectInbox("welcome")
+	_, err := bob.SendDraft(t.Context(), chat.Draft{Group: "abcdefghijk", Text: "reply"})
+	requireNoError(t, err)
+	carol.syncAndExpectInbox()
+	if received, err := pgpmime.Decrypt(alice.Identity, relays.FetchMail(login)[0], nil); err != nil || received.Headers["vostok-lacks-keys"] == "" {
+		t.Fatalf("the reply does not ask for the key: %+v, %v", received, err)
+	}
+	// The key arrives outside the group.
+	sendToBob(pgpmime.Message{Text: "key", Gossip: []pgpmime.Gossip{{Address: carol.getFirstLogin().Address, Certificate: carol.getCertificate()}}})
+	bob.syncAndExpectInbox("key", "welcome")
+	carol.syncAndExpectInbox("reply")
+}
+
+func TestQueuedMessageSkipsWhomItMayNoLongerReach(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	queue := func(text string) chat.Message {
+		message, err := alice.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: text})
+		requireNoError(t, err)
+		return message
+	}
+	_, err := alice.DeleteMessage(t.Context(), queue("deleted").ID)
+	requireNoError(t, err)
+	queue("2")
+	_, err = alice.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint())
+	requireNoError(t, err)
+	removal := "Removed " + carol.getFirstLogin().Address.String() + "."
+	carol.syncAndExpectInbox("1", removal)
+	bob.syncAndExpectInbox("1", "2", removal)
+	queue("blocked")
+	requireNoError(t, alice.Block(bob.Fingerprint()))
+	syncDevices(alice)
+	bob.syncAndExpectInbox("1", "2", removal)
+}
+
+func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
+	for _, leavesGroup := range []bool{false, true} {
+		t.Run(fmt.Sprint("leaves=", leavesGroup), func(t *testing.T) {
+			group, alice, bob, mallory := startGroup(t)
+			requireNoError(t, alice.Block(mallory.Fingerprint()))
+			if shared, err := alice.ListGroupsWithBlockedMembers(); err != nil || len(shared) != 1 {
+				t.Errorf("ListGroupsWithBlockedMembers = %v, %v", shared, err)
+			}
+			if leavesGroup {
+				_, err := alice.RemoveGroupMember(t.Context(), group.ID, alice.Fingerprint())
+				requireNoError(t, err)
+			}
+			moved, err := alice.Move(t.Context(), alice.relays.Domain(3), move.Options{Now: true, RetireLocator: true})
+			requireNoError(t, err)
+			if !leavesGroup {
+				alice.sendDraft(chat.Draft{Group: group.ID, Text: "moved"})
+			}
+			exchangeMail(alice, bob)
+			if contact, err := bob.GetContact(alice.Fingerprint()); err != nil || !slices.Contains(contact.Addresses, moved.Address) {
+				t.Fatalf("Bob has %+v, error %v", contact, err)
+			}
+			bob.sendDraft(chat.Draft{Group: group.ID, Text: "later"})
+			mallory.syncAndExpectInbox("1", "later")
+			for _, downloaded := range listEvents[profile.MessageDownloaded](mallory) {
+				received, err := pgpmime.Decrypt(mallory.Identity, downloaded.Raw, nil)
+				requireNoError(t, err)
+				shown := fmt.Sprint(received.To, received.Headers)
+				for _, gossip := range received.Gossip {
+					shown += fmt.Sprint(gossip.Address, gossip.Certificate.RelayList())
+				}
+				if strings.Contains(shown, moved.Address.String()) {
+					t.Errorf("%q reveals the new address: %s", received.Text, shown)
+				}
+			}
+		})
+	}
+}
+
+func TestInviteLinkAdmitsUntilItIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 3, relaytest.Options{})
+	alice, bob, carol := createTestDevice(t, relays, 0), createTestDevice(t, relays, 1), createTestDevice(t, relays, 1)
+	group, err := alice.CreateGroup("Hiking")
+	requireNoError(t, err)
+	getLink := func(groupID string) string {
+		link, err := alice.GetInviteLink(groupID)
+		requireNoError(t, err)
+		return link
+	}
+	expectJoin := func(joiner *testDevice, link string, expectedMemberCount int, expectsContact bool) {
+		t.Helper()
+		_, err := joiner.Join(t.Context(), link)
+		requireNoError(t, err)
+		exchangeMail(alice, joiner)
+		stored, _ := alice.GetGroup(group.ID)
+		if _, err := joiner.GetContact(alice.Fingerprint()); len(stored.Members) != expectedMemberCount || (err == nil) != expectsContact {
+			t.Fatalf("the group has %d members, and GetContact returned %v", len(stored.Members), err)
+		}
+	}
+	groupLink := getLink(group.ID)
+	expectJoin(bob, groupLink, 2, true)
+	_, err = alice.RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint())
+	requireNoError(t, err)
+	expectJoin(bob, groupLink, 1, true)
+
+	withdrawn := getLink("")
+	requireNoError(t, alice.WithdrawInviteLink(""))
+	expectJoin(carol, withdrawn, 1, false)
+	retired := getLink("")
+	_, err = alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+	requireNoError(t, err)
+	expectJoin(carol, retired, 1, false)
+	expectJoin(carol, getLink(""), 1, true)
+	carol.sendText(alice, "joined", chat.MessageStateSubmitted)
+	alice.syncAndExpectInbox("joined")
+}
+
+func TestLargeMailIsDownloadedOnceForTwoAddresses(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	_, err := bob.AddAddress(t.Context(), relays.Domain(2))
+	requireNoError(t, err)
+	alice.importDevice(bob)
+	data := make([]byte, 1<<20)
+	_, _ = rand.Read(data)
+	alice.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "file", File: &chat.File{Name: "a", Data: data}})
+	var downloadCounts []int
+	relays.WaitUntil("both copies have arrived", func() bool {
+		syncDevices(bob)
+		downloadCounts = nil
+		for _, downloaded := range listEvents[profile.MessageDownloaded](bob) {
+			if downloaded.Raw == nil || len(downloaded.Raw) > len(data) {
+				downloadCounts = append(downloadCounts, min(len(downloaded.Raw), 1))
+			}
+		}
+		return len(downloadCounts) >= 2
+	})
+	if slices.Sort(downloadCounts); !slices.Equal(downloadCounts, []int{0, 1}) || !slices.Equal(bob.listInbox(), []string{"file"}) {
+		t.Errorf("the copies were downloaded %v times, and the inbox is %q", downloadCounts, bob.listInbox())
+	}
+}
+
+func TestRunReportsWhatAnotherProcessStores(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	bob.startRun()
+	other := bob.openSameProfile()
+	// The mail is handed over directly, so that Run cannot fetch it itself.
+	raw, err := pgpmime.Encrypt(alice.Identity, alice.getCertificate(), []*cert.Certificate{bob.getCertificate()},
+		pgpmime.Message{From: alice.getFirstLogin().Address, MessageID: "a", Date: time.Now(), Text: "1"})
+	requireNoError(t, err)
+	requireNoError(t, other.receiveBatch(t.Context(), "other@relay2.test", 1, []fetch.Message{{UID: 1, Raw: raw}}))
+	bob.relays.WaitUntil("Run has reported the message", func() bool { return len(listEvents[chat.MessageStored](bob)) > 0 })
+	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	bob.relays.WaitUntil("Run has reported its own", func() bool { return len(listEvents[chat.MessageStored](bob)) > 1 })
+	if events := listEvents[chat.MessageStored](bob); len(events) != 2 || events[0].Message.Text != "1" || events[1].Message.Text != "2" {
+		t.Errorf("events are %+v", events)
+	}
+}
