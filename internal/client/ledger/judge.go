@@ -78,7 +78,7 @@ func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) 
 	case recipient.Key == KeyMissing:
 		return Verdict{State: StatePending, Reason: "the recipient's key has not arrived"}
 	case recipient.Key == KeyUnusable:
-		return Verdict{State: StateRefused, Reason: "the recipient's key is revoked or cannot encrypt"}
+		return Verdict{State: StateRefused, Reason: "the recipient's key is revoked, has expired or cannot encrypt"}
 	case len(recipient.Addresses) == 0:
 		return Verdict{State: StateRefused, Reason: "no address of the recipient is known"}
 	}
