@@ -25,6 +25,9 @@ func GetShownTime(message client.Message) time.Time {
 // ListNotes returns a line for each property of message besides its text and files. The lines
 // may hold control characters.
 func ListNotes(message client.Message, getName func(client.Fingerprint) string) (notes []string) {
+	if message.IsFromNonMember {
+		notes = append(notes, "the sender was not a member of the group")
+	}
 	if message.Quote != "" {
 		notes = append(notes, fmt.Sprintf("in reply to %.80q", message.Quote))
 	}

@@ -62,6 +62,9 @@ type Message struct {
 	Quote       string `json:"quote,omitempty"`
 	IsForwarded bool   `json:"forwarded,omitempty"`
 	IsEdited    bool   `json:"edited,omitempty"`
+	// IsFromNonMember means that the sender was not in the group when the message arrived:
+	// they were removed, or their addition had not arrived yet.
+	IsFromNonMember bool `json:"from_non_member,omitempty"`
 	// Reactions has the reaction of each user who has one. They are untrusted.
 	Reactions map[profile.Fingerprint]string `json:"reactions,omitempty"`
 }
@@ -79,23 +82,24 @@ func NewMessage(row store.Message) Message {
 		reactions[user] = reaction.Text
 	}
 	return Message{
-		ExpiresAt:   row.ExpiresAt,
-		Quote:       row.Details.Quote,
-		IsForwarded: row.Details.IsForwarded,
-		IsEdited:    !row.Details.EditedAt.IsZero(),
-		Reactions:   reactions,
-		ID:          row.ID,
-		MessageID:   row.MessageID,
-		Contact:     row.Contact,
-		Group:       row.Group,
-		Attachments: row.Details.Attachments,
-		Outgoing:    row.Outgoing,
-		From:        row.From,
-		Text:        row.Text,
-		State:       row.State,
-		Failure:     row.Failure,
-		SentAt:      row.SentAt,
-		StoredAt:    row.StoredAt,
+		ExpiresAt:       row.ExpiresAt,
+		Quote:           row.Details.Quote,
+		IsForwarded:     row.Details.IsForwarded,
+		IsEdited:        !row.Details.EditedAt.IsZero(),
+		IsFromNonMember: row.Details.IsFromNonMember,
+		Reactions:       reactions,
+		ID:              row.ID,
+		MessageID:       row.MessageID,
+		Contact:         row.Contact,
+		Group:           row.Group,
+		Attachments:     row.Details.Attachments,
+		Outgoing:        row.Outgoing,
+		From:            row.From,
+		Text:            row.Text,
+		State:           row.State,
+		Failure:         row.Failure,
+		SentAt:          row.SentAt,
+		StoredAt:        row.StoredAt,
 	}
 }
 

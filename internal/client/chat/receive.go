@@ -187,6 +187,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 			return row, err
 		}
 	}
+	row.Details.IsFromNonMember = !isMember && !row.Outgoing
 	isEmpty := row.Kind == store.KindShown && strings.TrimSpace(row.Text+row.Details.Quote) == "" && len(received.Attachments) == 0
 	if isDuplicate || isEmpty {
 		return row, nil

@@ -131,7 +131,7 @@ func TestAmendmentsAndOrderDoNotDependOnArrival(t *testing.T) {
 	bob, mallory := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "mallory@relay2.test")
 	rapid.Check(t, func(rt *rapid.T) {
 		d := seedOfflineDevice(rt, t.TempDir(), bob, mallory)
-		defer d.Close()
+		defer func() { requireNoError(rt, d.Close()) }()
 		start := time.Now().Add(rapid.SampledFrom([]time.Duration{-24 * time.Hour, 0, 24 * time.Hour}).Draw(rt, "clock_offset"))
 		var mails [][]byte
 		add := func(sender certtest.User, id, text, headerName, target string) {

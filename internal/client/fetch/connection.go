@@ -64,7 +64,7 @@ func (c *connection) readResponses() {
 		}
 	}
 	c.err = c.socket.Explain(err)
-	c.socket.Close()
+	c.socket.Drop()
 	close(c.closed)
 }
 
@@ -122,9 +122,9 @@ func (c *connection) acquireWriter(ctx context.Context) (release func(), err err
 // write needs the write token. It closes the connection if it fails or ctx ends, which the
 // commands then report.
 func (c *connection) write(ctx context.Context, data []byte) {
-	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
+	defer context.AfterFunc(ctx, c.socket.Drop)()
 	if _, err := c.socket.Write(data); err != nil {
-		c.socket.Close()
+		c.socket.Drop()
 	}
 }
 

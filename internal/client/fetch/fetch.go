@@ -108,7 +108,7 @@ func (s *Session) download(ctx context.Context, uids []uint32, section string) (
 			return false
 		}
 		if allowance -= len(data.Raw); allowance < 0 {
-			s.connection.socket.Close() // The server has understated the sizes.
+			s.connection.socket.Drop() // The server has understated the sizes.
 		}
 		found[data.UID] = data
 		return true

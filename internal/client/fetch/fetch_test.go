@@ -208,7 +208,7 @@ func TestPushedMailAndAPICallsShareTheConnection(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer reply.Body.Close()
-		if content, _ := io.ReadAll(reply.Body); reply.StatusCode != 201 || string(content) != "ok" {
+		if content, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusCreated || string(content) != "ok" {
 			t.Errorf("reply is %d %q", reply.StatusCode, content)
 		}
 		expectBatches(t, session, 5, "6:3 7:5 |")

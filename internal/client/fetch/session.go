@@ -189,7 +189,7 @@ func (s *Session) Close() {
 	if s.onClose != nil {
 		s.onClose()
 	}
-	s.connection.socket.Close()
+	s.connection.socket.Drop()
 	<-s.connection.closed
 }
 

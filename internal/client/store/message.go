@@ -98,6 +98,8 @@ type MessageDetails struct {
 	Timer       uint32 `json:"timer,omitempty"`
 	Quote       string `json:"quote,omitempty"`
 	IsForwarded bool   `json:"forwarded,omitempty"`
+	// IsFromNonMember means that the sender was not in the group when the message arrived.
+	IsFromNonMember bool `json:"from_non_member,omitempty"`
 	// EditedAt is the SentAt of the newest edit.
 	EditedAt time.Time `json:"edited_at,omitzero"`
 	// Reactions has the newest reaction of each user, withdrawn ones included.

@@ -74,7 +74,7 @@ func openSession(ctx context.Context, connection net.Conn, login api.Credentials
 	return s, nil
 }
 
-func (s *session) close() { s.connection.Close() }
+func (s *session) close() { s.connection.Drop() }
 
 // readReply returns a *replyError for a negative reply that leaves the connection
 // usable.
@@ -148,8 +148,7 @@ func (s *session) pipeline(write func(), read func() error) error {
 	}()
 	if err := read(); err != nil {
 		s.close()
-		<-flushed
-		return err
+		return cmp.Or(err, <-flushed)
 	}
 	return <-flushed
 }

@@ -55,7 +55,7 @@ func New(connection net.Conn) *Connection {
 // Run calls exchange, and closes the connection under it if ctx ends or progress
 // stops. Calls must not overlap.
 func (c *Connection) Run(ctx context.Context, exchange func() error) error {
-	stop := context.AfterFunc(ctx, func() { c.Conn.Close() })
+	stop := context.AfterFunc(ctx, c.Drop)
 	defer stop()
 	c.SetArmed(true)
 	err := exchange()
@@ -92,10 +92,10 @@ func (c *Connection) SetArmed(isArmed bool) {
 // CloseAfter closes the connection unless Run is called within delay.
 func (c *Connection) CloseAfter(delay time.Duration) { c.timer.Reset(delay) }
 
-// Close closes the connection.
-func (c *Connection) Close() error {
+// Drop closes the connection. Nothing is buffered that could be lost.
+func (c *Connection) Drop() {
 	c.SetArmed(false)
-	return c.Conn.Close()
+	c.Close()
 }
 
 func (c *Connection) recordProgress(writtenSize int) {

@@ -69,7 +69,7 @@ func Parse(text string) (link Link, err error) {
 	text = strings.Trim(text, " \t\r\n<>\uFEFF")
 	prefix := prefixPattern.FindString(text)
 	if prefix == "" || len(text) > maxLinkSize {
-		return link, errors.New("not an invite link: expected one that starts with " + webPrefix + " or openpgp4fpr:")
+		return link, errors.New("not an invite link: expected one that starts with openpgp4fpr: or " + webPrefix)
 	}
 	// Some programs escape the number sign of the second form.
 	fields := strings.FieldsFunc(text[len(prefix):], func(character rune) bool { return character == '&' || character == '#' })

@@ -65,11 +65,11 @@ func selectPreferred(fields []*govcard.Field) *govcard.Field {
 func readName(fields govcard.Card) (string, error) {
 	name, err := decodeValue(selectPreferred(fields[govcard.FieldFormattedName]))
 	if err != nil {
-		return "", fmt.Errorf("FN: %w", err)
+		return "", fmt.Errorf("property FN: %w", err)
 	}
 	if name == "" {
 		if name, err = decodeValue(selectPreferred(fields[govcard.FieldName])); err != nil {
-			return "", fmt.Errorf("N: %w", err)
+			return "", fmt.Errorf("property N: %w", err)
 		}
 		// The parts are the family, given and additional names, prefix and suffix.
 		var parts [5]string
