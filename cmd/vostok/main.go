@@ -47,6 +47,8 @@ var commandGroups = []struct {
 		newSyncCommand,
 		newRunCommand,
 		newDeviceCommand,
+		newBackupCommand,
+		newRestoreCommand,
 	}},
 	{"Changing relays:", []func(*application) *cobra.Command{
 		newMoveCommand,

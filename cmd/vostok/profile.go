@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -50,26 +49,16 @@ func (app *application) openProfile(onEvent func(client.Event)) (*client.Client,
 
 // useProfile opens the profile, calls use, warns of shutdowns and closes the profile.
 func (app *application) useProfile(onEvent func(client.Event), use func(*client.Client) error) error {
-	device, err := app.openProfile(onEvent)
+	watcher := &addressWatcher{app: app, onEvent: onEvent}
+	device, err := app.openProfile(watcher.handleEvent)
 	if err != nil {
 		return err
 	}
+	watcher.start(device)
 	if err = use(device); errors.Is(err, client.ErrDeviceRemoved) {
 		err = addHint(err, "link it again: run 'vostok device export FILE' on another device, and import FILE into a new profile")
 	}
-	notices, noticesErr := device.ListShutdownNotices()
-	for _, notice := range notices {
-		app.printWarning(describeShutdown(notice))
-	}
-	return errors.Join(err, noticesErr, device.Close())
-}
-
-func describeShutdown(notice client.ShutdownNotice) string {
-	text := fmt.Sprintf("your relay %s shuts down on %s; ", notice.Relay, formatTime(notice.Date))
-	if len(notice.SuggestedRelays) == 0 {
-		return text + "run 'vostok move RELAY'"
-	}
-	return text + "'vostok move' picks one of its suggestions: " + strings.Join(notice.SuggestedRelays, ", ")
+	return errors.Join(err, app.warnOfShutdowns(device), device.Close())
 }
 
 // runWithProfile adapts the body of a client command to cobra.Command.RunE.

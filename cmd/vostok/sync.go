@@ -81,7 +81,7 @@ func (app *application) printEvent(device *client.Client, event client.Event) er
 		})
 	case client.ShutdownAnnounced:
 		return app.printResult(map[string]any{"event": "shutdown", "notice": event.Notice}, func(w io.Writer) {
-			fmt.Fprintln(w, "Notice:", describeShutdown(event.Notice))
+			fmt.Fprintln(w, "Notice:", describeShutdown(device, event.Notice))
 		})
 	case client.ContactUpdated:
 		return app.printResult(map[string]any{"event": "contact", "contact": event.Contact}, func(w io.Writer) {

@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 
+	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/terminal"
 )
 
@@ -44,3 +47,72 @@ func (h warningHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
 
 // WithGroup leaves keys unqualified, because the lines are not parsed.
 func (h warningHandler) WithGroup(string) slog.Handler { return h }
+
+func (app *application) warnOfShutdowns(device *client.Client) error {
+	notices, err := device.ListShutdownNotices()
+	for _, notice := range notices {
+		app.printWarning(describeShutdown(device, notice))
+	}
+	return err
+}
+
+func describeShutdown(device *client.Client, notice client.ShutdownNotice) string {
+	// If the profile cannot be read, the command reports that by itself.
+	addresses, _ := device.ListAddresses()
+	notices, _ := device.ListShutdownNotices()
+	return fmt.Sprintf("your relay %s shuts down on %s; %s", notice.Relay, formatTime(notice.Date), suggestLeaving(notice, notices, addresses))
+}
+
+// suggestLeaving returns the advice for leaving the relay of notice. 'vostok move' would
+// also remove the addresses on the relays that stay.
+func suggestLeaving(notice client.ShutdownNotice, notices []client.ShutdownNotice, addresses []client.Address) string {
+	var commands []string
+	hasOtherRelay := false
+	for _, entry := range addresses {
+		if entry.Domain() == notice.Relay {
+			commands = append(commands, "'vostok address remove "+entry.String()+"'")
+		} else if !slices.ContainsFunc(notices, func(other client.ShutdownNotice) bool { return other.Relay == entry.Domain() }) {
+			hasOtherRelay = true
+		}
+	}
+	suggestions := strings.Join(notice.SuggestedRelays, ", ")
+	switch {
+	case hasOtherRelay && suggestions != "":
+		return strings.Join(commands, " and ") + " keeps your other addresses; 'vostok address add RELAY' can add one of its suggestions: " + suggestions
+	case hasOtherRelay:
+		return strings.Join(commands, " and ") + " keeps your other addresses"
+	case suggestions != "":
+		return "'vostok move' picks one of its suggestions: " + suggestions
+	}
+	return "run 'vostok move RELAY'"
+}
+
+// addressWatcher warns when the profile adopts a relay list that this process has not saved.
+type addressWatcher struct {
+	app     *application
+	onEvent func(client.Event)
+
+	device    *client.Client
+	addresses []client.Address
+}
+
+func (w *addressWatcher) start(device *client.Client) {
+	w.device = device
+	w.addresses, _ = device.ListAddresses() // The command reports a profile that cannot be read.
+}
+
+func (w *addressWatcher) handleEvent(event client.Event) {
+	switch event := event.(type) {
+	case client.ChangeSaved:
+		w.addresses = event.Addresses
+	case client.AnnouncementChanged:
+		if addresses, err := w.device.ListAddresses(); err == nil && !slices.Equal(addresses, w.addresses) {
+			w.addresses = addresses
+			w.app.printWarning("your addresses were changed elsewhere, to " + address.Join(addresses, ", ") +
+				"; if you did not do that, someone else has your key")
+		}
+	}
+	if w.onEvent != nil {
+		w.onEvent(event)
+	}
+}

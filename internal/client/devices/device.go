@@ -107,24 +107,38 @@ func (c *Service) ExportDevice(ctx context.Context, path string) error {
 
 // Import creates the store in directory from the output of ExportDevice.
 func (c *Service) Import(ctx context.Context, directory string, linkFile io.Reader, deviceName string) error {
-	var err error
-	c.Store, err = store.Import(ctx, directory, linkFile, func(tx *store.Tx) error {
+	return c.createDevice(ctx, directory, linkFile, func(tx *store.Tx, state *account.State, _ account.Device) (string, error) {
 		reservedID, found, err := tx.GetState(linkStateName)
 		if err != nil || !found || reservedID.Format != linkStateFormat {
-			return cmp.Or(err, store.ErrNotExport)
+			return "", cmp.Or(err, store.ErrNotExport)
 		}
-		if err := errors.Join(tx.DeleteState(linkStateName), c.Load(tx)); err != nil {
+		state.PutDevice(account.Device{ID: profile.DeviceID(reservedID.Value), LinkedAt: account.NewTimestamp(c.Clock.Now()), Unlinked: true})
+		return deviceName, tx.DeleteState(linkStateName)
+	})
+}
+
+// createDevice creates the store in directory from a snapshot of the profile of another
+// device, original. edit returns the name of the new device.
+func (c *Service) createDevice(ctx context.Context, directory string, snapshot io.Reader,
+	edit func(tx *store.Tx, state *account.State, original account.Device) (string, error),
+) (err error) {
+	c.Store, err = store.Import(ctx, directory, snapshot, func(tx *store.Tx) error {
+		loadErr := c.Load(tx)
+		stored, err := records.LoadAccount(tx)
+		if err := cmp.Or(loadErr, err); err != nil {
 			return err
 		}
+		original := account.Device{ID: c.DeviceID}
+		if index := slices.IndexFunc(stored.State.Devices, func(device account.Device) bool { return device.ID == c.DeviceID }); index >= 0 {
+			original = stored.State.Devices[index]
+		}
 		c.DeviceID = profile.GenerateDeviceID()
-		stored, err := records.LoadAccount(tx)
+		name, err := edit(tx, stored.State, original)
 		if err != nil {
 			return err
 		}
-		now := account.NewTimestamp(c.Clock.Now())
-		stored.State.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: now, Name: profile.NormalizeName(deviceName)})
-		stored.State.PutDevice(account.Device{ID: profile.DeviceID(reservedID.Value), LinkedAt: now, Unlinked: true})
-		// The rest of the progress describes the exporting device's clock and requests.
+		stored.State.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: profile.NormalizeName(name)})
+		// The rest of the progress describes the other device's clock and requests.
 		stored.Progress = announce.Progress{Drains: stored.Progress.Drains}
 		return errors.Join(c.Save(tx), c.Records.SaveAccount(tx, stored), tx.ResetAcknowledgements())
 	})

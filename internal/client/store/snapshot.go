@@ -33,6 +33,32 @@ var ErrNotExport = errors.New("it is not a Vostok link file")
 // after edit has changed the copy. The file appears complete or not at all. It
 // replaces only an empty file or an earlier export.
 func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error) error {
+	if err := s.CheckOutputPath(path); err != nil {
+		return err
+	}
+	if err := atomicfile.CheckReplaceable(path, "link file", isExport); err != nil {
+		return err
+	}
+	return installCopy(ctx, path, s.copyDatabase, func(tx *Tx) error {
+		return errors.Join(tx.setApplicationID(exportApplicationID), edit(tx))
+	}, os.Rename)
+}
+
+// WriteSnapshot writes a consistent copy of the profile for Import. Its temporary file
+// is in the profile's directory.
+func (s *Store) WriteSnapshot(ctx context.Context, output io.Writer) error {
+	return installCopy(ctx, GetDatabasePath(s.directory), s.copyDatabase, func(*Tx) error { return nil }, func(temporaryPath, _ string) error {
+		file, err := os.Open(temporaryPath)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(output, file)
+		return errors.Join(err, file.Close())
+	})
+}
+
+// CheckOutputPath refuses an existing file in the profile's directory.
+func (s *Store) CheckOutputPath(path string) error {
 	// The profile's own files must not even be opened: closing one would release
 	// this process's POSIX locks on it.
 	if _, err := os.Lstat(path); err == nil {
@@ -42,12 +68,7 @@ func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error) e
 			return fmt.Errorf("%s exists in the profile's directory; name another file", path)
 		}
 	}
-	if err := atomicfile.CheckReplaceable(path, "link file", isExport); err != nil {
-		return err
-	}
-	return installCopy(ctx, path, s.copyDatabase, func(tx *Tx) error {
-		return errors.Join(tx.setApplicationID(exportApplicationID), edit(tx))
-	}, os.Rename)
+	return nil
 }
 
 func isExport(content io.Reader) bool {
