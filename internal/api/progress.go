@@ -51,6 +51,8 @@ type ProgressRequest struct {
 	Domains []string `json:"domains,omitempty"`
 	// KnownIncidents is the Incidents of the last report that the device has applied.
 	KnownIncidents string `json:"known_incidents,omitempty"`
+	// IncludesMailbox asks for the state of the account's own mailbox too.
+	IncludesMailbox bool `json:"includes_mailbox,omitempty"`
 }
 
 // Validate checks the limits.
@@ -69,8 +71,8 @@ func (r ProgressRequest) Validate() error {
 
 // ProgressReport answers a ProgressRequest.
 type ProgressReport struct {
-	// Epoch is as in Info.
-	Epoch string `json:"epoch,omitempty"`
+	// IsMailboxFull is as in Info. It is set only in answer to IncludesMailbox.
+	IsMailboxFull bool `json:"is_mailbox_full,omitempty"`
 	// Messages has an entry for each requested ticket.
 	Messages map[Ticket]MessageProgress `json:"messages,omitempty"`
 	// Destinations has an entry for each requested domain.

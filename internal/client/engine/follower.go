@@ -62,7 +62,7 @@ func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, worke
 		if !f.isOnline.Load() {
 			return time.Time{}, nil
 		}
-		return monitor.Reconcile(ctx, f.needsSurvey.Swap(false), true)
+		return monitor.Reconcile(ctx, f.needsSurvey.Swap(false))
 	})
 	f.acknowledger = startTask("acknowledge mail", f.acknowledgeMail)
 	workers.Go(func() { f.followMailbox(ctx) })
@@ -99,8 +99,8 @@ func (f *follower) acknowledgeMail(ctx context.Context) (time.Time, error) {
 // followMailbox reconnects until ctx ends.
 func (f *follower) followMailbox(ctx context.Context) {
 	c := f.client
-	for failureCount, isFirst := 0, true; ; failureCount, isFirst = failureCount+1, false {
-		err := f.followSession(ctx, isFirst)
+	for failureCount := 0; ; failureCount++ {
+		err := f.followSession(ctx)
 		if f.isOnline.Swap(false) {
 			c.followedMailboxes.CompareAndDelete(f.mailbox.Address, f)
 			failureCount = 0
@@ -119,7 +119,7 @@ func (f *follower) followMailbox(ctx context.Context) {
 }
 
 // followSession follows the mailbox on one connection until that fails.
-func (f *follower) followSession(ctx context.Context, isFirst bool) error {
+func (f *follower) followSession(ctx context.Context) error {
 	c := f.client
 	reader, err := c.openMailbox(ctx, f.mailbox)
 	if err != nil {
@@ -132,7 +132,7 @@ func (f *follower) followSession(ctx context.Context, isFirst bool) error {
 			return err
 		}
 		if !f.isOnline.Load() {
-			if err := f.goOnline(ctx, isFirst); err != nil {
+			if err := f.goOnline(ctx); err != nil {
 				return err
 			}
 		}
@@ -145,13 +145,12 @@ func (f *follower) followSession(ctx context.Context, isFirst bool) error {
 	}
 }
 
-func (f *follower) goOnline(ctx context.Context, isFirst bool) error {
+func (f *follower) goOnline(ctx context.Context) error {
 	c := f.client
-	hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings)
-	if err := errors.Join(err, c.Outgoing.RecordRelayResult(ctx, f.mailbox.Address, nil)); err != nil {
+	if err := c.Outgoing.RecordRelayResult(ctx, f.mailbox.Address, nil); err != nil {
 		return err
 	}
-	f.needsSurvey.Store(hasSiblings || !isFirst)
+	f.needsSurvey.Store(true)
 	f.isOnline.Store(true)
 	c.followedMailboxes.Store(f.mailbox.Address, f)
 	f.monitor.Wake()

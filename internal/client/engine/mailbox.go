@@ -59,21 +59,35 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	session.Claim = c.Chat.ClaimDownload
 	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
-	if reader.lastUID == 0 {
-		return reader, nil
-	}
-	isValid, err := session.CheckCursor(ctx, progress.Stored.UIDValidity, progress.Stored.UID, progress.StoredDigest)
-	if err == nil && !isValid {
-		reader.lastUID = 0
-		err = c.Store.Update(ctx, func(tx *store.Tx) error {
-			return errors.Join(tx.ResetMailboxProgress(mailbox.Address), c.handleRestore(tx, mailbox.Address))
-		})
-	}
-	if err != nil {
+	if err := c.detectRestore(ctx, reader, progress); err != nil {
 		session.Close()
 		return nil, err
 	}
 	return reader, nil
+}
+
+// detectRestore compares the relay's epoch with the last one. A relay that has come back
+// with an old disk keeps its epoch, and shows only in the cursor.
+func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progress store.MailboxProgress) error {
+	state, err := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(reader.owner) })
+	isCursorValid := true
+	if err == nil && reader.lastUID != 0 {
+		isCursorValid, err = reader.CheckCursor(ctx, progress.Stored.UIDValidity, progress.Stored.UID, progress.StoredDigest)
+	}
+	if err != nil || isCursorValid && state.Epoch == reader.Epoch() {
+		return err
+	}
+	return c.Store.Update(ctx, func(tx *store.Tx) error {
+		state, err := tx.GetRelayState(reader.owner)
+		if !isCursorValid {
+			reader.lastUID, err = 0, errors.Join(err, tx.ResetMailboxProgress(reader.owner))
+		}
+		if !isCursorValid || state.Epoch != "" && state.Epoch != reader.Epoch() {
+			err = errors.Join(err, c.handleRestore(tx, reader.owner))
+		}
+		state.Epoch = reader.Epoch()
+		return errors.Join(err, tx.PutRelayState(reader.owner, state))
+	})
 }
 
 // handleRestore repeats what the relay of owner may have lost with part of its state.
@@ -94,11 +108,7 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
 	}
-	// Only a relay's answer shows a restore, after which siblings may differ.
-	hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings)
-	if err == nil {
-		err = c.Outgoing.NewMonitor(mailbox).Survey(ctx, hasSiblings, true)
-	}
+	err = c.Outgoing.NewMonitor(mailbox).Survey(ctx)
 	if err == nil {
 		_, err = c.acknowledgeMail(ctx, mailbox, 0)
 	}

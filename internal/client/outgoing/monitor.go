@@ -36,7 +36,8 @@ var surveyBackoff = clock.Backoff{Initial: 5 * time.Second, Max: 10 * time.Minut
 // the last 30 days, and losses. A Monitor is not safe for concurrent use.
 type Monitor struct {
 	service *Service
-	mailbox store.Mailbox
+	login   api.Credentials
+	owner   profile.Address
 
 	askedAt, nextSurvey time.Time
 	// surveyCount is the number of surveys since the last new delay or failure.
@@ -46,7 +47,7 @@ type Monitor struct {
 
 // NewMonitor returns a Monitor whose first survey is due.
 func (c *Service) NewMonitor(mailbox store.Mailbox) *Monitor {
-	return &Monitor{service: c, mailbox: mailbox, surveyCount: 1 << 10}
+	return &Monitor{service: c, login: profile.GetCredentials(mailbox), owner: mailbox.Address, surveyCount: 1 << 10}
 }
 
 func (c *Service) scaleAtLeast(duration, minRealDuration time.Duration) time.Duration {
@@ -54,17 +55,16 @@ func (c *Service) scaleAtLeast(duration, minRealDuration time.Duration) time.Dur
 }
 
 // Reconcile makes the request that is due, and returns when the next one is. force
-// makes a survey due. isRead says that the device has read the mailbox to its end and
-// has had no failure since. A failure of the relay is recorded, and is no error.
-func (m *Monitor) Reconcile(ctx context.Context, force, isRead bool) (next time.Time, err error) {
+// makes a survey due. The caller has read the mailbox to its end. A failure of the relay is recorded, and is no error.
+func (m *Monitor) Reconcile(ctx context.Context, force bool) (next time.Time, err error) {
 	c := m.service
 	for {
 		var state store.RelayState
 		oldest, err := profile.Read(c.Profile, func(tx *store.Tx) (_ time.Time, err error) {
-			if state, err = tx.GetRelayState(m.mailbox.Address); err != nil {
+			if state, err = tx.GetRelayState(m.owner); err != nil {
 				return time.Time{}, err
 			}
-			return tx.GetOldestSubmission(m.mailbox.Address)
+			return tx.GetOldestSubmission(m.owner)
 		})
 		if err != nil {
 			return time.Time{}, err
@@ -84,7 +84,7 @@ func (m *Monitor) Reconcile(ctx context.Context, force, isRead bool) (next time.
 		if !isSurvey && next.After(now) {
 			return next, nil
 		}
-		if err := m.check(ctx, isSurvey, force, isRead); err != nil {
+		if _, err := m.check(ctx, isSurvey, false); err != nil {
 			return time.Time{}, err
 		}
 		if force = false; isSurvey {
@@ -100,22 +100,32 @@ func (m *Monitor) restartSurveys(now time.Time) {
 	}
 }
 
-// Survey makes one survey, for a caller that schedules nothing.
-// Without force it makes no request unless there is something to ask.
-func (m *Monitor) Survey(ctx context.Context, force, isRead bool) error {
-	return m.check(ctx, true, force, isRead)
+// Survey makes one survey, for a caller that schedules nothing and has read the mailbox
+// to its end. It makes no request unless there is something to ask.
+func (m *Monitor) Survey(ctx context.Context) error {
+	_, err := m.check(ctx, true, false)
+	return err
+}
+
+// Inspect makes one survey for a caller that has not read the mailbox. A relay that does not
+// answer as a Vostok relay gives a profile.RelayFailure, which is not recorded.
+func (m *Monitor) Inspect(ctx context.Context) (isMailboxFull bool, err error) {
+	report, err := m.check(ctx, true, true)
+	return report.IsMailboxFull, err
 }
 
 // inquiry is what one check asks.
 type inquiry struct {
-	state    store.RelayState
-	tickets  []api.Ticket
-	domains  []string
-	outcomes []ledger.Outcome
+	state   store.RelayState
+	tickets []api.Ticket
+	domains []string
+	// includesMailbox also makes a request necessary.
+	includesMailbox bool
+	outcomes        []ledger.Outcome
 }
 
 func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err error) {
-	if q.state, err = tx.GetRelayState(m.mailbox.Address); err != nil {
+	if q.state, err = tx.GetRelayState(m.owner); err != nil {
 		return q, err
 	}
 	if q.outcomes = []ledger.Outcome{ledger.OutcomeSubmitted}; isSurvey {
@@ -128,15 +138,9 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 		}
 		q.domains = append(q.domains, attempt.To.Domain())
 	}
-	if isSurvey && !m.mailbox.Draining {
-		recent, domainsErr := tx.ListAttemptedDomains(m.service.Clock.Now().Add(-ledger.ReopenWindow - ledger.DeathThreshold))
-		mailboxes, mailboxesErr := tx.ListMailboxes()
-		err, q.domains = errors.Join(err, domainsErr, mailboxesErr), append(q.domains, recent...)
-		for _, other := range mailboxes {
-			if other.Draining {
-				q.domains = append(q.domains, other.Address.Domain())
-			}
-		}
+	if isSurvey {
+		domains, domainsErr := m.listWatchedDomains(tx)
+		err, q.domains = errors.Join(err, domainsErr), append(q.domains, domains...)
 	}
 	slices.Sort(q.tickets)
 	slices.Sort(q.domains)
@@ -144,9 +148,25 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 	return q, err
 }
 
+// listWatchedDomains returns the domains whose death would reopen mail. They include those
+// of the draining addresses, which also keeps the surveys going while the losses of a
+// change's updates matter. Only a current relay watches.
+func (m *Monitor) listWatchedDomains(tx *store.Tx) (domains []string, err error) {
+	mailboxes, err := tx.ListMailboxes()
+	for _, mailbox := range mailboxes {
+		if mailbox.Draining && mailbox.Address == m.owner {
+			return nil, nil
+		} else if mailbox.Draining {
+			domains = append(domains, mailbox.Address.Domain())
+		}
+	}
+	recent, recentErr := tx.ListAttemptedDomains(m.service.Clock.Now().Add(-ledger.ReopenWindow - ledger.DeathThreshold))
+	return append(domains, recent...), errors.Join(err, recentErr)
+}
+
 func (m *Monitor) listAttempts(tx *store.Tx, outcomes []ledger.Outcome) (attempts []store.Attempt, err error) {
 	for _, outcome := range outcomes {
-		listed, err := tx.ListOpenAttempts(m.mailbox.Address, outcome)
+		listed, err := tx.ListOpenAttempts(m.owner, outcome)
 		if err != nil {
 			return nil, err
 		}
@@ -155,38 +175,39 @@ func (m *Monitor) listAttempts(tx *store.Tx, outcomes []ledger.Outcome) (attempt
 	return attempts, nil
 }
 
-func (m *Monitor) check(ctx context.Context, isSurvey, force, isRead bool) error {
+func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.ProgressReport, error) {
 	c := m.service
 	m.askedAt = c.Clock.Now()
 	q, err := profile.Read(c.Profile, func(tx *store.Tx) (inquiry, error) { return m.prepareInquiry(tx, isSurvey) })
-	if err != nil || !force && len(q.domains) == 0 && q.state.FailingSince.IsZero() && !m.mailbox.Draining {
-		return err
+	if q.includesMailbox = isInspection; err != nil || !isInspection && len(q.domains) == 0 && q.state.FailingSince.IsZero() {
+		return api.ProgressReport{}, err
 	}
 	report, failure := m.requestReport(ctx, q)
 	isAnswered := failure == nil
-	// A relay without tickets may have no API at all. Its mailbox shows that it works.
-	if errors.Is(failure, api.ErrUnsupported) || api.HasCode(failure, api.CodeInvalidRequest) {
-		report.Messages = make(map[api.Ticket]api.MessageProgress)
+	switch {
+	case isAnswered:
+	case isInspection:
+		return report, profile.RelayFailure{Err: failure}
+	case len(q.tickets) == 0:
+		// A relay without tickets may have no API at all. Its mailbox shows that it works.
+		failure = nil
+	case errors.Is(failure, api.ErrUnsupported) || api.HasCode(failure, api.CodeInvalidRequest):
+		// The relay was replaced by one that does not know tickets.
+		report.Messages, failure = make(map[api.Ticket]api.MessageProgress), nil
 		for _, ticket := range q.tickets {
 			report.Messages[ticket] = api.MessageProgress{IsUnknown: true}
 		}
-		failure = nil
-	} else if isRead && len(q.tickets) == 0 {
-		failure = nil
 	}
-	// An answer on HTTPS says nothing about a mailbox that cannot be read.
-	if failure != nil || isRead {
-		if err := c.RecordRelayResult(ctx, m.mailbox.Address, failure); err != nil || failure != nil {
-			return cmp.Or(err, ctx.Err())
-		}
+	if err := c.RecordRelayResult(ctx, m.owner, failure); err != nil || failure != nil {
+		return report, cmp.Or(err, ctx.Err())
 	}
-	return c.Store.Update(ctx, func(tx *store.Tx) error {
+	return report, c.Store.Update(ctx, func(tx *store.Tx) error {
 		if isAnswered {
 			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report)); err != nil {
 				return err
 			}
 		}
-		return errors.Join(m.applyProgress(tx, q, report, isRead), c.reviewDue(tx))
+		return errors.Join(m.applyProgress(tx, q, report, !isInspection), c.reviewDue(tx))
 	})
 }
 
@@ -195,16 +216,16 @@ func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressRep
 	merged := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress), Destinations: make(map[string]api.Destination)}
 	for isFirst := true; isFirst || len(q.tickets) > 0 || len(q.domains) > 0; isFirst = false {
 		ticketCount, domainCount := min(len(q.tickets), api.MaxProgressTickets), min(len(q.domains), api.MaxProgressDomains)
-		request := api.ProgressRequest{Tickets: q.tickets[:ticketCount], Domains: q.domains[:domainCount], KnownIncidents: q.state.Incidents}
+		request := api.ProgressRequest{Tickets: q.tickets[:ticketCount], Domains: q.domains[:domainCount], KnownIncidents: q.state.Incidents, IncludesMailbox: q.includesMailbox}
 		q.tickets, q.domains = q.tickets[ticketCount:], q.domains[domainCount:]
 
 		requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
-		report, err := m.service.API.GetProgress(requestCtx, profile.GetCredentials(m.mailbox), request)
+		report, err := m.service.API.GetProgress(requestCtx, m.login, request)
 		cancel()
 		if err != nil {
 			return api.ProgressReport{}, fmt.Errorf("ask for progress: %w", err)
 		}
-		merged.Epoch, merged.Incidents, merged.Losses = report.Epoch, report.Incidents, report.Losses
+		merged.Incidents, merged.Losses, merged.IsMailboxFull = report.Incidents, report.Losses, report.IsMailboxFull
 		for _, domain := range request.Domains {
 			merged.Destinations[domain] = report.Destinations[domain]
 		}
@@ -215,15 +236,10 @@ func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressRep
 
 // applyIncidents handles what the relay or its peers have lost.
 func (m *Monitor) applyIncidents(tx *store.Tx, report api.ProgressReport) error {
-	c, owner := m.service, m.mailbox.Address
+	c, owner := m.service, m.owner
 	state, err := tx.GetRelayState(owner)
 	if err != nil {
 		return err
-	}
-	if state.Epoch != "" && state.Epoch != report.Epoch {
-		if err := c.Hooks.HandleRestore(tx, owner); err != nil {
-			return err
-		}
 	}
 	if state.Incidents != report.Incidents {
 		tx.NotifyWatcher()
@@ -246,14 +262,14 @@ func (m *Monitor) applyIncidents(tx *store.Tx, report api.ProgressReport) error 
 			return err
 		}
 	}
-	state.Epoch, state.Incidents = report.Epoch, report.Incidents
+	state.Incidents = report.Incidents
 	return tx.PutRelayState(owner, state)
 }
 
 func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) error {
 	now := m.service.Clock.Now()
 	for domain, reported := range report.Destinations {
-		previous, found, err := tx.GetDestination(domain, m.mailbox.Address)
+		previous, found, err := tx.GetDestination(domain, m.owner)
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ type RelayState struct {
 	Problem      string
 	// WaitedAt is when the failing relay was last given the whole timeout.
 	WaitedAt time.Time
-	// Epoch and Incidents are from the last api.ProgressReport.
+	// Epoch is from the last login, and Incidents from the last api.ProgressReport.
 	Epoch, Incidents string
 }
 

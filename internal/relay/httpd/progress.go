@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -21,9 +22,10 @@ const maxProgressBodySize = 192 << 10
 
 // ProgressAPI tells an account what has become of its submissions.
 type ProgressAPI struct {
-	Store *store.Store
-	Queue *queue.Queue
-	Clock *clock.Clock
+	Store     *store.Store
+	Queue     *queue.Queue
+	Mailboxes *mailbox.Service
+	Clock     *clock.Clock
 }
 
 // ListRoutes returns the endpoint.
@@ -45,6 +47,13 @@ func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) 
 			if report.Messages[ticket], err = h.describeMessage(reader, owner, ticket); err != nil {
 				return err
 			}
+		}
+		if query.IncludesMailbox {
+			status, err := h.Mailboxes.GetStatus(reader, owner)
+			if err != nil {
+				return err
+			}
+			report.IsMailboxFull = status.IsFull
 		}
 		report.Incidents, report.Losses, err = h.listLosses(reader, owner)
 		return err
