@@ -59,3 +59,10 @@ func TestEqualSiblingsExchangeOnlyDigests(t *testing.T) {
 		}
 	})
 }
+
+func TestSiblingGetsUnforwardedMailFromAUserOfTheNewRelay(t *testing.T) {
+	simulate(t, offlineSiblings, func(r *run) {
+		r.runSteps("move alice.0 two no_forward", "sync alice.1", "send bob alice", "10s", "kill bob", "sync alice.0", "kill alice.0", "destroy one", "sync alice.1")
+		r.checkReceivedCount("alice.1", 1)
+	})
+}

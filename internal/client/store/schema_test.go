@@ -96,7 +96,7 @@ func TestImportIgnoresLogOfDeletedProfile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer imported.Close()
+	defer func() { _ = imported.Close() }()
 	mustUpdate(t, imported, func(tx *Tx) error {
 		state, _, err := tx.GetState("owner")
 		if string(state.Value) != "imported" {
