@@ -32,6 +32,7 @@ func newRelayCommand(app *application) *cobra.Command {
 	parent := newParentCommand("relay", "Set up, run and inspect a relay",
 		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand(),
 		commands.newCheckCommand(), commands.newDNSCommand(), commands.newShutdownCommand(), commands.newForwardCommand(),
+		commands.newSignUpCommand(), commands.newInviteCommand(),
 		commands.newBackupCommand(), commands.newRestoreCommand(), commands.newNodeCommand())
 	parent.PersistentFlags().StringVar(&commands.directory, "dir", "vostok-relay", "`DIR` with the relay's configuration, keys and store")
 	return parent

@@ -1,10 +1,18 @@
 package admission
 
 import (
+	"errors"
+	"fmt"
+	"net"
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/budget"
 )
 
 func TestClientIsAnIPv4AddressOrIPv6Network(t *testing.T) {
@@ -19,5 +27,68 @@ func TestClientIsAnIPv4AddressOrIPv6Network(t *testing.T) {
 		if from := gate.identifyClient(remoteAddress); from.isLimited != (expected != "") || from.isLimited && from.client.Name != expected {
 			t.Errorf("%q is client %v, limited: %t; expected %q", remoteAddress, from.client, from.isLimited, expected)
 		}
+	}
+}
+
+func TestNewAccountsShareTheAllowanceOfTheirClient(t *testing.T) {
+	gate := New(nil, clock.System(), nil, Limits{RecipientsPerHour: 100, NewRecipientsPerHour: 150})
+	admit := func(client, name string, age time.Duration, count int) error {
+		holder := account.Account{Address: address.Address(name + "@relay.test"), LastLogin: time.Unix(0, 0).Add(age), ActiveSince: time.Unix(0, 0)}
+		ctx := gate.ChargeAccount(gate.ChargeConnection(t.Context(), newConnection(gate, client)), holder)
+		return gate.AdmitRecipients(ctx, holder.Address, count)
+	}
+	if err := admit("192.0.2.1", "first", 0, 100); err != nil {
+		t.Fatal(err)
+	}
+	limit, _ := errors.AsType[*LimitError](admit("192.0.2.1", "second", 0, 100))
+	if limit == nil || limit.RetryAfter.Round(time.Minute) != 20*time.Minute {
+		t.Errorf("a second new account got %v, expected a refusal for 20 minutes", limit)
+	}
+	if err := errors.Join(admit("192.0.2.1", "established", establishedAge, 100), admit("192.0.2.2", "second", 0, 100)); err != nil {
+		t.Errorf("an established account, and the refused one from another client: %v", err)
+	}
+}
+
+type stubSocket struct {
+	net.Conn
+	remote net.Addr
+}
+
+func (s stubSocket) RemoteAddr() net.Addr { return s.remote }
+
+func newConnection(gate *Gate, ip string) *connection {
+	socket := stubSocket{remote: &net.TCPAddr{IP: net.ParseIP(ip), Port: 1}}
+	created := &connection{Conn: socket, gate: gate, origin: gate.identifyClient(socket.remote.String())}
+	created.origin.connection = created
+	return created
+}
+
+func TestFullConnectionTableIsSharedFairly(t *testing.T) {
+	gate := New(nil, clock.System(), nil, Limits{Connections: 100})
+	connect := func(ip string) *connection {
+		added := newConnection(gate, ip)
+		gate.connections.add(added, gate.limits.ConnectionsPerClient)
+		return added
+	}
+	for range 200 {
+		connect("192.0.2.1")
+	}
+	for range 200 {
+		connect("192.0.2.2")
+	}
+	if count := gate.connections.clientCounts[budget.IdentifyClient("192.0.2.2:1")]; count != 50 {
+		t.Errorf("the second client has %d of 100 connections, expected 50", count)
+	}
+	var established []*connection
+	for index := range 5000 {
+		added := connect(fmt.Sprintf("2001:db8:%x::1", index))
+		if index%125 == 0 {
+			holder := account.Account{Address: address.Address(fmt.Sprint(index, "@relay.test")), LastLogin: time.Now()}
+			gate.ChargeAccount(gate.ChargeConnection(t.Context(), added), holder)
+			established = append(established, added)
+		}
+	}
+	if slices.ContainsFunc(established, func(kept *connection) bool { return kept.group == nil }) || gate.connections.getCount() != 100 {
+		t.Errorf("with %d connections, one of an established account was refused or evicted", gate.connections.getCount())
 	}
 }

@@ -87,7 +87,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		input = &meteredInput{reservation, reservation.Reader(c.Conn, func() { c.Close() })}
+		input = &meteredInput{reservation, reservation.Reader(c.Conn, func() { c.Conn.Close() })}
 		if c.largeHeader.Store(input); c.isClosed.Load() {
 			c.releaseHeader()
 		}

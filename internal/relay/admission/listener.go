@@ -40,7 +40,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.ConnectionsPerClient)
 		if evicted != nil {
 			l.gate.refusedConnections.Add(1)
-			evicted.Close()
+			evicted.Conn.Close()
 		}
 		if reason == "" {
 			return accepted, nil

@@ -10,22 +10,15 @@ import (
 )
 
 // updateWakeInterval is the least time between two wake-ups of one device for
-// updates or progress. Each costs far more than the fetch of one more update.
+// updates. Each costs far more than the fetch of one more update.
 // Chat always wakes it at once.
 const updateWakeInterval = time.Second
 
-// changeSet has the kinds of change that remain to be reported.
-type changeSet byte
-
-const (
-	changedMailbox changeSet = 1 << iota
-	changedProgress
-)
-
 // changeTracker is the part of a session that the store's goroutine uses.
 type changeTracker struct {
-	mutex   sync.Mutex
-	pending changeSet
+	mutex sync.Mutex
+	// isStale is set while changes remain to be reported.
+	isStale bool
 	// isListening mirrors session.isListening.
 	isListening bool
 	lastWakeAt  time.Time
@@ -45,28 +38,24 @@ func (s *session) updateListening() {
 // handleChange is the mailbox's watcher. A removal wakes no device; it is
 // reported with the next arrival or command.
 func (s *session) handleChange(change mailbox.Change) {
-	s.recordChange(changedMailbox, change != mailbox.ChangeRemoval, change == mailbox.ChangeChat)
-}
-
-func (s *session) recordChange(kind changeSet, wakes, isUrgent bool) {
 	s.changes.mutex.Lock()
 	defer s.changes.mutex.Unlock()
-	if s.changes.pending |= kind; !wakes || !s.changes.isListening {
+	if s.changes.isStale = true; change == mailbox.ChangeRemoval || !s.changes.isListening {
 		return
 	}
 	wakeAt := time.Now()
-	if next := s.changes.lastWakeAt.Add(s.Clock.ToRealDuration(updateWakeInterval)); !isUrgent && next.After(wakeAt) {
+	if next := s.changes.lastWakeAt.Add(s.Clock.ToRealDuration(updateWakeInterval)); change == mailbox.ChangeUpdate && next.After(wakeAt) {
 		wakeAt = next
 	}
 	s.conn.Wake(wakeAt)
 }
 
-func (s *session) takeChanges() (pending changeSet) {
+func (s *session) takeChanges() (wasStale bool) {
 	s.changes.mutex.Lock()
 	defer s.changes.mutex.Unlock()
 	s.conn.CancelWake()
-	pending, s.changes.pending = s.changes.pending, 0
-	return pending
+	wasStale, s.changes.isStale = s.changes.isStale, false
+	return wasStale
 }
 
 func (s *session) handleWakeUp() {
@@ -84,11 +73,7 @@ func (s *session) handleWakeUp() {
 // fails it ends the session, because the client would wait for mail in vain.
 func (s *session) reportChanges(allowsExpunge bool) {
 	var err error
-	pending := s.takeChanges()
-	if pending&changedProgress != 0 && s.isPushing() {
-		s.conn.Print("* XVOSTOK PROGRESS\r\n")
-	}
-	if pending&changedMailbox != 0 {
+	if s.takeChanges() {
 		err = s.reportMailbox(allowsExpunge)
 	}
 	if err == nil && s.isPushing() {

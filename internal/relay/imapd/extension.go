@@ -75,7 +75,7 @@ func (s *session) runAPI(c *command) error {
 	return nil
 }
 
-func (s *session) isPushing() bool { return s.selection != nil && s.selection.stopProgressWatch != nil }
+func (s *session) isPushing() bool { return s.selection != nil && s.selection.pushUID != 0 }
 
 // runPush leaves the backlog to the reportChanges that precedes its completion.
 func (s *session) runPush(c *command) error {
@@ -84,20 +84,14 @@ func (s *session) runPush(c *command) error {
 	if err := c.readEnd(); err != nil {
 		return err
 	}
-	s.stopPush()
-	selected := s.selection
-	selected.pushUID, selected.stopProgressWatch = max(firstUID, 1), func() {}
-	if s.WatchProgress != nil {
-		selected.stopProgressWatch = s.WatchProgress(s.owner, func() { s.recordChange(changedProgress, true, false) })
-	}
+	s.selection.pushUID = max(firstUID, 1)
 	s.updateListening()
 	return nil
 }
 
 func (s *session) stopPush() {
 	if s.isPushing() {
-		s.selection.stopProgressWatch()
-		s.selection.stopProgressWatch = nil
+		s.selection.pushUID = 0
 		s.updateListening()
 	}
 }

@@ -46,8 +46,6 @@ func TestPushSendsEachMessageOnceWithoutIdle(t *testing.T) {
 	if pushed := c.readThrough("* 5 FETCH"); !strings.HasSuffix(pushed, "RFC822.SIZE 307200)\r\n") {
 		t.Fatalf("pushed %.200q, expected the size of message 5 without its content", pushed)
 	}
-	(<-s.progressWatchers)()
-	c.readThrough("* XVOSTOK PROGRESS")
 	c.expectUntagged("XVOSTOK API PUT \"/path?a=1\" {4+}\r\nbody", "XVOSTOK API 201 {35}\r\nalice@relay.test PUT /path?a=1 body")
 	c.expectUntagged("UNSELECT")
 	s.deliverMessage(6)

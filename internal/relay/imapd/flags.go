@@ -97,12 +97,14 @@ func (s *session) updateFlags(page []entry, cleared, added mailbox.Flags) error 
 	if added&mailbox.FlagDeleted != 0 {
 		defer s.server.deletions.record(s.owner, page)
 	}
-	return s.Store.Update(s.ctx, func(tx *store.Tx) (err error) {
-		for index := range page {
-			if page[index].Flags, _, err = s.Mailboxes.UpdateFlags(tx, s.owner, page[index].UID, cleared, added); err != nil {
-				return err
-			}
-		}
-		return nil
+	uids := make([]uint32, len(page))
+	for index := range page {
+		uids[index], page[index].Flags = page[index].UID, page[index].Flags&^cleared|added
+	}
+	return s.Store.Update(s.ctx, func(tx *store.Tx) error {
+		return s.Mailboxes.UpdateFlagsOfAll(tx, s.owner, uids, cleared, added, func(uid uint32, flags mailbox.Flags) {
+			index, _ := slices.BinarySearch(uids, uid)
+			page[index].Flags = flags
+		})
 	})
 }

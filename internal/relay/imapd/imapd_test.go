@@ -32,10 +32,9 @@ const (
 
 type testServer struct {
 	*mailboxtest.Fixture
-	t                *testing.T
-	endpoint         string
-	tokens           chan string
-	progressWatchers chan func()
+	t        *testing.T
+	endpoint string
+	tokens   chan string
 }
 
 // failingWriter fails the test if the server logs an error.
@@ -53,7 +52,7 @@ func startServer(t *testing.T, messageCount int) *testServer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result := &testServer{f, t, listener.Addr().String(), make(chan string, 100), make(chan func(), 100)}
+	result := &testServer{f, t, listener.Addr().String(), make(chan string, 100)}
 	server := imapd.New(imapd.Dependencies{
 		Store: f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, MaxMessageBytes: 1 << 20, QuotaBytes: 1 << 20,
 		Gate: admission.New(f.Store, f.Clock, memory, admission.Limits{}), Memory: memory,
@@ -70,10 +69,6 @@ func startServer(t *testing.T, messageCount int) *testServer {
 		ServeAPI: func(request *http.Request, holder account.Account) (int, []byte) {
 			body, _ := io.ReadAll(request.Body)
 			return http.StatusCreated, fmt.Appendf(nil, "%s %s %s %s", holder.Address, request.Method, request.URL, body)
-		},
-		WatchProgress: func(_ address.Address, notify func()) func() {
-			result.progressWatchers <- notify
-			return func() {}
 		},
 	})
 	served := make(chan error)

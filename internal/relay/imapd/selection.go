@@ -38,10 +38,8 @@ type selection struct {
 	// expunged has the indexes that this session has expunged since the last refresh.
 	expunged []span
 
-	// stopProgressWatch is nil unless mail is pushed. Then every message below
-	// pushUID has been sent.
-	stopProgressWatch func()
-	pushUID           uint32
+	// pushUID is 0 unless mail is pushed. Then every message below it has been sent.
+	pushUID uint32
 }
 
 // entry is a selected message.

@@ -33,7 +33,7 @@ const (
 
 var (
 	commandCount = counter.New("imap_commands", "IMAP commands that were received.")
-	wakeUpCount  = counter.New("wake_ups", "Times that an idle IMAP connection was woken for new mail or progress.")
+	wakeUpCount  = counter.New("wake_ups", "Times that an idle IMAP connection was woken for new mail.")
 )
 
 // Dependencies are the collaborators of a Server.
@@ -58,9 +58,6 @@ type Dependencies struct {
 	AddDeviceToken func(ctx context.Context, owner address.Address, token string) error
 	// ServeAPI answers the request of an account that has logged in.
 	ServeAPI func(request *http.Request, holder account.Account) (status int, body []byte)
-	// WatchProgress calls notify, which does not block, whenever the progress of
-	// owner's outgoing mail may have changed.
-	WatchProgress func(owner address.Address, notify func()) (stop func())
 }
 
 // Server is an IMAP server. Its listeners must provide TLS: passwords are accepted

@@ -37,7 +37,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 	imapDependencies := imapd.Dependencies{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
 		MaxMessageBytes: limits.MessageBytes, QuotaBytes: limits.ChatQuotaBytes, ServerMetadata: s.buildServerMetadata(),
-		ServeAPI: apiHandler.ServeTunneled, WatchProgress: set.queue.Watch,
+		ServeAPI: apiHandler.ServeTunneled,
 	}
 	if set.push = s.buildPushService(set); set.push != nil {
 		imapDependencies.AddDeviceToken = set.push.AddToken
@@ -102,7 +102,7 @@ func (s *Server) buildHTTPHandler(set *services, apiHandler *httpd.Handler) http
 		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
 	}))
 	receiver := federation.NewReceiver(federation.ReceiverOptions{
-		Domain: s.config.Domain, Store: s.store, Mailboxes: set.drains.RequireSignedUpdates(set.mailboxes), Logger: s.options.Logger,
+		Domain: s.config.Domain, Store: s.store, Mailboxes: set.mailboxes, Logger: s.options.Logger,
 		LookupTXT:       s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots,
 	})
