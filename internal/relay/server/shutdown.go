@@ -126,4 +126,5 @@ func SetForward(ctx context.Context, directory string, forward Forward) (Forward
 func (s *Server) handleShutdown(mux *http.ServeMux) {
 	handleAdminPost(mux, adminShutdownPath, s.SetShutdown)
 	handleAdminPost(mux, adminForwardPath, s.SetForward)
+	s.handleAccounts(mux)
 }

@@ -1,0 +1,39 @@
+package interop
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+func TestDeltaChatGetsWaitingMailAfterARestore(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	alice, bob := newDeltaChatUser(t, relays, 1, "Alice"), newDeltaChatUser(t, relays, 0, "Bob")
+	_, aliceChatID := alice.importCard(bob.exportCard())
+	_, bobChatID := bob.importCard(alice.exportCard())
+	sendAndWait := func(text string) {
+		lastUID := relays.GetLastCursor(bob.login).UID
+		alice.sendText(aliceChatID, text)
+		relays.WaitUntil("the relay has "+text, func() bool { return relays.GetLastCursor(bob.login).UID > lastUID })
+	}
+	bob.callMethod(nil, "stop_io")
+	sendAndWait("before the backup")
+	directory := relays.Config(0).Directory
+	var archive bytes.Buffer
+	_, err := relay.Backup(t.Context(), directory, &archive)
+	requireNoError(t, err)
+	relays.Stop(0)
+	requireNoError(t, os.RemoveAll(directory))
+	_, err = relay.Restore(t.Context(), directory, bytes.NewReader(archive.Bytes()))
+	requireNoError(t, err)
+	relays.Restart(0)
+	sendAndWait("after the restore")
+	bob.callMethod(nil, "start_io")
+	bob.waitForTexts(bobChatID, "before the backup", "after the restore")
+	sendAndWait("online")
+	bob.waitForTexts(bobChatID, "before the backup", "after the restore", "online")
+}
