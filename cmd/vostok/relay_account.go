@@ -104,7 +104,9 @@ func (c *relayCommands) newAccountActionCommand(action server.AccountAction, des
 }
 
 func printAccount(w io.Writer, info server.AccountInfo) {
-	printField := func(label, format string, arguments ...any) { fmt.Fprintf(w, "%-12s"+format+"\n", append([]any{label + ":"}, arguments...)...) }
+	printField := func(label, format string, arguments ...any) {
+		fmt.Fprintf(w, "%-12s"+format+"\n", append([]any{label + ":"}, arguments...)...)
+	}
 	printField("Address", "%s", info.Address)
 	if info.Password != "" {
 		printField("Password", "%s", info.Password)
@@ -120,4 +122,9 @@ func printAccount(w io.Writer, info server.AccountInfo) {
 	if problem := formatAccountProblem(info); problem != "" {
 		printField("Problem", "%s", problem)
 	}
+}
+
+// listMailboxCommands returns the relay's subcommands that concern its accounts.
+func (c *relayCommands) listMailboxCommands() []*cobra.Command {
+	return []*cobra.Command{c.newAccountCommand()}
 }

@@ -33,11 +33,6 @@ func (t *target) isWindowFull() bool {
 // are forwarded together, so each new relay gets a payload once.
 func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) error {
 	for _, message := range messages {
-		// The relay's own notifications are not encrypted, so the next relay would
-		// refuse them. Devices fetch them from this mailbox.
-		if message.From == "" {
-			continue
-		}
 		var sliceIndexes []int
 		var sliceTargets []address.Address
 		for index, owner := range message.Recipients {

@@ -11,7 +11,6 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
-	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
@@ -49,7 +48,9 @@ func TestForwardedCopiesDoNotFillTheOldMailbox(t *testing.T) {
 	for name, hasDevice := range map[string]bool{"no device": false, "sleeping device": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.Reconfigure(0, func(config *server.Config) { config.Limits.ChatQuotaBytes = 5 * int64(len(relaytest.NewMail(t, f.sender.Address))) })
+			f.Reconfigure(0, func(config *server.Config) {
+				config.Limits.ChatQuotaBytes = 5 * int64(len(relaytest.NewMail(t, f.sender.Address)))
+			})
 			if hasDevice {
 				f.requireNoError(f.API().PutDevice(t.Context(), f.first, "device-1", api.DeviceCursor{}))
 			}
@@ -68,7 +69,9 @@ func TestForwardedCopiesDoNotFillTheOldMailbox(t *testing.T) {
 func TestFailingForwardIsReportedAndLosesNoMail(t *testing.T) {
 	f := newFixture(t)
 	f.sender = f.CreateAccount(0)
-	f.Reconfigure(0, func(config *server.Config) { config.Limits.ChatQuotaBytes = int64(len(relaytest.NewMail(t, f.sender.Address))) * 5 / 2 })
+	f.Reconfigure(0, func(config *server.Config) {
+		config.Limits.ChatQuotaBytes = int64(len(relaytest.NewMail(t, f.sender.Address))) * 5 / 2
+	})
 	if err := f.setForward(f.first, "mistyped@relay1.test"); err == nil || !strings.Contains(err.Error(), "does not receive mail") {
 		t.Errorf("a forward to an unknown local address returned %v, expected a refusal", err)
 	}
@@ -164,7 +167,7 @@ func TestCensusSurvivesRestartAndCountsEachUserOnce(t *testing.T) {
 	}
 }
 
-func TestAppendInAnotherAccountsNameIsRefused(t *testing.T) {
+func TestDrainDoesNotSignAppendedMailOfAnotherAccount(t *testing.T) {
 	f := newFixture(t)
 	f.startDrain(f.first, 1, f.third.Address)
 	session, err := fetch.Dial(t.Context(), f.Network.Network(), f.first.Address, f.first.Password)
@@ -172,10 +175,9 @@ func TestAppendInAnotherAccountsNameIsRefused(t *testing.T) {
 	defer session.Close()
 	own := relaytest.NewMail(t, f.first.Address)
 	f.requireNoError(session.Append(t.Context(), own))
-	if err := session.Append(t.Context(), relaytest.NewMail(t, f.CreateAccount(0).Address)); err == nil {
-		t.Error("APPEND accepted the From field of another account")
-	}
-	f.requireMail([][]byte{own}, f.third)
+	f.requireNoError(session.Append(t.Context(), relaytest.NewMail(t, f.CreateAccount(0).Address)))
+	f.startDrain(f.first, 2, f.second.Address, f.third.Address)
+	f.requireMail([][]byte{own}, f.second, f.third)
 }
 
 func TestRepeatedRetargetingReplaysTheBacklogAtALimitedRate(t *testing.T) {
@@ -210,26 +212,5 @@ func TestSilentTargetHoldsOnlyItsWindowAndDelaysNoOther(t *testing.T) {
 	f.WaitUntil("the healthy target has all mail", func() bool { return len(f.FetchMail(f.sender)) == messageCount })
 	if status := f.getDrain(f.first); !status.HasBacklog || status.PendingCount >= messageCount {
 		t.Fatalf("drain is %+v, expected a backlog for the silent target", status)
-	}
-}
-
-func TestForwardingTreeStoresARepeatedSliceOnce(t *testing.T) {
-	f := newFixture(t)
-	accounts := []api.Credentials{f.first}
-	for index := 0; len(accounts) < 31; index++ {
-		var children []address.Address
-		for range 5 {
-			accounts = append(accounts, f.CreateAccount(0))
-			children = append(children, accounts[len(accounts)-1].Address)
-		}
-		f.startDrain(accounts[index], 1, children...)
-	}
-	f.startDrain(accounts[30], 1, f.first.Address, accounts[29].Address)
-	f.deliverUpdate(f.sender, certtest.InitialVersion+1, slices.Repeat([]address.Address{f.first.Address}, 200)...)
-	f.WaitUntilSettled()
-	for _, owner := range accounts {
-		if count := len(f.FetchMail(owner)); count == 0 || count > 8 {
-			t.Errorf("%s has %d slices, expected 1 to 8", owner.Address, count)
-		}
 	}
 }

@@ -290,7 +290,6 @@ func TestAppendStoresEqualBytesOnce(t *testing.T) {
 		_, data, _ := strings.Cut(command, "\r\n")
 		c.expectReply("FETCH * BODY.PEEK[]", data+")")
 	}
-	c.expectReply(formatAppend("bob@"+mailboxtest.Domain, 10), "tag NO", "another address")
 	c.expectReply("APPEND INBOX {27+}\r\nFrom: a@b.test\r\n\r\ncleartext", "tag NO", "encryption needed")
 	c.expectReply("APPEND INBOX {1048577}", "tag NO [TOOBIG]")
 }

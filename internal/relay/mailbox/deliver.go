@@ -49,8 +49,8 @@ func (s *Service) DeliverBatch(tx *store.Tx, messages []envelope.Envelope) ([][]
 }
 
 // Append stores a message that owner has uploaded, and returns its UID, or 0 for a
-// repeat. message is the result of intake.CheckBody. Mail in the name of another
-// address of this relay is refused, because a drain would sign it.
+// repeat. message is the result of intake.CheckBody. Unless owner is its author, no
+// drain forwards it.
 func (s *Service) Append(tx *store.Tx, owner address.Address, message envelope.Envelope) (uid uint32, result envelope.Result, err error) {
 	prefix := message.Data
 	if message.HasBody() {
@@ -58,14 +58,10 @@ func (s *Service) Append(tx *store.Tx, owner address.Address, message envelope.E
 			return 0, result, err
 		}
 	}
-	if header, err := mailauth.ParseHeader(prefix); err == nil && header.From != owner && header.From.Domain() == owner.Domain() {
-		return 0, envelope.NewResult(554, "5.7.1 the From field names another address of this relay"), nil
-	} else if err != nil {
-		message.DeduplicationKey = nil // A drain then reads the header itself, and skips the message.
-	}
+	header, headerErr := mailauth.ParseHeader(prefix)
 	message.From, message.Recipients, message.Class = owner, []address.Address{owner}, envelope.Chat
 	current := s.newDelivery(tx, []envelope.Envelope{message})
-	current.isUpload = true
+	current.isUpload, current.isLocalOnly = true, headerErr != nil || header.From != owner
 	results, err := current.run()
 	if err != nil {
 		return 0, result, err
@@ -76,9 +72,9 @@ func (s *Service) Append(tx *store.Tx, owner address.Address, message envelope.E
 // delivery is one call of DeliverBatch.
 type delivery struct {
 	*Service
-	tx       *store.Tx
-	messages []envelope.Envelope
-	isUpload bool
+	tx                    *store.Tx
+	messages              []envelope.Envelope
+	isUpload, isLocalOnly bool
 	// isJournalFull makes slices go to runs at once.
 	isJournalFull bool
 	now           time.Time // on the expiry clock
@@ -152,7 +148,7 @@ func (d *delivery) deliverMessage(results []envelope.Result) (err error) {
 	}
 	d.envelopeCount++
 	d.results, d.repeats = results, nil
-	d.entry = Message{From: message.From, Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded}
+	d.entry = Message{From: message.From, Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded, isLocalOnly: d.isLocalOnly}
 	if !message.IsSliced() {
 		d.entry.sourceDomain, d.entry.deduplicationKey = message.SourceDomain, message.DeduplicationKey
 	}
@@ -168,7 +164,7 @@ func (d *delivery) deliverMessage(results []envelope.Result) (err error) {
 		if current == nil {
 			continue
 		}
-		if *appended = append(*appended, current.owner); current.isDraining {
+		if *appended = append(*appended, current.owner); current.isDraining && d.entry.IsForwardable() {
 			drainedIndexes, drainedUIDs = append(drainedIndexes, index), append(drainedUIDs, d.entry.UID)
 			if d.firstDrainedUIDs == nil {
 				d.firstDrainedUIDs = map[*state]uint32{}

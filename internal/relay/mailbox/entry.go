@@ -23,6 +23,7 @@ const (
 	bitUpdate = 1 << (5 + iota)
 	bitForwarded
 	bitPacked
+	bitLocalOnly
 	flagsMask = bitUpdate - 1
 )
 
@@ -52,6 +53,9 @@ type Message struct {
 	IsForwarded bool
 
 	owner address.Address
+	// isLocalOnly is set if no signature proves the author. Another relay would refuse
+	// the message, and this one must not sign it in the name of another account.
+	isLocalOnly bool
 	// storedAt is Received on the expiry clock, to the second.
 	storedAt time.Time
 	blob     store.BlobID
@@ -70,6 +74,11 @@ type Message struct {
 
 // IsSlice reports whether the message is assembled from a shared payload.
 func (m Message) IsSlice() bool { return m.keyPacket != nil }
+
+// IsForwardable reports whether a drain passes the message on. It does not for the
+// relay's own notifications, which are not encrypted, nor for a copy that a device has
+// uploaded or that was imported. Devices fetch those from this mailbox.
+func (m Message) IsForwardable() bool { return m.From != "" && !m.isLocalOnly }
 
 // getBodySize returns the length of the message's part of its blob.
 func (m *Message) getBodySize() int64 { return m.Size - int64(len(m.keyPacket)) }
@@ -91,7 +100,8 @@ func packBit(isSet bool, bit uint64) uint64 {
 
 // appendEntry appends the fields of m as a [store.Encoder] would, without allocating.
 func (m *Message) appendEntry(buffer []byte) []byte {
-	bits := uint64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) | packBit(m.isPacked, bitPacked)
+	bits := uint64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) | packBit(m.isPacked, bitPacked) |
+		packBit(m.isLocalOnly, bitLocalOnly)
 	for _, number := range [...]uint64{uint64(m.UID), bits, uint64(m.Size), uint64(max(m.Received.UnixMicro(), 0)), uint64(m.blob), uint64(m.offset)} {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
@@ -106,8 +116,9 @@ func (m *Message) appendEntry(buffer []byte) []byte {
 func readEntry(row *store.Decoder, owner address.Address) Message {
 	uid, bits := uint32(row.ReadUint()), row.ReadUint()
 	m := Message{
-		UID: uid, Flags: Flags(bits & flagsMask), IsForwarded: bits&bitForwarded != 0, isPacked: bits&bitPacked != 0, owner: owner,
-		Size: int64(row.ReadUint()), Received: row.ReadTime(), blob: store.BlobID(row.ReadUint()), offset: int64(row.ReadUint()),
+		UID: uid, Flags: Flags(bits & flagsMask), IsForwarded: bits&bitForwarded != 0, isPacked: bits&bitPacked != 0, isLocalOnly: bits&bitLocalOnly != 0,
+		owner: owner,
+		Size:  int64(row.ReadUint()), Received: row.ReadTime(), blob: store.BlobID(row.ReadUint()), offset: int64(row.ReadUint()),
 	}
 	if bits&bitUpdate != 0 {
 		m.Class = envelope.Update

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,5 +155,33 @@ func TestRunSweepsDailyAndToleratesWrongClock(t *testing.T) {
 		requireElements(t, f.Deliver(newChat("text", alice)), envelope.Delivered)
 		cancel()
 		requireElements(t, []error{<-result}, nil)
+	})
+}
+
+func TestLongDeletionsAndIndexingFinishInTheBackground(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 5000
+		f := mailboxtest.New(t, mailbox.Limits{MaxRetention: time.Hour}, alice, bob)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go f.Mailboxes.Run(ctx) //nolint:errcheck // It returns nil.
+		f.Update(func(tx *store.Tx) error {
+			_, err := f.Mailboxes.DeliverBatch(tx, slices.Repeat([]envelope.Envelope{newSlices(alice, bob)}, messageCount))
+			return err
+		})
+		uidValidity := f.GetStatus(alice).UIDValidity
+		f.Update(func(tx *store.Tx) error {
+			err := f.Mailboxes.SetDeviceCursor(tx, alice, "phone", uidValidity, messageCount-1)
+			if status, _ := f.Mailboxes.GetStatus(tx, alice); status.MessageCount < messageCount/2 {
+				t.Errorf("one transaction left %d of %d messages, expected a small step", status.MessageCount, messageCount)
+			}
+			return err
+		})
+		time.Sleep(10 * time.Minute)
+		requireElements(t, []int{f.GetStatus(alice).MessageCount, f.GetStatus(bob).MessageCount}, 1, messageCount)
+		requireElements(t, []int{countRowsContaining(f, "key packet 0")}, 1) // The journal is gone.
+		f.Clock.Jump(day)
+		time.Sleep(time.Minute)
+		requireElements(t, []int{f.GetStatus(alice).MessageCount, f.GetStatus(bob).MessageCount}, 1, 0)
 	})
 }
