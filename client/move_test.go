@@ -294,6 +294,7 @@ func TestReachSurvivesTheLossOfTheOutboxRelaysDisk(t *testing.T) {
 			}
 			f.Stop(1)
 			f.requireSuccess(os.RemoveAll(filepath.Join(f.Config(1).Directory, "store")))
+			f.requireSuccess(os.RemoveAll(filepath.Join(f.Config(1).Directory, "store.created")))
 			f.Restart(1)
 			f.Restart(2)
 			if status := mover.requireStatus(); status.State != client.ChangeStateSaved || status.WaitingFor != client.WaitSync {

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/server"
@@ -17,11 +21,11 @@ import (
 const defaultMonitoringAddress = "127.0.0.1:9465"
 
 func (c *relayCommands) newInitCommand() *cobra.Command {
-	var domain, email, certificateFile, keyFile string
+	var domain, email, certificateFile, keyFile, knownRelay string
 	command := &cobra.Command{
 		Use:   "init --domain DOMAIN",
 		Short: "Write the configuration and the keys, and print the DNS records",
-		Example: `  vostok relay init --dir /var/lib/vostok --domain chat.example.org
+		Example: `  vostok relay init --dir /var/lib/vostok --domain chat.example.org --known-relay other.example.net
   vostok relay init --domain chat.example.org --certificate fullchain.pem --key privkey.pem`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,7 +46,13 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 			if err := errors.Join(certificateErr, keyErr); err != nil {
 				return err
 			}
+			if knownRelay == "" {
+				knownRelay = c.askForKnownRelay()
+			}
 			config, err := server.Init(c.directory, server.InitOptions{Domain: domain, Configure: func(config *server.Config) {
+				if knownRelay != "" {
+					config.Records.SuggestedRelays = []string{knownRelay}
+				}
 				config.Monitoring.Listen = defaultMonitoringAddress
 				if certificateFile == "" {
 					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = server.LetsEncryptDirectory, email
@@ -58,10 +68,21 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&domain, "domain", "", "mail `DOMAIN` of the relay")
+	flags.StringVar(&knownRelay, "known-relay", "", "any other Vostok `RELAY`, from which this one learns where its users can keep their records")
 	flags.StringVar(&email, "email", "", "contact `ADDRESS` for Let's Encrypt")
 	flags.StringVar(&certificateFile, "certificate", "", "PEM `FILE` with the certificate chain, instead of Let's Encrypt")
 	flags.StringVar(&keyFile, "key", "", "PEM `FILE` with the key of --certificate")
 	return command
+}
+
+// askForKnownRelay returns an empty string unless an operator at a terminal names a relay.
+func (c *relayCommands) askForKnownRelay() string {
+	if input, isFile := c.app.stdin.(*os.File); c.app.jsonOutput || !isFile || !term.IsTerminal(int(input.Fd())) {
+		return ""
+	}
+	fmt.Fprint(c.app.stderr, "Name any other Vostok relay, so that your users can find each other if yours dies (Enter for none): ")
+	answer, _ := bufio.NewReader(c.app.stdin).ReadString('\n') // The end of the input means none.
+	return strings.TrimSpace(answer)
 }
 
 // checkCertificate verifies that the two files are a key pair for the relay that
@@ -100,5 +121,9 @@ func (c *relayCommands) printSetup(config server.Config) error {
 			fmt.Fprintln(w, "   It then gets its certificate from Let's Encrypt, and accepts their terms of service.")
 		}
 		fmt.Fprintf(w, "3. Verify the set-up: vostok relay check --dir %s\n", config.Directory)
+		if len(config.Records.SuggestedRelays) == 0 {
+			fmt.Fprintln(w, "4. Name any other Vostok relay in records.suggested_relays, or have its operator name yours.")
+			fmt.Fprintln(w, "   Until then, your users cannot find each other if this relay dies.")
+		}
 	})
 }

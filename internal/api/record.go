@@ -44,6 +44,10 @@ type RecordOperation struct {
 	// IfSequence makes Write a compare-and-swap: it must be the stored sequence
 	// number, or 0 if the relay has no record.
 	IfSequence *uint64 `json:"if_sequence,omitempty"`
+	// MustNotGrow and IsFromNewAccount are set by the relay that vouches for a write.
+	// The first admits it only if it replaces a record that is at least as large.
+	MustNotGrow      bool `json:"must_not_grow,omitempty"`
+	IsFromNewAccount bool `json:"new_account,omitempty"`
 	// IsLookup marks the read of a contact's record. An exchange of only such reads
 	// waits up to a second, to be mixed with those of other accounts.
 	IsLookup bool `json:"is_lookup,omitempty"`
@@ -53,6 +57,9 @@ type RecordOperation struct {
 // in order, and different relays are asked in parallel.
 type RecordExchange struct {
 	Operations []RecordOperation `json:"operations"`
+	// IsGreeting, between relays, asks the receiver to check the sender for its list
+	// of record relays.
+	IsGreeting bool `json:"greeting,omitempty"`
 }
 
 // RecordResult is the outcome of one operation.
@@ -63,6 +70,8 @@ type RecordResult struct {
 	// Error is nil for a success. CodeConflict means that a write changed
 	// nothing. After CodeUnavailable, a write may or may not have had its effect.
 	Error *Error `json:"error,omitempty"`
+	// ReplacedBytes is the charged size of the record that a write replaced.
+	ReplacedBytes int `json:"replaced_bytes,omitempty"`
 	// Unchanged is true, and Record is omitted, if a wait ended without a change.
 	Unchanged bool `json:"unchanged,omitempty"`
 }
@@ -104,7 +113,7 @@ func (o RecordOperation) validate() error {
 func (c *Client) ExchangeRecords(ctx context.Context, login Credentials, operations []RecordOperation) ([]RecordResult, error) {
 	call := newRequest(login, http.MethodPost, PathRecordExchange, nil)
 	var response RecordResults
-	call.body = RecordExchange{operations}
+	call.body = RecordExchange{Operations: operations}
 	if err := c.send(ctx, call, &response); err != nil {
 		return nil, err
 	}

@@ -169,10 +169,16 @@ func (c *crashTest) requireCrash() {
 // runWithCrash runs a command with the crash point armed, and recovers with a
 // sync. It ignores other failures, because a relay may be down.
 func (c *crashTest) runWithCrash(device *profile, arguments ...string) {
+	recovery := []string{"sync"}
+	if arguments[0] == "send" {
+		// The crash may precede the save, so the user sends again.
+		arguments = append(arguments, "--idempotency-key", arguments[len(arguments)-1])
+		recovery = arguments
+	}
 	_, err := device.run(c.environment, arguments...)
 	if errors.Is(err, errCrashed) {
 		c.clientCrashCount++
-		_, err = device.run(nil, "sync")
+		_, err = device.run(nil, recovery...)
 	}
 	if err != nil {
 		c.t.Log(err)

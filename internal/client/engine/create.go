@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -31,7 +32,7 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	login := profile.GenerateCredentials(domain)
 	requestContext, cancel := context.WithTimeout(ctx, profile.APITimeout)
 	defer cancel()
-	info, isStock, err := c.Moves.EnsureAccount(requestContext, login, c.DeviceID)
+	info, isStock, err := c.Moves.EnsureAccount(requestContext, login, api.ParseInvitation(relay), c.DeviceID)
 	c.HTTPTransport.CloseIdleConnections()
 	if err != nil {
 		return nil, fmt.Errorf("create an address on %s: %w", domain, err)

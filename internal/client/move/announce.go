@@ -26,8 +26,8 @@ const (
 
 	evidenceStateName = "release_evidence"
 
-	// uploadTimeout limits a request with recipients, in real time.
-	uploadTimeout = 3 * time.Minute
+	// groupsTimeout limits the download of recipients, in real time.
+	groupsTimeout = 3 * time.Minute
 	// maxPlans lets a pass try each of the account's relays. maxRestarts bounds how
 	// often it follows a sibling's newer version.
 	maxPlans    = 2 * api.MaxAddresses
@@ -269,14 +269,18 @@ func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload 
 	if index := p.findAnswer(mailbox); index >= 0 {
 		answer.IsCutOff = p.answers[index].IsCutOff
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
-	defer cancel()
 	for range 2 {
 		crashpoint.Reach("client.announce.before-upload")
 		if p.firstVersion == 0 {
 			crashpoint.Reach("client.announce.before-amend")
 		}
-		list, err := p.API.PutUpload(ctx, mailbox.Credentials, upload)
+		var list api.UploadList
+		err := p.repeatWhileOverloaded(ctx, func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, p.computeUploadTimeout(upload))
+			defer cancel()
+			list, err = p.API.PutUpload(ctx, mailbox.Credentials, upload)
+			return err
+		})
 		crashpoint.Reach("client.announce.after-upload")
 		if p.firstVersion == 0 {
 			crashpoint.Reach("client.announce.after-amend")
@@ -288,6 +292,13 @@ func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload 
 		}
 	}
 	return answer
+}
+
+// computeUploadTimeout grows with the upload, so that a relay that hangs delays a small
+// one's failover by seconds, and a large one passes at 100 kbit/s.
+func (p *pass) computeUploadTimeout(upload api.Upload) time.Duration {
+	const timePerRecipient = 12 * time.Millisecond
+	return profile.APITimeout + time.Duration(upload.CountRecipients())*timePerRecipient
 }
 
 // SleepRealTime waits for a duration of real time, or until ctx ends.

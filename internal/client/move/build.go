@@ -135,7 +135,7 @@ func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []ap
 }
 
 func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups []api.Group, err error) {
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, groupsTimeout)
 	defer cancel()
 	list, err := p.API.ListUploads(ctx, source.Mailbox.Credentials, true)
 	for _, status := range list.Uploads {

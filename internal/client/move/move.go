@@ -75,7 +75,7 @@ func (c *Service) Move(ctx context.Context, relay string, options Options) (Chan
 	return c.changeList(ctx, options, func(current []address.Address) listEdit {
 		index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain })
 		if index < 0 {
-			return listEdit{addedDomain: domain, removed: current}
+			return listEdit{addedDomain: domain, invitation: api.ParseInvitation(relay), removed: current}
 		}
 		return listEdit{subject: current[index], removed: slices.Delete(slices.Clone(current), index, index+1)}
 	})
@@ -88,7 +88,9 @@ func (c *Service) AddAddress(ctx context.Context, relay string) (ChangeResult, e
 	if err != nil {
 		return ChangeResult{}, err
 	}
-	return c.changeList(ctx, Options{}, func([]address.Address) listEdit { return listEdit{addedDomain: domain} })
+	return c.changeList(ctx, Options{}, func([]address.Address) listEdit {
+		return listEdit{addedDomain: domain, invitation: api.ParseInvitation(relay)}
+	})
 }
 
 // RemoveAddress removes one of at least two current addresses and starts its
@@ -107,6 +109,7 @@ func (c *Service) RemoveAddress(ctx context.Context, text string) (ChangeResult,
 type listEdit struct {
 	// addedDomain is the relay of the address to create, or empty.
 	addedDomain string
+	invitation  string
 	removed     []address.Address
 	// subject becomes ChangeResult.Address if no address is created.
 	subject address.Address
@@ -218,13 +221,18 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	if edit.addedDomain != "" {
 		// The address must exist before any contact can learn it.
 		login := profile.GenerateCredentials(edit.addedDomain)
-		offset, err := c.Records.MeasureClockOffset(ctx, profile.AccountRequestTimeout, func(ctx context.Context) (api.Info, error) {
-			info, isStock, err := c.EnsureAccount(ctx, login, a.State.ListLinkedDevices()...)
+		signUp := func(ctx context.Context) (api.Info, error) {
+			info, isStock, err := c.EnsureAccount(ctx, login, edit.invitation, a.State.ListLinkedDevices()...)
 			signUpTime, signUpMark = info.Time, c.Clock.Mark()
 			if err == nil && !isStock {
 				p.created, candidates.Suggested, candidates.Own = login.Address, info.RecordRelays, []string{edit.addedDomain}
 			}
 			return info, err
+		}
+		var offset time.Duration
+		err := c.repeatWhileOverloaded(ctx, func() (err error) {
+			offset, err = c.Records.MeasureClockOffset(ctx, profile.APITimeout, signUp)
+			return err
 		})
 		if err != nil {
 			return ChangeResult{}, fmt.Errorf("create an address on %s: %w", edit.addedDomain, err)

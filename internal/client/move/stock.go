@@ -34,8 +34,8 @@ const (
 
 // EnsureAccount creates the account if it does not exist. On a stock relay the
 // first IMAP login does that, and info has only this device's time.
-func (c *Service) EnsureAccount(ctx context.Context, login api.Credentials, devices ...api.ID) (info api.Info, isStock bool, err error) {
-	if info, err = c.API.CreateAccount(ctx, login, devices...); !errors.Is(err, api.ErrUnsupported) {
+func (c *Service) EnsureAccount(ctx context.Context, login api.Credentials, invitation string, devices ...api.ID) (info api.Info, isStock bool, err error) {
+	if info, err = c.API.AcceptInvitation(ctx, login, invitation, devices...); !errors.Is(err, api.ErrUnsupported) {
 		return info, false, err
 	}
 	session, err := fetch.Dial(ctx, c.Network, login.Address, login.Password)

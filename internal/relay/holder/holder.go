@@ -124,7 +124,6 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 	if err != nil {
 		return list, err
 	}
-	published := s.publishRelease(ctx, request)
 	var uploads []*upload
 	isFirst := false
 	err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
@@ -140,7 +139,7 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 		if err := s.mergeUpload(tx, stored, request, content, groups); err != nil {
 			return err
 		}
-		s.activateUpload(tx, stored, published)
+		s.activateUpload(tx, stored, request)
 		if uploads, err = evictUpload(tx, uploads, stored); err != nil {
 			return err
 		}
@@ -221,34 +220,25 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	return saveUpload(tx, u)
 }
 
-// publishRelease returns the sequence number of the request's release record if two
-// record relays have it or a greater one, and otherwise 0. It precedes the reply, after
-// which the device may go offline and rely on older versions being superseded.
-func (s *Service) publishRelease(ctx context.Context, request api.Upload) uint64 {
-	if request.IsPublished || len(request.RecordRelays) == 0 {
-		return request.Release.Sequence
-	}
+// Publish writes the release record of a stored upload at once, unless the device has.
+// Call it before the reply, after which the device may go offline and rely on older
+// versions being superseded. The upload's rounds repeat the write until it is confirmed.
+func (s *Service) Publish(ctx context.Context, request api.Upload) {
 	var operations []api.RecordOperation
-	for _, domain := range request.RecordRelays {
-		operations = append(operations, api.RecordOperation{Relay: domain, Key: request.ReleaseKey, Write: &request.Release})
+	for index := 0; index < len(request.RecordRelays) && !request.IsPublished; index++ {
+		operations = append(operations, api.RecordOperation{Relay: request.RecordRelays[index], Key: request.ReleaseKey, Write: &request.Release})
 	}
-	results := slices.DeleteFunc(s.options.Records.ExchangeBatch(ctx, operations), func(result api.RecordResult) bool {
-		return result.Error != nil && result.Error.Code != api.CodeConflict
-	})
-	if len(results) < majority {
-		return 0
-	}
-	return request.Release.Sequence
+	s.options.Records.ExchangeBatch(ctx, operations)
 }
 
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
-func (s *Service) activateUpload(tx *store.Tx, u *upload, published uint64) {
-	id, dueAt, runAt := u.identifier, u.getDueTime(), u.getDueTime()
-	if published == 0 {
-		runAt = clock.Earliest(dueAt, s.options.Clock.Now().Add(batchInterval))
+func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload) {
+	id, row, runAt := u.identifier, activeRow{u.getDueTime(), request.Release.Sequence}, u.getDueTime()
+	if u.isLeased() && !request.IsPublished {
+		row.publishedSequence, runAt = 0, clock.Earliest(row.dueAt, roundUp(s.options.Clock.Now().Add(batchInterval), batchInterval))
 	}
-	tx.Set(id.buildKey(tableActive), activeRow{dueAt, published}.encode())
-	tx.OnCommit(func() { s.scheduler.add(id, dueAt, runAt) })
+	tx.Set(id.buildKey(tableActive), row.encode())
+	tx.OnCommit(func() { s.scheduler.add(id, row.dueAt, runAt) })
 }
 
 // evictUpload deletes the oldest finished upload other than kept if the account has too many.

@@ -49,7 +49,7 @@ type Options struct {
 	Logger    *slog.Logger
 	// Limits and RecordRelays are reported to clients.
 	Limits       api.Limits
-	RecordRelays []string
+	RecordRelays func() []string
 	// Routes are served beside those of the account and its devices.
 	Routes []Route
 }

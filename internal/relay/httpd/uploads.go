@@ -7,12 +7,14 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/holder"
+	"example.org/vostok/internal/relay/records"
 )
 
 // UploadAPI serves api.PathUploads.
 type UploadAPI struct {
-	Holder *holder.Service
-	Gate   *admission.Gate
+	Holder  *holder.Service
+	Records *records.Service
+	Gate    *admission.Gate
 }
 
 // ListRoutes returns the endpoints.
@@ -24,12 +26,22 @@ func (h UploadAPI) ListRoutes() []Route {
 }
 
 func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any, error) {
-	return serveLargeBody(request, h.Gate, func(upload api.Upload) (any, error) {
+	var stored api.Upload
+	list, err := serveLargeBody(request, h.Gate, func(upload api.Upload) (any, error) {
 		if err := h.Gate.AdmitRecipients(request.Context(), owner, upload.CountRecipients()); err != nil {
 			return nil, err
 		}
+		if err := h.Records.AdmitUpload(request.Context(), owner, upload); err != nil {
+			return nil, err
+		}
+		stored = api.Upload{RecordRelays: upload.RecordRelays, ReleaseKey: upload.ReleaseKey, Release: upload.Release, IsPublished: upload.IsPublished}
 		return h.Holder.Put(request.Context(), owner, upload)
 	})
+	if err == nil {
+		// A slow record relay must not keep other uploads waiting for the gate.
+		h.Holder.Publish(request.Context(), stored)
+	}
+	return list, err
 }
 
 func (h UploadAPI) listUploads(request *http.Request, owner address.Address) (any, error) {

@@ -42,7 +42,10 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 	if areLookups(operations) {
 		return s.lookUp(ctx, owner, operations)
 	}
-	return s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt)), nil
+	refund := s.chargeWrites(ctx, owner, operations)
+	results := s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt))
+	refund(results)
+	return results, nil
 }
 
 // ExchangeBatch is Exchange for any number of the relay's own operations, which must be
@@ -141,7 +144,7 @@ func (s *Service) forwardOperations(ctx context.Context, domain string, operatio
 	timeout, start := s.options.Clock.ShortenTimeout(forwardTimeout), time.Now()
 	forwardCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	results, err := s.sendOperations(forwardCtx, domain, operations)
+	results, err := s.sendExchange(forwardCtx, domain, api.RecordExchange{Operations: operations})
 	if ctx.Err() == nil {
 		// A slow failure, such as an unreachable host, delays exchanges like silence.
 		s.setSilent(domain, err != nil && time.Since(start) >= timeout/4)

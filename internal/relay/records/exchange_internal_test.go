@@ -73,7 +73,7 @@ func TestRepeatedWriteReportsOnlyACertainConflict(t *testing.T) {
 			t.Fatal(err)
 		}
 		service := &Service{options: Options{Peers: fixedTransport{Status: peer.StatusOK, Body: body, IsRepeat: test.isRepeat}}}
-		results, err := service.sendOperations(t.Context(), "other.test", []api.RecordOperation{{Write: &record.Record{Sequence: writtenSequence}}})
+		results, err := service.sendExchange(t.Context(), "other.test", api.RecordExchange{Operations: []api.RecordOperation{{Write: &record.Record{Sequence: writtenSequence}}}})
 		if err != nil || results[0].Error.Code != test.expected {
 			t.Errorf("%+v: the results are %+v with error %v", test, results, err)
 		}

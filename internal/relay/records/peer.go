@@ -9,11 +9,13 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/store"
 )
 
-// sendOperations has the relay at domain apply operations, charged to this one.
-func (s *Service) sendOperations(ctx context.Context, domain string, operations []api.RecordOperation) ([]api.RecordResult, error) {
-	body, err := json.Marshal(api.RecordExchange{Operations: operations})
+// sendExchange has the relay at domain apply the operations, charged to this one.
+func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.RecordExchange) ([]api.RecordResult, error) {
+	operations := exchange.Operations
+	body, err := json.Marshal(exchange)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +61,10 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	if err != nil {
 		return peer.Response{Status: peer.StatusMalformed, Body: []byte(err.Error())}
 	}
-	results, err := s.Apply(ctx, request.Sender, exchange.Operations)
+	if exchange.IsGreeting && s.directory != nil {
+		s.directory.handleGreeting(request.Sender)
+	}
+	results, err := s.Apply(store.WithOwner(ctx, store.Owner("peer:"+request.Sender)), request.Sender, exchange.Operations)
 	if err == nil {
 		body, err = json.Marshal(api.RecordResults{Results: results})
 	}

@@ -28,6 +28,7 @@ const (
 	tableRecords = store.TableRecord + iota // key -> row
 	tableUsage                              // voucher -> bytes
 	tableTimers
+	tableListings // domain -> whether it is suggested
 )
 
 const (
@@ -47,12 +48,15 @@ type Options struct {
 	Domain string
 	Store  *store.Store
 	// Peers sends requests that other relays can attribute to Domain.
-	Peers  peer.Caller
-	Clock  *clock.Clock
-	Logger *slog.Logger
+	Peers peer.Caller
+	// Clock times the limits. ExpiryClock ends the Lifetime.
+	Clock, ExpiryClock *clock.Clock
+	Logger             *slog.Logger
 	// VoucherQuotaBytes bounds what one other operator's relays can store here.
 	// They can write that much per hour.
 	VoucherQuotaBytes int64
+	// IdentifyClient describes the origin of an account's request.
+	IdentifyClient func(context.Context) Client
 }
 
 // Service is the record store of one relay. It is safe for concurrent use.
@@ -63,6 +67,10 @@ type Service struct {
 	accountOperations *ratelimit.Limiter[address.Address]
 	accountBytes      *ratelimit.Limiter[address.Address]
 	voucherBytes      *ratelimit.Limiter[string]
+	accountGrowth     *ratelimit.Limiter[address.Address]
+	clientGrowth      *ratelimit.Limiter[string]
+	// directory is nil until OpenDirectory.
+	directory *Directory
 
 	mutex    sync.Mutex
 	watchers map[record.Key]*watcher
@@ -77,15 +85,27 @@ func New(options Options) *Service {
 		accountOperations: ratelimit.New[address.Address](options.Clock, accountOperationsPerHour, time.Hour),
 		accountBytes:      ratelimit.New[address.Address](options.Clock, accountBytesPerDay, 24*time.Hour),
 		voucherBytes:      ratelimit.New[string](options.Clock, int(options.VoucherQuotaBytes), time.Hour),
+		accountGrowth:     ratelimit.New[address.Address](options.Clock, accountGrowthPerDay, 24*time.Hour),
+		clientGrowth:      ratelimit.New[string](options.Clock, clientGrowthPerDay, 24*time.Hour),
 		watchers:          map[record.Key]*watcher{},
 		silentUntil:       map[string]time.Time{},
 	}
-	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.expireRecord)
+	s.timers = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableTimers, s.expireRecord)
 	return s
 }
 
-// Run deletes expired records until ctx is done.
-func (s *Service) Run(ctx context.Context) error { return s.timers.Run(ctx) }
+// Run deletes expired records and maintains the directory until ctx is done.
+func (s *Service) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	if s.directory != nil {
+		workers.Go(func() { s.directory.run(ctx) })
+	}
+	return s.timers.Run(ctx)
+}
+
+// GetDirectory returns the result of OpenDirectory.
+func (s *Service) GetDirectory() *Directory { return s.directory }
 
 // row is a stored record. The zero value stands for none.
 type row struct {
@@ -183,7 +203,7 @@ func (s *Service) checkOperation(voucher string, operation api.RecordOperation) 
 }
 
 func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row) (api.RecordResult, error) {
-	written, now := *operation.Write, s.options.Clock.Now()
+	written, now := *operation.Write, s.options.ExpiryClock.Now()
 	isExpected := operation.IfSequence == nil || *operation.IfSequence == stored.Sequence
 	if !written.Equal(stored.Record) && (!isExpected || written.Sequence <= stored.Sequence) {
 		return api.RecordResult{Record: stored.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", stored.Sequence)}, nil
@@ -196,8 +216,11 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	}
 	// A full quota still admits a change that does not make a record larger.
 	isLarger := stored.Sequence == 0 || len(written.Ciphertext) > len(stored.Ciphertext)
-	if isLarger && !isExempt && int64(usage)+int64(countChargedBytes(written)) > s.options.VoucherQuotaBytes {
-		return api.RecordResult{Error: api.Errorf(api.CodeForbidden, "%s has used its record quota of %d bytes", voucher, s.options.VoucherQuotaBytes)}, nil
+	if isLarger && operation.MustNotGrow {
+		return api.RecordResult{Error: api.Errorf(api.CodeRateLimited, "your account or your IP address has added too many bytes of records today")}, nil
+	}
+	if refusal := s.checkGrowth(voucher, int64(usage), operation); isLarger && !isExempt && refusal != nil {
+		return api.RecordResult{Error: refusal}, nil
 	}
 	if stored.Sequence == 0 {
 		s.timers.Add(tx, now.Add(Lifetime), operation.Key[:])
@@ -205,7 +228,11 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	tx.Set(buildKey(operation.Key), store.NewEncoder(1).
 		PutUint(written.Sequence).PutBytes(written.Ciphertext).PutBytes(written.Signature).PutString(voucher).PutTime(now).Bytes())
 	tx.OnCommit(func() { s.notifyWatchers(operation.Key) })
-	return api.RecordResult{}, errors.Join(refundRecord(tx, stored), tx.AddUint(buildUsageKey(voucher), int64(countChargedBytes(written))))
+	var result api.RecordResult
+	if stored.Sequence != 0 {
+		result.ReplacedBytes = countChargedBytes(stored.Record)
+	}
+	return result, errors.Join(refundRecord(tx, stored), tx.AddUint(buildUsageKey(voucher), int64(countChargedBytes(written))))
 }
 
 func refundRecord(tx *store.Tx, stored row) error {
@@ -222,7 +249,7 @@ func (s *Service) expireRecord(tx *store.Tx, reference []byte) error {
 	if err != nil {
 		return err
 	}
-	if expiresAt := stored.writtenAt.Add(Lifetime); s.options.Clock.Now().Before(expiresAt) {
+	if expiresAt := stored.writtenAt.Add(Lifetime); s.options.ExpiryClock.Now().Before(expiresAt) {
 		s.timers.Add(tx, expiresAt, reference)
 		return nil
 	}

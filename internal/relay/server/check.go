@@ -151,12 +151,15 @@ func (c checker) greetService(ctx context.Context, connection net.Conn, service 
 func (c checker) checkRecordRelays(ctx context.Context) Finding {
 	const check = "records"
 	domains := c.config.listRecordRelays(c.network)
+	if info, err := fetchInfo(ctx, c.network, c.config.Domain); err == nil && len(info.RecordRelays) >= minRecordRelayCount {
+		domains = info.RecordRelays // The running relay knows the public list.
+	}
 	if problems := checkOtherRelays(ctx, c.network, domains, false); len(problems) > 0 {
 		return Finding{check, SeverityWarning, strings.ReplaceAll(errors.Join(problems...).Error(), "\n", "; ")}
 	}
 	if len(domains) < minRecordRelayCount {
 		return Finding{check, SeverityWarning, fmt.Sprintf(
-			"records.suggested_relays has %d other relays, expected %d: users need them to find each other if this relay dies", len(domains), minRecordRelayCount)}
+			"this relay knows %d record relays, expected %d: name one in records.suggested_relays, so that users find each other if this relay dies", len(domains), minRecordRelayCount)}
 	}
 	return Finding{check, SeverityOK, fmt.Sprintf("%d record relays answer", len(domains))}
 }

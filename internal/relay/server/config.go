@@ -104,7 +104,8 @@ type RetentionConfig struct {
 
 // RecordsConfig configures the store of signed records.
 type RecordsConfig struct {
-	SuggestedRelays []string `toml:"suggested_relays" comment:"Three or more Vostok relays of other operators, on which your users keep their records."`
+	SuggestedRelays []string `toml:"suggested_relays" comment:"Vostok relays of other operators, on which your users keep their records. With public_list, one is enough."`
+	UsesPublicList  bool     `toml:"public_list" comment:"Learn further record relays from those, and offer this relay's record store to their users."`
 	QuotaBytes      int64    `toml:"quota_bytes" comment:"How much the users of one other operator can store here."`
 }
 
@@ -150,7 +151,7 @@ func NewConfig(directory, domain string) Config {
 		Limits:     newLimitsConfig(),
 		Apps:       AppsConfig{NotifierURL: defaultNotifierURL},
 		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
-		Records:    RecordsConfig{QuotaBytes: 2 << 30},
+		Records:    RecordsConfig{UsesPublicList: true, QuotaBytes: 2 << 30},
 		Outbox:     OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
 		Federation: FederationConfig{BatchDelay: Duration(3500 * time.Millisecond)},
 		Retention: RetentionConfig{

@@ -1,30 +1,40 @@
 package server
 
 import (
-	"bytes"
-	"crypto/sha256"
+	"context"
 	"slices"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/records"
 )
 
-// suggestedRecordRelayCount leaves a client spares beyond the three it needs.
-const suggestedRecordRelayCount = 6
-
-// listRecordRelays returns the relays that clients are told to keep their
-// records on. On a local network the default is a fixed choice among the others,
-// which spreads the records and keeps the number of peerings small.
+// listRecordRelays returns the other relays that the list of record relays starts
+// from. On a local network the default is all of them.
 func (c *Config) listRecordRelays(relays *network.Network) []string {
-	isOwnDomain := func(domain string) bool { return domain == c.Domain }
-	if configured := c.Records.SuggestedRelays; len(configured) > 0 {
-		return slices.DeleteFunc(slices.Clone(configured), isOwnDomain)
+	domains := c.Records.SuggestedRelays
+	if len(domains) == 0 {
+		domains = relays.Domains()
 	}
-	domains := slices.DeleteFunc(slices.Clone(relays.Domains()), isOwnDomain)
-	ranks := map[string][]byte{}
-	for _, domain := range domains {
-		digest := sha256.Sum256([]byte(c.Domain + " " + domain))
-		ranks[domain] = digest[:]
-	}
-	slices.SortFunc(domains, func(first, second string) int { return bytes.Compare(ranks[first], ranks[second]) })
-	return domains[:min(len(domains), suggestedRecordRelayCount)]
+	return slices.DeleteFunc(slices.Clone(domains), func(domain string) bool { return domain == c.Domain })
+}
+
+func (s *Server) buildRecordService(ctx context.Context, set *services) error {
+	set.records = records.New(records.Options{
+		Domain: s.config.Domain, Store: s.store, Peers: set.peers, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
+		VoucherQuotaBytes: s.config.Records.QuotaBytes,
+		IdentifyClient: func(ctx context.Context) (client records.Client) {
+			client.Name, client.IsNewAccount = admission.DescribeClient(ctx)
+			return client
+		},
+	})
+	known := s.config.listRecordRelays(s.options.Network)
+	_, err := set.records.OpenDirectory(ctx, records.DirectoryOptions{
+		Known: known, IsPublic: s.config.Records.UsesPublicList, IsClosed: len(known) > 0 && len(s.config.Records.SuggestedRelays) == 0,
+		GetInfo: func(ctx context.Context, domain string) (api.Info, error) {
+			return fetchInfo(ctx, s.options.Network, domain)
+		},
+	})
+	return err
 }

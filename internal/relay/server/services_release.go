@@ -8,7 +8,6 @@ import (
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/outbox"
 	"example.org/vostok/internal/relay/queue"
-	"example.org/vostok/internal/relay/records"
 )
 
 func (s *Server) buildReleaseServices(ctx context.Context, set *services) (err error) {
@@ -18,16 +17,15 @@ func (s *Server) buildReleaseServices(ctx context.Context, set *services) (err e
 		RestartGrace: time.Duration(s.config.Outbox.RestartGrace),
 	})
 	set.queue.HandleResults(queue.KindAnnouncement, set.outbox.RecordOutcomes)
-	set.records = records.New(records.Options{
-		Domain: domain, Store: s.store, Peers: set.peers, Clock: timeSource, Logger: logger,
-		VoucherQuotaBytes: s.config.Records.QuotaBytes,
-	})
+	if err := s.buildRecordService(ctx, set); err != nil {
+		return err
+	}
 	set.routes = append(set.routes, httpd.AnnouncementAPI{Outbox: set.outbox, Gate: set.gate}.ListRoutes()...)
 	set.routes = append(set.routes, httpd.RecordAPI{Records: set.records}.ListRoutes()...)
 	set.holder, err = holder.New(ctx, holder.Options{
 		Domain: domain, Store: s.store, Queue: set.queue, Records: set.records, Clock: timeSource, ExpiryClock: set.expiryClock, Logger: logger,
 	})
-	set.routes = append(set.routes, httpd.UploadAPI{Holder: set.holder, Gate: set.gate}.ListRoutes()...)
+	set.routes = append(set.routes, httpd.UploadAPI{Holder: set.holder, Records: set.records, Gate: set.gate}.ListRoutes()...)
 	return err
 }
 

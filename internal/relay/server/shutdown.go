@@ -39,7 +39,10 @@ func (s *Server) SetShutdown(ctx context.Context, shutdown *ShutdownNotice) (res
 			return result, err
 		}
 	}
-	return result, s.useServices(func(set *services) error { return set.shutdown.SetNotice(ctx, result.Notice) })
+	return result, s.useServices(func(set *services) error {
+		defer set.records.GetDirectory().Announce()
+		return set.shutdown.SetNotice(ctx, result.Notice)
+	})
 }
 
 // SetShutdown calls [Server.SetShutdown] on the relay that runs in directory.

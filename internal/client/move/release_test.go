@@ -1,0 +1,228 @@
+package move_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/simtest"
+)
+
+// network gives alice three record relays on which nobody has an address, among others.
+const network = `
+relay old
+relay new
+relay second
+relay other
+relay far
+relay spare
+user bob other
+user carol far offline
+`
+
+const (
+	offlineMover = network + "user alice old offline\ncontacts alice bob carol\n"
+	onlineMover  = network + "user alice old\ncontacts alice bob carol\n"
+	twoDevices   = network + "user alice old devices=2 offline\ncontacts alice bob carol\n"
+	// withStandby ends with the holder on new and the standby on old, due at 12m and 13m.
+	withStandby = offlineMover + "0s add alice new\n"
+)
+
+// runStrictly fails t if the checker had to exempt anything but the allowed causes.
+func runStrictly(t *testing.T, schedule string, options simtest.Options, allowed ...string) simtest.Result {
+	t.Helper()
+	result := simtest.RunText(t, schedule, options)
+	if result.Summary == nil {
+		return result
+	}
+	counts := maps.Clone(result.Summary.Exemptions)
+	if counts == nil {
+		counts = map[string]int64{}
+	}
+	maps.Copy(counts, result.Summary.SecondSets)
+	counts[check.CounterRepeatedCopies] = result.Summary.Counters[check.CounterRepeatedCopies]
+	for cause, count := range counts {
+		if count > 0 && !slices.Contains(allowed, cause) {
+			t.Errorf("the run has %d cases of %s, expected none", count, cause)
+		}
+	}
+	if result.Summary.Promises.Reach.Checked == 0 {
+		t.Error("the run checked no update")
+	}
+	return result
+}
+
+// Holder and standby are due a minute apart, so each fault meets the handover.
+func TestBriefFaultOfAHolderRepeatsNothing(t *testing.T) {
+	for name, fault := range map[string]string{
+		"down across the release":       "11m30s kill new for=3m",
+		"paused across the release":     "11m59s pause new for=3m",
+		"paused after its claim":        "12m5s50ms pause new for=3m",
+		"crash after its claim":         "1m crash new relay.outbox.before-release for=3m",
+		"crash after queueing":          "1m crash new relay.outbox.after-release for=3m",
+		"crash before its report":       "1m crash new relay.outbox.before-report for=3m",
+		"crash after a batch":           "11m crash new relay.queue.after-send for=3m",
+		"power loss":                    "11m59s power_loss new for=3m",
+		"slow":                          "11m latency new 2s for=3m",
+		"cut off from the device":       "10s online alice\n1m partition new from=alice for=30m",
+		"cut off from a destination":    "11m partition new from=other for=3m",
+		"cut off from every relay":      "11m no_outbound new for=3m",
+		"standby down":                  "12m30s kill old for=3m",
+		"down while the device is back": "11m30s kill new for=3m\n11m40s online alice",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, withStandby+fault, simtest.Options{}) })
+	}
+}
+
+func TestChangeOfLeaderRepeatsNothing(t *testing.T) {
+	if !simtest.HasOverlay() {
+		t.Skip("three-node relays need the runtime overlay")
+	}
+	for _, point := range []string{"before-release", "after-release", "before-report"} {
+		t.Run(point, func(t *testing.T) {
+			schedule := strings.Replace(withStandby, "relay new", "relay new nodes=3", 1)
+			runStrictly(t, schedule+"1m crash new.leader relay.outbox."+point+" for=3m", simtest.Options{})
+		})
+	}
+}
+
+func TestChangeReachesEveryContactInTime(t *testing.T) {
+	for name, schedule := range map[string]string{
+		"holder dies during the hold, all devices off":   withStandby + "5m destroy new",
+		"holder dies with its claim, all devices off":    withStandby + "1m crash new relay.outbox.before-release\n13m destroy new",
+		"holder dies with a contact pending":             withStandby + "11m kill far for=10m\n15m destroy new",
+		"holder cannot connect out, standby can":         withStandby + "1m no_outbound new",
+		"new relay cannot connect out, old one can":      offlineMover + "0s no_outbound new\n1s move alice new",
+		"only holder stops connecting out, device on":    onlineMover + "0s move alice new\n1m no_outbound new",
+		"only holder loses its disk, device on":          onlineMover + "0s move alice new\n5m erase new",
+		"crash after saving, sibling online":             twoDevices + "0s online alice.1\n1s crash alice.0 client.move.after-save\n2s move alice.0 new",
+		"domain is missing at the release":               offlineMover + "0s move alice new\n11m no_dns far for=10m",
+		"contact turns up after the release":             offlineMover + "user dave other offline\nknows dave alice\n0s move alice new\n1h import alice dave",
+		"contact moves off a dead relay":                 onlineMover + "0s destroy far\n1m move alice new\n5m move carol second",
+		"contact moves twice off dead relays":            onlineMover + "0s destroy far\n1m move alice new\n2m move carol second\n3m destroy second\n20m move carol spare",
+		"contact moves during the hold":                  onlineMover + "0s move alice new\n1m move carol second now",
+		"move does not know the contact's waiting move":  offlineMover + "0s move carol second now\n5m destroy far\n10m move alice new",
+		"unblocked after the release":                    offlineMover + "blocks alice carol\n0s move alice new\n1h unblock alice carol\n+1s sync alice",
+		"blocked during the hold":                        withStandby + "5m block alice carol\n+1s sync alice",
+		"two record relays are down":                     offlineMover + "0s move alice new\n5m kill second\n5m kill spare\n5m kill old",
+		"three changes on two devices":                   twoDevices + "0s add alice.0 new\n4m move alice.1 second\n9m move alice.0 spare",
+		"concurrent changes":                             twoDevices + "0s add alice.0 new\n0s add alice.1 second",
+		"only a sibling knows a contact":                 twoDevices + "user dave other offline\nknows dave alice\n0s import alice.0 dave\n0s add alice.0 new\n2m add alice.1 second",
+		"first holder misses the second change":          offlineMover + "0s move alice new\n1m kill new for=5m\n2m move alice second",
+		"first holder is hidden from the second change":  offlineMover + "0s move alice new\n2m move alice second no_forward",
+		"sibling returns after the evidence has expired": twoDevices + "0s move alice.0 new\n2h sync alice.0\n3h jump 40d\n+1h sync alice.1",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
+	}
+}
+
+func TestTwoRelaysMakeOneSetWithoutALease(t *testing.T) {
+	const twoRelays = "relay old\nrelay new\nuser alice old devices=2 offline\nuser bob old\ncontacts alice bob\n"
+	for name, steps := range map[string]string{
+		"burst":             "0s move alice.0 new\n5m move alice.1 old\n9m add alice.0 new",
+		"hidden first":      "0s move alice.0 new\n5m move alice.0 old no_forward",
+		"concurrent change": "0s add alice.0 new\n0s add alice.1 old",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, twoRelays+steps, simtest.Options{}) })
+	}
+}
+
+func getStatus(t *testing.T, w *simtest.World, device string) (status client.Status) {
+	err := w.UseClient(device, func(ctx context.Context, profile *client.Client) (err error) {
+		status, err = profile.GetStatus(ctx)
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	return status
+}
+
+func runSteps(t *testing.T, w *simtest.World, steps ...string) {
+	for _, step := range steps {
+		if err := w.Do(step); err != nil {
+			t.Errorf("%s: %v", step, err)
+		}
+	}
+}
+
+func TestSleepingDeviceCannotRemoveTheLastLiveAddress(t *testing.T) {
+	runStrictly(t, twoDevices, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "add alice.0 new", "sync alice.1", "add alice.0 second", "move alice.0 old now")
+		time.Sleep(time.Hour)
+		runSteps(t, w, "jump 31d")
+		if err := w.Do("remove alice.1 old"); err == nil || !strings.Contains(err.Error(), "last address") {
+			t.Errorf("the stale removal returned %v, expected a refusal to remove the last address", err)
+		}
+		runSteps(t, w, "send bob alice")
+	}})
+}
+
+func TestRestoredSoleDeviceRecoversItsLaterAddress(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"old relay drains":  {"move alice new now"},
+		"old relay is dead": {"move alice new now", "destroy old"},
+		"no forwarding":     {"move alice new now no_forward"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunText(t, offlineMover, simtest.Options{Script: func(w *simtest.World) {
+				runSteps(t, w, append([]string{"backup alice"}, steps...)...)
+				time.Sleep(time.Hour)
+				runSteps(t, w, "restore alice")
+				time.Sleep(time.Minute)
+				_ = w.Do("sync alice") // A dead relay fails it.
+				if addresses := getStatus(t, w, "alice").Addresses; len(addresses) != 1 || addresses[0].Domain() != w.GetDomain("new") {
+					t.Errorf("the restored device has %v, expected the address on new", addresses)
+				}
+				runSteps(t, w, "send bob alice")
+			}})
+		})
+	}
+}
+
+func TestRelayThatCannotConnectOutIsNamed(t *testing.T) {
+	simtest.RunText(t, offlineMover+"0s destroy old\n0s no_outbound new\n1s move alice new", simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(time.Hour)
+		if status := getStatus(t, w, "alice"); !strings.Contains(status.Problem, "new.test cannot reach") || status.Contacts.Reached != 0 || status.WaitingFor == "" {
+			t.Errorf("status is %+v, expected nobody reached and the relay named", status)
+		}
+	}})
+}
+
+func TestRefusalOfARecordRelayReachesTheUser(t *testing.T) {
+	// The records of dave's move leave no room for those of alice's.
+	const schedule = "relay old\nrelay new\nrelay other\nuser alice old offline\nuser dave old offline\nuser bob other\ncontacts bob alice dave\n" +
+		"0s move dave new\n3h move alice new"
+	runStrictly(t, schedule, simtest.Options{
+		ConfigureRelay: func(config *server.Config) { config.Records.QuotaBytes = 4000 },
+		Script: func(w *simtest.World) {
+			time.Sleep(3*time.Hour + time.Minute)
+			if problem := getStatus(t, w, "alice").Problem; !strings.Contains(problem, "refuses your records") || !strings.Contains(problem, "quota") {
+				t.Errorf("the problem is %q, expected the refusal of a record relay", problem)
+			}
+		},
+	})
+}
+
+func TestHiddenRelayIsNoRecordRelayAndNoHolder(t *testing.T) {
+	const threeRelays = "relay old\nrelay new\nrelay other\nuser alice old offline\nuser bob other\ncontacts alice bob\n"
+	for _, option := range []string{"no_forward", "retire_locator"} {
+		t.Run(option, func(t *testing.T) {
+			runStrictly(t, threeRelays, simtest.Options{Script: func(w *simtest.World) {
+				if before := getStatus(t, w, "alice").RecordRelays; !slices.Contains(before, w.GetDomain("old")) {
+					t.Errorf("the record relays are %q, expected the own relay in the third position", before)
+				}
+				runSteps(t, w, "no_outbound new for=5m", "move alice new "+option)
+				if status := getStatus(t, w, "alice"); slices.Contains(status.RecordRelays, w.GetDomain("old")) || status.OutboxRelay != w.GetDomain("new") {
+					t.Errorf("status is %+v, expected no role for the removed relay", status)
+				}
+			}})
+		})
+	}
+}
