@@ -63,7 +63,7 @@ func waitUntil(t testing.TB, attempt func() error) {
 
 // machine is the directory and the process of one node, or of the peer relay.
 type machine struct {
-	host, directory string
+	host, directory, executable string
 	// wrapper precedes the command line, for instance to pin it to cores.
 	wrapper []string
 	process *exec.Cmd // nil while stopped
@@ -86,7 +86,7 @@ func writeNetwork(t testing.TB, directory string, hosts []string) *testNetwork {
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), authority.CertificatePEM(), 0o600))
 	file := network.File{CAFile: "ca.pem", TXTRecords: map[string]string{}}
 	for index, host := range hosts {
-		added := &machine{host: host, directory: filepath.Join(directory, fmt.Sprint("machine", index+1))}
+		added := &machine{host: host, executable: executable, directory: filepath.Join(directory, fmt.Sprint("machine", index+1))}
 		n.machines = append(n.machines, added)
 		domain := replicatedDomain
 		if index == peerIndex {
@@ -144,7 +144,7 @@ func newLocalNetwork(t testing.TB) *testNetwork {
 
 func (n *testNetwork) runCommand(member *machine, arguments ...string) {
 	n.t.Helper()
-	if output, err := exec.Command(executable, append(arguments, "--dir", member.directory)...).CombinedOutput(); err != nil {
+	if output, err := exec.Command(member.executable, append(arguments, "--dir", member.directory)...).CombinedOutput(); err != nil {
 		n.t.Fatalf("vostok %v: %v: %s", arguments, err, output)
 	}
 }
@@ -153,7 +153,7 @@ func (n *testNetwork) runCommand(member *machine, arguments ...string) {
 func (n *testNetwork) spawn(member *machine, environment ...string) {
 	output, err := os.OpenFile(member.directory+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	requireNoError(n.t, err)
-	commandLine := slices.Concat(member.wrapper, []string{executable, "relay", "run", "--dir", member.directory, "--network", n.networkFile})
+	commandLine := slices.Concat(member.wrapper, []string{member.executable, "relay", "run", "--dir", member.directory, "--network", n.networkFile})
 	member.process = exec.Command(commandLine[0], commandLine[1:]...)
 	member.process.Env = append(os.Environ(), environment...)
 	member.process.Stdout, member.process.Stderr = output, output

@@ -1,16 +1,20 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/listener"
@@ -26,14 +30,17 @@ const (
 // cluster runs three nodes in this process, on file systems in memory that
 // forget unsynced writes when asked.
 type cluster struct {
-	t           *testing.T
-	maxLogBytes int64
-	serve       func(node uint64, service network.Service, connection net.Conn)
+	t            *testing.T
+	maxLogBytes  int64
+	tickInterval time.Duration
+	serve        func(node uint64, service network.Service, connection net.Conn)
 
 	mutex    sync.Mutex
 	machines map[uint64]*machine
 	// blocked holds the pairs of nodes between which nothing passes.
 	blocked map[[2]uint64]bool
+	// limiters bound the bytes that each node writes to the connections that it opens.
+	limiters [NodeCount + 1]atomic.Pointer[rate.Limiter]
 }
 
 type machine struct {
@@ -108,7 +115,7 @@ func (c *cluster) start(id uint64) {
 	node, err := Start(Options{
 		Membership: membership, MembershipPath: member.membershipPath, StoreDirectory: "/store", Directory: "/raft",
 		Store:    store.Options{FS: files, Logger: logger, SegmentBytes: testSegmentBytes, MemTableBytes: 1 << 20, CacheBytes: 1 << 20},
-		Listener: member.socket.Attach(), MaxLogBytes: c.maxLogBytes, TickInterval: testTickInterval,
+		Listener: member.socket.Attach(), MaxLogBytes: c.maxLogBytes, TickInterval: cmp.Or(c.tickInterval, testTickInterval),
 		Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return c.dial(ctx, id, address) },
 		Lead: func(ctx context.Context, database *store.Store) error {
 			c.mutex.Lock()
@@ -167,6 +174,18 @@ func (l *link) isBlocked() bool {
 func (l *link) Write(data []byte) (int, error) {
 	if l.isBlocked() {
 		return 0, errors.New("partitioned")
+	}
+	if limiter := l.cluster.limiters[l.nodes[0]].Load(); limiter != nil {
+		// Like TCP, connections share the link packet by packet.
+		for packet := range slices.Chunk(data, limiter.Burst()) {
+			if err := limiter.WaitN(context.Background(), len(packet)); err != nil {
+				return 0, err
+			}
+			if _, err := l.TCPConn.Write(packet); err != nil {
+				return 0, err
+			}
+		}
+		return len(data), nil
 	}
 	return l.TCPConn.Write(data)
 }

@@ -31,8 +31,6 @@ type leadership struct {
 	// database is nil until the services have started.
 	database *store.Store
 	speed    commitSpeed
-	// isComparing is set during compareSpeed.
-	isComparing bool
 	// pendingWrites are finished, in order, as their entries are applied.
 	pendingWrites []pendingWrite
 	// pendingReads wait for the heartbeat round with number readRound.

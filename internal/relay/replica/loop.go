@@ -370,18 +370,22 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 		}
 		state = l.raft.ApplyConfChange(&change)
 	}
+	current := l.leadership
+	isOwn := current != nil && current.term == entry.GetTerm()
+	isWrite := isOwn && entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0
+	if isWrite {
+		current.speed.window.add(current.pendingWrites[0])
+	}
 	if err := l.log.apply(entry, state); err != nil {
 		return err
 	}
-	switch current := l.leadership; {
-	case current == nil || current.term != entry.GetTerm():
-	case !current.isServing:
+	switch {
+	case isOwn && !current.isServing:
 		if current.isServing = true; !l.awaitsUpgrade() {
 			l.startServices()
 		}
-	case entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0:
+	case isWrite:
 		crashpoint.Reach("replica.after-commit")
-		current.speed.add(current.pendingWrites[0])
 		close(current.pendingWrites[0].applied)
 		current.pendingWrites = current.pendingWrites[1:]
 	}

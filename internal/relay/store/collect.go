@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/store/segment"
 )
@@ -366,6 +367,7 @@ func (d *Disk) moveLegacyPage(lower Key) (lastKey Key, err error) {
 	if err != nil {
 		return nil, err
 	}
+	crashpoint.Reach("relay.store.after-legacy-archive")
 	return lastKey, d.replaceRows(len(moved), func(index int) (key, value []byte) {
 		return buildLegacyBlobKey(moved[index].id), nil
 	}, func(batch *pebble.Batch, index int) error {

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+)
+
+// A slow commit does not tell a slow leader from slow links between all nodes, or from
+// overload, where an election would only do harm. So a leader whose commits are slow
+// has its followers time one between themselves.
+const (
+	// A window is slow if a commit took slowCommitTime on average, or took
+	// busyCommitTime and commits filled half of the window.
+	slowWindow, slowWindowCount    = 1500 * time.Millisecond, 2
+	slowCommitTime, busyCommitTime = 400 * time.Millisecond, 40 * time.Millisecond
+	// slowFactor is how much faster the slowest of probeCount probes must be.
+	slowFactor, probeCount = 3, 3
+	maxProbeBytes          = 1 << 20
+	// wakeUpsPerCommit bounds the goroutine switches on a leader's path of a commit.
+	wakeUpsPerCommit = 10
+	// probeInterval separates the comparisons while commits get no slower.
+	probeInterval = time.Minute
+	// slowPenalty is how long the leader then counts as slow. It bounds the
+	// elections if the comparison was wrong.
+	slowPenalty = 5 * time.Minute
+
+	callMeasureCommit = "measure-commit"
+	callStoreProbe    = "store-probe"
+)
+
+// commitSpeed measures a leader's commits.
+type commitSpeed struct {
+	window speedWindow
+	// slowCount is the number of consecutive slow windows.
+	slowCount   int
+	isComparing bool
+	// The last comparison, at comparedAt, was for commits that took comparedTime.
+	comparedAt   time.Time
+	comparedTime time.Duration
+}
+
+type speedWindow struct {
+	start                  time.Time
+	totalTime              time.Duration
+	commitCount, byteCount int
+}
+
+func (w *speedWindow) add(write pendingWrite) {
+	w.totalTime, w.commitCount, w.byteCount = w.totalTime+time.Since(write.startedAt), w.commitCount+1, w.byteCount+write.byteCount
+}
+
+// checkSpeed runs at each tick of a leader.
+func (l *loop) checkSpeed() {
+	current, speed := l.leadership, &l.leadership.speed
+	window := speed.window
+	if time.Since(window.start) < slowWindow {
+		return
+	}
+	speed.window = speedWindow{start: time.Now()}
+	for _, write := range current.pendingWrites {
+		if time.Since(write.startedAt) >= slowCommitTime {
+			window.add(write)
+		}
+	}
+	commitTime := window.totalTime / time.Duration(max(window.commitCount, 1))
+	if speed.slowCount++; commitTime < busyCommitTime || commitTime < slowCommitTime && window.totalTime < slowWindow/2 {
+		speed.slowCount = 0
+	}
+	if speed.slowCount < slowWindowCount || speed.isComparing || time.Since(speed.comparedAt) < probeInterval && commitTime < 2*speed.comparedTime {
+		return
+	}
+	speed.isComparing = true
+	l.node.goroutines.Go(func() {
+		probeTime, err := l.node.probeFollowers(current.ctx, window.byteCount/window.commitCount)
+		// A leader that lacks CPU time is overloaded, as its successor would be.
+		ownTime := commitTime - wakeUpsPerCommit*measureWakeUpDelay()
+		_ = l.node.enqueue(l.node.ctx, func(l *loop) error { // It fails only if the node has stopped.
+			if speed.isComparing = false; err != nil || l.leadership != current || speed.slowCount == 0 {
+				return nil //nolint:nilerr // Without two working followers there is nobody to take over.
+			}
+			if speed.comparedAt, speed.comparedTime = time.Now(), commitTime; ownTime < slowFactor*probeTime {
+				return nil
+			}
+			l.node.logger.Warn("giving up the leadership", "reason", UnfitSlow, "commit_time", commitTime, "commit_time_of_followers", probeTime)
+			l.slowUntil, l.unfit = time.Now().Add(slowPenalty), UnfitSlow
+			// A transfer would wait for the entries that are on their way.
+			for _, remote := range l.node.peers {
+				remote.outbound.replace(nil)
+			}
+			return l.resign(current)
+		})
+	})
+}
+
+// measureWakeUpDelay returns how long a runnable goroutine waits for a processor.
+func measureWakeUpDelay() time.Duration {
+	const sampleCount, interval = 10, 2 * time.Millisecond
+	start := time.Now()
+	for range sampleCount {
+		time.Sleep(interval)
+	}
+	return time.Since(start)/sampleCount - interval
+}
+
+// probeFollowers returns the time that a commit of byteCount bytes would take with a
+// fit follower as the leader.
+func (n *Node) probeFollowers(ctx context.Context, byteCount int) (probeTime time.Duration, err error) {
+	err = errors.New("no follower is fit to lead")
+	for _, id := range n.ListPeers() {
+		if report := n.peers[id].report.Load(); err != nil && report.Role == RoleFollower && report.Unfit == "" {
+			err = n.Call(ctx, id, callMeasureCommit, probeRequest{getThirdNode(n.id, id), min(byteCount, maxProbeBytes)}, &probeTime)
+		}
+	}
+	return time.Duration(float64(probeTime) * max(float64(byteCount)/maxProbeBytes, 1)), err
+}
+
+// probeRequest asks for the time that a commit of ByteCount bytes takes with Peer.
+type probeRequest struct {
+	Peer      uint64 `json:"peer"`
+	ByteCount int    `json:"byte_count"`
+}
+
+func (n *Node) measureCommit(ctx context.Context, request probeRequest) (time.Duration, error) {
+	if n.peers[request.Peer] == nil || request.ByteCount < 0 || request.ByteCount > maxProbeBytes {
+		return 0, fmt.Errorf("invalid probe of %d bytes to node %d", request.ByteCount, request.Peer)
+	}
+	if report := n.peers[request.Peer].report.Load(); report.Role != RoleFollower {
+		return 0, fmt.Errorf("node %d has the role %q", request.Peer, report.Role)
+	}
+	var slowest time.Duration
+	for range probeCount {
+		start, data := time.Now(), make([]byte, request.ByteCount)
+		var group errgroup.Group
+		group.Go(func() error { return n.Call(ctx, request.Peer, callStoreProbe, data, nil) })
+		if _, err := n.storeProbe(ctx, data); errors.Join(err, group.Wait()) != nil {
+			return 0, errors.Join(err, group.Wait())
+		}
+		slowest = max(slowest, time.Since(start))
+	}
+	return slowest, nil
+}
+
+func (n *Node) storeProbe(_ context.Context, data []byte) (struct{}, error) {
+	files, path := n.options.Store.FS, n.buildPath(transitDirectoryName, "probe")
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return struct{}{}, err
+	}
+	_, err = file.Write(data)
+	return struct{}{}, errors.Join(err, file.SyncData(), file.Close(), files.Remove(path))
+}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"example.org/vostok/internal/relay/store"
+)
+
+const packetBytes = 1500
+
+func useDefaultTicks(c *cluster) { c.tickInterval = defaultTickInterval }
+
+// The entry takes longer than any election timeout, on links that are all equal.
+func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
+	c := startCluster(t, useDefaultTicks)
+	leader, _, _ := c.waitUntilRedundant()
+	term := c.getReport(leader).Term
+	for id := range c.machines {
+		c.limiters[id].Store(rate.NewLimiter(400_000, packetBytes))
+	}
+	confirmed := map[store.BlobID][]byte{}
+	c.putBlobs(confirmed, 1, 600_000)
+	c.waitUntilIntact(confirmed)
+	if actual := c.getReport(leader).Term; actual != term {
+		t.Fatalf("the term is %d, expected %d", actual, term)
+	}
+}
+
+func TestSlowLeaderHandsOver(t *testing.T) {
+	c := startCluster(t, useDefaultTicks)
+	slow, other, _ := c.waitUntilRedundant()
+	c.limiters[slow].Store(rate.NewLimiter(80_000, packetBytes))
+	confirmed := map[store.BlobID][]byte{}
+	c.waitUntil("another node leads", func() bool {
+		c.putBlobs(confirmed, 5, 10_000)
+		leader := c.getReport(other).Leader
+		return leader != 0 && leader != slow && c.getReport(slow).Unfit == UnfitSlow
+	})
+	c.waitUntilIntact(confirmed)
+}

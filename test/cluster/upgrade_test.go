@@ -1,0 +1,191 @@
+package cluster
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/server"
+)
+
+const (
+	// previousVariable names the binary of the previous release.
+	previousVariable = "VOSTOK_PREVIOUS_BINARY"
+	// fixturePath holds what that binary wrote: the disks of three killed nodes and of
+	// a killed one-node relay, a backup of the latter, and the mail that they confirmed.
+	fixturePath = "testdata/previous-release.zip"
+)
+
+// newPreviousNetwork returns a grown network that runs the previous release.
+func newPreviousNetwork(t *testing.T) (*testNetwork, *workload) {
+	if os.Getenv(previousVariable) == "" {
+		t.Skipf("%s is not set", previousVariable)
+	}
+	n := newLocalNetwork(t)
+	for _, member := range n.machines {
+		member.executable = os.Getenv(previousVariable)
+	}
+	for _, member := range []*machine{n.machines[0], n.machines[peerIndex]} {
+		n.removeUnknownOptions(member)
+		n.start(member)
+	}
+	n.grow()
+	n.waitUntilRedundant()
+	return n, newWorkload(t, n.networkFile)
+}
+
+func TestNodesUpgradeOneAtATime(t *testing.T) {
+	for name, leaderTurn := range map[string]int{"leader first": 0, "leader second": 1, "leader last": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, load := newPreviousNetwork(t)
+			box := &testMailbox{Login: load.createAccount(replicatedDomain)}
+			firstIndex := n.waitUntilRedundant() + server.NodeCount - leaderTurn
+			for turn := range server.NodeCount {
+				load.fillMailbox(box, 3, 300_000)
+				member := n.machines[(firstIndex+turn)%server.NodeCount]
+				n.stop(member, syscall.SIGTERM)
+				member.executable = executable
+				n.start(member)
+				n.waitUntilRedundant()
+				load.waitUntilComplete(box)
+			}
+			for range server.NodeCount {
+				load.fillMailbox(box, 1, 300_000)
+				leader := n.machines[n.waitUntilRedundant()]
+				n.stop(leader, syscall.SIGKILL)
+				load.waitUntilComplete(box)
+				n.start(leader)
+			}
+		})
+	}
+}
+
+// TestWriteFixture replaces the file at fixturePath, if it does not exist.
+func TestWriteFixture(t *testing.T) {
+	if _, err := os.Stat(fixturePath); err == nil {
+		t.Skipf("%s exists", fixturePath)
+	}
+	n, load := newPreviousNetwork(t)
+	boxes, content := []*testMailbox{{Login: load.createAccount(replicatedDomain)}, {Login: load.createAccount(peerDomain)}}, t.TempDir()
+	// A restart moves the first half of the mail from Pebble's log to its tables.
+	for round := range 2 {
+		if round > 0 {
+			n.start(n.machines...)
+		}
+		for _, box := range boxes {
+			load.fillMailbox(box, 3, 1000)
+		}
+		n.runCommand(n.machines[peerIndex], "relay", "backup", filepath.Join(content, "backup.tar"))
+		for _, member := range n.machines {
+			n.stop(member, syscall.SIGKILL)
+		}
+	}
+	for _, member := range n.machines {
+		copyPresentEntries(t, member.directory, filepath.Join(content, filepath.Base(member.directory)))
+	}
+	encoded, err := json.Marshal(boxes)
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(content, "mail.json"), encoded, 0o600), os.MkdirAll("testdata", 0o700)))
+	file, err := os.Create(fixturePath)
+	requireNoError(t, err)
+	archive := zip.NewWriter(file)
+	requireNoError(t, errors.Join(archive.AddFS(os.DirFS(content)), archive.Close(), file.Close()))
+}
+
+func copyPresentEntries(t *testing.T, from, to string) {
+	for _, name := range diskEntries {
+		requireNoError(t, os.RemoveAll(filepath.Join(to, name)))
+		if _, err := os.Stat(filepath.Join(from, name)); !errors.Is(err, fs.ErrNotExist) {
+			requireNoError(t, os.CopyFS(filepath.Join(to, name), os.DirFS(filepath.Join(from, name))))
+		}
+	}
+}
+
+func extractFixture(t *testing.T) (directory string, boxes []*testMailbox) {
+	archive, err := zip.OpenReader(fixturePath)
+	requireNoError(t, err)
+	directory = t.TempDir()
+	requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	encoded, err := os.ReadFile(filepath.Join(directory, "mail.json"))
+	requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &boxes)))
+	return directory, boxes
+}
+
+func TestDisksOfThePreviousReleaseOpenAcrossCrashes(t *testing.T) {
+	t.Parallel()
+	n := newLocalNetwork(t)
+	files, err := server.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
+	requireNoError(t, err)
+	for index, file := range files {
+		_, err := server.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
+		requireNoError(t, err)
+	}
+	directory, boxes := extractFixture(t)
+	for index, member := range n.machines {
+		copyPresentEntries(t, filepath.Join(directory, filepath.Base(member.directory)), member.directory)
+		point := "replica.after-log-import"
+		if index == peerIndex {
+			point = "relay.store.after-legacy-archive"
+		}
+		n.spawn(member, crashpoint.EnvironmentVariable+"="+point)
+		_ = member.process.Wait() // It crashes.
+		member.process = nil
+	}
+	if count := n.countCrashes(); count != server.NodeCount {
+		t.Fatalf("%d nodes have crashed, expected all", count)
+	}
+	load := newWorkload(t, n.networkFile)
+	for range 2 {
+		n.start(n.machines...)
+		for _, box := range boxes {
+			load.waitUntilComplete(box)
+			load.fillMailbox(box, 1, 1000)
+		}
+		for _, member := range n.machines {
+			n.stop(member, syscall.SIGKILL)
+		}
+	}
+}
+
+func TestBackupOfThePreviousReleaseIsRestored(t *testing.T) {
+	t.Parallel()
+	n := newLocalNetwork(t)
+	directory, boxes := extractFixture(t)
+	restored, member := &machine{directory: t.TempDir(), executable: executable}, n.machines[peerIndex]
+	n.runCommand(restored, "relay", "restore", filepath.Join(directory, "backup.tar"))
+	copyPresentEntries(t, restored.directory, member.directory)
+	n.start(member)
+	newWorkload(t, n.networkFile).waitUntilComplete(boxes[1])
+}
+
+// removeUnknownOptions leaves in member's configuration what its executable accepts.
+func (n *testNetwork) removeUnknownOptions(member *machine) {
+	template := &machine{directory: n.t.TempDir(), executable: member.executable}
+	n.runCommand(template, "relay", "init", "--domain", peerDomain)
+	var configs [2]map[string]any
+	for index, directory := range []string{template.directory, member.directory} {
+		text, err := os.ReadFile(filepath.Join(directory, server.ConfigFileName))
+		requireNoError(n.t, errors.Join(err, toml.Unmarshal(text, &configs[index])))
+	}
+	keepKnownKeys(configs[1], configs[0])
+	text, err := toml.Marshal(configs[1])
+	requireNoError(n.t, errors.Join(err, os.WriteFile(filepath.Join(member.directory, server.ConfigFileName), text, 0o600)))
+}
+
+func keepKnownKeys(table, known map[string]any) {
+	for key, value := range table {
+		if child, isTable := value.(map[string]any); known[key] == nil {
+			delete(table, key)
+		} else if isTable {
+			keepKnownKeys(child, known[key].(map[string]any))
+		}
+	}
+}
