@@ -341,6 +341,11 @@ func (s *Assessment) IsDueOnDevice(now time.Time) bool {
 	return s.IsHeldByDevice && !now.Before(s.deviceReleaseAt)
 }
 
+// HasNewRecipients reports whether a pending contact is in no holder's upload.
+func (s *Assessment) HasNewRecipients() bool {
+	return slices.ContainsFunc(s.pending, func(contact pendingContact) bool { return !contact.isHeld })
+}
+
 // IsComplete reports whether nothing is pending or on its way.
 func (s *Assessment) IsComplete() bool { return s.Stage == StageServed && len(s.pending) == 0 }
 

@@ -58,6 +58,7 @@ func ApplyLocatorWrite(a *Account, host string, version uint32, err error, now t
 	known := Copy{At: now, Digest: formatLocatorDigest(version)}
 	if err != nil {
 		known = Copy{At: now, Failure: a.Progress.Locators[host].Failure.extend(err, now), IsUnsupported: api.HasCode(err, api.CodeForbidden)}
+		known.IsLimited = api.HasCode(err, api.CodeRateLimited)
 	}
 	if a.Progress.Locators == nil {
 		a.Progress.Locators = make(map[string]Copy)

@@ -23,6 +23,8 @@ type Copy struct {
 	Failure Failure   `json:"failure,omitzero"`
 	// IsUnsupported means that the relay refuses records, or does not have the API.
 	IsUnsupported bool `json:"is_unsupported,omitempty"`
+	// IsLimited means that the last write exceeded a rate limit.
+	IsLimited bool `json:"is_limited,omitempty"`
 }
 
 // computeWriteTime returns when to write the content with the given digest to
@@ -112,6 +114,7 @@ func ApplyCopies(a *Account, results []CopyResult, now time.Time) {
 		}
 		if result.Err != nil {
 			known.At, known.Failure = now, known.Failure.extend(result.Err, now)
+			known.IsLimited = api.HasCode(result.Err, api.CodeRateLimited)
 			// A relay that is asked to reach a stock relay answers with CodeForbidden.
 			known.IsUnsupported = known.IsUnsupported || errors.Is(result.Err, api.ErrUnsupported) || api.HasCode(result.Err, api.CodeForbidden)
 		} else {
@@ -165,7 +168,7 @@ func listDomains(addresses []address.Address) (domains []string) {
 func (a *Account) DescribeRecordRefusal() string {
 	for _, host := range a.State.ListRecordRelays() {
 		for _, known := range []Copy{a.Progress.Locators[host], a.Progress.Copies[host]} {
-			if known.IsUnsupported {
+			if known.IsUnsupported || known.IsLimited {
 				return fmt.Sprintf("the record relay %s refuses your records: %s", host, known.Failure.Reason)
 			}
 		}

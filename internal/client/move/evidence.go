@@ -51,7 +51,19 @@ func (p *pass) gatherEvidence(ctx context.Context) error {
 		}
 		p.account.Progress = stored.Progress
 	}
-	p.applyHold()
+	if p.applyHold(); !p.hasSaved && p.Hooks.Refresh != nil && p.assessment.HasNewRecipients() {
+		// A device that was off may know a contact only at an address that they have left,
+		// while another device has reached them at the new one.
+		var err error
+		if err = p.Hooks.Refresh(ctx); err == nil {
+			p.contacts, err = p.readContacts(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		p.tagContacts()
+		p.assess()
+	}
 	return nil
 }
 

@@ -112,6 +112,7 @@ func TestChangeReachesEveryContactInTime(t *testing.T) {
 		"blocked during the hold":                        withStandby + "5m block alice carol\n+1s sync alice",
 		"two record relays are down":                     offlineMover + "0s move alice new\n5m kill second\n5m kill spare\n5m kill old",
 		"three changes on two devices":                   twoDevices + "0s add alice.0 new\n4m move alice.1 second\n9m move alice.0 spare",
+		"sibling has not fetched a contact's move":       twoDevices + "0s move carol second now\n4m move alice.0 new\n30m online alice.1",
 		"concurrent changes":                             twoDevices + "0s add alice.0 new\n0s add alice.1 second",
 		"only a sibling knows a contact":                 twoDevices + "user dave other offline\nknows dave alice\n0s import alice.0 dave\n0s add alice.0 new\n2m add alice.1 second",
 		"first holder misses the second change":          offlineMover + "0s move alice new\n1m kill new for=5m\n2m move alice second",
@@ -196,11 +197,11 @@ func TestRelayThatCannotConnectOutIsNamed(t *testing.T) {
 }
 
 func TestRefusalOfARecordRelayReachesTheUser(t *testing.T) {
-	// The records of dave's move leave no room for those of alice's.
-	const schedule = "relay old\nrelay new\nrelay other\nuser alice old offline\nuser dave old offline\nuser bob other\ncontacts bob alice dave\n" +
-		"0s move dave new\n3h move alice new"
+	// The records of two moves leave no room for those of a third.
+	const schedule = "relay old\nrelay new\nrelay other\nuser alice old offline\nuser dave old offline\nuser bob other\n" +
+		"user erin old offline\ncontacts bob alice dave erin\n0s move dave new\n90m move erin new\n3h move alice new"
 	runStrictly(t, schedule, simtest.Options{
-		ConfigureRelay: func(config *server.Config) { config.Records.QuotaBytes = 4000 },
+		ConfigureRelay: func(config *server.Config) { config.Records.QuotaBytes = 4600 },
 		Script: func(w *simtest.World) {
 			time.Sleep(3*time.Hour + time.Minute)
 			if problem := getStatus(t, w, "alice").Problem; !strings.Contains(problem, "refuses your records") || !strings.Contains(problem, "quota") {
