@@ -33,7 +33,7 @@ func buildStoreOptions(config Config, options Options) store.Options {
 func openStore(ctx context.Context, config Config, options Options) (*store.Store, error) {
 	storeOptions, marker := buildStoreOptions(config, options), config.resolvePath(StoreMarkerName)
 	_, err := storeOptions.FS.Stat(marker)
-	hasMarker := !errors.Is(err, fs.ErrNotExist)
+	storeOptions.MustExist = !errors.Is(err, fs.ErrNotExist)
 	database, err := store.Open(config.resolvePath(storeDirectoryName), storeOptions)
 	if errors.Is(err, store.ErrCorrupt) {
 		return nil, fmt.Errorf("%w; mount the store or restore a backup, or, to start with no accounts and let anyone take their addresses, delete %s and %s",
@@ -48,7 +48,7 @@ func openStore(ctx context.Context, config Config, options Options) (*store.Stor
 	if err == nil {
 		err = prepareStore(ctx, database, config.Domain)
 	}
-	if err == nil && !hasMarker {
+	if err == nil && !storeOptions.MustExist {
 		err = errors.Join(storeOptions.FS.MkdirAll(marker, 0o700), segment.SyncDirectory(storeOptions.FS, storeOptions.FS.PathDir(marker)))
 	}
 	if err != nil {

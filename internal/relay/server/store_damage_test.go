@@ -108,3 +108,21 @@ func TestLostEndOfLogReusesNoUIDAndGivesAwayNoAddress(t *testing.T) {
 	requireNoError(t, err)
 	relays.CreateAccount(0)
 }
+
+func TestRelayDoesNotStartWithoutItsStore(t *testing.T) {
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	login, directory := relays.CreateAccount(0), filepath.Join(relays.Config(0).Directory, "store")
+	submitMails(t, relays, login, 1)
+	relays.Stop(0)
+	requireNoError(t, os.Rename(directory, directory+".unmounted"))
+	for range 2 { // The first attempt leaves an empty directory, as a mount point is.
+		if _, err := server.Start(t.Context(), relays.Config(0), server.Options{}); !errors.Is(err, store.ErrCorrupt) || !strings.Contains(err.Error(), server.StoreMarkerName) {
+			t.Fatalf("Start returned %v, expected ErrCorrupt with the way out", err)
+		}
+	}
+	requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".unmounted", directory)))
+	relays.Restart(0)
+	if count := len(relays.FetchMail(login)); count != 1 {
+		t.Fatalf("the mailbox has %d messages, expected 1", count)
+	}
+}

@@ -72,7 +72,7 @@ func readChunk(source io.Reader, buffer []byte) (length int, err error) {
 		count, err = source.Read(buffer[length:])
 		length += count
 	}
-	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure.
+	if err == io.EOF { // A wrapped io.EOF is a failure.
 		return length, nil
 	}
 	return length, err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -194,18 +195,19 @@ func (d *Disk) closeFiles() (err error) {
 // waitUnlessFailed calls wait, but abandons it soon after the Disk has failed, so
 // that the process can exit.
 func (d *Disk) waitUnlessFailed(wait func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- wait() }()
+	var err error
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		err = wait()
+	}()
 	select {
-	case err := <-result:
-		if failure := d.getFailure(); failure != nil {
-			return failure
-		}
-		return err
+	case <-finished:
+		return cmp.Or(d.getFailure(), err)
 	case <-d.Failed():
 	}
 	select {
-	case <-result:
+	case <-finished:
 	case <-time.After(failedCloseTimeout):
 	}
 	return d.getFailure()

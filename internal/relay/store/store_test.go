@@ -269,7 +269,8 @@ func TestFailedSyncOfATableStopsTheStore(t *testing.T) {
 	})))
 	isFailing.Store(true)
 	go func() {
-		for s.Update(t.Context(), func(tx *Tx) error { tx.Set(buildTestKey(0), make([]byte, 20<<10)); return nil }) == nil {
+		for err := error(nil); err == nil; {
+			err = s.Update(t.Context(), func(tx *Tx) error { tx.Set(buildTestKey(0), make([]byte, 20<<10)); return nil })
 		}
 	}()
 	<-s.Failed()
