@@ -95,6 +95,7 @@ func newAddressCommand(app *application) *cobra.Command {
 				return device.RemoveAddress(ctx, removed)
 			}),
 		},
+		newAddressForgetCommand(app),
 	)
 }
 
@@ -111,7 +112,7 @@ func (app *application) runChange(change func(context.Context, *client.Client, s
 			fmt.Fprintln(w, "Your addresses:", address.Join(result.Addresses, ", "))
 			switch result.State {
 			case client.ChangeStateSaved:
-				fmt.Fprintf(w, "Saved, but no relay has the updates yet: %s\n'vostok sync' or 'vostok run' will finish the change.\n", result.Problem)
+				fmt.Fprintf(w, "Saved, but this device must not stay offline yet: %s\n'vostok sync' or 'vostok run' will finish the change.\n", result.Problem)
 			case client.ChangeStateServed:
 				fmt.Fprintln(w, "Every contact whose relay is reachable has the update.")
 			case client.ChangeStateUnchanged:

@@ -2,19 +2,25 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/terminal"
 )
+
+// maxListedContacts keeps the text short while thousands of updates are held.
+const maxListedContacts = 10
 
 func newStatusCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
-		Short: "Show your addresses, the progress of the last change, and the drains",
+		Short: "Show your addresses, the last change, the drains, and who still lacks what",
 		Args:  requireArguments(),
 		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, _ []string) error {
 			status, err := device.GetStatus(command.Context())
@@ -46,26 +52,68 @@ func printStatus(w io.Writer, status client.Status) {
 		printField("Contacts", "%s", counts)
 	}
 	if status.Problem != "" {
-		printField("Problem", "%s", status.Problem)
+		printField("Problem", "%s", terminal.EscapeLine(status.Problem))
 	}
-	for _, relay := range status.UncancelledRelays {
-		printField("To cancel", "an earlier set of updates on %s; 'vostok sync' tries again", relay)
+	for _, relay := range status.Relays {
+		if relay.Problem != "" {
+			printField("Unreachable", "%s (%s)", relay.Address, terminal.EscapeLine(relay.Problem))
+		}
+	}
+	for _, contact := range status.Pending[:min(len(status.Pending), maxListedContacts)] {
+		printField("Pending", "%s", terminal.EscapeLine(describePending(contact)))
+	}
+	if count := len(status.Pending) - maxListedContacts; count > 0 {
+		printField("Pending", "%d more; 'vostok status --json' lists all", count)
 	}
 	for _, drain := range status.Drains {
 		description := drain.Address.String()
 		if !drain.EndsAt.IsZero() {
 			description += " until " + formatTime(drain.EndsAt)
 		}
-		if !drain.Forwarding && drain.EndsAt.IsZero() {
+		if !drain.Forwarding && (drain.EndsAt.IsZero() || drain.Problem != "") {
 			// The relay has not answered this device, but may have answered another.
 			description += ", forwarding not confirmed"
 		} else if !drain.Forwarding {
 			description += ", not forwarded"
 		}
 		if drain.Problem != "" {
-			description += " (" + drain.Problem + ")"
+			description += " (" + terminal.EscapeLine(drain.Problem) + ")"
 		}
 		printField("Draining", "%s", description)
+	}
+}
+
+func describePending(contact client.PendingContact) string {
+	var parts []string
+	if contact.UpdateReason != "" {
+		parts = append(parts, "your new addresses ("+contact.UpdateReason+")")
+	}
+	if contact.MessageCount == 1 {
+		parts = append(parts, "1 message ("+contact.MessageReason+")")
+	} else if contact.MessageCount > 1 {
+		parts = append(parts, fmt.Sprintf("%d messages (%s)", contact.MessageCount, contact.MessageReason))
+	}
+	return cmp.Or(contact.Name, address.Join(contact.Addresses, ", "), contact.Fingerprint.String()) + " lacks " + strings.Join(parts, " and ")
+}
+
+func newAddressForgetCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "forget ADDRESS",
+		Short: "Stop fetching a draining address on this device",
+		Long: `Stop fetching a draining address on this device, for example because its relay is permanently
+down. A relay that works keeps forwarding. Mail that it does not forward no longer arrives here.`,
+		Example: "  vostok address forget k3v9x2m1q@old.example.org",
+		Args:    requireArguments("ADDRESS"),
+		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
+			if err := device.ForgetAddress(command.Context(), arguments[0]); errors.Is(err, client.ErrNotDraining) {
+				return addHint(err, "'vostok status' lists the draining addresses")
+			} else if err != nil {
+				return err
+			}
+			return app.printResult(map[string]string{"address": arguments[0]}, func(w io.Writer) {
+				fmt.Fprintf(w, "This device no longer fetches %s.\n", arguments[0])
+			})
+		}),
 	}
 }
 
@@ -73,7 +121,7 @@ func printStatus(w io.Writer, status client.Status) {
 func describeProgress(status client.Status) string {
 	switch status.WaitingFor {
 	case client.WaitSync:
-		return "Waiting for 'vostok sync' or 'vostok run' to upload the updates"
+		return "Waiting for 'vostok sync' or 'vostok run' to finish the change"
 	case client.WaitDevice:
 		waiting := status.OutboxRelay + " has no outbox: the device that made the change must be online to send the updates"
 		if !status.ReleaseAt.IsZero() {
@@ -92,6 +140,9 @@ func describeProgress(status client.Status) string {
 		return status.OutboxRelay + " is delivering the updates"
 	case client.WaitContactRelays:
 		return status.OutboxRelay + " keeps trying the relays of the pending contacts"
+	}
+	if status.Contacts.Refused > 0 {
+		return "Some contacts' relays refuse the update; this device tries again while it is online"
 	}
 	return "Finished"
 }

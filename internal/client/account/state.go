@@ -99,7 +99,7 @@ func (s *State) Digest() string {
 	}
 	for _, device := range s.Devices {
 		data = strconv.AppendBool(append(append(data, device.ID...), 1), device.Unlinked)
-		data = strconv.AppendInt(data, int64(device.Protocol), 10)
+		data = strconv.AppendInt(append(strconv.AppendInt(data, int64(device.Protocol), 10), 1), int64(device.RelinkCount), 10)
 	}
 	for _, entry := range s.Announcements {
 		data = append(append(data, entry.ID...), 2)
@@ -201,8 +201,10 @@ type Device struct {
 	// Reserved marks the placeholder of a link file. It holds mail back until a
 	// device imports the file and unlinks it.
 	Reserved bool `json:"reserved,omitempty"`
-	// Unlinked is final: a device that is linked again gets a new ID.
-	Unlinked bool `json:"unlinked,omitempty"`
+	// Unlinked is final for one value of RelinkCount, which a device raises only if no
+	// device is left.
+	Unlinked    bool `json:"unlinked,omitempty"`
+	RelinkCount int  `json:"relink_count,omitempty"`
 	// Protocol is below CurrentProtocol for a device that does not know uploads.
 	Protocol int `json:"protocol,omitempty"`
 }
@@ -217,7 +219,9 @@ func (d *Device) merge(other Device) bool {
 	d.LinkedAt = min(d.LinkedAt, other.LinkedAt)
 	d.Name = max(d.Name, other.Name)
 	d.Reserved = d.Reserved || other.Reserved
-	d.Unlinked = d.Unlinked || other.Unlinked
+	if other.RelinkCount >= d.RelinkCount {
+		d.Unlinked, d.RelinkCount = other.Unlinked || d.Unlinked && other.RelinkCount == d.RelinkCount, other.RelinkCount
+	}
 	d.Protocol = max(d.Protocol, other.Protocol)
 	return *d != before
 }

@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/clock"
 )
 
@@ -120,7 +121,7 @@ type Progress struct {
 	// SiblingActiveAt is when a sibling's write to the account record arrived.
 	SiblingActiveAt time.Time `json:"sibling_active_at,omitzero"`
 	// Drains has an entry for each address whose drain this device has handled.
-	Drains map[address.Address]Drain `json:"drains,omitempty"`
+	Drains map[address.Address]ledger.Drain `json:"drains,omitempty"`
 }
 
 // Account is the shared state together with one device's progress. The caller

@@ -128,10 +128,7 @@ func (c *Service) createDevice(ctx context.Context, directory string, snapshot i
 		if err := cmp.Or(loadErr, err); err != nil {
 			return err
 		}
-		original := account.Device{ID: c.DeviceID}
-		if index := slices.IndexFunc(stored.State.Devices, func(device account.Device) bool { return device.ID == c.DeviceID }); index >= 0 {
-			original = stored.State.Devices[index]
-		}
+		original := findDevice(stored.State, c.DeviceID)
 		c.DeviceID = profile.GenerateDeviceID()
 		name, err := edit(tx, stored.State, original)
 		if err != nil {
@@ -171,7 +168,9 @@ func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error
 	}
 	removed := matches[0]
 	err = c.updateDevices(ctx, func(state *account.State) error {
-		state.PutDevice(account.Device{ID: removed.ID, LinkedAt: account.NewTimestamp(removed.LinkedAt), Unlinked: true})
+		device := findDevice(state, removed.ID)
+		device.Unlinked = true
+		state.PutDevice(device)
 		return nil
 	})
 	if err != nil {
@@ -231,12 +230,40 @@ func (c *Service) linkDevicesOnAllMailboxes(ctx context.Context) {
 	}
 }
 
+// findDevice returns an entry with only the ID if state has none.
+func findDevice(state *account.State, id profile.DeviceID) account.Device {
+	if index := slices.IndexFunc(state.Devices, func(device account.Device) bool { return device.ID == id }); index >= 0 {
+		return state.Devices[index]
+	}
+	return account.Device{ID: id}
+}
+
 // CheckDeviceLinked returns ErrDeviceRemoved if this device was removed. It then
 // also withdraws the links that it renewed before it knew.
+//
+// If devices have removed each other and none is left, it links this one again.
 func (c *Service) CheckDeviceLinked(ctx context.Context) error {
 	a, err := c.Records.ReadAccount()
 	if err != nil || slices.Contains(a.State.ListLinkedDevices(), c.DeviceID) {
 		return err
+	}
+	isRelinked := false
+	err = c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+		if !slices.ContainsFunc(a.State.Devices, func(device account.Device) bool { return !device.Unlinked && !device.Reserved }) {
+			self := findDevice(a.State, c.DeviceID)
+			self.Unlinked, self.RelinkCount = false, self.RelinkCount+1
+			a.State.PutDevice(self)
+			c.Logger.Warn("your devices have removed each other, so this one stays linked")
+		}
+		isRelinked = slices.Contains(a.State.ListLinkedDevices(), c.DeviceID)
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case isRelinked:
+		c.publishDevices(ctx)
+		return nil
 	}
 	c.linkDevicesOnAllMailboxes(ctx)
 	return ErrDeviceRemoved

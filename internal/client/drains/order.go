@@ -8,19 +8,19 @@ import (
 	"example.org/vostok/internal/format/drainorder"
 )
 
-// mailDrainOrder hands the request of step to a current relay, which retries its
+// mailDrainOrder hands the request of obligation to a current relay, which retries its
 // delivery while the device is offline. The mail holds the account state, because
 // the old relay has missed the write of the account record too, and may be the only
 // one through which a sibling can learn of the change.
-func (c *Service) mailDrainOrder(ctx context.Context, a *announce.Account, step announce.DrainStep) error {
+func (c *Service) mailDrainOrder(ctx context.Context, a *announce.Account, obligation Obligation) error {
 	mail, err := c.Moves.BuildStateMail(a.State)
 	if err != nil {
 		return err
 	}
-	if mail.CleartextFields, err = drainorder.FormatField(step.Login, step.Request); err != nil {
+	if mail.CleartextFields, err = drainorder.FormatField(obligation.Login, obligation.Goal.Request); err != nil {
 		return err
 	}
-	mail.AddRecipient(mail.Certificate, []profile.Address{step.Login.Address})
+	mail.AddRecipient(mail.Certificate, []profile.Address{obligation.Login.Address})
 	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
 	defer cancel()
 	_, _, err = c.Outgoing.SubmitMail(ctx, mail)

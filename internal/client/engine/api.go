@@ -160,19 +160,22 @@ func (c *Client) QueueDraft(ctx context.Context, draft chat.Draft) (message chat
 // An error means that nothing changed. Once the change is saved, a failure to
 // queue it is reported in the result, and Sync or Run finishes the work.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
-	return c.Moves.Move(ctx, relay, options)
+	result, err := c.Moves.Move(ctx, relay, options)
+	return c.confirmDrains(ctx, result, err)
 }
 
 // AddAddress adds a new address on relay to the relay list. Errors and the
 // result are as for Move.
 func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
-	return c.Moves.AddAddress(ctx, relay)
+	result, err := c.Moves.AddAddress(ctx, relay)
+	return c.confirmDrains(ctx, result, err)
 }
 
 // RemoveAddress removes one of at least two current addresses and starts its
 // drain. Errors and the result are as for Move.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
-	return c.Moves.RemoveAddress(ctx, text)
+	result, err := c.Moves.RemoveAddress(ctx, text)
+	return c.confirmDrains(ctx, result, err)
 }
 
 // ListDevices returns the linked devices, oldest first, as of the last Sync.
@@ -187,6 +190,9 @@ func (c *Client) ListDevices() ([]devices.Device, error) {
 // The relays keep all later mail for the new device, until it is imported or its
 // reservation is removed with RemoveDevice.
 func (c *Client) ExportDevice(ctx context.Context, path string) error {
+	if err := c.refreshAccount(ctx); err != nil {
+		return err
+	}
 	return c.Devices.ExportDevice(ctx, path)
 }
 
@@ -194,5 +200,13 @@ func (c *Client) ExportDevice(ctx context.Context, path string) error {
 // or by name, so that the relays keep no more mail for it. The device stops when
 // it learns of this, but it still holds the key: removal does not lock out a thief.
 func (c *Client) RemoveDevice(ctx context.Context, query string) (devices.Device, error) {
+	if err := c.refreshAccount(ctx); err != nil {
+		return devices.Device{}, err
+	}
 	return c.Devices.RemoveDevice(ctx, query)
+}
+
+// ForgetAddress makes this device stop fetching a draining address.
+func (c *Client) ForgetAddress(ctx context.Context, text string) error {
+	return c.Drains.ForgetAddress(ctx, text)
 }

@@ -22,11 +22,12 @@ var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 type follower struct {
 	client  *Client
 	mailbox store.Mailbox
-	backoff clock.Backoff
 	stop    context.CancelFunc
 
 	acknowledger, monitor *profile.Task
 
+	// isDraining can change while the connection lasts. mailbox.Draining is not set.
+	isDraining atomic.Bool
 	// isOnline is true while a connection that has read the mailbox to its end lasts.
 	isOnline atomic.Bool
 	// needsSurvey is set by a new connection, because the relay may have been restored.
@@ -39,14 +40,12 @@ type follower struct {
 
 // startFollower adds its goroutines to workers. They end with ctx, or at stop.
 func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, workers *sync.WaitGroup) *follower {
-	f := &follower{client: c, mailbox: mailbox, backoff: profile.RetryBackoff}
-	if mailbox.Draining {
-		f.backoff = drainingBackoff
-	}
+	f := &follower{client: c, mailbox: getFollowerKey(mailbox)}
+	f.isDraining.Store(mailbox.Draining)
 	ctx, f.stop = context.WithCancel(ctx)
 	startTask := func(name string, step func(context.Context) (time.Time, error)) *profile.Task {
 		task := c.NewTask(name, step)
-		task.Backoff = f.backoff
+		task.Backoff = f.getBackoff()
 		workers.Go(func() { task.Run(ctx) })
 		return task
 	}
@@ -62,11 +61,30 @@ func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, worke
 		if !f.isOnline.Load() {
 			return time.Time{}, nil
 		}
-		return monitor.Reconcile(ctx, f.needsSurvey.Swap(false))
+		isNewConnection := f.needsSurvey.Swap(false)
+		if isNewConnection && f.isDraining.Load() {
+			if err := c.checkDrain(ctx, mailbox.Address); err != nil {
+				return time.Time{}, err
+			}
+		}
+		return monitor.Reconcile(ctx, isNewConnection)
 	})
 	f.acknowledger = startTask("acknowledge mail", f.acknowledgeMail)
 	workers.Go(func() { f.followMailbox(ctx) })
 	return f
+}
+
+// getFollowerKey lets a connection outlast the removal of its address.
+func getFollowerKey(mailbox store.Mailbox) store.Mailbox {
+	mailbox.Draining = false
+	return mailbox
+}
+
+func (f *follower) getBackoff() clock.Backoff {
+	if f.isDraining.Load() {
+		return drainingBackoff
+	}
+	return profile.RetryBackoff
 }
 
 func (f *follower) wake(topics store.Topics) {
@@ -112,7 +130,7 @@ func (f *follower) followMailbox(ctx context.Context) {
 		if failureCount < 2 {
 			c.LogFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", f.mailbox.Address.Domain(), err))
 		}
-		if c.Clock.Sleep(ctx, f.backoff.Delay(failureCount)) != nil {
+		if c.Clock.Sleep(ctx, f.getBackoff().Delay(failureCount)) != nil {
 			return
 		}
 	}

@@ -8,9 +8,11 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/devices"
+	"example.org/vostok/internal/client/drains"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
 )
@@ -94,7 +96,14 @@ func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progr
 func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 	tx.NotifyWatcher()
 	tx.OnCommit(c.handleIncident)
-	return errors.Join(tx.SetDeviceLinks(owner, nil), c.Outgoing.HandleRestore(tx, owner), c.Siblings.RequestComparison(tx))
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return err
+	}
+	delete(stored.Progress.Copies, owner.Domain())
+	delete(stored.Progress.Locators, owner.Domain())
+	drains.ReopenOrders(&stored.Account)
+	return errors.Join(c.Records.SaveAccount(tx, stored), tx.SetDeviceLinks(owner, nil), c.Outgoing.HandleRestore(tx, owner), c.Siblings.RequestComparison(tx))
 }
 
 // syncMailbox stores the new mail of mailbox, asks for the progress of the mail that
@@ -108,7 +117,7 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
 	}
-	err = c.Outgoing.NewMonitor(mailbox).Survey(ctx)
+	err = errors.Join(c.checkDrain(ctx, mailbox.Address), c.Outgoing.NewMonitor(mailbox).Survey(ctx))
 	if err == nil {
 		_, err = c.acknowledgeMail(ctx, mailbox, 0)
 	}
@@ -117,6 +126,11 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 		err = errors.Join(err, c.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteClosingMailbox(mailbox.Address) }))
 	}
 	return err
+}
+
+// checkDrain follows each login, because the relay may have lost the drain while it was away.
+func (c *Client) checkDrain(ctx context.Context, owner profile.Address) error {
+	return c.DropRelayFailure(ctx, "check drain", c.Drains.CheckDrain(ctx, owner))
 }
 
 // recordFetchFailure also gives up a closing mailbox that cannot be read.

@@ -90,16 +90,18 @@ func (c *Client) updateFollowers(ctx context.Context, followers map[store.Mailbo
 	if err != nil {
 		return err
 	}
-	for mailbox, follower := range followers {
-		if !slices.Contains(mailboxes, mailbox) {
+	for key, follower := range followers {
+		if !slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return getFollowerKey(mailbox) == key }) {
 			follower.stop()
-			delete(followers, mailbox)
+			delete(followers, key)
 		}
 	}
 	for _, mailbox := range mailboxes {
-		if followers[mailbox] == nil {
-			followers[mailbox] = c.startFollower(ctx, mailbox, workers)
+		key := getFollowerKey(mailbox)
+		if followers[key] == nil {
+			followers[key] = c.startFollower(ctx, mailbox, workers)
 		}
+		followers[key].isDraining.Store(mailbox.Draining)
 	}
 	return nil
 }

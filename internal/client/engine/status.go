@@ -3,12 +3,16 @@ package engine
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/drains"
 	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 )
@@ -38,7 +42,8 @@ type Status struct {
 	FailoverAt time.Time `json:"failover_at,omitzero"`
 	// WaitingFor is what has to happen next, and empty if nothing has to.
 	WaitingFor WaitReason `json:"waiting_for,omitempty"`
-	// Problem is the failure that holds up the change or hides its progress.
+	// Problem is the failure that holds up the change or hides its progress, or else
+	// another that the user should know of.
 	Problem  string          `json:"problem,omitempty"`
 	Contacts ContactProgress `json:"contacts"`
 	Drains   []DrainStatus   `json:"drains"`
@@ -49,6 +54,10 @@ type Status struct {
 	RecordRelays []string `json:"record_relays"`
 	// Shutdowns are the notices from the relays of the current addresses.
 	Shutdowns []ShutdownNotice `json:"shutdowns,omitempty"`
+	// Relays has an entry for each current address, and Pending for each contact who lacks
+	// the update or a message. WaitUntilServed leaves both empty.
+	Relays  []RelayStatus    `json:"relays,omitempty"`
+	Pending []PendingContact `json:"pending,omitempty"`
 }
 
 // WaitReason says what a change of the relay list is waiting for.
@@ -56,7 +65,8 @@ type WaitReason string
 
 // The values of WaitReason.
 const (
-	// WaitSync means that Sync or Run has to hand the updates to a relay.
+	// WaitSync means that Sync or Run has to hand the updates to a relay, or to start
+	// a drain.
 	WaitSync WaitReason = "sync"
 	// WaitDevice means that OutboxRelay is a stock relay, so a device holds the
 	// updates. It must be online from ReleaseAt until it has submitted them.
@@ -98,10 +108,10 @@ type DrainStatus struct {
 	Address address.Address `json:"address"`
 	// EndsAt is on the device's clock, and zero until the relay has answered.
 	EndsAt time.Time `json:"ends_at,omitzero"`
-	// Forwarding is true if the relay forwards mail. The device fetches the
+	// Forwarding is true if the relay has just confirmed that it forwards mail. The device fetches the
 	// address in either case.
 	Forwarding bool `json:"forwarding"`
-	// Problem is the failure of the last request to the relay.
+	// Problem is the failure of the last request to the relay, or of its forwarding.
 	Problem string `json:"problem,omitempty"`
 }
 
@@ -109,6 +119,37 @@ type DrainStatus struct {
 // fails, it reports the failure in Status.Problem and counts every contact as pending
 // that is not known to be reached.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	requestCtx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
+	defer cancel()
+	var inspected inspection
+	var inspectErr error
+	var inspector sync.WaitGroup
+	inspector.Go(func() { inspected, inspectErr = c.inspectRelays(ctx, requestCtx) })
+	view, err := c.Moves.GetProgress(requestCtx, true)
+	inspector.Wait()
+	if err := cmp.Or(err, inspectErr); err != nil {
+		return Status{}, err
+	}
+	status, err := c.buildStatus(view, inspected)
+	if err != nil {
+		return Status{}, err
+	}
+	status.Pending, err = profile.Read(c.Profile, func(tx *store.Tx) ([]PendingContact, error) { return listPendingContacts(tx, view) })
+	return status, err
+}
+
+// getChangeStatus asks only about the newest change.
+func (c *Client) getChangeStatus(ctx context.Context) (Status, error) {
+	requestCtx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
+	defer cancel()
+	view, err := c.Moves.GetProgress(requestCtx, true)
+	if err != nil {
+		return Status{}, err
+	}
+	return c.buildStatus(view, inspection{})
+}
+
+func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, error) {
 	a, err := c.Records.ReadAccount()
 	if err != nil {
 		return Status{}, err
@@ -117,21 +158,20 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		Fingerprint:  c.Identity.Fingerprint(),
 		Addresses:    a.State.ListAddresses(),
 		Version:      a.State.Version(),
-		Drains:       listDrains(a),
+		Drains:       listDrains(a, inspected.drainFailures),
 		RecordRelays: append([]string{}, a.State.ListRecordRelays()...),
-	}
-	if status.Shutdowns, err = c.ListShutdownNotices(); err != nil {
-		return Status{}, err
-	}
-	requestCtx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
-	defer cancel()
-	view, err := c.Moves.GetProgress(requestCtx, true)
-	if err != nil {
-		return Status{}, err
+		Relays:       inspected.relays,
 	}
 	status.applyProgress(view)
-	status.Problem = cmp.Or(status.Problem, a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.DeviceID))
-	return status, nil
+	// ChangeStateQueued says that every device may go offline.
+	if problem := drains.DescribeUnstarted(a); problem != "" && status.Problem == "" && status.WaitingFor != WaitDevice {
+		if status.Problem, status.WaitingFor = problem, WaitSync; status.State == records.ChangeStateQueued {
+			status.State = records.ChangeStateSaved
+		}
+	}
+	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.DeviceID))
+	status.Shutdowns, err = c.ListShutdownNotices()
+	return status, err
 }
 
 func (s *Status) applyProgress(view announce.View) {
@@ -184,7 +224,7 @@ func countContacts(view announce.View) ContactProgress {
 }
 
 // WaitUntilServed advances the newest change until it is in ChangeStateServed
-// or ctx ends, and passes each status that it reads to onStatus. The last one is
+// or ctx ends, and passes each status that it reads to onStatus, unless that is nil. The last one is
 // also returned.
 func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (Status, error) {
 	for force := false; ; {
@@ -192,15 +232,21 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 			return Status{}, err
 		}
 		checkedAt := c.Clock.Now()
-		status, err := c.GetStatus(ctx)
+		status, err := c.getChangeStatus(ctx)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return Status{}, err
 		}
-		onStatus(status)
+		if onStatus != nil {
+			onStatus(status)
+		}
 		if status.State == records.ChangeStateServed || status.State == records.ChangeStateUnchanged {
 			return status, nil
 		}
-		force = status.WaitingFor == WaitSync
+		if force = status.WaitingFor == WaitSync; force {
+			if _, err := c.Drains.ReconcileDrains(ctx, false); err != nil {
+				return Status{}, err
+			}
+		}
 		next := checkedAt.Add(maxStatusInterval)
 		switch status.WaitingFor {
 		case WaitRelease, WaitDevice:
@@ -214,17 +260,49 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 	}
 }
 
-func listDrains(a *announce.Account) []DrainStatus {
-	drains := []DrainStatus{}
-	for _, mailbox := range a.ListMailboxes() {
-		if drain := a.Progress.Drains[mailbox.Address]; mailbox.Draining {
-			drains = append(drains, DrainStatus{
-				Address:    mailbox.Address,
-				EndsAt:     records.ConvertToDeviceTime(a, drain.EndsAt),
-				Forwarding: drain.Forwarding,
-				Problem:    drain.Failure.Reason,
-			})
+// listDrains takes the failures of the requests that were just made.
+func listDrains(a *announce.Account, failures map[profile.Address]error) []DrainStatus {
+	statuses := []DrainStatus{}
+	for _, obligation := range drains.ListObligations(a) {
+		if obligation.Goal.Stop {
+			continue
 		}
+		drain, owner := obligation.Drain, obligation.Login.Address
+		failure := drain.Failure.Reason
+		if failures[owner] != nil {
+			failure = failures[owner].Error()
+		}
+		statuses = append(statuses, DrainStatus{
+			Address:    owner,
+			EndsAt:     records.ConvertToDeviceTime(a, drain.EndsAt),
+			Forwarding: drain.Forwarding && failure == "" && !drain.NeedsDevice(obligation.Goal),
+			Problem:    cmp.Or(failure, drain.Problem),
+		})
 	}
-	return drains
+	return statuses
+}
+
+// confirmDrains makes the result of a change say that the device may go offline only if
+// every drain starts without it. It repeats a failed request once.
+func (c *Client) confirmDrains(ctx context.Context, result move.ChangeResult, changeErr error) (move.ChangeResult, error) {
+	if changeErr != nil || result.State != records.ChangeStateQueued {
+		return result, changeErr
+	}
+	for isRepeat := false; ; isRepeat = true {
+		a, err := c.Records.ReadAccount()
+		if err == nil {
+			if result.Problem = drains.DescribeUnstarted(a); result.Problem == "" {
+				return result, nil
+			}
+		}
+		if err == nil && !isRepeat {
+			if _, err = c.Drains.ReconcileDrains(ctx, true); err == nil {
+				continue
+			}
+		}
+		if result.State = records.ChangeStateSaved; err != nil {
+			result.Problem = err.Error()
+		}
+		return result, nil
+	}
 }

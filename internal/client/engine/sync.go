@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -171,9 +172,10 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	defer cancel()
 	pass := c.newFetchPass()
 	var workers sync.WaitGroup
+	isRunning := false
 	for _, mailbox := range mailboxes {
-		if _, isFollowed := c.followedMailboxes.Load(mailbox.Address); isFollowed || mailbox.Closing ||
-			!facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute() {
+		_, isFollowed := c.followedMailboxes.Load(mailbox.Address)
+		if isRunning = isRunning || isFollowed; isFollowed || mailbox.Closing || !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute() {
 			continue
 		}
 		workers.Go(func() {
@@ -186,11 +188,42 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 			}
 		})
 	}
+	if !isRunning {
+		workers.Go(func() { c.LogFailure(fetchCtx, "read account record", c.readSiblingChanges(fetchCtx, facts)) })
+	}
 	workers.Wait()
 	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
 }
 
 type refreshedKey struct{}
+
+// readSiblingChanges merges one copy of the account record, so that no relay that hangs
+// can delay it. Siblings write to all copies.
+func (c *Client) readSiblingChanges(ctx context.Context, facts ledger.Facts) error {
+	a, err := c.Records.ReadAccount()
+	if err != nil || len(a.State.ListLinkedDevices()) < 2 || !facts.HasWorkingRoute() {
+		return err
+	}
+	results, err := c.Records.NewRecordProxy().MergeCopies(ctx, a, []string{facts.ListRoutes("")[0].Domain()})
+	if err != nil {
+		return err
+	}
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, now time.Time) error {
+		before := stored.State.Digest()
+		if announce.ApplyCopies(stored, results, now); stored.State.Digest() != before {
+			tx.NotifyWatcher()
+		}
+		return nil
+	})
+}
+
+// refreshAccount precedes a change of the devices.
+func (c *Client) refreshAccount(ctx context.Context) error {
+	if err := c.Moves.MergeAccountRecord(ctx); err != nil {
+		return err
+	}
+	return c.Devices.CheckDeviceLinked(ctx)
+}
 
 // submitAfterRefresh submits what a method of the Client has queued.
 func (c *Client) submitAfterRefresh(ctx context.Context) error {

@@ -21,8 +21,6 @@ import (
 
 const (
 	announcementLockName = "announcement"
-	// DrainLockName names the lock that serializes drain requests.
-	DrainLockName = "drain"
 
 	evidenceStateName = "release_evidence"
 

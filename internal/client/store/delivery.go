@@ -123,21 +123,21 @@ func (tx *Tx) SummarizeDeliveries(message int64) (DeliverySummary, error) {
 
 // OpenDeliveries describes the messages that one recipient is still owed.
 type OpenDeliveries struct {
-	Contact                    cert.Fingerprint
-	PendingCount, RefusedCount int
+	Contact cert.Fingerprint
+	Count   int
 	// NewestMessage is the newest of them, and Reason is that of the oldest with one.
 	NewestMessage int64
 	Reason        string
-	NeedsLookup   bool
+	IsQueued      bool
 }
 
 // ListOpenDeliveries returns an entry for each recipient who lacks a message. With
 // isLookupOnly, it counts only the deliveries that need a lookup.
 func (tx *Tx) ListOpenDeliveries(isLookupOnly bool) ([]OpenDeliveries, error) {
 	return listRows(tx, func(row rowScanner) (open OpenDeliveries, err error) {
-		err = row.Scan(&open.Contact, &open.PendingCount, &open.RefusedCount, &open.NewestMessage, &open.NeedsLookup, &open.Reason)
+		err = row.Scan(&open.Contact, &open.Count, &open.NewestMessage, &open.IsQueued, &open.Reason)
 		return open, err
-	}, `SELECT contact, count(*) FILTER (WHERE state = 'pending'), count(*) FILTER (WHERE state = 'refused'), max(message), max(needs_lookup),
+	}, `SELECT contact, count(*), max(message), max(is_queued),
 			coalesce((SELECT reason FROM deliveries AS oldest INDEXED BY open_deliveries
 				WHERE oldest.contact = deliveries.contact AND `+isOpenDelivery+` AND reason != '' ORDER BY message LIMIT 1), '')
 		FROM deliveries INDEXED BY open_deliveries WHERE `+isOpenDelivery+" AND (needs_lookup OR NOT ?) GROUP BY contact", isLookupOnly)

@@ -1,0 +1,38 @@
+package announce
+
+import (
+	"slices"
+
+	"example.org/vostok/internal/api"
+)
+
+// Mailbox is an address that the device fetches.
+type Mailbox struct {
+	api.Credentials
+	Draining bool
+}
+
+// ListMailboxes returns the current addresses, then the draining ones, each
+// group newest first.
+func (a *Account) ListMailboxes() []Mailbox {
+	var mailboxes []Mailbox
+	for _, current := range a.State.ListAddresses() {
+		login, _ := a.State.FindCredentials(current)
+		mailboxes = append(mailboxes, Mailbox{Credentials: login})
+	}
+	for _, removed := range a.State.ListRemovedAddresses() {
+		if !a.Progress.Drains[removed].Ended {
+			login, _ := a.State.FindCredentials(removed)
+			mailboxes = append(mailboxes, Mailbox{Credentials: login, Draining: true})
+		}
+	}
+	return mailboxes
+}
+
+// ListTrustedMailboxes is ListMailboxes without the draining addresses whose
+// relays must not learn the current list.
+func (a *Account) ListTrustedMailboxes() []Mailbox {
+	return slices.DeleteFunc(a.ListMailboxes(), func(mailbox Mailbox) bool {
+		return mailbox.Draining && a.State.IsUnforwarded(mailbox.Address)
+	})
+}

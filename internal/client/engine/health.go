@@ -1,0 +1,178 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/hedge"
+)
+
+// RelayStatus describes the relay of a current address.
+type RelayStatus struct {
+	Address profile.Address `json:"address"`
+	// FailingSince is when this device first failed to reach the relay, and is zero if the
+	// relay answers. Problem is the failure.
+	FailingSince time.Time `json:"failing_since,omitzero"`
+	Problem      string    `json:"problem,omitempty"`
+	// IsMailboxFull is true if new mail waits on the senders' relays.
+	IsMailboxFull bool `json:"mailbox_full,omitempty"`
+}
+
+// PendingContact is someone who is not known to have everything that they are owed.
+type PendingContact struct {
+	Fingerprint profile.Fingerprint `json:"fingerprint"`
+	// Name and Addresses are empty for a group member whose key has not arrived.
+	Name      string            `json:"name,omitempty"`
+	Addresses []profile.Address `json:"addresses,omitempty"`
+	// UpdateReason says why they lack the newest relay list, and is empty otherwise.
+	UpdateReason string `json:"update_reason,omitempty"`
+	// MessageCount counts the messages, edits and reactions that they lack, and MessageReason
+	// says why. Both reasons may quote another relay.
+	MessageCount  int    `json:"message_count,omitempty"`
+	MessageReason string `json:"message_reason,omitempty"`
+}
+
+// inspection is what the relays have just said.
+type inspection struct {
+	relays []RelayStatus
+	// drainFailures has the draining addresses whose relays did not answer.
+	drainFailures map[profile.Address]error
+}
+
+// inspectRelays asks every relay until requestCtx ends, and records the answers.
+func (c *Client) inspectRelays(ctx, requestCtx context.Context) (inspection, error) {
+	mailboxes, err := profile.Read(c.Profile, (*store.Tx).ListMailboxes)
+	mailboxes = slices.DeleteFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Closing })
+	isFull, failures := make([]bool, len(mailboxes)), make([]error, len(mailboxes))
+	var requests sync.WaitGroup
+	for index, mailbox := range mailboxes {
+		requests.Go(func() {
+			if mailbox.Draining {
+				if failures[index] = c.Drains.CheckDrain(requestCtx, mailbox.Address); failures[index] != nil {
+					return
+				}
+			}
+			isFull[index], failures[index] = c.inspectRelay(requestCtx, mailbox)
+		})
+	}
+	requests.Wait()
+
+	result := inspection{drainFailures: make(map[profile.Address]error)}
+	for index, mailbox := range mailboxes {
+		failure := failures[index]
+		if errors.Is(failure, context.DeadlineExceeded) {
+			failure = fmt.Errorf("no answer within %v", statusRequestTimeout)
+		}
+		if err = errors.Join(err, c.Outgoing.RecordRelayResult(ctx, mailbox.Address, failure)); mailbox.Draining {
+			result.drainFailures[mailbox.Address] = failure
+			continue
+		}
+		state, stateErr := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(mailbox.Address) })
+		relay := RelayStatus{Address: mailbox.Address, IsMailboxFull: isFull[index]}
+		if err = errors.Join(err, stateErr); failure != nil {
+			relay.FailingSince, relay.Problem = state.FailingSince, failure.Error()
+		}
+		result.relays = append(result.relays, relay)
+	}
+	return result, errors.Join(err, c.Outgoing.Review(ctx))
+}
+
+// inspectRelay falls back to a login, because a stock relay has no API.
+func (c *Client) inspectRelay(ctx context.Context, mailbox store.Mailbox) (isMailboxFull bool, err error) {
+	var loginErr error
+	isMailboxFull, err = hedge.Do(ctx, statusRequestTimeout/2, []bool{true, false}, func(ctx context.Context, usesAPI bool) (bool, error) {
+		if usesAPI {
+			return c.Outgoing.NewMonitor(mailbox).Inspect(ctx)
+		}
+		var session *fetch.Session
+		if session, loginErr = fetch.Dial(ctx, c.Network, mailbox.Address, mailbox.Password); loginErr == nil {
+			session.Close()
+		}
+		return false, loginErr
+	})
+	if err != nil {
+		return false, cmp.Or(loginErr, err)
+	}
+	return isMailboxFull, nil
+}
+
+// describeRelayProblem returns what the user can do about the worst of relays, or "".
+func describeRelayProblem(relays []RelayStatus) string {
+	isWorking := func(relay RelayStatus) bool { return relay.Problem == "" }
+	for _, relay := range relays {
+		if isWorking(relay) {
+			continue
+		}
+		advice := "'vostok move RELAY' gives you a new address and tells your contacts"
+		if slices.ContainsFunc(relays, isWorking) {
+			advice = "'vostok address remove " + relay.Address.String() + "' keeps your other addresses"
+		}
+		return fmt.Sprintf("your relay %s has been unreachable since %s or earlier; if it is permanently down, %s",
+			relay.Address.Domain(), relay.FailingSince.Local().Format("2006-01-02 15:04"), advice)
+	}
+	if index := slices.IndexFunc(relays, func(relay RelayStatus) bool { return relay.IsMailboxFull }); index >= 0 {
+		return fmt.Sprintf("your mailbox on %s is full; run 'vostok sync' on each of your devices, or remove those that you no longer use", relays[index].Address.Domain())
+	}
+	return ""
+}
+
+// listPendingContacts joins the progress of the update with that of chat. Those with a
+// failure come first.
+func listPendingContacts(tx *store.Tx, view announce.View) (pending []PendingContact, err error) {
+	byContact, hasFailure := make(map[profile.Fingerprint]PendingContact), make(map[profile.Fingerprint]bool)
+	for _, contact := range view.Contacts {
+		if contact.State != announce.ContactReached {
+			byContact[contact.Fingerprint], hasFailure[contact.Fingerprint] = PendingContact{UpdateReason: explainUpdate(contact, view)}, contact.Reason != ""
+		}
+	}
+	open, err := tx.ListOpenDeliveries(false)
+	if err != nil {
+		return nil, err
+	}
+	for _, deliveries := range open {
+		entry, reason := byContact[deliveries.Contact], "their relay has not confirmed it yet"
+		if deliveries.IsQueued {
+			reason = "waiting on this device for 'vostok sync' or 'vostok run'"
+		}
+		entry.MessageCount, entry.MessageReason = deliveries.Count, cmp.Or(deliveries.Reason, reason)
+		byContact[deliveries.Contact], hasFailure[deliveries.Contact] = entry, hasFailure[deliveries.Contact] || deliveries.Reason != ""
+	}
+	var unfailed []PendingContact
+	for _, fingerprint := range slices.Sorted(maps.Keys(byContact)) {
+		contact, _, err := tx.GetContact(fingerprint)
+		if err != nil {
+			return nil, err
+		}
+		entry := byContact[fingerprint]
+		if entry.Fingerprint, entry.Name, entry.Addresses = fingerprint, contact.Name, contact.Addresses; hasFailure[fingerprint] {
+			pending = append(pending, entry)
+		} else {
+			unfailed = append(unfailed, entry)
+		}
+	}
+	return append(pending, unfailed...), nil
+}
+
+func explainUpdate(contact announce.ContactView, view announce.View) string {
+	switch {
+	case contact.Reason != "":
+		return contact.Reason
+	case contact.State == announce.ContactNotUploaded:
+		return "no relay is known to hold it"
+	case contact.State != announce.ContactHeld:
+		return "their relay does not accept it"
+	case view.Stage == announce.StageQueued || view.IsHeldByDevice:
+		return "held until the release"
+	}
+	return "their relay has not confirmed it yet"
+}

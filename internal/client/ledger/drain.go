@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+)
+
+const (
+	// drainDuration is how long a device fetches from a relay that states no end.
+	drainDuration = 30 * 24 * time.Hour
+	// maxCountedGap keeps a clock that jumps ahead from ending a drain.
+	maxCountedGap = 8 * 24 * time.Hour
+)
+
+// drainBackoff can be slow, because a new connection to the mailbox ends the wait.
+var drainBackoff = clock.Backoff{Initial: 5 * time.Second, Max: time.Hour}
+
+// Drain is what one device knows about the drain of an address. Its JSON form is stored.
+type Drain struct {
+	// Version is the list version of the last request, and At is its time. It is 0 if
+	// the relay turned out not to follow that request.
+	Version uint32    `json:"version"`
+	At      time.Time `json:"at"`
+	// EndsAt is zero until the relay has confirmed the drain.
+	EndsAt time.Time `json:"ends_at,omitzero"`
+	// Forwarding is true if the relay has confirmed that it forwards, and Problem is
+	// what it has said goes wrong with that.
+	Forwarding bool   `json:"forwarding,omitempty"`
+	Problem    string `json:"problem,omitempty"`
+	// OrderedVersion is the list version of the last request that the relay has
+	// confirmed, or that went by mail.
+	OrderedVersion uint32 `json:"ordered_version,omitempty"`
+	// Ended means that the device no longer fetches the address.
+	Ended bool `json:"ended,omitempty"`
+	// Unanswered is how long the relay has failed or has lacked the API. Each gap
+	// between two requests counts for at most maxCountedGap.
+	Unanswered time.Duration `json:"unanswered,omitempty"`
+	// Failure is set if the last request failed.
+	Failure DrainFailure `json:"failure,omitzero"`
+}
+
+// DrainFailure is an uninterrupted series of failed requests.
+type DrainFailure struct {
+	Reason string `json:"reason"`
+	Count  int    `json:"count,omitempty"`
+}
+
+// DrainGoal is what the relay of an address should do now.
+type DrainGoal struct {
+	Request api.DrainRequest
+	// Stop is true for a current address that a device may have started to drain.
+	Stop bool
+}
+
+func (d Drain) isFailing() bool { return d.Failure.Reason != "" }
+
+// IsUnsupported reports whether the relay has answered that it has no drains.
+func (d Drain) IsUnsupported() bool { return d.Unanswered > 0 && !d.isFailing() }
+
+// NeedsDevice reports whether forwarding would not start, or would go to an outdated
+// list, if all devices went offline.
+func (d Drain) NeedsDevice(goal DrainGoal) bool {
+	return len(goal.Request.ForwardTo) > 0 && d.OrderedVersion < goal.Request.Version && !d.IsUnsupported() && !d.Ended
+}
+
+// ComputeDueTime returns when to send the request of goal, or zero for never. With force,
+// a failed request is due at once.
+func (d Drain) ComputeDueTime(goal DrainGoal, force bool, now time.Time) time.Time {
+	switch {
+	case d.Version < goal.Request.Version || now.Before(d.At) || force && d.isFailing():
+		return now
+	case d.isFailing():
+		return d.At.Add(drainBackoff.ComputeBound(d.Failure.Count - 1))
+	case goal.Stop:
+		return time.Time{}
+	case d.IsUnsupported():
+		return clock.Earliest(d.EndsAt, d.At.Add(maxCountedGap/2))
+	}
+	return d.EndsAt
+}
+
+// MayEndByFailure reports whether the next failure can be the one that ends the drain.
+func (d Drain) MayEndByFailure() bool { return d.Unanswered >= drainDuration-maxCountedGap }
+
+// NeedsOrder reports whether the request of goal, which returned err, has to go by mail. A
+// request without targets never does: the mail would show the new address.
+func (d Drain) NeedsOrder(goal DrainGoal, err error) bool {
+	return err != nil && d.NeedsDevice(goal) && !errors.Is(err, api.ErrUnsupported) && !api.HasCode(err, api.CodeRetired)
+}
+
+// DrainReply is the outcome of the request of a DrainGoal.
+type DrainReply struct {
+	Status api.DrainStatus
+	Err    error
+	// IsOrdered is true if the request has gone by mail instead.
+	IsOrdered bool
+	// IsDeviceOnline is true if another relay has just answered.
+	IsDeviceOnline bool
+}
+
+// ApplyReply records the outcome of a request. Only the relay's answer, or 30 days of
+// requests without one, end a drain.
+func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
+	previous, err := *d, reply.Err
+	d.Version, d.At, d.Unanswered, d.Failure = goal.Request.Version, now, 0, DrainFailure{}
+	if err == nil || reply.IsOrdered {
+		d.OrderedVersion = d.Version
+	}
+	if err != nil && (previous.Unanswered > 0 || previous.isFailing()) {
+		d.Unanswered = previous.Unanswered + min(max(now.Sub(previous.At), 0), maxCountedGap)
+	}
+	switch {
+	case goal.Stop && (err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeRetired)):
+		*d = Drain{Version: d.Version, At: now}
+	case err == nil:
+		d.applyStatus(reply.Status, now)
+		d.Ended = d.Ended || reply.Status.EndsIn == 0
+	case api.HasCode(err, api.CodeRetired):
+		d.Ended = true
+	case errors.Is(err, api.ErrUnsupported):
+		// The relay cannot forward, so the device only keeps fetching.
+		d.Unanswered = max(d.Unanswered, time.Nanosecond)
+		d.EndsAt, d.Ended = now.Add(drainDuration-d.Unanswered), d.Ended || d.Unanswered >= drainDuration
+	default:
+		d.Failure = DrainFailure{Reason: err.Error(), Count: previous.Failure.Count + 1}
+		d.Ended = d.Ended || !goal.Stop && reply.IsDeviceOnline && d.Unanswered >= drainDuration
+	}
+}
+
+func (d *Drain) applyStatus(status api.DrainStatus, now time.Time) {
+	// The margin keeps the latency of a request from counting as a change.
+	if endsAt := now.Add(time.Duration(status.EndsIn)); endsAt.Sub(d.EndsAt).Abs() > time.Minute || !d.EndsAt.After(now) {
+		d.EndsAt = endsAt
+	}
+	d.Forwarding, d.Problem = len(status.ForwardTo) > 0, status.Problem
+}
+
+// ApplyCheck compares goal with the drain that the relay has, and makes the request due if
+// that differs. It returns err unless err is an answer.
+func (d *Drain) ApplyCheck(goal DrainGoal, status api.DrainStatus, err error, now time.Time) error {
+	switch {
+	case errors.Is(err, api.ErrUnsupported):
+		return nil
+	case api.HasCode(err, api.CodeNotFound) || api.HasCode(err, api.CodeRetired):
+		d.Version, d.OrderedVersion, d.Forwarding, d.Problem, d.EndsAt = 0, 0, false, "", time.Time{}
+		return nil
+	case err != nil:
+		return err
+	}
+	d.applyStatus(status, now)
+	d.OrderedVersion = goal.Request.Version
+	isTarget := func(target address.Address) bool { return slices.Contains(status.ForwardTo, target) }
+	if slices.ContainsFunc(goal.Request.ForwardTo, func(target address.Address) bool { return !isTarget(target) }) {
+		d.Version, d.OrderedVersion = 0, 0
+	}
+	// A repeated request also makes the relay try a target again that has refused.
+	if d.isFailing() || status.Problem != "" || len(status.ForwardTo) != len(goal.Request.ForwardTo) {
+		d.Version, d.Unanswered, d.Failure = 0, 0, DrainFailure{}
+	}
+	return nil
+}
