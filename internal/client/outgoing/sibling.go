@@ -1,18 +1,13 @@
 package outgoing
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/emersion/go-message/textproto"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
@@ -253,7 +248,7 @@ func (c *Service) uploadMailCopiesTo(ctx context.Context, mailbox store.Mailbox)
 		if err != nil || mail.ID == 0 {
 			return err
 		}
-		if err := session.Append(ctx, prepareCopy(mail.Raw, mailbox.Address)); errors.Is(err, fetch.ErrMessageRefused) {
+		if err := session.Append(ctx, mail.Raw); errors.Is(err, fetch.ErrMessageRefused) {
 			c.Logger.Warn("mail not copied; other devices must fetch it from the old address", "error", err)
 		} else if err != nil {
 			return err
@@ -263,20 +258,4 @@ func (c *Service) uploadMailCopiesTo(ctx context.Context, mailbox store.Mailbox)
 			return err
 		}
 	}
-}
-
-// prepareCopy puts owner into the outer From field if that names a user of the same
-// relay, which refuses an upload in another account's name. Devices go by the signed field.
-func prepareCopy(raw []byte, owner profile.Address) []byte {
-	body := bufio.NewReader(bytes.NewReader(raw))
-	header, err := textproto.ReadHeader(body)
-	if err != nil || !strings.Contains(strings.ToLower(header.Get("From")), "@"+owner.Domain()) {
-		return raw
-	}
-	header.Set("From", "<"+owner.String()+">")
-	// Writes to a buffer do not fail.
-	var rewritten bytes.Buffer
-	_ = textproto.WriteHeader(&rewritten, header)
-	_, _ = body.WriteTo(&rewritten)
-	return rewritten.Bytes()
 }
