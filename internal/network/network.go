@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/clock"
@@ -28,6 +29,9 @@ const (
 	// fallbackDelay is the wait for one endpoint before the next is tried in
 	// parallel (RFC 8305, section 5).
 	fallbackDelay = 250 * time.Millisecond
+	// nextHostDelay applies instead before a less preferred mail host (RFC 5321,
+	// section 5.1).
+	nextHostDelay = 5 * time.Second
 )
 
 // ErrUnknownDomain means that a domain does not exist or accepts no mail.
@@ -86,7 +90,8 @@ type Network struct {
 	domains    []string
 	nodeRoutes map[string]string
 
-	configureTLS func(*tls.Config)
+	configureTLS      func(*tls.Config)
+	acceptsSelfSigned bool
 }
 
 // Clock returns the clock that the processes of this network share.
@@ -133,6 +138,15 @@ func (n *Network) WithTLSOptions(configure func(*tls.Config)) *Network {
 	return &derived
 }
 
+// WithSelfSignedRelays returns a copy of n that takes any certificate from a host that
+// can get no public one: an IP address, or a name that starts with an underscore.
+// Chatmail relays deliver to those, and rely on end-to-end encryption.
+func (n *Network) WithSelfSignedRelays() *Network {
+	derived := *n
+	derived.acceptsSelfSigned = true
+	return &derived
+}
+
 // LookupTXT returns the TXT records of name. Failures are *net.DNSError.
 func (n *Network) LookupTXT(ctx context.Context, name string) ([]string, error) {
 	return n.resolver.lookupTXT(ctx, name)
@@ -169,6 +183,7 @@ func (n *Network) HasAddress(ctx context.Context, domain string, remote net.Addr
 // against the network's trust roots.
 func (n *Network) TLSConfig(serverName string) *tls.Config {
 	config := &tls.Config{ServerName: serverName, RootCAs: n.roots, MinVersion: tls.VersionTLS12}
+	config.InsecureSkipVerify = n.acceptsSelfSigned && (strings.HasPrefix(serverName, "_") || net.ParseIP(serverName) != nil)
 	if n.configureTLS != nil {
 		n.configureTLS(config)
 	}
@@ -184,14 +199,42 @@ func (n *Network) Dial(ctx context.Context, domain string, service Service) (net
 // DialEndpoint is Dial, and also returns the endpoint that answered. STARTTLS
 // needs its ServerName, which for SMTP on the internet is the MX host.
 func (n *Network) DialEndpoint(ctx context.Context, domain string, service Service) (net.Conn, Endpoint, error) {
-	return n.connect(ctx, domain, service, n.dialTCP)
+	return connect(ctx, n, domain, service, func(ctx context.Context, endpoint Endpoint) (net.Conn, net.Conn, error) {
+		socket, err := n.dialTCP(ctx, endpoint)
+		return socket, socket, err
+	})
 }
 
 // DialTLS opens a verified TLS connection to a relay's service. A node that
 // accepts the connection but does not finish the handshake counts as down.
 func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (net.Conn, error) {
-	connection, _, err := n.connect(ctx, domain, service, n.dialTLS)
-	return connection, err
+	return DialWithHandshake(ctx, n, domain, service, func(socket net.Conn, endpoint Endpoint) (net.Conn, error) {
+		secured := tls.Client(socket, n.TLSConfig(endpoint.ServerName))
+		if err := secured.Handshake(); err != nil { //nolint:noctx // The socket is closed when ctx ends.
+			return nil, fmt.Errorf("TLS handshake: %w", err)
+		}
+		return secured, nil
+	})
+}
+
+// DialWithHandshake returns the result of handshake for the first endpoint of a service at
+// which that succeeds. It closes each other socket, which ends its handshake.
+func DialWithHandshake[T any](ctx context.Context, n *Network, domain string, service Service, handshake func(net.Conn, Endpoint) (T, error)) (T, error) {
+	result, _, err := connect(ctx, n, domain, service, func(ctx context.Context, endpoint Endpoint) (result T, socket net.Conn, err error) {
+		if socket, err = n.dialTCP(ctx, endpoint); err != nil {
+			return result, nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		stop := context.AfterFunc(ctx, func() { socket.Close() })
+		if result, err = handshake(socket, endpoint); !stop() {
+			err = fmt.Errorf("handshake with %s: %w", endpoint.ServerName, ctx.Err())
+		} else if err != nil {
+			socket.Close()
+		}
+		return result, socket, err
+	})
+	return result, err
 }
 
 // NewHTTPTransport returns a transport with its own connection pool, for URLs
@@ -219,63 +262,49 @@ func (n *Network) dialTCP(ctx context.Context, endpoint Endpoint) (net.Conn, err
 	return n.dial(ctx, "tcp", endpoint.HostPort)
 }
 
-func (n *Network) dialTLS(ctx context.Context, endpoint Endpoint) (net.Conn, error) {
-	connection, err := n.dialTCP(ctx, endpoint)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	secured := tls.Client(connection, n.TLSConfig(endpoint.ServerName))
-	if err := secured.HandshakeContext(ctx); err != nil {
-		connection.Close()
-		return nil, fmt.Errorf("TLS handshake: %w", err)
-	}
-	return secured, nil
-}
-
-// connect returns the first connection that open establishes. It starts on the
-// next endpoint as soon as one fails, or after fallbackDelay.
-func (n *Network) connect(ctx context.Context, domain string, service Service, open func(context.Context, Endpoint) (net.Conn, error)) (net.Conn, Endpoint, error) {
+// connect returns the first result of open that has no error, and closes the sockets of
+// later ones. It starts on the next endpoint as soon as one fails, or after a delay.
+func connect[T any](ctx context.Context, n *Network, domain string, service Service, open func(context.Context, Endpoint) (T, net.Conn, error)) (selected T, answered Endpoint, err error) {
 	endpoints, err := n.resolver.resolve(ctx, domain, service)
 	if err != nil {
-		return nil, Endpoint{}, fmt.Errorf("connect to %s (%s): %w", domain, service, err)
+		return selected, answered, fmt.Errorf("connect to %s (%s): %w", domain, service, err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		attempts sync.WaitGroup
-		first    sync.Once
-		winner   net.Conn
-		answered Endpoint
-		failures = make([]error, len(endpoints))
+		attempts   sync.WaitGroup
+		isSelected atomic.Bool
+		failures   = make([]error, len(endpoints))
 	)
 	for index, endpoint := range endpoints {
 		finished := make(chan struct{})
 		attempts.Go(func() {
 			defer close(finished)
-			connection, err := open(ctx, endpoint)
+			result, socket, err := open(ctx, endpoint)
 			if failures[index] = err; err != nil {
 				return
+			} else if isSelected.Swap(true) {
+				socket.Close()
+				return
 			}
-			first.Do(func() { winner, answered, connection = connection, endpoint, nil })
+			selected, answered = result, endpoint
 			cancel()
-			if connection != nil {
-				connection.Close()
-			}
 		})
+		delay := fallbackDelay
+		if index+1 < len(endpoints) && endpoints[index+1].ServerName != endpoint.ServerName {
+			delay = nextHostDelay
+		}
 		select {
 		case <-finished:
 		case <-ctx.Done():
-		case <-time.After(fallbackDelay):
+		case <-time.After(delay):
 		}
 		if ctx.Err() != nil {
 			break
 		}
 	}
-	attempts.Wait()
-	if winner == nil {
-		return nil, Endpoint{}, fmt.Errorf("connect to %s (%s): %w", domain, service, errors.Join(failures...))
+	if attempts.Wait(); !isSelected.Load() {
+		err = fmt.Errorf("connect to %s (%s): %w", domain, service, errors.Join(failures...))
 	}
-	return winner, answered, nil
+	return selected, answered, err
 }

@@ -93,24 +93,24 @@ type fakeDNS struct {
 }
 
 func (d fakeDNS) LookupMX(_ context.Context, name string) ([]*net.MX, error) {
-	if host, found := d.mailHosts[name]; found {
+	if host, found := d.mailHosts[strings.TrimSuffix(name, ".")]; found {
 		return []*net.MX{{Host: host}}, nil
 	}
 	return nil, &net.DNSError{IsNotFound: true}
 }
 
 func (d fakeDNS) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
-	if ip, found := d.ips[host]; found {
+	if ip, found := d.ips[strings.TrimSuffix(host, ".")]; found {
 		return []netip.Addr{netip.MustParseAddr(ip)}, nil
 	}
 	return nil, &net.DNSError{IsNotFound: true}
 }
 
 func TestPublicResolution(t *testing.T) {
-	resolver := dnsResolver{DNS: fakeDNS{
+	resolver := dnsResolver{PublicOptions: PublicOptions{DNS: fakeDNS{
 		mailHosts: map[string]string{"a.test": "mx.a.test.", "null.test": "."},
 		ips:       map[string]string{"a.test": "192.0.2.1", "mx.a.test": "192.0.2.2", "b.test": "192.0.2.3"},
-	}}
+	}}}
 	for _, test := range []struct {
 		domain   string
 		service  Service
@@ -143,7 +143,7 @@ func TestHasAddressComparesWithTheResolvedAddresses(t *testing.T) {
 // The test calls only the resolver, so it opens no connection whatever the result.
 func TestPrivateAddressesNeedConfiguration(t *testing.T) {
 	for _, ip := range []string{"127.0.0.1", "::1", "10.1.2.3", "::ffff:192.168.0.1", "169.254.1.1", "100.64.0.1", "fd00::1", "0.0.0.0", "64:ff9b::a01:203"} {
-		resolver := dnsResolver{DNS: fakeDNS{ips: map[string]string{"a.test": ip}}}
+		resolver := dnsResolver{PublicOptions: PublicOptions{DNS: fakeDNS{ips: map[string]string{"a.test": ip}}}}
 		if _, err := resolver.resolve(t.Context(), "a.test", HTTPS); !errors.Is(err, ErrPrivateAddress) {
 			t.Errorf("%s returned %v, expected ErrPrivateAddress", ip, err)
 		}

@@ -8,12 +8,20 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"example.org/vostok/internal/clock"
 )
 
 // maxEndpointCount bounds the connection attempts that one domain can cause.
 const maxEndpointCount = 10
+
+// The limits of the cache of TXT records. The resolver does not report their own lifetime.
+const (
+	txtLifetime                          = time.Minute
+	maxCachedTXTCount, maxCachedTXTBytes = 2048, 2048
+)
 
 // ErrPrivateAddress means that a domain resolves only to addresses that
 // PublicOptions.AllowedPrivate does not cover.
@@ -40,36 +48,82 @@ func Public(options PublicOptions) *Network {
 	if options.DNS == nil {
 		options.DNS = net.DefaultResolver
 	}
-	return &Network{resolver: dnsResolver(options), clock: clock.System(), dial: new(net.Dialer).DialContext}
+	return &Network{resolver: &dnsResolver{PublicOptions: options}, clock: clock.System(), dial: new(net.Dialer).DialContext}
 }
 
-type dnsResolver PublicOptions
+// dnsResolver ends each name with a dot. Otherwise a failed query would be followed by
+// queries in the system's search domains, whose answer "no such name" would hide it.
+type dnsResolver struct {
+	PublicOptions
 
-func (r dnsResolver) lookupTXT(ctx context.Context, name string) ([]string, error) {
-	return r.DNS.LookupTXT(ctx, name)
+	mutex sync.Mutex
+	// txtRecords spares each received message a query for its DKIM key.
+	txtRecords map[string]cachedRecords
 }
 
-func (r dnsResolver) resolve(ctx context.Context, domain string, service Service) ([]Endpoint, error) {
-	hosts := []string{strings.Trim(domain, "[]")}
+type cachedRecords struct {
+	records   []string
+	expiresAt time.Time
+}
+
+func qualifyName(name string) string { return strings.TrimSuffix(name, ".") + "." }
+
+func (r *dnsResolver) lookupTXT(ctx context.Context, name string) ([]string, error) {
+	r.mutex.Lock()
+	cached := r.txtRecords[name]
+	r.mutex.Unlock()
+	if time.Now().Before(cached.expiresAt) {
+		return cached.records, nil
+	}
+	records, err := r.DNS.LookupTXT(ctx, qualifyName(name))
+	if err == nil && len(strings.Join(records, "")) <= maxCachedTXTBytes {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.txtRecords == nil || len(r.txtRecords) >= maxCachedTXTCount {
+			r.txtRecords = map[string]cachedRecords{}
+		}
+		r.txtRecords[name] = cachedRecords{records, time.Now().Add(txtLifetime)}
+	}
+	return records, err
+}
+
+// lookupIPs reports that host has no address only if the queries of both families say so.
+// A combined lookup returns the error of either, so an empty AAAA answer can hide a failure.
+func (r *dnsResolver) lookupIPs(ctx context.Context, host string) (ips []netip.Addr, err error) {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{ip}, nil
+	}
+	for _, family := range []string{"ip", "ip4", "ip6"} {
+		if ips, err = r.DNS.LookupNetIP(ctx, family, qualifyName(host)); !isNotFound(err) {
+			break
+		}
+	}
+	return ips, err
+}
+
+func (r *dnsResolver) resolve(ctx context.Context, domain string, service Service) ([]Endpoint, error) {
+	hosts, hasMX := []string{strings.Trim(domain, "[]")}, false
 	if service == SMTP && hosts[0] == domain {
 		var err error
-		if hosts, err = r.lookupMailHosts(ctx, domain); err != nil {
+		if hosts, hasMX, err = r.lookupMX(ctx, domain); err != nil {
 			return nil, err
 		}
 	}
 	var endpoints []Endpoint
 	var failures []error
 	for _, host := range hosts[:min(len(hosts), maxEndpointCount)] {
-		ips, err := r.DNS.LookupNetIP(ctx, "ip", host)
-		if host == domain && isNotFound(err) && len(hosts) == 1 {
+		ips, err := r.lookupIPs(ctx, host)
+		if isNotFound(err) && !hasMX {
 			return nil, fmt.Errorf("%w: %w", ErrUnknownDomain, err)
 		}
 		failures = append(failures, err)
-		for _, ip := range ips {
-			if ip = ip.Unmap(); r.isAllowed(ip) {
-				endpoints = append(endpoints, Endpoint{netip.AddrPortFrom(ip, uint16(service.StandardPort())).String(), host})
-			} else {
+		// One host leaves room for the others.
+		end := len(endpoints) + max(maxEndpointCount/len(hosts), 2)
+		for _, ip := range interleaveFamilies(ips) {
+			if !r.isAllowed(ip) {
 				failures = append(failures, fmt.Errorf("%s is %w", ip, ErrPrivateAddress))
+			} else if len(endpoints) < end {
+				endpoints = append(endpoints, Endpoint{netip.AddrPortFrom(ip, uint16(service.StandardPort())).String(), host})
 			}
 		}
 	}
@@ -79,22 +133,49 @@ func (r dnsResolver) resolve(ctx context.Context, domain string, service Service
 	return endpoints[:min(len(endpoints), maxEndpointCount)], nil
 }
 
-// lookupMailHosts follows RFC 5321, section 5.1, and RFC 7505.
-func (r dnsResolver) lookupMailHosts(ctx context.Context, domain string) ([]string, error) {
-	records, err := r.DNS.LookupMX(ctx, domain)
+// interleaveFamilies alternates IPv4 and IPv6, starting with the family of the first
+// address (RFC 8305, section 4).
+func interleaveFamilies(ips []netip.Addr) (ordered []netip.Addr) {
+	var families [2][]netip.Addr
+	for _, ip := range ips {
+		if ip = ip.Unmap(); ip.Is4() == ips[0].Unmap().Is4() {
+			families[0] = append(families[0], ip)
+		} else {
+			families[1] = append(families[1], ip)
+		}
+	}
+	for index := 0; len(ordered) < len(ips); index++ {
+		for _, family := range families {
+			ordered = append(ordered, family[min(index, len(family)):min(index+1, len(family))]...)
+		}
+	}
+	return ordered
+}
+
+func (r *dnsResolver) lookupMailHosts(ctx context.Context, domain string) ([]string, error) {
+	hosts, _, err := r.lookupMX(ctx, domain)
+	return hosts, err
+}
+
+// lookupMX follows RFC 5321, section 5.1, and RFC 7505. Without MX records the domain is
+// its own host. The resolver sorts by preference, and shuffles equal ones.
+func (r *dnsResolver) lookupMX(ctx context.Context, domain string) (hosts []string, hasMX bool, err error) {
+	records, err := r.DNS.LookupMX(ctx, qualifyName(domain))
+	if len(records) == 0 && (err == nil || isNotFound(err)) {
+		return []string{domain}, false, nil
+	}
+	for _, record := range records {
+		if host := strings.ToLower(strings.TrimSuffix(record.Host, ".")); host != "" {
+			hosts = append(hosts, host)
+		}
+	}
 	switch {
-	case len(records) == 0 && (err == nil || isNotFound(err)):
-		return []string{domain}, nil
-	case len(records) == 0:
-		return nil, err
-	case records[0].Host == ".":
-		return nil, fmt.Errorf("%w: its MX record says that it accepts no mail", ErrUnknownDomain)
+	case len(hosts) > 0: // An error then says that other records were malformed.
+		return hosts, true, nil
+	case err != nil:
+		return nil, true, err
 	}
-	hosts := make([]string, len(records))
-	for index, record := range records {
-		hosts[index] = strings.TrimSuffix(record.Host, ".")
-	}
-	return hosts, nil
+	return nil, true, fmt.Errorf("%w: its MX record says that it accepts no mail", ErrUnknownDomain)
 }
 
 func isNotFound(err error) bool {
@@ -120,7 +201,7 @@ var specialRanges = []netip.Prefix{
 // nat64Range embeds an IPv4 address in its last four bytes (RFC 6052).
 var nat64Range = netip.MustParsePrefix("64:ff9b::/96")
 
-func (r dnsResolver) isAllowed(ip netip.Addr) bool {
+func (r *dnsResolver) isAllowed(ip netip.Addr) bool {
 	if nat64Range.Contains(ip) {
 		ip = netip.AddrFrom4([4]byte(ip.AsSlice()[12:]))
 	}

@@ -61,7 +61,7 @@ type lineReader struct {
 func (r *lineReader) advance() {
 	line, err := r.reader.ReadSlice('\n')
 	r.line, r.isInLine, r.isPartial = line, r.isPartial, errors.Is(err, bufio.ErrBufferFull)
-	if err != nil && !r.isPartial && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure.
+	if err != nil && !r.isPartial && err != io.EOF {
 		r.line, r.err = nil, err
 	}
 }

@@ -141,15 +141,13 @@ func (r *largeRelay) moveAway(mover int) error {
 }
 
 // Deliver implements queue.Transport for destinations that accept everything.
-func (r *largeRelay) Deliver(ctx context.Context, batch queue.Batch) (results [][]envelope.Result, err error) {
+func (r *largeRelay) Deliver(_ context.Context, batch queue.Batch) (queue.Reply, error) {
+	reply := queue.Reply{HasMark: true, Mark: batch.Previous, MessageCount: len(batch.Messages)}
 	for _, message := range batch.Messages {
-		if _, err := message.LoadData(ctx); err != nil {
-			return results, err
-		}
-		r.forwardedCount.Add(int64(len(message.Recipients)))
-		results = append(results, slices.Repeat([]envelope.Result{envelope.NewResult(250, "")}, len(message.Recipients)))
+		r.forwardedCount.Add(int64(message.RecipientCount))
+		reply.Mark = message.Ticket
 	}
-	return results, nil
+	return reply, nil
 }
 
 // buildUpdate returns the payload of mover for recipientCount random accounts.

@@ -4,9 +4,11 @@ package envelope
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
@@ -181,6 +183,13 @@ func NewResult(code int, reason string) Result {
 		status = Refused
 	}
 	return Result{Status: status, Code: code, Reason: reason}
+}
+
+// CombineResults returns the one reply of a protocol that has no reply per recipient.
+// It reports success if any has the message and none is deferred, so that one closed
+// mailbox fails no other. results must not be empty.
+func CombineResults(results []Result) Result {
+	return slices.MinFunc(results, func(a, b Result) int { return cmp.Compare(a.Status, b.Status) })
 }
 
 // String formats the result like an SMTP reply.

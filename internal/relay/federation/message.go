@@ -1,87 +1,184 @@
 package federation
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
 )
 
 const (
-	// Batches above queue.MaxBatchBytes are single large messages. They share
-	// largeMessageBudget bytes of memory. Other batches never wait, so slow
-	// destinations cannot block chat.
-	largeMessageBudget = 128 << 20
-	// A request may take baseTimeout, plus the time that its data needs at
-	// minBytesPerSecond.
-	baseTimeout       = time.Minute
-	minBytesPerSecond = 32 << 10
+	// maxJoinedSlices bounds the key packets in a message to a stock relay.
+	maxJoinedSlices = 200
+	// maxUnmarkedDuration ends a batch to a relay without marks, so that its results are
+	// recorded, and a crash repeats little.
+	maxUnmarkedDuration = 2 * time.Second
 
 	reasonTooLarge = "5.3.4 message exceeds the size limit"
 )
 
-func computeTimeout(byteCount int) time.Duration {
-	return baseTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+// outgoing is a batch that is being sent.
+type outgoing struct {
+	queue.Batch
+	// body reads the data of the only message, if that is not in memory.
+	body *bodyReader
+	// results has, without marks, those of the messages that have been sent.
+	results [][]envelope.Result
+}
+
+// bodyReader keeps its first error, which the protocols would report as their own.
+type bodyReader struct {
+	source *io.SectionReader
+	err    error
+}
+
+func (r *bodyReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.source.ReadAt(buffer, offset)
+	if r.err == nil && count < len(buffer) && offset+int64(count) < r.source.Size() {
+		r.err = err
+	}
+	return count, err
+}
+
+// sendEach passes the messages that have no result yet to send, one at a time. With an
+// error, send may still return results.
+func (o *outgoing) sendEach(send func(queue.Message) ([]envelope.Result, error)) error {
+	for start := time.Now(); len(o.results) < len(o.Messages) && time.Since(start) < maxUnmarkedDuration; {
+		results, err := send(o.Messages[len(o.results)])
+		if results != nil {
+			o.results = append(o.results, results)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendInParts passes message to send with up to partSize recipients at a time. After an
+// error it returns no results if there are none, and otherwise defers those who have none.
+func sendInParts(message envelope.Envelope, partSize int, send func(envelope.Envelope) ([]envelope.Result, error)) (results []envelope.Result, err error) {
+	for len(results) < len(message.Recipients) && err == nil {
+		start, part := len(results), message
+		end := min(start+partSize, len(message.Recipients))
+		if part.Recipients = message.Recipients[start:end]; message.IsSliced() {
+			part.KeyPackets = message.KeyPackets[start:end]
+		}
+		var partResults []envelope.Result
+		partResults, err = send(part)
+		results = append(results, partResults...)
+	}
+	if len(results) == 0 {
+		return nil, err
+	}
+	return append(results, repeatResult(len(message.Recipients)-len(results), 451, "4.4.2 a request failed before this recipient")...), err
+}
+
+// signedMessage is an RFC 5322 message, in two parts.
+type signedMessage struct {
+	from       address.Address
+	recipients []address.Address
+	signature  string
+	// data is the rest, unless it is in body.
+	data []byte
+	body *io.SectionReader
+}
+
+func (m signedMessage) getSize() int64 {
+	if m.body != nil {
+		return int64(len(m.signature)) + m.body.Size()
+	}
+	return int64(len(m.signature) + len(m.data))
+}
+
+func (m signedMessage) open() io.Reader {
+	if m.body != nil {
+		return io.MultiReader(strings.NewReader(m.signature), io.NewSectionReader(m.body, 0, m.body.Size()))
+	}
+	return io.MultiReader(strings.NewReader(m.signature), bytes.NewReader(m.data))
 }
 
 // messageBuilder turns queued messages into signed RFC 5322 messages.
 type messageBuilder struct {
-	domain        string
-	signatures    *signatureCache
-	largeMessages *semaphore.Weighted
+	domain     string
+	signer     *mailauth.Signer
+	signatures signatureCache
 }
 
-func newMessageBuilder(domain string, signer *mailauth.Signer) *messageBuilder {
-	return &messageBuilder{domain, &signatureCache{sign: signer.Sign}, semaphore.NewWeighted(largeMessageBudget)}
-}
-
-// reserveMemory waits until the data of messages may be loaded.
-func (b *messageBuilder) reserveMemory(ctx context.Context, messages []queue.Message) (release func(), err error) {
-	if len(messages) != 1 || messages[0].Size <= queue.MaxBatchBytes {
-		return func() {}, nil
-	}
-	weight := int64(min(messages[0].Size, largeMessageBudget))
-	return func() { b.largeMessages.Release(weight) }, b.largeMessages.Acquire(ctx, weight)
-}
-
-// buildSignedMessage returns the envelope with Data set. A sliced update becomes
-// one message with the key packets of all its recipients, because each message
+// buildSignedMessage signs part, which is queued for some of its recipients. A sliced
+// update becomes one message with the key packets of all of them, because each message
 // costs a signature.
-func (b *messageBuilder) buildSignedMessage(ctx context.Context, queued queue.Message) (envelope.Envelope, error) {
-	data, err := queued.LoadData(ctx)
-	if err != nil {
-		return envelope.Envelope{}, fmt.Errorf("load queued message: %w", err)
-	}
-	// Signing fails only for a malformed header. The message then goes
-	// unsigned, and the destination refuses it.
-	message := envelope.Envelope{From: queued.From, Recipients: queued.Recipients}
-	var signature string
-	if queued.IsSliced() {
+func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoing, queued queue.Message, part envelope.Envelope) (signedMessage, error) {
+	// Signing fails only for a malformed header. The message then goes unsigned, and the
+	// destination refuses it.
+	message := signedMessage{from: part.From, recipients: part.Recipients, data: part.Data}
+	if part.IsSliced() {
 		// A relay can sign only for its own domain, also when it forwards.
-		message.From = address.UpdateSender(b.domain)
-		data = assembleSlices(message.From, queued, data)
-		signature, _ = b.signatures.sign(data)
-	} else {
-		signature, _ = b.signatures.getSignature(queued.DataID, data)
+		message.from = address.UpdateSender(b.domain)
+		message.data = assembleSlices(message.from, queued.Date, part)
+		message.signature, _ = b.signer.Sign(message.data)
+		return message, nil
 	}
-	message.Data = append(append(make([]byte, 0, len(signature)+len(data)), signature...), data...)
-	return message, nil
+	if request.body != nil {
+		message.body = io.NewSectionReader(request.body, 0, request.body.source.Size())
+	}
+	var err error
+	message.signature, err = b.signatures.getSignature(ctx, queued.FirstTicket, func() (signature string, _ error) {
+		if message.body == nil {
+			signature, _ = b.signer.Sign(message.data)
+			return signature, nil
+		}
+		if header, err := mailauth.ReadHeader(message.body); err == nil {
+			signature, _ = b.signer.SignParsed(header)
+		}
+		return signature, request.body.err
+	})
+	return message, err
 }
 
 // assembleSlices returns the same bytes for every retry, so that receivers can
 // drop it. Sorting the key packets by their ciphertext makes their order
 // independent of the addresses.
-func assembleSlices(from address.Address, queued queue.Message, payload []byte) []byte {
-	keyPackets := slices.CompactFunc(slices.SortedFunc(slices.Values(queued.KeyPackets), slices.Compare), slices.Equal)
-	digest := sha256.Sum256(slices.Concat(append([][]byte{payload}, keyPackets...)...))
-	return keyupdate.Assemble(from, fmt.Sprintf("%x@localhost", digest[:16]), queued.CreatedAt, keyPackets, payload)
+func assembleSlices(from address.Address, date time.Time, message envelope.Envelope) []byte {
+	keyPackets := slices.CompactFunc(slices.SortedFunc(slices.Values(message.KeyPackets), slices.Compare), slices.Equal)
+	digest := sha256.Sum256(slices.Concat(append([][]byte{message.Data}, keyPackets...)...))
+	return keyupdate.Assemble(from, fmt.Sprintf("%x@localhost", digest[:16]), date, keyPackets, message.Data)
+}
+
+// sendSigned passes each message of request to send as one or more signed messages.
+func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, send func(signedMessage) ([]envelope.Result, error)) error {
+	return request.sendEach(func(queued queue.Message) ([]envelope.Result, error) {
+		partSize := queue.MaxMessageRecipients
+		if queued.IsSliced {
+			partSize = maxJoinedSlices
+		}
+		return sendInParts(queued.Unpack(request.Domain), partSize, func(part envelope.Envelope) ([]envelope.Result, error) {
+			message, err := b.buildSignedMessage(ctx, request, queued, part)
+			if err != nil {
+				return nil, err
+			}
+			return send(message)
+		})
+	})
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobNotFound)
+}
+
+// repeatResult returns one result for count recipients.
+func repeatResult(count, code int, reason string) []envelope.Result {
+	return slices.Repeat([]envelope.Result{envelope.NewResult(code, reason)}, count)
 }

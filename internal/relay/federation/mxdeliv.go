@@ -1,7 +1,6 @@
 package federation
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -10,9 +9,10 @@ import (
 	"strconv"
 	"strings"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/peer"
 )
 
 // The /mxdeliv protocol of chatmail relays: one message per POST.
@@ -26,44 +26,31 @@ const (
 )
 
 // deliverByMXDeliv sends one request per message and maxMXDelivRecipients.
-func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, messages []queue.Message) (results [][]envelope.Result, err error) {
-	release, err := t.messages.reserveMemory(ctx, messages)
-	if err != nil {
-		return nil, err
+func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, request *outgoing) error {
+	ctx = peer.WithMemory(ctx, request.Memory)
+	if len(request.Messages) == 0 {
+		status, _, err := t.sendHTTPRequest(ctx, host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
+		if err == nil && status >= http.StatusInternalServerError {
+			err = fmt.Errorf("GET %s: HTTP status %d", PathMXDeliv, status)
+		}
+		return err
 	}
-	defer release()
-	for _, queued := range messages {
-		message, err := t.messages.buildSignedMessage(ctx, queued)
-		if err != nil {
-			return results, err
-		}
-		var messageResults []envelope.Result
-		for len(messageResults) < len(message.Recipients) && err == nil {
-			part := message
-			part.Recipients = message.Recipients[len(messageResults):]
-			part.Recipients = part.Recipients[:min(len(part.Recipients), maxMXDelivRecipients)]
-			var partResults []envelope.Result
-			partResults, err = t.postMessage(ctx, host, part)
-			messageResults = append(messageResults, partResults...)
-		}
-		if err != nil && len(messageResults) == 0 {
-			return results, err
-		}
-		// After an error, only those who lack the message are deferred.
-		deferred := repeatResult(message, 451, "4.4.2 a request failed before this recipient")
-		if results = append(results, append(messageResults, deferred[len(messageResults):]...)); err != nil {
-			return results, err
-		}
-	}
-	return results, nil
+	return t.messages.sendSigned(ctx, request, func(message signedMessage) ([]envelope.Result, error) {
+		return sendInParts(envelope.Envelope{Recipients: message.recipients}, maxMXDelivRecipients, func(part envelope.Envelope) ([]envelope.Result, error) {
+			return t.postMessage(ctx, host, message, part.Recipients)
+		})
+	})
 }
 
-func (t *Transport) postMessage(ctx context.Context, host string, message envelope.Envelope) ([]envelope.Result, error) {
-	header := http.Header{fieldMailFrom: {message.From.String()}}
-	for _, recipient := range message.Recipients {
+func (t *Transport) postMessage(ctx context.Context, host string, message signedMessage, recipients []address.Address) ([]envelope.Result, error) {
+	header := http.Header{fieldMailFrom: {message.from.String()}}
+	for _, recipient := range recipients {
 		header.Add(fieldMailTo, recipient.String())
 	}
-	status, reply, err := t.postRequest(ctx, host, header, message.Data)
+	getBody := func() (io.ReadCloser, error) { return io.NopCloser(message.open()), nil }
+	status, reply, err := t.sendHTTPRequest(ctx, host, &http.Request{
+		Method: http.MethodPost, Header: header, Body: io.NopCloser(message.open()), GetBody: getBody, ContentLength: message.getSize(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +58,7 @@ func (t *Transport) postMessage(ctx context.Context, host string, message envelo
 	if code == 0 {
 		return nil, fmt.Errorf("POST %s: HTTP status %d", PathMXDeliv, status)
 	}
-	return repeatResult(message, code, reason), nil
+	return repeatResult(len(recipients), code, reason), nil
 }
 
 // parseMXDelivReply returns code 0 for a reply that is not about the message.
@@ -87,14 +74,8 @@ func parseMXDelivReply(status int, body string) (code int, reason string) {
 	return code, dsn.SanitizeText(reason)
 }
 
-func (t *Transport) postRequest(ctx context.Context, host string, header http.Header, body []byte) (status int, reply []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, computeTimeout(len(body)))
-	defer cancel()
-	getBody := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
-	request := &http.Request{
-		Method: http.MethodPost, URL: &url.URL{Scheme: "https", Host: host, Path: PathMXDeliv}, Header: header,
-		Body: io.NopCloser(bytes.NewReader(body)), GetBody: getBody, ContentLength: int64(len(body)),
-	}
+func (t *Transport) sendHTTPRequest(ctx context.Context, host string, request *http.Request) (status int, reply []byte, err error) {
+	request.URL = &url.URL{Scheme: "https", Host: host, Path: PathMXDeliv}
 	response, err := t.options.HTTP.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return 0, nil, err

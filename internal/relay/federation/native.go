@@ -2,101 +2,130 @@ package federation
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 )
-
-// maxRepeatedMessages bounds the signatures that one reply can ask for. The other
-// recipients stay deferred.
-const maxRepeatedMessages = 16
 
 // errNativeRefusal is wrapped by the error for a request that a Vostok relay
 // cannot take now.
 var errNativeRefusal = errors.New("relay refused the batch")
 
 // errUnsupported is wrapped by the error for a request that a Vostok relay does
-// not take from this sender, or for this domain.
+// not take from this sender, or for this domain, or in this version.
 var errUnsupported = errors.New("relay takes no native batch from this one")
 
-func getKind(class envelope.Class) peer.Kind {
-	if class == envelope.Update {
-		return peer.KindUpdate
+// errTooLarge is wrapped by the error for a request above a relay's size limit.
+var errTooLarge = errors.New("request is too large")
+
+var (
+	linkBatchCount = counter.New("link_batches", "Batches of mail that the relay has sent on links.")
+	probeCount     = counter.New("link_probes", "Empty batches that the relay has sent on links.")
+)
+
+// callPeer returns the body of a successful response.
+func (t *Transport) callPeer(ctx context.Context, host string, kind peer.Kind, payload peer.Payload) ([]byte, error) {
+	response, err := t.options.Peers.Send(ctx, host, kind, payload)
+	if err != nil || response.Status == peer.StatusOK {
+		return response.Body, err
 	}
-	return peer.KindChat
+	switch err = errNativeRefusal; response.Status {
+	case peer.StatusTooLarge:
+		err = fmt.Errorf("%w: %w", err, errTooLarge)
+	case peer.StatusUnsupported:
+		err = errUnsupported
+	}
+	return nil, fmt.Errorf("%w: %s", err, dsn.SanitizeText(string(response.Body)))
 }
 
-// deliverNatively sends the batch, and then as signed messages the slices for
-// which the receiver asks for that.
-func (t *Transport) deliverNatively(ctx context.Context, host string, request queue.Batch) ([][]envelope.Result, error) {
-	results, err := t.sendBatch(ctx, host, request, false)
-	repeated := queue.Batch{Domain: request.Domain}
-	var pendingResults []*envelope.Result
-	for messageIndex := range results {
-		var indexes []int
-		message := request.Messages[messageIndex]
-		for index := range results[messageIndex] {
-			if result := &results[messageIndex][index]; result.Code == envelope.CodeSendWhole && message.IsSliced() {
-				indexes, pendingResults = append(indexes, index), append(pendingResults, result)
+// deliverWithMark sends the first messages of request, and nearly always all, in one request.
+func (t *Transport) deliverWithMark(ctx context.Context, host string, request *outgoing) (queue.Reply, error) {
+	messages, wholeCount, byteCount := request.Messages, 0, 0
+	for index, message := range messages {
+		size := len(message.Envelope.Data) + len(message.PackedRecipients) + len(message.Envelope.From) + 32
+		if !message.IsSliced || message.SendsWhole {
+			const signedOverheadBytes = 2 << 10
+			if wholeCount, size = wholeCount+1, size+signedOverheadBytes; message.SendsWhole {
+				size *= 2 // Armor.
 			}
 		}
-		if len(indexes) > 0 && len(repeated.Messages) < maxRepeatedMessages {
-			message.Envelope = message.SelectRecipients(indexes...)
-			repeated.Messages = append(repeated.Messages, message)
+		if index > 0 && (wholeCount > maxWholeMessages || byteCount+size > maxBatchBytes) {
+			messages = messages[:index]
+			break
 		}
+		byteCount += size
 	}
-	if len(repeated.Messages) > 0 {
-		// After an error the recipients stay deferred.
-		repeatedResults, _ := t.sendBatch(ctx, host, repeated, true)
-		for index, result := range slices.Concat(repeatedResults...) {
-			*pendingResults[index] = result
-		}
+	header := streamHeader{
+		domain: request.Domain, stream: request.Stream, hasBacklog: request.HasBacklog || len(messages) < len(request.Messages),
+		previous: request.Previous, settleVersion: request.SettleVersion, messageCount: len(messages),
 	}
-	return results, err
+	if len(messages) > 0 {
+		header.epoch = messages[len(messages)-1].Ticket.Epoch
+		linkBatchCount.Add(1)
+	} else {
+		probeCount.Add(1)
+	}
+	kind, payload, err := t.encodeStreamBatch(ctx, request, header, byteCount)
+	if err != nil {
+		return queue.Reply{}, err
+	}
+	body, err := t.callPeer(ctx, host, kind, payload)
+	if errors.Is(err, errTooLarge) && len(messages) == 1 {
+		request.results = append(request.results, repeatResult(messages[0].RecipientCount, 552, reasonTooLarge))
+		return queue.Reply{}, nil
+	} else if err != nil {
+		return queue.Reply{}, err
+	}
+	reply, err := decodeReply(body)
+	reply.MessageCount = len(messages)
+	if err != nil {
+		return queue.Reply{}, err
+	}
+	return reply, nil
 }
 
-// sendBatch sends the whole batch in one request. With joinSlices, the slices of
-// each update become one signed message.
-func (t *Transport) sendBatch(ctx context.Context, host string, request queue.Batch, joinSlices bool) ([][]envelope.Result, error) {
-	release, err := t.messages.reserveMemory(ctx, request.Messages)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	body := batch{domain: request.Domain, hasBacklog: request.HasBacklog, isRetry: request.IsRetry, messages: make([]envelope.Envelope, len(request.Messages))}
-	for index, message := range request.Messages {
+func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, header streamHeader, sizeHint int) (peer.Kind, peer.Payload, error) {
+	fields, updateSender := header.encode(sizeHint), address.UpdateSender(t.options.Domain)
+	var sequence uint64
+	for _, queued := range request.Messages[:header.messageCount] {
+		step, content := queued.Ticket.Sequence-sequence, &queued.Envelope
+		if sequence += step; queued.IsSliced && !queued.SendsWhole {
+			flags, from := uint64(flagSliced), content.From
+			if content.IsForwarded {
+				flags |= flagForwarded
+			}
+			if from == updateSender {
+				from = ""
+			}
+			encodeStreamMessage(fields, step, flags, from, content.DeduplicationKey, queued.RecipientCount, queued.PackedRecipients)
+			fields.PutBytes(content.Data)
+			continue
+		}
 		// A whole message is signed here too, so that it can be forwarded.
-		if body.messages[index] = message.Envelope; message.IsSliced() && !joinSlices {
-			body.messages[index].Data, err = message.LoadData(ctx)
-		} else {
-			body.messages[index], err = t.messages.buildSignedMessage(ctx, message)
-		}
+		message, err := t.messages.buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain))
 		if err != nil {
-			return nil, err
+			return 0, peer.Payload{}, err
 		}
+		packed := queued.PackedRecipients
+		if queued.IsSliced {
+			packed = queue.PackRecipients(nil, envelope.Envelope{Recipients: message.recipients}, nil)
+		}
+		encodeStreamMessage(fields, step, 0, message.from, nil, queued.RecipientCount, packed)
+		if message.body != nil {
+			// The batch has empty data, and the message follows it.
+			encoded := fields.PutBytes(nil).Bytes()
+			head := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded, []byte(message.signature))
+			return peer.KindLargeMessage, peer.Payload{Head: head, Body: message.body, Memory: request.Memory}, nil
+		}
+		fields.PutBytes(slices.Concat([]byte(message.signature), message.data))
 	}
-	class := request.Messages[0].Class
-	if class == envelope.Update && !request.ReadAt.IsZero() {
-		body.readAt = uint64(request.ReadAt.UnixNano())
-	}
-	encoded := body.encode()
-	ctx, cancel := context.WithTimeout(ctx, computeTimeout(len(encoded)))
-	defer cancel()
-	response, err := t.options.Peers.Call(ctx, host, getKind(class), encoded)
-	switch {
-	case err != nil:
-		return nil, err
-	case response.Status == peer.StatusOK:
-		return decodeResults(response.Body, body.messages)
-	case response.Status == peer.StatusTooLarge && len(body.messages) == 1:
-		return [][]envelope.Result{repeatResult(body.messages[0], 552, reasonTooLarge)}, nil
-	case response.Status == peer.StatusUnsupported:
-		return nil, fmt.Errorf("%w: %s", errUnsupported, dsn.SanitizeText(string(response.Body)))
-	}
-	return nil, fmt.Errorf("%w: %s", errNativeRefusal, dsn.SanitizeText(string(response.Body)))
+	return peer.KindStream, peer.Payload{Head: fields.Bytes(), Memory: request.Memory}, nil
 }

@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,14 @@ func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 // callFunc serves native requests without a network.
 type callFunc func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error)
 
-func (f callFunc) Call(ctx context.Context, _ string, kind peer.Kind, body []byte) (peer.Response, error) {
+func (f callFunc) Send(ctx context.Context, _ string, kind peer.Kind, payload peer.Payload) (peer.Response, error) {
+	body := payload.Head
+	if payload.Body != nil {
+		streamed, err := io.ReadAll(io.NewSectionReader(payload.Body, 0, payload.Body.Size()))
+		if body = slices.Concat(body, streamed, payload.Tail); err != nil {
+			return peer.Response{}, err
+		}
+	}
 	return f(ctx, kind, body)
 }
 
@@ -53,10 +61,14 @@ type nativeFixture struct {
 	// deferred recipients have a full mailbox.
 	deferred   map[address.Address]bool
 	losesReply bool
+	// lacksMarks makes the receiver take only version 2.
+	lacksMarks      bool
+	maxMessageBytes int64
 }
 
 func newNativeFixture(t mailboxtest.T, transport *Transport) *nativeFixture {
-	f := &nativeFixture{Fixture: mailboxtest.New(t, mailbox.Limits{}, alice, bob), transport: transport, deferred: map[address.Address]bool{}}
+	f := &nativeFixture{Fixture: mailboxtest.New(t, mailbox.Limits{}, alice, bob), transport: transport, deferred: map[address.Address]bool{}, maxMessageBytes: 8 << 10}
+	clear(transport.routes)
 	transport.options.Peers = callFunc(func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error) {
 		if response := f.serveBatch(ctx, kind, body); !f.losesReply {
 			return response, nil
@@ -72,9 +84,12 @@ func newNativeFixture(t mailboxtest.T, transport *Transport) *nativeFixture {
 }
 
 func (f *nativeFixture) serveBatch(ctx context.Context, kind peer.Kind, body []byte) peer.Response {
+	if f.lacksMarks && kind > peer.KindRecords {
+		return peer.Response{Status: peer.StatusUnsupported}
+	}
 	handlers := map[peer.Kind]peer.Handler{}
 	f.buildReceiver().Register(func(kind peer.Kind, handler peer.Handler) { handlers[kind] = handler })
-	return handlers[kind](ctx, peer.Request{Sender: "local.test", Length: len(body), ReadBody: func() ([]byte, error) { return body, nil }})
+	return handlers[kind](ctx, peer.Request{Sender: "local.test", Length: len(body), Body: bytes.NewReader(body)})
 }
 
 // buildReceiver returns a new Receiver, which knows only what the store has.
@@ -85,7 +100,7 @@ func (f *nativeFixture) buildReceiver() *Receiver {
 			_, value := f.transport.options.Signer.GetRecord()
 			return []string{value}, nil
 		},
-		MaxMessageBytes: 8 << 10,
+		MaxMessageBytes: f.maxMessageBytes,
 	})
 }
 
@@ -104,8 +119,26 @@ func (m deferringMailboxes) Deliver(tx *store.Tx, message envelope.Envelope) (re
 	return results, nil
 }
 
-func (f *nativeFixture) sendBatch(messages ...queue.Message) ([][]envelope.Result, error) {
-	return f.transport.deliverNatively(context.Background(), mailboxtest.Domain, buildBatch(mailboxtest.Domain, messages...))
+func (m deferringMailboxes) DeliverBatch(tx *store.Tx, messages []envelope.Envelope) (results [][]envelope.Result, err error) {
+	results = make([][]envelope.Result, len(messages))
+	for index := 0; index < len(messages) && err == nil; index++ {
+		results[index], err = m.Deliver(tx, messages[index])
+	}
+	return results, err
+}
+
+// sendVersion2 sends what a relay without marks would.
+func (f *nativeFixture) sendVersion2(request batch) ([][]envelope.Result, error) {
+	request.domain = mailboxtest.Domain
+	response, err := f.transport.callPeer(context.Background(), mailboxtest.Domain, peer.KindUpdate, peer.Payload{Head: request.encode()})
+	if err != nil {
+		return nil, err
+	}
+	return decodeResults(response, request.messages)
+}
+
+func (f *nativeFixture) sendBatch(messages ...envelope.Envelope) ([][]envelope.Result, error) {
+	return deliverAll(context.Background(), f.transport, buildBatch(mailboxtest.Domain, messages...))
 }
 
 // buildPacket returns an OpenPGP packet whose body starts with version.
@@ -113,23 +146,19 @@ func buildPacket(tag, version byte, text string) []byte {
 	return append([]byte{0xc0 | tag, byte(1 + len(text)), version}, text...)
 }
 
-func toQueued(message envelope.Envelope) queue.Message {
-	return queue.Message{Envelope: message, Size: len(message.Data), LoadData: func(context.Context) ([]byte, error) { return message.Data, nil }}
-}
-
 // buildSlices returns an update whose payload has text, and whose key packets
 // have the address of their recipient.
-func buildSlices(text string, recipients ...address.Address) queue.Message {
+func buildSlices(text string, recipients ...address.Address) envelope.Envelope {
 	message := envelope.Envelope{From: "keyupdate@local.test", Class: envelope.Update, Recipients: recipients, Data: buildPacket(18, 2, text)}
 	for _, recipient := range recipients {
 		message.KeyPackets = append(message.KeyPackets, buildPacket(1, 6, recipient.String()))
 	}
-	return toQueued(message)
+	return message
 }
 
-func buildChat(from address.Address, text string, recipients ...address.Address) queue.Message {
-	data := keyupdate.Assemble(from, "id@localhost", queue.Message{}.CreatedAt, [][]byte{buildPacket(1, 6, "key")}, buildPacket(18, 2, text))
-	return toQueued(envelope.Envelope{From: from, Recipients: recipients, Data: data})
+func buildChat(from address.Address, text string, recipients ...address.Address) envelope.Envelope {
+	data := keyupdate.Assemble(from, "id@localhost", time.Time{}, [][]byte{buildPacket(1, 6, "key")}, buildPacket(18, 2, text))
+	return envelope.Envelope{From: from, Recipients: recipients, Data: data}
 }
 
 // readPayloads returns the text of each payload in owner's mailbox, and checks
@@ -147,20 +176,18 @@ func (f *nativeFixture) readPayloads(t mailboxtest.T, owner address.Address) (te
 
 // The sender follows the queue's rules: it retries oldest first and drops a
 // recipient only on a result. It keeps no other state, like one that restarts.
-func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
+func TestLostRepliesAndPowerLossStoreEachSliceOfVersion2Once(t *testing.T) {
 	transport := startTransport(t, newScriptedServer())
 	rapid.Check(t, func(t *rapid.T) {
 		f := newNativeFixture(t, transport)
-		var pending []queue.Message
+		var pending []envelope.Envelope
 		var expected []string
 		sendPending := func(count int) {
-			request := buildBatch(mailboxtest.Domain, pending[:count]...)
-			request.HasBacklog = count < len(pending)
-			results, err := f.transport.deliverNatively(context.Background(), mailboxtest.Domain, request)
+			results, err := f.sendVersion2(batch{messages: pending[:count], hasBacklog: count < len(pending)})
 			if (err != nil) != f.losesReply {
 				t.Fatalf("batch returned %v", err)
 			}
-			var remaining []queue.Message
+			var remaining []envelope.Envelope
 			for messageIndex, messageResults := range results {
 				var deferred []int
 				for index, result := range messageResults {
@@ -169,7 +196,7 @@ func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
 					}
 				}
 				if len(deferred) > 0 {
-					remaining = append(remaining, toQueued(pending[messageIndex].SelectRecipients(deferred...)))
+					remaining = append(remaining, pending[messageIndex].SelectRecipients(deferred...))
 				}
 			}
 			pending = append(pending[len(results):], remaining...)
@@ -201,9 +228,7 @@ func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
 func TestLateBatchOfAReplacedLeaderRepeatsNothing(t *testing.T) {
 	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
 	sendReadAt := func(second int, isRetry bool, text string) error {
-		request := buildBatch(mailboxtest.Domain, buildSlices(text, alice))
-		request.ReadAt, request.IsRetry = time.Unix(int64(second), 0), isRetry
-		_, err := f.transport.deliverNatively(t.Context(), mailboxtest.Domain, request)
+		_, err := f.sendVersion2(batch{messages: []envelope.Envelope{buildSlices(text, alice)}, readAt: uint64(second), isRetry: isRetry})
 		return err
 	}
 	var expected []string
@@ -229,16 +254,14 @@ func TestLateBatchOfAReplacedLeaderRepeatsNothing(t *testing.T) {
 func TestBatchesInFlightSurviveARetryInSmallPieces(t *testing.T) {
 	const batchSize = 20
 	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
-	var messages []queue.Message
-	for index := range queue.MaxUpdateBatches * batchSize {
+	var messages []envelope.Envelope
+	for index := range maxVersion2Batches * batchSize {
 		messages = append(messages, buildSlices(fmt.Sprintf("%04d", index), alice))
 	}
 	// Only the last batch arrives at first, and its reply is lost.
-	pieces := append([][]queue.Message{messages[len(messages)-batchSize:]}, slices.Collect(slices.Chunk(messages, 1))...)
+	pieces := append([][]envelope.Envelope{messages[len(messages)-batchSize:]}, slices.Collect(slices.Chunk(messages, 1))...)
 	for index, piece := range pieces {
-		request := buildBatch(mailboxtest.Domain, piece...)
-		request.HasBacklog = index < len(pieces)-1
-		_, err := f.transport.deliverNatively(t.Context(), mailboxtest.Domain, request)
+		_, err := f.sendVersion2(batch{messages: piece, hasBacklog: index < len(pieces)-1})
 		requireNoError(t, err)
 	}
 	if texts := f.readPayloads(t, alice); len(texts) != len(messages) {
@@ -254,9 +277,8 @@ func TestEachMessageOfABatchIsCheckedOnItsOwn(t *testing.T) {
 	cleartext, literalPacket := buildSlices("", alice), buildSlices("literal", alice)
 	cleartext.Data, literalPacket.KeyPackets[0] = []byte("cleartext"), buildPacket(11, 6, "cleartext")
 	signed, unsigned := buildChat("carol@local.test", "signed", alice, unknown), buildChat("carol@other.test", "unsigned", alice)
-	oversized := toQueued(envelope.Envelope{From: signed.From, Recipients: signed.Recipients[:1], Data: append(slices.Clone(signed.Data), make([]byte, 8<<10)...)})
-	unsigned.DataID, oversized.DataID = 1, 2
-	results, err := f.sendBatch(foreign, forwarded, impersonating, toQueued(cleartext.Envelope), literalPacket, signed, signed, unsigned, oversized)
+	oversized := envelope.Envelope{From: signed.From, Recipients: signed.Recipients[:1], Data: append(slices.Clone(signed.Data), make([]byte, 8<<10)...)}
+	results, err := f.sendBatch(foreign, forwarded, impersonating, cleartext, literalPacket, signed, signed, unsigned, oversized)
 	requireNoError(t, err)
 	if codes, expected := formatCodes(results), "[[554] [250] [554] [554] [554] [250 550] [250 550] [554] [552]]"; codes != expected {
 		t.Errorf("codes are %s, expected %s", codes, expected)
@@ -269,13 +291,17 @@ func TestEachMessageOfABatchIsCheckedOnItsOwn(t *testing.T) {
 func TestMXDelivAcceptsOnlySignedMailForLocalMailboxes(t *testing.T) {
 	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
 	f.deferred[bob] = true
-	results, err := f.transport.deliverByMXDeliv(t.Context(), mailboxtest.Domain, []queue.Message{
+	f.transport.setRoute(mailboxtest.Domain, route{protocol: protocolMXDeliv, expiresAt: time.Now().Add(routeLifetime)})
+	results, err := f.sendBatch(
 		buildChat("carol@local.test", "text", unknown, alice), buildChat("carol@local.test", "text", alice, bob),
-		buildChat("carol@local.test", "text", unknown), buildChat("carol@local.test", "text", "dave@other.test"),
-		buildChat("carol@other.test", "text", alice),
-	})
+		buildChat("carol@local.test", "text", unknown), buildChat("carol@other.test", "text", alice),
+	)
 	requireNoError(t, err)
-	if codes, expected := formatCodes(results), "[[250 250] [452 452] [550] [550] [554]]"; codes != expected {
+	f.transport.setRoute("other.test", route{protocol: protocolMXDeliv, expiresAt: time.Now().Add(routeLifetime)})
+	foreign, err := deliverAll(t.Context(), f.transport, buildBatch("other.test", buildChat("carol@local.test", "text", "dave@other.test")))
+	requireNoError(t, err)
+	results = append(results, foreign...)
+	if codes, expected := formatCodes(results), "[[250 250] [452 452] [550] [554] [550]]"; codes != expected {
 		t.Errorf("codes are %s, expected %s", codes, expected)
 	}
 	if texts := f.readPayloads(t, alice); len(texts) != 1 {
@@ -291,7 +317,7 @@ func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
 		expectedSMTPCount           int
 	}{
 		{"stock relay", 404, 200, "update mxdeliv mxdeliv", 0},
-		{"relay that does not trust the sender", int(peer.StatusUnsupported), 200, "update mxdeliv mxdeliv", 0},
+		{"relay that does not trust the sender", int(peer.StatusUnsupported), 200, "update update mxdeliv mxdeliv", 0},
 		{"web site", 404, 404, "update mxdeliv", 2},
 		{"site that accepts any request", 200, 200, "update", 2},
 		{"closed port", 0, 0, "update update", 2},
@@ -317,7 +343,7 @@ func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
 				return &http.Response{StatusCode: test.mxdelivStatus, Body: http.NoBody}, nil
 			})
 			for range 2 {
-				results, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test", "b@remote.test")))
+				results, err := deliverAll(t.Context(), transport, buildBatch(remoteDomain, buildSlices("text", "a@remote.test", "b@remote.test")))
 				if codes := formatCodes(results); err != nil || codes != "[[250 250]]" {
 					t.Fatalf("Deliver returned %s, %v", codes, err)
 				}
@@ -346,10 +372,10 @@ func TestKnownVostokRelayIsNeverSentWholeUpdates(t *testing.T) {
 		if requestCount++; requestCount != 2 {
 			return peer.Response{}, errors.New("connection refused")
 		}
-		return peer.Response{Status: peer.StatusOK, Body: encodeResults([][]envelope.Result{{envelope.NewResult(250, "")}})}, nil
+		return peer.Response{Status: peer.StatusOK, Body: encodeReply(queue.Reply{Mark: queue.Ticket{Epoch: 1, Sequence: 1}})}, nil
 	})
-	_, firstErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
-	_, secondErr := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
+	_, firstErr := deliverAll(t.Context(), transport, buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
+	_, secondErr := deliverAll(t.Context(), transport, buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
 	if received := server.getReceived(); firstErr != nil || secondErr == nil || len(received) > 0 {
 		t.Errorf("errors are %v and %v, and SMTP carried %d messages; expected a success, a failure and none", firstErr, secondErr, len(received))
 	}
@@ -360,13 +386,12 @@ func TestUpdatesWaitForTheHTTPSPortOfAVostokRelay(t *testing.T) {
 	server.greetingSuffix = intake.GreetingMarker
 	transport := startTransport(t, server) // The destination has no HTTPS port.
 	fresh, old := buildSlices("fresh", "a@remote.test", "b@remote.test"), buildSlices("old", "a@remote.test")
-	fresh.CreatedAt, old.CreatedAt = time.Now(), time.Now().Add(-24*time.Hour)
 	for index, test := range []struct {
-		message queue.Message
+		message envelope.Envelope
 		isSent  bool
 	}{{fresh, false}, {buildMessage("a"), true}, {fresh, false}, {old, false}} {
 		countBefore := len(server.getReceived())
-		_, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, test.message))
+		_, err := deliverAll(t.Context(), transport, buildBatch(remoteDomain, test.message))
 		if isSent := len(server.getReceived()) > countBefore; isSent != test.isSent || (err == nil) != test.isSent {
 			t.Errorf("message %d: sent by SMTP is %t with the error %v, expected %t", index, isSent, err, test.isSent)
 		}
@@ -375,12 +400,12 @@ func TestUpdatesWaitForTheHTTPSPortOfAVostokRelay(t *testing.T) {
 
 func TestMissingCachedMXHostRefusesNoMail(t *testing.T) {
 	transport := startTransport(t, newScriptedServer())
-	transport.setRoute(remoteDomain, route{host: "gone.test", protocol: protocolNative, expiresAt: time.Now().Add(time.Hour)})
+	transport.setRoute(remoteDomain, route{host: "gone.test", protocol: protocolNative, expiresAt: time.Now().Add(routeLifetime)})
 	request := buildBatch(remoteDomain, buildSlices("text", "a@remote.test"))
-	if results, err := transport.Deliver(t.Context(), request); err == nil {
+	if results, err := deliverAll(t.Context(), transport, request); err == nil {
 		t.Errorf("Deliver returned %v, expected a temporary error", results)
 	}
-	if results, err := transport.Deliver(t.Context(), request); formatCodes(results) != "[[250]]" {
+	if results, err := deliverAll(t.Context(), transport, request); formatCodes(results) != "[[250]]" {
 		t.Errorf("the retry returned %v, %v, expected a delivery by the new route", results, err)
 	}
 }
@@ -400,7 +425,7 @@ func TestBatchFormatIsStable(t *testing.T) {
 
 func FuzzReceiver(f *testing.F) {
 	f.Add(batch{domain: mailboxtest.Domain, messages: []envelope.Envelope{
-		buildSlices("text", alice, unknown).Envelope, buildChat("carol@local.test", "text", bob).Envelope,
+		buildSlices("text", alice, unknown), buildChat("carol@local.test", "text", bob),
 	}}.encode())
 	fixture := newNativeFixture(f, startTransport(f, newScriptedServer()))
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -416,8 +441,8 @@ func FuzzReceiver(f *testing.F) {
 }
 
 func FuzzDecodeResults(f *testing.F) {
-	messages := []envelope.Envelope{buildSlices("", alice, bob).Envelope, buildSlices("", alice).Envelope}
-	f.Add(encodeResults([][]envelope.Result{repeatResult(messages[0], 250, ""), repeatResult(messages[1], 550, "no")}))
+	messages := []envelope.Envelope{buildSlices("", alice, bob), buildSlices("", alice)}
+	f.Add(encodeResults([][]envelope.Result{repeatResult(2, 250, ""), repeatResult(1, 550, "no")}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if results, err := decodeResults(body, messages); err == nil && (len(results) != 2 || len(results[0]) != 2 || len(results[1]) != 1) {
 			t.Fatalf("results are %v, expected one per recipient", results)
@@ -439,7 +464,9 @@ func TestMXDelivSplitsLongRecipientLists(t *testing.T) {
 		}
 		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 	})
-	results, err := transport.deliverByMXDeliv(t.Context(), remoteDomain, []queue.Message{buildChat("carol@local.test", "text", recipients...)})
+	request := &outgoing{Batch: buildBatch(remoteDomain, buildChat("carol@local.test", "text", recipients...))}
+	err := transport.deliverByMXDeliv(t.Context(), remoteDomain, request)
+	results := request.results
 	expected := "[[" + strings.Repeat("250 ", 2*maxMXDelivRecipients) + "451]]"
 	if codes := formatCodes(results); err == nil || codes != expected || fmt.Sprint(requestSizes) != "[85 85 1]" {
 		t.Errorf("requests of %v recipients gave %s, %v; expected only the last recipient to be deferred", requestSizes, codes, err)

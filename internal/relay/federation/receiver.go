@@ -1,19 +1,24 @@
 package federation
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailauth"
@@ -23,67 +28,83 @@ import (
 )
 
 const (
-	// The bodies being handled share one budget per class, and those above
-	// maxBatchBytes a third. Small chat, bounded by connections, needs none.
-	// /mxdeliv has its own, because anyone can hold it with a slow upload.
-	classBudgetBytes = 32 << 20
-	smallChatBytes   = peer.MaxSmallBytes
-	// A sending operator may have this many requests of one class in progress.
-	maxChatRequests   = 16
-	maxUpdateRequests = 4 * queue.MaxUpdateBatches
+	// maxOperatorRequests bounds the requests that one registered domain has in progress.
+	// Small ones need no reservation.
+	maxOperatorRequests = 256
 	// maxBacklogCommits bounds the full update batches that are ahead of chat in
 	// the store. The others wait in arrival order.
 	maxBacklogCommits = 2
 )
 
-// ReceiverOptions are the dependencies and settings of a Receiver. All are
-// required.
+// Mailboxes stores received mail.
+type Mailboxes interface {
+	queue.Mailboxes
+	// DeliverBatch is Deliver for each of messages, which it stores together.
+	DeliverBatch(tx *store.Tx, messages []envelope.Envelope) ([][]envelope.Result, error)
+}
+
+// ReceiverOptions are the dependencies and settings of a Receiver. Those from Memory on
+// are optional.
 type ReceiverOptions struct {
 	Domain          string
 	Store           *store.Store
-	Mailboxes       queue.Mailboxes
+	Mailboxes       Mailboxes
 	Logger          *slog.Logger
 	LookupTXT       mailauth.LookupTXT
 	MaxMessageBytes int64
 	// Slots is that of the queue.
-	Slots *queue.Slots
+	Slots  *queue.Slots
+	Memory *budget.Budget
+	// Clock is the relay's expiry clock.
+	Clock *clock.Clock
+	// IsBlocked reports whether the operator refuses the mail of a domain.
+	IsBlocked func(domain string) bool
+	// HasForwardedAll reports whether the relay is closing, and its drains have
+	// forwarded all mail that it has confirmed.
+	HasForwardedAll func(context.Context) bool
 }
 
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
 type Receiver struct {
 	options        ReceiverOptions
-	classBudgets   [envelope.Update + 1]*semaphore.Weighted
-	largeBudget    *semaphore.Weighted
-	mxdelivBudget  *semaphore.Weighted
+	incarnation    uint64
 	backlogCommits *semaphore.Weighted
 
 	mutex         sync.Mutex
-	requestCounts map[senderLane]int
+	requestCounts map[string]int
+	// uninformed has the senders that have not been told of HasForwardedAll since their last mail.
+	uninformed map[string]bool
 }
 
-type senderLane struct {
-	operator string
-	class    envelope.Class
-}
-
-// NewReceiver returns a Receiver; see Register and ServeMXDeliv.
+// NewReceiver returns a Receiver; see Register, ServeMXDeliv and RunNotices.
 func NewReceiver(options ReceiverOptions) *Receiver {
-	r := &Receiver{
-		options:     options,
-		largeBudget: semaphore.NewWeighted(largeMessageBudget), backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
-		mxdelivBudget: semaphore.NewWeighted(largeMessageBudget), requestCounts: map[senderLane]int{},
+	options.Clock = cmp.Or(options.Clock, clock.System())
+	if options.IsBlocked == nil {
+		options.IsBlocked = func(string) bool { return false }
 	}
-	for class := range envelope.Update + 1 {
-		r.classBudgets[class] = semaphore.NewWeighted(classBudgetBytes)
+	if options.HasForwardedAll == nil {
+		options.HasForwardedAll = func(context.Context) bool { return false }
 	}
-	return r
+	return &Receiver{
+		options: options, incarnation: rand.Uint64() | 1, backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
+		requestCounts: map[string]int{}, uninformed: map[string]bool{},
+	}
 }
 
 // Register passes the handler of each kind of batch to handle.
 func (r *Receiver) Register(handle func(peer.Kind, peer.Handler)) {
-	for class := range envelope.Update + 1 {
-		handle(getKind(class), func(ctx context.Context, request peer.Request) peer.Response {
-			body, err := r.handleBatch(ctx, request, class)
+	for kind, serve := range map[peer.Kind]func(context.Context, peer.Request) ([]byte, error){
+		peer.KindStream:       r.handleStream,
+		peer.KindLargeMessage: r.handleLargeMessage,
+		peer.KindChat: func(ctx context.Context, request peer.Request) ([]byte, error) {
+			return r.handleVersion2(ctx, request, envelope.Chat)
+		},
+		peer.KindUpdate: func(ctx context.Context, request peer.Request) ([]byte, error) {
+			return r.handleVersion2(ctx, request, envelope.Update)
+		},
+	} {
+		handle(kind, func(ctx context.Context, request peer.Request) peer.Response {
+			body, err := r.admitRequest(ctx, request, kind == peer.KindLargeMessage || request.Length > maxBatchBytes, serve)
 			if err != nil {
 				refusal := r.classifyError(ctx, err)
 				return peer.Response{Status: refusal.status, Body: []byte(refusal.text)}
@@ -101,10 +122,28 @@ type requestError struct {
 
 func (e *requestError) Error() string { return e.text }
 
+var (
+	errIncomplete      = &requestError{peer.StatusUnavailable, "request body is incomplete"}
+	errMessageTooLarge = &requestError{peer.StatusTooLarge, "552 " + reasonTooLarge}
+)
+
+func wrapMalformed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &requestError{peer.StatusMalformed, err.Error()}
+}
+
+func (r *Receiver) newForeignDomainError() error {
+	return &requestError{peer.StatusUnsupported, "this relay accepts mail only for " + r.options.Domain}
+}
+
 // classifyError logs the cause of an internal error, which the peer is not told.
 func (r *Receiver) classifyError(ctx context.Context, err error) *requestError {
 	if refusal, isRefusal := errors.AsType[*requestError](err); isRefusal {
 		return refusal
+	} else if errors.Is(err, budget.ErrBusy) || errors.Is(err, queue.ErrLimited) {
+		return &requestError{peer.StatusUnavailable, budget.ErrBusy.Error()}
 	}
 	if ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 		r.options.Logger.Error("delivery request failed", "error", err)
@@ -112,129 +151,136 @@ func (r *Receiver) classifyError(ctx context.Context, err error) *requestError {
 	return &requestError{peer.StatusUnavailable, "local error, try again later"}
 }
 
-func (r *Receiver) handleBatch(ctx context.Context, request peer.Request, class envelope.Class) ([]byte, error) {
-	sender := request.Sender
-	lane := senderLane{address.GetRegisteredDomain(sender), class}
-	defer r.addRequestCount(lane, -1)
-	if limit := [...]int{envelope.Chat: maxChatRequests, envelope.Update: maxUpdateRequests}[class]; r.addRequestCount(lane, 1) > limit {
-		return nil, &requestError{peer.StatusUnavailable, fmt.Sprintf("more than %d concurrent requests", limit)}
+// admitRequest charges the sender's operator. It waits for memory before the body is read,
+// so that TCP slows the sender.
+func (r *Receiver) admitRequest(ctx context.Context, request peer.Request, isStreamed bool, serve func(context.Context, peer.Request) ([]byte, error)) ([]byte, error) {
+	operator := address.GetRegisteredDomain(request.Sender)
+	defer r.addRequestCount(operator, -1)
+	if r.addRequestCount(operator, 1) > maxOperatorRequests {
+		return nil, &requestError{peer.StatusUnavailable, fmt.Sprintf("more than %d concurrent requests", maxOperatorRequests)}
+	} else if int64(request.Length) > r.options.MaxMessageBytes+maxBatchBytes {
+		return nil, errMessageTooLarge
 	}
-	budget := r.classBudgets[class]
-	if request.Length > maxBatchBytes {
-		budget = r.largeBudget
-	}
-	body, release, err := r.readBody(ctx, request, class, budget)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	received, err := decodeBatch(body)
-	if err != nil {
-		return nil, &requestError{peer.StatusMalformed, err.Error()}
-	}
-	if received.domain != r.options.Domain {
-		return nil, &requestError{peer.StatusUnsupported, "this relay accepts mail only for " + r.options.Domain}
-	}
-	results := r.checkMessages(ctx, sender, class, received.messages)
-	var delay time.Duration
-	if class == envelope.Update && received.hasBacklog {
-		if err := r.backlogCommits.Acquire(ctx, 1); err != nil {
+	if request.Length > peer.MaxSmallBytes {
+		amount := 2 * int64(request.Length) // The body, and what is decoded from it.
+		if isStreamed {
+			amount = intake.ReadMemoryBytes
+		}
+		memory, err := r.options.Memory.Reserve(ctx, budget.IdentifyPeer(operator), amount)
+		if err != nil {
 			return nil, err
 		}
-		defer r.backlogCommits.Release(1)
-	} else if class == envelope.Update {
-		delay = r.options.Slots.ReserveCommitDelay()
+		defer memory.Release()
+		request.Body = memory.Reader(request.Body, request.Interrupt)
 	}
-	fingerprints := computeFingerprints(received.messages)
-	var isLate bool
-	storeBatch := func(tx *store.Tx) (err error) {
-		isLate, err = r.storeMessages(tx, sender, received, fingerprints, results)
-		return err
-	}
-	if class == envelope.Chat {
-		err = r.options.Store.UpdateUrgently(ctx, storeBatch)
-	} else {
-		err = r.options.Store.UpdateWithin(ctx, delay, storeBatch)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if isLate {
-		return nil, &requestError{peer.StatusUnavailable, "a batch that was read later has overtaken this one"}
-	}
-	crashpoint.Reach("relay.inbound.after-commit")
-	return encodeResults(results), nil
+	return serve(store.WithOwner(ctx, store.Owner("peer:"+operator)), request)
 }
 
-func (r *Receiver) addRequestCount(lane senderLane, delta int) int {
+func (r *Receiver) addRequestCount(operator string, delta int) int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	count := r.requestCounts[lane] + delta
-	if r.requestCounts[lane] = count; count == 0 {
-		delete(r.requestCounts, lane)
+	count := r.requestCounts[operator] + delta
+	if r.requestCounts[operator] = count; count == 0 {
+		delete(r.requestCounts, operator)
 	}
 	return count
 }
 
-// readBody waits for memory before it reads, so that TCP slows the sender.
-func (r *Receiver) readBody(ctx context.Context, request peer.Request, class envelope.Class, budget *semaphore.Weighted) (body []byte, release func(), err error) {
-	length := int64(request.Length)
-	if length > r.options.MaxMessageBytes+maxBatchBytes {
-		return nil, nil, &requestError{peer.StatusTooLarge, "552 " + reasonTooLarge}
+// readMessage reads a message of size bytes, which begins with start and continues in
+// source. The caller discards its Body.
+func (r *Receiver) readMessage(ctx context.Context, start []byte, source io.Reader, size int64) (envelope.Envelope, error) {
+	if size > r.options.MaxMessageBytes {
+		return envelope.Envelope{}, errMessageTooLarge
 	}
-	release = func() {}
-	if class != envelope.Chat || length > smallChatBytes {
-		weight := min(length, largeMessageBudget)
-		if err := budget.Acquire(ctx, weight); err != nil {
-			return nil, nil, err
+	return intake.ReadMessage(ctx, r.options.Store, &exactReader{io.MultiReader(bytes.NewReader(start), source), size})
+}
+
+// exactReader returns errIncomplete unless its source has the remaining bytes.
+type exactReader struct {
+	source    io.Reader
+	remaining int64
+}
+
+func (r *exactReader) Read(buffer []byte) (int, error) {
+	if r.remaining == 0 {
+		return 0, io.EOF
+	}
+	count, err := r.source.Read(buffer[:min(int64(len(buffer)), r.remaining)])
+	if r.remaining -= int64(count); err != nil && r.remaining > 0 {
+		return count, errIncomplete
+	}
+	return count, nil
+}
+
+// commitMail runs function. Chat goes first, and updates wait to share an fsync unless
+// their sender has more.
+func (r *Receiver) commitMail(ctx context.Context, class envelope.Class, hasBacklog bool, function func(*store.Tx) error) (err error) {
+	switch {
+	case class == envelope.Chat:
+		err = r.options.Store.UpdateUrgently(ctx, function)
+	case !hasBacklog:
+		err = r.options.Store.UpdateWithin(ctx, r.options.Slots.ReserveCommitDelay(), function)
+	default:
+		if err = r.backlogCommits.Acquire(ctx, 1); err == nil {
+			defer r.backlogCommits.Release(1)
+			err = r.options.Store.Update(ctx, function)
 		}
-		release = func() { budget.Release(weight) }
 	}
-	if body, err = request.ReadBody(); err != nil {
-		release()
-		return nil, nil, &requestError{peer.StatusUnavailable, "request body is incomplete"}
+	if err == nil {
+		crashpoint.Reach("relay.inbound.after-commit")
 	}
-	return body, release, nil
+	return err
 }
 
 // checkMessages completes the envelopes. It returns results for those that it
 // refuses, and nil for the others.
 func (r *Receiver) checkMessages(ctx context.Context, sender string, class envelope.Class, messages []envelope.Envelope) [][]envelope.Result {
-	deadline := time.Now().Add(intake.KeyLookupTimeout)
+	deadline, updateSender, isBlocked := time.Now().Add(intake.KeyLookupTimeout), address.UpdateSender(sender), r.options.IsBlocked(sender)
 	results := make([][]envelope.Result, len(messages))
-	for index, message := range messages {
+	for index := range messages {
 		var refusal *envelope.Result
-		if !message.IsSliced() {
-			messages[index], refusal = r.checkWholeMessage(ctx, deadline, message)
-		} else if err := checkSlices(&messages[index], sender, class); err != nil {
+		if message := &messages[index]; isBlocked {
+			refusal = intake.NewBlockedResult()
+		} else if !message.IsSliced() {
+			refusal = r.checkWholeMessage(ctx, deadline, message)
+		} else if err := checkSlices(message, updateSender, class); err != nil {
 			refusal = new(envelope.NewResult(554, "5.6.0 "+err.Error()))
 		}
 		if refusal != nil {
-			results[index] = repeatResult(message, refusal.Code, refusal.Reason)
+			results[index] = repeatResult(len(messages[index].Recipients), refusal.Code, refusal.Reason)
 		}
 	}
 	return results
 }
 
-func (r *Receiver) checkWholeMessage(ctx context.Context, deadline time.Time, message envelope.Envelope) (envelope.Envelope, *envelope.Result) {
-	if int64(len(message.Data)) > r.options.MaxMessageBytes {
-		return message, new(envelope.NewResult(552, reasonTooLarge))
+// checkWholeMessage completes message unless it returns a refusal. Its key lookups end at deadline.
+func (r *Receiver) checkWholeMessage(ctx context.Context, deadline time.Time, message *envelope.Envelope) *envelope.Result {
+	if message.GetSize() > r.options.MaxMessageBytes {
+		return new(envelope.NewResult(552, reasonTooLarge))
 	}
 	from, err := address.Parse(message.From.String())
 	if err != nil && message.From != "" {
-		return message, new(envelope.NewResult(501, "5.1.7 malformed sender"))
+		return new(envelope.NewResult(501, "5.1.7 malformed sender"))
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
 	message.From = from
-	return intake.CheckInbound(ctx, message, r.options.LookupTXT)
+	checked, refusal := intake.CheckInboundBody(ctx, r.options.Store, *message, func(ctx context.Context, name string) ([]string, error) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		return r.options.LookupTXT(ctx, name)
+	})
+	if refusal == nil && r.options.IsBlocked(checked.SourceDomain) {
+		refusal = intake.NewBlockedResult()
+	} else if refusal == nil {
+		*message = checked
+	}
+	return refusal
 }
 
 // checkSlices requires that the packets can only form encrypted messages. The
 // origin that a forwarded update names is not verified: the update proves itself
-// to its recipient, and the quota is charged to sender.
-func checkSlices(message *envelope.Envelope, sender string, class envelope.Class) error {
-	if message.From != address.UpdateSender(sender) {
+// to its recipient, and the quota is charged to the relay of updateSender.
+func checkSlices(message *envelope.Envelope, updateSender address.Address, class envelope.Class) error {
+	if message.From = cmp.Or(message.From, updateSender); message.From != updateSender {
 		from, err := address.Parse(message.From.String())
 		if err != nil || from != message.From || from.Local() != address.UpdateLocalPart || !message.IsForwarded {
 			return errors.New("an update must be from the sending relay's update address, or be forwarded")
@@ -255,36 +301,6 @@ func checkSlices(message *envelope.Envelope, sender string, class envelope.Class
 			return err
 		}
 	}
-	message.Class, message.SourceDomain = envelope.Update, sender
+	message.Class, message.SourceDomain = envelope.Update, updateSender.Domain()
 	return nil
-}
-
-// storeMessages delivers each message whose results are nil, and sets them. It
-// delivers nothing if the batch is late.
-func (r *Receiver) storeMessages(tx *store.Tx, sender string, received batch, fingerprints []uint64, results [][]envelope.Result) (isLate bool, err error) {
-	var recent *recentBatches
-	if slices.ContainsFunc(received.messages, envelope.Envelope.IsSliced) {
-		if recent, err = loadRecentBatches(tx, sender); err != nil {
-			return false, err
-		}
-		defer recent.save(tx)
-		if recent.checkLate(received) {
-			return true, nil
-		}
-		recent.takeEarlierAttempts(fingerprints)
-		defer recent.addBatch(received)
-	}
-	for index, message := range received.messages {
-		switch {
-		case results[index] != nil:
-		case message.IsSliced():
-			results[index], err = recent.deliverOnce(tx, r.options.Mailboxes, message, fingerprints[index])
-		default: // The mailboxes recognize a whole message.
-			results[index], err = r.options.Mailboxes.Deliver(tx, message)
-		}
-		if err != nil {
-			return false, err
-		}
-	}
-	return false, nil
 }

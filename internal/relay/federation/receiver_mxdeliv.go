@@ -2,29 +2,25 @@ package federation
 
 import (
 	"fmt"
-	"io"
-	"math"
 	"net/http"
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/peer"
-	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
 // ServeMXDeliv serves a POST to PathMXDeliv.
-//
-// It has one reply for all recipients. It reports success if any has
-// the message and none is deferred, so that one closed mailbox fails no other.
 func (r *Receiver) ServeMXDeliv(writer http.ResponseWriter, request *http.Request) {
 	if request.ContentLength < 0 {
 		http.Error(writer, "request has no Content-Length", http.StatusLengthRequired)
 		return
 	}
-	result, err := r.handleMXDeliv(request)
+	controller := http.NewResponseController(writer)
+	result, err := r.handleMXDeliv(request, func() { _ = controller.SetReadDeadline(time.Now()) })
 	if err != nil {
 		refusal, status := r.classifyError(request.Context(), err), http.StatusServiceUnavailable
 		if refusal.status == peer.StatusTooLarge {
@@ -36,11 +32,11 @@ func (r *Receiver) ServeMXDeliv(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-func (r *Receiver) handleMXDeliv(request *http.Request) (envelope.Result, error) {
+func (r *Receiver) handleMXDeliv(request *http.Request, interrupt func()) (envelope.Result, error) {
 	message := envelope.Envelope{From: address.Address(request.Header.Get(fieldMailFrom))}
 	values := request.Header.Values(fieldMailTo)
-	if len(values) == 0 || len(values) > queue.MaxBatchRecipients {
-		return envelope.NewResult(554, fmt.Sprintf("5.5.0 expected 1 to %d X-MAIL-TO fields", queue.MaxBatchRecipients)), nil
+	if len(values) == 0 || len(values) > maxVersion2Recipients {
+		return envelope.NewResult(554, fmt.Sprintf("5.5.0 expected 1 to %d X-MAIL-TO fields", maxVersion2Recipients)), nil
 	}
 	for _, value := range values {
 		recipient, err := address.Parse(value)
@@ -52,30 +48,28 @@ func (r *Receiver) handleMXDeliv(request *http.Request) (envelope.Result, error)
 		}
 		message.Recipients = append(message.Recipients, recipient)
 	}
-	upload := peer.Request{Length: int(min(request.ContentLength, math.MaxInt32)), ReadBody: func() ([]byte, error) {
-		body := make([]byte, request.ContentLength)
-		_, err := io.ReadFull(request.Body, body)
-		return body, err
-	}}
-	data, release, err := r.readBody(request.Context(), upload, envelope.Chat, r.mxdelivBudget)
+	// The sender is not known yet, so the client's address is charged.
+	ctx := request.Context()
+	memory, err := r.options.Memory.Reserve(ctx, budget.GetOwner(ctx), min(4*request.ContentLength, intake.ReadMemoryBytes))
 	if err != nil {
 		return envelope.Result{}, err
 	}
-	defer release()
-	message.Data = data
-	message, refusal := r.checkWholeMessage(request.Context(), time.Now().Add(intake.KeyLookupTimeout), message)
-	if refusal != nil {
+	defer memory.Release()
+	content, err := r.readMessage(ctx, nil, memory.Reader(request.Body, interrupt), request.ContentLength)
+	if err != nil {
+		return envelope.Result{}, err
+	}
+	defer r.options.Store.DiscardBody(ctx, content.Body)
+	message.Data, message.Body = content.Data, content.Body
+	if refusal := r.checkWholeMessage(ctx, time.Now().Add(intake.KeyLookupTimeout), &message); refusal != nil {
 		return *refusal, nil
 	}
-	var combined envelope.Result
-	err = r.options.Store.UpdateUrgently(request.Context(), func(tx *store.Tx) error {
-		results, err := r.options.Mailboxes.Deliver(tx, message)
-		for index, result := range results {
-			if index == 0 || result.Status < combined.Status { // Deferred, Delivered, Refused
-				combined = result
-			}
-		}
+	var results []envelope.Result
+	if err := r.options.Store.UpdateUrgently(ctx, func(tx *store.Tx) (err error) {
+		results, err = r.options.Mailboxes.Deliver(tx, message)
 		return err
-	})
-	return combined, err
+	}); err != nil {
+		return envelope.Result{}, err
+	}
+	return envelope.CombineResults(results), nil
 }

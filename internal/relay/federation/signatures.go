@@ -1,50 +1,60 @@
 package federation
 
 import (
+	"context"
 	"sync"
 
-	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/queue"
 )
 
 // signatureGenerationSize bounds the cache to twice as many signatures, of
 // about 700 bytes each.
-const signatureGenerationSize = 16384
+const signatureGenerationSize = 4096
 
 // signatureCache signs a message once for all its destinations and retries.
 // Signing here, and not when the message is queued, keeps the RSA operation
 // off the store's serial write path and skips it for local mail.
 type signatureCache struct {
-	sign func(message []byte) (string, error)
-
 	mutex             sync.Mutex
-	current, previous map[store.BlobID]*cachedSignature
+	current, previous map[queue.Ticket]*cachedSignature
 }
 
 type cachedSignature struct {
-	once  sync.Once
-	field string
-	err   error
+	// lock is a semaphore, because signing can read the disk.
+	lock     chan struct{}
+	field    string
+	isSigned bool
 }
 
-func (c *signatureCache) getSignature(dataID store.BlobID, data []byte) (string, error) {
-	entry := c.getEntry(dataID)
-	entry.once.Do(func() { entry.field, entry.err = c.sign(data) })
-	return entry.field, entry.err
+// getSignature calls sign unless an earlier call for ticket has succeeded.
+func (c *signatureCache) getSignature(ctx context.Context, ticket queue.Ticket, sign func() (string, error)) (_ string, err error) {
+	entry := c.getEntry(ticket)
+	select {
+	case entry.lock <- struct{}{}:
+		defer func() { <-entry.lock }()
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+	if !entry.isSigned {
+		entry.field, err = sign()
+		entry.isSigned = err == nil
+	}
+	return entry.field, err
 }
 
-func (c *signatureCache) getEntry(dataID store.BlobID) *cachedSignature {
+func (c *signatureCache) getEntry(ticket queue.Ticket) *cachedSignature {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.current[dataID]; entry != nil {
+	if entry := c.current[ticket]; entry != nil {
 		return entry
 	}
-	entry := c.previous[dataID]
+	entry := c.previous[ticket]
 	if entry == nil {
-		entry = &cachedSignature{}
+		entry = &cachedSignature{lock: make(chan struct{}, 1)}
 	}
 	if c.current == nil || len(c.current) >= signatureGenerationSize {
-		c.previous, c.current = c.current, map[store.BlobID]*cachedSignature{}
+		c.previous, c.current = c.current, map[queue.Ticket]*cachedSignature{}
 	}
-	c.current[dataID] = entry
+	c.current[ticket] = entry
 	return entry
 }

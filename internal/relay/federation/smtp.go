@@ -8,7 +8,6 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/pool"
-	"example.org/vostok/internal/relay/queue"
 )
 
 const (
@@ -44,60 +43,73 @@ func (s *smtpTransport) connect(ctx context.Context, domain string) (protocol, e
 	return protocolSMTP, nil
 }
 
-// deliver runs one SMTP transaction per message.
-func (s *smtpTransport) deliver(ctx context.Context, domain string, messages []queue.Message) (results [][]envelope.Result, err error) {
-	release, err := s.messages.reserveMemory(ctx, messages)
-	if err != nil {
-		return nil, err
+// deliver runs one SMTP transaction per message. Without messages it checks the connection.
+func (s *smtpTransport) deliver(ctx context.Context, request *outgoing) error {
+	if len(request.Messages) == 0 {
+		_, err := s.useConnection(ctx, request, func(connection *smtpConnection) error {
+			_, err := connection.runCommand("RSET", 250)
+			return err
+		})
+		return err
 	}
-	defer release()
-	for len(results) < len(messages) {
-		message, err := s.messages.buildSignedMessage(ctx, messages[len(results)])
-		if err != nil {
-			return results, err
+	return s.messages.sendSigned(ctx, request, func(message signedMessage) (results []envelope.Result, _ error) {
+		wasConnected, err := s.useConnection(ctx, request, func(connection *smtpConnection) (err error) {
+			results, err = sendToEachRecipient(connection, message)
+			return err
+		})
+		if err != nil && wasConnected && ctx.Err() == nil {
+			// The message may be the cause. It is deferred, so that it does not stay first in the queue.
+			return repeatResult(len(message.recipients), 451, "4.4.2 "+dsn.SanitizeText(err.Error())), err
 		}
-		connection, isReused := s.idle.Take(domain)
-		if !isReused {
-			if connection, err = dialSMTP(ctx, s.network, s.localDomain, domain); err != nil {
-				return results, err
-			}
-		}
-		messageResults, err := sendToEachRecipient(ctx, connection, message)
-		if err == nil {
-			s.idle.Put(domain, connection)
-			results = append(results, messageResults)
-			continue
-		}
-		connection.close()
-		if ctx.Err() != nil {
-			return results, ctx.Err()
-		}
-		// A used connection may have timed out, so the message gets a new one.
-		// If that fails too, the message may be the cause. It is deferred, so
-		// that it does not stay first in the queue.
-		if !isReused {
-			return append(results, repeatResult(message, 451, "4.4.2 "+dsn.SanitizeText(err.Error()))), err
-		}
-	}
-	return results, nil
+		return results, err
+	})
 }
 
-func sendToEachRecipient(ctx context.Context, connection *smtpConnection, message envelope.Envelope) ([]envelope.Result, error) {
-	results, err := connection.sendMessage(ctx, message)
-	if err != nil || len(results) == 1 {
+// useConnection calls use with an idle connection. That may have timed out, so after an
+// error it calls use with a new one. wasConnected is false if it could not open one.
+func (s *smtpTransport) useConnection(ctx context.Context, request *outgoing, use func(*smtpConnection) error) (wasConnected bool, err error) {
+	connection, isReused := s.idle.Take(request.Domain)
+	for ; ; isReused = false {
+		if !isReused {
+			if connection, err = dialSMTP(ctx, s.network, s.localDomain, request.Domain); err != nil {
+				return false, err
+			}
+		}
+		stop := context.AfterFunc(ctx, connection.close)
+		connection.setMemory(request.Memory)
+		err = use(connection)
+		if connection.setMemory(nil); stop() && err == nil {
+			s.idle.Put(request.Domain, connection)
+			return true, nil
+		}
+		if connection.close(); err == nil || !isReused {
+			return true, err
+		} else if ctx.Err() != nil {
+			return true, ctx.Err()
+		}
+	}
+}
+
+// sendToEachRecipient gives each recipient their own result. The reply to the data covers
+// all of them, so one full mailbox defers the others, and a Vostok relay, which accepts
+// every RCPT, hides a refusal. A transaction for each settles both.
+func sendToEachRecipient(connection *smtpConnection, message signedMessage) (results []envelope.Result, err error) {
+	if connection.isVostok {
+		results = repeatResult(len(message.recipients), codeInsufficientStorage, "")
+	} else if results, err = connection.sendMessage(message); err != nil || len(results) == 1 {
 		return results, err
 	}
-	// The reply to the data covers all recipients, so one full mailbox defers
-	// them all. A transaction for each gives each its own result.
 	for index, result := range results {
 		if result.Code != codeInsufficientStorage {
 			continue
 		}
-		single, err := connection.sendMessage(ctx, message.SelectRecipients(index))
+		single := message
+		single.recipients = message.recipients[index : index+1]
+		singleResults, err := connection.sendMessage(single)
 		if err != nil {
 			return nil, err
 		}
-		results[index] = single[0]
+		results[index] = singleResults[0]
 	}
 	return results, nil
 }

@@ -2,6 +2,7 @@ package federation
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,12 +15,15 @@ import (
 
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
+	"example.org/vostok/internal/relay/peer"
 )
 
 const (
-	handshakeTimeout = 30 * time.Second
+	// dataReplyTimeout is that of RFC 5321 section 4.5.3.2.6.
+	dataReplyTimeout = 10 * time.Minute
 	// maxReplyBytes bounds the memory that a server's reply can take.
 	maxReplyBytes = 64 << 10
 	// pipelineWindow is the number of commands sent before their replies are
@@ -30,12 +34,14 @@ const (
 // smtpConnection is an SMTP client. The one in go-smtp cannot pipeline, so it
 // would spend one round trip on each recipient.
 type smtpConnection struct {
-	socket     net.Conn
-	limit      io.LimitedReader
-	reader     *textproto.Reader
-	writer     *bufio.Writer
-	extensions map[string]bool
-	isVostok   bool
+	// stream is socket, or the TLS connection on it.
+	socket, stream net.Conn
+	replyTimeout   time.Duration
+	limit          io.LimitedReader
+	reader         *textproto.Reader
+	writer         *bufio.Writer
+	extensions     map[string]bool
+	isVostok       bool
 }
 
 type smtpReply struct {
@@ -52,26 +58,16 @@ func (r smtpReply) toResult() envelope.Result {
 	return envelope.NewResult(r.code, dsn.SanitizeText(r.text))
 }
 
-// dialSMTP returns a connection to domain on which TLS is established and the
-// server's certificate is verified.
+// dialSMTP returns a connection to the first mail host of domain on which TLS is
+// established and the server's certificate is verified.
 func dialSMTP(ctx context.Context, relays *network.Network, localDomain, domain string) (*smtpConnection, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	socket, endpoint, err := relays.DialEndpoint(ctx, domain, network.SMTP)
-	if err != nil {
-		return nil, err
-	}
-	connection := &smtpConnection{socket: socket}
-	stop := context.AfterFunc(ctx, connection.close)
-	err = connection.startTLS(localDomain, relays.TLSConfig(endpoint.ServerName))
-	if !stop() {
-		err = ctx.Err()
-	}
-	if err != nil {
-		connection.close()
-		return nil, fmt.Errorf("SMTP handshake with %s: %w", domain, err)
-	}
-	return connection, nil
+	return network.DialWithHandshake(ctx, relays, domain, network.SMTP, func(socket net.Conn, endpoint network.Endpoint) (*smtpConnection, error) {
+		connection := &smtpConnection{socket: socket, replyTimeout: peer.ProgressTimeout}
+		if err := connection.startTLS(localDomain, relays.TLSConfig(endpoint.ServerName)); err != nil {
+			return nil, fmt.Errorf("SMTP handshake with %s: %w", endpoint.ServerName, err)
+		}
+		return connection, nil
+	})
 }
 
 func (c *smtpConnection) startTLS(localDomain string, config *tls.Config) error {
@@ -95,10 +91,16 @@ func (c *smtpConnection) startTLS(localDomain string, config *tls.Config) error 
 	return c.sendHello(localDomain)
 }
 
-func (c *smtpConnection) setStream(stream io.ReadWriter) {
-	c.limit.R = stream
+func (c *smtpConnection) setStream(stream net.Conn) {
+	c.stream, c.limit.R = stream, stream
 	c.reader = textproto.NewReader(bufio.NewReader(&c.limit))
-	c.writer = bufio.NewWriterSize(stream, 16<<10)
+	c.writer = bufio.NewWriterSize(nil, 16<<10)
+	c.setMemory(nil)
+}
+
+// setMemory selects the reservation that later writes can lose. Nothing may be buffered.
+func (c *smtpConnection) setMemory(memory *budget.Reservation) {
+	c.writer.Reset(peer.NewProgressWriter(c.stream, memory, c.close))
 }
 
 func (c *smtpConnection) sendHello(localDomain string) error {
@@ -113,7 +115,7 @@ func (c *smtpConnection) sendHello(localDomain string) error {
 
 // readReply flushes pending output and reads one reply.
 func (c *smtpConnection) readReply() (smtpReply, error) {
-	if err := c.writer.Flush(); err != nil {
+	if err := cmp.Or(c.writer.Flush(), c.socket.SetReadDeadline(time.Now().Add(c.replyTimeout))); err != nil {
 		return smtpReply{}, err
 	}
 	c.limit.N = maxReplyBytes
@@ -169,13 +171,9 @@ func (c *smtpConnection) runCommands(commands []string) ([]smtpReply, error) {
 // sendMessage runs one mail transaction (RFC 5321 section 3.3) and returns one
 // result per recipient. After an error the connection is unusable, and the
 // server may or may not have accepted the message.
-func (c *smtpConnection) sendMessage(ctx context.Context, message envelope.Envelope) ([]envelope.Result, error) {
-	defer context.AfterFunc(ctx, c.close)()
-	if err := c.socket.SetDeadline(time.Now().Add(computeTimeout(len(message.Data)))); err != nil {
-		return nil, err
-	}
-	commands := append(make([]string, 0, len(message.Recipients)+2), "MAIL FROM:<"+message.From.String()+">")
-	for _, recipient := range message.Recipients {
+func (c *smtpConnection) sendMessage(message signedMessage) ([]envelope.Result, error) {
+	commands := append(make([]string, 0, len(message.recipients)+2), "MAIL FROM:<"+message.from.String()+">")
+	for _, recipient := range message.recipients {
 		commands = append(commands, "RCPT TO:<"+recipient.String()+">")
 	}
 	replies, err := c.runCommands(append(commands, "DATA"))
@@ -185,8 +183,10 @@ func (c *smtpConnection) sendMessage(ctx context.Context, message envelope.Envel
 	mailReply, dataReply := replies[0], replies[len(replies)-1]
 	switch {
 	case dataReply.code == 354:
-		if err = c.writeData(message.Data); err == nil {
+		if err = c.writeData(message.open()); err == nil {
+			c.replyTimeout = dataReplyTimeout
 			dataReply, err = c.readReply()
+			c.replyTimeout = peer.ProgressTimeout
 		}
 	case dataReply.isSuccess():
 		err = fmt.Errorf("server replied %d to DATA, expected 354", dataReply.code)
@@ -196,7 +196,7 @@ func (c *smtpConnection) sendMessage(ctx context.Context, message envelope.Envel
 	if err != nil {
 		return nil, err
 	}
-	results := make([]envelope.Result, len(message.Recipients))
+	results := make([]envelope.Result, len(message.recipients))
 	for index := range results {
 		// The first command that failed for this recipient decides.
 		reply := mailReply
@@ -213,9 +213,9 @@ func (c *smtpConnection) sendMessage(ctx context.Context, message envelope.Envel
 
 // writeData writes the message with dot-stuffing. It turns a bare LF into
 // CRLF, so that no server can find an early end of data in it.
-func (c *smtpConnection) writeData(data []byte) error {
+func (c *smtpConnection) writeData(data io.Reader) error {
 	writer := textproto.NewWriter(c.writer).DotWriter()
-	if _, err := writer.Write(data); err != nil {
+	if _, err := io.Copy(writer, data); err != nil {
 		return err
 	}
 	return writer.Close()
@@ -223,9 +223,7 @@ func (c *smtpConnection) writeData(data []byte) error {
 
 // quit ends the session with QUIT. A failure changes nothing for the caller.
 func (c *smtpConnection) quit() {
-	if c.socket.SetDeadline(time.Now().Add(handshakeTimeout)) == nil {
-		_, _ = c.runCommand("QUIT", 221)
-	}
+	_, _ = c.runCommand("QUIT", 221)
 	c.close()
 }
 

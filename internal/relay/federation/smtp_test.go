@@ -1,10 +1,10 @@
 package federation
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"net/textproto"
@@ -18,11 +18,11 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
-	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/testnet"
 )
 
@@ -146,19 +146,54 @@ func startTransport(t testing.TB, server *scriptedServer) *Transport {
 	return transport
 }
 
-func buildMessage(localParts ...string) queue.Message {
-	message := queue.Message{
-		Envelope: envelope.Envelope{From: "alice@local.test"}, DataID: 1, Size: len(sampleData),
-		LoadData: func(context.Context) ([]byte, error) { return []byte(sampleData), nil },
-	}
+func buildMessage(localParts ...string) envelope.Envelope {
+	message := envelope.Envelope{From: "alice@local.test", Data: []byte(sampleData)}
 	for _, local := range localParts {
 		message.Recipients = append(message.Recipients, address.Address(local+"@"+remoteDomain))
 	}
 	return message
 }
 
-func buildBatch(domain string, messages ...queue.Message) queue.Batch {
-	return queue.Batch{Domain: domain, Messages: messages}
+// buildBatch numbers messages from 1. Those with equal data share a signature.
+func buildBatch(domain string, messages ...envelope.Envelope) queue.Batch {
+	request := queue.Batch{Domain: domain}
+	for index, message := range messages {
+		content := &queue.Content{
+			Envelope: message, IsSliced: message.IsSliced(), Ticket: queue.Ticket{Epoch: 1, Sequence: uint64(index + 1)},
+			FirstTicket: queue.Ticket{Sequence: uint64(crc32.ChecksumIEEE(message.Data))},
+		}
+		if content.Envelope.Recipients, content.Envelope.KeyPackets = nil, nil; message.IsSliced() {
+			request.Stream = queue.StreamUpdate
+		}
+		request.Messages = append(request.Messages, queue.Message{
+			Content: content, RecipientCount: len(message.Recipients), PackedRecipients: queue.PackRecipients(nil, message, nil),
+		})
+	}
+	return request
+}
+
+// listResults returns the result of each recipient of each message that was sent.
+func listResults(request queue.Batch, reply queue.Reply) (results [][]envelope.Result) {
+	for _, message := range request.Messages[:reply.MessageCount] {
+		current := repeatResult(message.RecipientCount, 250, "")
+		for _, exception := range reply.Exceptions {
+			if exception.Sequence == message.Ticket.Sequence {
+				copy(current[exception.Index:], slices.Repeat([]envelope.Result{exception.Result}, exception.Count))
+			}
+		}
+		results = append(results, current)
+	}
+	return results
+}
+
+// deliverAll calls Deliver until each message has been sent, or it fails.
+func deliverAll(ctx context.Context, transport *Transport, request queue.Batch) (results [][]envelope.Result, err error) {
+	for len(request.Messages) > 0 && err == nil {
+		var reply queue.Reply
+		reply, err = transport.Deliver(ctx, request)
+		results, request.Messages, request.Previous = append(results, listResults(request, reply)...), request.Messages[reply.MessageCount:], reply.Mark
+	}
+	return results, err
 }
 
 func formatCodes(results [][]envelope.Result) string {
@@ -175,7 +210,7 @@ func TestEachRecipientGetsTheReplyThatConcernsIt(t *testing.T) {
 	for _, extensions := range [][]string{{"STARTTLS", "PIPELINING"}, {"STARTTLS"}} {
 		server := newScriptedServer()
 		server.extensions = extensions
-		results, err := startTransport(t, server).Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a", "unknown", "busy"), buildMessage("unknown", "busy"), buildMessage("a", "full")))
+		results, err := deliverAll(t.Context(), startTransport(t, server), buildBatch(remoteDomain, buildMessage("a", "unknown", "busy"), buildMessage("unknown", "busy"), buildMessage("a", "full")))
 		requireNoError(t, err)
 		if codes, expected := formatCodes(results), "[[250 550 450] [550 450] [250 452]]"; codes != expected {
 			t.Errorf("with %q the codes are %s, expected %s", extensions, codes, expected)
@@ -189,16 +224,12 @@ func TestEachRecipientGetsTheReplyThatConcernsIt(t *testing.T) {
 func TestConnectionAndSignatureAreReused(t *testing.T) {
 	server := newScriptedServer()
 	transport := startTransport(t, server)
-	sign, signatureCount := transport.messages.signatures.sign, 0
-	transport.messages.signatures.sign = func(message []byte) (string, error) {
-		signatureCount++
-		return sign(message)
-	}
+	message, countBefore := buildMessage(slices.Repeat([]string{"a"}, 1000)...), counter.GetAll()["dkim_signatures"]
 	for range 3 {
-		_, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildMessage(slices.Repeat([]string{"a"}, 1000)...)))
+		_, err := deliverAll(t.Context(), transport, buildBatch(remoteDomain, message))
 		requireNoError(t, err)
 	}
-	received := server.getReceived()
+	received, signatureCount := server.getReceived(), counter.GetAll()["dkim_signatures"]-countBefore
 	if connectionCount := server.connectionCount.Load(); connectionCount != 1 || signatureCount != 1 || len(received) != 3 {
 		t.Fatalf("%d messages took %d connections and %d signatures, expected 3, 1 and 1", len(received), connectionCount, signatureCount)
 	}
@@ -212,7 +243,7 @@ func TestStaleConnectionIsReplacedWithoutAnError(t *testing.T) {
 	server.closesAfterMessage = true
 	transport := startTransport(t, server)
 	for range 3 {
-		_, err := transport.Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a")))
+		_, err := deliverAll(t.Context(), transport, buildBatch(remoteDomain, buildMessage("a")))
 		requireNoError(t, err)
 	}
 	if received := server.getReceived(); len(received) != 3 {
@@ -221,7 +252,7 @@ func TestStaleConnectionIsReplacedWithoutAnError(t *testing.T) {
 }
 
 func TestMessageThatBreaksConnectionsIsDeferred(t *testing.T) {
-	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a"), buildMessage("drop"), buildMessage("b")))
+	results, err := deliverAll(t.Context(), startTransport(t, newScriptedServer()), buildBatch(remoteDomain, buildMessage("a"), buildMessage("drop"), buildMessage("b")))
 	if codes := formatCodes(results); err == nil || codes != "[[250] [451]]" {
 		t.Errorf("Deliver returned %s, %v, expected a delivery, a deferral and an error", codes, err)
 	}
@@ -231,7 +262,7 @@ func TestNothingIsSentWithoutVerifiedTLS(t *testing.T) {
 	withoutTLS, wrongName := newScriptedServer(), newScriptedServer()
 	withoutTLS.extensions, wrongName.certificateDomain = nil, "other.test"
 	for expected, server := range map[string]*scriptedServer{"STARTTLS": withoutTLS, "certificate": wrongName} {
-		results, err := startTransport(t, server).Deliver(t.Context(), buildBatch(remoteDomain, buildMessage("a")))
+		results, err := deliverAll(t.Context(), startTransport(t, server), buildBatch(remoteDomain, buildMessage("a")))
 		if err == nil || !strings.Contains(err.Error(), expected) || len(results) > 0 {
 			t.Errorf("Deliver returned %v, %v, expected an error about %s", results, err, expected)
 		}
@@ -239,7 +270,7 @@ func TestNothingIsSentWithoutVerifiedTLS(t *testing.T) {
 }
 
 func TestUnknownDomainIsRefused(t *testing.T) {
-	results, err := startTransport(t, newScriptedServer()).Deliver(t.Context(), buildBatch("missing.test", buildMessage("a", "b")))
+	results, err := deliverAll(t.Context(), startTransport(t, newScriptedServer()), buildBatch("missing.test", buildMessage("a", "b")))
 	if codes := formatCodes(results); err != nil || codes != "[[550 550]]" {
 		t.Errorf("Deliver returned %s, %v, expected two refusals", codes, err)
 	}
@@ -247,10 +278,10 @@ func TestUnknownDomainIsRefused(t *testing.T) {
 
 func TestSignatureCacheIsBounded(t *testing.T) {
 	cache := &signatureCache{}
-	first := cache.getEntry(0)
+	first := cache.getEntry(queue.Ticket{})
 	for id := range 5 * signatureGenerationSize {
-		cache.getEntry(store.BlobID(id))
-		if cache.getEntry(0) != first {
+		cache.getEntry(queue.Ticket{Sequence: uint64(id)})
+		if cache.getEntry(queue.Ticket{}) != first {
 			t.Fatalf("an entry in use was evicted after %d others", id)
 		}
 	}
@@ -259,6 +290,16 @@ func TestSignatureCacheIsBounded(t *testing.T) {
 	}
 }
 
+// replayedConnection reads from replies, and discards what is written.
+type replayedConnection struct {
+	net.Conn
+	replies io.Reader
+}
+
+func (c replayedConnection) Read(buffer []byte) (int, error) { return c.replies.Read(buffer) }
+
+func (replayedConnection) Write(data []byte) (int, error) { return len(data), nil }
+
 func FuzzServerReplies(f *testing.F) {
 	f.Add("250 ok\r\n250 ok\r\n550-no\r\n550 no\r\n354 continue\r\n250 stored\r\n")
 	f.Add("250 ok\r\n250 ok\r\n250 ok\r\n250 skipped the data\r\n")
@@ -266,8 +307,8 @@ func FuzzServerReplies(f *testing.F) {
 		socket, peer := net.Pipe()
 		defer peer.Close()
 		connection := &smtpConnection{socket: socket}
-		connection.setStream(bufio.NewReadWriter(bufio.NewReader(strings.NewReader(replies)), bufio.NewWriter(io.Discard)))
-		results, _ := connection.sendMessage(t.Context(), buildMessage("a", "b").Envelope)
+		connection.setStream(replayedConnection{socket, strings.NewReader(replies)})
+		results, _ := connection.sendMessage(signedMessage{recipients: buildMessage("a", "b").Recipients, data: []byte(sampleData)})
 		for _, result := range results {
 			if result.Status == envelope.Delivered && !strings.Contains(replies, "354") {
 				t.Fatalf("result is %v although the server took no data", result)

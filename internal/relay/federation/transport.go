@@ -1,8 +1,8 @@
 // Package federation carries mail between relays.
 //
-// Transport sends it, by the best protocol that the destination has: native
-// batches, /mxdeliv or SMTP. Receiver accepts the first two; package smtpd
-// accepts the third. docs/delivery.md specifies the native format.
+// Transport sends it, by the best protocol that the destination has: native batches with
+// or without marks, /mxdeliv or SMTP. Receiver accepts all but the last; package smtpd
+// accepts that. docs/delivery.md specifies the native formats.
 package federation
 
 import (
@@ -14,16 +14,17 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
 )
 
 const (
-	// routeLifetime is how long the MX host and protocol of a domain are reused.
-	routeLifetime = 30 * time.Minute
-	maxRoutes     = 16384
+	// routeLifetime is how long the MX host and protocol of a domain are reused, and
+	// detourLifetime how long for protocolVostokSMTP, which has no marks.
+	routeLifetime, detourLifetime = 30 * time.Minute, time.Minute
+	maxRoutes                     = 16384
 )
 
 // protocol is a way to reach a destination.
@@ -32,6 +33,8 @@ type protocol int
 const (
 	protocolUnknown protocol = iota
 	protocolNative
+	// protocolVersion2 is the native protocol without marks.
+	protocolVersion2
 	protocolMXDeliv
 	protocolSMTP
 	// protocolVostokSMTP is SMTP to a Vostok relay whose HTTPS port did not answer.
@@ -39,10 +42,15 @@ const (
 )
 
 type route struct {
-	// host is the preferred MX host, which serves both HTTPS protocols.
+	// host is the preferred MX host, which serves the protocols on the HTTPS port.
 	host      string
 	protocol  protocol
 	expiresAt time.Time
+}
+
+// Sender sends requests that are authenticated as this relay; see peer.Service.Send.
+type Sender interface {
+	Send(ctx context.Context, host string, kind peer.Kind, payload peer.Payload) (peer.Response, error)
 }
 
 // Options are the dependencies of a Transport. All are required.
@@ -50,8 +58,9 @@ type Options struct {
 	// Domain is this relay's domain.
 	Domain  string
 	Network *network.Network
-	// Peers sends requests that are authenticated as Domain.
-	Peers peer.Caller
+	// Store has the bodies of large messages.
+	Store *store.Store
+	Peers Sender
 	// HTTP returns responses that are already in memory.
 	HTTP   http.RoundTripper
 	Signer *mailauth.Signer
@@ -70,10 +79,10 @@ type Transport struct {
 
 // New returns a transport without open connections.
 func New(options Options) *Transport {
-	messages := newMessageBuilder(options.Domain, options.Signer)
+	messages := &messageBuilder{domain: options.Domain, signer: options.Signer}
 	return &Transport{
 		options: options, messages: messages, routes: map[string]route{},
-		smtp: newSMTPTransport(options.Domain, options.Network, messages),
+		smtp: newSMTPTransport(options.Domain, options.Network.WithSelfSignedRelays(), messages),
 	}
 }
 
@@ -81,80 +90,125 @@ func New(options Options) *Transport {
 func (t *Transport) Close() { t.smtp.idle.Close() }
 
 // Deliver implements queue.Transport.
-func (t *Transport) Deliver(ctx context.Context, request queue.Batch) ([][]envelope.Result, error) {
-	results, err := t.deliverByRoute(ctx, request)
-	if errors.Is(err, network.ErrUnknownDomain) {
-		for _, message := range request.Messages[len(results):] {
-			results = append(results, repeatResult(message.Envelope, 550, "5.1.2 domain does not exist or accepts no mail"))
-		}
-		return results, nil
+func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue.Reply, err error) {
+	request := &outgoing{Batch: batch}
+	if len(batch.Messages) == 1 && batch.Messages[0].Envelope.HasBody() {
+		request.body = &bodyReader{}
+		request.body.source, err = batch.Messages[0].Envelope.OpenData(ctx, t.options.Store)
+		request.body.err = err
 	}
-	return results, err
+	if err == nil {
+		reply, err = t.deliverByRoute(ctx, request)
+	}
+	switch {
+	case reply.HasMark:
+		return reply, nil
+	case err != nil && request.body != nil && isDamage(request.body.err):
+		// A replicated store repairs the body, and until then it blocks nothing.
+		request.results, err = append(request.results[:0], repeatResult(batch.Messages[0].RecipientCount, 451, queue.ReasonDamaged)), nil
+	case errors.Is(err, network.ErrUnknownDomain):
+		for _, message := range batch.Messages[len(request.results):] {
+			request.results = append(request.results, repeatResult(message.RecipientCount, 550, "5.1.2 domain does not exist or accepts no mail"))
+		}
+		reply.IsUnknownDomain, err = true, nil
+	}
+	for index, results := range request.results {
+		reply.Exceptions = queue.AppendExceptions(reply.Exceptions, batch.Messages[index].Ticket.Sequence, results)
+	}
+	reply.MessageCount = len(request.results)
+	return reply, err
 }
 
-func (t *Transport) deliverByRoute(ctx context.Context, request queue.Batch) (results [][]envelope.Result, err error) {
+// deliverByRoute returns a reply with a mark, or else adds to request.results.
+func (t *Transport) deliverByRoute(ctx context.Context, request *outgoing) (reply queue.Reply, err error) {
 	current, err := t.getRoute(ctx, request.Domain)
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
-	known := current.protocol
-	// Slices wait for the HTTPS port of a Vostok relay. Over SMTP, recipients would
-	// get each other's key packets, and the receiver could not recognize a retry.
-	needsNative := slices.ContainsFunc(request.Messages, func(message queue.Message) bool { return message.IsSliced() })
-	switch {
-	case known == protocolUnknown || known == protocolVostokSMTP && needsNative:
-		results, current.protocol, err = t.discoverProtocol(ctx, current.host, request)
-	case known == protocolNative:
-		results, err = t.deliverNatively(ctx, current.host, request)
-		if errors.Is(err, network.ErrUnknownDomain) {
-			// Only the cached MX host is gone, which refuses no mail.
-			current, err = route{}, errors.New("the MX host no longer exists")
+	known := current
+	defer func() {
+		if current != known {
+			t.setRoute(request.Domain, current)
+		}
+	}()
+	// Slices wait for the HTTPS port of a Vostok relay. Over SMTP, recipients would get each
+	// other's key packets, and no mark would tell which of them have been sent.
+	needsNative := slices.ContainsFunc(request.Messages, func(message queue.Message) bool { return message.IsSliced }) ||
+		request.Stream == queue.StreamUpdate && len(request.Messages) == 0
+	if current.protocol == protocolUnknown || current.protocol == protocolVostokSMTP && needsNative {
+		var isSent bool
+		if reply, isSent, err = t.discoverProtocol(ctx, &current, request); isSent || err != nil {
+			return reply, err
 		}
 	}
-	if current.protocol == protocolMXDeliv {
-		if results, err = t.deliverByMXDeliv(ctx, current.host, request.Messages); err != nil && ctx.Err() == nil {
+	switch current.protocol {
+	case protocolNative:
+		reply, err = t.deliverWithMark(ctx, current.host, request)
+	case protocolVersion2:
+		err = t.deliverByVersion2(ctx, current.host, request)
+	case protocolMXDeliv:
+		if err = t.deliverByMXDeliv(ctx, current.host, request); err != nil && ctx.Err() == nil && (request.body == nil || request.body.err == nil) {
 			current.protocol = protocolSMTP
 		}
 	}
-	if current.protocol == protocolVostokSMTP && needsNative {
+	switch {
+	case current.protocol == protocolVostokSMTP && needsNative:
 		err = errors.New("the relay answers SMTP, but not HTTPS")
-	} else if current.protocol == protocolSMTP || current.protocol == protocolVostokSMTP {
-		var more [][]envelope.Result
-		more, err = t.smtp.deliver(ctx, request.Domain, request.Messages[len(results):])
-		if results = append(results, more...); err != nil {
-			current.protocol = protocolUnknown // Port 25 may be the only one that is blocked.
+	case current.protocol == protocolSMTP || current.protocol == protocolVostokSMTP:
+		if err = t.smtp.deliver(ctx, request); err != nil {
+			current = route{} // Port 25 may be the only one that is blocked.
 		}
+	case errors.Is(err, network.ErrUnknownDomain):
+		// Only the cached MX host is gone, which refuses no mail.
+		current, err = route{}, errors.New("the MX host no longer exists")
+	case errors.Is(err, errUnsupported) || errors.As(err, new(*peer.NoLinkError)) || err != nil && current.protocol == protocolVersion2:
+		current = route{} // Another program may have taken its place.
 	}
-	if current.protocol != known {
-		t.setRoute(request.Domain, current)
-	}
-	return results, err
+	return reply, err
 }
 
-// discoverProtocol tries the native protocol. It returns the results if that is
-// the protocol, and an error if the destination is unreachable by any.
-func (t *Transport) discoverProtocol(ctx context.Context, host string, request queue.Batch) ([][]envelope.Result, protocol, error) {
+// discoverProtocol sets the protocol of current, or returns an error if the destination is
+// unreachable by any. It reports whether it has already sent request, which it tries if
+// that is small.
+func (t *Transport) discoverProtocol(ctx context.Context, current *route, request *outgoing) (reply queue.Reply, isSent bool, err error) {
+	trial, byteCount := request, int64(0)
+	for _, message := range request.Messages {
+		byteCount += message.Envelope.GetSize() + int64(len(message.PackedRecipients))
+	}
+	if byteCount > queue.SmallBytes {
+		trial = &outgoing{Batch: queue.Batch{Domain: request.Domain, Stream: request.Stream, Previous: request.Previous}}
+	}
 	for fallback := protocolUnknown; ; {
-		results, err := t.deliverNatively(ctx, host, request)
+		reply, err = t.deliverWithMark(ctx, current.host, trial)
+		next := protocolNative
+		if errors.Is(err, errUnsupported) {
+			next, err = protocolVersion2, t.deliverByVersion2(ctx, current.host, trial)
+		}
 		foreign, isForeign := errors.AsType[*peer.NoLinkError](err)
 		switch {
-		case err == nil || errors.Is(err, errNativeRefusal):
-			return results, protocolNative, err
+		case err == nil || errors.Is(err, errNativeRefusal) || len(trial.results) > 0:
+			current.protocol = next
+			return reply, trial == request, err
 		case errors.Is(err, peer.ErrOverloaded):
-			return nil, protocolUnknown, err
+			return queue.Reply{}, false, err
 		case errors.Is(err, errUnsupported) || isForeign && foreign.ProbeStatus/100 == 4:
-			return nil, protocolMXDeliv, nil
+			current.protocol = protocolMXDeliv
 		case isForeign:
 			// A site that answers 200 to any path would do so for /mxdeliv too.
-			return nil, protocolSMTP, nil
+			current.protocol = protocolSMTP
 		case fallback != protocolUnknown:
-			return nil, fallback, nil
+			if current.protocol = fallback; fallback == protocolVostokSMTP {
+				current.expiresAt = t.options.Network.Clock().Now().Add(detourLifetime)
+			}
+		default:
+			// A Vostok relay that was down may have returned since the request. So
+			// SMTP is chosen only if HTTPS fails again after SMTP has answered.
+			if fallback, err = t.smtp.connect(ctx, request.Domain); err != nil {
+				return queue.Reply{}, false, err
+			}
+			continue
 		}
-		// A Vostok relay that was down may have returned since the request. So
-		// SMTP is chosen only if HTTPS fails again after SMTP has answered.
-		if fallback, err = t.smtp.connect(ctx, request.Domain); err != nil {
-			return nil, protocolUnknown, err
-		}
+		return queue.Reply{}, false, nil
 	}
 }
 
@@ -163,7 +217,7 @@ func (t *Transport) getRoute(ctx context.Context, domain string) (route, error) 
 	t.mutex.Lock()
 	cached := t.routes[domain]
 	t.mutex.Unlock()
-	if now.Before(cached.expiresAt) {
+	if remaining := cached.expiresAt.Sub(now); remaining > 0 && remaining <= routeLifetime { // The clock may have stepped back.
 		return cached, nil
 	}
 	host, err := t.options.Network.LookupMailHost(ctx, domain)
@@ -177,9 +231,4 @@ func (t *Transport) setRoute(domain string, current route) {
 		clear(t.routes)
 	}
 	t.routes[domain] = current
-}
-
-// repeatResult returns one result for all recipients of message.
-func repeatResult(message envelope.Envelope, code int, reason string) []envelope.Result {
-	return slices.Repeat([]envelope.Result{envelope.NewResult(code, reason)}, len(message.Recipients))
 }

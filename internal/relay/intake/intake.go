@@ -156,6 +156,11 @@ func isJoinRequest(data []byte) bool {
 	return err == nil && errors.Is(nextErr, io.EOF) && partType == "text/plain" && strings.EqualFold(string(bytes.TrimSpace(text)), "Secure-Join: "+step)
 }
 
+// NewBlockedResult refuses mail from a domain that the operator has blocked.
+func NewBlockedResult() *envelope.Result {
+	return new(envelope.NewResult(550, "5.7.1 the operator of this relay has blocked the sender's domain"))
+}
+
 func newUnreadableResult() *envelope.Result {
 	return new(envelope.NewResult(451, "4.3.0 local storage error, try again later"))
 }

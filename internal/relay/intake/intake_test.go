@@ -32,7 +32,7 @@ func TestInboundMailIsJudgedAsOnStockRelays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer database.Close()
+	t.Cleanup(func() { _ = database.Close() })
 	key, err := mailauth.GenerateKey()
 	if err != nil {
 		t.Fatal(err)

@@ -93,7 +93,7 @@ func writeCanonicalBody(output io.Writer, body io.Reader, size int64, isRelaxed 
 			text = bytes.TrimSuffix(text[:len(text)-1], []byte("\r"))
 		case isPartial && text[len(text)-1] == '\r':
 			text, _ = text[:len(text)-1], reader.UnreadByte()
-		case !isPartial && err != io.EOF: //nolint:errorlint // A wrapped io.EOF is a failure.
+		case !isPartial && err != io.EOF:
 			return err
 		}
 		for isRelaxed {

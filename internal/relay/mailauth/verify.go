@@ -132,7 +132,8 @@ func lookupKey(ctx context.Context, name string, lookupTXT LookupTXT) (tagList, 
 }
 
 func verifyDigest(key tagList, keyType string, digest, signature []byte) error {
-	encoded, isValid := key.decodeBase64("p"), false
+	var isValid bool
+	encoded := key.decodeBase64("p")
 	switch {
 	case keyType == "ed25519" && key["k"] == keyType && len(encoded) == ed25519.PublicKeySize: // RFC 8463
 		isValid = ed25519.Verify(encoded, digest, signature)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -8,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync"
 
 	"example.org/vostok/internal/api"
@@ -35,11 +35,16 @@ type dial struct {
 	err error
 }
 
-// Call sends a request to the relay at host and waits for its response. It has no
-// timeout but that of ctx. Requests must be idempotent: one that fails on a link
-// that was already open is repeated on another.
+// Call is Send for a body in memory.
 func (s *Service) Call(ctx context.Context, host string, kind Kind, body []byte) (Response, error) {
-	isLarge := len(body) > MaxSmallBytes
+	return s.Send(ctx, host, kind, Payload{Head: body})
+}
+
+// Send sends a request to the relay at host and waits for its response. It fails when ctx
+// ends or the transfer stops moving. Requests must be idempotent: one that fails on a link
+// that was already open is repeated on another. The caller must not modify Head afterwards.
+func (s *Service) Send(ctx context.Context, host string, kind Kind, payload Payload) (Response, error) {
+	isLarge := payload.isLarge()
 	for isRepeat := false; ; isRepeat = true {
 		var chosen *link
 		var isReused bool
@@ -55,9 +60,9 @@ func (s *Service) Call(ctx context.Context, host string, kind Kind, body []byte)
 		if err != nil {
 			return Response{}, err
 		}
-		response, err := chosen.call(ctx, kind, body)
+		response, err := chosen.call(ctx, kind, payload)
 		switch {
-		case err == nil && response.Status == StatusUnsupported, err != nil && isLarge:
+		case err == nil && response.Status == StatusUnsupported && !bytes.HasPrefix(response.Body, []byte(textUnknownKind)), err != nil && isLarge:
 			chosen.retire() // The next link may have a better certificate.
 		case isLarge:
 			s.idleLinks.Put(host, chosen)
@@ -142,7 +147,8 @@ func (s *Service) openLink(ctx context.Context, host string, isShared bool) (*li
 		cork.endBuffering()
 		return nil, s.probeServer(ctx, host, stream)
 	}
-	acceptsRequests := isShared && slices.ContainsFunc(s.handlers[:], func(handler Handler) bool { return handler != nil })
+	handshakeCount.Add(1)
+	acceptsRequests := isShared && len(s.handlers) > 0
 	if _, err := stream.Write(encodeGreeting(s.options.Domain, acceptsRequests)); err != nil {
 		cork.Close()
 		return nil, err

@@ -10,8 +10,10 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/budget"
 )
 
 // httpConnection is an HTTP/1.1 client connection. Unlike those of http.Transport
@@ -29,9 +31,16 @@ var (
 	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 )
 
+type memoryKey struct{}
+
+// WithMemory returns the context for a RoundTrip that loses memory if its receiver stalls.
+func WithMemory(ctx context.Context, memory *budget.Reservation) context.Context {
+	return context.WithValue(ctx, memoryKey{}, memory)
+}
+
 // RoundTrip implements http.RoundTripper for https://DOMAIN/path on a server
-// without Protocol. It reads the whole response before it returns, and has no
-// timeout but that of the request's context. Requests must be idempotent: one
+// without Protocol. It reads the whole response before it returns, and fails if the
+// transfer stops moving; see WithMemory. Requests must be idempotent: one
 // that fails on a reused connection is repeated on a new one, unless it has a
 // body and no GetBody.
 func (s *Service) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -85,8 +94,16 @@ func (c *httpConnection) sendRequest(request *http.Request) (*http.Response, err
 		writers.Put(writer)
 		readers.Put(reader)
 	}()
-	writer.Reset(c.stream)
+	memory, _ := request.Context().Value(memoryKey{}).(*budget.Reservation)
+	writer.Reset(NewProgressWriter(c.stream, memory, c.close))
 	writeErr := errors.Join(request.Write(writer), writer.Flush())
+	timeout := ComputeResponseTimeout(request.ContentLength)
+	if writeErr != nil {
+		timeout = time.Second
+	}
+	if err := c.stream.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, errors.Join(writeErr, err)
+	}
 	// A server that refuses a large body replies and closes before reading it.
 	reader.Reset(io.LimitReader(c.stream, MaxResponseBytes))
 	response, err := http.ReadResponse(reader, request)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,19 +11,22 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.org/vostok/internal/relay/budget"
 )
 
 const (
 	// maxHandlers requests of one link are served at a time. The next waits in the
 	// socket.
 	maxHandlers = 32
-	// largeBodyTimeout bounds how long a slow sender holds the memory for its
-	// request, and responseTimeout how long a slow reader holds a response.
-	largeBodyTimeout = 5 * time.Minute
-	responseTimeout  = 2 * time.Minute
-	// A link is replaced if a caller gives up on it after suspectDelay, or at its
-	// deadline. Its peer may be a node that is gone.
-	suspectDelay = time.Second
+	// A relay that is serving a request sends a heartbeat each heartbeatInterval. Its
+	// peer gives up on the link after silenceTimeout without a frame, so it tells a
+	// node that is gone from one that is busy.
+	heartbeatInterval, silenceTimeout = 2 * time.Second, 10 * time.Second
+	// busyTimeout is added to the response timeout of a request that has heartbeats.
+	busyTimeout = 2 * time.Minute
+	// A link is replaced if it has been silent for suspectDelay when a caller gives up.
+	suspectDelay = heartbeatInterval * 3 / 2
 	// recordBytes is the most that one TLS record holds.
 	recordBytes = 16 << 10
 )
@@ -31,8 +35,10 @@ const (
 var ErrOverloaded = errors.New("the server has too many connections")
 
 var (
-	errClosed  = errors.New("link is closed")
-	errExpired = errors.New("link is idle, or its certificate has expired")
+	errClosed     = errors.New("link is closed")
+	errExpired    = errors.New("link is idle, or its certificate has expired")
+	errSilent     = fmt.Errorf("no frame for %s", silenceTimeout)
+	errNoResponse = errors.New("no response in time")
 )
 
 var recordBuffers = sync.Pool{New: func() any { return new([recordBytes]byte) }}
@@ -58,21 +64,35 @@ type link struct {
 	// needsReader is true until the first request of a link that this side opened.
 	needsReader bool
 	lastID      uint32
-	pending     map[uint32]chan Response
+	pending     map[uint32]*pendingCall
 	isRetired   bool
-	lastFrameAt time.Time
-	idleTimer   *time.Timer
+	// usedAt is the last request or frame in either direction.
+	usedAt, receivedAt time.Time
+	idleTimer          *time.Timer
+	// activityTimer runs while a request of either side is in progress.
+	activityTimer *time.Timer
+	isActive      bool
+}
+
+// pendingCall is a request of this side that has no response yet.
+type pendingCall struct {
+	responses chan Response
+	kind      Kind
+	startedAt time.Time
+	// deadline is zero until the request is written.
+	deadline time.Time
 }
 
 func (s *Service) newLink(stream *tls.Conn, host string, expiresAt time.Time) *link {
 	l := &link{
-		service: s, stream: stream, host: host, expiresAt: expiresAt, lastFrameAt: time.Now(),
-		writeLock: make(chan struct{}, 1), handlerSlots: make(chan struct{}, maxHandlers), pending: map[uint32]chan Response{},
+		service: s, stream: stream, host: host, expiresAt: expiresAt, usedAt: time.Now(),
+		writeLock: make(chan struct{}, 1), handlerSlots: make(chan struct{}, maxHandlers), pending: map[uint32]*pendingCall{},
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.idleTimer = time.AfterFunc(IdleTimeout, l.closeIfExpired)
+	l.idleTimer, l.activityTimer = time.AfterFunc(IdleTimeout, l.closeIfExpired), time.AfterFunc(IdleTimeout, l.checkActivity)
+	l.activityTimer.Stop()
 	return l
 }
 
@@ -83,11 +103,15 @@ func (l *link) close(cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.idleTimer.Stop()
+	l.activityTimer.Stop()
 }
 
 func (l *link) closeIfExpired() {
 	l.mutex.Lock()
-	remaining := IdleTimeout - time.Since(l.lastFrameAt)
+	remaining := IdleTimeout - time.Since(l.usedAt)
+	if l.isActive {
+		remaining = IdleTimeout
+	}
 	isExpired := remaining <= 0 || time.Now().After(l.expiresAt) || l.ctx.Err() != nil
 	if !isExpired {
 		l.idleTimer.Reset(remaining)
@@ -98,90 +122,154 @@ func (l *link) closeIfExpired() {
 	}
 }
 
-// retire closes the link once the requests in progress have ended.
-func (l *link) retire() {
-	l.service.stopSharing(l)
+// updateActivity follows the start or the end of a request. It closes a retired link
+// that has none in progress.
+func (l *link) updateActivity() {
 	l.mutex.Lock()
-	l.isRetired = true
-	l.mutex.Unlock()
-	l.closeIfRetired()
-}
-
-func (l *link) closeIfRetired() {
-	l.mutex.Lock()
-	isUnused := l.isRetired && len(l.pending) == 0 && len(l.handlerSlots) == 0
+	isActive := len(l.pending) > 0 || len(l.handlerSlots) > 0
+	if isActive && !l.isActive {
+		l.activityTimer.Reset(heartbeatInterval)
+	} else if !isActive {
+		l.activityTimer.Stop()
+	}
+	l.isActive = isActive
+	isUnused := l.isRetired && !isActive
 	l.mutex.Unlock()
 	if isUnused {
 		l.close(errClosed)
 	}
 }
 
-func (l *link) call(ctx context.Context, kind Kind, body []byte) (Response, error) {
-	responses, start := make(chan Response, 1), time.Now()
+// checkActivity sends a heartbeat, and closes the link if a request has timed out.
+func (l *link) checkActivity() {
+	var failure error
+	now := time.Now()
 	l.mutex.Lock()
-	l.lastID++
-	id := l.lastID
-	l.pending[id], l.lastFrameAt = responses, start
+	for _, call := range l.pending {
+		if call.kind.hasHeartbeats() && min(now.Sub(call.startedAt), now.Sub(l.receivedAt)) >= silenceTimeout {
+			failure = errSilent
+		} else if !call.deadline.IsZero() && now.After(call.deadline) {
+			failure = errNoResponse
+		}
+	}
+	if l.isActive && l.ctx.Err() == nil {
+		l.activityTimer.Reset(heartbeatInterval)
+	}
+	l.mutex.Unlock()
+	if failure != nil {
+		l.close(failure)
+	} else if len(l.handlerSlots) > 0 {
+		select {
+		case l.writeLock <- struct{}{}:
+			// No request has ID 0, so every version discards this response.
+			l.writeFrame(header{frameType: byte(StatusOK)}, Payload{})
+		default:
+		}
+	}
+}
+
+func (l *link) noteReceipt() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.receivedAt = time.Now()
+	l.usedAt = l.receivedAt
+}
+
+// retire closes the link once the requests in progress have ended.
+func (l *link) retire() {
+	l.service.stopSharing(l)
+	l.mutex.Lock()
+	l.isRetired = true
+	l.mutex.Unlock()
+	l.updateActivity()
+}
+
+// call never closes a shared link because ctx ends: a frame that has begun is finished.
+func (l *link) call(ctx context.Context, kind Kind, payload Payload) (Response, error) {
+	call := &pendingCall{responses: make(chan Response, 1), kind: kind, startedAt: time.Now()}
+	l.mutex.Lock()
+	l.lastID = max(l.lastID+1, 1)
+	id, isOnlyCall := l.lastID, len(l.pending) == 0
+	l.pending[id], l.usedAt = call, call.startedAt
 	if l.needsReader {
 		l.needsReader = false
 		go l.readFrames()
 	}
 	l.mutex.Unlock()
+	l.updateActivity()
 	defer func() {
-		l.takePending(id)
-		l.closeIfRetired()
+		l.mutex.Lock()
+		delete(l.pending, id)
+		l.mutex.Unlock()
+		l.updateActivity()
 	}()
-	if l.writeFrame(ctx, header{byte(kind), id, len(body)}, body) {
+	writeRequest := func() {
+		l.writeFrame(header{byte(kind), id, int(payload.getLength())}, payload)
+		timeout := ComputeResponseTimeout(payload.getLength())
+		if kind.hasHeartbeats() {
+			timeout += busyTimeout
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		call.deadline = time.Now().Add(timeout)
+	}
+	select {
+	case l.writeLock <- struct{}{}:
+		switch {
+		case payload.isLarge(): // The link is the caller's alone.
+			stop := context.AfterFunc(ctx, func() { l.close(errClosed) })
+			writeRequest()
+			stop()
+		case isOnlyCall && payload.getLength() < recordBytes: // The socket has room.
+			writeRequest()
+		default:
+			go writeRequest()
+		}
 		select {
-		case response := <-responses:
+		case response := <-call.responses:
 			return response, nil
 		case <-l.ctx.Done():
 		case <-ctx.Done():
 		}
+	case <-l.ctx.Done():
+	case <-ctx.Done():
 	}
-	switch {
-	case len(responses) > 0:
-		return <-responses, nil
-	case ctx.Err() == nil:
+	if len(call.responses) > 0 {
+		return <-call.responses, nil
+	} else if ctx.Err() == nil {
 		return Response{}, context.Cause(l.ctx)
-	case errors.Is(ctx.Err(), context.DeadlineExceeded) || time.Since(start) > suspectDelay:
+	}
+	l.mutex.Lock()
+	isSuspect := min(time.Since(call.startedAt), time.Since(l.receivedAt)) > suspectDelay
+	l.mutex.Unlock()
+	if isSuspect {
 		l.retire()
 	}
 	return Response{}, ctx.Err()
 }
 
-func (l *link) takePending(id uint32) chan Response {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	responses := l.pending[id]
-	delete(l.pending, id)
-	return responses
-}
-
-// writeFrame returns false only if ctx has ended or the link is closed.
-func (l *link) writeFrame(ctx context.Context, frame header, body []byte) bool {
-	select {
-	case l.writeLock <- struct{}{}:
-	case <-ctx.Done():
-		return false
-	}
+// writeFrame releases writeLock, which the caller has taken. Nothing can follow half a
+// frame, so a failure closes the link.
+func (l *link) writeFrame(frame header, payload Payload) {
 	defer func() { <-l.writeLock }()
-	if ctx.Err() != nil {
-		return false
-	}
-	// Nothing can follow half a frame.
-	defer context.AfterFunc(ctx, func() { l.close(errClosed) })()
 	buffer := recordBuffers.Get().(*[recordBytes]byte)
 	defer recordBuffers.Put(buffer)
-	copiedCount := min(len(body), recordBytes-headerBytes)
-	_, err := l.stream.Write(append(frame.appendTo(buffer[:0]), body[:copiedCount]...))
-	if err == nil && copiedCount < len(body) {
-		_, err = l.stream.Write(body[copiedCount:])
+	var memory *budget.Reservation
+	if payload.isLarge() {
+		memory = payload.Memory
 	}
-	if err != nil {
+	writer := NewProgressWriter(l.stream, memory, func() { l.close(budget.ErrStalled) })
+	copiedCount := min(len(payload.Head), recordBytes-headerBytes)
+	_, err := writer.Write(append(frame.appendTo(buffer[:0]), payload.Head[:copiedCount]...))
+	if err == nil && copiedCount < len(payload.Head) {
+		_, err = writer.Write(payload.Head[copiedCount:])
+	}
+	if err == nil && payload.Body != nil {
+		_, err = io.CopyBuffer(writer, io.MultiReader(io.NewSectionReader(payload.Body, 0, payload.Body.Size()), bytes.NewReader(payload.Tail)), buffer[:])
+	}
+	if frameCount.Add(1); err != nil {
 		l.close(err)
 	}
-	return err == nil
 }
 
 // readFrames returns when the link is closed.
@@ -190,10 +278,7 @@ func (l *link) readFrames() {
 	for {
 		frame, err := readHeader(l.stream, &buffer)
 		if err == nil {
-			l.mutex.Lock()
-			l.lastFrameAt = time.Now()
-			l.mutex.Unlock()
-			if frame.isResponse() {
+			if l.noteReceipt(); frame.isResponse() {
 				err = l.readResponse(frame)
 			} else {
 				err = l.readRequest(frame)
@@ -206,31 +291,35 @@ func (l *link) readFrames() {
 	}
 }
 
+// openBody returns the reader for the body of frame, which must be read to its end.
+func (l *link) openBody(frame header) io.Reader {
+	if frame.length < recordBytes-headerBytes { // It has come with its header.
+		return l.stream
+	}
+	return &progressReader{link: l, remaining: frame.length}
+}
+
 func (l *link) readResponse(frame header) error {
 	if frame.length > MaxResponseBytes {
 		return fmt.Errorf("response has %d bytes, the limit is %d", frame.length, MaxResponseBytes)
 	}
 	l.mutex.Lock()
-	responses := l.pending[frame.id]
+	call := l.pending[frame.id]
 	l.mutex.Unlock()
-	if responses == nil { // The caller has given up.
-		return l.discardBody(frame.length)
+	if call == nil { // This is a heartbeat, or the caller has given up.
+		_, err := io.CopyN(io.Discard, l.openBody(frame), int64(frame.length))
+		return err
 	}
-	body, err := readBody(l.stream, frame.length)
+	body, err := readBody(l.openBody(frame), frame.length)
 	if err != nil {
 		return err
 	}
 	select {
-	case responses <- Response{Status: Status(frame.frameType), Body: body}:
+	case call.responses <- Response{Status: Status(frame.frameType), Body: body}:
 		return nil
 	default:
 		return fmt.Errorf("request %d has several responses", frame.id)
 	}
-}
-
-func (l *link) discardBody(length int) error {
-	_, err := io.CopyN(io.Discard, l.stream, int64(length))
-	return err
 }
 
 func (l *link) readRequest(frame header) error {
@@ -239,48 +328,32 @@ func (l *link) readRequest(frame header) error {
 	case <-l.ctx.Done():
 		return errClosed
 	}
+	l.updateActivity()
+	request := Request{Sender: l.host, Length: frame.length}
 	if frame.length > MaxSmallBytes || l.authenticationErr != nil {
-		return l.serveOnReader(frame)
+		// The body stays in the socket until the handler has the memory for it.
+		request.Body, request.Interrupt = &progressReader{link: l, remaining: frame.length}, func() { l.close(budget.ErrStalled) }
+		response := l.callHandler(frame, request)
+		_, err := io.Copy(io.Discard, request.Body)
+		if err == nil {
+			l.sendResponse(frame, response)
+		}
+		return err
 	}
-	body, err := readBody(l.stream, frame.length)
-	if err == nil {
-		go func() {
-			l.sendResponse(frame, l.callHandler(frame, func() ([]byte, error) { return body, nil }))
-		}()
-	}
-	return err
-}
-
-// serveOnReader leaves the body in the socket until the handler has the memory for
-// it, and discards it if the handler does not ask.
-func (l *link) serveOnReader(frame header) (err error) {
-	var isRead bool
-	consumeBody := func(consume func() error) error {
-		isRead = true
-		return errors.Join(l.stream.SetReadDeadline(time.Now().Add(largeBodyTimeout)), consume(), l.stream.SetReadDeadline(time.Time{}))
-	}
-	response := l.callHandler(frame, func() (body []byte, _ error) {
-		err = consumeBody(func() (err error) {
-			body, err = readBody(l.stream, frame.length)
-			return err
-		})
-		return body, err
-	})
-	if !isRead {
-		err = consumeBody(func() error { return l.discardBody(frame.length) })
-	}
-	if err == nil {
-		l.sendResponse(frame, response)
+	var err error
+	if request.small, err = readBody(l.openBody(frame), frame.length); err == nil {
+		request.Body, request.Interrupt = bytes.NewReader(request.small), func() {}
+		go func() { l.sendResponse(frame, l.callHandler(frame, request)) }()
 	}
 	return err
 }
 
-func (l *link) callHandler(frame header, readBody func() ([]byte, error)) (response Response) {
-	switch kind := Kind(frame.frameType); {
-	case l.authenticationErr != nil:
+func (l *link) callHandler(frame header, request Request) (response Response) {
+	handler := l.service.handlers[Kind(frame.frameType)]
+	if l.authenticationErr != nil {
 		return Response{Status: StatusUnsupported, Body: []byte(l.authenticationErr.Error())}
-	case kind >= kindCount || l.service.handlers[kind] == nil:
-		return Response{Status: StatusUnsupported, Body: fmt.Appendf(nil, "unknown request kind %d", kind)}
+	} else if handler == nil {
+		return Response{Status: StatusUnsupported, Body: fmt.Appendf(nil, "%s %d", textUnknownKind, frame.frameType)}
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -288,19 +361,19 @@ func (l *link) callHandler(frame header, readBody func() ([]byte, error)) (respo
 			l.close(errClosed)
 		}
 	}()
-	return l.service.handlers[frame.frameType](l.ctx, Request{l.host, frame.length, readBody})
+	return handler(l.ctx, request)
 }
 
 // sendResponse also releases the slot of the request.
 func (l *link) sendResponse(request header, response Response) {
-	ctx, cancel := context.WithTimeout(context.Background(), responseTimeout)
-	defer cancel()
 	if len(response.Body) > MaxResponseBytes {
 		response = Response{Status: StatusTooLarge, Body: fmt.Appendf(nil, "the response exceeds %d bytes", MaxResponseBytes)}
 	}
-	if !l.writeFrame(ctx, header{byte(response.Status), request.id, len(response.Body)}, response.Body) {
-		l.close(errClosed)
+	select {
+	case l.writeLock <- struct{}{}:
+		l.writeFrame(header{byte(response.Status), request.id, len(response.Body)}, Payload{Head: response.Body})
+	case <-l.ctx.Done():
 	}
 	<-l.handlerSlots
-	l.closeIfRetired()
+	l.updateActivity()
 }

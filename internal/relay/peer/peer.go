@@ -13,6 +13,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/pool"
 )
 
@@ -40,10 +43,24 @@ type Kind byte
 
 // The kinds of requests.
 const (
+	// KindChat and KindUpdate carry mail without marks.
 	KindChat Kind = 1 + iota
 	KindUpdate
 	KindRecords
-	kindCount
+	KindStream
+	KindLargeMessage
+	KindNotice
+)
+
+// hasHeartbeats reports whether every relay that serves the kind sends heartbeats.
+func (k Kind) hasHeartbeats() bool { return k > KindRecords }
+
+// textUnknownKind starts the response to a kind that a relay does not have.
+const textUnknownKind = "unknown request kind"
+
+var (
+	handshakeCount = counter.New("link_handshakes", "TLS handshakes of links, in either direction.")
+	frameCount     = counter.New("link_frames", "Requests, responses and heartbeats that the relay has written on links.")
 )
 
 // Status is the outcome of a request. Its values are wire format.
@@ -66,10 +83,42 @@ type Request struct {
 	// Sender is the authenticated domain.
 	Sender string
 	Length int
-	// ReadBody may be called once. A body above MaxSmallBytes takes no memory
-	// until then, and TCP slows its sender.
-	ReadBody func() ([]byte, error)
+	// Body has Length bytes, and is valid until the handler returns. One above
+	// MaxSmallBytes takes no memory until it is read, and TCP slows its sender.
+	Body io.Reader
+	// Interrupt makes a blocked read of Body fail.
+	Interrupt func()
+
+	// small is the body, if that is in memory.
+	small []byte
 }
+
+// ReadBody returns all of Body. It may be called once, instead of reading Body.
+func (r Request) ReadBody() ([]byte, error) {
+	if r.small != nil {
+		return r.small, nil
+	}
+	return readBody(r.Body, r.Length)
+}
+
+// Payload is the body of a request: Head and then, if Body is not nil, Body and Tail.
+type Payload struct {
+	Head []byte
+	Body *io.SectionReader
+	Tail []byte
+	// Memory, unless nil, is the reservation that a stalled receiver loses.
+	Memory *budget.Reservation
+}
+
+func (p Payload) getLength() int64 {
+	if p.Body == nil {
+		return int64(len(p.Head))
+	}
+	return int64(len(p.Head)+len(p.Tail)) + p.Body.Size()
+}
+
+// isLarge reports whether the request needs a link to itself.
+func (p Payload) isLarge() bool { return p.Body != nil || len(p.Head) > MaxSmallBytes }
 
 // Response answers a Request.
 type Response struct {
@@ -107,7 +156,7 @@ type Options struct {
 type Service struct {
 	options     Options
 	linkNetwork *network.Network
-	handlers    [kindCount]Handler
+	handlers    map[Kind]Handler
 	idleHTTP    *pool.Pool[*httpConnection]
 	// idleLinks has the links for large requests.
 	idleLinks *pool.Pool[*link]
@@ -124,10 +173,11 @@ type Service struct {
 // New returns a Service without open connections.
 func New(options Options) *Service {
 	s := &Service{
-		options: options, idleHTTP: pool.New(IdleTimeout, (*httpConnection).close), idleLinks: pool.New(IdleTimeout, (*link).retire),
+		options: options, handlers: map[Kind]Handler{}, idleHTTP: pool.New(IdleTimeout, (*httpConnection).close), idleLinks: pool.New(IdleTimeout, (*link).retire),
 		opened: map[string]*link{}, accepted: map[string]*link{}, dials: map[string]*dial{}, links: map[*link]bool{},
 	}
-	s.linkNetwork = options.Network.WithTLSOptions(s.configureClient).WithConnectionWrapper(newCorkedConnection)
+	s.options.Network = options.Network.WithSelfSignedRelays()
+	s.linkNetwork = s.options.Network.WithTLSOptions(s.configureClient).WithConnectionWrapper(newCorkedConnection)
 	return s
 }
 
@@ -189,6 +239,7 @@ func (s *Service) ServeLink(stream *tls.Conn) {
 		stream.NetConn().Close()
 		return
 	}
+	handshakeCount.Add(1)
 	state := stream.ConnectionState()
 	accepted := s.newLink(stream, claimedDomain, state.PeerCertificates[0].NotAfter)
 	accepted.authenticationErr = s.authenticate(claimedDomain, state.PeerCertificates)

@@ -202,7 +202,7 @@ func TestOnlyTheHolderOfATrustedCertificateIsAuthenticated(t *testing.T) {
 		impostor.Handle(KindChat, func(context.Context, Request) Response { return Response{Status: StatusMalformed} })
 		opened, err := impostor.openLink(t.Context(), second, true)
 		requireNoError(t, err)
-		if response, err := opened.call(t.Context(), KindChat, nil); err != nil || response.Status != StatusUnsupported {
+		if response, err := opened.call(t.Context(), KindChat, Payload{}); err != nil || response.Status != StatusUnsupported {
 			t.Errorf("a client with %s got status %#x and %v, expected StatusUnsupported", name, response.Status, err)
 		}
 		f.checkEcho(second, first, nil) // The impostor's link is still open.
@@ -239,29 +239,32 @@ func TestRequestIsRepeatedWhenAnOpenLinkBreaks(t *testing.T) {
 	f.requireConnectionCount(2)
 }
 
-func TestLinkIsReplacedAfterATimeoutAndEndsItsOtherRequests(t *testing.T) {
+// The link is blocked in the middle of a frame when its caller gives up.
+func TestCancellationLeavesASharedLinkOpen(t *testing.T) {
 	f := newFixture(t)
-	var caller sync.WaitGroup
-	caller.Go(func() { f.checkEcho(first, second, []byte(blockingBody)) })
-	<-f.blocked
-	suspect := f.services[first].getSharedLinkTo(second)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-	defer cancel()
-	<-ctx.Done()
-	if _, err := f.services[first].Call(ctx, second, KindChat, nil); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("request returned %v, expected a timeout", err)
+	var callers sync.WaitGroup
+	for range maxHandlers {
+		callers.Go(func() { f.checkEcho(first, second, []byte(blockingBody)) })
+		<-f.blocked
 	}
-	f.checkEcho(first, second, nil)
-	f.requireConnectionCount(2)
+	shared := f.services[first].getSharedLinkTo(second)
+	for isWriteBlocked := false; !isWriteBlocked; isWriteBlocked = len(shared.writeLock) > 0 {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Millisecond)
+		if _, err := f.services[first].Call(ctx, second, KindChat, make([]byte, MaxSmallBytes)); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("request returned %v, expected a timeout", err)
+		}
+		cancel()
+	}
 	f.unblock()
-	caller.Wait()
-	<-suspect.ctx.Done()
+	callers.Wait()
+	f.checkEcho(first, second, nil)
+	f.requireConnectionCount(1)
 }
 
 func TestIdleAndExpiredLinksAreClosed(t *testing.T) {
 	f := newFixture(t)
 	for index, edit := range []func(*link){
-		func(open *link) { open.lastFrameAt = time.Now().Add(-IdleTimeout) },
+		func(open *link) { open.usedAt = time.Now().Add(-IdleTimeout) },
 		func(open *link) { open.expiresAt = time.Now().Add(-time.Second) },
 	} {
 		f.checkEcho(first, second, nil)

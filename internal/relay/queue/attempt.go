@@ -3,187 +3,420 @@ package queue
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
-// errNotRecorded is what senders learn of a storage error; the log has the cause.
-var errNotRecorded = errors.New("local storage error")
+const (
+	// maxMismatches bounds the marks that a destination can show in a row, without
+	// accepting a batch, before it counts as failing.
+	maxMismatches = 3
+	// maxLosses bounds the ranges of a stream. Older ones merge.
+	maxLosses = 16
+)
 
-// sendBatch attempts b and records the results in one transaction.
-func (q *Queue) sendBatch(ctx context.Context, b *batch) {
-	isLocal := b.entries[0].domain == q.options.Domain
-	var results [][]envelope.Result
-	if !isLocal {
-		if err := q.loadPayloads(ctx, b.entries); err != nil {
+var (
+	lossCount     = counter.New("mark_losses", "Marks that showed that another relay has lost mail of this one.")
+	recoveryCount = counter.New("mark_recoveries", "Marks that confirmed mail whose reply or cursor was lost.")
+)
+
+// attempt is one step of a stream. Each stream runs one at a time, and only that one
+// changes its mark or moves its cursor past a pending section.
+type attempt struct {
+	queue     *Queue
+	stream    *stream
+	domain    string
+	startedAt time.Time
+	// start is the position when the attempt began, and cursors are those of all
+	// streams of the destination.
+	start   position
+	cursors [StreamCount]uint64
+
+	// sections are the first pending sections. areRows says that they are from tableBacklog.
+	sections            []*section
+	areRows, hasBacklog bool
+	memory              *budget.Reservation
+}
+
+// destinationError is a failure of the destination, and not of this relay.
+type destinationError struct{ error }
+
+func (q *Queue) runAttempt(ctx context.Context, s *stream) {
+	a := &attempt{queue: q, stream: s, domain: s.destination.domain, startedAt: q.options.ExpiryClock.Now()}
+	err := a.run(ctx)
+	a.memory.Release()
+	if failure, isRemote := errors.AsType[destinationError](err); isRemote && ctx.Err() == nil {
+		reason, now := dsn.SanitizeText(failure.Error()), q.options.ExpiryClock.Now()
+		q.mutex.Lock()
+		s.destination.isConnected, s.stallAt = false, time.Time{}
+		if q.markDown(s.destination, reason, now); len(s.sections) > 0 && s.sections[0].entry.terms.Origin.Kind != KindNone {
+			signalWake(q.hastenCheckpoint) // Only rows are reported as deferred.
+		}
+		q.mutex.Unlock()
+		if err := a.reportUnreachable(ctx, reason); err != nil {
 			q.logStoreError(ctx, err)
-			b.err = errNotRecorded
-			return
 		}
-		results, b.err = q.options.Transport.Deliver(ctx, Batch{
-			Domain: b.entries[0].domain, Messages: q.buildMessages(b.entries),
-			HasBacklog: b.hasBacklog || b.isPipelined, IsRetry: b.isRetry, ReadAt: b.entries[0].readAt,
-		})
-		if len(results) == len(b.entries) {
-			b.err = nil
+	} else if err != nil && !errors.Is(err, budget.ErrBusy) {
+		q.logStoreError(ctx, err)
+	}
+	now := q.options.ExpiryClock.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.endAttempt(s, err != nil, now)
+}
+
+func (a *attempt) run(ctx context.Context) error {
+	q, s := a.queue, a.stream
+	q.mutex.Lock()
+	a.start = s.position
+	for kind := range a.cursors {
+		a.cursors[kind] = s.destination.streams[kind].cursor
+	}
+	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe, q.isBlockedLocked(a.domain), s.refuseThrough
+	isPurged := s.isBeingPurged()
+	s.needsProbe, s.destination.isConnected = needsProbe && isPurged, s.destination.isConnected || isBlocked
+	q.mutex.Unlock()
+	switch {
+	case recovered != nil:
+		return a.applyMark(ctx, recovered)
+	case isBlocked:
+		return a.refuseThrough(ctx, math.MaxUint64, envelope.NewResult(550, "5.7.1 the operator of the sending relay has blocked this domain"))
+	case isPurged:
+		return a.refuseThrough(ctx, refuseThrough, envelope.NewResult(554, reasonPurged))
+	case needsProbe && a.domain != q.options.Domain:
+		return a.send(ctx, nil)
+	}
+	if err := a.takeSections(ctx, math.MaxUint64); err != nil {
+		return err
+	}
+	// The lease is checked last, since reading may have waited.
+	wallNow, now := q.options.Clock.Now(), q.options.ExpiryClock.Now()
+	var skipped []*section
+	taken := a.sections
+	if hasEnded := func(each *section) bool { return each.entry.hasLeaseEnded(wallNow, now) }; slices.ContainsFunc(taken, hasEnded) {
+		skipped = slices.DeleteFunc(slices.Clone(taken), func(each *section) bool { return !hasEnded(each) })
+		a.sections = slices.DeleteFunc(slices.Clone(taken), hasEnded)
+	}
+	switch {
+	case len(a.sections) == 0: // This also deletes the rows that the cursor has passed.
+		return a.settle(ctx, settlement{skipped: skipped, through: getLastSequence(taken), isPage: true})
+	case a.domain == q.options.Domain:
+		return a.settle(ctx, settlement{sections: a.sections, skipped: skipped, through: getLastSequence(taken), isLocal: true, isPage: true})
+	case len(skipped) > 0:
+		// A mark above a skipped section must never confirm it.
+		if err := a.settle(ctx, settlement{skipped: skipped}); err != nil {
+			return err
 		}
-		if len(results) == 0 {
-			return
+	}
+	messages, err := a.loadMessages(ctx)
+	if len(messages) > 0 {
+		return a.send(ctx, messages)
+	} else if !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrBlobNotFound) {
+		return err
+	}
+	// A replicated store repairs the body, and until then it blocks nothing.
+	q.logStoreError(ctx, err)
+	return a.settleAll(ctx, a.sections[:1], envelope.NewResult(451, ReasonDamaged))
+}
+
+func getLastSequence(sections []*section) uint64 {
+	if len(sections) == 0 {
+		return 0
+	}
+	return sections[len(sections)-1].getSequence()
+}
+
+// takeSections sets a.sections to one batch of the pending sections through sequence.
+func (a *attempt) takeSections(ctx context.Context, sequence uint64) (err error) {
+	q, s := a.queue, a.stream
+	limits := streamLimits[s.kind]
+	q.mutex.Lock()
+	isSmall := !s.hasRows() && s.sectionBytes <= SmallBytes
+	q.mutex.Unlock()
+	// A batch is in memory twice: as it was read, and encoded. While memory is short,
+	// batches are small, so slow destinations hold up no small message.
+	owner := budget.IdentifyPeer(a.domain)
+	if !isSmall && limits.batchBytes > 0 {
+		if a.memory, err = q.options.Memory.TryReserve(owner, 2*int64(limits.batchBytes)); err != nil {
+			limits.batchBytes = SmallBytes
 		}
+	}
+	var recipientCount, byteCount int
+	admitSection := func(next *section) bool {
+		if next.getSequence() > sequence {
+			return false
+		}
+		a.hasBacklog = len(a.sections) > 0 && (len(a.sections) == limits.batchMessages || recipientCount+next.count > MaxBatchRecipients ||
+			byteCount+next.countBytes() > limits.batchBytes || a.domain == q.options.Domain && recipientCount >= MaxMessageRecipients)
+		if !a.hasBacklog {
+			a.sections, recipientCount, byteCount = append(a.sections, next), recipientCount+next.count, byteCount+next.countBytes()
+		}
+		return !a.hasBacklog
+	}
+	q.mutex.Lock()
+	lower := max(s.cursor+1, s.rows.firstSequence)
+	if a.areRows = s.hasRows(); !a.areRows {
+		a.sections = make([]*section, 0, min(len(s.sections), limits.batchMessages))
+		for _, next := range s.sections {
+			if !admitSection(next) {
+				break
+			}
+		}
+	}
+	q.mutex.Unlock()
+	if a.areRows {
+		prefix := buildStreamKey(tableBacklog, a.domain, s.kind)
+		if err := q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+			return scanRows(reader, prefix.AppendUint64(lower), prefix.End(), func(_ []byte, row *section) (bool, error) { return admitSection(row), nil })
+		}); err != nil {
+			return err
+		}
+	}
+	if s.kind == StreamLarge {
+		byteCount = store.ChunkBytes
+	}
+	if a.memory.Shrink(2 * int64(byteCount)); a.memory == nil && len(a.sections) == 1 && byteCount > 2*SmallBytes {
+		a.memory, err = q.options.Memory.Reserve(ctx, owner, 2*int64(byteCount))
+		return err
+	}
+	return nil
+}
+
+// loadMessages returns the messages of a.sections up to the first whose data cannot be
+// read. The transport streams those of StreamLarge.
+func (a *attempt) loadMessages(ctx context.Context) (messages []Message, err error) {
+	messages, hasBodies := make([]Message, len(a.sections)), false
+	for index, each := range a.sections {
+		messages[index], hasBodies = each.toMessage(), hasBodies || each.entry.Envelope.HasBody()
+	}
+	if !hasBodies || a.stream.kind == StreamLarge {
+		return messages, nil
+	}
+	loadedCount := 0
+	err = a.queue.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+		for ; loadedCount < len(messages); loadedCount++ {
+			if content := *messages[loadedCount].Content; content.Envelope.HasBody() {
+				if content.Envelope.Data, err = reader.GetBlob(content.Envelope.Body.ID); err != nil {
+					return err
+				}
+				messages[loadedCount].Content = &content
+			}
+		}
+		return nil
+	})
+	return messages[:loadedCount], err
+}
+
+// send delivers messages, which are those of the first of a.sections, and applies the reply.
+func (a *attempt) send(ctx context.Context, messages []Message) error {
+	q, s := a.queue, a.stream
+	sent := a.sections[:len(messages)]
+	reply, err := q.options.Transport.Deliver(ctx, Batch{
+		Domain: a.domain, Stream: s.kind, Messages: messages, Previous: a.start.mark, SettleVersion: a.start.settleVersion,
+		HasBacklog: a.hasBacklog, Memory: a.memory,
+	})
+	if a.memory.Release(); err == nil && reply.MessageCount == 0 && len(messages) > 0 {
+		err = errors.New("the reply has no result")
+	}
+	if err != nil {
+		err = destinationError{err}
+	} else {
+		a.noteAnswer(reply, len(messages) == 0)
+	}
+	if reply.MessageCount > 0 {
+		if reply.MessageCount < len(sent) {
+			sent, a.hasBacklog = sent[:reply.MessageCount], true
+		}
+		defer crashpoint.Reach("relay.queue.after-record")
 		crashpoint.Reach("relay.queue.after-send")
 	}
-	var delay time.Duration
-	if b.class == envelope.Update && !b.hasBacklog {
-		delay = q.options.Slots.getRecordDelay()
-	}
-	// Results are recorded during shutdown too, which spares a repeat.
-	err := q.options.Store.UpdateWithin(context.WithoutCancel(ctx), delay, func(tx *store.Tx) (err error) {
-		if isLocal {
-			if results, err = q.deliverLocally(tx, b.entries); err != nil {
-				return err
-			}
-		}
-		for index, entryResults := range results {
-			if err := q.recordResults(tx, *b.entries[index], entryResults, b.startedAt, true); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		q.logStoreError(ctx, err)
-		b.err = errNotRecorded
-		return
-	}
-	b.recordedCount = len(results)
-	crashpoint.Reach("relay.queue.after-record")
-}
-
-// loadPayloads reads the data of a batch of several messages in one view, because
-// each view of a replicated store waits for the other nodes.
-func (q *Queue) loadPayloads(ctx context.Context, entries []*entry) error {
-	if len(entries) == 1 || !slices.ContainsFunc(entries, (*entry).lacksData) {
-		return nil
-	}
-	return q.options.Store.View(ctx, func(reader store.Reader) (err error) {
-		for _, e := range entries {
-			if e.lacksData() && err == nil {
-				e.Data, err = reader.GetBlob(e.dataID)
-			}
-		}
-		return err
-	})
-}
-
-func (q *Queue) buildMessages(entries []*entry) []Message {
-	messages := make([]Message, len(entries))
-	for index, e := range entries {
-		messages[index] = Message{
-			Envelope: e.Envelope, CreatedAt: e.createdAt, DataID: e.dataID, Size: e.size,
-			LoadData: func(ctx context.Context) (data []byte, err error) {
-				if !e.lacksData() {
-					return e.Data, nil
-				}
-				err = q.options.Store.View(ctx, func(reader store.Reader) error {
-					data, err = reader.GetBlob(e.dataID)
-					return err
-				})
-				return data, err
-			},
-		}
-	}
-	return messages
-}
-
-func (q *Queue) deliverLocally(tx *store.Tx, entries []*entry) ([][]envelope.Result, error) {
-	results := make([][]envelope.Result, len(entries))
-	for index, e := range entries {
-		message := e.Envelope
-		var err error
-		if message.Data, err = tx.GetBlob(e.dataID); err != nil {
-			return nil, err
-		}
-		if results[index], err = q.options.Mailboxes.Deliver(tx, message); err != nil {
-			return nil, err
-		}
-	}
-	return results, nil
-}
-
-// recordResults updates the row of the ready entry e and reports the outcomes.
-// Recipients that the destination itself deferred move to tableRetry, so that
-// they hold up nobody else there.
-func (q *Queue) recordResults(tx *store.Tx, e entry, results []envelope.Result, attemptedAt time.Time, destinationReplied bool) error {
-	reportedBefore := e.reported
-	outcomes := e.applyResults(results, attemptedAt)
-	var err error
 	switch {
-	case len(e.Recipients) == 0:
-		tx.Delete(e.key)
-		err = tx.ReleaseBlob(e.dataID, 1)
-	case destinationReplied:
-		tx.Delete(e.key)
-		e.scheduleRetry(q.options.Clock.Now())
-		deferral := results[slices.IndexFunc(results, func(result envelope.Result) bool { return result.Status == envelope.Deferred })]
-		tx.OnCommit(func() { q.setLastDeferral(e.domain, deferral.String()) })
-		err = q.insertEntry(tx, &e)
-	case e.reported != reportedBefore:
-		tx.Set(e.key, e.encode())
+	case !reply.HasMark && reply.MessageCount > 0:
+		// No mark can tell later what was delivered, so the cursor is saved at once.
+		return errors.Join(err, a.settle(ctx, settlement{
+			sections: sent, exceptions: reply.Exceptions, through: getLastSequence(sent), isAccepted: !reply.IsUnknownDomain,
+		}))
+	case err != nil || !reply.HasMark || reply.Mark == a.start.mark && len(messages) == 0:
+		return err
+	case len(messages) > 0 && reply.Mark == sent[len(sent)-1].entry.Ticket:
+		return a.confirm(ctx, sent, &reply, reply.Mark)
 	}
-	if err != nil {
+	return a.resolveMismatch(ctx, &reply)
+}
+
+// noteAnswer updates what an answer says about the destination as a whole.
+func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
+	q, s, d := a.queue, a.stream, a.stream.destination
+	now := q.options.ExpiryClock.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if d.isConnected, d.hasAnswered = true, !reply.IsUnknownDomain; reply.IsUnknownDomain && !d.getDeliveredAt().IsZero() {
+		q.markDown(d, "the domain does not exist or accepts no mail", now)
+	} else {
+		q.markUp(d, now)
+	}
+	// A probe that was asked for during this attempt stays due.
+	if !d.contactedAt.After(a.startedAt) && (isProbe || d.probeAt.After(now.Add(time.Second))) {
+		d.probeAt = now.Add(probeInterval)
+	}
+	if s.isMarkConfirmed = s.isMarkConfirmed || reply.HasMark && reply.Mark == s.mark; isProbe && !s.hasPending() {
+		s.failureCount = 0
+	}
+	for kind := range d.streams {
+		other := &d.streams[kind]
+		other.stallAt = time.Time{}
+		if reply.HasMark && reply.Incarnation != d.incarnation && other != s && !other.mark.IsZero() {
+			other.needsProbe = true
+		}
+		if reply.HasForwardedAll && reply.Mark == a.start.mark && a.cursors[kind] > 0 {
+			other.forwardedThrough, other.forwardedAt = a.cursors[kind], q.convertToWallTime(a.startedAt)
+			q.markDirty(other)
+		}
+	}
+	if reply.HasMark {
+		d.incarnation = reply.Incarnation
+	}
+}
+
+// confirm moves the cursor past sections, which the destination has under mark. Unless
+// one needs more than that, it writes nothing.
+func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply, mark Ticket) error {
+	q, s := a.queue, a.stream
+	setMark := func(p *position) { p.mark, p.markSequence = mark, mark.Sequence }
+	if a.areRows || len(reply.Exceptions) > 0 || slices.ContainsFunc(sections, func(each *section) bool {
+		return each.entry.isRetry() && each.entry.terms.IsTracked
+	}) {
+		return a.settle(ctx, settlement{sections: sections, exceptions: reply.Exceptions, through: mark.Sequence, isAccepted: true, change: setMark})
+	}
+	now := q.options.ExpiryClock.Now()
+	q.mutex.Lock()
+	for _, each := range sections {
+		if q.needsDeliveredOutcomes(each.entry) {
+			s.unreported = append(s.unreported, each)
+			signalWake(q.hastenCheckpoint)
+		}
+	}
+	setMark(&s.position)
+	s.cursor, s.deliveredAt, s.isMarkConfirmed = max(s.cursor, mark.Sequence), now, true
+	settled := a.advanceStream()
+	q.markDirty(s)
+	q.mutex.Unlock()
+	q.watchers.notifyEntries(settled)
+	return nil
+}
+
+// advanceStream follows a move of the cursor, and returns the tracked entries that
+// have settled. The caller holds q.mutex.
+func (a *attempt) advanceStream() []*entry {
+	s := a.stream
+	if s.failureCount, s.mismatchCount = 0, 0; !a.hasBacklog {
+		s.sendAt = time.Time{}
+	}
+	return s.dropSections(s.cursor, nil)
+}
+
+// resolveMismatch handles a mark that is neither the expected one nor that of the batch.
+func (a *attempt) resolveMismatch(ctx context.Context, reply *Reply) error {
+	q, s, mark := a.queue, a.stream, reply.Mark
+	q.mutex.Lock()
+	end, hasEpoch := q.epochEnds[mark.Epoch]
+	isOwn := mark.IsZero() || hasEpoch && mark.Sequence <= end
+	// A greater settle version shows that this disk is old, and lacks exceptions or skips.
+	isAhead := isOwn && mark.Sequence > a.start.markSequence && reply.SettleVersion <= a.start.settleVersion
+	// A mark from a history that this disk lacks proves nothing, unless it replaces
+	// one that the destination has shown since this start.
+	isBehind := a.start.markSequence > 0 && (isOwn && mark.Sequence < a.start.markSequence || !isOwn && s.isMarkConfirmed)
+	s.mismatchCount++
+	isFailing := s.mismatchCount > maxMismatches
+	if isFailing {
+		s.mismatchCount = 0
+	} else if isAhead {
+		s.recovered = reply
+		recoveryCount.Add(1)
+	}
+	q.mutex.Unlock()
+	if isFailing {
+		return destinationError{fmt.Errorf("the relay has shown %d unexpected marks in a row", maxMismatches)}
+	} else if isAhead {
+		return nil
+	}
+	// The commit also stops a leader that has been replaced.
+	lost := loss{through: a.start.markSequence, detectedAt: a.startedAt}
+	if isOwn {
+		lost.after = mark.Sequence
+	}
+	err := a.settle(ctx, settlement{change: func(p *position) {
+		if p.mark = mark; isBehind {
+			p.markSequence, p.losses = lost.after, addLoss(p.losses, lost)
+		}
+	}})
+	if err == nil && isBehind {
+		lossCount.Add(1)
+		q.options.Logger.Warn("another relay has lost mail that it had confirmed", "domain", a.domain)
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.reportIncident(s.destination, a.startedAt)
+	}
+	return err
+}
+
+func addLoss(losses []loss, added loss) []loss {
+	losses = slices.DeleteFunc(append(slices.Clone(losses), added), func(each loss) bool { return added.detectedAt.Sub(each.detectedAt) > receiptLifetime })
+	if len(losses) > maxLosses {
+		losses[1].after, losses[1].through = min(losses[0].after, losses[1].after), max(losses[0].through, losses[1].through)
+		return losses[1:]
+	}
+	return losses
+}
+
+// applyMark confirms one batch of the sections that a recovered mark covers. Only the
+// last batch that the destination took can have exceptions that are not recorded.
+func (a *attempt) applyMark(ctx context.Context, reply *Reply) error {
+	if err := a.takeSections(ctx, reply.Mark.Sequence); err != nil {
 		return err
 	}
-	if finalCount := len(outcomes) - len(e.Recipients); finalCount > 0 {
-		tx.OnCommit(func() { q.addPending(e.domain, -finalCount) })
+	if len(a.sections) > 0 {
+		return a.confirm(ctx, a.sections, reply, a.sections[len(a.sections)-1].entry.Ticket)
 	}
-	return q.reportOutcomes(tx, e.origin, outcomes)
+	q, s := a.queue, a.stream
+	q.mutex.Lock()
+	hasStaleRows := a.areRows && s.rows.firstSequence <= s.cursor
+	if !hasStaleRows {
+		s.mark, s.markSequence, s.isMarkConfirmed, s.recovered = reply.Mark, reply.Mark.Sequence, true, nil
+		q.markDirty(s)
+	}
+	q.mutex.Unlock()
+	if hasStaleRows { // They may hide sections in the window.
+		return a.settle(ctx, settlement{})
+	}
+	return nil
 }
 
-// runRetries moves entries to tableReady as they become due, until ctx ends.
-func (q *Queue) runRetries(ctx context.Context) {
-	for {
-		next, err := q.promoteDueEntries(ctx)
-		if err != nil {
-			q.logStoreError(ctx, err)
-			next = q.options.Clock.Now().Add(time.Minute)
-		}
-		if q.options.Clock.WaitUntil(ctx, next, q.wakeRetry) != nil || ctx.Err() != nil {
-			return
-		}
+// refuseThrough gives result to one batch of the pending sections through sequence.
+func (a *attempt) refuseThrough(ctx context.Context, sequence uint64, result envelope.Result) error {
+	if err := a.takeSections(ctx, sequence); err != nil {
+		return err
 	}
-}
-
-// promoteDueEntries moves one page of entries, and returns when the next entry
-// is due, or zero. Only this function deletes from tableRetry.
-func (q *Queue) promoteDueEntries(ctx context.Context) (next time.Time, err error) {
-	now, prefix := q.options.Clock.Now(), store.NewKey(tableRetry)
-	var due []*entry
-	err = q.options.Store.View(ctx, func(reader store.Reader) error {
-		return scanEntries(reader, prefix, prefix.End(), func(e *entry) bool {
-			if len(due) == maxPageEntries || e.retryAt.After(now) {
-				next = e.retryAt
-				return false
-			}
-			due = append(due, e)
-			return true
-		})
-	})
-	if err != nil || len(due) == 0 {
-		return next, err
-	}
-	return next, q.options.Store.Update(ctx, func(tx *store.Tx) error {
-		for _, e := range due {
-			tx.Delete(e.key)
-			tx.OnCommit(func() { q.addDeferred(e.domain, -len(e.Recipients)) })
-			e.retryAt = time.Time{}
-			if err := q.insertEntry(tx, e); err != nil {
-				return err
-			}
-		}
+	if len(a.sections) == 0 && !a.areRows {
 		return nil
-	})
+	}
+	return a.settleAll(ctx, a.sections, result)
+}
+
+// settleAll records one result for all recipients of sections, which were not sent.
+func (a *attempt) settleAll(ctx context.Context, sections []*section, result envelope.Result) error {
+	exceptions := make([]Exception, len(sections))
+	for index, each := range sections {
+		exceptions[index] = Exception{each.getSequence(), 0, each.count, result}
+	}
+	return a.settle(ctx, settlement{sections: sections, exceptions: exceptions, through: getLastSequence(sections), isPage: true})
 }

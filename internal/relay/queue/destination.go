@@ -1,128 +1,249 @@
 package queue
 
 import (
-	"bytes"
 	"cmp"
+	"container/list"
 	"slices"
 	"time"
-
-	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/store"
 )
-
-const classCount = envelope.Update + 1
-
-// A cursor is a lower bound on the ready entries of one destination and class
-// that a reader has not yet seen; nil means that there are none. Cursors keep
-// scans from stepping over the tombstones of delivered entries.
-type cursorID int
 
 const (
-	// cursorSend bounds the entries that are not in flight.
-	cursorSend cursorID = iota
-	// The other cursors bound the entries of an unreachable destination whose
-	// deferral, delay and expiry are not yet reported.
-	cursorDeferral
-	cursorDelay
-	cursorExpiry
-	cursorCount
+	// probeInterval is the longest silence towards a destination that has recent
+	// mail. It bounds the time to notice that the destination has died or lost mail.
+	probeInterval = 5 * time.Minute
+	// watchDuration is how long Probe keeps a destination checked.
+	watchDuration = 20 * time.Minute
 )
 
-// destination is the in-memory state of one domain, guarded by Queue.mutex. It
-// exists while the domain has pending recipients or a dispatcher.
+// destination is the state of one domain in memory. It exists while the domain has
+// pending mail, has confirmed mail within receiptLifetime, or is watched. Its times
+// are on the expiry clock.
 type destination struct {
-	domain string
-	wake   chan struct{}
+	domain  string
+	streams [StreamCount]stream
 
-	hasDispatcher bool
-	cursors       [classCount][cursorCount]store.Key
-	buffers       [classCount][]*entry
-	isScanning    bool
-	maxScannedID  uint64
-	pendingCount  int
-	// deferredCount counts the pending recipients that are in tableRetry.
-	deferredCount int
-	lastDeferral  string
-	lastError     string
-	failingSince  time.Time
+	// isConnected is true if the latest attempt got an answer, and hasAnswered if any has.
+	isConnected, hasAnswered bool
+	incarnation              uint64
+	// downAt and downSince are the start of the current outage, on both clocks.
+	downAt, downSince time.Time
+	// isOutageLong is true once that has lasted for OutageThreshold.
+	isOutageLong            bool
+	lastError, lastDeferral string
+	probeAt, watchedUntil   time.Time
+	contactedAt             time.Time
+
+	// wakeAt is when schedule must run again, and heapIndex the position in
+	// Queue.timers, or -1.
+	wakeAt    time.Time
+	heapIndex int
+	// waiting is the element in Queue.waitingStrangers, or nil.
+	waiting *list.Element
 }
 
-func (d *destination) rewindCursor(class envelope.Class, id cursorID, key store.Key) {
-	if cursor := &d.cursors[class][id]; key != nil && (*cursor == nil || bytes.Compare(key, *cursor) < 0) {
-		*cursor = key
+// stream sends one kind of mail to one destination. Its pending sections are the rows
+// in tableBacklog that are above its cursor, followed by sections.
+type stream struct {
+	destination *destination
+	kind        Stream
+	// The position of streamRow may be ahead of the stored one, but only by
+	// sections that were delivered to every recipient under a mark.
+	streamRow
+	// changeCount grows with each change of the position that is not saved.
+	changeCount uint64
+	// settledCursor is the cursor from before the transaction settleVersion, and
+	// previousSettleVersion the version from before it.
+	settledCursor, previousSettleVersion uint64
+
+	sections     []*section
+	sectionBytes int
+	inWindow     tally
+	// windowCount counts the sections in a window, pending or not.
+	windowCount int
+	// unreported are delivered sections whose origin is told when the cursor is saved.
+	unreported []*section
+
+	// isStrangerAttempt is true if the running attempt counts in Queue.strangerAttemptCount.
+	isRunning, isStrangerAttempt bool
+	// needsProbe is true if the next batch is empty, because the mark is in doubt.
+	needsProbe bool
+	// isMarkConfirmed is true once the destination has shown mark to this Queue.
+	isMarkConfirmed bool
+	// recovered, unless nil, is a reply whose mark is above markSequence.
+	recovered *Reply
+	// refuseThrough is the sequence through which the operator has purged the stream.
+	refuseThrough uint64
+	// failureCount and mismatchCount count attempts since the last one that made progress.
+	failureCount, mismatchCount int
+	// No attempt starts before resumeAt, and no short batch of updates before sendAt.
+	// An attempt that is still running at stallAt counts as an outage.
+	resumeAt, sendAt, stallAt time.Time
+	// reportedThrough has, for each deferral, the last row that has reached it.
+	// None reaches the next before reportAt. Only the running attempt uses them.
+	reportedThrough [deferralDelayed + 1]uint64
+	reportAt        time.Time
+}
+
+// The methods of stream and destination require Queue.mutex.
+
+func (s *stream) hasRows() bool { return s.rows.backlog.recipients > 0 }
+
+func (s *stream) hasPending() bool { return len(s.sections) > 0 || s.hasRows() }
+
+func (s *stream) hasFullBatch() bool {
+	return s.hasRows() || s.sectionBytes >= streamLimits[s.kind].batchBytes || s.inWindow.recipients >= MaxBatchRecipients
+}
+
+// getOldestQueuedAt returns when the first pending section was queued, or zero.
+func (s *stream) getOldestQueuedAt() time.Time {
+	if s.hasRows() {
+		return s.rows.firstQueuedAt
+	} else if len(s.sections) > 0 {
+		return s.sections[0].entry.queuedAt
 	}
+	return time.Time{}
+}
+
+// dropSections removes the sections through sequence. It adds to settled the tracked
+// entries that have no other pending section in a window.
+func (s *stream) dropSections(sequence uint64, settled []*entry) []*entry {
+	count := 0
+	for ; count < len(s.sections) && s.sections[count].getSequence() <= sequence; count++ {
+		dropped := s.sections[count]
+		s.sections[count], s.sectionBytes = nil, s.sectionBytes-dropped.countBytes()
+		s.inWindow.addSection(dropped, -1)
+		if dropped.entry.pendingCount--; dropped.entry.pendingCount == 0 && dropped.entry.terms.IsTracked {
+			settled = append(settled, dropped.entry)
+		}
+	}
+	const maxKeptCapacity = 64
+	if count == len(s.sections) && cap(s.sections) <= maxKeptCapacity {
+		s.sections = s.sections[:0]
+	} else if s.sections = s.sections[count:]; len(s.sections) == 0 {
+		s.sections = nil
+	}
+	return settled
+}
+
+// getDeliveredAt returns when the destination last confirmed mail, or zero.
+func (d *destination) getDeliveredAt() (latest time.Time) {
+	for kind := range d.streams {
+		if deliveredAt := d.streams[kind].deliveredAt; deliveredAt.After(latest) {
+			latest = deliveredAt
+		}
+	}
+	return latest
+}
+
+// isMonitored reports whether anyone depends on knowing that the destination is up.
+func (d *destination) isMonitored(now time.Time) bool {
+	return now.Before(d.watchedUntil) || now.Sub(d.getDeliveredAt()) < Lifetime
+}
+
+// isIdle reports whether nothing in memory or in another table refers to the destination.
+func (d *destination) isIdle() bool {
+	for kind := range d.streams {
+		if s := &d.streams[kind]; s.isRunning || s.hasRows() || s.windowCount > 0 || s.rows.deferred.recipients > 0 || len(s.unreported) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // ensureDestination creates the destination if needed. The caller holds q.mutex.
 func (q *Queue) ensureDestination(domain string) *destination {
 	d := q.destinations[domain]
 	if d == nil {
-		d = &destination{domain: domain, wake: make(chan struct{}, 1)}
-		q.destinations[domain] = d
+		d = &destination{domain: domain, heapIndex: -1, probeAt: q.options.ExpiryClock.Now().Add(probeInterval)}
+		for kind := range StreamCount {
+			d.streams[kind].destination, d.streams[kind].kind = d, kind
+		}
+		if q.destinations[domain] = d; len(q.destinations) == maxDestinations {
+			signalWake(q.wakeReceipts)
+		}
 	}
 	return d
 }
 
-// removeIfUnused frees an empty destination. The caller holds q.mutex.
-func (q *Queue) removeIfUnused(d *destination) {
-	if d.pendingCount == 0 && !d.hasDispatcher && d.isIdle() {
-		delete(q.destinations, d.domain)
+// markDirty has the next checkpoint save the position of s. The caller holds q.mutex.
+func (q *Queue) markDirty(s *stream) {
+	if s.changeCount++; len(q.dirtyStreams) == 0 {
+		signalWake(q.wakeCheckpoint)
 	}
+	q.dirtyStreams[s] = true
 }
 
-func (d *destination) isIdle() bool {
-	return !d.hasUnsent(envelope.Chat) && !d.hasUnsent(envelope.Update)
-}
-
-func (q *Queue) addPending(domain string, recipientCount int) {
+// GetDestination returns the state of domain, without reading the store.
+func (q *Queue) GetDestination(domain string) Destination {
+	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	d := q.ensureDestination(domain)
-	d.pendingCount += recipientCount
-	q.removeIfUnused(d)
+	state, d := Destination{IsConnected: domain == q.options.Domain}, q.destinations[domain]
+	if d == nil {
+		return state
+	}
+	oldest := d.streams[StreamUpdate].getOldestQueuedAt()
+	state.IsConnected, state.DownSince = state.IsConnected || d.isConnected, d.downSince
+	state.HasBacklog = !oldest.IsZero() && now.Sub(oldest) > BacklogAge
+	for kind := range d.streams {
+		if forwardedAt := d.streams[kind].forwardedAt; forwardedAt.After(state.ForwardedAllAt) {
+			state.ForwardedAllAt = forwardedAt
+		}
+	}
+	return state
 }
 
-// addDeferred requires that the recipients are counted as pending.
-func (q *Queue) addDeferred(domain string, recipientCount int) {
+// Probe connects to those of domains whose state is unknown, and keeps checking all
+// of them for 20 minutes. It does not wait.
+func (q *Queue) Probe(domains ...string) {
+	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.ensureDestination(domain).deferredCount += recipientCount
+	for _, domain := range domains {
+		if domain == q.options.Domain || q.destinations[domain] == nil && len(q.destinations) >= 2*maxDestinations {
+			continue
+		}
+		d := q.ensureDestination(domain)
+		wasMonitored, isUnknown := d.isMonitored(now), !d.isConnected && d.downAt.IsZero()
+		if d.watchedUntil = now.Add(watchDuration); isUnknown && !d.streams[StreamChat].isRunning {
+			d.probeAt = now
+		}
+		if isUnknown || !wasMonitored {
+			q.schedule(d, now)
+		}
+	}
 }
 
-func (q *Queue) setLastDeferral(domain, reason string) {
+// NoteContact says that domain has asked to be checked, because it has started or has
+// forwarded all its mail. Its streams stop waiting for their backoff. It reports whether
+// a probe follows.
+func (q *Queue) NoteContact(domain string) bool {
+	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if d := q.destinations[domain]; d != nil {
-		d.lastDeferral = reason
+	d := q.destinations[domain]
+	if d == nil || q.isBlockedLocked(domain) {
+		return false
 	}
-}
-
-// markReady tells the dispatcher of e's destination that e is in tableReady.
-func (q *Queue) markReady(e *entry) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	d := q.ensureDestination(e.domain)
-	first, isSlotAwaited := cursorSend, e.Class == envelope.Update && d.hasUnsent(envelope.Update)
-	if q.tryBuffer(d, e) {
-		first++
+	// A peer can cause one round of attempts per second.
+	if earliest := d.contactedAt.Add(time.Second); now.Before(earliest) {
+		d.probeAt = earliest
+		q.schedule(d, now)
+	} else {
+		d.probeAt, d.contactedAt = now, now
+		q.resumeStreams(d, now)
 	}
-	for id := first; id < cursorCount; id++ {
-		d.rewindCursor(e.Class, id, e.key)
-	}
-	switch {
-	case !d.hasDispatcher && q.startDispatcher != nil:
-		q.startDispatcher(d)
-	case !isSlotAwaited || len(d.buffers[envelope.Update]) == MaxBatchMessages:
-		signalWake(d.wake) // Any other update changes no decision.
-	}
+	return d.isMonitored(now)
 }
 
 // Stats is a summary of the queue.
 type Stats struct {
 	// PendingDeliveries counts the recipients without a final result.
 	PendingDeliveries int `json:"pending_deliveries"`
-	// PendingForwards counts those of them that a drain has forwarded.
+	// PendingForwards counts those of them whose message a drain has forwarded.
 	PendingForwards int `json:"pending_forwards"`
+	// OldestAge is the greatest OldestAge of Destinations.
+	OldestAge time.Duration `json:"oldest_age_nanoseconds"`
 	// Destinations have pending deliveries, and are sorted by most first.
 	Destinations []DestinationStats `json:"destinations"`
 }
@@ -134,6 +255,8 @@ type DestinationStats struct {
 	// DeferredDeliveries counts those of them that wait for a retry because the
 	// destination has deferred them.
 	DeferredDeliveries int `json:"deferred_deliveries"`
+	// OldestAge is how long the oldest of the others has waited to be sent.
+	OldestAge time.Duration `json:"oldest_age_nanoseconds"`
 	// LastError says why the domain is unreachable, or else why it last deferred
 	// a recipient. FailingSince is set only in the first case.
 	LastError    string    `json:"last_error,omitempty"`
@@ -143,18 +266,26 @@ type DestinationStats struct {
 // Stats returns the current summary without reading the store.
 func (q *Queue) Stats() Stats {
 	var stats Stats
+	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	for _, d := range q.destinations {
-		if d.pendingCount > 0 {
-			stats.PendingDeliveries += d.pendingCount
-			stats.Destinations = append(stats.Destinations, DestinationStats{
-				Domain: d.domain, PendingDeliveries: d.pendingCount, DeferredDeliveries: d.deferredCount,
-				LastError: cmp.Or(d.lastError, d.lastDeferral), FailingSince: d.failingSince,
-			})
+		current := DestinationStats{Domain: d.domain, LastError: cmp.Or(d.lastError, d.lastDeferral), FailingSince: d.downSince}
+		for kind := range d.streams {
+			s := &d.streams[kind]
+			for _, counted := range [...]tally{s.inWindow, s.rows.backlog, s.rows.deferred} {
+				current.PendingDeliveries += counted.recipients
+				stats.PendingForwards += counted.forwards
+			}
+			if current.DeferredDeliveries += s.rows.deferred.recipients; s.hasPending() {
+				current.OldestAge = max(current.OldestAge, now.Sub(s.getOldestQueuedAt()))
+			}
+		}
+		if current.PendingDeliveries > 0 {
+			stats.PendingDeliveries, stats.OldestAge = stats.PendingDeliveries+current.PendingDeliveries, max(stats.OldestAge, current.OldestAge)
+			stats.Destinations = append(stats.Destinations, current)
 		}
 	}
 	q.mutex.Unlock()
-	stats.PendingForwards = stats.PendingDeliveries
 	slices.SortFunc(stats.Destinations, func(a, b DestinationStats) int {
 		return cmp.Or(cmp.Compare(b.PendingDeliveries, a.PendingDeliveries), cmp.Compare(a.Domain, b.Domain))
 	})

@@ -1,165 +1,188 @@
 package queue
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
 const (
-	// tableReady has the entries to send as soon as their destination is
-	// reachable, keyed by domain, class, creation time and ID.
-	tableReady = store.TableQueue + iota
-	// tableRetry has the entries that a reachable destination deferred, keyed
-	// by retry time and ID.
-	tableRetry
+	// rowOverheadBytes is charged for the retries and the index of each row.
+	rowOverheadBytes = 1 << 10
+	// entryOverheadBytes and sectionOverheadBytes estimate the structures in memory.
+	entryOverheadBytes, sectionOverheadBytes = 512, 96
 )
 
-const entryVersion = 2
-
-// entry is one row: a message and its pending recipients in one domain. It
-// holds one reference to the blob dataID.
+// entry is a message with its recipients, in one section per domain. A row of
+// tableBacklog or tableRetry is an entry with one section. A stored entry whose
+// Envelope has a Body holds one reference to it.
 type entry struct {
-	key store.Key
-	// id is the last field of key. IDs grow in commit order.
-	id uint64
-	// Envelope has the pending recipients. Its Data, which is not part of the
-	// row, may be nil.
-	envelope.Envelope
+	header
+	sections []section
 
-	domain    string
-	createdAt time.Time
-	dataID    store.BlobID
-	size      int
-	origin    Origin
-	// retryAt is zero in tableReady.
-	retryAt    time.Time
-	retryCount int
-	reported   progress
-	// readAt is Batch.ReadAt, and is not stored.
-	readAt time.Time
+	// The rest is not stored, and applies to an entry in a window.
+	memoryBytes  int64
+	pendingCount int
 }
 
-// progress is the worst news that the origin has had of an entry's recipients.
-type progress byte
+// header is the part of an entry that does not change while it is in a window.
+type header struct {
+	Content
+	terms Terms
+	// sectionSequence is zero, except in a retry. There it is the sequence at which
+	// these recipients were first sent.
+	sectionSequence uint64
+	// isSplit is true if the message has several entries, because a domain has more
+	// than MaxMessageRecipients.
+	isSplit bool
+	// createdAt is when the message was first queued, and queuedAt when it got Ticket.
+	// Both are on the expiry clock.
+	createdAt, queuedAt time.Time
+	retryCount          int
+	reported            deferral
+	// charge is what the owner pays for this entry, in bytes.
+	charge int64
+}
+
+// section is the recipients of an entry in one domain.
+type section struct {
+	entry  *entry
+	domain []byte
+	count  int
+	packed []byte
+	// stream is set while the entry is in a window.
+	stream *stream
+}
+
+// deferral is the worst news that the origin has had of an entry's recipients.
+type deferral byte
 
 const (
-	progressNone progress = iota
-	progressDeferred
-	progressDelayed
+	deferralNone deferral = iota
+	deferralReported
+	deferralDelayed
 )
 
-func buildReadyPrefix(domain string, class envelope.Class) store.Key {
-	return store.NewKey(tableReady).AppendString(domain).AppendByte(byte(class))
+func classifyDeferral(age time.Duration) deferral {
+	if age >= DelayThreshold {
+		return deferralDelayed
+	}
+	return deferralReported
 }
 
-func (e *entry) isReady() bool { return e.retryAt.IsZero() }
+func (e *entry) getStream() Stream { return selectStream(e.Envelope.Class, e.Envelope.GetSize()) }
 
-func (e *entry) lacksData() bool { return e.Data == nil }
+func (e *entry) getAccount() account { return account{e.terms.Owner, e.getStream()} }
 
-func (e *entry) buildKey() store.Key {
-	if e.isReady() {
-		return buildReadyPrefix(e.domain, e.Class).AppendTime(e.createdAt).AppendUint64(e.id)
+func (e *entry) isRetry() bool { return e.sectionSequence != 0 }
+
+// hasLeaseEnded also counts the time that has passed, in case the wall clock was set back.
+func (e *entry) hasLeaseEnded(wallNow, now time.Time) bool {
+	notAfter := e.terms.NotAfter
+	return !notAfter.IsZero() && (wallNow.After(notAfter) || now.Sub(e.createdAt) > notAfter.Sub(e.Date))
+}
+
+func (s *section) getSequence() uint64 { return s.entry.Ticket.Sequence }
+
+func (s *section) toMessage() Message { return Message{&s.entry.Content, s.count, s.packed} }
+
+// countBytes returns about what the section adds to a batch.
+func (s *section) countBytes() int {
+	const headerBytes = 64
+	return int(s.entry.Envelope.GetSize()) + len(s.packed) + headerBytes
+}
+
+// buildRow returns a copy of the entry with only s, and with the data of message.
+// sharerCount rows share its Body.
+func (s *section) buildRow(message envelope.Envelope, sharerCount int) *entry {
+	row := entry{header: s.entry.header}
+	row.Envelope = message
+	row.sections = []section{{&row, s.domain, s.count, s.packed, nil}}
+	if row.charge = row.Envelope.GetSize(); row.Envelope.HasBody() {
+		row.charge /= int64(sharerCount)
 	}
-	return store.NewKey(tableRetry).AppendTime(e.retryAt).AppendUint64(e.id)
+	row.charge += int64(len(s.packed)) + rowOverheadBytes
+	return &row
 }
 
 func (e *entry) encode() []byte {
-	row := store.NewEncoder(entryVersion).Grow(e.CountBytes() - len(e.Data) + 2*len(e.Recipients) + 192).
-		PutString(e.domain).PutTime(e.createdAt).PutUint(uint64(e.dataID)).PutUint(uint64(e.size)).
-		PutUint(uint64(e.origin.Kind)).PutBytes(e.origin.Reference).
-		PutTime(e.retryAt).PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).
-		PutString(e.From.String()).PutUint(uint64(e.Class)).PutBool(e.IsForwarded).
-		PutString(e.SourceDomain).PutBytes(e.DeduplicationKey).
-		PutBool(e.IsSliced()).PutUint(uint64(len(e.Recipients)))
-	for index, recipient := range e.Recipients {
-		if row.PutString(recipient.String()); e.IsSliced() {
-			row.PutBytes(e.KeyPackets[index])
-		}
+	message := &e.Envelope
+	byteCount := len(message.Data) + len(e.terms.Origin.Reference) + 384
+	for index := range e.sections {
+		byteCount += len(e.sections[index].domain) + len(e.sections[index].packed) + 6
+	}
+	row := store.NewEncoder(rowVersion).Grow(byteCount).
+		PutString(message.From.String()).PutUint(uint64(message.Class)).PutBool(message.IsForwarded).
+		PutString(message.SourceDomain).PutBytes(message.DeduplicationKey).
+		PutBytes(message.Data).PutUint(uint64(message.Body.ID)).PutInt(message.Body.Size).
+		PutUint(e.Ticket.Epoch).PutUint(e.Ticket.Sequence).PutUint(e.FirstTicket.Epoch).PutUint(e.FirstTicket.Sequence).
+		PutTime(e.Date).PutBool(e.IsSliced).PutBool(e.SendsWhole).
+		PutString(e.terms.Owner.String()).PutBool(e.terms.IsTracked).PutTime(e.terms.NotAfter).
+		PutUint(uint64(e.terms.Origin.Kind)).PutBytes(e.terms.Origin.Reference).
+		PutUint(e.sectionSequence).PutBool(e.isSplit).PutTime(e.createdAt).PutTime(e.queuedAt).
+		PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).PutInt(e.charge).PutUint(uint64(len(e.sections)))
+	for index := range e.sections {
+		row.PutBytes(e.sections[index].domain).PutUint(uint64(e.sections[index].count)).PutBytes(e.sections[index].packed)
 	}
 	return row.Bytes()
 }
 
-func decodeEntry(key, value []byte) (*entry, error) {
-	row := store.NewDecoder(value, entryVersion)
-	e := &entry{
-		key:    bytes.Clone(key),
-		domain: row.ReadString(), createdAt: row.ReadTime(), dataID: store.BlobID(row.ReadUint()), size: int(row.ReadUint()),
-		origin:  Origin{Kind: Kind(row.ReadUint()), Reference: row.ReadBytes()},
-		retryAt: row.ReadTime(), retryCount: int(row.ReadUint()), reported: progress(row.ReadUint()),
-		Envelope: envelope.Envelope{
-			From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), IsForwarded: row.ReadBool(),
-			SourceDomain: row.ReadString(), DeduplicationKey: row.ReadBytes(),
+// decodeEntry returns an entry that refers to value.
+func decodeEntry(value []byte) (*entry, error) {
+	row := store.NewDecoder(value, rowVersion)
+	e := &entry{header: header{
+		Content: Content{
+			Envelope: envelope.Envelope{
+				From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), IsForwarded: row.ReadBool(),
+				SourceDomain: row.ReadString(), DeduplicationKey: row.ReadSharedBytes(),
+				Data: row.ReadSharedBytes(), Body: store.Body{ID: store.BlobID(row.ReadUint()), Size: row.ReadInt()},
+			},
+			Ticket: Ticket{row.ReadUint(), row.ReadUint()}, FirstTicket: Ticket{row.ReadUint(), row.ReadUint()}, Date: row.ReadTime(),
+			IsSliced: row.ReadBool(), SendsWhole: row.ReadBool(),
 		},
-	}
-	isSliced := row.ReadBool()
-	if e.Recipients = make([]address.Address, row.ReadCount()); isSliced {
-		e.KeyPackets = make([][]byte, len(e.Recipients))
-	}
-	for index := range e.Recipients {
-		if e.Recipients[index] = address.Address(row.ReadString()); isSliced {
-			e.KeyPackets[index] = row.ReadBytes()
-		}
+		terms: Terms{
+			Owner: address.Address(row.ReadString()), IsTracked: row.ReadBool(), NotAfter: row.ReadTime(),
+			Origin: Origin{Kind(row.ReadUint()), row.ReadSharedBytes()},
+		},
+		sectionSequence: row.ReadUint(), isSplit: row.ReadBool(), createdAt: row.ReadTime(), queuedAt: row.ReadTime(),
+		retryCount: int(row.ReadUint()), reported: deferral(row.ReadUint()), charge: row.ReadInt(),
+	}, sections: make([]section, row.ReadCount())}
+	isValid := len(e.sections) > 0
+	for index := range e.sections {
+		e.sections[index] = section{entry: e, domain: row.ReadSharedBytes(), count: row.ReadCount(), packed: row.ReadSharedBytes()}
+		isValid = isValid && e.sections[index].count > 0
 	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("decode queue entry: %w", err)
+	} else if !isValid {
+		return nil, fmt.Errorf("queue entry %d has no recipients", e.Ticket.Sequence)
 	}
-	if len(key) >= 8 {
-		e.id = binary.BigEndian.Uint64(key[len(key)-8:])
+	if e.Envelope.Body.ID != 0 {
+		e.Envelope.Data = nil
 	}
-	if e.Class >= classCount {
-		return nil, fmt.Errorf("queue entry has unknown class %d", e.Class)
-	}
+	e.memoryBytes = int64(cap(value) + entryOverheadBytes + sectionOverheadBytes*len(e.sections))
 	return e, nil
 }
 
-// scanEntries visits the entries in [lower, upper) until visit returns false.
-func scanEntries(reader store.Reader, lower, upper store.Key, visit func(*entry) bool) error {
+// scanRows visits the rows in [lower, upper) until visit returns false or an error.
+// The key is valid only during the call.
+func scanRows(reader store.Reader, lower, upper store.Key, visit func(key []byte, row *section) (bool, error)) error {
 	return reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
-		e, err := decodeEntry(key, value)
-		return err == nil && visit(e), err
+		e, err := decodeEntry(append([]byte(nil), value...))
+		if err != nil {
+			return false, err
+		}
+		return visit(key, &e.sections[0])
 	})
 }
 
-// applyResults keeps only the deferred recipients in e, and returns what to
-// report. attemptedAt is the start of the attempt, so that a message is never
-// refused on the evidence of an attempt from before its Lifetime ended.
-func (e *entry) applyResults(results []envelope.Result, attemptedAt time.Time) []Outcome {
-	age := attemptedAt.Sub(e.createdAt)
-	reached := progressDeferred
-	if age >= DelayThreshold {
-		reached = progressDelayed
+// releaseBody does nothing for an entry with inline data.
+func (e *entry) releaseBody(tx *store.Tx) error {
+	if !e.Envelope.HasBody() {
+		return nil
 	}
-	outcomes := make([]Outcome, len(e.Recipients))
-	var deferred []int
-	for index, recipient := range e.Recipients {
-		outcome := Outcome{Recipient: recipient, Result: results[index], WasDeferred: e.reported != progressNone}
-		switch {
-		case outcome.Result.Status != envelope.Deferred:
-		case age >= Lifetime:
-			outcome.Result = envelope.NewResult(554, "5.4.7 delivery time expired; last error: "+outcome.Result.Reason)
-		default:
-			outcome.Delayed = reached == progressDelayed && e.reported != progressDelayed
-			deferred = append(deferred, index)
-		}
-		outcomes[index] = outcome
-	}
-	e.Envelope, e.reported = e.SelectRecipients(deferred...), max(e.reported, reached)
-	return outcomes
-}
-
-// scheduleRetry sets the time of the next attempt after a deferral.
-func (e *entry) scheduleRetry(now time.Time) {
-	backoff := clock.Backoff{Initial: 5 * time.Second, Max: 10 * time.Minute}
-	e.retryAt = now.Add(backoff.Delay(e.retryCount))
-	e.retryCount++
-	if e.reported != progressDelayed {
-		e.retryAt = clock.Earliest(e.retryAt, e.createdAt.Add(DelayThreshold))
-	}
+	return tx.ReleaseBlob(e.Envelope.Body.ID, 1)
 }

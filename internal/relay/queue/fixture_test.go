@@ -3,19 +3,30 @@ package queue
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"maps"
 	"slices"
 	"sync"
+	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
-const localDomain = "local.test"
+const (
+	localDomain                 = "local.test"
+	sender      address.Address = "sender@" + localDomain
+	// textBytes of a message's data identify it. The rest is padding.
+	textBytes = 16
+)
 
 var errConnectionRefused = errors.New("connection refused")
 
@@ -23,75 +34,132 @@ var errConnectionRefused = errors.New("connection refused")
 type testingT interface {
 	Helper()
 	Fatalf(format string, arguments ...any)
-	Cleanup(func())
 }
 
-// fixture is a Queue on an in-memory store. It is the queue's Transport,
+// remoteDisk is the durable state of a destination.
+type remoteDisk struct {
+	replies [StreamCount]Reply
+	// copyCounts is keyed by formatDelivery.
+	copyCounts map[string]int
+}
+
+func (d remoteDisk) clone() remoteDisk { return remoteDisk{d.replies, maps.Clone(d.copyCounts)} }
+
+// remote is a model of a destination.
+type remote struct {
+	remoteDisk
+	incarnation                                                   uint64
+	isDead, isSilent, losesReplies, lacksMarks, isUnknown, isDone bool
+	batchCount, probeCount                                        int
+}
+
+// fixture is a Queue on a store in memory, in virtual time. It is the queue's Transport,
 // Mailboxes and ResultHandler, and records what they see.
 type fixture struct {
 	t          testingT
+	disk       *vfs.MemFS
 	store      *store.Store
 	clock      *clock.Clock
+	memory     *budget.Budget
 	queue      *Queue
 	stop       func()
 	batchDelay time.Duration
 
-	// beforeDeliver may block or fail a call of the transport.
-	beforeDeliver func(ctx context.Context, domain string, messages []Message) error
-
-	mutex sync.Mutex
+	mutex   sync.Mutex
+	remotes map[string]*remote
 	// replyCodes defaults to 250.
-	replyCodes  map[address.Address]int
-	deadDomains map[string]bool
-	// received has the data that each recipient accepted, in order.
-	received map[address.Address][]string
-	// batches has every call of the transport.
-	batches []Batch
-	// outcomes is keyed by the reference, a space and the recipient.
+	replyCodes map[address.Address]int
+	// isCutOff is true while a queue that has lost its power is being stopped.
+	isCutOff bool
+	// outcomes is keyed by formatDelivery.
 	outcomes map[string][]Outcome
+	notified map[Ticket]int
+}
+
+func formatDelivery(text string, recipient address.Address) string {
+	return text + " " + recipient.String()
+}
+
+func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		defer f.close()
+		test(t, f)
+	})
 }
 
 func newFixture(t testingT) *fixture {
-	t.Helper()
-	database, err := store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
-	if err != nil {
-		t.Fatalf("open store: %v", err)
-	}
 	f := &fixture{
-		t: t, store: database, clock: clock.System(), stop: func() {}, batchDelay: 4 * time.Millisecond,
-		replyCodes: map[address.Address]int{}, deadDomains: map[string]bool{},
-		received: map[address.Address][]string{}, outcomes: map[string][]Outcome{},
+		t: t, disk: vfs.NewCrashableMem(), clock: clock.System(), batchDelay: time.Second, memory: budget.New(64 << 20),
+		remotes: map[string]*remote{}, replyCodes: map[address.Address]int{}, outcomes: map[string][]Outcome{}, notified: map[Ticket]int{},
 	}
-	t.Cleanup(func() {
-		f.stop()
-		if err := database.Close(); err != nil {
-			t.Fatalf("close store: %v", err)
-		}
-	})
-	f.restart()
+	f.openStore()
+	f.startQueue()
 	return f
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatalf("%v", err)
+	}
+}
+
+func (f *fixture) openStore() {
+	var err error
+	f.store, err = store.Open("store", store.Options{FS: f.disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+	f.requireNoError(err)
+}
+
+func (f *fixture) close() {
+	f.stop()
+	f.requireNoError(f.store.Close())
+}
+
+func (f *fixture) startQueue() {
+	ctx, cancel := context.WithCancel(context.Background())
+	q, err := New(ctx, Options{
+		Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, ExpiryClock: f.clock.NewSteady(time.Now()),
+		Slots: NewSlots(f.clock, localDomain, f.batchDelay), Memory: f.memory,
+	})
+	f.requireNoError(err)
+	q.HandleResults(KindSubmission, f.recordOutcomes)
+	q.HandleResults(KindDrain, f.recordOutcomes)
+	q.WatchAll(func(_ address.Address, ticket Ticket) { f.modify(func() { f.notified[ticket]++ }) })
+	var running sync.WaitGroup
+	running.Go(func() { _ = q.Run(ctx) })
+	f.queue, f.stop = q, func() { cancel(); running.Wait() }
 }
 
 // restart replaces the queue with one that is rebuilt from the store.
 func (f *fixture) restart() {
 	f.stop()
-	ctx, cancel := context.WithCancel(context.Background())
-	q, err := New(ctx, Options{Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, Slots: NewSlots(f.clock, localDomain, f.batchDelay)})
-	if err != nil {
-		f.t.Fatalf("create queue: %v", err)
-	}
-	q.HandleResults(KindSubmission, f.recordOutcomes)
-	var running sync.WaitGroup
-	running.Go(func() { _ = q.Run(ctx) })
-	f.queue, f.stop = q, func() { cancel(); running.Wait() }
+	f.startQueue()
+}
+
+func (f *fixture) copyDisk() *vfs.MemFS {
+	synctest.Wait()
+	return f.disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// restartOnDisk is a power loss if disk is current, and otherwise a restore.
+func (f *fixture) restartOnDisk(disk *vfs.MemFS) {
+	f.modify(func() { f.isCutOff = true })
+	f.close()
+	f.modify(func() { f.isCutOff = false })
+	f.disk = disk
+	f.openStore()
+	f.startQueue()
 }
 
 func (f *fixture) recordOutcomes(tx *store.Tx, reference []byte, outcomes []Outcome) error {
 	tx.OnCommit(func() {
 		f.modify(func() {
 			for _, outcome := range outcomes {
-				key := string(reference) + " " + outcome.Recipient.String()
-				f.outcomes[key] = append(f.outcomes[key], outcome)
+				if key := formatDelivery(string(reference), outcome.Recipient); !f.isCutOff {
+					f.outcomes[key] = append(f.outcomes[key], outcome)
+				}
 			}
 		})
 	})
@@ -104,109 +172,212 @@ func (f *fixture) modify(function func()) {
 	function()
 }
 
-func (f *fixture) Deliver(ctx context.Context, batch Batch) ([][]envelope.Result, error) {
-	domain, messages := batch.Domain, batch.Messages
-	f.modify(func() { f.batches = append(f.batches, batch) })
-	if f.beforeDeliver != nil {
-		if err := f.beforeDeliver(ctx, domain, messages); err != nil {
-			return nil, err
+func (f *fixture) useRemote(domain string, use func(*remote)) {
+	f.modify(func() {
+		if f.remotes[domain] == nil {
+			f.remotes[domain] = &remote{remoteDisk: remoteDisk{copyCounts: map[string]int{}}, incarnation: 1}
 		}
-	}
-	var results [][]envelope.Result
-	for _, message := range messages {
-		data, err := message.LoadData(ctx)
-		f.modify(func() {
-			if f.deadDomains[domain] {
-				err = errConnectionRefused
-			}
-		})
-		if err != nil {
-			return results, err
-		}
-		results = append(results, f.receiveMessage(message.Recipients, data))
-	}
-	return results, nil
+		use(f.remotes[domain])
+	})
 }
 
-func (f *fixture) receiveMessage(recipients []address.Address, data []byte) (results []envelope.Result) {
-	f.modify(func() {
-		for _, recipient := range recipients {
-			code := f.replyCodes[recipient]
-			if code == 0 {
-				code = 250
-				f.received[recipient] = append(f.received[recipient], string(data))
-			}
-			results = append(results, envelope.NewResult(code, "scripted"))
+func (f *fixture) Deliver(ctx context.Context, batch Batch) (reply Reply, err error) {
+	texts := make([]string, len(batch.Messages))
+	for index, message := range batch.Messages {
+		if texts[index], err = f.readText(ctx, message.Envelope); err != nil {
+			return Reply{}, err
+		}
+	}
+	time.Sleep(time.Millisecond)
+	var isSilent bool
+	f.useRemote(batch.Domain, func(r *remote) {
+		if isSilent = r.isSilent; len(batch.Messages) == 0 {
+			r.probeCount++
+		} else {
+			r.batchCount++
+		}
+		if r.isDead || r.isSilent || f.isCutOff {
+			err = errConnectionRefused
+		} else if reply = f.receiveBatch(r, batch, texts); r.losesReplies {
+			reply, err = Reply{}, io.ErrUnexpectedEOF
 		}
 	})
+	if isSilent {
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Minute):
+		}
+	}
+	return reply, err
+}
+
+func (f *fixture) readText(ctx context.Context, message envelope.Envelope) (text string, err error) {
+	data, err := message.OpenData(ctx, f.store)
+	if err == nil {
+		_, err = fmt.Fscan(io.LimitReader(data, textBytes), &text)
+	}
+	return text, err
+}
+
+func (f *fixture) receiveBatch(r *remote, batch Batch, texts []string) Reply {
+	stored := &r.replies[batch.Stream]
+	if len(batch.Messages) > 0 && (r.lacksMarks || r.isUnknown || stored.Mark == batch.Previous) {
+		reply := Reply{MessageCount: len(batch.Messages), IsUnknownDomain: r.isUnknown}
+		for index, message := range batch.Messages {
+			reply.Exceptions = AppendExceptions(reply.Exceptions, message.Ticket.Sequence, f.receiveMessage(r, message.Unpack(batch.Domain).Recipients, texts[index], message.SendsWhole))
+		}
+		if r.lacksMarks || r.isUnknown {
+			return reply
+		}
+		*stored = Reply{Mark: batch.Messages[len(batch.Messages)-1].Ticket, SettleVersion: batch.SettleVersion, Exceptions: reply.Exceptions}
+	}
+	reply := *stored
+	reply.HasMark, reply.IsUnknownDomain, reply.MessageCount = !r.lacksMarks && !r.isUnknown, r.isUnknown, len(batch.Messages)
+	reply.Incarnation, reply.HasForwardedAll = r.incarnation, r.isDone && len(batch.Messages) == 0
+	return reply
+}
+
+func (f *fixture) receiveMessage(r *remote, recipients []address.Address, text string, isWhole bool) (results []envelope.Result) {
+	for _, recipient := range recipients {
+		code := f.replyCodes[recipient]
+		if r.isUnknown {
+			code = 550
+		} else if code == 0 || code == envelope.CodeSendWhole && isWhole {
+			code = 250
+			r.copyCounts[formatDelivery(text, recipient)]++
+		}
+		results = append(results, envelope.NewResult(code, "scripted"))
+	}
 	return results
 }
 
 type fixtureMailboxes struct{ *fixture }
 
-func (m fixtureMailboxes) Deliver(_ *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
-	return m.receiveMessage(message.Recipients, message.Data), nil
+func (m fixtureMailboxes) Deliver(tx *store.Tx, message envelope.Envelope) (results []envelope.Result, err error) {
+	if message.HasBody() {
+		if message.Data, err = tx.GetBlob(message.Body.ID); err != nil {
+			return nil, err
+		}
+	}
+	text, err := m.readText(context.Background(), message)
+	m.useRemote(localDomain, func(r *remote) { results = m.receiveMessage(r, message.Recipients, text, true) })
+	return results, err
 }
 
-// enqueue queues text, which is also the message's reference.
-func (f *fixture) enqueue(class envelope.Class, text string, recipients ...address.Address) {
-	f.t.Helper()
-	err := f.store.Update(context.Background(), func(tx *store.Tx) error {
-		message := envelope.Envelope{From: "sender@" + localDomain, Recipients: recipients, Class: class, Data: []byte(text)}
-		return f.queue.Enqueue(tx, message, Origin{Kind: KindSubmission, Reference: []byte(text)})
+// buildMessage returns a message of size bytes that starts with text. An update is sliced.
+func buildMessage(class envelope.Class, text string, size int, recipients ...address.Address) envelope.Envelope {
+	message := envelope.Envelope{From: sender, Recipients: recipients, Class: class, Data: fmt.Appendf(nil, "%-*s", textBytes, text)}
+	if message.Data = append(message.Data, make([]byte, max(size-textBytes, 0))...); class == envelope.Update {
+		message.KeyPackets = slices.Repeat([][]byte{[]byte("key")}, len(recipients))
+	}
+	return message
+}
+
+func (f *fixture) tryAppend(message envelope.Envelope, terms Terms) (ticket Ticket, err error) {
+	return ticket, f.store.Update(context.Background(), func(tx *store.Tx) (err error) {
+		ticket, err = f.queue.Append(tx, message, terms)
+		return err
 	})
-	if err != nil {
-		f.t.Fatalf("enqueue %q: %v", text, err)
+}
+
+// enqueue queues a small tracked message whose reference is text.
+func (f *fixture) enqueue(class envelope.Class, text string, recipients ...address.Address) Ticket {
+	f.t.Helper()
+	ticket, err := f.tryAppend(buildMessage(class, text, 0, recipients...), Terms{Owner: sender, IsTracked: true, Origin: Origin{KindDrain, []byte(text)}})
+	f.requireNoError(err)
+	return ticket
+}
+
+// enqueueLeased queues a tracked update whose lease ends in two minutes.
+func (f *fixture) enqueueLeased(text string, recipients ...address.Address) Ticket {
+	f.t.Helper()
+	ticket, err := f.tryAppend(buildMessage(envelope.Update, text, 0, recipients...), Terms{Owner: sender, IsTracked: true, NotAfter: f.clock.Now().Add(2 * time.Minute)})
+	f.requireNoError(err)
+	return ticket
+}
+
+func (f *fixture) tryGetProgress(ticket Ticket) (progress Progress, err error) {
+	return progress, f.store.View(context.Background(), func(reader store.Reader) (err error) {
+		progress, err = f.queue.GetProgress(reader, sender, ticket)
+		return err
+	})
+}
+
+// requireProgress compares the pending, skipped, lost and down domains and the exceptions.
+func (f *fixture) requireProgress(ticket Ticket, expected string) {
+	f.t.Helper()
+	progress, err := f.tryGetProgress(ticket)
+	f.requireNoError(err)
+	var exceptions []string
+	for recipient, result := range progress.Exceptions {
+		exceptions = append(exceptions, fmt.Sprint(recipient, ":", result.Code))
+	}
+	actual := ""
+	for _, list := range []struct {
+		name  string
+		items []string
+	}{
+		{"pending", progress.Pending}, {"skipped", progress.Skipped}, {"lost", progress.Lost}, {"down", slices.Collect(maps.Keys(progress.Down))},
+		{"forwarded", slices.Collect(maps.Keys(progress.Forwarded))}, {"exceptions", exceptions},
+	} {
+		if len(list.items) > 0 {
+			actual += fmt.Sprint(list.name, slices.Sorted(slices.Values(list.items)))
+		}
+	}
+	if actual != expected {
+		f.t.Fatalf("progress is %q, expected %q", actual, expected)
 	}
 }
 
-func (f *fixture) getReceived(recipient address.Address) (texts []string) {
-	f.modify(func() { texts = slices.Clone(f.received[recipient]) })
-	return texts
-}
-
-// countOutcomes counts the outcomes of text for recipient that match.
-func (f *fixture) countOutcomes(text string, recipient address.Address, matches func(Outcome) bool) (count int) {
-	f.modify(func() {
-		for _, outcome := range f.outcomes[text+" "+recipient.String()] {
-			if matches(outcome) {
-				count++
-			}
-		}
-	})
+func (f *fixture) countCopies(text string, recipient address.Address) (count int) {
+	f.useRemote(recipient.Domain(), func(r *remote) { count = r.copyCounts[formatDelivery(text, recipient)] })
 	return count
 }
 
-func isDeferred(outcome Outcome) bool { return outcome.Result.Status == envelope.Deferred }
-func isRefused(outcome Outcome) bool  { return outcome.Result.Status == envelope.Refused }
-func isFinal(outcome Outcome) bool    { return !isDeferred(outcome) }
-func isDelayed(outcome Outcome) bool  { return outcome.Delayed }
-
-// waitUntil polls condition, and jumps the clock by step before each retry.
-func (f *fixture) waitUntil(description string, step time.Duration, condition func() bool) {
+func (f *fixture) requireCopies(text string, expected int, recipients ...address.Address) {
 	f.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("timeout waiting until %s; queue has %+v", description, f.queue.Stats())
+	for _, recipient := range recipients {
+		if count := f.countCopies(text, recipient); count != expected {
+			f.t.Fatalf("%s has %d copies of %q, expected %d; the queue has %+v", recipient, count, text, expected, f.queue.Stats())
 		}
-		f.clock.Jump(step)
 	}
 }
 
-// waitUntilEmpty also checks that no row and no destination is left.
-func (f *fixture) waitUntilEmpty(step time.Duration) {
+// formatOutcomes lists the outcomes of text for recipient.
+func (f *fixture) formatOutcomes(text string, recipient address.Address) string {
+	var names []string
+	f.modify(func() {
+		for index, outcome := range f.outcomes[formatDelivery(text, recipient)] {
+			if names = append(names, outcome.Result.Status.String()); outcome.Delayed {
+				names[index] = "delayed"
+			}
+			if outcome.WasDeferred != (index > 0) {
+				names[index] += " with a wrong WasDeferred"
+			}
+		}
+	})
+	return fmt.Sprint(names)
+}
+
+func (f *fixture) countRows(tables ...store.Table) (count int) {
+	f.requireNoError(f.store.View(context.Background(), func(reader store.Reader) (err error) {
+		for _, table := range tables {
+			err = errors.Join(err, scanTable(reader, table, func(*store.KeyDecoder, []byte) error { count++; return nil }))
+		}
+		return err
+	}))
+	return count
+}
+
+// requireEmpty waits for the last checkpoint, and requires that nothing is queued, charged
+// or reserved.
+func (f *fixture) requireEmpty() {
 	f.t.Helper()
-	f.waitUntil("the queue is empty", step, func() bool {
-		f.queue.mutex.Lock()
-		defer f.queue.mutex.Unlock()
-		return len(f.queue.destinations) == 0 && f.queue.bufferedBytes == 0
-	})
-	err := f.store.Update(context.Background(), func(tx *store.Tx) error {
-		return tx.Scan(store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(_, _ []byte) (bool, error) {
-			return false, errors.New("found a row")
-		})
-	})
-	if err != nil {
-		f.t.Fatalf("scan empty queue: %v", err)
+	time.Sleep(time.Minute)
+	stats, rowCount := f.queue.Stats(), f.countRows(tableLog, tableBacklog, tableRetry, tableUsage)
+	f.queue.mutex.Lock()
+	defer f.queue.mutex.Unlock()
+	if stats.PendingDeliveries+stats.PendingForwards+rowCount+len(f.queue.windowUsage) != 0 || f.memory.GetStats().Held != 0 {
+		f.t.Fatalf("the queue has %+v, %d rows, the charges %v and %d reserved bytes", stats, rowCount, f.queue.windowUsage, f.memory.GetStats().Held)
 	}
 }

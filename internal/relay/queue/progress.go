@@ -1,9 +1,11 @@
 package queue
 
 import (
-	"encoding/json"
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -11,108 +13,290 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-const (
-	tableProgress      = store.TableQueue + 15
-	kindTracked   Kind = 255
-)
+// maxReasonBytes bounds the text that a destination can make the relay store.
+const maxReasonBytes = 200
 
-type progressRow struct {
-	Origin     Origin
-	Pending    map[address.Address]bool
-	Exceptions map[address.Address]envelope.Result
+// receipt is what the queue keeps of a tracked message: its remote domains, and no
+// address that has it.
+type receipt struct {
+	epoch     uint64
+	createdAt time.Time
+	kind      Stream
+	// domains has each domain once per section, separated by spaces.
+	domains string
 }
 
-func buildProgressKey(owner address.Address, ticket Ticket) store.Key {
-	return store.NewKey(tableProgress).AppendString(owner.String()).AppendUint64(ticket.Epoch).AppendUint64(ticket.Sequence)
+func buildReceiptKey(owner address.Address, sequence uint64) store.Key {
+	return store.NewKey(tableReceipts).AppendString(owner.String()).AppendUint64(sequence)
 }
 
-func loadProgress(reader store.Reader, key store.Key) (row progressRow, err error) {
-	value, found, err := reader.Get(key)
-	if err == nil && !found {
-		err = ErrUnknownTicket
+func saveReceipt(tx *store.Tx, e *entry, groups []domainGroup) {
+	var domains []byte
+	for _, group := range groups {
+		for range group.countSections() {
+			domains = append(append(domains, group.domain...), ' ')
+		}
 	}
-	if err != nil {
-		return row, err
-	}
-	return row, json.Unmarshal(value, &row)
+	row := store.NewEncoder(rowVersion).PutUint(e.Ticket.Epoch).PutTime(e.createdAt).PutUint(uint64(e.getStream())).PutBytes(domains)
+	tx.Set(buildReceiptKey(e.terms.Owner, e.Ticket.Sequence), row.Bytes())
 }
 
-func saveProgress(tx *store.Tx, key store.Key, row progressRow) error {
-	value, err := json.Marshal(row)
-	tx.Set(key, value)
+func decodeReceipt(value []byte) (receipt, error) {
+	row := store.NewDecoder(value, rowVersion)
+	decoded := receipt{row.ReadUint(), row.ReadTime(), Stream(row.ReadUint()) % StreamCount, row.ReadString()}
+	if err := row.Finish(); err != nil {
+		return receipt{}, fmt.Errorf("decode receipt: %w", err)
+	}
+	return decoded, nil
+}
+
+// visitDomains passes each domain with the sequence of its last section.
+func (r receipt) visitDomains(firstSequence uint64, visit func(domain string, lastSequence uint64)) {
+	current, lastSequence := "", firstSequence
+	for domain := range strings.SplitSeq(r.domains, " ") { // The last one is empty.
+		if domain == current {
+			lastSequence++
+			continue
+		} else if current != "" {
+			visit(current, lastSequence)
+		}
+		current, lastSequence = domain, firstSequence
+	}
+}
+
+// exceptionRow has what a cursor cannot say about one section of a tracked message.
+type exceptionRow struct {
+	isSkipped bool
+	// retrySequence is that of the last retry that reached a recipient, or zero.
+	retrySequence uint64
+	// results has the recipients who lack the message, by local part.
+	results map[string]envelope.Result
+}
+
+func buildExceptionKey(e *entry, domain string) store.Key {
+	return buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence).AppendString(domain).AppendUint64(cmp.Or(e.sectionSequence, e.Ticket.Sequence))
+}
+
+// encode stores a result only where it differs from the previous one.
+func (r exceptionRow) encode() []byte {
+	row := store.NewEncoder(rowVersion).PutBool(r.isSkipped).PutUint(r.retrySequence).PutUint(uint64(len(r.results)))
+	var previous envelope.Result
+	for _, local := range slices.Sorted(maps.Keys(r.results)) {
+		result := r.results[local]
+		if row.PutString(local).PutBool(result != previous); result != previous {
+			row.PutUint(uint64(result.Code)).PutString(strings.ToValidUTF8(result.Reason[:min(len(result.Reason), maxReasonBytes)], ""))
+		}
+		previous = result
+	}
+	return row.Bytes()
+}
+
+func decodeExceptionRow(value []byte) (exceptionRow, error) {
+	row := store.NewDecoder(value, rowVersion)
+	decoded := exceptionRow{row.ReadBool(), row.ReadUint(), map[string]envelope.Result{}}
+	var result envelope.Result
+	for range row.ReadCount() {
+		local := row.ReadString()
+		if row.ReadBool() {
+			result = envelope.NewResult(int(row.ReadUint()), row.ReadString())
+		}
+		decoded.results[local] = result
+	}
+	if err := row.Finish(); err != nil {
+		return exceptionRow{}, fmt.Errorf("decode exceptions: %w", err)
+	}
+	return decoded, nil
+}
+
+// saveExceptions records the results of recipients, who are in one domain, if e is tracked.
+func saveExceptions(tx *store.Tx, e *entry, recipients []address.Address, results []envelope.Result) error {
+	isException := func(result envelope.Result) bool { return result.Status != envelope.Delivered }
+	if !e.terms.IsTracked || !e.isRetry() && !slices.ContainsFunc(results, isException) {
+		return nil
+	}
+	key, row := buildExceptionKey(e, recipients[0].Domain()), exceptionRow{results: map[string]envelope.Result{}}
+	if e.isRetry() {
+		value, found, err := tx.BypassCache().Get(key)
+		if found {
+			row, err = decodeExceptionRow(value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// An address can have several key packets, and then lacks the message if any failed.
+	hasChanged := false
+	for index, result := range results {
+		if e.isRetry() && !isException(result) {
+			delete(row.results, recipients[index].Local())
+			row.retrySequence, hasChanged = e.Ticket.Sequence, true
+		}
+	}
+	for index, result := range results {
+		if local := recipients[index].Local(); isException(result) {
+			previous, found := row.results[local]
+			row.results[local], hasChanged = result, hasChanged || !found || previous != result
+		}
+	}
+	if hasChanged {
+		tx.Set(key, row.encode())
+	}
+	return nil
+}
+
+// recordSkip records that the lease of a section ended before it was sent. If other
+// recipients in its domain may have the message, its own are deferred one by one.
+func (q *Queue) recordSkip(tx *store.Tx, skipped *section) error {
+	e, domain := skipped.entry, string(skipped.domain)
+	if e.isSplit || e.isRetry() {
+		results := slices.Repeat([]envelope.Result{envelope.NewResult(451, "4.4.7 the lease ended before the message was sent")}, skipped.count)
+		return saveExceptions(tx, e, skipped.toMessage().Unpack(domain).Recipients, results)
+	} else if e.terms.IsTracked {
+		tx.Set(buildExceptionKey(e, domain), exceptionRow{isSkipped: true}.encode())
+	}
+	return nil
+}
+
+// trackedMessage is a receipt with its exceptions.
+type trackedMessage struct {
+	key      store.Key
+	owner    address.Address
+	sequence uint64
+	receipt
+	// exceptions is keyed by domain.
+	exceptions map[string][]exceptionRow
+}
+
+// scanReceipts visits the messages in [lower, upper) until visit returns false. Exceptions
+// without a receipt come as a message whose epoch is zero.
+func scanReceipts(reader store.Reader, lower, upper store.Key, visit func(*trackedMessage) bool) error {
+	var current *trackedMessage
+	err := reader.Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
+		fields := store.NewKeyDecoder(key)
+		owner, sequence := address.Address(fields.ReadString()), fields.ReadUint64()
+		if current != nil && (current.owner != owner || current.sequence != sequence) {
+			finished := current
+			if current = nil; !visit(finished) {
+				return false, nil
+			}
+		}
+		if current == nil {
+			current = &trackedMessage{key: buildReceiptKey(owner, sequence), owner: owner, sequence: sequence}
+		}
+		if len(key) == len(current.key) {
+			current.receipt, err = decodeReceipt(value)
+			return true, err
+		}
+		if current.exceptions == nil {
+			current.exceptions = map[string][]exceptionRow{}
+		}
+		row, err := decodeExceptionRow(value)
+		domain := fields.ReadString()
+		current.exceptions[domain] = append(current.exceptions[domain], row)
+		return true, err
+	})
+	if err == nil && current != nil {
+		visit(current)
+	}
 	return err
 }
 
-// Append takes responsibility for message once tx commits.
-func (q *Queue) Append(tx *store.Tx, message envelope.Envelope, terms Terms) (Ticket, error) {
-	sequence, err := tx.NextID(tableReady)
-	if err != nil {
-		return Ticket{}, err
+// getLastSequence returns the last sequence that carried the message to domain, given
+// that of its last section.
+func (m *trackedMessage) getLastSequence(domain string, sequence uint64) uint64 {
+	for _, row := range m.exceptions[domain] {
+		sequence = max(sequence, row.retrySequence)
 	}
-	ticket := Ticket{q.epoch, sequence}
-	if !terms.IsTracked {
-		return ticket, q.Enqueue(tx, message, terms.Origin)
-	}
-	key := buildProgressKey(terms.Owner, ticket)
-	row := progressRow{terms.Origin, map[address.Address]bool{}, map[address.Address]envelope.Result{}}
-	for _, recipient := range message.Recipients {
-		row.Pending[recipient] = true
-	}
-	if err := saveProgress(tx, key, row); err != nil {
-		return Ticket{}, err
-	}
-	return ticket, q.Enqueue(tx, message, Origin{kindTracked, key})
+	return sequence
 }
 
-func (q *Queue) recordProgress(tx *store.Tx, key []byte, outcomes []Outcome) error {
-	row, err := loadProgress(tx, key)
-	if err != nil {
-		return err
-	}
-	for _, outcome := range outcomes {
-		if outcome.Result.Code == 451 && row.Pending[outcome.Recipient] {
-			continue
-		}
-		delete(row.Pending, outcome.Recipient)
-		if row.Exceptions[outcome.Recipient] = outcome.Result; outcome.Result.Status == envelope.Delivered {
-			delete(row.Exceptions, outcome.Recipient)
-		}
-	}
-	owner := address.Address(store.NewKeyDecoder(key).ReadString())
-	tx.OnCommit(func() { q.watchers.notifyOwners(owner) })
-	if err := saveProgress(tx, key, row); err != nil {
-		return err
-	}
-	return q.reportOutcomes(tx, row.Origin, outcomes)
+// hasLost reports whether the destination has lost a sequence in [first, last].
+func (p *position) hasLost(first, last uint64) bool {
+	return slices.ContainsFunc(p.losses, func(each loss) bool { return each.after < last && first <= each.through })
 }
 
 // GetProgress returns the state of a tracked message of owner, or ErrUnknownTicket.
-func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (Progress, error) {
-	row, err := loadProgress(reader, buildProgressKey(owner, ticket))
-	progress, domains := Progress{Exceptions: row.Exceptions, Down: map[string]time.Time{}}, map[string]bool{}
-	for recipient := range row.Pending {
-		domains[recipient.Domain()] = true
-		if since := q.GetDestination(recipient.Domain()).DownSince; !since.IsZero() {
-			progress.Down[recipient.Domain()] = since
+func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (progress Progress, err error) {
+	var message *trackedMessage
+	key := buildReceiptKey(owner, ticket.Sequence)
+	if err := scanReceipts(reader, key, key.End(), func(found *trackedMessage) bool { message = found; return false }); err != nil {
+		return progress, err
+	}
+	if message == nil || message.epoch != ticket.Epoch || ticket.Epoch == 0 {
+		return progress, ErrUnknownTicket
+	}
+	readerVersion, err := store.GetUint(reader, store.NewKey(tableSettleVersion))
+	if err != nil {
+		return progress, err
+	}
+	skipped, resending := message.listExceptions(&progress)
+	// unseen has the domains whose cursor in memory has passed exceptions that reader lacks.
+	unseen := map[string]uint64{}
+	q.mutex.Lock()
+	message.visitDomains(ticket.Sequence, func(domain string, lastSequence uint64) {
+		isPending := lastSequence > q.lastSequence || resending[domain]
+		if d := q.destinations[domain]; d != nil {
+			s := &d.streams[message.kind]
+			if isPending = isPending || s.hasPending() && lastSequence > s.cursor; !isPending && !skipped[domain] && s.settleVersion > readerVersion &&
+				(s.previousSettleVersion > readerVersion || lastSequence > s.settledCursor) {
+				unseen[domain] = lastSequence
+			}
+			lastSequence = message.getLastSequence(domain, lastSequence)
+			if !skipped[domain] && s.hasLost(ticket.Sequence, lastSequence) {
+				progress.Lost = append(progress.Lost, domain)
+			} else if !isPending && !skipped[domain] && lastSequence <= s.forwardedThrough {
+				setTime(&progress.Forwarded, domain, s.forwardedAt)
+			}
+			setTime(&progress.Down, domain, d.downSince)
+		}
+		if skipped[domain] {
+			progress.Skipped = append(progress.Skipped, domain)
+		} else if isPending {
+			progress.Pending = append(progress.Pending, domain)
+		}
+	})
+	q.mutex.Unlock()
+	for domain, lastSequence := range unseen {
+		row, err := loadStreamRow(reader, domain, message.kind)
+		if err != nil {
+			return Progress{}, err
+		} else if lastSequence > row.cursor {
+			progress.Pending = append(progress.Pending, domain)
 		}
 	}
-	progress.Pending = slices.Sorted(maps.Keys(domains))
-	return progress, err
+	slices.Sort(progress.Pending)
+	return progress, nil
 }
 
-// ListAffected returns the tickets of owner that have a lost domain, or one that
-// has been down for OutageThreshold.
-func (q *Queue) ListAffected(store.Reader, address.Address) ([]Ticket, error) { return nil, nil }
-
-// GetDestination returns the state of domain.
-func (q *Queue) GetDestination(domain string) Destination {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if d := q.destinations[domain]; d != nil && !d.failingSince.IsZero() {
-		return Destination{DownSince: d.failingSince}
+// listExceptions fills progress.Exceptions. It returns the domains that were skipped, and
+// those to which a slice is being sent again as a whole message.
+func (m *trackedMessage) listExceptions(progress *Progress) (skipped, resending map[string]bool) {
+	if m.exceptions == nil {
+		return nil, nil
 	}
-	return Destination{IsConnected: true}
+	skipped, resending, progress.Exceptions = map[string]bool{}, map[string]bool{}, map[address.Address]envelope.Result{}
+	for domain, rows := range m.exceptions {
+		for _, row := range rows {
+			skipped[domain] = skipped[domain] || row.isSkipped
+			for local, result := range row.results {
+				if result.Code == envelope.CodeSendWhole {
+					resending[domain] = true
+				} else {
+					progress.Exceptions[address.Address(local+"@"+domain)] = result
+				}
+			}
+		}
+	}
+	return skipped, resending
 }
 
-// Probe starts to check the domains that are not known to be connected.
-func (q *Queue) Probe(...string) {}
+// setTime adds value to *times unless it is zero.
+func setTime(times *map[string]time.Time, domain string, value time.Time) {
+	if value.IsZero() {
+		return
+	}
+	if *times == nil {
+		*times = map[string]time.Time{}
+	}
+	(*times)[domain] = value
+}

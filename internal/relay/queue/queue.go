@@ -1,18 +1,20 @@
-// Package queue delivers mail durably, with one queue per destination domain.
+// Package queue delivers mail durably, and reports how far each message has come.
 //
-// Start at Queue.Enqueue, which stores a message in the caller's transaction,
-// and Queue.Run, which hands stored messages to a Transport. A recipient leaves
-// the queue only in the transaction that reports its final result to the
-// ResultHandler of the message's Origin. A crash between the receiver's reply
-// and that transaction causes a repeat, which the receiver drops.
+// Start at Queue.Append, which stores a message once in the caller's transaction,
+// and Queue.Run, which hands it to a Transport. The stored messages form a log, whose
+// recent part is also in memory. Each destination has one stream per kind of mail,
+// and a stream is a cursor into that log, so a delivery that succeeds writes nothing
+// of its own. What lags or is deferred moves from the log to rows.
 //
-// Memory grows with the number of destinations, not of messages. The row
-// format in entry.go is on-disk format; see docs/delivery.md.
+// A Vostok relay commits the sender's position in a stream, its mark, with the mail.
+// The sender therefore saves its cursors lazily and recovers them from the marks,
+// and a mark that goes back reveals lost mail. See docs/delivery.md for the
+// invariants and the tables, which are on-disk format.
 package queue
 
 import (
-	"bytes"
 	"cmp"
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +25,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -32,22 +35,12 @@ const (
 	DelayThreshold = 5 * time.Minute
 	// Lifetime is the age at which a deferral becomes a refusal.
 	Lifetime = 30 * 24 * time.Hour
-	// maxEntryRecipients is the recipient limit per transaction of stock relays.
-	maxEntryRecipients = 1000
-	// maxEntrySlices bounds the key packets in a message to a stock relay.
-	maxEntrySlices = 200
-)
+	// receiptLifetime leaves a device a week to learn that its message has expired.
+	receiptLifetime = Lifetime + 7*24*time.Hour
 
-// Limits of a Batch. A message above MaxBatchBytes is alone in its batch.
-const (
-	MaxBatchMessages   = MaxBatchRecipients
-	MaxBatchRecipients = 1024
-	MaxBatchBytes      = 1 << 20
+	// A page of background work ends at either limit.
+	maxPageEntries, maxPageBytes = 256, 1 << 20
 )
-
-// MaxUpdateBatches bounds the update batches to one destination from the oldest
-// whose results are not recorded to the newest. Only these can be sent again.
-const MaxUpdateBatches = 4
 
 // Kind selects the ResultHandler of a message. Its values are stored on disk.
 type Kind byte
@@ -56,6 +49,7 @@ type Kind byte
 const (
 	// KindNone is for mail whose results nobody needs.
 	KindNone Kind = iota
+	// KindSubmission gets no Delivered outcomes.
 	KindSubmission
 	KindAnnouncement
 	KindDrain
@@ -64,8 +58,7 @@ const (
 // Origin names the producer of a message.
 type Origin struct {
 	Kind Kind
-	// Reference is passed to the handler unchanged. It is stored once per
-	// destination, so it should be short.
+	// Reference is passed to the handler unchanged. It should be short.
 	Reference []byte
 }
 
@@ -79,46 +72,11 @@ type Outcome struct {
 	Delayed bool
 }
 
-// ResultHandler receives outcomes in the transaction that records them. Each
-// recipient gets exactly one Delivered or Refused outcome, after any number of
-// Deferred ones. A handler may call Enqueue. An error undoes the transaction.
+// ResultHandler receives outcomes in the transaction that records them. A recipient
+// gets at most one Deferred outcome and one that is Delayed, and then exactly one
+// that is Delivered or Refused. A handler may call Append. An error undoes the
+// transaction.
 type ResultHandler func(tx *store.Tx, reference []byte, outcomes []Outcome) error
-
-// Message is a queued message with its pending recipients in one domain.
-type Message struct {
-	// The Data of Envelope may be nil; use LoadData.
-	envelope.Envelope
-	CreatedAt time.Time
-	// DataID is equal for all destinations and attempts of one Enqueue call.
-	DataID store.BlobID
-	// Size is the length of the data in bytes.
-	Size int
-	// LoadData reads the data, which the caller must not modify.
-	LoadData func(context.Context) ([]byte, error)
-}
-
-// Batch is one or more messages of one class for one domain.
-type Batch struct {
-	Domain   string
-	Messages []Message
-	// HasBacklog is true if more messages are waiting behind these, or if this
-	// batch can overtake an update batch in flight.
-	HasBacklog bool
-	// IsRetry is true for an update batch that follows a failed one. It was read
-	// after all earlier ones had ended, and no other starts before it ends.
-	IsRetry bool
-	// ReadAt is the start of the read or the transaction that last showed the first
-	// message as pending.
-	ReadAt time.Time
-}
-
-// Transport carries messages to other relays.
-type Transport interface {
-	// Deliver returns, for a prefix of the messages, one result per recipient. It
-	// returns an error if the prefix is not all of them, which means that the
-	// destination as a whole is failing. It must return soon after ctx ends.
-	Deliver(ctx context.Context, batch Batch) ([][]envelope.Result, error)
-}
 
 // Mailboxes stores mail for local recipients.
 type Mailboxes interface {
@@ -126,214 +84,169 @@ type Mailboxes interface {
 	Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error)
 }
 
-// Options are the dependencies of a Queue. Logger and Slots are optional.
+// Options are the dependencies of a Queue. Those from Logger on are optional.
 type Options struct {
 	// Domain is the relay's own domain.
 	Domain    string
 	Store     *store.Store
 	Mailboxes Mailboxes
 	Transport Transport
-	Clock     *clock.Clock
-	Logger    *slog.Logger
+	// Clock is the wall clock, for leases and for the times that others see.
+	Clock  *clock.Clock
+	Logger *slog.Logger
+	// ExpiryClock never goes back, and measures every age and wait. It defaults to Clock.
+	ExpiryClock *clock.Clock
 	// Slots is shared with the receiver of updates. Without it nothing waits.
 	Slots *Slots
+	// Memory is charged for each batch that is not small.
+	Memory *budget.Budget
 }
 
 // Queue is the relay's outgoing mail. Its methods are safe for concurrent use,
 // except HandleResults.
 type Queue struct {
-	options   Options
-	epoch     uint64
-	watchers  watchers
-	handlers  map[Kind]ResultHandler
-	wakeRetry chan struct{}
-	// largeBatches has one element for each batch in flight that may exceed
-	// maxUpdateMessages.
-	largeBatches chan struct{}
+	options  Options
+	handlers map[Kind]ResultHandler
+	epoch    uint64
+	watchers watchers
+	// handlerDepth counts the running result handlers, which a checkpoint may be waiting
+	// for. Only transactions use it.
+	handlerDepth int
 
-	mutex         sync.Mutex
-	destinations  map[string]*destination
-	bufferedBytes int
-	// startDispatcher is set while Run is running.
-	startDispatcher func(*destination)
+	wakeScheduler, wakeRetries, wakeReceipts chan struct{}
+	// wakeCheckpoint says that there is something to save, and hastenCheckpoint
+	// that it cannot wait.
+	wakeCheckpoint, hastenCheckpoint chan struct{}
+	// pageSlot lets one stream at a time commit a page that no receiver paces.
+	pageSlot chan struct{}
+
+	// mutex guards the fields below, and every destination, stream and entry.
+	mutex sync.Mutex
+	// epochEnds has the last committed sequence of each epoch.
+	epochEnds    map[uint64]uint64
+	lastSequence uint64
+	windows      [StreamCount]window
+	// windowUsage is what the entries in windows are charged.
+	windowUsage  map[account]int64
+	destinations map[string]*destination
+	dirtyStreams map[*stream]bool
+	// troubled has the destinations with a loss or a long outage, and incidents
+	// those whose owners have not been told yet.
+	troubled  map[string]*destination
+	incidents map[string]bool
+	blocked   map[string]bool
+
+	timers destinationHeap
+	// sleepUntil is when the scheduler wakes at the latest, or zero for never.
+	sleepUntil time.Time
+	// retryWakeAt is the same for runRetries.
+	retryWakeAt time.Time
+	// strangerAttemptCount attempts are running for domains that have never answered,
+	// and waitingStrangers has the destinations that wait for one to end.
+	strangerAttemptCount int
+	waitingStrangers     list.List
+	// startAttempt is set while Run is running.
+	startAttempt func(*stream)
 }
 
 // New rebuilds the state of each destination from the store. No other Queue
 // may be using that store.
 func New(ctx context.Context, options Options) (*Queue, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.ExpiryClock = cmp.Or(options.ExpiryClock, options.Clock)
 	options.Slots = cmp.Or(options.Slots, NewSlots(options.Clock, options.Domain, 0))
+	newSignal := func() chan struct{} { return make(chan struct{}, 1) }
 	q := &Queue{
-		options:      options,
-		handlers:     map[Kind]ResultHandler{},
-		wakeRetry:    make(chan struct{}, 1),
-		largeBatches: make(chan struct{}, maxLargeBatches),
-		destinations: map[string]*destination{},
+		options: options, handlers: map[Kind]ResultHandler{}, epoch: rand.Uint64() | 1,
+		wakeScheduler: newSignal(), wakeRetries: newSignal(), wakeReceipts: newSignal(),
+		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
+		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},
+		dirtyStreams: map[*stream]bool{}, troubled: map[string]*destination{}, incidents: map[string]bool{}, blocked: map[string]bool{},
 	}
-	q.epoch, q.handlers[kindTracked] = rand.Uint64()|1, q.recordProgress
-	readAt := options.Clock.Now()
-	err := options.Store.View(ctx, func(reader store.Reader) error {
-		return scanEntries(reader, store.NewKey(tableReady), store.NewKey(tableRetry).End(), func(e *entry) bool {
-			q.addPending(e.domain, len(e.Recipients))
-			if e.readAt = readAt; e.isReady() {
-				q.markReady(e)
-			} else {
-				q.addDeferred(e.domain, len(e.Recipients))
-			}
-			return true
-		})
-	})
-	if err != nil {
+	if err := options.Store.View(ctx, q.loadState); err != nil {
 		return nil, fmt.Errorf("load delivery queue: %w", err)
 	}
 	return q, nil
 }
 
-// HandleResults sets the handler for kind. Call it before Enqueue and Run.
+// loadState reads the streams and the log, and no row of a backlog.
+func (q *Queue) loadState(reader store.Reader) error {
+	now := q.options.ExpiryClock.Now()
+	head, err := loadHead(reader)
+	if err != nil {
+		return err
+	}
+	q.epochEnds[head.Epoch], q.lastSequence = head.Sequence, head.Sequence
+	err = errors.Join(
+		scanTable(reader, tableEpochs, func(key *store.KeyDecoder, _ []byte) error {
+			epoch := key.ReadUint64()
+			q.epochEnds[epoch] = key.ReadUint64()
+			return nil
+		}),
+		scanTable(reader, tableBlocked, func(key *store.KeyDecoder, _ []byte) error {
+			q.blocked[key.ReadString()] = true
+			return nil
+		}),
+		scanTable(reader, tableStreams, func(key *store.KeyDecoder, value []byte) error {
+			domain, kind := key.ReadString(), Stream(key.ReadUint8())
+			row, err := decodeStreamRow(value)
+			if err != nil || kind >= StreamCount {
+				return errors.Join(fmt.Errorf("stream %d has an invalid row", kind), err)
+			}
+			d := q.ensureDestination(domain)
+			d.streams[kind].streamRow = row
+			// The probes of all destinations are spread, since each may need a handshake.
+			d.probeAt = now.Add(rand.N(time.Minute))
+			q.updateTrouble(d, now)
+			return nil
+		}),
+		scanTable(reader, tableLog, func(_ *store.KeyDecoder, value []byte) error {
+			e, err := decodeEntry(append([]byte(nil), value...))
+			if err == nil {
+				q.addToWindow(e, now)
+			}
+			return err
+		}))
+	for _, d := range q.destinations {
+		for kind := range d.streams {
+			// The destination may have more than the saved cursor says.
+			d.streams[kind].needsProbe = d.streams[kind].hasPending()
+		}
+	}
+	return err
+}
+
+// HandleResults sets the handler for kind. Call it before Append and Run. The
+// outcomes of a kind without a handler are dropped.
 func (q *Queue) HandleResults(kind Kind, handler ResultHandler) {
 	q.handlers[kind] = handler
 }
 
-// Enqueue takes responsibility for message once tx commits. A repeated recipient
-// counts once, unless message is sliced. Local recipients are delivered in tx, so
-// the handler of origin may run before Enqueue returns.
-func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) error {
-	var entries []*entry
-	var localOutcomes []Outcome
-	now := q.options.Clock.Now()
-	for _, indexes := range groupByDomain(message) {
-		e := &entry{Envelope: message.SelectRecipients(indexes...), createdAt: now, size: len(message.Data), origin: origin}
-		if e.domain = e.Recipients[0].Domain(); e.domain == q.options.Domain {
-			results, err := q.options.Mailboxes.Deliver(tx, e.Envelope)
-			if err != nil {
-				return err
-			}
-			localOutcomes = append(localOutcomes, e.applyResults(results, now)...)
-			if len(e.Recipients) == 0 {
-				continue
-			}
-			e.scheduleRetry(now)
-		}
-		entries = append(entries, e)
-	}
-	if err := q.insertMessage(tx, message.Data, entries); err != nil {
-		return err
-	}
-	return q.reportOutcomes(tx, origin, localOutcomes)
-}
-
-// insertMessage stores data once, and the entries that refer to it.
-func (q *Queue) insertMessage(tx *store.Tx, data []byte, entries []*entry) error {
-	if len(entries) == 0 {
-		return nil
-	}
-	dataID, err := entries[0].StoreData(tx, len(entries))
-	if err != nil {
-		return err
-	}
-	tx.OnCommit(func() {
-		for _, e := range entries {
-			q.addPending(e.domain, len(e.Recipients))
-		}
-	})
-	// Buffered entries keep copies, since a slice would keep its whole array.
-	var bufferedData []byte
-	if len(data) <= maxBufferedDataBytes {
-		bufferedData = bytes.Clone(data)
-	}
-	for _, e := range entries {
-		e.dataID, e.Data = dataID, bufferedData
-		packets := bytes.Join(e.KeyPackets, nil)
-		for index, keyPacket := range e.KeyPackets {
-			e.KeyPackets[index], packets = packets[:len(keyPacket)], packets[len(keyPacket):]
-		}
-		if err := q.insertEntry(tx, e); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// groupByDomain returns the indexes of the recipients, in groups that share a
-// domain and fit in one entry.
-func groupByDomain(message envelope.Envelope) (groups [][]int) {
-	limit, seen := maxEntrySlices, map[address.Address]bool{}
-	if !message.IsSliced() {
-		limit = maxEntryRecipients
-	}
-	openGroups := map[string]int{}
-	for index, recipient := range message.Recipients {
-		if !message.IsSliced() {
-			if seen[recipient] {
-				continue
-			}
-			seen[recipient] = true
-		}
-		groupIndex, found := openGroups[recipient.Domain()]
-		if !found || len(groups[groupIndex]) == limit {
-			groupIndex, groups = len(groups), append(groups, nil)
-			openGroups[recipient.Domain()] = groupIndex
-		}
-		groups[groupIndex] = append(groups[groupIndex], index)
-	}
-	return groups
-}
-
-// insertEntry stores e under a key that no row has had before, so that a
-// dispatcher never mistakes it for one that it has in flight. The caller must
-// not modify e afterwards.
-func (q *Queue) insertEntry(tx *store.Tx, e *entry) error {
-	id, err := tx.NextID(tableReady)
-	if err != nil {
-		return err
-	}
-	// After the commit would be too late: this node may be paused then, while a new
-	// leader delivers the entry.
-	e.id, e.readAt = id, q.options.Clock.Now()
-	e.key = e.buildKey()
-	tx.Set(e.key, e.encode())
-	if e.isReady() {
-		tx.OnCommit(func() { q.markReady(e) })
-	} else {
-		tx.OnCommit(func() {
-			q.addDeferred(e.domain, len(e.Recipients))
-			signalWake(q.wakeRetry)
-		})
-	}
-	return nil
-}
-
-func (q *Queue) reportOutcomes(tx *store.Tx, origin Origin, outcomes []Outcome) error {
-	if origin.Kind == KindNone || len(outcomes) == 0 {
-		return nil
-	}
-	handler := q.handlers[origin.Kind]
-	if handler == nil {
-		return fmt.Errorf("no result handler for origin kind %d", origin.Kind)
-	}
-	return handler(tx, origin.Reference, outcomes)
-}
-
-// Run delivers until ctx ends, and returns nil after all attempts have ended.
-// It may be called once.
+// Run delivers until ctx ends, and returns nil after all attempts have ended and the
+// cursors are saved. It may be called once.
 func (q *Queue) Run(ctx context.Context) error {
-	var dispatchers sync.WaitGroup
+	var running sync.WaitGroup
 	q.mutex.Lock()
-	q.startDispatcher = func(d *destination) {
-		d.hasDispatcher = true
-		dispatchers.Go(func() { q.runDispatcher(ctx, d) })
-	}
+	q.startAttempt = func(s *stream) { running.Go(func() { q.runAttempt(ctx, s) }) }
+	now := q.options.ExpiryClock.Now()
 	for _, d := range q.destinations {
-		q.startDispatcher(d)
+		q.schedule(d, now)
 	}
 	q.mutex.Unlock()
+	for _, run := range []func(context.Context){q.runCheckpoints, q.runRetries, q.runReceiptScans} {
+		running.Go(func() { run(ctx) })
+	}
 
-	q.runRetries(ctx)
+	q.runScheduler(ctx)
 
 	q.mutex.Lock()
-	q.startDispatcher = nil
+	q.startAttempt = nil
 	q.mutex.Unlock()
-	dispatchers.Wait()
+	running.Wait()
+	if q.hasCheckpointWork() {
+		// After a failure the marks restore the cursors.
+		_ = q.options.Store.Update(context.WithoutCancel(ctx), q.writeCheckpoint)
+	}
 	return nil
 }
 
@@ -342,6 +255,14 @@ func (q *Queue) logStoreError(ctx context.Context, err error) {
 	if ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 		q.options.Logger.Error("delivery queue cannot use the store", "error", err)
 	}
+}
+
+// convertToWallTime converts a reading of the expiry clock. Zero stays zero.
+func (q *Queue) convertToWallTime(reading time.Time) time.Time {
+	if reading.IsZero() {
+		return reading
+	}
+	return q.options.Clock.Now().Add(reading.Sub(q.options.ExpiryClock.Now()))
 }
 
 func signalWake(wake chan struct{}) {

@@ -41,10 +41,9 @@ func NewSlots(c *clock.Clock, domain string, interval time.Duration) *Slots {
 	return &Slots{clock: c, domain: domain, interval: interval}
 }
 
-// reserveSendTime returns when to send updates to domain, at most an interval from now.
-func (s *Slots) reserveSendTime(domain string) time.Time {
-	now := s.clock.Now()
-	return now.Add(s.reserveDelay(now, domain, s.interval))
+// reserveSendDelay returns how long updates to domain wait, which is at most an interval.
+func (s *Slots) reserveSendDelay(domain string) time.Duration {
+	return s.reserveDelay(s.clock.Now(), domain, s.interval)
 }
 
 // ReserveCommitDelay returns the real time for which received updates wait for

@@ -21,10 +21,11 @@ const (
 )
 
 var (
-	// ErrLimited means that the owner of a message has too much mail queued.
-	ErrLimited = errors.New("too much mail of this account is waiting for delivery")
+	// ErrLimited means that the owner of a message, or the relay, has too much mail
+	// queued. The caller tries again later.
+	ErrLimited = errors.New("too much mail is waiting for delivery")
 	// ErrUnknownTicket means that the relay has lost the message of a ticket, that
-	// the ticket is older than Lifetime, or that it belongs to another owner.
+	// the ticket is a week older than Lifetime, or that it belongs to another owner.
 	ErrUnknownTicket = errors.New("unknown ticket")
 )
 
@@ -62,7 +63,7 @@ func (t *Ticket) UnmarshalText(text []byte) (err error) {
 type Terms struct {
 	// Owner is charged for the message while it waits. Empty means the relay.
 	Owner address.Address
-	// IsTracked keeps the message's Progress for Lifetime. It requires Owner.
+	// IsTracked keeps the message's Progress. It requires Owner.
 	IsTracked bool
 	// NotAfter, unless zero, is the end of a lease. No batch with the message
 	// starts later, and the queue retries no deferred recipient.

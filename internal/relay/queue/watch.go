@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"example.org/vostok/internal/address"
@@ -10,6 +12,7 @@ import (
 type watchers struct {
 	mutex     sync.Mutex
 	callbacks map[address.Address]map[*func()]bool
+	forAll    []func(address.Address, Ticket)
 }
 
 // Watch calls notify, which must not block, when a tracked message of owner
@@ -35,17 +38,32 @@ func (q *Queue) Watch(owner address.Address, notify func()) (stop func()) {
 	}
 }
 
-// notifyOwners runs the callbacks without a lock, so that they may use the queue.
-func (w *watchers) notifyOwners(owners ...address.Address) {
-	var due []*func()
+// WatchAll is Watch for all owners, with the ticket. Call it before Run.
+func (q *Queue) WatchAll(notify func(owner address.Address, ticket Ticket)) {
+	w := &q.watchers
 	w.mutex.Lock()
-	for _, owner := range owners {
-		for callback := range w.callbacks[owner] {
-			due = append(due, callback)
+	defer w.mutex.Unlock()
+	w.forAll = append(w.forAll, notify)
+}
+
+// notifyEntries reports a change of those entries that are tracked.
+func (w *watchers) notifyEntries(entries []*entry) {
+	for _, e := range entries {
+		if e.terms.IsTracked {
+			w.notify(e.terms.Owner, e.FirstTicket)
 		}
 	}
+}
+
+// notify runs the callbacks without a lock, so that they may use the queue.
+func (w *watchers) notify(owner address.Address, ticket Ticket) {
+	w.mutex.Lock()
+	forOwner, forAll := slices.Collect(maps.Keys(w.callbacks[owner])), w.forAll
 	w.mutex.Unlock()
-	for _, callback := range due {
+	for _, callback := range forOwner {
 		(*callback)()
+	}
+	for _, callback := range forAll {
+		callback(owner, ticket)
 	}
 }

@@ -40,6 +40,7 @@ type services struct {
 	mailboxes   *mailbox.Service
 	peers       *peer.Service
 	transport   *federation.Transport
+	receiver    *federation.Receiver
 	slots       *queue.Slots
 	queue       *queue.Queue
 	outbox      *outbox.Service
@@ -109,6 +110,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"uptime":      func(ctx context.Context) error { return uptime.Run(ctx, s.store, set.expiryClock, s.options.Logger) },
 		"retention":   set.mailboxes.Run,
 		"queue":       set.queue.Run,
+		"notices":     func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },
 		"outbox":      set.outbox.Run,
 		"holder":      set.holder.Run,
 		"records":     set.records.Run,

@@ -101,13 +101,7 @@ func (s *Server) buildHTTPHandler(set *services, apiHandler *httpd.Handler) http
 		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
 		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
 	}))
-	receiver := federation.NewReceiver(federation.ReceiverOptions{
-		Domain: s.config.Domain, Store: s.store, Mailboxes: set.mailboxes, Logger: s.options.Logger,
-		LookupTXT:       s.options.Network.LookupTXT,
-		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots,
-	})
-	mux.HandleFunc("POST "+federation.PathMXDeliv, receiver.ServeMXDeliv)
-	receiver.Register(set.peers.Handle)
+	mux.HandleFunc("POST "+federation.PathMXDeliv, set.receiver.ServeMXDeliv)
 	set.peers.Handle(peer.KindRecords, set.records.ServePeer)
 	return mux
 }

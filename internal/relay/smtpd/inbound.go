@@ -2,7 +2,6 @@ package smtpd
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"example.org/vostok/internal/address"
@@ -47,6 +46,9 @@ func (inboundPolicy) checkRecipient(s *session, recipient address.Address) error
 
 func (inboundPolicy) prepareMessage(s *session, received *wire.Message) (storeFunc, error) {
 	message, refusal := intake.CheckInboundBody(s.ctx, s.Store, received.Envelope, s.LookupTXT)
+	if refusal == nil && s.Queue.IsBlocked(message.SourceDomain) {
+		refusal = intake.NewBlockedResult()
+	}
 	if refusal != nil {
 		return nil, convertResult(*refusal)
 	}
@@ -61,7 +63,7 @@ func (inboundPolicy) prepareMessage(s *session, received *wire.Message) (storeFu
 		}
 		// SMTP has one reply for all recipients. After a deferral, those who have the
 		// message drop the retry.
-		combined := slices.MinFunc(results, func(first, second envelope.Result) int { return cmp.Compare(first.Status, second.Status) })
+		combined := envelope.CombineResults(results)
 		if combined.Status == envelope.Delivered && messageID != "" {
 			err = s.reportRefusals(tx, message, messageID, results)
 		}

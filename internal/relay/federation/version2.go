@@ -7,18 +7,16 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
-// The native protocol; see docs/delivery.md.
+// The native protocol without marks, which relays of store format 2 speak; see docs/delivery.md.
 const (
 	batchVersion = 2
-
-	// maxBatchBytes limits a request that has more than one message.
-	maxBatchBytes = 4 << 20
-	// maxReasonBytes keeps the largest response under peer.MaxResponseBytes.
-	maxReasonBytes = 200
+	// maxVersion2Recipients also limits the messages of a request.
+	maxVersion2Recipients = 1024
+	// maxVersion2Batches of updates are in flight from one sender.
+	maxVersion2Batches = 4
 )
 
 // batch is the body of a request. Its messages have From, Recipients, Data and,
@@ -28,8 +26,8 @@ type batch struct {
 	domain string
 	// hasBacklog says that the sender is waiting to send more.
 	hasBacklog bool
-	// isRetry and readAt, in Unix nanoseconds, are as in queue.Batch. A batch
-	// whose readAt is 0 is never late.
+	// isRetry marks the only batch in flight after a failure. readAt is when the sender
+	// read the batch from its queue, in Unix nanoseconds. With 0 it is never late.
 	isRetry  bool
 	readAt   uint64
 	messages []envelope.Envelope
@@ -62,8 +60,8 @@ func decodeBatch(body []byte) (batch, error) {
 	fields := store.NewDecoder(body, batchVersion)
 	b := batch{domain: fields.ReadString(), hasBacklog: fields.ReadBool(), isRetry: fields.ReadBool(), readAt: fields.ReadUint()}
 	messageCount, recipientTotal := fields.ReadCount(), 0
-	if messageCount > queue.MaxBatchMessages || len(b.domain) > address.MaxLength {
-		return batch{}, fmt.Errorf("batch has more than %d messages, or its domain is too long", queue.MaxBatchMessages)
+	if messageCount > maxVersion2Recipients || len(b.domain) > address.MaxLength {
+		return batch{}, fmt.Errorf("batch has more than %d messages, or its domain is too long", maxVersion2Recipients)
 	}
 	b.messages = make([]envelope.Envelope, messageCount)
 	for messageIndex := range b.messages {
@@ -73,8 +71,8 @@ func decodeBatch(body []byte) (batch, error) {
 		}
 		message.From, message.Data = address.Address(fields.ReadString()), fields.ReadSharedBytes()
 		recipientCount := fields.ReadCount()
-		if recipientTotal += recipientCount; recipientTotal > queue.MaxBatchRecipients {
-			return batch{}, fmt.Errorf("batch has more than %d recipients", queue.MaxBatchRecipients)
+		if recipientTotal += recipientCount; recipientTotal > maxVersion2Recipients {
+			return batch{}, fmt.Errorf("batch has more than %d recipients", maxVersion2Recipients)
 		}
 		message.Recipients = make([]address.Address, recipientCount)
 		if isSliced {

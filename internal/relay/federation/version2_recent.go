@@ -17,7 +17,7 @@ const (
 	recentVersion      = 3
 	// recentBatchCount leaves room for the batches in flight, and for as many
 	// again to overtake a retry.
-	recentBatchCount = 2 * queue.MaxUpdateBatches
+	recentBatchCount = 2 * maxVersion2Batches
 	// undeliveredPerMessage indexes count as a message, which bounds the row.
 	undeliveredPerMessage = 8
 )
@@ -156,7 +156,7 @@ func (r *recentBatches) takeEarlierAttempts(fingerprints []uint64) {
 // deliverOnce delivers message to the recipients that no earlier attempt reached.
 func (r *recentBatches) deliverOnce(tx *store.Tx, mailboxes queue.Mailboxes, message envelope.Envelope, fingerprint uint64) (results []envelope.Result, err error) {
 	if lacking, isRetry := r.undelivered[fingerprint]; isRetry {
-		results = repeatResult(message, 250, "2.0.0 delivered earlier")
+		results = repeatResult(len(message.Recipients), 250, "2.0.0 delivered earlier")
 		for index := range results {
 			if slices.Contains(lacking, index) {
 				single, err := mailboxes.Deliver(tx, message.SelectRecipients(index))

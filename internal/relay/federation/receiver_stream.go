@@ -1,0 +1,230 @@
+package federation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// tableMarks has, by sending domain and stream, the time of the last batch and the reply to it.
+	tableMarks  = store.TableFederation + 1
+	markVersion = 1
+
+	// noticeInterval is how often a closing relay checks whether it has forwarded everything.
+	noticeInterval, noticeTimeout = 10 * time.Second, 15 * time.Second
+	maxConcurrentNotices          = 32
+)
+
+func buildMarkKey(sender string, stream queue.Stream) store.Key {
+	return store.NewKey(tableMarks).AppendString(sender).AppendByte(byte(stream))
+}
+
+// decodeMark returns the reply of a row, and when it was written.
+func decodeMark(value []byte) (queue.Reply, time.Time, error) {
+	row := store.NewDecoder(value, markVersion)
+	storedAt := row.ReadTime()
+	reply, err := decodeReply(row.ReadSharedBytes())
+	if err != nil {
+		return reply, storedAt, fmt.Errorf("read mark: %w", err)
+	}
+	return reply, storedAt, row.Finish()
+}
+
+// loadMark returns the reply to the last batch of a stream, or one with the zero mark.
+func loadMark(reader store.Reader, key store.Key) (queue.Reply, error) {
+	value, found, err := reader.Get(key)
+	if err != nil || !found {
+		return queue.Reply{}, err
+	}
+	reply, _, err := decodeMark(value)
+	return reply, err
+}
+
+func (r *Receiver) handleStream(ctx context.Context, request peer.Request) ([]byte, error) {
+	if request.Length > maxBatchBytes {
+		return nil, errMessageTooLarge
+	}
+	body, err := request.ReadBody()
+	if err != nil {
+		return nil, errIncomplete
+	}
+	received, err := decodeStreamBatch(body)
+	if err != nil {
+		return nil, wrapMalformed(err)
+	}
+	return r.receiveBatch(ctx, request.Sender, received)
+}
+
+// handleLargeMessage serves a batch of one message whose data follows the batch.
+func (r *Receiver) handleLargeMessage(ctx context.Context, request peer.Request) ([]byte, error) {
+	const lengthBytes, maxHeadBytes = 4, 128 << 10
+	var length uint32
+	if err := binary.Read(request.Body, binary.BigEndian, &length); err != nil || length > maxHeadBytes {
+		return nil, &requestError{peer.StatusMalformed, fmt.Sprintf("the request does not start with a batch of at most %d bytes", maxHeadBytes)}
+	}
+	head := make([]byte, length)
+	if _, err := io.ReadFull(request.Body, head); err != nil {
+		return nil, errIncomplete
+	}
+	received, err := decodeStreamBatch(head)
+	if err != nil {
+		return nil, wrapMalformed(err)
+	} else if len(received.messages) != 1 || received.messages[0].IsSliced() {
+		return nil, &requestError{peer.StatusMalformed, "a large request must have one whole message"}
+	} else if received.domain != r.options.Domain {
+		return nil, r.newForeignDomainError()
+	}
+	message, err := r.readMessage(ctx, nil, request.Body, int64(request.Length-lengthBytes-len(head)))
+	if err != nil {
+		return nil, err
+	}
+	defer r.options.Store.DiscardBody(ctx, message.Body)
+	received.messages[0].Data, received.messages[0].Body = message.Data, message.Body
+	return r.receiveBatch(ctx, request.Sender, received)
+}
+
+// receiveBatch commits the mail, the exceptions and the sender's mark in one transaction.
+// A batch that does not follow the stored mark, such as a repeat, changes nothing and gets
+// the stored reply.
+func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *streamBatch) ([]byte, error) {
+	if received.domain != r.options.Domain {
+		return nil, r.newForeignDomainError()
+	}
+	var reply queue.Reply
+	var err error
+	key := buildMarkKey(sender, received.stream)
+	if len(received.messages) == 0 {
+		// The mark of a replaced leader would look like a loss, so this is no local view.
+		err = r.options.Store.View(ctx, func(reader store.Reader) (err error) {
+			reply, err = loadMark(reader, key)
+			return err
+		})
+		reply.HasForwardedAll = r.options.HasForwardedAll(ctx)
+	} else {
+		class := envelope.Chat
+		if received.stream == queue.StreamUpdate {
+			class = envelope.Update
+		}
+		refusals := r.checkMessages(ctx, sender, class, received.messages)
+		err = r.commitMail(ctx, class, received.hasBacklog, func(tx *store.Tx) (err error) {
+			if reply, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
+				return err
+			}
+			reply = queue.Reply{Mark: received.getMark(), SettleVersion: received.settleVersion}
+			reply.Exceptions, err = r.deliverMessages(tx, received, refusals)
+			tx.Set(key, store.NewEncoder(markVersion).PutTime(r.options.Clock.Now()).PutBytes(encodeReply(reply)).Bytes())
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	if len(received.messages) > 0 {
+		r.uninformed[sender] = true
+	} else if reply.HasForwardedAll {
+		delete(r.uninformed, sender)
+	}
+	r.mutex.Unlock()
+	reply.Incarnation = r.incarnation
+	return encodeReply(reply), nil
+}
+
+// deliverMessages delivers each message that has no refusals.
+func (r *Receiver) deliverMessages(tx *store.Tx, received *streamBatch, refusals [][]envelope.Result) (exceptions []queue.Exception, err error) {
+	accepted := make([]envelope.Envelope, 0, len(refusals))
+	for index, refusal := range refusals {
+		if refusal == nil {
+			accepted = append(accepted, received.messages[index])
+		}
+	}
+	delivered, err := r.options.Mailboxes.DeliverBatch(tx, accepted)
+	if err != nil {
+		return nil, err
+	}
+	for index, results := range refusals {
+		if results == nil {
+			results, delivered = delivered[0], delivered[1:]
+		}
+		exceptions = queue.AppendExceptions(exceptions, received.sequences[index], results)
+	}
+	return exceptions, nil
+}
+
+// RunNotices asks the relays that have sent mail recently to read their marks: at once,
+// since this relay may have been down or restored, and whenever it has forwarded all their
+// mail. They also do so unasked, every few minutes. It returns nil when ctx ends.
+func (r *Receiver) RunNotices(ctx context.Context, peers peer.Caller) error {
+	recent, table := map[string]bool{}, store.NewKey(tableMarks)
+	err := r.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
+			_, storedAt, err := decodeMark(value)
+			if r.options.Clock.Now().Sub(storedAt) < queue.Lifetime {
+				recent[store.NewKeyDecoder(key).ReadString()] = true
+			}
+			return true, err
+		})
+	})
+	r.mutex.Lock()
+	maps.Copy(r.uninformed, recent)
+	r.mutex.Unlock()
+	if err != nil && ctx.Err() == nil {
+		r.options.Logger.Warn("cannot list the relays that have marks", "error", err)
+	}
+	for r.notifyUninformed(ctx, peers); r.options.Clock.Sleep(ctx, noticeInterval) == nil; {
+		r.mutex.Lock()
+		hasUninformed := len(r.uninformed) > 0
+		r.mutex.Unlock()
+		if hasUninformed && r.options.HasForwardedAll(ctx) {
+			r.notifyUninformed(ctx, peers)
+		}
+	}
+	return nil
+}
+
+// notifyUninformed gives up on a sender that does not answer. Its own next probe tells it.
+func (r *Receiver) notifyUninformed(ctx context.Context, peers peer.Caller) {
+	r.mutex.Lock()
+	senders := slices.Sorted(maps.Keys(r.uninformed))
+	r.mutex.Unlock()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentNotices)
+	for _, sender := range senders {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+			defer cancel()
+			if response, err := peers.Call(ctx, sender, peer.KindNotice, nil); err != nil || string(response.Body) != noticeAccepted {
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				delete(r.uninformed, sender)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+// noticeAccepted is the response of a relay that will read its mark.
+const noticeAccepted = "\x01"
+
+// NewNoticeHandler returns the handler of peer.KindNotice for a relay's queue.
+func NewNoticeHandler(outgoing *queue.Queue) peer.Handler {
+	return func(_ context.Context, request peer.Request) (response peer.Response) {
+		if response.Status = peer.StatusOK; outgoing.NoteContact(request.Sender) {
+			response.Body = []byte(noticeAccepted)
+		}
+		return response
+	}
+}

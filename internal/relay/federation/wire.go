@@ -1,0 +1,181 @@
+package federation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// The native protocol with marks; see docs/delivery.md.
+const (
+	streamVersion = 3
+	// maxBatchBytes limits a request, apart from the data of a large message.
+	maxBatchBytes = 4 << 20
+	// maxWholeMessages bounds the signatures that one request makes and checks.
+	maxWholeMessages = 256
+	// maxReasonBytes keeps the largest response under peer.MaxResponseBytes.
+	maxReasonBytes = 200
+
+	flagSliced, flagForwarded = 1, 2
+)
+
+// streamHeader starts a request.
+type streamHeader struct {
+	// domain is that of all recipients.
+	domain     string
+	stream     queue.Stream
+	hasBacklog bool
+	// previous is the mark that the batch follows, and epoch that of its last message.
+	previous             queue.Ticket
+	epoch, settleVersion uint64
+	messageCount         int
+}
+
+func (h streamHeader) encode(sizeHint int) *store.Encoder {
+	return store.NewEncoder(streamVersion).Grow(sizeHint + len(h.domain) + 64).PutString(h.domain).PutUint(uint64(h.stream)).PutBool(h.hasBacklog).
+		PutUint(h.previous.Epoch).PutUint(h.previous.Sequence).PutUint(h.epoch).PutUint(h.settleVersion).PutUint(uint64(h.messageCount))
+}
+
+// encodeStreamMessage appends all of a message but its data, whose length and bytes must
+// follow. from is empty in a slice from the sender's own update address.
+func encodeStreamMessage(fields *store.Encoder, sequenceStep, flags uint64, from address.Address, deduplicationKey []byte, count int, packed []byte) {
+	fields.PutUint(sequenceStep).PutUint(flags).PutString(from.String()).PutBytes(deduplicationKey).PutUint(uint64(count)).PutBytes(packed)
+}
+
+// streamBatch is a decoded request. Its messages have From, Recipients, Data and, for
+// slices, KeyPackets, IsForwarded and DeduplicationKey.
+type streamBatch struct {
+	streamHeader
+	messages  []envelope.Envelope
+	sequences []uint64
+}
+
+func (b *streamBatch) getMark() queue.Ticket {
+	return queue.Ticket{Epoch: b.epoch, Sequence: b.sequences[len(b.sequences)-1]}
+}
+
+// decodeStreamBatch returns slices of body, and allocates nothing per recipient. It does
+// not validate addresses: a malformed recipient matches no account, and the caller checks From.
+func decodeStreamBatch(body []byte) (*streamBatch, error) {
+	fields := store.NewDecoder(body, streamVersion)
+	b := &streamBatch{streamHeader: streamHeader{
+		fields.ReadString(), queue.Stream(min(fields.ReadUint(), uint64(queue.StreamCount))), fields.ReadBool(),
+		queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, fields.ReadUint(), fields.ReadUint(), fields.ReadCount(),
+	}}
+	if b.messageCount > queue.MaxBatchRecipients || len(b.domain) > address.MaxLength || b.stream == queue.StreamCount {
+		return nil, fmt.Errorf("batch has more than %d messages, a domain that is too long, or an unknown stream", queue.MaxBatchRecipients)
+	}
+	b.messages, b.sequences = make([]envelope.Envelope, b.messageCount), make([]uint64, b.messageCount)
+	type packedRecipients struct {
+		isSliced bool
+		count    int
+		packed   []byte
+	}
+	lists := make([]packedRecipients, b.messageCount)
+	var sequence uint64
+	var recipientCount, wholeCount int
+	for index := range b.messages {
+		step, flags := fields.ReadUint(), fields.ReadUint()
+		b.messages[index] = envelope.Envelope{
+			IsForwarded: flags&flagForwarded != 0, From: address.Address(fields.ReadString()), DeduplicationKey: fields.ReadSharedBytes(),
+		}
+		lists[index] = packedRecipients{flags&flagSliced != 0, fields.ReadCount(), fields.ReadSharedBytes()}
+		b.messages[index].Data, b.sequences[index] = fields.ReadSharedBytes(), sequence+step
+		if flags&flagSliced == 0 {
+			wholeCount++
+		}
+		if recipientCount += lists[index].count; b.sequences[index] <= sequence || lists[index].count == 0 {
+			return nil, fmt.Errorf("message %d of the batch is truncated, out of order or has no recipients", index)
+		} else if recipientCount > queue.MaxBatchRecipients || wholeCount > maxWholeMessages {
+			return nil, fmt.Errorf("batch has more than %d recipients or %d whole messages", queue.MaxBatchRecipients, maxWholeMessages)
+		}
+		sequence += step
+	}
+	if err := fields.Finish(); err != nil {
+		return nil, fmt.Errorf("malformed batch: %w", err)
+	}
+	const typicalLocalBytes = 16
+	var text strings.Builder
+	text.Grow(recipientCount * (typicalLocalBytes + len(b.domain)))
+	recipients, keyPackets := make([]address.Address, recipientCount), make([][]byte, recipientCount)
+	for index, list := range lists {
+		message, packed := &b.messages[index], list.packed
+		if message.Recipients, recipients = recipients[:list.count:list.count], recipients[list.count:]; list.isSliced {
+			message.KeyPackets, keyPackets = keyPackets[:list.count:list.count], keyPackets[list.count:]
+		}
+		for position := range list.count {
+			local, isValid := cutField(&packed)
+			if list.isSliced && isValid {
+				message.KeyPackets[position], isValid = cutField(&packed)
+			}
+			if !isValid || len(local) > address.MaxLength || position == list.count-1 && len(packed) > 0 {
+				return nil, fmt.Errorf("message %d of the batch has malformed recipients", index)
+			}
+			start := text.Len()
+			text.Write(local)
+			text.WriteByte('@')
+			text.WriteString(b.domain)
+			message.Recipients[position] = address.Address(text.String()[start:])
+		}
+	}
+	return b, nil
+}
+
+// cutField removes a field that has its length in front.
+func cutField(packed *[]byte) (field []byte, isValid bool) {
+	length, width := binary.Uvarint(*packed)
+	if width <= 0 || length > uint64(len(*packed)-width) {
+		return nil, false
+	}
+	end := width + int(length)
+	field, *packed = (*packed)[width:end:end], (*packed)[end:]
+	return field, true
+}
+
+// encodeReply returns the body of a response. A reason is written only where it differs
+// from the previous one.
+func encodeReply(reply queue.Reply) []byte {
+	fields := store.NewEncoder(streamVersion).PutUint(reply.Mark.Epoch).PutUint(reply.Mark.Sequence).PutUint(reply.SettleVersion).
+		PutUint(reply.Incarnation).PutBool(reply.HasForwardedAll).PutUint(uint64(len(reply.Exceptions)))
+	var previous queue.Exception
+	for _, exception := range reply.Exceptions {
+		fields.PutUint(exception.Sequence - previous.Sequence).PutUint(uint64(exception.Index)).PutUint(uint64(exception.Count))
+		if result := exception.Result; result == previous.Result {
+			fields.PutUint(0)
+		} else {
+			fields.PutUint(uint64(result.Code)).PutString(result.Reason[:min(len(result.Reason), maxReasonBytes)])
+		}
+		previous = exception
+	}
+	return fields.Bytes()
+}
+
+func decodeReply(body []byte) (queue.Reply, error) {
+	fields := store.NewDecoder(body, streamVersion)
+	reply := queue.Reply{
+		HasMark: true, Mark: queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, SettleVersion: fields.ReadUint(),
+		Incarnation: fields.ReadUint(), HasForwardedAll: fields.ReadBool(),
+	}
+	var exception queue.Exception
+	for range fields.ReadCount() {
+		step, index, count, code := fields.ReadUint(), fields.ReadUint(), fields.ReadUint(), fields.ReadUint()
+		if max(index, count) > queue.MaxBatchRecipients || code > 599 || len(reply.Exceptions) == queue.MaxBatchRecipients {
+			return queue.Reply{}, errors.New("response has too many results or an invalid code")
+		}
+		if exception.Sequence, exception.Index, exception.Count = exception.Sequence+step, int(index), int(count); code != 0 {
+			exception.Result = envelope.NewResult(int(code), dsn.SanitizeText(fields.ReadString()))
+		}
+		reply.Exceptions = append(reply.Exceptions, exception)
+	}
+	if err := fields.Finish(); err != nil {
+		return queue.Reply{}, fmt.Errorf("malformed response: %w", err)
+	}
+	return reply, nil
+}

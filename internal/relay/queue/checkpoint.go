@@ -1,0 +1,259 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// A checkpoint follows checkpointInterval after there is something to save, and then
+	// waits up to checkpointDelay for a commit that happens anyway.
+	checkpointInterval, checkpointDelay = 2 * time.Second, 25 * time.Second
+	// maxWindowAge is how long a slow destination can keep an entry in the log.
+	maxWindowAge = 30 * time.Second
+	// One checkpoint ends at any of these limits.
+	maxCheckpointEntries, maxCheckpointRows, maxCheckpointBytes = 4096, 1024, 4 << 20
+	// maxCopiedBytes is the size of the largest data that several rows each have a copy of.
+	maxCopiedBytes = 4 << 10
+)
+
+var backlogRowCount = counter.New("queue_rows", "Rows that the queue has written for lagging destinations and deferred recipients.")
+
+// checkpoint saves cursors, and removes the oldest entries from the log. The sections of
+// those that are still pending move to tableBacklog.
+type checkpoint struct {
+	streams map[*stream]*savedStream
+	entries []truncatedEntry
+	hasMore bool
+}
+
+type savedStream struct {
+	position    position
+	changeCount uint64
+	unreported  []*section
+	// added are the new rows, and rows the summary with them.
+	added []*entry
+	rows  rowSummary
+}
+
+type truncatedEntry struct {
+	entry   *entry
+	pending []*section
+}
+
+func (q *Queue) runCheckpoints(ctx context.Context) {
+	timeSource := q.options.ExpiryClock
+	for {
+		q.mutex.Lock()
+		isIdle := len(q.dirtyStreams) == 0
+		for kind := range q.windows {
+			isIdle = isIdle && len(q.windows[kind].entries) == 0
+		}
+		q.mutex.Unlock()
+		if isIdle && timeSource.WaitUntil(ctx, time.Time{}, q.wakeCheckpoint) != nil {
+			return
+		}
+		deadline := timeSource.Now().Add(checkpointInterval)
+		if timeSource.WaitUntil(ctx, deadline, q.hastenCheckpoint) != nil {
+			return
+		}
+		if !q.hasCheckpointWork() {
+			continue
+		}
+		var err error
+		if timeSource.Now().Before(deadline) {
+			err = q.options.Store.UpdateWithin(ctx, q.options.Slots.getRecordDelay(), q.writeCheckpoint)
+		} else {
+			err = q.commitLazily(ctx)
+		}
+		if err != nil {
+			q.logStoreError(ctx, err)
+			_ = timeSource.Sleep(ctx, checkpointInterval)
+		}
+	}
+}
+
+// commitLazily writes a checkpoint with the next commit of the store. It causes one
+// after checkpointDelay, when the checkpoint is hastened, and when ctx ends.
+func (q *Queue) commitLazily(ctx context.Context) error {
+	timeSource, database := q.options.ExpiryClock, q.options.Store
+	waiting, stopWaiting := context.WithCancel(ctx)
+	finished := make(chan error, 1)
+	go func() {
+		finished <- database.UpdateWithin(context.WithoutCancel(ctx), timeSource.ToRealDuration(checkpointDelay), q.writeCheckpoint)
+		stopWaiting()
+	}()
+	_ = timeSource.WaitUntil(waiting, timeSource.Now().Add(checkpointDelay), q.hastenCheckpoint)
+	for len(finished) == 0 {
+		// This can overtake the checkpoint, which then needs another.
+		_ = database.Update(context.WithoutCancel(ctx), func(*store.Tx) error { return nil })
+		select {
+		case err := <-finished:
+			return err
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return <-finished
+}
+
+// canTruncate reports whether e, the first entry of a window with byteCount, leaves the
+// log. The caller holds q.mutex.
+func canTruncate(e *entry, byteCount int64, now time.Time) bool {
+	if e.pendingCount == 0 || now.Sub(e.queuedAt) >= maxWindowAge || byteCount > streamLimits[e.getStream()].windowBytes {
+		return true
+	}
+	for index := range e.sections {
+		if s := e.sections[index].stream; e.Ticket.Sequence > s.cursor && s.failureCount == 0 && s.destination.downAt.IsZero() {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *Queue) hasCheckpointWork() bool {
+	now := q.options.ExpiryClock.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, w := range q.windows {
+		if len(w.entries) > 0 && canTruncate(w.entries[0], w.byteCount, now) {
+			return true
+		}
+	}
+	return len(q.dirtyStreams) > 0
+}
+
+func (q *Queue) planCheckpoint() *checkpoint {
+	now := q.options.ExpiryClock.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	plan := &checkpoint{streams: make(map[*stream]*savedStream, len(q.dirtyStreams))}
+	addStream := func(s *stream) {
+		if plan.streams[s] == nil {
+			plan.streams[s] = &savedStream{position: s.position, changeCount: s.changeCount, unreported: s.unreported}
+		}
+	}
+	for s := range q.dirtyStreams {
+		addStream(s)
+	}
+	for _, w := range q.windows {
+		var rowCount, rowBytes int
+		for index, e := range w.entries {
+			if !canTruncate(e, w.byteCount, now) {
+				break
+			} else if index == maxCheckpointEntries || rowCount >= maxCheckpointRows || rowBytes >= maxCheckpointBytes/int(StreamCount) {
+				plan.hasMore = true
+				break
+			}
+			truncated := truncatedEntry{entry: e}
+			for index := 0; len(truncated.pending) < e.pendingCount; index++ {
+				if each := &e.sections[index]; e.Ticket.Sequence > each.stream.cursor {
+					truncated.pending = append(truncated.pending, each)
+					rowCount, rowBytes = rowCount+1, rowBytes+len(each.packed)+len(e.Envelope.Data)
+					addStream(each.stream)
+				}
+			}
+			plan.entries, w.byteCount = append(plan.entries, truncated), w.byteCount-e.memoryBytes
+		}
+	}
+	return plan
+}
+
+// writeCheckpoint must not run again before it has committed or failed.
+func (q *Queue) writeCheckpoint(tx *store.Tx) error {
+	plan := q.planCheckpoint()
+	for s, saved := range plan.streams {
+		if err := q.reportDelivered(tx, s, saved.unreported); err != nil {
+			return err
+		}
+	}
+	for _, truncated := range plan.entries {
+		if err := plan.truncateEntry(tx, truncated); err != nil {
+			return err
+		}
+	}
+	for s, saved := range plan.streams {
+		row, err := updateStreamRow(tx, s.destination.domain, s.kind, func(row *streamRow) error {
+			// A settlement of the same commit has saved a later position.
+			if row.settleVersion <= saved.position.settleVersion {
+				row.position = saved.position
+			}
+			for _, added := range saved.added {
+				if row.rows.lastSequence = added.Ticket.Sequence; row.rows.backlog.recipients == 0 {
+					row.rows.firstSequence, row.rows.firstQueuedAt = added.Ticket.Sequence, added.queuedAt
+				}
+				row.rows.backlog.addSection(&added.sections[0], 1)
+			}
+			return nil
+		})
+		if saved.rows = row.rows; err != nil {
+			return err
+		}
+	}
+	tx.OnCommit(func() { q.applyCheckpoint(plan) })
+	return nil
+}
+
+func (plan *checkpoint) truncateEntry(tx *store.Tx, truncated truncatedEntry) error {
+	message, sharerCount := truncated.entry.Envelope, len(truncated.pending)
+	var err error
+	switch {
+	case message.HasBody():
+		err = tx.RetainBlob(message.Body.ID, sharerCount)
+	case sharerCount > 1 && len(message.Data) > maxCopiedBytes && tx.CheckSpace() == nil:
+		message.Body.ID, err = tx.PutBlob(message.Data, sharerCount)
+		message.Body.Size, message.Data = int64(len(message.Data)), nil
+	}
+	for _, pending := range truncated.pending {
+		s, row := pending.stream, pending.buildRow(message, sharerCount)
+		tx.Set(buildStreamKey(tableBacklog, s.destination.domain, s.kind).AppendUint64(row.Ticket.Sequence), row.encode())
+		plan.streams[s].added = append(plan.streams[s].added, row)
+		err = errors.Join(err, addUsage(tx, row.getAccount(), row.charge))
+	}
+	backlogRowCount.Add(sharerCount)
+	tx.Delete(buildLogKey(truncated.entry))
+	return errors.Join(err, truncated.entry.releaseBody(tx))
+}
+
+func (q *Queue) applyCheckpoint(plan *checkpoint) {
+	now := q.options.ExpiryClock.Now()
+	var settled []*entry
+	q.mutex.Lock()
+	for _, truncated := range plan.entries {
+		e := truncated.entry
+		w := &q.windows[e.getStream()]
+		w.entries[0] = nil
+		w.entries, w.byteCount = w.entries[1:], w.byteCount-e.memoryBytes
+		for index := range e.sections {
+			e.sections[index].stream.windowCount--
+		}
+		if charged := e.getAccount(); charged.owner != "" {
+			if q.windowUsage[charged] -= e.charge; q.windowUsage[charged] == 0 {
+				delete(q.windowUsage, charged)
+			}
+		}
+	}
+	for s, saved := range plan.streams {
+		if s.changeCount == saved.changeCount && s.settleVersion == saved.position.settleVersion {
+			delete(q.dirtyStreams, s)
+		}
+		for len(s.unreported) > 0 && s.unreported[0].getSequence() <= saved.position.cursor {
+			s.unreported = s.unreported[1:]
+		}
+		if len(s.unreported) == 0 {
+			s.unreported = nil
+		}
+		if s.rows = saved.rows; len(saved.added) > 0 {
+			settled = s.dropSections(saved.rows.lastSequence, settled)
+			q.schedule(s.destination, now)
+		}
+	}
+	q.mutex.Unlock()
+	if plan.hasMore {
+		signalWake(q.hastenCheckpoint)
+	}
+	q.watchers.notifyEntries(settled)
+}

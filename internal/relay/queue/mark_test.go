@@ -1,0 +1,280 @@
+package queue
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+func (f *fixture) listAffected() (tickets []Ticket) {
+	f.requireNoError(f.store.Update(f.t.(*testing.T).Context(), func(tx *store.Tx) (err error) {
+		tickets, err = f.queue.ListAffected(tx, sender)
+		return err
+	}))
+	return tickets
+}
+
+func TestMarkCompletesDeliveriesAfterACrashAndTheEndOfTheLease(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.useRemote(two, func(r *remote) { r.isDead, f.replyCodes[bob] = true, 550 })
+		f.useRemote(one, func(r *remote) { r.losesReplies = true })
+		ticket := f.enqueueLeased("text", alice, bob, carol)
+		time.Sleep(3 * time.Minute)
+		f.restartOnDisk(f.copyDisk())
+		time.Sleep(time.Second)
+		f.requireProgress(ticket, "pending[one.test two.test]down[one.test two.test]")
+		f.modify(func() { f.remotes[one].losesReplies, f.remotes[two].isDead = false, false })
+		f.requireEmpty()
+		f.requireProgress(ticket, "skipped[two.test]exceptions[bob@one.test:550]")
+		f.requireCopies("text", 1, alice)
+		f.requireCopies("text", 0, carol)
+	})
+}
+
+func TestLeasedRecipientIsNotRetriedExceptAsAWholeMessage(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.modify(func() { f.replyCodes[alice], f.replyCodes[bob] = 452, envelope.CodeSendWhole })
+		f.useRemote(two, func(r *remote) { r.isUnknown = true })
+		ticket := f.enqueueLeased("text", alice, bob, carol)
+		time.Sleep(5 * time.Second)
+		f.modify(func() { clear(f.replyCodes) })
+		f.requireEmpty()
+		f.requireProgress(ticket, "exceptions[alice@one.test:452 carol@two.test:550]")
+		f.requireCopies("text", 1, bob)
+	})
+}
+
+func TestLeaseEndsAlthoughTheWallClockIsSetBack(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.useRemote(one, func(r *remote) { r.isDead = true })
+		ticket := f.enqueueLeased("text", alice)
+		f.clock.Step(-time.Hour)
+		time.Sleep(3 * time.Minute)
+		f.useRemote(one, func(r *remote) { r.isDead = false })
+		f.requireEmpty()
+		f.requireProgress(ticket, "skipped[one.test]")
+	})
+}
+
+func TestRestoredDestinationRevealsWhatItLostWithoutNewMail(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		kept := f.enqueue(envelope.Update, "kept", alice)
+		time.Sleep(time.Minute)
+		var backup remoteDisk
+		f.useRemote(one, func(r *remote) { backup = r.clone() })
+		lost, elsewhere := f.enqueue(envelope.Update, "lost", alice, carol), f.enqueue(envelope.Update, "elsewhere", carol)
+		f.requireEmpty()
+		f.restart()
+		time.Sleep(2 * time.Minute)
+		f.useRemote(one, func(r *remote) { r.remoteDisk, r.incarnation = backup, 2; clear(f.notified) })
+		time.Sleep(probeInterval + time.Second)
+		resent := f.enqueue(envelope.Update, "resent", alice)
+		f.requireEmpty()
+		f.restart()
+		f.requireProgress(lost, "lost[one.test]")
+		for _, ticket := range []Ticket{kept, elsewhere, resent} {
+			f.requireProgress(ticket, "")
+		}
+		if affected := f.listAffected(); !slices.Equal(affected, []Ticket{lost}) || f.notified[lost] == 0 || f.notified[kept] > 0 {
+			t.Errorf("ListAffected returned %v and %v were notified, expected %v", affected, f.notified, lost)
+		}
+	})
+}
+
+func TestDeathIsReportedAfterTenMinutesAndACleanShutdownIsMarked(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		forwarded := f.enqueue(envelope.Update, "forwarded", alice)
+		time.Sleep(time.Minute)
+		f.useRemote(one, func(r *remote) { r.isDone = true })
+		f.queue.NoteContact(one)
+		time.Sleep(time.Second)
+		late := f.enqueue(envelope.Update, "late", alice)
+		time.Sleep(time.Minute)
+		f.useRemote(one, func(r *remote) { r.isDead = true })
+		time.Sleep(OutageThreshold)
+		if affected := f.listAffected(); len(affected) > 0 {
+			t.Errorf("ListAffected returned %v before OutageThreshold", affected)
+		}
+		time.Sleep(probeInterval)
+		f.requireProgress(forwarded, "down[one.test]forwarded[one.test]")
+		f.requireProgress(late, "down[one.test]")
+		if affected := f.listAffected(); !slices.Contains(affected, late) {
+			t.Errorf("ListAffected returned %v, expected %v", affected, late)
+		}
+	})
+}
+
+// The old disk lacks the refusal, so the mark above it must confirm nothing.
+func TestOldDiskTrustsNoMarkAboveExceptionsThatItLacks(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.useRemote(one, func(r *remote) { r.isDead, f.replyCodes[bob] = true, 550 })
+		var tickets []Ticket
+		for index := range streamLimits[StreamChat].batchMessages + 1 {
+			tickets = append(tickets, f.enqueue(envelope.Chat, fmt.Sprint(index), bob))
+		}
+		backup := f.copyDisk()
+		f.useRemote(one, func(r *remote) { r.isDead = false })
+		f.requireEmpty()
+		erased := f.enqueue(envelope.Chat, "erased", carol)
+		f.restartOnDisk(backup)
+		f.enqueue(envelope.Chat, "same sequence", carol)
+		f.requireEmpty()
+		f.requireProgress(tickets[0], "exceptions[bob@one.test:550]")
+		f.requireCopies("same", 1, carol)
+		if _, err := f.tryGetProgress(erased); !errors.Is(err, ErrUnknownTicket) {
+			t.Errorf("GetProgress of an erased ticket returned %v, expected ErrUnknownTicket", err)
+		}
+	})
+}
+
+func TestOldViewShowsNoDeliveryWhoseRefusalItLacks(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.modify(func() { f.replyCodes[bob] = 550 })
+		delivered := f.enqueueLeased("delivered", alice)
+		time.Sleep(2 * f.batchDelay)
+		refused := f.enqueueLeased("refused", bob)
+		f.requireNoError(f.store.View(t.Context(), func(reader store.Reader) error {
+			time.Sleep(time.Minute)
+			first, firstErr := f.queue.GetProgress(reader, sender, delivered)
+			second, secondErr := f.queue.GetProgress(reader, sender, refused)
+			if !first.IsSettled() || second.IsSettled() {
+				t.Errorf("the old view shows %+v and %+v, expected only the second as pending", first, second)
+			}
+			return errors.Join(firstErr, secondErr)
+		}))
+	})
+}
+
+type modelMessage struct {
+	text       string
+	ticket     Ticket
+	recipients []address.Address
+	isLeased   bool
+}
+
+// listClaimed returns the recipients who have the message according to its progress.
+func (m modelMessage) listClaimed(f *fixture) (claimed []address.Address, progress Progress) {
+	progress, err := f.tryGetProgress(m.ticket)
+	if errors.Is(err, ErrUnknownTicket) {
+		return nil, progress
+	}
+	f.requireNoError(err)
+	for _, recipient := range m.recipients {
+		if _, isException := progress.Exceptions[recipient]; !isException && !slices.Contains(slices.Concat(progress.Pending, progress.Skipped, progress.Lost), recipient.Domain()) {
+			claimed = append(claimed, recipient)
+		}
+	}
+	return claimed, progress
+}
+
+// Progress never overstates, except between a destination's restore and its next probe.
+// Without restores it is exact in the end, and nothing is repeated or lost.
+func TestProgressMatchesTheDestinationsUnderFaults(t *testing.T) {
+	domains := rapid.SampledFrom([]string{one, two})
+	recipients := rapid.SampledFrom([]address.Address{alice, bob, carol, "dave@" + two, "erin@" + localDomain})
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			f := newFixture(t)
+			defer f.close()
+			var messages []modelMessage
+			var ownBackup *vfs.MemFS
+			var hasRestored, hasRestoredRemote bool
+			backups, mayRestore := map[string]remoteDisk{}, rapid.Bool().Draw(t, "mayRestore")
+			checkClaims := func() {
+				for _, message := range messages {
+					claimed, _ := message.listClaimed(f)
+					for _, recipient := range claimed {
+						if f.countCopies(message.text, recipient) == 0 {
+							t.Fatalf("progress says that %s has message %s", recipient, message.text)
+						}
+					}
+				}
+			}
+			toggleFlag := func(getFlag func(*remote) *bool) func(*rapid.T) {
+				return func(t *rapid.T) {
+					f.useRemote(domains.Draw(t, "domain"), func(r *remote) { *getFlag(r) = !*getFlag(r) })
+				}
+			}
+			appendMessage := func(t *rapid.T) {
+				message := modelMessage{text: fmt.Sprint(len(messages)), recipients: rapid.SliceOfNDistinct(recipients, 1, 4, rapid.ID).Draw(t, "recipients")}
+				terms := Terms{Owner: sender, IsTracked: true, Origin: Origin{KindDrain, []byte(message.text)}}
+				if message.isLeased = rapid.Bool().Draw(t, "isLeased"); message.isLeased {
+					terms = Terms{Owner: sender, IsTracked: true, NotAfter: f.clock.Now().Add(2 * time.Minute)}
+				}
+				class, size := envelope.Class(rapid.IntRange(0, 1).Draw(t, "class")), rapid.SampledFrom([]int{0, 0, maxCopiedBytes + 1, SmallBytes + 1}).Draw(t, "size")
+				var err error
+				message.ticket, err = f.tryAppend(buildMessage(class, message.text, size, message.recipients...), terms)
+				f.requireNoError(err)
+				messages = append(messages, message)
+			}
+			wait := func(t *rapid.T) {
+				time.Sleep(rapid.SampledFrom([]time.Duration{time.Millisecond, time.Second, 10 * time.Second, 3 * time.Minute}).Draw(t, "duration"))
+			}
+			t.Repeat(map[string]func(*rapid.T){
+				"append": appendMessage, "append again": appendMessage, "wait": wait, "wait again": wait,
+				"toggle death":   toggleFlag(func(r *remote) *bool { return &r.isDead }),
+				"toggle silence": toggleFlag(func(r *remote) *bool { return &r.isSilent }),
+				"toggle replies": toggleFlag(func(r *remote) *bool { return &r.losesReplies }),
+				"toggle mailbox": func(t *rapid.T) {
+					recipient := recipients.Draw(t, "recipient")
+					f.modify(func() { f.replyCodes[recipient] = 452 - f.replyCodes[recipient] })
+				},
+				"restart":    func(*rapid.T) { f.restart() },
+				"power loss": func(*rapid.T) { f.restartOnDisk(f.copyDisk()) },
+				"back up or restore": func(t *rapid.T) {
+					switch domain, isOwn := domains.Draw(t, "domain"), rapid.Bool().Draw(t, "isOwn"); {
+					case !mayRestore:
+						t.Skip()
+					case isOwn && ownBackup == nil:
+						ownBackup = f.copyDisk()
+					case isOwn && !hasRestoredRemote:
+						f.restartOnDisk(ownBackup)
+						ownBackup, hasRestored = nil, true
+					case backups[domain].copyCounts == nil:
+						f.useRemote(domain, func(r *remote) { backups[domain] = r.clone() })
+					case !hasRestored || hasRestoredRemote:
+						f.useRemote(domain, func(r *remote) { r.remoteDisk, r.incarnation = backups[domain], r.incarnation+1 })
+						delete(backups, domain)
+						hasRestored, hasRestoredRemote = true, true
+					}
+				},
+				"": func(*rapid.T) {
+					if !hasRestoredRemote {
+						checkClaims()
+					}
+				},
+			})
+			f.modify(func() {
+				for _, r := range f.remotes {
+					r.isDead, r.isSilent, r.losesReplies = false, false, false
+				}
+				clear(f.replyCodes)
+			})
+			time.Sleep(15 * time.Minute)
+			f.requireEmpty()
+			checkClaims()
+			for _, message := range messages {
+				claimed, progress := message.listClaimed(f)
+				if !progress.IsSettled() || !hasRestored && len(progress.Lost) > 0 {
+					t.Fatalf("message %s ends with %+v", message.text, progress)
+				}
+				for _, recipient := range message.recipients {
+					count, outcomes := f.countCopies(message.text, recipient), f.formatOutcomes(message.text, recipient)
+					expectedOutcomes := []string{"[delivered]", "[deferred delivered]", "[delayed delivered]", "[deferred delayed delivered]"}
+					if !hasRestored && (count > 1 || slices.Contains(claimed, recipient) != (count == 1) || !message.isLeased && !slices.Contains(expectedOutcomes, outcomes)) {
+						t.Fatalf("%s has %d copies of message %s, with the outcomes %s and %+v", recipient, count, message.text, outcomes, progress)
+					}
+				}
+			}
+		})
+	})
+}

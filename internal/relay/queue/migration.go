@@ -1,0 +1,60 @@
+package queue
+
+import (
+	"fmt"
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+// Migration turns the queue of store format 2, with one row per message and domain, into
+// retries that are due in the order of their creation.
+func Migration() store.Migration {
+	return store.Migration{Name: "queue", Step: func(tx *store.Tx, cursor []byte) (next []byte, err error) {
+		lower, rowCount := store.NewKey(tableFormat2Ready), 0
+		if len(cursor) > 0 {
+			lower = cursor
+		}
+		err = tx.Scan(lower, store.NewKey(tableFormat2Retry).End(), func(key, value []byte) (bool, error) {
+			if rowCount++; rowCount > maxPageEntries {
+				next = slices.Clone(key)
+				return false, nil
+			}
+			row, err := decodeFormat2Entry(value)
+			if err != nil {
+				return false, err
+			}
+			tx.Delete(key)
+			_, err = writeRetryRow(tx, row, row.createdAt)
+			return true, err
+		})
+		return next, err
+	}}
+}
+
+// decodeFormat2Entry returns a row that takes over the reference to the data.
+func decodeFormat2Entry(value []byte) (*entry, error) {
+	const version = 2
+	row, e := store.NewDecoder(value, version), &entry{}
+	domain := row.ReadString()
+	e.createdAt = row.ReadTime()
+	message := envelope.Envelope{Body: store.Body{ID: store.BlobID(row.ReadUint()), Size: int64(row.ReadUint())}}
+	e.terms.Origin = Origin{Kind(row.ReadUint()), row.ReadBytes()}
+	row.ReadTime() // The retry time.
+	e.retryCount, e.reported = int(row.ReadUint()), deferral(row.ReadUint())
+	message.From, message.Class, message.IsForwarded = address.Address(row.ReadString()), envelope.Class(row.ReadUint()), row.ReadBool()
+	message.SourceDomain, message.DeduplicationKey = row.ReadString(), row.ReadBytes()
+	e.Envelope, e.Date, e.IsSliced = message, e.createdAt, row.ReadBool()
+	for range row.ReadCount() {
+		if message.Recipients = append(message.Recipients, address.Address(row.ReadString())); e.IsSliced {
+			message.KeyPackets = append(message.KeyPackets, row.ReadBytes())
+		}
+	}
+	if err := row.Finish(); err != nil {
+		return nil, fmt.Errorf("decode queue entry of format 2: %w", err)
+	}
+	pending := section{entry: e, domain: []byte(domain), count: len(message.Recipients), packed: PackRecipients(nil, message, nil)}
+	return pending.buildRow(e.Envelope, 1), nil
+}

@@ -1,0 +1,207 @@
+package queue
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/envelope"
+)
+
+// Stream is a kind of mail that is sent in order, one batch at a time, and delays
+// no other kind. Its values are stored on disk, and are wire format.
+type Stream byte
+
+// The streams to each destination.
+const (
+	// StreamChat has chat of up to SmallBytes.
+	StreamChat Stream = iota
+	// StreamUpdate has updates of up to MediumBytes.
+	StreamUpdate
+	// StreamMedium has the other messages of up to MediumBytes.
+	StreamMedium
+	// StreamLarge has the rest, with one message in each batch.
+	StreamLarge
+	StreamCount
+)
+
+// The sizes that separate the streams.
+const (
+	SmallBytes  = 48 << 10
+	MediumBytes = 1 << 20
+)
+
+// Limits of a Batch. Its first message may exceed MaxBatchBytes.
+const (
+	// MaxMessageRecipients is the limit per transaction of stock relays.
+	MaxMessageRecipients = 1000
+	MaxBatchRecipients   = 8192
+	MaxBatchBytes        = 2 << 20
+)
+
+// ReasonDamaged defers a message whose data cannot be read.
+const ReasonDamaged = "4.3.0 the message is damaged on the sending relay"
+
+// streamLimits has the limits of each Stream.
+var streamLimits = [StreamCount]struct {
+	// batchMessages keeps batches of whole messages short, since each costs a signature.
+	batchMessages, batchBytes int
+	// windowBytes bounds the log in memory, and ownerBytes what one owner has queued.
+	windowBytes, ownerBytes int64
+}{
+	StreamChat:   {64, 256 << 10, 16 << 20, 64 << 20},
+	StreamUpdate: {MaxBatchRecipients, MaxBatchBytes, 64 << 20, 64 << 20},
+	StreamMedium: {16, MaxBatchBytes, 4 << 20, 128 << 20},
+	StreamLarge:  {1, 0, 4 << 20, 256 << 20},
+}
+
+func selectStream(class envelope.Class, size int64) Stream {
+	switch {
+	case size > MediumBytes:
+		return StreamLarge
+	case class == envelope.Update:
+		return StreamUpdate
+	case size > SmallBytes:
+		return StreamMedium
+	}
+	return StreamChat
+}
+
+// Content is what a queued message has for all its destinations. It is immutable.
+type Content struct {
+	// Envelope has no Recipients or KeyPackets. Only in StreamLarge is its Data nil.
+	// Its Body, if any, stays valid during Transport.Deliver.
+	Envelope envelope.Envelope
+	Ticket   Ticket
+	// FirstTicket is the one that Append returned, which retries keep.
+	FirstTicket Ticket
+	// Date is the wall time at which the message was first queued.
+	Date     time.Time
+	IsSliced bool
+	// SendsWhole is set if the destination has answered with envelope.CodeSendWhole.
+	SendsWhole bool
+}
+
+// Message is a queued message with some of its recipients in one domain.
+type Message struct {
+	*Content
+	RecipientCount int
+	// PackedRecipients has each local part and, if IsSliced, its key packet. Each
+	// field has its length in front, as an unsigned varint.
+	PackedRecipients []byte
+}
+
+// PackRecipients appends the PackedRecipients for the recipients at indexes, or for all if
+// indexes is nil.
+func PackRecipients(buffer []byte, message envelope.Envelope, indexes []int) []byte {
+	count := len(indexes)
+	if indexes == nil {
+		count = len(message.Recipients)
+	}
+	for index := range count {
+		if indexes != nil {
+			index = indexes[index]
+		}
+		local := message.Recipients[index].Local()
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(local))), local...)
+		if message.IsSliced() {
+			buffer = append(binary.AppendUvarint(buffer, uint64(len(message.KeyPackets[index]))), message.KeyPackets[index]...)
+		}
+	}
+	return buffer
+}
+
+// Unpack returns the envelope with its recipients, who are in domain.
+func (m Message) Unpack(domain string) envelope.Envelope {
+	message, packed := m.Envelope, m.PackedRecipients
+	cutField := func() (field []byte) {
+		length, width := binary.Uvarint(packed)
+		if width <= 0 || length > uint64(len(packed)-width) {
+			return nil
+		}
+		end := width + int(length)
+		field, packed = packed[width:end:end], packed[end:]
+		return field
+	}
+	if message.Recipients = make([]address.Address, m.RecipientCount); m.IsSliced {
+		message.KeyPackets = make([][]byte, m.RecipientCount)
+	}
+	for index := range message.Recipients {
+		if message.Recipients[index] = address.Address(string(cutField()) + "@" + domain); m.IsSliced {
+			message.KeyPackets[index] = cutField()
+		}
+	}
+	return message
+}
+
+// Batch is the next messages of one stream. An empty one checks that the destination
+// answers, and reads its mark.
+type Batch struct {
+	Domain   string
+	Stream   Stream
+	Messages []Message
+	// Previous is the mark that the destination must have to accept the batch.
+	Previous Ticket
+	// SettleVersion is stored with the mark, and returned in Reply.
+	SettleVersion uint64
+	// HasBacklog is true if a full batch is waiting behind this one.
+	HasBacklog bool
+	// Memory, unless nil, is the reservation under which the batch is written.
+	Memory *budget.Reservation
+}
+
+// Exception is a result other than Delivered, for Count recipients of the message
+// whose ticket has Sequence, from the one at Index on.
+type Exception struct {
+	Sequence     uint64
+	Index, Count int
+	Result       envelope.Result
+}
+
+// AppendExceptions adds to exceptions the results of one message that are not Delivered.
+func AppendExceptions(exceptions []Exception, sequence uint64, results []envelope.Result) []Exception {
+	for index, result := range results {
+		switch {
+		case result.Status == envelope.Delivered:
+		case index > 0 && result == results[index-1]:
+			exceptions[len(exceptions)-1].Count++
+		default:
+			exceptions = append(exceptions, Exception{sequence, index, 1, result})
+		}
+	}
+	return exceptions
+}
+
+// Reply is the answer to a Batch.
+type Reply struct {
+	// Exceptions are in the order of the messages. With HasMark, they are those of
+	// the batch that set the mark.
+	Exceptions []Exception
+	// MessageCount is the number of messages, from the first on, that were sent. Without
+	// HasMark, each of them has a result.
+	MessageCount int
+	// IsUnknownDomain says that the domain does not exist, or accepts no mail.
+	IsUnknownDomain bool
+
+	// HasMark is true if the destination keeps marks. Mark is then the last ticket
+	// that it has, and SettleVersion that of the batch with that ticket.
+	HasMark       bool
+	Mark          Ticket
+	SettleVersion uint64
+	// Incarnation changes whenever the destination may have been restored.
+	Incarnation uint64
+	// HasForwardedAll is true if the destination is closing, and its drains have
+	// forwarded all mail that it confirmed before this batch was sent.
+	HasForwardedAll bool
+}
+
+// Transport carries messages to other relays.
+type Transport interface {
+	// Deliver sends batch. An error means that the destination as a whole is failing;
+	// the MessageCount and the Exceptions of the reply still apply. Without an error,
+	// a reply to messages has a positive MessageCount. Deliver must return
+	// soon after ctx ends.
+	Deliver(ctx context.Context, batch Batch) (Reply, error)
+}
