@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/tunnel"
 )
 
 // A forwarded connection carries the user's own TLS session, so it adds no
@@ -29,14 +30,42 @@ const (
 	leaderWaitTimeouts = 3
 )
 
+// tunnelHeader asks for a tunnel, whose streams have the headers of their users.
+// The leader accepts it with one byte. One of the previous release refuses it, and
+// gets a connection for each user.
+var tunnelHeader = append([]byte{0xff}, make([]byte, forwardHeaderLength-1)...)
+
+// Router passes users' connections to the leader. It is safe for concurrent use.
+type Router struct {
+	node *Node
+	// current holds one element, except while a goroutine opens a tunnel.
+	current chan leaderTunnel
+}
+
+// leaderTunnel is the result of the last attempt to open a tunnel.
+type leaderTunnel struct {
+	tunnel        *tunnel.Tunnel // nil after a failure
+	leaderContext context.Context
+	endedAt       time.Time
+}
+
+// NewRouter returns a Router whose tunnels end with the node.
+func (n *Node) NewRouter() *Router {
+	r := &Router{node: n, current: make(chan leaderTunnel, 1)}
+	r.current <- leaderTunnel{}
+	return r
+}
+
 // Route takes ownership of a user's connection, and has the leader serve it. It
 // returns at once. During an election the connection waits; if no leader
 // emerges, or the leader changes later, it is closed, so that the user tries
 // again, perhaps at another node.
-func (n *Node) Route(service network.Service, connection net.Conn) {
+func (r *Router) Route(service network.Service, connection net.Conn) {
+	n := r.node
 	go func() {
 		ctx, cancel := context.WithTimeout(n.ctx, leaderWaitTimeouts*n.getElectionTimeout())
 		defer cancel()
+		header := encodeForwardHeader(service, connection.RemoteAddr())
 		for {
 			state, err := n.waitForState(ctx, func(state *publishedState) bool { return state.Leader != 0 })
 			if err != nil {
@@ -47,7 +76,11 @@ func (n *Node) Route(service network.Service, connection net.Conn) {
 				n.options.Serve(service, connection)
 				return
 			}
-			if upstream, err := n.dialLeader(state, service, connection.RemoteAddr()); err == nil {
+			if shared := r.getTunnel(state); shared != nil {
+				if shared.Forward(header, connection) {
+					return
+				}
+			} else if upstream, err := n.dialLeader(state, header); err == nil {
 				joinConnections(state.leaderContext, connection, upstream)
 				return
 			}
@@ -56,7 +89,62 @@ func (n *Node) Route(service network.Service, connection net.Conn) {
 	}()
 }
 
-func (n *Node) dialLeader(state *publishedState, service network.Service, user net.Addr) (net.Conn, error) {
+// getTunnel returns nil if the leader has not accepted one. Callers that waited
+// for an attempt share its result.
+func (r *Router) getTunnel(state *publishedState) *tunnel.Tunnel {
+	calledAt := time.Now()
+	current := <-r.current
+	defer func() { r.current <- current }()
+	if state.leaderContext.Err() != nil {
+		return nil
+	}
+	isUsable := current.tunnel != nil && !current.tunnel.IsClosed()
+	if current.leaderContext != state.leaderContext || !isUsable && !current.endedAt.After(calledAt) {
+		current = leaderTunnel{r.node.openTunnel(state), state.leaderContext, time.Now()}
+	}
+	return current.tunnel
+}
+
+func (n *Node) openTunnel(state *publishedState) *tunnel.Tunnel {
+	upstream, err := n.dialLeader(state, tunnelHeader)
+	if err != nil {
+		return nil
+	}
+	closeUpstream := closeWhenDone(state.leaderContext, upstream)
+	if _, err := io.ReadFull(&timeoutConn{Conn: upstream, readTimeout: peerTimeout}, make([]byte, 1)); err != nil {
+		closeUpstream()
+		return nil
+	}
+	opened := tunnel.New(network.UseRawSystemCalls(upstream))
+	go func() {
+		defer closeUpstream()
+		n.logger.Debug("the tunnel to the leader ended", "error", opened.Run(nil))
+	}()
+	return opened
+}
+
+// serveTunnel is the leader's end of openTunnel.
+func (n *Node) serveTunnel(ctx context.Context, connection net.Conn) error {
+	defer closeWhenDone(ctx, connection)()
+	if _, err := connection.Write([]byte{1}); err != nil {
+		return err
+	}
+	return tunnel.New(network.UseRawSystemCalls(connection)).Run(func(header []byte, stream net.Conn) {
+		if n.serveUser(header, stream) != nil {
+			stream.Close()
+		}
+	})
+}
+
+func (n *Node) serveUser(header []byte, connection net.Conn) error {
+	service, user, err := decodeForwardHeader(header)
+	if err == nil {
+		n.options.Serve(service, forwardedConn{connection, user})
+	}
+	return err
+}
+
+func (n *Node) dialLeader(state *publishedState, header []byte) (net.Conn, error) {
 	upstream, err := n.dialPeer(state.leaderContext, state.Leader, kindForward)
 	if err != nil {
 		return nil, err
@@ -65,8 +153,7 @@ func (n *Node) dialLeader(state *publishedState, service network.Service, user n
 	defer stop()
 	nonce := make([]byte, nonceLength)
 	if _, err = io.ReadFull(&timeoutConn{Conn: upstream, readTimeout: peerTimeout}, nonce); err == nil {
-		header := encodeForwardHeader(service, user)
-		_, err = upstream.Write(append(header, n.signForwardHeader(nonce, header)...))
+		_, err = upstream.Write(slices.Concat(header, n.signForwardHeader(nonce, header)))
 	}
 	if err = errors.Join(err, upstream.SetDeadline(time.Time{})); err != nil {
 		upstream.Close()
@@ -77,7 +164,8 @@ func (n *Node) dialLeader(state *publishedState, service network.Service, user n
 
 // serveForwarded is the leader's end of dialLeader.
 func (n *Node) serveForwarded(connection net.Conn) error {
-	if n.state.Load().Leader != n.id {
+	state := n.state.Load()
+	if state.Leader != n.id {
 		return ErrNotLeader
 	}
 	nonce := make([]byte, nonceLength)
@@ -93,12 +181,13 @@ func (n *Node) serveForwarded(connection net.Conn) error {
 	if !hmac.Equal(signed[forwardHeaderLength:], n.signForwardHeader(nonce, header)) {
 		return errors.New("a forwarded connection is not authenticated by the cluster's secret")
 	}
-	service, user, err := decodeForwardHeader(header)
-	if err = errors.Join(err, connection.SetDeadline(time.Time{})); err != nil {
+	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	n.options.Serve(service, forwardedConn{connection, user})
-	return nil
+	if slices.Equal(header, tunnelHeader) {
+		return n.serveTunnel(state.leaderContext, connection)
+	}
+	return n.serveUser(header, connection)
 }
 
 func (n *Node) signForwardHeader(nonce, header []byte) []byte {
@@ -117,10 +206,12 @@ func encodeForwardHeader(service network.Service, user net.Addr) []byte {
 	return slices.Concat([]byte{byte(service)}, ip[:], []byte{byte(userAddress.Port() >> 8), byte(userAddress.Port())})
 }
 
-// decodeForwardHeader reads a header of forwardHeaderLength bytes.
 func decodeForwardHeader(header []byte) (network.Service, net.Addr, error) {
+	if len(header) != forwardHeaderLength {
+		return 0, nil, fmt.Errorf("a forwarded connection has a header of %d bytes, expected %d", len(header), forwardHeaderLength)
+	}
 	service := network.Service(header[0])
-	if !slices.Contains(network.Services(), service) {
+	if !slices.Contains(network.Services(), service) && service != network.SubmissionSTARTTLS {
 		return 0, nil, fmt.Errorf("a forwarded connection names unknown service %d", header[0])
 	}
 	ip := netip.AddrFrom16([16]byte(header[1:17])).Unmap()

@@ -244,7 +244,7 @@ func TestFollowerForwardsConnectionWithUserAddress(t *testing.T) {
 		defer user.Close()
 		accepted, err := public.Accept()
 		requireNoError(t, err)
-		c.getNode(follower).Route(network.IMAP, accepted)
+		c.getNode(follower).NewRouter().Route(network.IMAP, accepted)
 		fmt.Fprint(user, "hello")
 		requireNoError(t, user.(*net.TCPConn).CloseWrite())
 		reply, _ := io.ReadAll(user)

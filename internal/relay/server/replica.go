@@ -57,7 +57,13 @@ func (s *Server) startNode(membership replica.Membership, clusterSocket net.List
 	}
 	options := buildReplicaOptions(s.config, s.options)
 	options.Membership, options.Listener, options.IsFounder = membership, clusterSocket, isFounder
-	options.Serve = func(service network.Service, connection net.Conn) { queues[service].Offer(connection) }
+	options.Serve = func(service network.Service, connection net.Conn) {
+		if queue := queues[service]; queue != nil {
+			queue.Offer(connection)
+		} else {
+			connection.Close() // Only another node has this port.
+		}
+	}
 	options.CallHandlers = s.listCallHandlers()
 	options.Lead = func(ctx context.Context, database *store.Store) error {
 		if err := prepareStore(ctx, database, s.config.Domain); err != nil {
@@ -80,20 +86,21 @@ func (s *Server) startNode(membership replica.Membership, clusterSocket net.List
 			s.markDone()
 		}
 	}()
+	router := node.NewRouter()
 	for service, socket := range s.sockets {
-		go routeConnections(socket.Attach(), service, node)
+		go routeConnections(socket.Attach(), service, router)
 	}
 	return nil
 }
 
 // routeConnections returns when socket is closed.
-func routeConnections(socket net.Listener, service network.Service, node *replica.Node) {
+func routeConnections(socket net.Listener, service network.Service, router *replica.Router) {
 	for {
 		connection, err := socket.Accept()
 		if err != nil {
 			return
 		}
-		node.Route(service, connection)
+		router.Route(service, connection)
 	}
 }
 
