@@ -217,3 +217,23 @@ func SetForward(ctx context.Context, directory string, forward Forward) (Forward
 func GetStatus(ctx context.Context, directory string) (Status, error) {
 	return server.GetStatus(ctx, directory)
 }
+
+// Census has the figures of a Status that need a pass over all accounts.
+type Census = server.Census
+
+// Verdict says whether the relay can be switched off permanently.
+type Verdict = server.Verdict
+
+// GetFullStatus is [GetStatus] with the problems, the census and the verdict.
+func GetFullStatus(ctx context.Context, directory string) (Status, error) {
+	return server.GetFullStatus(ctx, directory)
+}
+
+// Page is a public page that the operator writes.
+type Page = server.Page
+
+// ShrinkOptions configure Server.Shrink.
+type ShrinkOptions = server.ShrinkOptions
+
+// ShrinkResult is the result of Server.Shrink.
+type ShrinkResult = server.ShrinkResult

@@ -32,8 +32,8 @@ func newRelayCommand(app *application) *cobra.Command {
 	parent := newParentCommand("relay", "Set up, run and inspect a relay",
 		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand(),
 		commands.newCheckCommand(), commands.newDNSCommand(), commands.newShutdownCommand(), commands.newForwardCommand(),
-		commands.newSignUpCommand(), commands.newInviteCommand(),
-		commands.newBackupCommand(), commands.newRestoreCommand(), commands.newNodeCommand())
+		commands.newSignUpCommand(), commands.newInviteCommand(), commands.newPageCommand(),
+		commands.newBackupCommand(), commands.newRestoreCommand(), commands.newAcceptDamageCommand(), commands.newNodeCommand())
 	parent.PersistentFlags().StringVar(&commands.directory, "dir", "vostok-relay", "`DIR` with the relay's configuration, keys and store")
 	return parent
 }
@@ -154,11 +154,11 @@ func (c *relayCommands) printListeners(domain string, running *server.Server) er
 func (c *relayCommands) newStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "status",
-		Short:   "Show the users, drains and queues of the running relay",
+		Short:   "Show the users, queues and problems of the running relay, and whether it can be stopped",
 		Example: "  vostok relay status --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := server.GetStatus(command.Context(), c.directory)
+			status, err := server.GetFullStatus(command.Context(), c.directory)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -171,12 +171,20 @@ func (c *relayCommands) newStatusCommand() *cobra.Command {
 const maxPrintedDestinations = 20
 
 func printRelayStatus(w io.Writer, status server.Status) {
+	for _, problem := range status.Problems {
+		fmt.Fprintln(w, "Problem:", problem)
+	}
+	fmt.Fprintln(w, status.Verdict)
+	for _, reason := range status.Verdict.Reasons {
+		fmt.Fprintln(w, " ", reason)
+	}
+	if status.Verdict.Note != "" {
+		fmt.Fprintln(w, " ", status.Verdict.Note)
+	}
+	fmt.Fprintln(w)
 	if status.Cluster != nil {
 		printClusterStatus(w, *status.Cluster)
-		if !status.IsServing {
-			fmt.Fprintln(w, "The leader has the rest of the status.")
-			return
-		}
+		fmt.Fprintln(w)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, row := range status.Summarize() {

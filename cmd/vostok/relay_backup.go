@@ -34,6 +34,9 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := server.RecordBackup(c.directory); err != nil {
+				return fmt.Errorf("the backup is complete, but its time was not recorded: %w", err)
+			}
 			return c.app.printResult(summary, func(w io.Writer) {
 				fmt.Fprintf(w, "Backed up %s to %s (%s). The file holds the relay's private keys.\n",
 					summary.Domain, arguments[0], bytesize.Format(summary.Bytes))

@@ -125,6 +125,11 @@ func printClusterStatus(w io.Writer, status server.ClusterStatus) {
 		if state == "" {
 			state = fmt.Sprintf("term %d, applied entry %d, log %s", node.Term, node.AppliedIndex, bytesize.Format(node.LogBytes))
 		}
+		for _, condition := range []string{node.Damage, string(node.Unfit)} {
+			if condition != "" {
+				state += "; " + condition
+			}
+		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", node.Node, node.Address, node.Role, state)
 	}
 	_ = table.Flush() // w is a buffer in memory.

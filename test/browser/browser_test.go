@@ -4,9 +4,11 @@
 package browser
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"image/png"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,7 +23,11 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-const programTimeout = time.Minute
+const (
+	programTimeout = time.Minute
+	// phoneWidth is the narrowest window that Chromium opens.
+	phoneWidth, desktopWidth = 500, 1280
+)
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
@@ -58,12 +64,32 @@ type page struct {
 // With VOSTOK_SCREENSHOTS set to a directory, the screenshot is kept there.
 func openPage(t *testing.T, relays *relaytest.Network, name, url string) page {
 	t.Helper()
+	// A phone's screenshot must have an empty right margin, or the page scrolls sideways.
+	requireRightMargin(t, renderPage(t, relays, name+"-phone", url, phoneWidth).screenshot)
+	return renderPage(t, relays, name, url, desktopWidth)
+}
+
+func requireRightMargin(t *testing.T, path string) {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	screenshot, err := png.Decode(bytes.NewReader(content))
+	requireNoError(t, err)
+	for y, x := 0, screenshot.Bounds().Dx()-8; y < screenshot.Bounds().Dy(); y++ {
+		if screenshot.At(x, y) != screenshot.At(0, 0) {
+			t.Fatalf("%s has content in its right margin, at y = %d", path, y)
+		}
+	}
+}
+
+func renderPage(t *testing.T, relays *relaytest.Network, name, url string, width int) page {
+	t.Helper()
 	screenshot := filepath.Join(cmp.Or(os.Getenv("VOSTOK_SCREENSHOTS"), t.TempDir()), name+".png")
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--no-proxy-server", "--user-data-dir=" + t.TempDir(),
 		fmt.Sprintf("--host-resolver-rules=MAP relay1.test %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", relays.Addr(0, network.HTTPS)),
-		"--ignore-certificate-errors", "--enable-logging=stderr", "--window-size=800,1300", "--screenshot=" + screenshot, "--dump-dom",
+		"--ignore-certificate-errors", "--enable-logging=stderr", "--hide-scrollbars", fmt.Sprintf("--window-size=%d,1700", width), "--screenshot=" + screenshot, "--dump-dom",
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox") // Chromium refuses to run as root otherwise.
@@ -93,14 +119,14 @@ func announceShutdown(t *testing.T, relays *relaytest.Network) {
 func TestLandingPageInvitesUntilShutdown(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	open := openPage(t, relays, "landing", "https://relay1.test/")
-	open.requireTexts(`href="dcaccount:relay1.test"`, "vostok init relay1.test", "50 MiB")
+	open.requireTexts(`href="dcaccount:relay1.test"`, "vostok init relay1.test", "50 MiB", "https://delta.chat/download", "up to 60 days", "forwarded for 30 days")
 	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", open.screenshot); !strings.Contains(code, "dcaccount:relay1.test\n") || !strings.Contains(code, "a=postmaster%40relay1.test") {
 		t.Errorf("the QR codes on the screen read %q, expected both invitations", code)
 	}
 
 	announceShutdown(t, relays)
 	closing := openPage(t, relays, "landing-shutdown", "https://relay1.test/")
-	closing.requireTexts("shuts down on 4 March 2099", `href="https://relay2.test"`)
+	closing.requireTexts("shuts down on 4 March 2099, 00:00 UTC", `href="https://relay2.test"`)
 	if strings.Contains(closing.document, "dcaccount:") {
 		t.Error("a closing relay still shows the invitation")
 	}
@@ -120,10 +146,26 @@ func TestDashboardShowsMovesAndDelays(t *testing.T) {
 	})
 
 	dashboard := openPage(t, relays, "dashboard", "http://"+relays.Server(0).MonitoringAddr().String())
-	dashboard.requireTexts("1 of 2 users have moved", "1 in the last 24 hours", "<td>relay2.test</td><td>1</td><td>unreachable since")
+	dashboard.requireTexts("It is not safe to switch this relay off", "Active users who have not moved: 1.", "1 of 2 users have moved", "1 in the last 24 hours", "<td>relay2.test</td><td>1</td><td>unreachable since")
 	for _, login := range []api.Credentials{moved, remaining, target} {
 		if strings.Contains(dashboard.document, login.Address.Local()) {
 			t.Errorf("the dashboard names %s", login.Address)
 		}
 	}
+}
+
+func TestLandingPageStatesSmallLimitsAndAnEarlyShutdown(t *testing.T) {
+	relays := relaytest.Start(t, 1, relaytest.Options{Configure: func(config *relay.Config) {
+		config.Limits.MessageBytes, config.Retention.IdleAccount = 512<<10, relay.Duration(12*time.Hour)
+	}})
+	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().Add(121 * time.Hour)})
+	requireNoError(t, err)
+	_, err = relays.Server(0).SetPage(t.Context(), relay.Page{Name: "privacy", Content: []byte("\ufeffWe keep <b>no</b> logs.\r\nAsk us.\r\n")})
+	requireNoError(t, err)
+	landing := openPage(t, relays, "landing-small", "https://relay1.test/")
+	landing.requireTexts("512 KiB", "Deleted after 12 hours", "forwarded until the shutdown, in 5 days", `href="privacy"`)
+	if strings.Contains(landing.document, `href="contact"`) {
+		t.Error("the landing page links to a contact page that is not published")
+	}
+	openPage(t, relays, "privacy", "https://relay1.test/privacy").requireTexts(">We keep &lt;b&gt;no&lt;/b&gt; logs.\nAsk us.<")
 }

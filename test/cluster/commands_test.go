@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -138,4 +141,39 @@ func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
 	n.start(nodes[0])
 	nodes = nodes[:1]
 	waitForProblem("")
+}
+
+func TestNodeWithoutLeaderReportsIt(t *testing.T) {
+	t.Parallel()
+	n := newLocalNetwork(t)
+	config, err := os.ReadFile(filepath.Join(n.machines[0].directory, server.ConfigFileName))
+	requireNoError(t, err)
+	config = bytes.Replace(config, []byte("listen = ''"), fmt.Appendf(nil, "listen = '%s'", n.machines[0].formatAddress(clusterPort+2)), 1)
+	requireNoError(t, os.WriteFile(filepath.Join(n.machines[0].directory, server.ConfigFileName), config, 0o600))
+	n.start(n.machines[0])
+	n.grow()
+	index := n.waitUntilRedundant()
+	follower := n.machines[(index+1)%server.NodeCount]
+	waitForPage := func(path string, expected ...string) {
+		waitUntil(t, func() error {
+			response, err := http.Get("http://" + follower.formatAddress(clusterPort+2) + path)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			page, err := io.ReadAll(response.Body)
+			for _, text := range expected {
+				if !bytes.Contains(page, []byte(text)) {
+					return fmt.Errorf("%s lacks %q: %s", path, text, page)
+				}
+			}
+			return err
+		})
+	}
+	waitForPage("/", "It is safe to switch this relay off", "0 (0 active, 0 dormant)")
+	waitForPage("/metrics", "vostok_redundant 1", "vostok_replication_lag_entries", "vostok_healthy 1", "vostok_certificate_valid 1", "vostok_build_info")
+	n.stop(n.machines[index], syscall.SIGKILL)
+	n.stop(n.machines[(index+2)%server.NodeCount], syscall.SIGKILL)
+	waitForPage("/", "needs attention", "reaches no leader", "not redundant", "It is not safe to switch this relay off")
+	waitForPage("/metrics", "vostok_redundant 0", "vostok_healthy 0")
 }

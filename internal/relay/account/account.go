@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/drainorder"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -186,8 +187,11 @@ func (s *Service) insertAccount(tx *store.Tx, account Account) error {
 		}
 	}
 	putAccount(tx, account)
+	tx.OnCommit(func() { signUpCount.Add(1) })
 	return tx.AddUint(buildCountKey(account.State), 1)
 }
+
+var signUpCount = counter.New("sign_ups", "Accounts that were created.")
 
 // CheckNewAddress returns an error that wraps ErrDenied if no account on this
 // relay can have the address owner.

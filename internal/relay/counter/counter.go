@@ -15,8 +15,9 @@ type Counter struct {
 }
 
 var registry struct {
-	mutex    sync.Mutex
-	counters []*Counter
+	mutex      sync.Mutex
+	counters   []*Counter
+	histograms []*Histogram
 }
 
 // New registers a counter. Call it for a package-level variable. name is a

@@ -216,10 +216,14 @@ func Join(directory string, file JoinFile, configure func(*Config)) (Config, err
 
 // listCallHandlers returns what the other nodes can ask of this one.
 func (s *Server) listCallHandlers() map[string]replica.CallHandler {
-	return map[string]replica.CallHandler{callCertificate: replica.NewCallHandler(s.serveCertificate)}
+	return map[string]replica.CallHandler{
+		callCertificate: replica.NewCallHandler(s.serveCertificate),
+		callStatus:      replica.NewCallHandler(s.getLeaderStatus),
+	}
 }
 
 func (s *Server) addClusterRoutes(mux *http.ServeMux) {
+	s.addOperatorRoutes(mux)
 	handleAdminPost(mux, adminShrinkPath, s.Shrink)
 	handleAdminPost(mux, adminContinuePath, func(ctx context.Context, _ struct{}) (uint64, error) { return s.ContinueWithTwoNodes(ctx) })
 	mux.HandleFunc("POST "+adminGrowPath, func(writer http.ResponseWriter, request *http.Request) {

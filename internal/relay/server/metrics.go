@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"net/http"
+	"time"
 
+	"example.org/vostok/internal/relay/counter"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -33,10 +35,25 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		description := prometheus.NewDesc("vostok_"+name, help, labels[:len(labels)/2], nil)
 		metrics <- prometheus.MustNewConstMetric(description, kind, float64(value), labels[len(labels)/2:]...)
 	}
-	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	const gauge, total = prometheus.GaugeValue, prometheus.CounterValue
 	status, err := c.server.GetStatus(ctx)
 	send(gauge, "up", "1 if the relay could read its status.", convertToNumber(err == nil))
+	send(gauge, "healthy", "1 if /health succeeds.", convertToNumber(c.server.checkHealth(ctx) == nil))
+	send(gauge, "build_info", "Always 1, with the program's version as a label.", 1, "version", status.Version)
+	send(gauge, "certificate_expiry_timestamp_seconds", "End of the TLS certificate's validity, or 0.", convertToSeconds(status.CertificateExpiresAt))
+	send(gauge, "certificate_valid", "1 if clients accept this node's TLS certificate.", convertToNumber(status.CertificateProblem == ""))
+	send(gauge, "disk_free_bytes", "Free space on the disk of the relay's directory.", status.FreeDiskBytes)
+	send(gauge, "last_backup_timestamp_seconds", "End of the last backup on this node, or 0.", convertToSeconds(status.LastBackupAt))
+	for _, operation := range counter.List() {
+		send(total, operation.Name+"_total", operation.Description, operation.Get())
+	}
+	for _, histogram := range counter.ListHistograms() {
+		count, sum, buckets := histogram.Get()
+		description := prometheus.NewDesc("vostok_"+histogram.Name+"_seconds", histogram.Description, nil, nil)
+		metrics <- prometheus.MustNewConstHistogram(description, count, sum.Seconds(), buckets)
+	}
 	if status.Cluster != nil {
+		send(gauge, "replication_lag_entries", "Log entries that another node has applied and this one has not.", measureLag(*status.Cluster))
 		send(gauge, "leader", "1 on the node that serves.", convertToNumber(status.IsServing))
 		send(gauge, "redundant", "1 if any one node can be stopped.", convertToNumber(status.Cluster.IsRedundant()))
 	}
@@ -50,7 +67,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		send(gauge, "announcements", "Unfinished announcements by state.", count, "state", state)
 	}
 	for kind, count := range map[string]uint64{"connection": status.RefusedConnections, "login": status.RefusedLogins, "sign_up": status.RefusedSignUps} {
-		send(counter, "refusals_total", "Refusals by a limit.", count, "kind", kind)
+		send(total, "refusals_total", "Refusals by a limit.", count, "kind", kind)
 	}
 	for _, destination := range status.Destinations[:min(len(status.Destinations), maxDestinationSeries)] {
 		send(gauge, "destination_queued_deliveries", "Recipients in the longest queues.", destination.QueuedDeliveries, "domain", destination.Domain)
@@ -58,15 +75,25 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	send(gauge, "queued_deliveries", "Recipients in all queues.", status.QueuedDeliveries)
 	send(gauge, "drain_backlogs", "Drains with mail that is not yet in the queue.", status.DrainBacklogs)
-	send(counter, "drained_messages_total", "Chat messages that arrived for draining addresses.", status.DrainedMessages)
+	send(total, "drained_messages_total", "Chat messages that arrived for draining, retired and dormant addresses.", status.DrainedMessages)
 	send(gauge, "connections", "Open connections on the public ports.", status.Connections)
 	send(gauge, "store_bytes", "Size of the store on disk.", status.DiskBytes)
 	send(gauge, "compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.", status.CompactionDebtBytes)
-	send(gauge, "certificate_expiry_timestamp_seconds", "End of the TLS certificate's validity, or 0.", uint64(max(status.CertificateExpiresAt.Unix(), 0)))
+	send(gauge, "queue_age_seconds", "How long the oldest queued delivery that is not deferred has waited.", uint64(time.Duration(status.QueueAge)/time.Second))
 	if status.Shutdown != nil {
 		send(gauge, "shutdown_timestamp_seconds", "The announced date of the shutdown.", uint64(status.Shutdown.Date.Unix()))
 	}
 }
+
+func measureLag(status ClusterStatus) uint64 {
+	var latest uint64
+	for _, node := range status.Nodes {
+		latest = max(latest, node.AppliedIndex)
+	}
+	return latest - status.Nodes[status.Node-1].AppliedIndex
+}
+
+func convertToSeconds(moment time.Time) uint64 { return uint64(max(moment.Unix(), 0)) }
 
 func convertToNumber(value bool) uint64 {
 	if value {

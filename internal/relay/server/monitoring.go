@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -75,57 +74,70 @@ func (s *Server) requireKnownHost(next http.Handler) http.Handler {
 func (s *Server) buildDashboard() http.HandlerFunc {
 	page := website.ParsePage(dashboardText)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		status, err := s.GetStatus(request.Context())
+		status, err := s.GetFullStatus(request.Context())
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		movedCount := status.Drains + status.RetiredAddresses
+		var movedCount, userCount uint64
+		if census := status.Census; census != nil {
+			movedCount, userCount = census.MovedUsers, census.MovedUsers+census.ActiveUsers+census.DormantUsers
+		}
 		website.WritePage(writer, s.options.Logger, page, struct {
 			Status
 			MovedUsers, AllUsers uint64
-		}{status, movedCount, movedCount + status.RemainingUsers})
+		}{status, movedCount, userCount})
 	}
 }
 
 func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), healthTimeout)
-	defer cancel()
-	// A transaction that has started ignores ctx, and a stalled disk never ends it.
-	result := make(chan error, 1)
-	go func() { result <- s.checkHealth(ctx) }()
-	err := fmt.Errorf("the store has not answered within %v", healthTimeout)
-	select {
-	case err = <-result:
-	case <-ctx.Done():
-	}
-	if err != nil {
+	if err := s.checkHealth(request.Context()); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(writer, "ok")
 }
 
-// checkHealth returns nil if the relay can take mail: the store commits a write,
-// and the certificate is valid. A follower only needs a leader to pass it to.
+// checkHealth returns nil if this node can take mail: its data is intact, clients
+// accept its certificate, and the store commits a write. A follower only needs a
+// leader to pass the mail to. Each cause is one line of the error.
 func (s *Server) checkHealth(ctx context.Context) error {
-	status, err := s.GetStatus(ctx)
-	if err != nil {
-		return err
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	// A transaction that has started ignores ctx, and a stalled disk never ends it.
+	result := make(chan error, 1)
+	go func() { result <- s.checkStore(ctx) }()
+	err := fmt.Errorf("the store has not answered within %v", healthTimeout)
+	select {
+	case err = <-result:
+	case <-ctx.Done():
 	}
-	if err := s.certificates.Check(); err != nil {
-		return err
-	}
-	if !status.IsServing {
-		if !slices.ContainsFunc(status.Cluster.Nodes, func(node replica.NodeStatus) bool { return node.Role == replica.RoleLeader }) {
-			return errors.New("this node reaches no leader")
-		}
-		return nil
-	}
-	return s.useServices(func(*services) error {
+	return errors.Join(err, s.certificates.Check())
+}
+
+func (s *Server) checkStore(ctx context.Context) error {
+	err := s.useServices(func(*services) error {
 		return s.store.Update(ctx, func(tx *store.Tx) error {
 			tx.Set(store.NewKey(tableHealthProbe), nil)
 			return tx.CheckSpace()
 		})
 	})
+	if node := s.node.Load(); node != nil && errors.Is(err, ErrNotLeader) {
+		if err = nil; findOtherLeader(node.GetStatus()) == 0 {
+			err = errors.New("this node reaches no leader, so the relay takes no mail here")
+		}
+	}
+	for _, damage := range s.ListDamage(ctx) {
+		err = errors.Join(err, errors.New(damage))
+	}
+	return err
+}
+
+// findOtherLeader returns the node that status.Node follows and reaches, or 0.
+func findOtherLeader(status ClusterStatus) uint64 {
+	leader := status.Nodes[status.Node-1].Leader
+	if leader == 0 || leader == status.Node || status.Nodes[leader-1].Role != replica.RoleLeader {
+		return 0
+	}
+	return leader
 }

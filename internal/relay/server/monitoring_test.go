@@ -1,8 +1,13 @@
 package server_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
@@ -76,4 +82,54 @@ func TestHealthFailsWhenTheStoreCannotWrite(t *testing.T) {
 	requireResponse(t, relays, "localhost", "/health", http.StatusServiceUnavailable, "has not answered")
 	resumeDisk()
 	requireResponse(t, relays, "localhost", "/health", http.StatusOK, "ok")
+}
+
+func TestVerdictNamesEachReasonAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	waitForReasons := func(expected ...string) {
+		t.Helper()
+		relays.Restart(0)
+		relays.WaitUntil(fmt.Sprintf("the reasons are %q", expected), func() bool {
+			status, err := relays.Server(0).GetFullStatus(t.Context())
+			requireNoError(t, err)
+			return status.Verdict.IsSafeToStop == (len(expected) == 0) && slices.EqualFunc(status.Verdict.Reasons, expected, strings.Contains)
+		})
+	}
+	waitForReasons()
+	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
+	requireNoError(t, relays.SubmitMail(mover, relaytest.NewMail(t, mover.Address), mover.Address))
+	waitForReasons("told of a shutdown: 1", "not moved: 1", "fetched: 1")
+	relays.Stop(1)
+	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}})
+	requireNoError(t, err)
+	waitForReasons("fetched: 1", "reached a new address: 1", "forwarding has not ended: 1", "wait for other relays: 1")
+	relays.Restart(1)
+	requireNoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), mover.Address))
+	relays.WaitUntil("the mail has arrived", func() bool { return relays.GetStatus(0).DrainedMessages == 1 })
+	waitForReasons("forwarding has not ended: 1", "last 24 hours: 1")
+	relays.WaitUntil("the address is retired", func() bool {
+		relays.Clock().Jump(day)
+		return relays.GetStatus(0).RetiredAddresses == 1
+	})
+	waitForReasons()
+}
+
+func TestAlertRulesFireOnMetricsThatTheRelayHas(t *testing.T) {
+	t.Parallel()
+	rules, err := os.ReadFile("../../../contrib/vostok-alerts.yml")
+	requireNoError(t, err)
+	// TestNodeWithoutLeaderReportsIt in test/cluster has those of three nodes.
+	names := slices.DeleteFunc(regexp.MustCompile(`vostok_\w+`).FindAllString(string(rules), -1), func(name string) bool {
+		return name == "vostok_redundant" || name == "vostok_replication_lag_entries"
+	})
+	relays := relaytest.Start(t, 1, relaytest.Options{Configure: enableMonitoring})
+	requireResponse(t, relays, "localhost", "/metrics", http.StatusOK, append(names, "vostok_healthy 1", "vostok_sign_ups_total", "vostok_stored_messages_total")...)
+
+	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("promtool is not installed: run .ci/install-promtool")
+	}
+	if output, err := exec.Command("promtool", "test", "rules", "../../../contrib/vostok-alerts-test.yml").CombinedOutput(); err != nil {
+		t.Errorf("promtool: %v\n%s", err, output)
+	}
 }

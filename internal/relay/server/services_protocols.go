@@ -16,7 +16,6 @@ import (
 	"example.org/vostok/internal/relay/imapd"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/smtpd"
-	"example.org/vostok/internal/relay/website"
 )
 
 // ALPN identifiers with which Delta Chat reaches the mail protocols on the HTTPS port.
@@ -95,12 +94,7 @@ func (s *Server) buildHTTPHandler(set *services, apiHandler *httpd.Handler) http
 		mux.HandleFunc(path, apiHandler.ServeSignUp)
 	}
 	s.addIrohRoutes(mux)
-	mux.Handle("/", website.New(website.Options{
-		Domain: s.config.Domain, Gate: set.gate, Logger: s.options.Logger, GetSubscriptionLink: set.shutdown.GetInvitation,
-		IMAPPort: s.getPublicPort(network.IMAP), SubmissionPort: s.getPublicPort(network.Submission),
-		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
-		Drain: time.Duration(s.config.Retention.Drain), IdleAccount: time.Duration(s.config.Retention.IdleAccount),
-	}))
+	mux.Handle("/", s.buildWebsite(set))
 	mux.HandleFunc("POST "+federation.PathMXDeliv, set.receiver.ServeMXDeliv)
 	set.peers.Handle(peer.KindRecords, set.records.ServePeer)
 	return mux

@@ -1,20 +1,29 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
 	"time"
 
-	"example.org/vostok/internal/bytesize"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
+
+// lastBackupFileName names an empty file whose modification time is that of the last backup.
+const lastBackupFileName = "last-backup"
 
 // maxReportedDestinations bounds Status.Destinations.
 const maxReportedDestinations = 1000
@@ -36,8 +45,8 @@ type Status struct {
 	RetiredAddresses uint64 `json:"retired_addresses"`
 	// DrainBacklogs counts the drains with mail that is not yet in the queue.
 	DrainBacklogs uint64 `json:"drain_backlogs"`
-	// DrainedMessages counts the chat for draining addresses since the relay
-	// started, and RecentDrainedMessages the part from the last 24 hours.
+	// DrainedMessages counts the chat for draining, retired and dormant addresses,
+	// and RecentDrainedMessages the part from the last 24 hours.
 	DrainedMessages       uint64 `json:"drained_messages"`
 	RecentDrainedMessages uint64 `json:"recent_drained_messages"`
 
@@ -47,6 +56,8 @@ type Status struct {
 	ReleasedAnnouncements uint64 `json:"released_announcements"`
 	// QueuedDeliveries counts the recipients that are waiting in the queue.
 	QueuedDeliveries uint64 `json:"queued_deliveries"`
+	// QueueAge is how long the oldest of them that is not deferred has waited.
+	QueueAge Duration `json:"queue_age"`
 	// Destinations has the 1,000 longest queues, longest first.
 	Destinations []DestinationStatus `json:"destinations"`
 
@@ -67,8 +78,22 @@ type Status struct {
 	// CompactionsInProgress includes flushes of memtables.
 	CompactionsInProgress int64 `json:"compactions_in_progress"`
 
+	// FreeDiskBytes is the space that is left on this node's disk.
+	FreeDiskBytes uint64 `json:"free_disk_bytes"`
+	// LastBackupAt is when `relay backup` last succeeded on this node, or zero.
+	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
+	Version      string    `json:"version"`
+
+	// The next three are set only by GetFullStatus, which takes longer.
+
+	// Problems says what needs the operator's attention.
+	Problems []string `json:"problems,omitempty"`
+	// Census is nil if no leader answers.
+	Census  *Census  `json:"census,omitempty"`
+	Verdict *Verdict `json:"verdict,omitempty"`
+
 	// Cluster is set for a three-node relay. The figures above are then those
-	// of the leader, and zero on the other nodes.
+	// of the leader; on the other nodes, only GetFullStatus has them.
 	Cluster *ClusterStatus `json:"cluster,omitempty"`
 	// IsServing is false on a node that is not the leader.
 	IsServing bool `json:"is_serving"`
@@ -95,42 +120,6 @@ func (s Status) IsSettled() bool {
 		s.CompactionsInProgress == 0 && !s.IsMailingNotice
 }
 
-// SummaryRow is one line of [Status.Summarize].
-type SummaryRow struct{ Label, Value string }
-
-// Summarize returns the status without its destinations, for people to read.
-func (s Status) Summarize() []SummaryRow {
-	rows := []SummaryRow{{"Domain", s.Domain}}
-	if !s.IsServing {
-		return append(rows, SummaryRow{"Status", "the leader has the rest"})
-	}
-	if s.Shutdown != nil {
-		text := s.Shutdown.Date.Format(time.DateOnly)
-		if len(s.Shutdown.SuggestedRelays) > 0 {
-			text += ", suggesting " + strings.Join(s.Shutdown.SuggestedRelays, ", ")
-		}
-		if s.IsMailingNotice {
-			text += " (mailing the users)"
-		}
-		rows = append(rows, SummaryRow{"Shutdown", text})
-	}
-	certificate := "none yet"
-	if !s.CertificateExpiresAt.IsZero() {
-		certificate = "valid until " + s.CertificateExpiresAt.Format(time.DateOnly)
-	}
-	return append(rows, []SummaryRow{
-		{"Users remaining", fmt.Sprint(s.RemainingUsers)},
-		{"Users moved", fmt.Sprintf("%d (%d draining, %d retired)", s.Drains+s.RetiredAddresses, s.Drains, s.RetiredAddresses)},
-		{"Mail to old addresses", fmt.Sprintf("%d in the last 24 hours, %d since the start", s.RecentDrainedMessages, s.DrainedMessages)},
-		{"Announcements", fmt.Sprintf("%d held, %d being delivered", s.HeldAnnouncements, s.ReleasedAnnouncements)},
-		{"Queued deliveries", fmt.Sprint(s.QueuedDeliveries)},
-		{"Connections", fmt.Sprint(s.Connections)},
-		{"Refused by limits", fmt.Sprintf("%d connections, %d logins, %d sign-ups", s.RefusedConnections, s.RefusedLogins, s.RefusedSignUps)},
-		{"Certificate", certificate},
-		{"Store", bytesize.Format(int64(s.DiskBytes))},
-	}...)
-}
-
 // GetStatus returns the status of the relay that runs in directory, usually in
 // another process. It returns [ErrNotRunning] until that relay serves.
 func GetStatus(ctx context.Context, directory string) (Status, error) {
@@ -141,19 +130,44 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 
 // GetStatus returns the current status.
 func (s *Server) GetStatus(ctx context.Context) (Status, error) {
-	status := Status{Domain: s.config.Domain, CertificateExpiresAt: s.getCertificateExpiry(), Operations: counter.GetAll()}
+	var status Status
+	s.readNodeStatus(&status)
+	err := s.useServices(func(set *services) error { return s.readStatus(ctx, set, &status) })
+	status.IsServing = err == nil
+	if status.Cluster != nil && (errors.Is(err, ErrNotLeader) || errors.Is(err, store.ErrClosed)) {
+		err = nil
+	}
+	return status, err
+}
+
+// readNodeStatus sets the fields that describe this node and not the relay.
+func (s *Server) readNodeStatus(status *Status) {
+	status.Domain, status.Version, status.Operations = s.config.Domain, getVersion(), counter.GetAll()
+	status.CertificateExpiresAt, status.CertificateProblem = s.getCertificateExpiry(), ""
 	if err := s.certificates.Check(); err != nil {
 		status.CertificateProblem = err.Error()
 	}
-	err := s.useServices(func(set *services) error { return s.readStatus(ctx, set, &status) })
-	status.IsServing = err == nil
+	// Both figures are zero if they cannot be read, which raises their alerts.
+	usage, _ := cmp.Or(s.options.FS, vfs.Default).GetDiskUsage(s.config.Directory)
+	status.FreeDiskBytes, status.LastBackupAt = usage.AvailBytes, time.Time{}
+	if marker, err := os.Stat(s.config.resolvePath(lastBackupFileName)); err == nil {
+		status.LastBackupAt = marker.ModTime()
+	}
 	if node := s.node.Load(); node != nil {
 		status.Cluster = new(node.GetStatus())
-		if errors.Is(err, ErrNotLeader) || errors.Is(err, store.ErrClosed) {
-			err = nil
-		}
 	}
-	return status, err
+}
+
+var getVersion = sync.OnceValue(func() string {
+	if build, found := debug.ReadBuildInfo(); found && build.Main.Version != "" {
+		return build.Main.Version
+	}
+	return "unknown"
+})
+
+// RecordBackup sets Status.LastBackupAt. Call it once the backup is stored safely.
+func RecordBackup(directory string) error {
+	return atomicfile.Write(filepath.Join(directory, lastBackupFileName), nil, 0o600)
 }
 
 func (s *Server) readStatus(ctx context.Context, set *services, status *Status) error {

@@ -64,7 +64,12 @@ func (s *Store) UpdateUrgently(ctx context.Context, function func(*Tx) error) er
 	return s.submitRequest(&request{ctx: ctx, isUrgent: true, function: function})
 }
 
+var commitLatency = counter.NewHistogram("commit_latency", "Time until a write that a user or peer waits for is durable.")
+
 func (s *Store) submitRequest(pending *request) error {
+	if pending.maxDelay == 0 {
+		defer commitLatency.ObserveSince(time.Now())
+	}
 	if err := s.gate.enter(); err != nil {
 		return err
 	}

@@ -17,7 +17,9 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/store"
 )
 
 const qrCodePixels = 480
@@ -33,14 +35,16 @@ var (
 type Options struct {
 	Domain string
 	Gate   *admission.Gate
+	Store  *store.Store
+	Clock  *clock.Clock
 	Logger *slog.Logger
 	// GetSubscriptionLink returns the invitation to the relay's notices.
 	GetSubscriptionLink func(context.Context) (string, error)
 
 	IMAPPort, SubmissionPort int
 	// The limits that the landing page states.
-	MessageBytes, MailboxBytes int64
-	Drain, IdleAccount         time.Duration
+	MessageBytes, MailboxBytes                                  int64
+	Drain, IdleAccount, ChatRetention, MaxRetention, IdleDevice time.Duration
 }
 
 // New returns the handler of all pages.
@@ -59,13 +63,15 @@ func New(options Options) http.Handler {
 		}
 		// Without the link, as on a full disk, the rest of the page is still of use.
 		subscriptionLink, _ := options.GetSubscriptionLink(request.Context())
-		const day = 24 * time.Hour
-		WritePage(writer, options.Logger, getLandingPage(), landingData{
-			Domain: options.Domain, Link: template.URL(link), Shutdown: capacity.Shutdown.Notice, IsOpen: capacity.FreeAccounts > 0,
-			SubscriptionLink: template.URL(subscriptionLink),
-			MessageMiB:       options.MessageBytes >> 20, MailboxMiB: options.MailboxBytes >> 20,
-			DrainDays: int64(options.Drain / day), IdleAccountDays: int64(options.IdleAccount / day),
-		})
+		data := landingData{
+			Options: options, Link: template.URL(link), Shutdown: capacity.Shutdown.Notice, IsOpen: capacity.FreeAccounts > 0,
+			NeedsInvitation:  capacity.SignUp == admission.SignUpByInvitation,
+			SubscriptionLink: template.URL(subscriptionLink), Documents: listDocuments(request.Context(), options.Store),
+		}
+		if data.Shutdown != nil {
+			data.TimeLeft = data.Shutdown.Date.Sub(options.Clock.Now())
+		}
+		WritePage(writer, options.Logger, getLandingPage(), data)
 	})
 	mux.HandleFunc("GET /qr.png", func(writer http.ResponseWriter, _ *http.Request) {
 		image, err := getQRCode()
@@ -92,23 +98,25 @@ func New(options Options) http.Handler {
 		writeContent(writer, options.Logger, "text/xml; charset=utf-8", append([]byte(xml.Header), document...), err)
 	}
 	mux.HandleFunc("GET /.well-known/autoconfig/mail/config-v1.1.xml", serveAutoconfig)
+	handleDocuments(mux, options)
 	return mux
 }
 
 type landingData struct {
-	Domain string
+	Options
 	// The links are trusted because the relay builds them from its parsed domain.
-	Link, SubscriptionLink     template.URL
-	Shutdown                   *api.ShutdownNotice
-	IsOpen                     bool
-	MessageMiB, MailboxMiB     int64
-	DrainDays, IdleAccountDays int64
+	Link, SubscriptionLink template.URL
+	Shutdown               *api.ShutdownNotice
+	// TimeLeft is the time until the shutdown.
+	TimeLeft                time.Duration
+	IsOpen, NeedsInvitation bool
+	Documents               []document
 }
 
 // ParsePage combines the common layout with a template that defines "head" and
 // "body". It panics if text, which is part of the program, is invalid.
 func ParsePage(text string) *template.Template {
-	return template.Must(template.Must(template.New("layout").Parse(layoutText)).Parse(text))
+	return template.Must(template.Must(template.New("layout").Funcs(functions).Parse(layoutText)).Parse(text))
 }
 
 // WritePage renders a page from ParsePage. Pages run no script and load nothing

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/internal/relay/server"
+)
+
+func (c *relayCommands) newAcceptDamageCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept-damage",
+		Short: "Give up the damaged data that 'relay status' names, instead of restoring a backup",
+		Long: `Give up the damaged data that 'relay status' names. The relay is then healthy, can be
+backed up and takes sign-ups again. Users get a notice instead of each damaged message.`,
+		Args: requireArguments(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			accepted, err := server.AcceptDamage(command.Context(), c.directory)
+			if err != nil {
+				return c.addStartHint(err)
+			}
+			return c.app.printResult(accepted, func(w io.Writer) {
+				fmt.Fprintf(w, "Gave up %d damaged messages or parts of messages.\n", accepted.BlobCount)
+				if accepted.Loss != "" {
+					fmt.Fprintln(w, "Accepted the loss:", accepted.Loss)
+				}
+			})
+		},
+	}
+}
