@@ -73,6 +73,8 @@ func (d *device) callClient(run *deviceRun, step schedule.Line) (isUnfinished bo
 func (d *device) changeList(run *deviceRun, step schedule.Line) (isUnfinished bool, err error) {
 	domain := d.world.getRelay(step.Arguments[1]).domain
 	var result client.ChangeResult
+	d.changeLock <- struct{}{}
+	defer func() { <-d.changeLock }()
 	finish := d.recordChangeRequest(run, step)
 	switch step.Verb {
 	case "move":

@@ -102,7 +102,7 @@ func (d *device) recordEvent(event client.Event) {
 		d.account.hasChanged.Store(true)
 		w.trace.recordEvent("%s saved %v, version %d", d.name, event.Addresses, event.Version)
 	case client.MessageDownloaded:
-		_, sender, _ := strings.Cut(string(event.Raw[:min(len(event.Raw), 4096)]), "\r\nFrom: ")
+		_, sender, _ := strings.Cut("\r\n"+string(event.Raw[:min(len(event.Raw), 4096)]), "\r\nFrom: ")
 		sender, _, _ = strings.Cut(sender, "\r\n")
 		w.trace.recordEvent("%s fetched UID %d of %s, from %s, which arrived at %v", d.name, event.UID, event.Mailbox, sender, event.ArrivedAt.Sub(startTime)-setupDuration)
 	case client.ContactUpdated:
