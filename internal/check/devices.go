@@ -137,7 +137,7 @@ func (c *Checker) countReachable(reporter *device, report history.Event) (count 
 		// The history lacks a copy that a lost disk had, that no device was left to fetch, or that
 		// was forwarded from a mailbox which nobody read.
 		isUnobserved := c.faults.hasAnyLoss(contact.relays, interval{owed.at, forever}) || len(contact.lists) > 1 && arrival != forever ||
-			len(contact.devices) > 0 && !slices.ContainsFunc(contact.devices, func(own *device) bool { return !own.isLost() })
+			contact.hasLostAllDevices()
 		if eligibility != Ineligible && (arrival <= report.At+arrivalPrecision || !isExact || isUnobserved) {
 			count++
 		}

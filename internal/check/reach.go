@@ -225,6 +225,8 @@ func (r *reachCheck) checkChange(owed *ownList) {
 	case arrival <= owed.at+reachTimeout:
 	case !isExact:
 		r.summary.Counters[CounterArrivedAtUnknownTime]++
+	case arrival == forever && r.recipient.hasLostAllDevices():
+		r.addOutcome(outcome{exemption: "missing_recipient_without_device"}, "")
 	case owed.at >= r.end:
 		r.addOutcome(outcome{exemption: "merged_in_audit"}, "")
 		return

@@ -139,6 +139,11 @@ func (d *device) isLost() bool {
 	return slices.ContainsFunc(d.losses, func(loss dataLoss) bool { return loss.isPermanent })
 }
 
+// hasLostAllDevices reports whether nobody is left to read the user's mailboxes.
+func (u *user) hasLostAllDevices() bool {
+	return len(u.devices) > 0 && !slices.ContainsFunc(u.devices, func(own *device) bool { return !own.isLost() })
+}
+
 // findLoss returns when the device lost what it had stored at the given time, or forever.
 func (d *device) findLoss(stored time.Duration) time.Duration {
 	lost := forever
