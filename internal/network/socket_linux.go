@@ -19,7 +19,11 @@ const maxRawBytes = 256 << 10
 // wakes the runtime's monitor thread in a process that was idle, which costs more
 // than a small request; see journal/links.md. Only TCP on Linux is affected.
 func UseRawSystemCalls(connection net.Conn) net.Conn {
-	socket, isTCP := connection.(*net.TCPConn)
+	socket, isTCP := connection.(interface {
+		net.Conn
+		syscall.Conn
+		SetNoDelay(bool) error
+	})
 	if !isTCP {
 		return connection
 	}
