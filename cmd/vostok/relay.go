@@ -34,6 +34,7 @@ func newRelayCommand(app *application) *cobra.Command {
 		commands.newCheckCommand(), commands.newDNSCommand(), commands.newShutdownCommand(), commands.newForwardCommand(),
 		commands.newSignUpCommand(), commands.newInviteCommand(), commands.newPageCommand(),
 		commands.newBackupCommand(), commands.newRestoreCommand(), commands.newAcceptDamageCommand(), commands.newNodeCommand())
+	parent.AddCommand(commands.listMailboxCommands()...)
 	parent.PersistentFlags().StringVar(&commands.directory, "dir", "vostok-relay", "`DIR` with the relay's configuration, keys and store")
 	return parent
 }

@@ -190,7 +190,7 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 	status.DrainedMessages, status.RecentDrainedMessages = drains.Arrivals.Total, drains.Arrivals.Recent
 
 	deliveries := set.queue.Stats()
-	status.QueuedDeliveries = uint64(deliveries.PendingDeliveries)
+	status.QueuedDeliveries, status.QueueAge = uint64(deliveries.PendingDeliveries), Duration(deliveries.OldestAge)
 	status.Destinations = []DestinationStatus{}
 	for _, destination := range deliveries.Destinations[:min(len(deliveries.Destinations), maxReportedDestinations)] {
 		status.Destinations = append(status.Destinations, describeDestination(destination))
