@@ -49,7 +49,10 @@ func newTestTerminal(t *testing.T, prepare func(*testTerminal)) *testTerminal {
 		Input: input, Output: terminal,
 		GetSize:          func() (int, int, error) { return 100, 20, nil },
 		DescribeProgress: func(status client.Status) string { return "state " + string(status.State) },
-		ReadFile:         func(path string) (*client.File, error) { return &client.File{Name: path, Data: []byte("data")}, nil },
+		SaveAttachments: func(_ *client.Client, message client.Message, outputDirectory string) ([]string, error) {
+			return []string{outputDirectory + "/" + message.Attachments[0].Name}, nil
+		},
+		ReadFile: func(path string) (*client.File, error) { return &client.File{Name: path, Data: []byte("data")}, nil },
 	})
 	terminal.alice = terminal.createUser("Alice", session.OnEvent)
 	terminal.bob, terminal.carol = terminal.createUser("Bob", nil), terminal.createUser("Carol", nil)
@@ -116,6 +119,23 @@ func (s *testTerminal) waitForMessage(receiver *client.Client) client.Message {
 		return len(messages) > 0
 	})
 	return messages[0]
+}
+
+func TestCommandsActOnTheSelectedChat(t *testing.T) {
+	s := newTestTerminal(t, nil)
+	for _, step := range [][2]string{
+		{"tpyo", "#1 "}, {"/file notes.txt", "/save 2"}, {"/save 2 downloads", "Saved downloads/notes.txt"},
+		{"/edit 1 typo", "[edited]"}, {"/react 1 +", "reactions: + you"}, {"/search NOTES", `messages with "NOTES"`},
+		{"/search", "typo"}, {"/delete 1", "Deleted for everyone"}, {"/timer 7d", "disappear after 168h"},
+		{"/find carol", "> Carol"}, {"/save 2", "this chat has no message 2"},
+		{"\x15/delete-contact", "type /delete-contact Carol"}, {" carol", "> Bob"},
+	} {
+		s.typeKeys(step[0] + "\r")
+		s.waitForScreen(step[1])
+	}
+	if _, err := s.alice.FindContact("Carol"); !errors.Is(err, client.ErrContactNotFound) {
+		t.Errorf("FindContact returned %v", err)
+	}
 }
 
 func TestIncomingMessageDoesNotRedirectADraft(t *testing.T) {

@@ -197,6 +197,8 @@ func (c *Service) deleteRow(tx *store.Tx, row store.Message) error {
 		if err := tx.TombstoneMessage(next); err != nil {
 			return err
 		}
+		tx.Notify(store.TopicChat)
+		tx.OnCommit(func() { c.hasErased.Store(true) })
 		if next.Kind != store.KindShown {
 			continue
 		}

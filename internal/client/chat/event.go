@@ -9,7 +9,7 @@ import (
 type MessageStored struct {
 	Message Message
 	// Mailbox is where the first copy was found. It is empty for a message that another
-	// process stored during Run.
+	// process stored during Run, or that waited for its sender's key.
 	Mailbox profile.Address
 }
 

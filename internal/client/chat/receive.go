@@ -2,6 +2,7 @@ package chat
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -16,7 +17,8 @@ import (
 )
 
 // CheckSignature sets incoming.Err unless the signature of a message proves its
-// sender, given the revocations that the profile holds.
+// sender, given the revocations that the profile holds. It keeps a mail that a later
+// certificate may verify.
 func CheckSignature(tx *store.Tx, incoming *IncomingMail) error {
 	received := incoming.Received
 	reason := received.SignatureError
@@ -34,7 +36,11 @@ func CheckSignature(tx *store.Tx, incoming *IncomingMail) error {
 	if reason != nil {
 		incoming.Err = fmt.Errorf("%w: %w", ErrUnverified, reason)
 	}
-	return nil
+	if !errors.Is(reason, pgpmime.ErrUnknownSigner) && !errors.Is(reason, cert.ErrExpired) {
+		return nil
+	}
+	incoming.Err = fmt.Errorf("%w; it appears once you import the sender's current key (ID %016X)", incoming.Err, received.GetIssuerKeyID())
+	return tx.PutUnverifiedMail(store.UnverifiedMail{KeyID: received.GetIssuerKeyID(), ArrivedAt: incoming.ArrivedAt, Raw: incoming.Raw})
 }
 
 // ApplyChat stores the effects of a message with a verified sender.

@@ -3,6 +3,7 @@ package chat
 
 import (
 	"context"
+	"sync/atomic"
 
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
@@ -18,7 +19,9 @@ type Service struct {
 
 	certificates certificateCache
 	downloads    downloadClaims
-	cursor       messageCursor
+	// hasErased is set while the write-ahead log may hold deleted text.
+	hasErased atomic.Bool
+	cursor    messageCursor
 }
 
 // Hooks are the calls into packages that import this one.

@@ -89,6 +89,13 @@ func (c *Service) SetTimer(ctx context.Context, chat Chat, duration time.Duratio
 // DeleteExpiredMessages erases the messages that have expired, which no read returns anyway.
 // It returns the next expiry, or the zero time.
 func (c *Service) DeleteExpiredMessages(ctx context.Context) (next time.Time, err error) {
+	if next, err = c.tombstoneExpiredRows(ctx); err == nil && c.hasErased.Swap(false) {
+		err = c.Store.TruncateLog(ctx)
+	}
+	return next, err
+}
+
+func (c *Service) tombstoneExpiredRows(ctx context.Context) (next time.Time, err error) {
 	const batchSize = 256
 	for {
 		first, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.Message, error) { return tx.ListExpiringMessages(1) })

@@ -1,6 +1,7 @@
 package contacts
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -71,7 +72,7 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	}
 
 	if changed || !isContact {
-		if err := tx.IndexSigningSubkeys(merged); err != nil {
+		if err := errors.Join(tx.IndexSigningSubkeys(merged), tx.ScheduleUnverifiedMail(merged)); err != nil {
 			return contact, err
 		}
 	}

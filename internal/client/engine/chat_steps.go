@@ -5,14 +5,39 @@ import (
 	"errors"
 	"time"
 
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
 
 // syncChat is the part of Sync that follows the fetch and concerns the content of chats.
 func (c *Client) syncChat(ctx context.Context) error {
+	_, verifyErr := c.retryUnverifiedMail(ctx)
 	_, expiryErr := c.Chat.DeleteExpiredMessages(ctx)
 	_, handshakeErr := c.Chat.SubmitHandshakes(ctx)
-	return errors.Join(expiryErr, handshakeErr)
+	return errors.Join(verifyErr, expiryErr, handshakeErr)
+}
+
+// retryUnverifiedMail applies the kept mail whose sender's certificate has arrived or changed.
+func (c *Client) retryUnverifiedMail(ctx context.Context) (time.Time, error) {
+	for {
+		kept, err := profile.Read(c.Profile, func(tx *store.Tx) (store.UnverifiedMail, error) {
+			kept, _, err := tx.GetDueUnverifiedMail()
+			return kept, err
+		})
+		if err != nil || kept.ID == 0 {
+			return time.Time{}, err
+		}
+		err = c.Chat.DecodeBatch([]fetch.Message{{Raw: kept.Raw, ArrivedAt: kept.ArrivedAt}}, func(mails []chat.IncomingMail) error {
+			return c.Store.Update(ctx, func(tx *store.Tx) error {
+				return c.Chat.ReportForeignMessages(tx, func() error { return errors.Join(tx.DeleteUnverifiedMail(kept.ID), c.applyMail(tx, "", &mails[0])) })
+			})
+		})
+		if err != nil {
+			return time.Time{}, err
+		}
+	}
 }
 
 // newMessageReporter returns the step of Run that reports the messages which other processes

@@ -99,6 +99,19 @@ func TestSubkeySignsWithoutAutocryptUntilTheKeyIsRevoked(t *testing.T) {
 	d.expectHistory("1 2")
 }
 
+func TestMailWaitsForItsSendersKey(t *testing.T) {
+	d := newOfflineDevice(t)
+	carol, withoutSubkey := certtest.NewPlainKey(t, "carol@mail.test")
+	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, nil, "1")))
+	requireNoError(t, carol.AddSigningSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA}))
+	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, nil, "2")))
+	for index, certificate := range []*cert.Certificate{withoutSubkey, certtest.ParseEntity(t, carol)} {
+		d.importCards(vcard.Card{Address: "carol@mail.test", Certificate: certificate})
+		requireNoError(t, d.syncChat(t.Context()))
+		d.expectHistory([]string{"1", "1 2"}[index])
+	}
+}
+
 func TestCompressedMailIsDecodedAloneAndBlocksNoOther(t *testing.T) {
 	bob := certtest.NewUser(t, "bob@relay2.test")
 	d := newOfflineDevice(t, bob)
@@ -183,7 +196,8 @@ func TestExpiredAndDeletedTextLeavesTheProfile(t *testing.T) {
 	}
 	d.receiveMail(mails...)
 	d.expectHistory("stays")
-	requireNoError(t, d.Close())
+	// The profile stays open, as under Run.
+	defer func() { requireNoError(t, d.Close()) }()
 	paths, _ := filepath.Glob(filepath.Join(directory, "*"))
 	for _, path := range paths {
 		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(secret)) {

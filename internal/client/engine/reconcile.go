@@ -85,6 +85,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
 		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
 		{"delete expired messages", store.TopicChat, c.Chat.DeleteExpiredMessages},
+		{"verify kept mail", store.TopicChat, c.retryUnverifiedMail},
 		{"answer invitations", store.TopicChat, c.Chat.SubmitHandshakes},
 		{"report messages", store.TopicChat, c.newMessageReporter()},
 		{"compare with siblings", store.TopicOther | store.TopicSiblings, c.reconcileSiblings},

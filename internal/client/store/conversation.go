@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"time"
 )
 
@@ -116,4 +117,16 @@ func (tx *Tx) PutDownload(digest string) error {
 func (tx *Tx) HasDownload(digest string) (bool, error) {
 	_, found, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM downloads WHERE digest = ?", digest)
 	return found, err
+}
+
+// TruncateLog empties the write-ahead log, which holds earlier versions of pages until they are
+// overwritten by chance.
+func (s *Store) TruncateLog(ctx context.Context) error {
+	s.connectionMutex.Lock()
+	defer s.connectionMutex.Unlock()
+	if s.connection == nil {
+		return errClosed
+	}
+	_, err := s.connection.ExecContext(context.WithoutCancel(ctx), "PRAGMA wal_checkpoint(TRUNCATE)")
+	return wrapDatabaseError(err)
 }

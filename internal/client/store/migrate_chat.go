@@ -33,6 +33,15 @@ CREATE TABLE handshakes (
 	PRIMARY KEY (token, recipients)
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE unverified_mail (
+	id         INTEGER PRIMARY KEY AUTOINCREMENT,
+	key_id     INTEGER NOT NULL,
+	is_due     INTEGER NOT NULL DEFAULT 0,
+	arrived_at INTEGER NOT NULL,
+	raw        BLOB NOT NULL
+) STRICT;
+CREATE INDEX unverified_mail_by_key ON unverified_mail (key_id);
+
 CREATE TABLE downloads (digest TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
 
 CREATE TABLE timers (

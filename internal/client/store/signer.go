@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"example.org/vostok/internal/format/cert"
 )
@@ -15,6 +16,64 @@ func (tx *Tx) IndexSigningSubkeys(certificate *cert.Certificate) error {
 		}
 	}
 	return nil
+}
+
+// The bounds of the unverified mail, to which anyone can add. The size is in bytes.
+const (
+	maxUnverifiedCount = 500
+	maxUnverifiedSize  = 64 << 20
+)
+
+// UnverifiedMail is a mail whose signing key was unknown or had expired.
+type UnverifiedMail struct {
+	ID        int64
+	KeyID     uint64
+	ArrivedAt time.Time
+	Raw       []byte
+}
+
+// PutUnverifiedMail keeps mail under a new ID, and evicts the oldest beyond the bounds.
+func (tx *Tx) PutUnverifiedMail(mail UnverifiedMail) error {
+	_, err := tx.execute("INSERT INTO unverified_mail (key_id, arrived_at, raw) VALUES (?, ?, ?)", int64(mail.KeyID), encodeTime(mail.ArrivedAt), mail.Raw)
+	if err != nil {
+		return err
+	}
+	_, err = tx.execute(`DELETE FROM unverified_mail WHERE id IN (SELECT id FROM (
+		SELECT id, count(*) OVER newer AS mail_count, sum(size) OVER newer AS total_size
+		FROM (SELECT id, length(raw) AS size FROM unverified_mail) WINDOW newer AS (ORDER BY id DESC)
+	) WHERE mail_count > ? OR total_size > ?)`, maxUnverifiedCount, maxUnverifiedSize)
+	return err
+}
+
+// ScheduleUnverifiedMail makes the mail due that a key of certificate has signed.
+func (tx *Tx) ScheduleUnverifiedMail(certificate *cert.Certificate) error {
+	for _, keyID := range certificate.ListSigningKeyIDs() {
+		_, found, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM unverified_mail WHERE key_id = ?", int64(keyID))
+		if found {
+			tx.Notify(TopicChat)
+			_, err = tx.execute("UPDATE unverified_mail SET is_due = 1 WHERE key_id = ?", int64(keyID))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetDueUnverifiedMail returns the oldest mail that is due, without its KeyID.
+func (tx *Tx) GetDueUnverifiedMail() (mail UnverifiedMail, found bool, err error) {
+	return getRow(tx, func(row rowScanner) (mail UnverifiedMail, err error) {
+		var arrivedAt int64
+		err = row.Scan(&mail.ID, &arrivedAt, &mail.Raw)
+		mail.ArrivedAt = decodeTime(arrivedAt)
+		return mail, err
+	}, "SELECT id, arrived_at, raw FROM unverified_mail WHERE is_due ORDER BY id LIMIT 1")
+}
+
+// DeleteUnverifiedMail removes a mail, if it exists.
+func (tx *Tx) DeleteUnverifiedMail(id int64) error {
+	_, err := tx.execute("DELETE FROM unverified_mail WHERE id = ?", id)
+	return err
 }
 
 func decodeCertificate(row rowScanner) (*cert.Certificate, error) {

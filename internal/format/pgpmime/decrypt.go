@@ -80,6 +80,15 @@ func (r *Received) CheckSender(stored *cert.Certificate) error {
 	return err
 }
 
+// GetIssuerKeyID returns the key ID in the signature that was verified, or else in the last one
+// that was tried. It is 0 for an unsigned message.
+func (r *Received) GetIssuerKeyID() uint64 {
+	if r.signature == nil || r.signature.IssuerKeyId == nil {
+		return 0
+	}
+	return *r.signature.IssuerKeyId
+}
+
 // DecryptOptions adjust [DecryptWithOptions].
 type DecryptOptions struct {
 	// Lookup may be nil. It is called only for a signed message whose Autocrypt

@@ -141,10 +141,11 @@ type signerSearch struct {
 	budget  *cert.Budget
 }
 
-// findSigner returns the reason of the last failure if no signature is valid.
+// findSigner returns the last signature and the reason of its failure if none is valid.
 func (s signerSearch) findSigner() (*cert.Certificate, *packet.Signature, error) {
+	var signature *packet.Signature
 	err := ErrUnsigned
-	for _, signature := range s.signatures {
+	for _, signature = range s.signatures {
 		if err = ErrUnknownSigner; signature.IssuerKeyId == nil {
 			continue
 		}
@@ -161,7 +162,7 @@ func (s signerSearch) findSigner() (*cert.Certificate, *packet.Signature, error)
 			}
 		}
 	}
-	return nil, nil, err
+	return nil, signature, err
 }
 
 // isIntendedFor accepts a signature that names no recipients, and the
