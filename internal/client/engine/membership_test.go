@@ -121,6 +121,22 @@ func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
 	}
 }
 
+func TestResendHidesARetiredListFromABlockedContact(t *testing.T) {
+	relays, alice, mallory := startChat(t, 3)
+	alice.sendText(mallory, "before the block", chat.MessageStateSubmitted)
+	mallory.syncAndExpectInbox("before the block")
+	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	moved, err := alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+	requireNoError(t, err)
+	relays.Stop(0)
+	syncDevices(alice)
+	relays.Restart(0)
+	exchangeMail(alice, mallory)
+	if contact, err := mallory.GetContact(alice.Fingerprint()); err != nil || slices.Contains(contact.Addresses, moved.Address) {
+		t.Errorf("the blocked contact has %+v, error %v", contact, err)
+	}
+}
+
 func TestInviteLinkAdmitsUntilItIsWithdrawn(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 3, relaytest.Options{})
