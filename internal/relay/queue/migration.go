@@ -47,6 +47,8 @@ func decodeFormat2Entry(value []byte) (*entry, error) {
 	message.From, message.Class, message.IsForwarded = address.Address(row.ReadString()), envelope.Class(row.ReadUint()), row.ReadBool()
 	message.SourceDomain, message.DeduplicationKey = row.ReadString(), row.ReadBytes()
 	e.Envelope, e.Date, e.IsSliced = message, e.createdAt, row.ReadBool()
+	// This identifies the data, and equals no ticket, since no epoch is zero.
+	e.FirstTicket = Ticket{Sequence: uint64(message.Body.ID)}
 	for range row.ReadCount() {
 		if message.Recipients = append(message.Recipients, address.Address(row.ReadString())); e.IsSliced {
 			message.KeyPackets = append(message.KeyPackets, row.ReadBytes())

@@ -75,7 +75,8 @@ type Content struct {
 	// Its Body, if any, stays valid during Transport.Deliver.
 	Envelope envelope.Envelope
 	Ticket   Ticket
-	// FirstTicket is the one that Append returned, which retries keep.
+	// FirstTicket is the one that Append returned, which retries keep. Messages with
+	// the same one have the same data.
 	FirstTicket Ticket
 	// Date is the wall time at which the message was first queued.
 	Date     time.Time
