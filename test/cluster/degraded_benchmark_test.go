@@ -20,7 +20,7 @@ import (
 const (
 	packetBytes = 8 << 10
 	// Chat counts as normal while a message is confirmed within normalLatency.
-	chatInterval, normalLatency, chatSenderCount = 50 * time.Millisecond, time.Second, 3
+	chatInterval, normalLatency, chatSenderCount = 200 * time.Millisecond, time.Second, 12
 )
 
 // degradedCluster runs three nodes in this process, with links and disks that can be

@@ -54,7 +54,7 @@ func (l *loop) updateFitness() {
 		l.unfit = UnfitDamaged
 	case l.isFull:
 		l.unfit = UnfitFull
-	case time.Now().Before(l.slowUntil):
+	case l.node.IsSlow() || time.Now().Before(l.slowUntil):
 		l.unfit = UnfitSlow
 	case l.awaitsUpgrade():
 		l.unfit = UnfitUpgrading

@@ -95,6 +95,7 @@ type Node struct {
 	publishMutex sync.Mutex
 	// blockedTicks counts the ticks since the Raft loop last published its state.
 	blockedTicks atomic.Int32
+	isSlow       atomic.Bool
 	// leadMutex serializes the calls of Options.Lead.
 	leadMutex sync.Mutex
 	// stagingMutex is held while the staging directory holds a snapshot.

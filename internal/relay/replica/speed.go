@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,7 @@ import (
 // has its followers time one between themselves.
 const (
 	// A window is slow if a commit took slowCommitTime on average, or took
-	// busyCommitTime and commits filled half of the window.
+	// busyCommitTime and commits filled a quarter of the window.
 	slowWindow, slowWindowCount    = 1500 * time.Millisecond, 2
 	slowCommitTime, busyCommitTime = 400 * time.Millisecond, 40 * time.Millisecond
 	// slowFactor is how much faster the slowest of probeCount probes must be.
@@ -25,7 +26,9 @@ const (
 	wakeUpsPerCommit = 10
 	// probeInterval separates the comparisons while commits get no slower.
 	probeInterval = time.Minute
-	// slowPenalty is how long the leader then counts as slow. It bounds the
+	// recheckInterval separates the probes of a node that was slow.
+	recheckInterval = 5 * time.Second
+	// slowPenalty is the least time for which that node does not lead. It bounds the
 	// elections if the comparison was wrong.
 	slowPenalty = 5 * time.Minute
 
@@ -68,7 +71,7 @@ func (l *loop) checkSpeed() {
 		}
 	}
 	commitTime := window.totalTime / time.Duration(max(window.commitCount, 1))
-	if speed.slowCount++; commitTime < busyCommitTime || commitTime < slowCommitTime && window.totalTime < slowWindow/2 {
+	if speed.slowCount++; commitTime < busyCommitTime || commitTime < slowCommitTime && window.totalTime < slowWindow/4 {
 		speed.slowCount = 0
 	}
 	if speed.slowCount < slowWindowCount || speed.isComparing || time.Since(speed.comparedAt) < probeInterval && commitTime < 2*speed.comparedTime {
@@ -88,6 +91,10 @@ func (l *loop) checkSpeed() {
 			}
 			l.node.logger.Warn("giving up the leadership", "reason", UnfitSlow, "commit_time", commitTime, "commit_time_of_followers", probeTime)
 			l.slowUntil, l.unfit = time.Now().Add(slowPenalty), UnfitSlow
+			l.node.isSlow.Store(true)
+			l.node.goroutines.Go(func() {
+				l.node.waitUntilFast(window.byteCount/window.commitCount, max(slowFactor*probeTime, busyCommitTime))
+			})
 			// A transfer would wait for the entries that are on their way.
 			for _, remote := range l.node.peers {
 				remote.outbound.replace(nil)
@@ -95,6 +102,30 @@ func (l *loop) checkSpeed() {
 			return l.resign(current)
 		})
 	})
+}
+
+// IsSlow reports whether the node gave up the leadership for its speed, and is still
+// much slower than the others. Users are then better off at another node.
+func (n *Node) IsSlow() bool { return n.isSlow.Load() }
+
+// waitUntilFast clears isSlow once a probe of byteCount bytes takes less than limit, or
+// a peer is missing.
+func (n *Node) waitUntilFast(byteCount int, limit time.Duration) {
+	defer n.isSlow.Store(false)
+	for {
+		sleep(n.ctx, recheckInterval)
+		peers := n.ListPeers()
+		if n.ctx.Err() != nil || slices.ContainsFunc(peers, func(id uint64) bool { return !n.peers[id].report.Load().hasVote() }) {
+			return
+		}
+		for _, id := range peers {
+			ctx, cancel := context.WithTimeout(n.ctx, probeCount*limit)
+			probeTime, err := n.measureCommit(ctx, probeRequest{id, min(byteCount, maxProbeBytes)})
+			if cancel(); err == nil && probeTime < limit {
+				return
+			}
+		}
+	}
 }
 
 // measureWakeUpDelay returns how long a runnable goroutine waits for a processor.
@@ -129,7 +160,7 @@ func (n *Node) measureCommit(ctx context.Context, request probeRequest) (time.Du
 	if n.peers[request.Peer] == nil || request.ByteCount < 0 || request.ByteCount > maxProbeBytes {
 		return 0, fmt.Errorf("invalid probe of %d bytes to node %d", request.ByteCount, request.Peer)
 	}
-	if report := n.peers[request.Peer].report.Load(); report.Role != RoleFollower {
+	if report := n.peers[request.Peer].report.Load(); !report.hasVote() {
 		return 0, fmt.Errorf("node %d has the role %q", request.Peer, report.Role)
 	}
 	var slowest time.Duration

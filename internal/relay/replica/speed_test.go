@@ -38,5 +38,7 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 		leader := c.getReport(other).Leader
 		return leader != 0 && leader != slow && c.getReport(slow).Unfit == UnfitSlow
 	})
+	c.limiters[slow].Store(nil)
+	c.waitUntil("the node takes users again", func() bool { return !c.getNode(slow).IsSlow() })
 	c.waitUntilIntact(confirmed)
 }

@@ -88,17 +88,21 @@ func (s *Server) startNode(membership replica.Membership, clusterSocket net.List
 	}()
 	router := node.NewRouter()
 	for service, socket := range s.sockets {
-		go routeConnections(socket.Attach(), service, router)
+		go routeConnections(socket.Attach(), service, node, router)
 	}
 	return nil
 }
 
 // routeConnections returns when socket is closed.
-func routeConnections(socket net.Listener, service network.Service, router *replica.Router) {
+func routeConnections(socket net.Listener, service network.Service, node *replica.Node, router *replica.Router) {
 	for {
 		connection, err := socket.Accept()
 		if err != nil {
 			return
+		}
+		if node.IsSlow() {
+			connection.Close()
+			continue
 		}
 		router.Route(service, connection)
 	}
