@@ -25,7 +25,7 @@ const costPerTransaction, costPerByte = 10 * time.Microsecond, 10 * time.Nanosec
 
 // MaxTransactionBytes bounds the rows and blobs that one transaction writes, and so
 // the entries of the replicated log.
-const MaxTransactionBytes = 8 << 20
+const MaxTransactionBytes = 32 << 20
 
 // ErrTooLarge means that a transaction wrote more than MaxTransactionBytes.
 var ErrTooLarge = errors.New("transaction is too large")

@@ -260,3 +260,15 @@ func FuzzDecodeChanges(f *testing.F) {
 		}
 	})
 }
+
+func TestOversizedTransactionFailsAlone(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	results := updateAsOneGroup(t, s, []func(*Tx) error{putTestBlob, func(tx *Tx) error {
+		_, err := tx.PutBlob(make([]byte, MaxTransactionBytes), 1)
+		return err
+	}, putTestBlob})
+	if results[0] != nil || !errors.Is(results[1], ErrTooLarge) || results[2] != nil {
+		t.Fatalf("the transactions returned %v, expected ErrTooLarge for the second only", results)
+	}
+	requireNoError(t, s.Verify(t.Context()))
+}
