@@ -263,6 +263,9 @@ func (f *moveFixture) seedUser(contacts []seededContact) (*recordingDevice, api.
 		})
 	}
 	return f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
-		return engine.Seed(directory, profile, options)
+		seeded, err := engine.Seed(directory, profile, options)
+		f.requireSuccess(err)
+		f.requireSuccess(seeded.Close())
+		return client.Open(directory, options)
 	}), login
 }

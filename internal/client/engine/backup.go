@@ -8,12 +8,6 @@ import (
 	"example.org/vostok/internal/client/profile"
 )
 
-// Backup writes a copy of the profile to path, encrypted with passphrase. It replaces
-// only an empty file or an earlier backup.
-func (c *Client) Backup(ctx context.Context, path, passphrase string) error {
-	return c.Devices.Backup(ctx, path, passphrase)
-}
-
 // Restore creates a profile in directory from the output of Backup.
 func Restore(ctx context.Context, directory string, backup io.Reader, restoreOptions devices.RestoreOptions, options profile.Options) (*Client, error) {
 	c := newClient(options)

@@ -19,16 +19,23 @@ import (
 	"example.org/vostok/internal/client/siblings"
 )
 
+// Contacts, Chat and Devices name the services whose methods a Client has too.
+type (
+	Contacts = contacts.Service
+	Chat     = chat.Service
+	Devices  = devices.Service
+)
+
 // Client is an open profile. It is safe for concurrent use.
 type Client struct {
 	*profile.Profile
+	*Contacts
+	*Chat
+	*Devices
 	Records  *records.Service
-	Contacts *contacts.Service
-	Chat     *chat.Service
 	Outgoing *outgoing.Service
 	Moves    *move.Service
 	Drains   *drains.Service
-	Devices  *devices.Service
 	Lookups  *locate.Service
 	Siblings *siblings.Service
 

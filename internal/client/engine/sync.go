@@ -46,6 +46,9 @@ func (c *Client) Sync(ctx context.Context) error {
 	if err := c.Outgoing.Review(ctx); err != nil {
 		return err
 	}
+	if err := c.checkRemovalBeforeSubmission(ctx); err != nil {
+		return err
+	}
 	var submitErr error
 	var submitter sync.WaitGroup
 	submitter.Go(func() { submitErr = c.Outgoing.SubmitOutgoing(ctx) })
@@ -69,6 +72,19 @@ func (c *Client) Sync(ctx context.Context) error {
 		}
 	}
 	return errors.Join(syncErrors...)
+}
+
+// checkRemovalBeforeSubmission keeps a removed device from sending what it has queued.
+func (c *Client) checkRemovalBeforeSubmission(ctx context.Context) error {
+	hasWork, workErr := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork)
+	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	if err := errors.Join(workErr, err); err != nil || !hasWork {
+		return err
+	}
+	readCtx, cancel := context.WithTimeout(ctx, sendRefreshTimeout)
+	defer cancel()
+	c.LogFailure(readCtx, "read account record", c.readSiblingChanges(readCtx, facts))
+	return c.Devices.CheckDeviceLinked(ctx)
 }
 
 // fetchPass reads mailboxes in parallel, so that one relay that hangs delays the

@@ -91,20 +91,19 @@ func (h *Host) listSeededContacts(user int) []int {
 	})
 }
 
-func (h *Host) seedProfile(id DeviceID) error {
-	seeded, err := h.createProfile(id, client.Options{Network: h.network})
-	if err != nil {
-		return err
-	}
-	return seeded.Close()
-}
-
 // createProfile returns the open client of a newly seeded profile.
 func (h *Host) createProfile(id DeviceID, options client.Options) (*client.Client, error) {
+	if err := h.seedProfile(id); err != nil {
+		return nil, err
+	}
+	return client.Open(h.settings.GetProfileDirectory(id), options)
+}
+
+func (h *Host) seedProfile(id DeviceID) error {
 	user := id.User
 	identity, err := h.keyring.deriveIdentity(user)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	profile := engine.SeedProfile{
 		Identity: identity, Version: population.InitialVersion,
@@ -121,7 +120,7 @@ func (h *Host) createProfile(id DeviceID, options client.Options) (*client.Clien
 	for _, contact := range h.listSeededContacts(user) {
 		certificate, err := h.keyring.getEncodedCertificate(contact)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		profile.Contacts = append(profile.Contacts, engine.SeedContact{
 			Fingerprint: certificate.fingerprint,
@@ -132,12 +131,11 @@ func (h *Host) createProfile(id DeviceID, options client.Options) (*client.Clien
 			Blocked:     h.users.IsBlocked(user, contact),
 		})
 	}
-	options.Name = formatUserName(user)
-	seeded, err := engine.Seed(h.settings.GetProfileDirectory(id), profile, options)
+	seeded, err := engine.Seed(h.settings.GetProfileDirectory(id), profile, client.Options{Name: formatUserName(user), Network: h.network})
 	if err != nil {
-		return nil, fmt.Errorf("seed the profile: %w", err)
+		return fmt.Errorf("seed the profile: %w", err)
 	}
-	return seeded, nil
+	return seeded.Close()
 }
 
 func formatUserName(user int) string { return "User " + strconv.Itoa(user) }

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"io"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
+)
+
+var (
+	// ErrContactNotFound means that no contact matches a query or a fingerprint.
+	ErrContactNotFound = contacts.ErrContactNotFound
+	// ErrAmbiguousContact means that several contacts match a query.
+	ErrAmbiguousContact = contacts.ErrAmbiguousContact
+)
+
+// Contact is a user whose key the profile holds.
+type Contact = contacts.Contact
+
+// ImportResult is the outcome of ImportContacts.
+type ImportResult = contacts.ImportResult
+
+// ContactUpdated is the event for a new contact, and for a contact whose
+// certificate has changed.
+type ContactUpdated = contacts.ContactUpdated
+
+// CertificateSource says how a contact's certificate reached the device.
+type CertificateSource = contacts.CertificateSource
+
+// Invitation describes an invite link that the user has accepted.
+type Invitation = chat.Invitation
+
+// ExportContact returns the user's own vCard, with the current relay list.
+func (c *Client) ExportContact() ([]byte, error) {
+	return c.device.ExportContact()
+}
+
+// ImportContacts stores the contacts of a vCard file, in one transaction. An
+// unusable card blocks no other. A contact counts as seen at the card's REV, or
+// else now. A card with an older relay list leaves the stored list as it is.
+func (c *Client) ImportContacts(reader io.Reader) (ImportResult, error) {
+	return c.device.ImportContacts(reader)
+}
+
+// ListContacts returns all contacts, blocked ones included, ordered by name and
+// then by fingerprint.
+func (c *Client) ListContacts() ([]Contact, error) {
+	return c.device.ListContacts()
+}
+
+// GetContact returns the contact with the given fingerprint, or
+// ErrContactNotFound.
+func (c *Client) GetContact(fingerprint Fingerprint) (Contact, error) {
+	return c.device.GetContact(fingerprint)
+}
+
+// FindContact returns the contact that query names: by fingerprint, by current
+// or former address, by name, or by the first 8 or more digits of the
+// fingerprint. Letter case makes no difference.
+//
+// Anyone can claim any name or address, so FindContact never picks among several
+// matches: it returns ErrAmbiguousContact, unless only one is not blocked.
+func (c *Client) FindContact(query string) (Contact, error) {
+	return c.device.FindContact(query)
+}
+
+// Block discards the contact's future messages and leaves the contact out of the
+// user's announcements. The contact's own relay list is still followed.
+func (c *Client) Block(fingerprint Fingerprint) error {
+	return c.device.Block(fingerprint)
+}
+
+// Unblock reverses Block. Messages that were discarded meanwhile stay lost.
+func (c *Client) Unblock(fingerprint Fingerprint) error {
+	return c.device.Unblock(fingerprint)
+}
+
+// RenameContact sets the name of a contact.
+func (c *Client) RenameContact(fingerprint Fingerprint, name string) error {
+	return c.device.RenameContact(fingerprint, name)
+}
+
+// FindContacts is FindContact for each of queries, in one pass over the contacts.
+func (c *Client) FindContacts(queries []string) ([]Contact, error) {
+	return c.device.FindContacts(queries)
+}
+
+// DeleteContact erases the one-to-one chat with a contact, and leaves the contact out of
+// lists and announcements until either side writes again. A block stays in force.
+func (c *Client) DeleteContact(fingerprint Fingerprint) error {
+	return c.device.DeleteContact(fingerprint)
+}
+
+// GetInviteLink returns the link with which anyone can become the user's contact or, with the
+// ID of a group, join that group. Delta Chat opens it too. This device answers it whenever it
+// syncs, until WithdrawInviteLink or the removal of a member of the group.
+func (c *Client) GetInviteLink(groupID string) (string, error) {
+	return c.device.GetInviteLink(groupID)
+}
+
+// WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on this device.
+func (c *Client) WithdrawInviteLink(groupID string) error {
+	return c.device.WithdrawInviteLink(groupID)
+}
+
+// Join accepts an invite link of Vostok or Delta Chat. The inviter becomes a contact, and the
+// user a member of the link's group, once the inviter's device has answered: Sync or Run
+// completes the exchange.
+func (c *Client) Join(ctx context.Context, text string) (Invitation, error) {
+	return c.device.Join(ctx, text)
+}

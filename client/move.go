@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"io"
+
+	"example.org/vostok/internal/client/drains"
+	"example.org/vostok/internal/client/engine"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+)
+
+// AnnouncementOptions are the timers of announcements. Zero fields take their
+// defaults. All devices of an account should use the same values.
+type AnnouncementOptions = profile.AnnouncementOptions
+
+// AnnouncementChanged is the event for the newest change of the relay list
+// reaching another state.
+type AnnouncementChanged = records.AnnouncementChanged
+
+// ChangeState says how far the newest change of the relay list has come.
+type ChangeState = records.ChangeState
+
+// The states of a change, in order.
+const (
+	// ChangeStateUnchanged means that the relay list never changed.
+	ChangeStateUnchanged = records.ChangeStateUnchanged
+	// ChangeStateSaved means that the change is durable on this device. Sync
+	// or Run hands it to a relay.
+	ChangeStateSaved = records.ChangeStateSaved
+	// ChangeStateQueued means that a relay has the updates and will deliver
+	// them. The device may go offline.
+	ChangeStateQueued = records.ChangeStateQueued
+	// ChangeStateReleased means that the relay is delivering the updates.
+	ChangeStateReleased = records.ChangeStateReleased
+	// ChangeStateServed means that every contact whose relay is reachable has
+	// its update. The relay keeps trying the others.
+	ChangeStateServed = records.ChangeStateServed
+)
+
+// RecordRelaysReplaced is the event for a new version of the user's certificate
+// that names other record relays. It has the same addresses and is not announced.
+type RecordRelaysReplaced = records.RecordRelaysReplaced
+
+// MoveOptions modify Move.
+type MoveOptions = move.Options
+
+// ChangeResult describes a saved change of the relay list.
+type ChangeResult = move.ChangeResult
+
+// ChangeSaved is the event for a change of the relay list made on this device.
+type ChangeSaved = move.ChangeSaved
+
+// ErrNoSuggestion means that SuggestRelay has no relay to offer.
+var ErrNoSuggestion = engine.ErrNoSuggestion
+
+// ShutdownNotice says that one of the user's relays is going to close.
+type ShutdownNotice = engine.ShutdownNotice
+
+// ShutdownAnnounced is the event for a notice from the relay of a current address.
+type ShutdownAnnounced = engine.ShutdownAnnounced
+
+// Status describes the profile's addresses and its newest change.
+type Status = engine.Status
+
+// WaitReason says what a change of the relay list is waiting for.
+type WaitReason = engine.WaitReason
+
+// ContactProgress counts the contacts by what they know of the newest change.
+// All counts are 0 in ChangeStateUnchanged.
+type ContactProgress = engine.ContactProgress
+
+// DrainStatus describes a removed address whose mail still arrives.
+type DrainStatus = engine.DrainStatus
+
+// RelayStatus describes the relay of a current address.
+type RelayStatus = engine.RelayStatus
+
+// PendingContact is someone who is not known to have everything that they are owed.
+type PendingContact = engine.PendingContact
+
+// ErrNotDraining means that ForgetAddress was given an address that is not draining.
+var ErrNotDraining = drains.ErrNotDraining
+
+// Restore creates a profile in directory from the output of Client.Backup. It is a new
+// device, which replaces the one that wrote the backup. Sync or Run then brings the
+// account's present addresses, the waiting mail, and what siblings have stored since.
+func Restore(ctx context.Context, directory string, backup io.Reader, restoreOptions RestoreOptions, options Options) (*Client, error) {
+	return newClient(engine.Restore(ctx, directory, backup, restoreOptions, options))
+}
+
+// Move replaces the current addresses with one on relay, which is a domain, a
+// URL or a dcaccount: link. The old addresses drain, and every eligible contact
+// gets an update. If a current address is on relay already, Move keeps it, so
+// it is safe to repeat.
+//
+// An error means that nothing changed. Once the change is saved, a failure to
+// queue it is reported in the result, and Sync or Run finishes the work.
+func (c *Client) Move(ctx context.Context, relay string, options MoveOptions) (ChangeResult, error) {
+	return c.device.Move(ctx, relay, options)
+}
+
+// AddAddress adds a new address on relay to the relay list. Errors and the
+// result are as for Move.
+func (c *Client) AddAddress(ctx context.Context, relay string) (ChangeResult, error) {
+	return c.device.AddAddress(ctx, relay)
+}
+
+// RemoveAddress removes one of at least two current addresses and starts its
+// drain. Errors and the result are as for Move.
+func (c *Client) RemoveAddress(ctx context.Context, text string) (ChangeResult, error) {
+	return c.device.RemoveAddress(ctx, text)
+}
+
+// ForgetAddress makes this device stop fetching a draining address.
+func (c *Client) ForgetAddress(ctx context.Context, text string) error {
+	return c.device.Drains.ForgetAddress(ctx, text)
+}
+
+// GetStatus returns the status. It asks the relays for the progress, and if that
+// fails, it reports the failure in Status.Problem and counts every contact as pending
+// that is not known to be reached.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return c.device.GetStatus(ctx)
+}
+
+// WaitUntilServed advances the newest change until it is in ChangeStateServed
+// or ctx ends, and passes each status that it reads to onStatus, unless that is nil. The last one is
+// also returned.
+func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (Status, error) {
+	return c.device.WaitUntilServed(ctx, onStatus)
+}
+
+// ListShutdownNotices returns the notices that this device has fetched from the
+// relays of the current addresses. It does not use the network.
+func (c *Client) ListShutdownNotices() ([]ShutdownNotice, error) {
+	return c.device.ListShutdownNotices()
+}
+
+// SuggestRelay picks one of the relays that the user's closing relays suggest.
+// The choice is random and in proportion to the accounts that each still takes,
+// so that the users of one relay spread out. A stock relay advertises no such
+// number, and is picked only if no other has room.
+func (c *Client) SuggestRelay(ctx context.Context) (string, error) {
+	return c.device.SuggestRelay(ctx)
+}
+
+// ListAddresses returns the user's current addresses, newest first. There is
+// always at least one.
+func (c *Client) ListAddresses() ([]Address, error) {
+	return c.device.ListAddresses()
+}
