@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/mail"
+	"strings"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
@@ -21,6 +22,8 @@ import (
 const (
 	sharedExpansion = 4
 	sharedAllowance = 32 << 10
+	// maxTextExpansion is above what compression achieves on prose.
+	maxTextExpansion = 16
 	// maxHandshakeSize is the greatest size of a mail that passwords are tried on, in bytes.
 	maxHandshakeSize = 256 << 10
 )
@@ -117,10 +120,26 @@ func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptio
 	if _, _, isReceipt := api.ParseReceiptID(incoming.OuterID); !isReceipt {
 		incoming.Received, incoming.Err = pgpmime.DecryptWithOptions(c.Identity, message.Raw, options)
 	}
+	if incoming.Err == nil {
+		limitText(&incoming.Received.Message, max(maxTextExpansion*len(message.Raw), sharedAllowance))
+	}
 	if errors.Is(incoming.Err, pgpmime.ErrNotEncrypted) {
 		if report, err := dsn.Parse(message.Raw); err == nil {
 			incoming.Report, incoming.Err = &report, nil
 		}
 	}
 	return incoming
+}
+
+// limitText moves a text of more than maxSize bytes into a file, and keeps its start. Files are
+// stored compressed and read on demand; texts are neither.
+func limitText(message *pgpmime.Message, maxSize int) {
+	const keptSize = 2000
+	if len(message.Quote) > maxSize {
+		message.Quote = strings.Clone(truncateText(message.Quote, keptSize))
+	}
+	if len(message.Text) > maxSize {
+		message.Attachments = append(message.Attachments, pgpmime.Attachment{FileName: "message.txt", MediaType: "text/plain", Data: []byte(message.Text)})
+		message.Text = truncateText(message.Text, keptSize) + "…"
+	}
 }

@@ -203,7 +203,7 @@ func (c *Service) FindContact(query string) (Contact, error) {
 // FindContacts is FindContact for each of queries, in one pass over the contacts.
 func (c *Service) FindContacts(queries []string) ([]Contact, error) {
 	return profile.Read(c.Profile, func(tx *store.Tx) ([]Contact, error) {
-		index := newContactIndex(tx)
+		index := newContactIndex(tx, queries)
 		results := make([]Contact, len(queries))
 		for queryIndex, query := range queries {
 			row, err := index.findContact(query)

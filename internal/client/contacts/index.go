@@ -15,35 +15,58 @@ import (
 // start of a fingerprint.
 const minFingerprintPrefix = 8
 
-// contactIndex answers queries for contacts. It reads them at its first need.
+// contactIndex answers a set of queries for contacts. It reads them at its first need, and keeps
+// those that a query may match.
 type contactIndex struct {
-	tx *store.Tx
+	tx       *store.Tx
+	isLoaded bool
 	// An address never matches a name, so that no name can stand in for one.
 	byAddress        map[address.Address][]*store.Contact
 	byName, byPrefix map[string][]*store.Contact
 }
 
-func newContactIndex(tx *store.Tx) *contactIndex { return &contactIndex{tx: tx} }
+func newContactIndex(tx *store.Tx, queries []string) *contactIndex {
+	i := &contactIndex{tx: tx, byAddress: map[address.Address][]*store.Contact{}, byName: map[string][]*store.Contact{}, byPrefix: map[string][]*store.Contact{}}
+	for _, query := range queries {
+		if parsed, err := address.Parse(query); err == nil {
+			i.byAddress[parsed] = nil
+		} else if name, digits := parseQuery(query); name != "" {
+			i.byName[name], i.byPrefix[getPrefix(digits)] = nil, nil
+		}
+	}
+	return i
+}
+
+// parseQuery returns query as a folded name, and as the start of a fingerprint.
+func parseQuery(query string) (name, digits string) {
+	name = profile.NormalizeName(query)
+	return foldName(name), strings.ToUpper(strings.ReplaceAll(name, " ", ""))
+}
+
+func getPrefix(digits string) string { return digits[:min(len(digits), minFingerprintPrefix)] }
+
+func appendIfQueried[Key comparable](matches map[Key][]*store.Contact, key Key, row *store.Contact) {
+	if rows, isQueried := matches[key]; isQueried {
+		matches[key] = append(rows, row)
+	}
+}
 
 func foldName(name string) string { return strings.ToLower(strings.ToUpper(name)) }
 
 func (i *contactIndex) load() error {
-	if i.byName != nil {
+	if i.isLoaded {
 		return nil
 	}
-	i.byAddress, i.byName, i.byPrefix = map[address.Address][]*store.Contact{}, map[string][]*store.Contact{}, map[string][]*store.Contact{}
+	i.isLoaded = true
 	return i.tx.ScanContacts(func(row store.Contact) error {
-		if row.Certificate = nil; row.IsDeleted() && !row.Blocked {
+		if row.IsDeleted() && !row.Blocked {
 			return nil
 		}
 		for _, entry := range slices.Concat(row.Addresses, row.FormerAddresses) {
-			i.byAddress[entry] = append(i.byAddress[entry], &row)
+			appendIfQueried(i.byAddress, entry, &row)
 		}
-		if name := foldName(row.Name); name != "" {
-			i.byName[name] = append(i.byName[name], &row)
-		}
-		prefix := row.Fingerprint.String()[:min(len(row.Fingerprint), minFingerprintPrefix)]
-		i.byPrefix[prefix] = append(i.byPrefix[prefix], &row)
+		appendIfQueried(i.byName, foldName(row.Name), &row)
+		appendIfQueried(i.byPrefix, getPrefix(row.Fingerprint.String()), &row)
 		return nil
 	})
 }
@@ -52,10 +75,10 @@ func (i *contactIndex) listMatches(query string) []*store.Contact {
 	if parsed, err := address.Parse(query); err == nil {
 		return i.byAddress[parsed]
 	}
-	name := profile.NormalizeName(query)
-	matches, prefix := slices.Clone(i.byName[foldName(name)]), strings.ToUpper(strings.ReplaceAll(name, " ", ""))
-	for _, row := range i.byPrefix[prefix[:min(len(prefix), minFingerprintPrefix)]] {
-		if strings.HasPrefix(row.Fingerprint.String(), prefix) && !slices.Contains(matches, row) {
+	name, digits := parseQuery(query)
+	matches := slices.Clone(i.byName[name])
+	for _, row := range i.byPrefix[getPrefix(digits)] {
+		if strings.HasPrefix(row.Fingerprint.String(), digits) && !slices.Contains(matches, row) {
 			matches = append(matches, row)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/keyupdate"
@@ -135,8 +136,15 @@ func TestCompressedMailIsDecodedAloneAndBlocksNoOther(t *testing.T) {
 		runLengths = append(runLengths, len(run))
 		return nil
 	}))
-	if d.receiveMail(mails...); d.describeHistory() != large+" last" || !slices.Equal(runLengths, []int{1, 1, 2}) {
-		t.Errorf("history has %d bytes, and the runs have the lengths %v", len(d.describeHistory()), runLengths)
+	d.receiveMail(mails...)
+	d.expectHistory(large[:2000] + "… last")
+	if file, err := d.ReadAttachment(1, 0); err != nil || string(file.Data) != large || !slices.Equal(runLengths, []int{1, 1, 2}) {
+		t.Errorf("the whole text has %d bytes, and the runs have the lengths %v; error %v", len(file.Data), runLengths, err)
+	}
+	export := filepath.Join(t.TempDir(), "export")
+	requireNoError(t, d.Store.Export(t.Context(), export, func(*store.Tx) error { return nil }))
+	if info, err := os.Stat(export); err != nil || info.Size() > int64(len(large)/2) {
+		t.Errorf("the profile is %+v, error %v", info, err)
 	}
 }
 
@@ -181,7 +189,7 @@ func TestExpiredAndDeletedTextLeavesTheProfile(t *testing.T) {
 		d.buildChat(bob, bob.Certificate, pgpmime.Message{MessageID: "a", Text: secret}),
 		d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: secret, Headers: map[string]string{"chat-edit": "a"}}),
 		d.buildChat(bob, bob.Certificate, pgpmime.Message{Headers: map[string]string{"chat-delete": "a"}}),
-		d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: secret, Timer: 60, Attachments: []pgpmime.Attachment{{Data: bytes.Repeat([]byte(secret), 9999)}}}),
+		d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: secret, Timer: 60, Attachments: []pgpmime.Attachment{{Data: bytes.Repeat([]byte(secret), 1000)}}}),
 	}
 	for _, raw := range mails {
 		d.receiveMail(raw)

@@ -3,6 +3,7 @@ package engine
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
@@ -197,6 +199,27 @@ func TestLargeMailIsDownloadedOnceForTwoAddresses(t *testing.T) {
 	})
 	if slices.Sort(downloadCounts); !slices.Equal(downloadCounts, []int{0, 1}) || !slices.Equal(bob.listInbox(), []string{"file"}) {
 		t.Errorf("the copies were downloaded %v times, and the inbox is %q", downloadCounts, bob.listInbox())
+	}
+}
+
+func TestSyncAcknowledgesOverItsIMAPConnection(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	fallback := bob.Tunnels.Fallback
+	bob.Tunnels.Fallback = transportFunc(func(request *http.Request) (*http.Response, error) {
+		if bob.Tunnels.IsEligible(request) {
+			t.Errorf("%s %s used HTTPS", request.Method, request.URL.Path)
+		}
+		return fallback.RoundTrip(request)
+	})
+	bob.syncAndExpectInbox("1")
+	progress, err := profile.Read(bob.Profile, func(tx *store.Tx) (store.MailboxProgress, error) {
+		mailboxes, _ := tx.ListMailboxes()
+		progress, _, err := tx.GetMailboxProgress(mailboxes[0].Address)
+		return progress, err
+	})
+	if err != nil || progress.Acknowledged.UID == 0 {
+		t.Errorf("progress is %+v, error %v", progress, err)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 )
@@ -203,15 +205,29 @@ func (tx *Tx) FindOutgoingMessage(messageID string) (message Message, found bool
 	return getRow(tx, newMessageDecoder(), "SELECT id, "+messageColumns+" FROM messages WHERE message_id = ? AND outgoing", messageID)
 }
 
-// PutAttachmentData stores the content of the attachment with the given index.
+// PutAttachmentData stores the content of the attachment with the given index. It compresses
+// content that shrinks by half, so that a small mail cannot expand to fill the disk.
 func (tx *Tx) PutAttachmentData(messageID int64, index int, data []byte) error {
-	_, err := tx.execute("INSERT INTO attachments (message, list_index, data) VALUES (?, ?, coalesce(?, x''))", messageID, index, data)
+	const minCompressedSize = 16 << 10
+	isCompressed := false
+	if len(data) >= minCompressedSize {
+		if compressed := s2.Encode(nil, data); len(compressed) <= len(data)/2 {
+			data, isCompressed = compressed, true
+		}
+	}
+	_, err := tx.execute("INSERT INTO attachments (message, list_index, data, is_compressed) VALUES (?, ?, coalesce(?, x''), ?)", messageID, index, data, isCompressed)
 	return err
 }
 
 // GetAttachmentData returns what PutAttachmentData stored.
 func (tx *Tx) GetAttachmentData(messageID int64, index int) (data []byte, found bool, err error) {
-	return getRow(tx, decodeColumn[[]byte], "SELECT data FROM attachments WHERE message = ? AND list_index = ?", messageID, index)
+	return getRow(tx, func(row rowScanner) (data []byte, err error) {
+		var isCompressed bool
+		if err := row.Scan(&data, &isCompressed); err != nil || !isCompressed {
+			return data, err
+		}
+		return s2.Decode(nil, data)
+	}, "SELECT data, is_compressed FROM attachments WHERE message = ? AND list_index = ?", messageID, index)
 }
 
 // SetSubmissionResult stores the State, Failure and From of message.
