@@ -124,7 +124,7 @@ func (d *testDevice) waitForInbox(expected ...string) {
 
 func (d *testDevice) getFirstLogin() api.Credentials {
 	d.t.Helper()
-	mailboxes, err := profile.Read(d.Client.Profile, (*store.Tx).ListMailboxes)
+	mailboxes, err := profile.Read(d.Profile, (*store.Tx).ListMailboxes)
 	requireNoError(d.t, err)
 	return profile.GetCredentials(mailboxes[0])
 }
@@ -249,7 +249,7 @@ func TestConcurrentProcessesSubmitAndStoreEachMessageOnce(t *testing.T) {
 	commands.Wait()
 	bob.waitForInbox(expected...)
 	bob.syncAndExpectInbox(expected...)
-	progress, err := profile.Read(bob.Client.Profile, func(tx *store.Tx) (store.MailboxProgress, error) {
+	progress, err := profile.Read(bob.Profile, func(tx *store.Tx) (store.MailboxProgress, error) {
 		mailboxes, listErr := tx.ListMailboxes()
 		if listErr != nil {
 			return store.MailboxProgress{}, listErr
