@@ -112,7 +112,7 @@ func TestChangeReachesEveryContactInTime(t *testing.T) {
 		"blocked during the hold":                        withStandby + "5m block alice carol\n+1s sync alice",
 		"two record relays are down":                     offlineMover + "0s move alice new\n5m kill second\n5m kill spare\n5m kill old",
 		"three changes on two devices":                   twoDevices + "0s add alice.0 new\n4m move alice.1 second\n9m move alice.0 spare",
-		"sibling has not fetched a contact's move":       twoDevices + "0s move carol second now\n4m move alice.0 new\n30m online alice.1",
+		"sibling has not fetched a contact's move":       twoDevices + "0s move carol second now\n4m add alice.0 new\n30m online alice.1",
 		"concurrent changes":                             twoDevices + "0s add alice.0 new\n0s add alice.1 second",
 		"only a sibling knows a contact":                 twoDevices + "user dave other offline\nknows dave alice\n0s import alice.0 dave\n0s add alice.0 new\n2m add alice.1 second",
 		"first holder misses the second change":          offlineMover + "0s move alice new\n1m kill new for=5m\n2m move alice second",
@@ -131,6 +131,17 @@ func TestTwoRelaysMakeOneSetWithoutALease(t *testing.T) {
 		"concurrent change": "0s add alice.0 new\n0s add alice.1 old",
 	} {
 		t.Run(name, func(t *testing.T) { runStrictly(t, twoRelays+steps, simtest.Options{}) })
+	}
+}
+
+func TestRestoredRelayGetsTheUpdateAgain(t *testing.T) {
+	for name, schedule := range map[string]string{
+		"restore, mover online":  onlineMover + "0s backup far\n1m move alice new\n2h restore far",
+		"restore, mover returns": offlineMover + "0s backup far\n1m move alice new\n2h restore far\n5h sync alice",
+		"empty disk":             onlineMover + "1m move alice new\n2h erase far\n3h sync carol",
+		"dead relay":             onlineMover + "1m move alice new\n2h destroy far\n3h move carol second",
+	} {
+		t.Run(name, func(t *testing.T) { simtest.RunText(t, schedule, simtest.Options{}) })
 	}
 }
 

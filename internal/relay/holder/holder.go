@@ -66,6 +66,8 @@ type Options struct {
 	Store   *store.Store
 	Queue   Queue
 	Records Records
+	// GetEpoch returns a value that changes when the relay is restored from a backup.
+	GetEpoch func() string
 	// Clock times holds and leases. ExpiryClock ends the Lifetime.
 	Clock, ExpiryClock *clock.Clock
 	Logger             *slog.Logger
@@ -188,7 +190,7 @@ func newUpload(id identifier, request api.Upload) *upload {
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // crypto/rand.Read never fails.
 	return &upload{
-		identifier: id, nonce: binary.BigEndian.Uint64(nonce[:]) | 1, isStandby: request.IsStandby,
+		identifier: id, nonce: binary.BigEndian.Uint64(nonce[:]), isStandby: request.IsStandby,
 		releaseKey: request.ReleaseKey, progressSeed: [32]byte(request.ProgressSeed), encryptionKey: [32]byte(request.EncryptionKey),
 	}
 }

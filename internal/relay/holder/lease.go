@@ -38,6 +38,8 @@ type round struct {
 	memory *memory
 	timers timers
 	isOpen isOpenFunc
+	// epoch changes when the relay is restored.
+	epoch uint64
 
 	known evidence
 	// hasLearned means that known has changed the upload.
@@ -91,6 +93,10 @@ func (r *round) addNewerVersion(version uint32, progressKey record.Key) {
 		delete(r.memory.newer, slices.Min(slices.Collect(maps.Keys(r.memory.newer))))
 	}
 }
+
+// getNonce differs after a restore, so that a restored upload does not take a claim that
+// it made in the lost history, or that its original still makes, for its own.
+func (r *round) getNonce() uint64 { return r.upload.nonce ^ r.epoch | 1 }
 
 func (r *round) getProgressKey() record.Key {
 	if r.memory.progressKey == (record.Key{}) {
@@ -147,7 +153,7 @@ func (r *round) applyRead(operations []api.RecordOperation, results []api.Record
 			if isValid {
 				r.answered = append(r.answered, operation.Relay)
 			}
-			if isValid && progress.Claimant != r.upload.nonce && progress.Delivered.Includes(r.upload.delivered) {
+			if isValid && progress.Claimant != r.getNonce() && progress.Delivered.Includes(r.upload.delivered) {
 				r.reportCount++
 			}
 		default:
@@ -221,7 +227,7 @@ func (r *round) updateSeen(domain string, sequence, claimant uint64, now time.Ti
 // isClaimedByOther reports whether domain has another upload's claim that has not expired.
 func (r *round) isClaimedByOther(domain string, now time.Time) bool {
 	seen := r.memory.seen[domain]
-	return seen.claimant != 0 && seen.claimant != r.upload.nonce && now.Sub(seen.since) < r.timers.takeover
+	return seen.claimant != 0 && seen.claimant != r.getNonce() && now.Sub(seen.since) < r.timers.takeover
 }
 
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
@@ -242,7 +248,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	switch {
 	case r.isClaiming || r.upload.needsReport && r.upload.isSending(now):
 		// A report would end the lease while the queue can still send.
-		r.written.Claimant = r.upload.nonce
+		r.written.Claimant = r.getNonce()
 	case !r.upload.needsReport:
 		return nil, nil
 	case r.reportCount >= majority:
@@ -276,7 +282,7 @@ func (r *round) applyWrite(operations []api.RecordOperation, results []api.Recor
 		switch result := results[index]; {
 		case result.Error == nil:
 			claimant := r.memory.seen[operation.Relay].claimant
-			acceptCount, replacesClaim = acceptCount+1, replacesClaim || claimant != 0 && claimant != r.upload.nonce
+			acceptCount, replacesClaim = acceptCount+1, replacesClaim || claimant != 0 && claimant != r.getNonce()
 			r.updateSeen(operation.Relay, operation.Write.Sequence, r.written.Claimant, now)
 		case result.Error.Code == api.CodeConflict:
 			r.applyProgress(operation.Relay, result.Record, now)

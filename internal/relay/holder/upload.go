@@ -32,7 +32,7 @@ type identifier struct {
 // this or a newer version.
 type upload struct {
 	identifier
-	// nonce identifies the upload's claims. It is not 0.
+	// nonce is random, and identifies the upload's claims.
 	nonce uint64
 	// uploadedAt is when holdEnd was set. A clock before it has been set back.
 	uploadedAt, holdEnd time.Time
