@@ -28,6 +28,7 @@ type Switch struct {
 // NewSwitch takes ownership of socket. Connections wait in the socket's backlog
 // until the first Attach.
 func NewSwitch(socket net.Listener) *Switch {
+	limitUnsentBytes(socket)
 	return &Switch{socket: socket, stopped: make(chan struct{})}
 }
 

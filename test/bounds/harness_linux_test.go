@@ -1,0 +1,291 @@
+package bounds
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/internal/testnet"
+)
+
+const (
+	// The floods go to targetDomain. otherDomain is healthy, and silentDomain is down.
+	targetDomain = "relay1.test"
+	otherDomain  = "relay2.test"
+	silentDomain = "relay3.test"
+
+	memoryCapBytes = 1 << 30
+	// honestSource is the index of the address of all honest clients.
+	honestSource = 200
+	// stepTimeout only ends a test that hangs.
+	stepTimeout = 3 * time.Minute
+)
+
+var executable string
+
+func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// harness is a network of three relay processes.
+type harness struct {
+	t         testing.TB
+	processes *localnet.Network
+	authority *testnet.Authority
+	network   *network.Network
+	// sources has a client for each loopback address.
+	sources   [honestSource + 1]source
+	pid       int
+	healthURL string
+	// groupTemplate has a valid payload and one recipient with a valid key packet.
+	groupTemplate api.Group
+}
+
+type source struct {
+	network *network.Network
+	api     *api.Client
+}
+
+// startHarness limits the descriptors of the relays unless descriptorLimit is 0.
+func startHarness(t testing.TB, descriptorLimit int, seed func(context.Context, server.Config) error) *harness {
+	h, directory := &harness{t: t}, t.TempDir()
+	options := localnet.Options{
+		Directory: filepath.Join(directory, "network"), Executable: executable, Domains: []string{targetDomain, otherDomain, silentDomain},
+		Environment: []string{"GOMAXPROCS=4"}, Seed: seed,
+	}
+	if descriptorLimit > 0 {
+		options.Executable = filepath.Join(directory, "limited")
+		requireNoError(t, os.WriteFile(options.Executable, fmt.Appendf(nil, "#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", descriptorLimit, executable), 0o700))
+	}
+	monitoring, err := net.Listen("tcp", "127.0.4.1:0")
+	requireNoError(t, err)
+	monitoring.Close()
+	h.healthURL = "http://" + monitoring.Addr().String() + "/health"
+	options.Configure = func(config *server.Config) {
+		config.Limits.MemoryBytes, config.Limits.ExemptNetworks = memoryCapBytes, []netip.Prefix{}
+		if config.Domain == targetDomain {
+			config.Monitoring.Listen = monitoring.Addr().String()
+		}
+	}
+	h.authority, err = testnet.NewAuthority()
+	requireNoError(t, err)
+	options.Authority = h.authority
+	h.processes, err = localnet.Create(t.Context(), options)
+	requireNoError(t, err)
+	requireNoError(t, h.processes.Start(t.Context()))
+	t.Cleanup(func() { requireNoError(t, h.processes.Stop(context.Background())) })
+	file, err := network.ReadFile(h.processes.NetworkFile())
+	requireNoError(t, err)
+	h.pid = file.Relays[0].PID
+	requireNoError(t, h.processes.Kill(silentDomain))
+	h.network, err = network.Load(h.processes.NetworkFile())
+	requireNoError(t, err)
+	for index := range h.sources {
+		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 5, byte(index+1))}}
+		view := h.network.WithDialer(dialer.DialContext).WithTLSOptions(func(config *tls.Config) {
+			config.InsecureSkipVerify = true // It spares the processors that the relay competes for.
+		})
+		transport := view.NewHTTPTransport()
+		t.Cleanup(transport.CloseIdleConnections)
+		h.sources[index] = source{view, api.NewClient(transport)}
+	}
+	h.groupTemplate = buildGroupTemplate(t)
+	return h
+}
+
+func generateLogin(domain string) api.Credentials {
+	return api.Credentials{Address: address.Address(strings.ToLower(rand.Text()[:12]) + "@" + domain), Password: rand.Text()}
+}
+
+func (s source) createAccount(ctx context.Context, domain string) (api.Credentials, error) {
+	login := generateLogin(domain)
+	_, err := s.api.CreateAccount(ctx, login)
+	return login, err
+}
+
+func (h *harness) createAccount(sourceIndex int, domain string) api.Credentials {
+	h.t.Helper()
+	login, err := h.sources[sourceIndex].createAccount(h.t.Context(), domain)
+	requireNoError(h.t, err)
+	return login
+}
+
+// readPeakMemoryBytes returns the greatest resident set that the target has had.
+func (h *harness) readPeakMemoryBytes() int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.pid))
+	requireNoError(h.t, err)
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int
+	_, err = fmt.Sscan(line, &kibibytes)
+	requireNoError(h.t, err)
+	return kibibytes << 10
+}
+
+func (h *harness) measureDiskBytes() (byteCount int64) {
+	_ = filepath.WalkDir(h.processes.ListNodes(targetDomain)[0].Directory(), func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil { // Files come and go meanwhile.
+			if info, err := entry.Info(); err == nil {
+				byteCount += info.Size()
+			}
+		}
+		return nil
+	})
+	return byteCount
+}
+
+func (h *harness) checkHealth() error {
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get(h.healthURL)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if text, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("/health has the status %s: %s", response.Status, text)
+	}
+	return nil
+}
+
+// dialog is a connection of a line-based protocol. Its first error is permanent.
+type dialog struct {
+	net.Conn
+	reader *bufio.Reader
+	err    error
+}
+
+// dial returns a connection to the target, which is closed when ctx ends.
+func (s source) dial(ctx context.Context, service network.Service) *dialog {
+	d, dial := &dialog{}, s.network.DialTLS
+	if service == network.SMTP {
+		dial = s.network.Dial
+	}
+	if d.Conn, d.err = dial(ctx, targetDomain, service); d.err != nil {
+		return d
+	}
+	socket := d.Conn
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		socket = secured.NetConn()
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	if d.reader = bufio.NewReader(d.Conn); service == network.SMTP && d.exchange("", "220").exchange("STARTTLS\r\n", "220").err == nil {
+		d.Conn = tls.Client(socket, s.network.TLSConfig(targetDomain))
+		d.reader = bufio.NewReader(d.Conn)
+	}
+	return d
+}
+
+// exchange sends request, and reads through a line that starts with expectedPrefix,
+// unless that is empty. A refusal is an error.
+func (d *dialog) exchange(request, expectedPrefix string) *dialog {
+	if d.err == nil && request != "" {
+		_, d.err = io.WriteString(d, request)
+	}
+	for line := ""; d.err == nil && !strings.HasPrefix(line, expectedPrefix); {
+		line, d.err = d.reader.ReadString('\n')
+		for _, prefix := range []string{"a NO ", "a BAD ", "* BYE ", "421 ", "451 ", "452 ", "454 ", "535 ", "552 ", "554 "} {
+			if strings.HasPrefix(line, prefix) {
+				d.err = errors.New(strings.TrimSpace(line))
+			}
+		}
+	}
+	return d
+}
+
+func (s source) logInToIMAP(ctx context.Context, login api.Credentials) *dialog {
+	return s.dial(ctx, network.IMAP).exchange(fmt.Sprintf("a LOGIN %s %s\r\n", login.Address, login.Password), "a OK")
+}
+
+func (s source) logInToSMTP(ctx context.Context, login api.Credentials) *dialog {
+	response := base64.StdEncoding.EncodeToString([]byte("\x00" + login.Address.String() + "\x00" + login.Password))
+	return s.dial(ctx, network.Submission).exchange("EHLO client.test\r\nAUTH PLAIN "+response+"\r\n", "235")
+}
+
+// buildMail returns a message that has the structure of encrypted mail. submitMail puts a
+// new Message-ID before its own.
+func buildMail(from address.Address, size int) string {
+	payload := make([]byte, size*72/100)
+	_, _ = rand.Read(payload) // It never fails.
+	packet := append(binary.BigEndian.AppendUint32([]byte{0xd2, 0xff}, uint32(len(payload))), payload...)
+	return string(pgpmime.Envelope{From: from, MessageID: "replaced", KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: packet}.Encode())
+}
+
+func (d *dialog) submitMail(from, to address.Address, data string) *dialog {
+	field := "Message-ID: <" + rand.Text() + "@localhost>\r\n"
+	request := fmt.Sprintf("MAIL FROM:<%s>\r\nRCPT TO:<%s>\r\nBDAT %d LAST\r\n%s", from, to, len(field)+len(data), field)
+	const maxCopiedBytes = 16 << 10
+	first := min(len(data), maxCopiedBytes)
+	d.exchange(request+data[:first], "")
+	for remaining := data[first:]; remaining != ""; remaining = remaining[min(len(remaining), 1<<20):] {
+		d.exchange(remaining[:min(len(remaining), 1<<20)], "")
+	}
+	return d.exchange("", "250").exchange("", "250").exchange("", "250")
+}
+
+func buildGroupTemplate(t testing.TB) api.Group {
+	var sessionKey keyupdate.SessionKey
+	user := certtest.NewUser(t, "user@"+targetDomain)
+	payloads, err := keyupdate.BuildPayloads(sessionKey, user.Certificate, address.UpdateSender(targetDomain), rand.Reader)
+	requireNoError(t, err)
+	chunks, _, err := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{{
+		Fingerprint: user.Certificate.Fingerprint(), Certificate: user.Certificate.Bytes(), Addresses: []address.Address{user.Address},
+	}}, time.Now(), rand.Reader)
+	requireNoError(t, err)
+	return api.Group{SEIPDVersion: 2, Payload: payloads.V2, Recipients: []api.TaggedRecipient{{KeyPacket: chunks[0].Recipients[0].KeyPacket}}}
+}
+
+func generateSigner() record.Signer { return record.NewSigner([32]byte([]byte(rand.Text() + "padded"))) }
+
+// buildUpload returns an upload that is due at once, for recipientCount addresses on one relay.
+func (h *harness) buildUpload(recipientCount int, getAddress func(index int) address.Address) (api.Upload, error) {
+	signer, group := generateSigner(), h.groupTemplate
+	keyPacket := group.Recipients[0].KeyPacket
+	group.Recipients = make([]api.TaggedRecipient, recipientCount)
+	for index := range group.Recipients {
+		// The end of a key packet is ciphertext. Each differs, so that no slice is a repeat.
+		distinct := append(keyPacket[:len(keyPacket)-8:len(keyPacket)-8], rand.Text()[:8]...)
+		group.Recipients[index] = api.TaggedRecipient{Address: getAddress(index), Tag: release.Tag(index + 1), KeyPacket: distinct}
+	}
+	sealed, err := release.Release{Version: 1}.Seal(signer, [32]byte{})
+	return api.Upload{
+		Version: 1, ReleaseKey: signer.Key(), Release: sealed, ProgressSeed: []byte(rand.Text() + "padded"), EncryptionKey: make([]byte, 32),
+		Groups: []api.Group{group},
+	}, err
+}
+
+func (h *harness) putUpload(ctx context.Context, from source, login api.Credentials, recipientCount int, getAddress func(int) address.Address) error {
+	upload, err := h.buildUpload(recipientCount, getAddress)
+	if err == nil {
+		_, err = from.api.PutUpload(ctx, login, upload)
+	}
+	return err
+}
