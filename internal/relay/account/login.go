@@ -39,7 +39,9 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 		return Account{}, err
 	}
 	var found bool
-	err = s.store.View(ctx, func(reader store.Reader) (err error) {
+	// A login says nothing about what is current, so it needs no Raft round. An
+	// account that a stale node lacks is found by the transaction of the sign-up.
+	err = s.store.ViewLocal(ctx, func(reader store.Reader) (err error) {
 		account, found, err = s.Get(reader, owner)
 		return err
 	})

@@ -24,6 +24,7 @@ import (
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -221,6 +222,8 @@ func (h *Handler) classifyError(request *http.Request, err error) *api.Error {
 	switch {
 	case errors.Is(err, budget.ErrBusy):
 		return NewBusyRefusal(budget.ErrBusy.Error())
+	case errors.Is(err, queue.ErrLimited):
+		return NewBusyRefusal(err.Error())
 	case errors.Is(err, account.ErrRetired):
 		return api.Errorf(api.CodeRetired, "%v", err)
 	case errors.Is(err, account.ErrSignUpsClosed):
