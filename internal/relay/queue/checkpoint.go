@@ -17,7 +17,7 @@ const (
 	maxWindowAge = 30 * time.Second
 	// One checkpoint ends at any of these limits.
 	maxCheckpointEntries, maxCheckpointRows, maxCheckpointBytes = 4096, 1024, 4 << 20
-	// maxCopiedBytes is the size of the largest data that several rows each have a copy of.
+	// maxCopiedBytes bounds the copies of an entry's data in its rows. Past it they share a blob.
 	maxCopiedBytes = 4 << 10
 )
 
@@ -203,7 +203,7 @@ func (plan *checkpoint) truncateEntry(tx *store.Tx, truncated truncatedEntry) er
 	switch {
 	case message.HasBody():
 		err = tx.RetainBlob(message.Body.ID, sharerCount)
-	case sharerCount > 1 && len(message.Data) > maxCopiedBytes && tx.CheckSpace() == nil:
+	case (sharerCount-1)*len(message.Data) > maxCopiedBytes && tx.CheckSpace() == nil:
 		message.Body.ID, err = tx.PutBlob(message.Data, sharerCount)
 		message.Body.Size, message.Data = int64(len(message.Data)), nil
 	}

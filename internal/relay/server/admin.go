@@ -43,6 +43,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 	s.addClusterRoutes(mux)
 	s.handleShutdown(mux)
 	s.handleSignUp(mux)
+	s.handleDomains(mux)
 	server := newHTTPServer(s.options.Logger, mux)
 	go server.Serve(socket) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return server, nil
