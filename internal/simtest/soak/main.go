@@ -57,6 +57,7 @@ func main() {
 	flag.StringVar(&s.profile, "profile", "", "calm, short, long, loss or replicated; by default the seed chooses")
 	flag.StringVar(&s.outputDirectory, "output", ".cache/soak", "directory for the failing schedules")
 	flag.BoolVar(&s.isQuiet, "quiet", false, "print only the violations of the given files")
+	flag.StringVar((*string)(&s.worker), "worker", "", "test binary of internal/simtest, built with the overlay, for a machine that cannot build it")
 	flag.Parse()
 	log.SetFlags(0)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -75,8 +76,10 @@ func (s *soak) run(ctx context.Context, files []string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	if s.worker, err = runner.Build(ctx, directory, nil); err != nil {
-		return err
+	if s.worker == "" {
+		if s.worker, err = runner.Build(ctx, directory, nil); err != nil {
+			return err
+		}
 	}
 	if s.crashPoints, err = listCrashPoints(); err != nil {
 		return err
