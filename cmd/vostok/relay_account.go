@@ -126,5 +126,5 @@ func printAccount(w io.Writer, info server.AccountInfo) {
 
 // listMailboxCommands returns the relay's subcommands that concern its accounts.
 func (c *relayCommands) listMailboxCommands() []*cobra.Command {
-	return []*cobra.Command{c.newAccountCommand()}
+	return []*cobra.Command{c.newAccountCommand(), c.newImportCommand(), c.newMinimizeCommand()}
 }

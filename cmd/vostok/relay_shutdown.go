@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/vostok/internal/bytesize"
 	"example.org/vostok/internal/relay/server"
 )
 
@@ -87,7 +88,7 @@ func (c *relayCommands) newForwardCommand() *cobra.Command {
 		Long: `Drain an address for a user whose app cannot ask for that, such as Delta Chat.
 
 The relay forwards the stored and all new mail. When the drain ends, the address
-is retired for good.`,
+is retired; this command gives a retired address a new drain.`,
 		Example: `  vostok relay forward alice@chat.example.org alice@chat.example.net
   vostok relay forward --stop alice@chat.example.org`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -108,9 +109,33 @@ is retired for good.`,
 				}
 				fmt.Fprintf(w, "%s is forwarded to %s, and is retired on %s.\n",
 					result.Address, strings.Join(result.ForwardTo, ", "), result.EndsAt.Format(time.DateOnly))
+				fmt.Fprintf(w, "See whether the new address takes the mail with 'vostok relay account show %s'.\n", result.Address)
 			})
 		},
 	}
 	command.Flags().BoolVar(&stop, "stop", false, "stop the drain and keep the address")
 	return command
+}
+
+func (c *relayCommands) newMinimizeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "minimize NEW_DIR",
+		Short: "After a shutdown, write a tiny relay that only tells returning users what to do",
+		Long: `After a shutdown, write a tiny relay that only tells returning users what to do.
+
+Its accounts can log in, and find the notice and the chat that they never fetched.
+It accepts no mail and no sign-up. The original must be stopped, and keeps its data.`,
+		Example: "  vostok relay minimize --dir /var/lib/vostok /var/lib/vostok-closed",
+		Args:    requireArguments("NEW_DIR"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			summary, err := server.Minimize(command.Context(), c.directory, arguments[0])
+			if err != nil {
+				return err
+			}
+			return c.app.printResult(summary, func(w io.Writer) {
+				fmt.Fprintf(w, "Accounts: %d. Unfetched messages: %d (%s).\n", summary.Accounts, summary.Messages, bytesize.Format(summary.Bytes))
+				fmt.Fprintf(w, "Copy the directory to the machine that keeps the domain, and run: vostok relay run --dir %s\n", arguments[0])
+			})
+		},
+	}
 }

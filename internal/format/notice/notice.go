@@ -46,8 +46,24 @@ func FormatText(domain string, shutdown *api.ShutdownNotice) string {
 		"",
 		"Move to another relay soon, so that your contacts learn your new address.",
 		"In Delta Chat, add a relay in the advanced settings, and keep this one until it closes.",
+		"If this text is an encrypted chat message, you can also remove this relay: it then forwards your mail.",
 		"In Vostok, run: vostok move",
 	}
+	return appendSuggestions(lines, shutdown)
+}
+
+// FormatClosed is FormatText for a relay that has stopped accepting mail.
+func FormatClosed(domain string, shutdown *api.ShutdownNotice) string {
+	return appendSuggestions([]string{
+		"The relay " + domain + " has shut down. Your address there can neither send nor receive mail.",
+		"",
+		"Your chats and contacts stay. Move to another relay, and your app tells your contacts the new address.",
+		"In Delta Chat, add a relay in the advanced settings, and then remove this one.",
+		"In Vostok, run: vostok move",
+	}, shutdown)
+}
+
+func appendSuggestions(lines []string, shutdown *api.ShutdownNotice) string {
 	if len(shutdown.SuggestedRelays) > 0 {
 		lines = append(lines, "", "Suggested relays:")
 	}
@@ -55,6 +71,20 @@ func FormatText(domain string, shutdown *api.ShutdownNotice) string {
 		lines = append(lines, "https://"+suggested)
 	}
 	return strings.Join(lines, "\n")
+}
+
+// FormatLine returns the notice as one line of a protocol reply.
+func FormatLine(shutdown *api.ShutdownNotice) string {
+	line := "this relay's closing date is " + shutdown.Date.UTC().Format(time.DateOnly) + "; add another relay in your app"
+	if len(shutdown.SuggestedRelays) > 0 {
+		line += ", such as " + strings.Join(shutdown.SuggestedRelays[:min(len(shutdown.SuggestedRelays), 3)], " or ")
+	}
+	return line
+}
+
+// FormatWelcome returns the text for a new subscriber of a relay that is not closing.
+func FormatWelcome(domain string) string {
+	return "If " + domain + " is going to shut down, it will tell you in this chat. Nobody reads your replies."
 }
 
 // Format returns the mail with the text of [FormatText].
@@ -68,11 +98,15 @@ func Format(domain string, shutdown *api.ShutdownNotice, now time.Time) []byte {
 			fields = append(fields, suggestionField+": "+suggested)
 		}
 	}
+	text := FormatText(domain, shutdown)
+	if shutdown != nil && now.After(shutdown.Date) {
+		text = FormatClosed(domain, shutdown)
+	}
 	var output bytes.Buffer
 	fmt.Fprintf(&output, "From: \"%s\" <%s>\r\nTo: \"hidden-recipients\": ;\r\nSubject: %s\r\n", domain, Sender(domain), subject)
 	fmt.Fprintf(&output, "Date: %s\r\nMessage-ID: <%s@%s>\r\n", now.UTC().Format(time.RFC1123Z), rand.Text(), domain)
 	fmt.Fprintf(&output, "%s\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=us-ascii\r\n\r\n", strings.Join(fields, "\r\n"))
-	fmt.Fprintf(&output, "%s\r\n", strings.ReplaceAll(FormatText(domain, shutdown), "\n", "\r\n"))
+	fmt.Fprintf(&output, "%s\r\n", strings.ReplaceAll(text, "\n", "\r\n"))
 	return output.Bytes()
 }
 

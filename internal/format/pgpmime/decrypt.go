@@ -62,6 +62,8 @@ type Received struct {
 	// Certificate is the verified certificate from the Autocrypt header,
 	// or nil. It is safe to merge for every Kind, being signed by its own key.
 	Certificate *cert.Certificate
+	// Report is the unparsed and unverified body, for KindUpdate only.
+	Report []byte
 	// KeyPacketCount is the number of key packets in the message.
 	KeyPacketCount int
 	// IsChat means that a chat program wrote the message, and not a mail program.
@@ -192,7 +194,7 @@ func readPlaintext(packets []byte, outer textproto.Header, search signerSearch) 
 		if certificateError != nil {
 			return nil, fmt.Errorf("update has an unusable Autocrypt header: %w", certificateError)
 		}
-		received.Kind = KindUpdate
+		received.Kind, received.Report = KindUpdate, body
 		return received, nil
 	}
 

@@ -94,13 +94,16 @@ func (a Account) IsReceiving() bool { return a.State == Active && a.Restriction 
 // is empty unless the password is a generated one.
 func (a Account) GetDrainOrderKey() []byte { return a.drainOrderKey }
 
-// Dependencies are the collaborators of a Service. Only Gate is optional.
+// Dependencies are the collaborators of a Service. Gate and FormatAdvice
+// are optional.
 type Dependencies struct {
 	Store *store.Store
 	// Clock is the relay's expiry clock.
 	Clock  *clock.Clock
 	Domain string
 	Gate   Gate
+	// FormatAdvice returns what the owner of a retired address should know, or "".
+	FormatAdvice func(store.Reader) (string, error)
 }
 
 // Service manages the accounts of one domain. It is safe for concurrent use.
@@ -110,7 +113,8 @@ type Service struct {
 	domain string
 	hasher *hasher
 
-	clients clientLocks
+	clients      clientLocks
+	formatAdvice func(store.Reader) (string, error)
 
 	createHooks []func(*store.Tx, *Account) error
 	stateHooks  []func(*store.Tx, address.Address)
@@ -122,7 +126,7 @@ type Service struct {
 func New(dependencies Dependencies) *Service {
 	return &Service{
 		store: dependencies.Store, clock: dependencies.Clock, domain: dependencies.Domain, hasher: newHasher(),
-		gate: cmp.Or[Gate](dependencies.Gate, openGate{}),
+		gate: cmp.Or[Gate](dependencies.Gate, openGate{}), formatAdvice: dependencies.FormatAdvice,
 	}
 }
 

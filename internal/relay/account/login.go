@@ -27,9 +27,25 @@ const (
 func (s *Service) Authenticate(ctx context.Context, owner address.Address, password string) error {
 	account, err := s.Login(ctx, owner, password)
 	if err == nil && account.State != Active {
-		return ErrRetired
+		return s.explainRetirement(ctx)
 	}
 	return err
+}
+
+// explainRetirement returns ErrRetired with the advice. Delta Chat shows it on the
+// message that it could not send.
+func (s *Service) explainRetirement(ctx context.Context) error {
+	var advice string
+	if s.formatAdvice != nil {
+		_ = s.store.ViewLocal(ctx, func(reader store.Reader) (err error) { // The refusal stands without it.
+			advice, err = s.formatAdvice(reader)
+			return err
+		})
+	}
+	if advice == "" {
+		return ErrRetired
+	}
+	return fmt.Errorf("%w; %s", ErrRetired, advice)
 }
 
 // Login is like Authenticate, but also accepts a retired account. Use it for
@@ -55,7 +71,7 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 		return account, err
 	}
 	if account.State == Deleted {
-		return Account{}, ErrRetired
+		return Account{}, s.explainRetirement(ctx)
 	}
 	checked := account.verifier
 	if err := s.checkPassword(ctx, &account, password); err != nil {

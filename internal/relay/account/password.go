@@ -39,6 +39,8 @@ type scheme byte
 const (
 	schemeSHA256 scheme = 1 + iota
 	schemeArgon2id
+	// schemeCrypt has an imported SHA-512 crypt string as its digest.
+	schemeCrypt
 )
 
 // verifier is a salted password hash.
@@ -165,11 +167,17 @@ func (h *hasher) computeDigest(ctx context.Context, parameters verifier, passwor
 	case schemeSHA256:
 		digest := sha256.Sum256(slices.Concat(parameters.salt, []byte(password)))
 		return digest[:], nil
-	case schemeArgon2id:
+	case schemeArgon2id, schemeCrypt:
 		if err := h.slots.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer h.slots.Release(1)
+		if parameters.scheme == schemeCrypt {
+			if isMatch, err := matchCryptHash(parameters.digest, password); !isMatch {
+				return []byte("mismatch"), err
+			}
+			return parameters.digest, nil
+		}
 		return argon2.IDKey([]byte(password), parameters.salt, argon2Iterations, argon2MemoryKiB, 1, sha256.Size), nil
 	default:
 		return nil, fmt.Errorf("unknown password hash scheme %d", parameters.scheme)

@@ -2,6 +2,8 @@ package drain
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -56,6 +58,27 @@ func (s *Service) applyOverride(tx *store.Tx, current *state, forwardTo []addres
 	current.isOverride = true
 	s.scheduleBacklog(tx, current)
 	return s.setForwarding(tx, current, forwardTo)
+}
+
+// FollowRelayList applies a newer relay list that the owner's key has signed. A list
+// without owner starts or redirects the drain, and one with owner ends a drain that
+// the owner's app has not asked for. An account whose devices speak the API is left
+// alone, since they may have chosen not to forward.
+func (s *Service) FollowRelayList(tx *store.Tx, owner address.Address, addresses []address.Address) error {
+	holder, _, accountErr := s.options.Accounts.Get(tx, owner)
+	devices, devicesErr := s.options.Mailboxes.ListDevices(tx, owner)
+	if err := errors.Join(accountErr, devicesErr); err != nil || !holder.IsReceiving() || len(devices) > 0 {
+		return err
+	}
+	if slices.Contains(addresses, owner) {
+		addresses = nil
+	}
+	return s.modifyState(tx, owner, func(current *state) error {
+		if current.isActive() && !current.isOverride {
+			return nil
+		}
+		return s.applyOverride(tx, current, addresses)
+	})
 }
 
 // Cancel ends the drain of owner in tx, whatever the state of the account.

@@ -40,6 +40,9 @@ func (s *Service) CheckRecipient(reader store.Reader, recipient address.Address)
 // that the next login creates again. That holds for chat after a restore, and always
 // for a slice, whose recipient has signed the address.
 func (s *Service) checkAccount(reader store.Reader, recipient address.Address, isSlice bool) (account.Account, envelope.Result, error) {
+	if recipient == s.serviceAddress && recipient != "" {
+		return account.Account{}, newDeliveredResult(), nil
+	}
 	holder, found, err := s.accounts.Get(bypassCache(reader), recipient)
 	if err != nil {
 		return holder, envelope.Result{}, err

@@ -126,6 +126,7 @@ type Service struct {
 	limits         Limits
 	repairTimeout  time.Duration
 	getClosingDate func(store.Reader) (time.Time, error)
+	serviceAddress address.Address
 	forwarder      Forwarder
 	chatHooks      []ChatHook
 

@@ -33,20 +33,37 @@ func (s *Service) Summarize(reader store.Reader, holder account.Account, forward
 		IsFull: current.isFull, IsConnected: s.watchers.contains(holder.Address), LastLogin: s.ConvertToWallTime(holder.LastLogin),
 		IsDormant: s.isDormant(holder.Address, holder.LastLogin, s.expiryClock.Now()),
 	}
-	fetchedUID := forwardedUID
+	err = s.visitUnfetched(reader, current, holder, forwardedUID, func(Message) error {
+		summary.UnfetchedCount++
+		return nil
+	})
+	return summary, err
+}
+
+// VisitUnfetched visits the messages that [Summary.UnfetchedCount] counts.
+func (s *Service) VisitUnfetched(reader store.Reader, holder account.Account, forwardedUID uint32, visit func(Message) error) error {
+	current, err := s.loadState(reader, holder.Address)
+	if err != nil {
+		return err
+	}
+	return s.visitUnfetched(reader, current, holder, forwardedUID, visit)
+}
+
+func (s *Service) visitUnfetched(reader store.Reader, current *state, holder account.Account, forwardedUID uint32, visit func(Message) error) error {
+	var fetchedUID uint32
 	for _, device := range current.devices {
 		fetchedUID = max(fetchedUID, device.Cursor)
 	}
-	if current.chatBytes == 0 || fetchedUID >= current.nextUID-1 || summary.IsConnected && len(current.devices) == 0 {
-		return summary, nil
+	hasDevice := len(current.devices) > 0
+	if current.chatBytes == 0 || fetchedUID >= current.nextUID-1 || !hasDevice && s.watchers.contains(holder.Address) {
+		return nil
 	}
-	err = s.scanMessages(reader, current, fetchedUID+1, func(message Message, _ bool) (bool, error) {
+	return s.scanMessages(reader, current, fetchedUID+1, func(message Message, _ bool) (bool, error) {
 		// A client that links no device fetches everything when it logs in.
-		isFetched := len(current.devices) == 0 && (message.Flags&(FlagSeen|FlagDeleted) != 0 || message.storedAt.Unix() < holder.LastLogin.Unix())
-		if message.Class == envelope.Chat && message.From != "" && !isFetched {
-			summary.UnfetchedCount++
+		isFetched := !hasDevice && (message.Flags&(FlagSeen|FlagDeleted) != 0 || message.storedAt.Unix() < holder.LastLogin.Unix())
+		if message.Class != envelope.Chat || message.From == "" || isFetched || message.UID <= forwardedUID && message.IsForwardable() {
+			return true, nil
 		}
-		return true, nil
+		return true, visit(message)
 	})
-	return summary, err
 }

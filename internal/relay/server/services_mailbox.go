@@ -2,11 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/httpd"
+	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -17,7 +20,9 @@ import (
 const bodyRepairTimeout = 30 * time.Second
 
 func (s *Server) buildMailboxServices(ctx context.Context, set *services) error {
-	set.accounts = account.New(account.Dependencies{Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate})
+	set.accounts = account.New(account.Dependencies{
+		Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate, FormatAdvice: shutdown.FormatAdvice,
+	})
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
 		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate,
@@ -26,7 +31,7 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 		dependencies.RepairTimeout = bodyRepairTimeout
 	}
 	set.mailboxes = mailbox.New(dependencies)
-	return set.mailboxes.Load(ctx)
+	return errors.Join(s.store.View(ctx, importer.CheckFinished), set.mailboxes.Load(ctx))
 }
 
 func (s *Server) buildDrainServices(set *services) {
@@ -36,19 +41,27 @@ func (s *Server) buildDrainServices(set *services) {
 		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitCopies, GetClosingDate: shutdown.GetClosingDate,
 	})
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
-	set.shutdown = shutdown.New(shutdown.Options{Store: s.store, Accounts: set.accounts, Queue: set.queue, Clock: s.options.Clock, Logger: logger})
+	set.shutdown = shutdown.New(shutdown.Options{
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Drains: set.drains,
+		Queue: set.queue, Clock: s.options.Clock, Logger: logger,
+	})
 }
 
-func (s *Server) resumeExpiryClock(ctx context.Context, set *services) error {
-	return s.store.View(ctx, func(reader store.Reader) error {
-		last, err := uptime.Load(reader)
-		if err == nil && last.Time.IsZero() {
+func (s *Server) resumeExpiryClock(ctx context.Context, set *services) (err error) {
+	set.expiryClock, err = loadExpiryClock(ctx, s.store, s.options.Clock)
+	return err
+}
+
+func loadExpiryClock(ctx context.Context, database *store.Store, wall *clock.Clock) (*clock.Clock, error) {
+	var last uptime.Reading
+	err := database.View(ctx, func(reader store.Reader) (err error) {
+		if last, err = uptime.Load(reader); err == nil && last.Time.IsZero() {
 			var bound time.Time
-			if bound, err = mailbox.GetLatestActivity(reader); s.options.Clock.Now().After(bound) {
+			if bound, err = mailbox.GetLatestActivity(reader); wall.Now().After(bound) {
 				last.Time = bound
 			}
 		}
-		set.expiryClock = uptime.Resume(s.options.Clock, last.Time)
 		return err
 	})
+	return uptime.Resume(wall, last.Time), err
 }

@@ -1,12 +1,15 @@
 // Package shutdown keeps a relay's shutdown notice, and mails each change of it
 // to every active account exactly once: in cleartext, and also encrypted to the
-// accounts that have subscribed.
+// accounts that have subscribed. It is also the relay's postmaster, who follows
+// the relay lists of subscribers and starts their drains.
 package shutdown
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +20,7 @@ import (
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
@@ -26,7 +30,8 @@ const (
 	tableState = store.TableShutdown + iota
 	tableTimers
 	tableSenderKey
-	tableSubscribers // local part -> certificate
+	tableSubscribers  // local part -> certificate
+	tableFingerprints // fingerprint, local part -> nothing
 )
 
 // A transaction of a mailing ends at either limit. Each subscriber costs a
@@ -38,35 +43,59 @@ const (
 
 // Queue is the part of [queue.Queue] that the service uses.
 type Queue interface {
-	Enqueue(tx *store.Tx, message envelope.Envelope, origin queue.Origin) error
+	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
+}
+
+// Drains is the part of the drain service that the service uses.
+type Drains interface {
+	FollowRelayList(tx *store.Tx, owner address.Address, addresses []address.Address) error
 }
 
 // Options are the dependencies of a Service. All are required.
 type Options struct {
-	Store    *store.Store
-	Accounts *account.Service
-	Queue    Queue
-	Clock    *clock.Clock
-	Logger   *slog.Logger
+	Store     *store.Store
+	Accounts  *account.Service
+	Mailboxes *mailbox.Service
+	Drains    Drains
+	Queue     Queue
+	Clock     *clock.Clock
+	Logger    *slog.Logger
 }
 
 // Service is safe for concurrent use.
 type Service struct {
-	options   Options
-	timers    *schedule.Schedule
-	senderKey atomic.Pointer[senderKey]
+	options      Options
+	timers       *schedule.Schedule
+	senderKey    atomic.Pointer[senderKey]
+	inboxChanged chan struct{}
 }
 
 // New returns the service. Call it before the first transaction.
 func New(options Options) *Service {
-	s := &Service{options: options}
+	s := &Service{options: options, inboxChanged: make(chan struct{}, 1)}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.mailNextPage)
-	options.Accounts.OnStateChange(func(tx *store.Tx, owner address.Address) { tx.Delete(buildSubscriberKey(owner)) })
+	options.Accounts.OnStateChange(func(tx *store.Tx, owner address.Address) {
+		if holder, _, _ := options.Accounts.Get(tx, owner); holder.State == account.Deleted { // The caller has just read the row.
+			removeSubscriber(tx, owner)
+		}
+	})
+	options.Mailboxes.OpenServiceMailbox(s.getSender(), func(mailbox.Change) {
+		select {
+		case s.inboxChanged <- struct{}{}:
+		default:
+		}
+	})
 	return s
 }
 
-// Run continues a mailing until ctx is done.
-func (s *Service) Run(ctx context.Context) error { return s.timers.Run(ctx) }
+// Run continues a mailing, and reads the postmaster's mailbox, until ctx is done.
+func (s *Service) Run(ctx context.Context) error {
+	ctx = store.WithOwner(ctx, "task:postmaster")
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reader.Go(func() { s.readInbox(ctx) })
+	return s.timers.Run(ctx)
+}
 
 // State is the notice with the progress of its mailing.
 type State struct {
@@ -105,8 +134,16 @@ func GetClosingDate(reader store.Reader) (time.Time, error) {
 	return state.Notice.Date, err
 }
 
-// save schedules the next page if the mailing is unfinished.
-func (s *Service) save(tx *store.Tx, state State) {
+// FormatAdvice returns one line about the shutdown, or "" if none is announced.
+func FormatAdvice(reader store.Reader) (string, error) {
+	state, err := Load(reader)
+	if state.Notice == nil {
+		return "", err
+	}
+	return notice.FormatLine(state.Notice), err
+}
+
+func (state State) encode() []byte {
 	row := store.NewEncoder(1).PutBool(state.IsMailing).PutString(state.mailedThrough.String()).PutBool(state.Notice != nil)
 	if state.Notice != nil {
 		row.PutTime(state.Notice.Date).PutUint(uint64(len(state.Notice.SuggestedRelays)))
@@ -114,10 +151,27 @@ func (s *Service) save(tx *store.Tx, state State) {
 			row.PutString(domain)
 		}
 	}
-	tx.Set(store.NewKey(tableState), row.Bytes())
+	return row.Bytes()
+}
+
+// save schedules the next page if the mailing is unfinished.
+func (s *Service) save(tx *store.Tx, state State) {
+	tx.Set(store.NewKey(tableState), state.encode())
 	if state.IsMailing {
 		s.timers.Add(tx, s.options.Clock.Now(), nil)
 	}
+}
+
+// CopyNotice copies the notice and the postmaster's key from source, without starting
+// a mailing.
+func CopyNotice(source store.Reader, tx *store.Tx) error {
+	state, stateErr := Load(source)
+	tx.Set(store.NewKey(tableState), State{Notice: state.Notice}.encode())
+	key, found, keyErr := source.Get(store.NewKey(tableSenderKey))
+	if found {
+		tx.Set(store.NewKey(tableSenderKey), key)
+	}
+	return errors.Join(stateErr, keyErr)
 }
 
 // SetNotice publishes next, or withdraws the notice if next is nil, and starts
@@ -148,7 +202,7 @@ func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
 	var recipients []address.Address
 	visitedCount := 0
 	err = s.options.Accounts.Scan(tx, state.mailedThrough, func(holder account.Account) (bool, error) {
-		if holder.State == account.Active {
+		if holder.IsReceiving() {
 			recipients = append(recipients, holder.Address)
 		}
 		state.mailedThrough = holder.Address
@@ -161,12 +215,12 @@ func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
 	state.IsMailing = visitedCount == maxPageAccounts
 	text, subscriberCount := notice.FormatText(domain, state.Notice), 0
 	for index, owner := range recipients {
-		isSubscriber, err := s.notifySubscriber(tx, owner, text)
+		raw, err := s.EncryptForSubscriber(tx, owner, text)
+		if err == nil && raw != nil {
+			err, subscriberCount = s.enqueueMail(tx, raw, owner), subscriberCount+1
+		}
 		if err != nil {
 			return err
-		}
-		if isSubscriber {
-			subscriberCount++
 		}
 		if subscriberCount == maxPageSubscribers {
 			recipients, state.mailedThrough, state.IsMailing = recipients[:index+1], owner, true

@@ -21,7 +21,7 @@ import (
 // as the inviter of SecureJoin version 3 (https://securejoin.delta.chat).
 const (
 	stepField = "secure-join"
-	// invitationToken is public. The SMTP login authenticates a subscriber.
+	// invitationToken is public; subscriber.go says what authenticates a subscriber.
 	invitationToken = "relay-notices"
 	// maxRequestBytes limits a handshake message, also after decompression. It
 	// leaves room for the profile image that Delta Chat attaches.
@@ -116,86 +116,6 @@ func (s *Service) GetInvitation(ctx context.Context) (string, error) {
 		url.QueryEscape(s.getSender().String()), url.QueryEscape(s.options.Accounts.Domain()), invitationToken), nil
 }
 
-// HandleMail answers encrypted mail that the local account from has submitted
-// to [notice.Sender]. It discards all but the two requests of the handshake.
-func (s *Service) HandleMail(ctx context.Context, from address.Address, raw []byte) error {
-	if len(raw) > maxRequestBytes {
-		return nil
-	}
-	key, err := s.ensureSenderKey(ctx)
-	if err != nil {
-		return err
-	}
-	if pgpmime.IsPasswordEncrypted(raw) {
-		// The answer is public, so the request needs no decryption.
-		password := "securejoin/" + key.formatFingerprint() + "/" + invitationToken
-		reply, err := pgpmime.EncryptWithPassword(key.identity, key.certificate, []byte(password), s.buildStep(from, "vc-pubkey"))
-		if err != nil {
-			return err
-		}
-		return s.options.Store.Update(ctx, func(tx *store.Tx) error { return s.enqueueMail(tx, reply, from) })
-	}
-	request, err := pgpmime.DecryptSmall(key.identity, raw, maxRequestBytes)
-	if isRequest := err == nil && request.Kind == pgpmime.KindChat && request.Headers[stepField] == "vc-request-with-auth"; isRequest {
-		return s.addSubscriber(ctx, key, from, request.Sender)
-	}
-	return nil
-}
-
-// addSubscriber stores certificate, and sends the confirmation and the state.
-func (s *Service) addSubscriber(ctx context.Context, key *senderKey, owner address.Address, certificate *cert.Certificate) error {
-	confirmation := s.buildStep(owner, "vc-contact-confirm")
-	confirmation.Gossip = []pgpmime.Gossip{{Address: owner, Certificate: certificate}}
-	reply, err := pgpmime.Encrypt(key.identity, key.certificate, []*cert.Certificate{certificate}, confirmation)
-	if err != nil {
-		s.options.Logger.Debug("subscription has an unusable key")
-		return nil
-	}
-	return s.options.Store.Update(ctx, func(tx *store.Tx) error {
-		state, err := Load(tx)
-		if err != nil {
-			return err
-		}
-		tx.Set(buildSubscriberKey(owner), store.NewEncoder(1).PutString(string(certificate.CompactBytes())).Bytes())
-		if err := s.enqueueMail(tx, reply, owner); err != nil {
-			return err
-		}
-		domain := s.options.Accounts.Domain()
-		text := "If " + domain + " is going to shut down, it will tell you in this chat. Nobody reads your replies."
-		if state.Notice != nil {
-			text = notice.FormatText(domain, state.Notice)
-		}
-		_, err = s.notifySubscriber(tx, owner, text)
-		return err
-	})
-}
-
-// notifySubscriber sends text to owner as a chat message, if owner has subscribed.
-func (s *Service) notifySubscriber(tx *store.Tx, owner address.Address, text string) (isSubscriber bool, err error) {
-	value, found, err := tx.Get(buildSubscriberKey(owner))
-	if err != nil || !found {
-		return false, err
-	}
-	row := store.NewDecoder(value, 1)
-	encoded := row.ReadString()
-	if err := row.Finish(); err != nil {
-		return true, err
-	}
-	certificate, err := cert.ParseTrusted([]byte(encoded))
-	if err != nil {
-		return true, err
-	}
-	key, err := s.getSenderKey(tx) // It is older than every subscription.
-	if err != nil {
-		return true, err
-	}
-	raw, err := pgpmime.Encrypt(key.identity, key.certificate, []*cert.Certificate{certificate}, s.buildMessage(owner, text))
-	if err != nil {
-		return true, err
-	}
-	return true, s.enqueueMail(tx, raw, owner)
-}
-
 func (s *Service) buildMessage(to address.Address, text string) pgpmime.Message {
 	return pgpmime.Message{
 		From: s.getSender(), FromName: s.options.Accounts.Domain(), To: []address.Address{to},
@@ -209,12 +129,13 @@ func (s *Service) buildStep(to address.Address, step string) pgpmime.Message {
 	return message
 }
 
-// enqueueMail uses the null sender, which keeps a drain from forwarding the mail.
+// enqueueMail is for local recipients.
 func (s *Service) enqueueMail(tx *store.Tx, raw []byte, recipients ...address.Address) error {
-	message := envelope.Envelope{Recipients: recipients, Data: raw, SourceDomain: s.options.Accounts.Domain()}
-	return s.options.Queue.Enqueue(tx, message, queue.Origin{Kind: queue.KindNone})
+	_, err := s.options.Queue.Append(tx, s.buildEnvelope(raw, recipients...), queue.Terms{})
+	return err
 }
 
-func buildSubscriberKey(owner address.Address) store.Key {
-	return store.NewKey(tableSubscribers).AppendString(owner.Local())
+// buildEnvelope uses the null sender, which keeps a drain from forwarding the mail.
+func (s *Service) buildEnvelope(raw []byte, recipients ...address.Address) envelope.Envelope {
+	return envelope.Envelope{Recipients: recipients, Data: raw, SourceDomain: s.options.Accounts.Domain()}
 }

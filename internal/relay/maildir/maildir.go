@@ -1,0 +1,229 @@
+// Package maildir reads the mailboxes of a stock chatmail relay.
+//
+// Such a relay has one directory per address. It holds the password hash, whose
+// modification time is the last login, the push tokens, and a Maildir with Dovecot's
+// list of UIDs. Start at [Read]. Dovecot may be running meanwhile.
+package maildir
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// movedMailFolder is where older Delta Chat versions move chat to.
+	movedMailFolder = ".DeltaChat"
+	// maxSmallFileBytes limits the password and the metadata.
+	maxSmallFileBytes = 1 << 20
+)
+
+// Login is the account of one directory.
+type Login struct {
+	PasswordHash string
+	LastLogin    time.Time
+}
+
+// ReadLogin returns an error that matches fs.ErrNotExist if directory has no password.
+func ReadLogin(directory string) (Login, error) {
+	content, modifiedAt, err := readSmallFile(filepath.Join(directory, "password"))
+	return Login{string(content), modifiedAt}, err
+}
+
+// openRegular follows no link, so that a mailbox cannot name a file outside it.
+func openRegular(path string) (*os.File, fs.FileInfo, error) {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, nil, fmt.Errorf("%s is not a regular file", path)
+	}
+	file, err := os.Open(path)
+	return file, info, err
+}
+
+func readSmallFile(path string) (content []byte, modifiedAt time.Time, err error) {
+	file, info, err := openRegular(path)
+	if err != nil {
+		return nil, modifiedAt, err
+	}
+	defer file.Close() //nolint:errcheck // Nothing was written.
+	content, err = io.ReadAll(io.LimitReader(file, maxSmallFileBytes))
+	return content, info.ModTime(), err
+}
+
+// ReadPushTokens returns each token with the time at which it was last set.
+func ReadPushTokens(directory string) (map[string]time.Time, error) {
+	content, modifiedAt, err := readSmallFile(filepath.Join(directory, "metadata.json"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var metadata struct {
+		Tokens json.RawMessage `json:"devicetoken"`
+	}
+	if err == nil {
+		err = json.Unmarshal(content, &metadata)
+	}
+	tokens := map[string]time.Time{}
+	var timestamps map[string]float64
+	var undated []string // as older relays store them
+	if err == nil && len(metadata.Tokens) > 0 && json.Unmarshal(metadata.Tokens, &timestamps) != nil {
+		err = json.Unmarshal(metadata.Tokens, &undated)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("metadata.json: %w", err)
+	}
+	for token, seconds := range timestamps {
+		tokens[token] = time.Unix(int64(seconds), 0)
+	}
+	for _, token := range undated {
+		tokens[token] = modifiedAt
+	}
+	return tokens, nil
+}
+
+// Mailbox is the INBOX of one directory.
+type Mailbox struct {
+	// UIDValidity is zero if Dovecot has never opened the mailbox.
+	UIDValidity, NextUID uint32
+	// Messages has those with a UID in ascending order, and then the others by age.
+	Messages []Message
+	// OtherFolders names the folders whose mail is not in Messages.
+	OtherFolders []string
+}
+
+// Message is one file.
+type Message struct {
+	// UID is zero for a file that Dovecot has not listed yet, or of movedMailFolder.
+	UID uint32
+	// Flags has a letter for each flag: D, F, R, S and T.
+	Flags string
+	path  string
+}
+
+// Read lists the mail in directory.
+func Read(directory string) (mailbox Mailbox, err error) {
+	// The list is read first, so every message in it that still exists has a file.
+	uids, err := mailbox.readUIDList(filepath.Join(directory, "dovecot-uidlist"))
+	if err != nil {
+		return mailbox, err
+	}
+	if err := mailbox.addFiles(directory, uids); err != nil {
+		return mailbox, err
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if name := entry.Name(); name == movedMailFolder {
+			err = errors.Join(err, mailbox.addFiles(filepath.Join(directory, name), nil))
+		} else if entry.IsDir() && strings.HasPrefix(name, ".") {
+			var other Mailbox
+			if other.addFiles(filepath.Join(directory, name), nil) != nil || len(other.Messages) > 0 {
+				mailbox.OtherFolders = append(mailbox.OtherFolders, name[1:])
+			}
+		}
+	}
+	// A file's name starts with the time of its delivery. Subtracting 1 puts UID 0 last.
+	slices.SortFunc(mailbox.Messages, func(first, second Message) int {
+		return cmp.Or(cmp.Compare(first.UID-1, second.UID-1), cmp.Compare(filepath.Base(first.path), filepath.Base(second.path)))
+	})
+	return mailbox, err
+}
+
+// addFiles lists new before cur, the order in which a file moves, so it misses none.
+func (m *Mailbox) addFiles(directory string, uids map[string]uint32) error {
+	files := map[string]Message{}
+	for _, part := range []string{"new", "cur"} {
+		entries, err := os.ReadDir(filepath.Join(directory, part))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			if baseName, flags, _ := strings.Cut(entry.Name(), ":2,"); !strings.HasPrefix(baseName, ".") {
+				files[baseName] = Message{UID: uids[baseName], Flags: flags, path: filepath.Join(directory, part, entry.Name())}
+			}
+		}
+	}
+	for _, message := range files {
+		m.Messages = append(m.Messages, message)
+	}
+	return nil
+}
+
+func (m *Mailbox) readUIDList(path string) (map[string]uint32, error) {
+	file, _, err := openRegular(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close() //nolint:errcheck // Nothing was written.
+	uids, err := m.parseUIDList(file)
+	if err != nil {
+		return nil, fmt.Errorf("dovecot-uidlist: %w", err)
+	}
+	return uids, nil
+}
+
+// parseUIDList returns the UID of each file name. The header is "3 V<validity> N<next>"
+// or "1 <validity> <next>". Dovecot appends lines "<uid> [fields] :<name>" without
+// updating the header, and keeps those of deleted files for a while.
+func (m *Mailbox) parseUIDList(input io.Reader) (map[string]uint32, error) {
+	lines, uids := bufio.NewReader(input), map[string]uint32{}
+	var lastUID uint64
+	for number := 1; ; number++ {
+		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, io.EOF) { // An unfinished line is still being written.
+			return uids, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		fields := strings.Fields(string(line))
+		if number == 1 {
+			if err := m.parseHeader(fields); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if len(fields) < 2 {
+			return nil, fmt.Errorf("line %d has %d fields, expected a UID and a name", number, len(fields))
+		}
+		uid, err := strconv.ParseUint(fields[0], 10, 32)
+		if err != nil || uid <= lastUID || uid == math.MaxUint32 {
+			return nil, fmt.Errorf("line %d starts with %.20q, expected a UID above %d", number, fields[0], lastUID)
+		}
+		baseName, _, _ := strings.Cut(strings.TrimPrefix(fields[len(fields)-1], ":"), ":")
+		uids[baseName], lastUID, m.NextUID = uint32(uid), uid, max(m.NextUID, uint32(uid)+1)
+	}
+}
+
+func (m *Mailbox) parseHeader(fields []string) error {
+	if len(fields) == 3 && fields[0] == "1" {
+		fields = []string{"3", "V" + fields[1], "N" + fields[2]}
+	}
+	if len(fields) == 0 || fields[0] != "3" {
+		return errors.New("the header is not of version 1 or 3")
+	}
+	for _, field := range fields[1:] {
+		if number, err := strconv.ParseUint(field[1:], 10, 32); err == nil && field[0] == 'V' {
+			m.UIDValidity = uint32(number)
+		} else if err == nil && field[0] == 'N' {
+			m.NextUID = uint32(number)
+		}
+	}
+	if m.UIDValidity == 0 {
+		return errors.New("the header has no UIDVALIDITY")
+	}
+	return nil
+}

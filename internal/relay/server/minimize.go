@@ -1,0 +1,186 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/notice"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/intake"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/store"
+)
+
+// minimalRetention is how long a minimal relay waits for a user to return.
+const minimalRetention = Duration(3650 * day)
+
+// MinimizeSummary is the result of Minimize.
+type MinimizeSummary struct {
+	// Accounts counts those that can still log in.
+	Accounts int `json:"accounts"`
+	// Messages and Bytes count the unfetched chat that was kept.
+	Messages int   `json:"messages"`
+	Bytes    int64 `json:"bytes"`
+}
+
+// Minimize writes to target, which must be empty or absent, the smallest relay that
+// tells returning users of the shutdown. All its accounts are retired: they can log in,
+// and find the notice and the chat that they never fetched. It accepts no mail.
+//
+// directory must hold a stopped one-node relay with a shutdown notice, and keeps all its
+// data. After an error, target holds no relay.
+func Minimize(ctx context.Context, directory, target string) (summary MinimizeSummary, err error) {
+	config, err := LoadConfig(directory)
+	if err != nil {
+		return summary, err
+	}
+	if entries, err := os.ReadDir(target); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return summary, errors.Join(fmt.Errorf("%s is not an empty directory", target), err)
+	}
+	minimal := config
+	minimal.Directory = target
+	minimal.Retention.IdleAccount, minimal.Retention.IdleDevice, minimal.Retention.Max = minimalRetention, minimalRetention, minimalRetention
+	err = useOfflineRelay(ctx, config, func(source offlineRelay) error {
+		job := minimization{ctx: ctx, source: source}
+		err := source.store.View(ctx, func(reader store.Reader) (err error) {
+			if job.state, err = shutdown.Load(reader); err == nil && job.state.Notice == nil {
+				err = errors.New("the relay has no shutdown notice; announce one with `vostok relay shutdown`")
+			}
+			return err
+		})
+		if err == nil {
+			err = os.MkdirAll(target, 0o700)
+		}
+		if err == nil {
+			err = useOfflineRelay(ctx, minimal, job.run)
+		}
+		summary = job.summary
+		return err
+	})
+	if err != nil {
+		return summary, errors.Join(err, os.RemoveAll(minimal.resolvePath(storeDirectoryName)))
+	}
+	return summary, copySettings(config, minimal)
+}
+
+// copySettings writes the configuration file last, since it makes the directory a relay.
+func copySettings(source, target Config) error {
+	for _, name := range []string{source.DKIM.KeyFile, source.TLS.CertificateFile, source.TLS.KeyFile, source.TLS.ACMECAFile} {
+		if !filepath.IsLocal(name) {
+			continue
+		}
+		content, err := os.ReadFile(source.resolvePath(name))
+		if err == nil {
+			err = errors.Join(os.MkdirAll(filepath.Dir(target.resolvePath(name)), 0o700), atomicfile.Write(target.resolvePath(name), content, 0o600))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	text, err := toml.Marshal(target)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(target.resolvePath(ConfigFileName), text, 0o600)
+}
+
+// minimization is one call of Minimize.
+type minimization struct {
+	ctx            context.Context
+	source, target offlineRelay
+	state          shutdown.State
+	postmaster     *shutdown.Service
+	// cleartext is the notice that all mailboxes share.
+	cleartext store.Body
+	summary   MinimizeSummary
+
+	// steps form the next transaction of target, and have stepBytes of mail.
+	steps     []func(*store.Tx) error
+	stepBytes int
+}
+
+func (m *minimization) run(target offlineRelay) (err error) {
+	m.target = target
+	m.postmaster = shutdown.New(shutdown.Options{Store: m.source.store, Accounts: m.source.accounts, Mailboxes: m.source.mailboxes, Clock: clock.System()})
+	cleartext := notice.Format(target.accounts.Domain(), m.state.Notice, clock.System().Now())
+	if m.cleartext, err = target.store.WriteBody(m.ctx, bytes.NewReader(cleartext)); err != nil {
+		return err
+	}
+	defer target.store.DiscardBody(m.ctx, m.cleartext)
+	err = m.source.store.View(m.ctx, func(reader store.Reader) error {
+		return target.store.Update(m.ctx, func(tx *store.Tx) error { return shutdown.CopyNotice(reader, tx) })
+	})
+	if err != nil {
+		return err
+	}
+	return m.source.mailboxes.VisitAccounts(m.ctx, m.copyAccount, m.commit)
+}
+
+func (m *minimization) commit() error {
+	steps := m.steps
+	m.steps, m.stepBytes = nil, 0
+	return m.target.store.Update(m.ctx, func(tx *store.Tx) (err error) {
+		for index := 0; index < len(steps) && err == nil; index++ {
+			err = steps[index](tx)
+		}
+		return err
+	})
+}
+
+func (m *minimization) addMessage(holder account.Account, message mailbox.Imported) error {
+	m.steps = append(m.steps, func(tx *store.Tx) error {
+		_, err := m.target.mailboxes.Import(tx, holder.Address, []mailbox.Imported{message})
+		return err
+	})
+	if m.stepBytes += int(message.GetSize()); m.stepBytes > store.ChunkBytes {
+		return m.commit()
+	}
+	return nil
+}
+
+func (m *minimization) copyAccount(reader store.Reader, holder account.Account) error {
+	m.steps = append(m.steps, func(tx *store.Tx) error { return m.target.accounts.CopyRetired(tx, holder) })
+	if holder.State == account.Deleted || holder.Restriction == account.Banned {
+		return nil
+	}
+	m.summary.Accounts++
+	status, statusErr := m.source.mailboxes.GetStatus(reader, holder.Address)
+	forwardedUID, drainErr := drain.LoadForwardedUID(reader, holder.Address)
+	encrypted, noticeErr := m.postmaster.EncryptForSubscriber(reader, holder.Address, notice.FormatClosed(holder.Address.Domain(), m.state.Notice))
+	if err := errors.Join(statusErr, drainErr, noticeErr); err != nil {
+		return err
+	}
+	m.steps = append(m.steps, func(tx *store.Tx) error {
+		return m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0)
+	})
+	err := m.source.mailboxes.VisitUnfetched(reader, holder, forwardedUID, func(message mailbox.Message) error {
+		content, err := m.source.mailboxes.OpenMessage(m.ctx, message)
+		if err != nil {
+			return err
+		}
+		copied, err := intake.ReadMessage(m.ctx, m.target.store, content)
+		if err != nil {
+			return err
+		}
+		copied.From, m.summary.Messages, m.summary.Bytes = message.From, m.summary.Messages+1, m.summary.Bytes+message.Size
+		return m.addMessage(holder, mailbox.Imported{Envelope: copied, UID: message.UID, Received: message.Received})
+	})
+	for _, text := range []envelope.Envelope{{Body: m.cleartext}, {Data: encrypted}} {
+		if err == nil && text.GetSize() > 0 {
+			err = m.addMessage(holder, mailbox.Imported{Envelope: text, UID: status.NextUID, Received: clock.System().Now()})
+		}
+	}
+	return err
+}

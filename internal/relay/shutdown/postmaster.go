@@ -1,0 +1,108 @@
+package shutdown
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// maxInboxPage bounds the messages whose effects share a transaction.
+	maxInboxPage  = 16
+	retryInterval = time.Minute
+)
+
+// effect is what a message to the postmaster changes. Nil means nothing.
+type effect func(*store.Tx) error
+
+// HandleMail answers encrypted mail that the local account from has submitted to
+// [notice.Sender]. Mail from other relays reaches the postmaster's mailbox instead.
+func (s *Service) HandleMail(ctx context.Context, from address.Address, raw []byte) error {
+	key, err := s.ensureSenderKey(ctx)
+	if err != nil {
+		return err
+	}
+	if apply := s.readMail(key, from, raw); apply != nil {
+		return s.options.Store.Update(ctx, apply)
+	}
+	return nil
+}
+
+// readMail does the cryptography for one message. login is the account that has
+// submitted it, or empty. All but the steps of a subscription, and the certificates of
+// subscribers, is discarded.
+func (s *Service) readMail(key *senderKey, login address.Address, raw []byte) effect {
+	header, err := mailauth.ParseHeader(raw)
+	if err != nil || len(raw) > maxRequestBytes {
+		return nil
+	}
+	if pgpmime.IsPasswordEncrypted(raw) {
+		return s.answerKeyRequest(key, header.From)
+	}
+	received, err := pgpmime.DecryptSmall(key.identity, raw, maxRequestBytes)
+	if err != nil || received.Certificate == nil {
+		return nil
+	}
+	if received.Kind == pgpmime.KindChat && received.Headers[stepField] == "vc-request-with-auth" {
+		return s.answerSubscription(key, login, header.From, received.Sender)
+	}
+	if owner, isProof := s.findProof(key, received); isProof {
+		return func(tx *store.Tx) error { return s.addSubscriber(tx, owner, received.Certificate) }
+	}
+	return func(tx *store.Tx) error { return s.followSubscriber(tx, received.Certificate) }
+}
+
+// readInbox handles the postmaster's mailbox until ctx is done. One message is
+// decrypted at a time, so a flood takes at most one core.
+func (s *Service) readInbox(ctx context.Context) {
+	for ctx.Err() == nil {
+		count, err := s.readInboxPage(ctx)
+		if err != nil && ctx.Err() == nil {
+			s.options.Logger.Error("cannot read the postmaster's mail", "error", err)
+			_ = s.options.Clock.Sleep(ctx, retryInterval) // The loop condition checks ctx.
+		} else if count == 0 {
+			_ = s.options.Clock.WaitUntil(ctx, time.Time{}, s.inboxChanged) // The loop condition checks ctx.
+		}
+	}
+}
+
+func (s *Service) readInboxPage(ctx context.Context) (count int, err error) {
+	mailboxes := s.options.Mailboxes
+	var page [][]byte
+	var lastUID uint32
+	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		return mailboxes.Scan(reader, s.getSender(), 0, func(message mailbox.Message) (_ bool, err error) {
+			var raw []byte
+			if message.Size <= maxRequestBytes && message.From != "" {
+				raw, err = mailboxes.ReadMessage(reader, message)
+			}
+			page, lastUID = append(page, raw), message.UID
+			return len(page) < maxInboxPage, err
+		})
+	})
+	if err != nil || len(page) == 0 {
+		return 0, err
+	}
+	key, err := s.ensureSenderKey(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var effects []effect
+	for _, raw := range page {
+		if apply := s.readMail(key, "", raw); apply != nil {
+			effects = append(effects, apply)
+		}
+	}
+	return len(page), s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+		for _, apply := range effects {
+			err = errors.Join(err, apply(tx))
+		}
+		return errors.Join(err, mailboxes.DeleteThrough(tx, s.getSender(), lastUID))
+	})
+}

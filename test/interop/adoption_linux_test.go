@@ -1,0 +1,220 @@
+package interop
+
+import (
+	"encoding/json"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/notice"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testnet/stock"
+	"example.org/vostok/relay/relaytest"
+)
+
+// startPortForward stands for the DNS: its port leads to whatever targetPort holds.
+func startPortForward(t *testing.T, targetPort *atomic.Int32) int {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	copyAndClose := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from) // Either end may drop the connection.
+		to.Close()
+	}
+	go func() {
+		for client, err := socket.Accept(); err == nil; client, err = socket.Accept() {
+			if target, err := net.Dial("tcp", "127.0.0.1:"+strconv.Itoa(int(targetPort.Load()))); err != nil {
+				client.Close()
+			} else {
+				go copyAndClose(target, client)
+				go copyAndClose(client, target)
+			}
+		}
+	}()
+	return socket.Addr().(*net.TCPAddr).Port
+}
+
+// operator runs the binary on the directory of the first relay.
+type operator struct {
+	t      *testing.T
+	binary string
+	relays *relaytest.Network
+}
+
+func (o operator) runCommand(result any, arguments ...string) {
+	o.t.Helper()
+	command := exec.CommandContext(o.t.Context(), o.binary, append([]string{"relay", "--json", "--dir", o.relays.Config(0).Directory}, arguments...)...)
+	command.Dir, command.Stderr = o.t.TempDir(), o.t.Output()
+	output, err := command.Output()
+	if err != nil || json.Unmarshal(output, result) != nil {
+		o.t.Fatalf("vostok relay %v printed %s and returned %v", arguments, output, err)
+	}
+}
+
+// restartFrom starts the first relay with the configuration file in directory.
+func (o operator) restartFrom(directory string) {
+	loaded, err := server.LoadConfig(directory)
+	requireNoError(o.t, err)
+	o.relays.Reconfigure(0, func(config *server.Config) { *config = loaded })
+}
+
+// writePasswordFile does what a stock relay's authentication service does at a first login.
+func writePasswordFile(t *testing.T, mailboxesDirectory string, login api.Credentials) {
+	hash, err := exec.CommandContext(t.Context(), "doveadm", "-c", os.DevNull, "pw", "-s", "SHA512-CRYPT", "-p", login.Password).Output()
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(mailboxesDirectory, login.Address.String(), "password"), hash, 0o600))
+}
+
+func (u *deltaChatUser) reconnect() {
+	u.callMethod(nil, "stop_io")
+	u.callMethod(nil, "start_io")
+}
+
+// markAllSeen does what the app does while it shows a chat.
+func (u *deltaChatUser) markAllSeen(chatID int) {
+	var messageIDs []int
+	u.callMethod(&messageIDs, "get_message_ids", chatID, false, false)
+	u.callMethod(nil, "markseen_msgs", messageIDs)
+}
+
+func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *testing.T) {
+	if err := stock.CheckRequirements(); err != nil {
+		skipOutsideCI(t, err.Error())
+	}
+	t.Parallel()
+	const domain = "relay1.test"
+	var old *stock.Relay
+	relays := relaytest.Start(t, 2, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
+		var err error
+		old, err = stock.Start(t.Context(), stock.Options{Domain: domain, Authority: authority, MaxLifetime: 10 * time.Minute})
+		requireNoError(t, err)
+		t.Cleanup(func() { requireNoError(t, old.Close()) })
+		// Only the stock relay's key is published, so mail passes only if it is imported.
+		delete(file.TXTRecords, "vostok._domainkey."+domain)
+		file.TXTRecords[old.DKIMName] = old.DKIMRecord
+	}})
+	relays.Stop(0)
+	admin := operator{t, filepath.Join(t.TempDir(), "vostok"), relays}
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", admin.binary, "../../cmd/vostok").CombinedOutput(); err != nil {
+		t.Fatalf("build the binary: %v: %s", err, output)
+	}
+
+	// Users chat on Postfix and Dovecot.
+	var imapPort, submissionPort atomic.Int32
+	switchTo := func(node network.Node) {
+		imapPort.Store(int32(node.IMAPPort))
+		submissionPort.Store(int32(node.SubmissionPort))
+	}
+	switchTo(old.Node)
+	entry := network.Node{Domain: domain, IMAPPort: startPortForward(t, &imapPort), SubmissionPort: startPortForward(t, &submissionPort)}
+	alice, bob := newDeltaChatUserOn(t, relays, entry, "Alice"), newDeltaChatUserOn(t, relays, entry, "Bob")
+	_, aliceToBob := alice.importCard(bob.exportCard())
+	_, bobToAlice := bob.importCard(alice.exportCard())
+	alice.sendText(aliceToBob, "fetched from Dovecot")
+	bob.waitForTexts(bobToAlice, "fetched from Dovecot")
+	bob.callMethod(nil, "stop_io")
+	var mailboxesDirectory string
+	sendToStock := func(text string) {
+		before, err := old.ListMailFiles(bob.login.Address)
+		requireNoError(t, err)
+		alice.sendText(aliceToBob, text)
+		relays.WaitUntil("Dovecot has stored "+text, func() bool {
+			paths, _ := old.ListMailFiles(bob.login.Address)
+			if len(paths) > 0 {
+				mailboxesDirectory = filepath.Dir(filepath.Dir(filepath.Dir(paths[0])))
+			}
+			return len(paths) > len(before)
+		})
+	}
+	sendToStock("before the first import")
+
+	// The operator imports twice, and switches.
+	writePasswordFile(t, mailboxesDirectory, alice.login)
+	writePasswordFile(t, mailboxesDirectory, bob.login)
+	keyFile := filepath.Join(t.TempDir(), "opendkim.private")
+	requireNoError(t, os.Symlink(filepath.Join(mailboxesDirectory, "../dkim.pem"), keyFile))
+	var summary server.ImportSummary
+	admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory)
+	sendToStock("before the last import")
+	requireNoError(t, old.Stop())
+	if admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory); summary.Accounts != 2 || summary.Messages != 1 {
+		t.Fatalf("the last import reports %+v, expected 2 accounts and 1 message", summary)
+	}
+	admin.restartFrom(relays.Config(0).Directory)
+	switchTo(findNode(t, relays, domain))
+	alice.reconnect()
+	bob.reconnect()
+	alice.sendText(aliceToBob, "after the switch")
+	bob.waitForTexts(bobToAlice, "fetched from Dovecot", "before the first import", "before the last import", "after the switch")
+
+	// The operator announces the shutdown. Alice has added a relay before she subscribes.
+	var announced server.ShutdownResult
+	admin.runCommand(&announced, "shutdown", "--date", "2099-03-04")
+	text := notice.FormatText(domain, announced.Notice)
+	alice.addTransport(findNode(t, relays, relays.Domain(1)))
+	aliceToRelay, bobToRelay := alice.subscribeToNotices(), bob.subscribeToNotices()
+	alice.waitForTexts(aliceToRelay, text)
+	alice.markAllSeen(aliceToRelay)
+	bob.waitForTexts(bobToRelay, text)
+
+	// Carol is a stranger to Bob's app, so no update reaches her.
+	carol := newDeltaChatUser(t, relays, 1, "Carol")
+	oldCard := bob.exportCard()
+	_, carolToBob := carol.importCard(oldCard)
+	bob.addTransport(findNode(t, relays, relays.Domain(1)))
+	for _, user := range []*deltaChatUser{alice, bob} {
+		user.callMethod(nil, "delete_transport", user.login.Address)
+		relays.WaitUntil("the drain has started by itself", func() bool {
+			info, err := relays.Server(0).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountShow, Address: user.login.Address.String()})
+			return err == nil && info.State == "draining"
+		})
+	}
+	carol.sendText(carolToBob, "to the old address")
+	_, bobToCarol := bob.importCard(carol.exportCard())
+	bob.waitForTexts(bobToCarol, "to the old address")
+	relays.WaitUntilSettled()
+	relays.WaitUntil("nothing would be lost by stopping", func() bool {
+		census, err := relays.Server(0).GetCensus(t.Context())
+		return err == nil && census.MovedUsers == 2 && census.ActiveAccounts+census.UnforwardedMessages+census.FailingForwards == 0 && census.Arrivals.Recent > 0
+	})
+}
+
+func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	alice, bob := newDeltaChatUser(t, relays, 1, "Alice"), newDeltaChatUser(t, relays, 0, "Bob")
+	_, aliceToBob := alice.importCard(bob.exportCard())
+	_, bobToAlice := bob.importCard(alice.exportCard())
+	chatID := bob.subscribeToNotices()
+	bob.waitForTexts(chatID, notice.FormatWelcome("relay1.test"))
+	bob.callMethod(nil, "stop_io")
+	lastUID := relays.GetLastCursor(bob.login).UID
+	alice.sendText(aliceToBob, "never fetched")
+	relays.WaitUntil("the relay has the message", func() bool { return relays.GetLastCursor(bob.login).UID > lastUID })
+	result, err := relays.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: time.Now().Add(time.Hour), SuggestedRelays: []string{relays.Domain(1)}})
+	requireNoError(t, err)
+	relays.Stop(0)
+	target := filepath.Join(t.TempDir(), "minimal")
+	summary, err := server.Minimize(t.Context(), relays.Config(0).Directory, target)
+	if err != nil || summary.Accounts != 1 || summary.Messages != 1 {
+		t.Fatalf("summary is %+v with error %v, expected 1 account and 1 message", summary, err)
+	}
+	operator{t: t, relays: relays}.restartFrom(target)
+	relays.Clock().Jump(400 * 24 * time.Hour)
+	bob.callMethod(nil, "start_io")
+	bob.waitForTexts(chatID, notice.FormatWelcome("relay1.test"), notice.FormatClosed("relay1.test", result.Notice))
+	bob.waitForTexts(bobToAlice, "never fetched")
+	if err := relays.SubmitMail(bob.login, relaytest.NewMail(t, bob.login.Address), alice.login.Address); err == nil || !strings.Contains(err.Error(), "such as relay2.test") {
+		t.Errorf("a submission returned %v, expected a refusal with the suggestion", err)
+	}
+}
