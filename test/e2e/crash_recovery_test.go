@@ -57,7 +57,7 @@ func TestCrashDuringLookupStillReachesMovedContact(t *testing.T) {
 }
 
 func TestCrashDuringBacklogOrRetirementForwardsEachMessageOnce(t *testing.T) {
-	const messageCount = 70 // The backlog takes two batches.
+	const messageCount = 140 // The backlog takes two batches.
 	runForEachPoint(t, []string{"relay.drain.between-backlog-batches", "relay.drain.after-retirement"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, 1, func(config *server.Config) { config.Retention.Drain = server.Duration(time.Second) })
 		relays := api.NewClient(c.network.NewHTTPTransport())

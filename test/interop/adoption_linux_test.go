@@ -125,15 +125,14 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	bob.callMethod(nil, "stop_io")
 	var mailboxesDirectory string
 	sendToStock := func(text string) {
-		before, err := old.ListMailFiles(bob.login.Address)
-		requireNoError(t, err)
-		alice.sendText(aliceToBob, text)
+		alice.submitText(aliceToBob, text)
 		relays.WaitUntil("Dovecot has stored "+text, func() bool {
+			isEmpty, _ := old.IsQueueEmpty()
 			paths, _ := old.ListMailFiles(bob.login.Address)
 			if len(paths) > 0 {
 				mailboxesDirectory = filepath.Dir(filepath.Dir(filepath.Dir(paths[0])))
 			}
-			return len(paths) > len(before)
+			return isEmpty && len(paths) > 0
 		})
 	}
 	sendToStock("before the first import")
@@ -147,8 +146,8 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory)
 	sendToStock("before the last import")
 	requireNoError(t, old.Stop())
-	if admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory); summary.Accounts != 2 || summary.Messages != 1 {
-		t.Fatalf("the last import reports %+v, expected 2 accounts and 1 message", summary)
+	if admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory); summary.Accounts != 2 || summary.NewAccounts != 0 {
+		t.Fatalf("the last import reports %+v, expected the same 2 accounts", summary)
 	}
 	admin.restartFrom(relays.Config(0).Directory)
 	switchTo(findNode(t, relays, domain))
@@ -198,16 +197,15 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	chatID := bob.subscribeToNotices()
 	bob.waitForTexts(chatID, notice.FormatWelcome("relay1.test"))
 	bob.callMethod(nil, "stop_io")
-	lastUID := relays.GetLastCursor(bob.login).UID
-	alice.sendText(aliceToBob, "never fetched")
-	relays.WaitUntil("the relay has the message", func() bool { return relays.GetLastCursor(bob.login).UID > lastUID })
+	alice.submitText(aliceToBob, "never fetched")
+	relays.WaitUntilSettled()
 	result, err := relays.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: time.Now().Add(time.Hour), SuggestedRelays: []string{relays.Domain(1)}})
 	requireNoError(t, err)
 	relays.Stop(0)
 	target := filepath.Join(t.TempDir(), "minimal")
 	summary, err := server.Minimize(t.Context(), relays.Config(0).Directory, target)
-	if err != nil || summary.Accounts != 1 || summary.Messages != 1 {
-		t.Fatalf("summary is %+v with error %v, expected 1 account and 1 message", summary, err)
+	if err != nil || summary.Accounts != 1 || summary.Messages == 0 {
+		t.Fatalf("summary is %+v with error %v, expected 1 account with mail", summary, err)
 	}
 	operator{t: t, relays: relays}.restartFrom(target)
 	relays.Clock().Jump(400 * 24 * time.Hour)

@@ -9,6 +9,19 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
+// submitText is sendText, and returns once the user's relay has accepted the message.
+func (u *deltaChatUser) submitText(chatID int, text string) {
+	u.t.Helper()
+	const stateDelivered = 26
+	var messageID int
+	u.callMethod(&messageID, "misc_send_text_message", chatID, text)
+	u.relays.WaitUntil("Delta Chat has submitted "+text, func() bool {
+		var message struct{ State int }
+		u.callMethod(&message, "get_message", messageID)
+		return message.State >= stateDelivered
+	})
+}
+
 func TestDeltaChatGetsWaitingMailAfterARestore(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
@@ -16,9 +29,8 @@ func TestDeltaChatGetsWaitingMailAfterARestore(t *testing.T) {
 	_, aliceChatID := alice.importCard(bob.exportCard())
 	_, bobChatID := bob.importCard(alice.exportCard())
 	sendAndWait := func(text string) {
-		lastUID := relays.GetLastCursor(bob.login).UID
-		alice.sendText(aliceChatID, text)
-		relays.WaitUntil("the relay has "+text, func() bool { return relays.GetLastCursor(bob.login).UID > lastUID })
+		alice.submitText(aliceChatID, text)
+		relays.WaitUntilSettled()
 	}
 	bob.callMethod(nil, "stop_io")
 	sendAndWait("before the backup")

@@ -13,7 +13,7 @@ type Summary struct {
 	MessageCount int
 	ByteCount    int64
 	DeviceCount  int
-	// UnfetchedCount counts the chat messages that no client is known to have.
+	// UnfetchedCount counts the chat from others that no client is known to have.
 	UnfetchedCount int
 	IsFull         bool
 	IsConnected    bool
@@ -61,7 +61,8 @@ func (s *Service) visitUnfetched(reader store.Reader, current *state, holder acc
 	return s.scanMessages(reader, current, fetchedUID+1, func(message Message, _ bool) (bool, error) {
 		// A client that links no device fetches everything when it logs in.
 		isFetched := !hasDevice && (message.Flags&(FlagSeen|FlagDeleted) != 0 || message.storedAt.Unix() < holder.LastLogin.Unix())
-		if message.Class != envelope.Chat || message.From == "" || isFetched || message.UID <= forwardedUID && message.IsForwardable() {
+		isFromOthers := message.Class == envelope.Chat && message.From != "" && message.From != holder.Address
+		if !isFromOthers || isFetched || message.UID <= forwardedUID && message.IsForwardable() {
 			return true, nil
 		}
 		return true, visit(message)
