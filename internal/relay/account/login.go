@@ -27,14 +27,14 @@ const (
 func (s *Service) Authenticate(ctx context.Context, owner address.Address, password string) error {
 	account, err := s.Login(ctx, owner, password)
 	if err == nil && account.State != Active {
-		return s.explainRetirement(ctx)
+		return s.ExplainRetirement(ctx)
 	}
 	return err
 }
 
-// explainRetirement returns ErrRetired with the advice. Delta Chat shows it on the
+// ExplainRetirement returns ErrRetired with the advice. Delta Chat shows it on the
 // message that it could not send.
-func (s *Service) explainRetirement(ctx context.Context) error {
+func (s *Service) ExplainRetirement(ctx context.Context) error {
 	var advice string
 	if s.formatAdvice != nil {
 		_ = s.store.ViewLocal(ctx, func(reader store.Reader) (err error) { // The refusal stands without it.
@@ -71,7 +71,7 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 		return account, err
 	}
 	if account.State == Deleted {
-		return Account{}, s.explainRetirement(ctx)
+		return Account{}, s.ExplainRetirement(ctx)
 	}
 	checked := account.verifier
 	if err := s.checkPassword(ctx, &account, password); err != nil {

@@ -8,7 +8,6 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
-	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -93,6 +92,3 @@ func (s *Service) NeedsSignedUpdates(tx *store.Tx, owner address.Address) (bool,
 	current, err := s.loadState(tx, owner)
 	return err == nil && current.isOverride, err
 }
-
-// RequireSignedUpdates returns mailboxes, which now apply NeedsSignedUpdates themselves.
-func (s *Service) RequireSignedUpdates(mailboxes *mailbox.Service) *mailbox.Service { return mailboxes }

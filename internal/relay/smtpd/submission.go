@@ -59,7 +59,7 @@ func (s *session) logIn(userName, password string) error {
 	}
 	holder, err := s.Accounts.Login(s.ctx, login, password)
 	if err == nil && holder.State != account.Active {
-		err = account.ErrRetired
+		err = s.Accounts.ExplainRetirement(s.ctx)
 	}
 	switch {
 	case errors.Is(err, account.ErrDenied):
