@@ -23,6 +23,9 @@ linters:
     nolintlint:
       require-explanation: true
       require-specific: true
+    staticcheck:
+      # The defaults, except that naming an embedded field is allowed.
+      checks: [all, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022, -QF1008]
     errcheck:
       # Close on a connection or a reader reports nothing that the caller can
       # act on. Close on a file or a store is still checked.

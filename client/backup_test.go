@@ -47,7 +47,7 @@ func TestBackupRestoresAWorkingDevice(t *testing.T) {
 	}
 	restored, err := restore(backup, passphrase)
 	f.requireSuccess(err)
-	defer restored.Close()
+	defer func() { f.requireSuccess(restored.Close()) }()
 	f.requireSuccess(restored.Sync(t.Context()))
 	messages, messagesErr := restored.ListMessages(client.MessageQuery{})
 	devices, err := restored.ListDevices()

@@ -24,7 +24,7 @@ func importSibling(f *moveFixture, original *client.Client, name string) *client
 
 func TestRemovedDeviceNeitherSendsNorMovesNorRemoves(t *testing.T) {
 	for name, act := range map[string]func(f *moveFixture, removed *client.Client, contact client.Fingerprint) error{
-		"send": func(f *moveFixture, removed *client.Client, contact client.Fingerprint) error {
+		"send": func(_ *moveFixture, removed *client.Client, contact client.Fingerprint) error {
 			_, err := removed.Send(t.Context(), contact, "text")
 			return err
 		},

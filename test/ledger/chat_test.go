@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,5 +126,45 @@ func TestFrozenRelaySlowsNeitherSendsNorSync(t *testing.T) {
 		r.checkDuration("sync alice stay=0s", 10*time.Second)
 		r.runSteps("sync bob")
 		r.checkReceivedCount("bob", 2)
+	})
+}
+
+func TestChatThatDiedWithTheRecipientsRelayIsSentAgain(t *testing.T) {
+	for name, declaration := range map[string]string{"contacts": "contacts alice bob", "stranger": "knows alice bob"} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "user alice one\nuser bob two offline\n"+declaration, func(r *run) {
+				r.runSteps("send alice bob", "1m", "destroy two", "move bob three", "45m", "sync bob")
+				r.checkReceivedCount("bob", 1)
+				r.checkSubmissionCount("alice.0", 2)
+			})
+		})
+	}
+}
+
+func TestChatToAUserWhoMovesAfterTheShutdownIsSentAgain(t *testing.T) {
+	simulate(t, "user alice one\nuser bob two offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("send alice bob", "notice two in=2h suggest=three", "1h", "close two", "30m", "move bob three", "30m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}
+
+func TestChatThatARestoreLostIsSentAgain(t *testing.T) {
+	simulate(t, "user alice one\nuser bob two offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("send alice bob", "10s", "backup two", "send alice bob", "1m", "restore two", "30m", "sync bob")
+		r.checkReceivedCount("bob", 2)
+		r.checkSubmissionCount("alice.0", 3)
+	})
+}
+
+func TestResendSkipsABlockedContact(t *testing.T) {
+	simulate(t, onlinePair, func(r *run) {
+		r.runSteps("kill two for=2m", "send alice bob", "block alice bob", "destroy one", "move alice three retire_locator", "1h")
+		stored := queryClient(r, "bob", func(_ context.Context, c *client.Client) (client.Contact, error) {
+			return c.GetContact(r.GetFingerprint("alice"))
+		})
+		if slices.ContainsFunc(stored.Addresses, func(entry client.Address) bool { return entry.Domain() == r.GetDomain("three") }) {
+			t.Errorf("the blocked contact stores %v, expected only the old address", stored.Addresses)
+		}
+		r.checkSubmissionCount("alice.0", 1)
 	})
 }

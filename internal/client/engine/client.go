@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
@@ -19,11 +20,14 @@ import (
 	"example.org/vostok/internal/client/siblings"
 )
 
-// Contacts, Chat and Devices name the services whose methods a Client has too.
+// These aliases name the embedded services, whose methods a Client has too.
 type (
+	// Contacts is the address book.
 	Contacts = contacts.Service
-	Chat     = chat.Service
-	Devices  = devices.Service
+	// Chat has the messages and the groups.
+	Chat = chat.Service
+	// Devices links and removes devices.
+	Devices = devices.Service
 )
 
 // Client is an open profile. It is safe for concurrent use.
@@ -42,6 +46,8 @@ type Client struct {
 	// followedMailboxes has the addresses whose mail Run fetches as it arrives.
 	followedMailboxes sync.Map
 	hasIncident       atomic.Bool
+	// refreshedAt is the real time at which the last refresh ended.
+	refreshedAt atomic.Pointer[time.Time]
 }
 
 // newClient connects the services of a Client that has no store yet.

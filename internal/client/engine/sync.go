@@ -26,6 +26,8 @@ const (
 	// message and a change of the account.
 	sendRefreshTimeout   = 2 * time.Second
 	changeRefreshTimeout = 10 * time.Second
+	// sendRefreshInterval lets a series of messages share one fetch.
+	sendRefreshInterval = time.Second
 )
 
 var errStraggler = fmt.Errorf("no login within %v, while another relay answered", stragglerTimeout)
@@ -174,6 +176,9 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	if ctx.Value(refreshedKey{}) != nil {
 		return ctx, nil
 	}
+	if last := c.refreshedAt.Load(); last != nil && time.Since(*last) < sendRefreshInterval && timeout == sendRefreshTimeout {
+		return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
+	}
 	var facts ledger.Facts
 	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) (_ []store.Mailbox, err error) {
 		if facts, err = tx.LoadFacts(); err != nil {
@@ -208,6 +213,7 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 		workers.Go(func() { c.LogFailure(fetchCtx, "read account record", c.readSiblingChanges(fetchCtx, facts)) })
 	}
 	workers.Wait()
+	c.refreshedAt.Store(new(time.Now()))
 	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
 }
 
@@ -247,5 +253,5 @@ func (c *Client) submitAfterRefresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.Outgoing.SubmitOutgoing(ctx)
+	return c.Outgoing.SubmitNew(ctx)
 }

@@ -209,7 +209,8 @@ func (c *Service) IsCopyRequired(tx *store.Tx, owner profile.Address) (bool, err
 		return false, err
 	}
 	stored, err := records.LoadAccount(tx)
-	if err != nil || stored.Progress.Drains[owner].Forwarding {
+	// A drain that is merely unconfirmed may be forwarding, and a copy would repeat its mail.
+	if err != nil || !stored.State.IsUnforwarded(owner) && !stored.Progress.Drains[owner].IsUnsupported() {
 		return false, err
 	}
 	return c.HasSiblings(tx)

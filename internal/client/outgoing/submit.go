@@ -23,6 +23,8 @@ const (
 	// submitLockTimeout is in real time. The holder of the lock may be waiting
 	// for a relay that does not answer.
 	submitLockTimeout = 10 * time.Second
+	// submitLockInterval is how often a waiter checks whether the holder has done its work.
+	submitLockInterval = 25 * time.Millisecond
 
 	// A batch shares its round trips and its commit, and ends at either limit.
 	maxBatchMessages = 32
@@ -42,17 +44,37 @@ func (c *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
 }
 
 // SubmitOutgoing is Reconcile for a caller that schedules nothing.
-func (c *Service) SubmitOutgoing(ctx context.Context) error {
+func (c *Service) SubmitOutgoing(ctx context.Context) error { return c.submit(ctx, false) }
+
+// SubmitNew is SubmitOutgoing for a user who waits. It ends once every message has had its
+// first submission, by any process, and adds at most one batch of repeats.
+func (c *Service) SubmitNew(ctx context.Context) error { return c.submit(ctx, true) }
+
+// lockSubmission returns a nil unlock if no work is left for the caller.
+func (c *Service) lockSubmission(ctx context.Context, isNewOnly bool) (unlock func(), err error) {
+	hasWork := (*store.Tx).HasOutgoingWork
+	for deadline := time.Now().Add(submitLockTimeout); ; {
+		if found, err := profile.Read(c.Profile, hasWork); err != nil || !found {
+			return nil, err
+		}
+		lockContext, cancel := context.WithTimeout(ctx, submitLockInterval)
+		unlock, err = c.Store.Lock(lockContext, submitLockName)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || time.Now().After(deadline) {
+			return unlock, err
+		}
+		if isNewOnly {
+			hasWork = (*store.Tx).HasNewMessages // The holder of the lock takes them first.
+		}
+	}
+}
+
+func (c *Service) submit(ctx context.Context, isNewOnly bool) error {
 	if err := c.Review(ctx); err != nil {
 		return err
 	}
-	if hasWork, err := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork); err != nil || !hasWork {
-		return err
-	}
-	lockContext, cancel := context.WithTimeout(ctx, submitLockTimeout)
-	defer cancel()
-	unlock, err := c.Store.Lock(lockContext, submitLockName)
-	if err != nil {
+	unlock, err := c.lockSubmission(ctx, isNewOnly)
+	if unlock == nil {
 		return err
 	}
 	defer unlock()
@@ -62,7 +84,7 @@ func (c *Service) SubmitOutgoing(ctx context.Context) error {
 	if syncErr != nil && !errors.Is(syncErr, submit.ErrDeferred) && !errors.Is(syncErr, submit.ErrRefused) {
 		return syncErr
 	}
-	if err := c.submitQueuedMessages(ctx); err != nil {
+	if err := c.submitQueuedMessages(ctx, isNewOnly); err != nil || isNewOnly {
 		return errors.Join(syncErr, err)
 	}
 	return errors.Join(syncErr, c.uploadMailCopies(ctx))
@@ -87,10 +109,10 @@ type batch struct {
 // submitQueuedMessages goes through the queue, new messages first. It stops when none
 // of the user's relays works. A crash before a result is recorded submits the
 // message again, under the same Message-ID.
-func (c *Service) submitQueuedMessages(ctx context.Context) (deferral error) {
+func (c *Service) submitQueuedMessages(ctx context.Context, isNewOnly bool) (deferral error) {
 	isDeferred := make(map[int64]bool)
-	for {
-		next, err := profile.Read(c.Profile, func(tx *store.Tx) (batch, error) { return c.prepareBatch(tx, isDeferred) })
+	for isFirst := true; ; isFirst = false {
+		next, err := profile.Read(c.Profile, func(tx *store.Tx) (batch, error) { return c.prepareBatch(tx, isDeferred, isFirst || !isNewOnly) })
 		if err != nil || len(next.submissions) == 0 {
 			return errors.Join(deferral, err)
 		}
@@ -114,8 +136,8 @@ func (c *Service) submitQueuedMessages(ctx context.Context) (deferral error) {
 
 // prepareBatch judges the queued deliveries afresh. The batch is empty at the end of
 // the queue.
-func (c *Service) prepareBatch(tx *store.Tx, isDeferred map[int64]bool) (next batch, err error) {
-	ids, err := tx.ListQueuedMessages(maxBatchMessages + len(isDeferred))
+func (c *Service) prepareBatch(tx *store.Tx, isDeferred map[int64]bool, includesRepeats bool) (next batch, err error) {
+	ids, err := tx.ListQueuedMessages(maxBatchMessages+len(isDeferred), includesRepeats)
 	if ids = slices.DeleteFunc(ids, func(id int64) bool { return isDeferred[id] }); err != nil || len(ids) == 0 {
 		return next, err
 	}

@@ -87,10 +87,10 @@ func (tx *Tx) requestReviewOfOpenDeliveries() error {
 
 // ListQueuedMessages returns up to limit messages that await a submission: those that
 // were never submitted, and then the others, each group oldest first.
-func (tx *Tx) ListQueuedMessages(limit int) ([]int64, error) {
+func (tx *Tx) ListQueuedMessages(limit int, includesRepeats bool) ([]int64, error) {
 	ids, err := listRows(tx, decodeColumn[int64],
 		"SELECT id FROM messages INDEXED BY queued_messages WHERE state = 'queued' AND from_address = '' ORDER BY id LIMIT ?", limit)
-	if err != nil || len(ids) == limit {
+	if err != nil || len(ids) == limit || !includesRepeats {
 		return ids, err
 	}
 	repeated, err := listRows(tx, decodeColumn[int64], "SELECT DISTINCT message FROM deliveries WHERE is_queued ORDER BY message LIMIT ?", limit)
@@ -100,6 +100,12 @@ func (tx *Tx) ListQueuedMessages(limit int) ([]int64, error) {
 		}
 	}
 	return ids, err
+}
+
+// HasNewMessages reports whether a message awaits its first submission.
+func (tx *Tx) HasNewMessages() (bool, error) {
+	ids, err := tx.ListQueuedMessages(1, false)
+	return len(ids) > 0, err
 }
 
 // DeliverySummary counts the deliveries of one message.

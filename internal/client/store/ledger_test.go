@@ -29,7 +29,7 @@ func TestReleasedDeliveriesBecomeAttempts(t *testing.T) {
 			t.Errorf("outcomes are %v, expected one submitted and one delayed attempt", outcomes)
 		}
 		reviews, reviewErr := tx.ListDueReviews(time.Now(), 10)
-		queued, queueErr := tx.ListQueuedMessages(10)
+		queued, queueErr := tx.ListQueuedMessages(10, true)
 		if len(reviews) != 3 || len(queued) != 1 || queued[0] != messages[0].ID {
 			t.Errorf("%d reviews are due and the messages %v are queued, expected 3 and the newest", len(reviews), queued)
 		}
