@@ -17,8 +17,8 @@ type AnnouncementOptions struct {
 	// FailoverGrace is how long a relay may be overdue with the updates before the
 	// device gives them to another. The default is 5 minutes.
 	FailoverGrace time.Duration
-	// LookupDelay is how long delivery to a contact has to fail before the
-	// device looks for a newer relay list. The default is 5 minutes.
+	// LookupDelay is how long a message may be queued, without a known outage, before the
+	// device looks for a newer relay list. The default is 10 seconds.
 	LookupDelay time.Duration
 }
 
