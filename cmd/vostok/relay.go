@@ -86,6 +86,9 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			}
 			options.Logger = slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))
 			if isSimulated {
+				if options.Listeners, err = listenForSimulatedDevices(config.Listen); err != nil {
+					return err
+				}
 				if options.FS, err = attachSimulatedDisk(command.Context(), options.Network); err != nil {
 					return err
 				}

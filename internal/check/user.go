@@ -229,6 +229,9 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 		switch event.Kind {
 		case history.StatusReported:
 			continue
+		case history.ChangeOmitted:
+			request = history.Event{}
+			continue
 		case history.RecordRelaysSeen:
 			for domain := range strings.SplitSeq(event.Text, ",") {
 				source.owner.recordRelays = append(source.owner.recordRelays, history.Digest(domain))
@@ -260,8 +263,7 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 
 // countBursts counts a change that is released at once as a burst of its own. A
 // change was saved between its request and its event, so the result is the greater
-// of the counts for those two times. A request without an event counts if the list
-// changed afterwards.
+// of the counts for those two times. A call that a crash has interrupted counts too.
 func (c *Checker) countBursts(owner *user) (count int) {
 	var starts, ends []time.Duration
 	for _, current := range owner.devices {
@@ -270,8 +272,10 @@ func (c *Checker) countBursts(owner *user) (count int) {
 				continue
 			}
 			later := current.accountEvents[index+1:]
-			next := slices.IndexFunc(later, func(other history.Event) bool { return other.List != 0 })
-			if next >= 0 && later[next].List == event.List && later[next].Kind != history.ChangeSaved {
+			next := slices.IndexFunc(later, func(other history.Event) bool {
+				return other.Kind == history.ChangeRequested || other.Kind == history.ChangeSaved || other.Kind == history.ChangeOmitted
+			})
+			if next >= 0 && later[next].Kind == history.ChangeOmitted {
 				continue
 			}
 			end := event.At

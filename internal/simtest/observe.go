@@ -100,6 +100,7 @@ func (d *device) recordEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.ChangeSaved:
 		d.account.hasChanged.Store(true)
+		d.saveCount.Add(1)
 		w.trace.recordEvent("%s saved %v, version %d", d.name, event.Addresses, event.Version)
 	case client.MessageDownloaded:
 		_, sender, _ := strings.Cut("\r\n"+string(event.Raw[:min(len(event.Raw), 4096)]), "\r\nFrom: ")
@@ -160,7 +161,7 @@ func (d *device) recordChangeRequest(run *deviceRun, step schedule.Line) (finish
 			flags |= flag
 		}
 	}
-	requestedAt := d.world.getElapsed()
+	requestedAt, saveCount := d.world.getElapsed(), d.saveCount.Load()
 	if certificate, err := observe.ReadOwnCertificate(run.client); err == nil {
 		d.recorder.RecordOwnCertificate(history.ChangeRequested, certificate, flags)
 	}
@@ -169,6 +170,9 @@ func (d *device) recordChangeRequest(run *deviceRun, step schedule.Line) (finish
 			return
 		}
 		d.world.trace.recordEvent("%s got %+v", d.name, result)
+		if d.saveCount.Load() == saveCount {
+			d.recorder.Record(history.Event{Kind: history.ChangeOmitted})
+		}
 		d.recordOwnList(run)
 		if result.State == client.ChangeStateQueued {
 			d.recorder.Record(history.Event{Kind: history.ChangeQueued, Version: result.Version, Reference: requestedAt})

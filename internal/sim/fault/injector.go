@@ -2,7 +2,6 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -76,6 +75,9 @@ func New(settings *scenario.Scenario, network *localnet.Network, directory strin
 		schedule: drawSchedule(settings), relays: map[int][]*target{},
 	}
 	for number := 1; number <= settings.Relays.Count && len(i.schedule) > 0; number++ {
+		if slices.ContainsFunc(i.schedule, func(fault instance) bool { return fault.relay == number && fault.needsLink() && fault.From == 0 }) {
+			network.RouteDevicesThroughProxies(population.FormatRelayDomain(number))
+		}
 		dataMutex := new(sync.Mutex)
 		for _, node := range network.ListNodes(population.FormatRelayDomain(number)) {
 			added := &target{name: node.Name(), process: node, node: node, dataMutex: dataMutex}
@@ -177,13 +179,21 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 		if len(targets) == 0 {
 			return nil // The host that has the node exports the event.
 		}
-		if i.settings.Relays.IsReplicated(fault.relay) && !fault.Kind.IsPermanent() {
+		if fault.From > 0 {
+			event.List = history.Digest(population.FormatRelayDomain(fault.From))
+		} else if i.settings.Relays.IsReplicated(fault.relay) && !fault.Kind.IsPermanent() {
 			event.Count = uint32(targets[0].node.Number())
 		}
-		for _, chosen := range targets {
-			wasEffective, hitErr := i.hitTarget(ctx, fault, chosen, &event)
-			isEffective, err = isEffective || wasEffective, errors.Join(err, hitErr)
+		var hits errgroup.Group
+		effects := make([]bool, len(targets))
+		for index, chosen := range targets {
+			hits.Go(func() (err error) {
+				effects[index], err = i.hitTarget(ctx, fault, chosen, &event)
+				return err
+			})
 		}
+		err = hits.Wait()
+		isEffective = slices.Contains(effects, true)
 	case fault.failure == scenario.CalendarJump:
 		isEffective, err = true, i.jumpCalendar(fault.Offset.Duration)
 	default:
@@ -225,7 +235,7 @@ func (i *Injector) LosesData(domain string) bool {
 // selectNodes returns the nodes on this host that a relay fault hits.
 func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 	nodes := i.relays[fault.relay]
-	if fault.Kind.IsPermanent() || !i.settings.Relays.IsReplicated(fault.relay) {
+	if fault.Kind.IsPermanent() || fault.From > 0 || !i.settings.Relays.IsReplicated(fault.relay) {
 		return nodes
 	}
 	number := 1 + fault.choice%server.NodeCount

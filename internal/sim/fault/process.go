@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/machine"
+	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/scenario"
 )
 
@@ -197,6 +198,9 @@ func (i *Injector) offsetClock(ctx context.Context, fault instance, chosen *targ
 
 func (i *Injector) describeLinkFault(fault instance, chosen *target) localnet.LinkFault {
 	link := localnet.LinkFault{Name: chosen.name, StallTimeout: tcpTimeout}
+	if fault.From > 0 {
+		link.PeerRelay = population.FormatRelayDomain(fault.From)
+	}
 	if i.clock.Scale() > 1 {
 		link.StallTimeout = i.clock.ToRealDuration(scaledStallTimeout)
 	}

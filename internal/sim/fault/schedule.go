@@ -40,6 +40,11 @@ func drawSchedule(settings *scenario.Scenario) []instance {
 					Fault: fault, failure: fault.Kind.GetFailure(), start: start, relay: relay,
 					choice: firstChoice + offset, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
 				})
+				if last := schedule[len(schedule)-1]; fault.From > 0 {
+					// Each side holds back the connections that it opens.
+					last.relay, last.From = fault.From, relay
+					schedule = append(schedule, last)
+				}
 			}
 		}
 	}

@@ -97,6 +97,8 @@ const (
 	ActionFinished
 	// MailboxTampered: a fault has read the user's updates, to store them again.
 	MailboxTampered
+	// ChangeOmitted: the call after the last ChangeRequested has returned, and changed nothing.
+	ChangeOmitted
 
 	kindLimit
 )

@@ -14,6 +14,7 @@ var kindNames = [kindLimit]string{
 	ChatSent: "chat-sent", ChatSubmitted: "chat-submitted", ChatStored: "chat-stored",
 	AccountAudited: "account-audited", ContactAudited: "contact-audited", ChatAudited: "chat-audited",
 	FaultFired: "fault", ActionFinished: "action-finished", MailboxTampered: "mailbox-tampered",
+	ChangeOmitted: "change-omitted",
 }
 
 // flagNames follows the order of the bits.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,6 +62,9 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 		}
 		return err
 	})
+	if err == nil && state == "" {
+		d.recorder.Record(history.Event{Kind: history.ChangeOmitted})
+	}
 	if err == nil && state != client.ChangeStateQueued {
 		err = d.retry(ctx, "queue the announcement", func() error {
 			syncErr := d.client.Sync(ctx)
@@ -140,8 +144,13 @@ func (d *device) sendMessage(ctx context.Context, message population.Message) er
 		}
 	}
 	if err == nil && !isSaved {
+		draft := client.Draft{Contact: fingerprint, Text: formatChatPrefix(message) + contact.Addresses[0].String()}
+		if size := d.host.users.GetFileSize(message); size > 0 {
+			draft.File = &client.File{Name: "attachment.bin", Data: make([]byte, size)}
+			rand.Read(draft.File.Data)
+		}
 		err = d.retry(ctx, "send", func() (err error) {
-			sent, err = d.client.Send(ctx, fingerprint, formatChatPrefix(message)+contact.Addresses[0].String())
+			sent, err = d.client.SendDraft(ctx, draft)
 			return err
 		})
 	}

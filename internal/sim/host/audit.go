@@ -147,23 +147,11 @@ func (h *Host) auditDevices(ctx context.Context, user int, ids []DeviceID) (err 
 		}
 	}
 	for _, d := range devices {
-		if err := errors.Join(d.catchUp(ctx), d.recorder.RecordFinalState(d.client, population.InitialVersion), d.recordStatus(ctx)); err != nil {
+		if err := errors.Join(d.catchUp(ctx), d.recorder.RecordFinalState(d.client, population.InitialVersion)); err != nil {
 			return describeDeviceError(d.id, err)
 		}
 	}
 	return nil
-}
-
-// recordStatus asks for the status of a mover, if this host has all contacts to compare it with.
-func (d *device) recordStatus(ctx context.Context) error {
-	if !d.recorder.IsMover || d.host.settings.Partition.Count > 1 {
-		return nil
-	}
-	status, err := d.client.GetStatus(ctx)
-	if err == nil {
-		d.recorder.RecordStatus(status)
-	}
-	return err
 }
 
 // needsClientAudit reports whether a user's devices must run in the audit.
@@ -230,7 +218,7 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 		if h.users.IsStopped(account.Address.Domain()) || slices.Contains(h.settings.LostRelays, account.Address.Domain()) {
 			continue
 		}
-		err := h.scanMailbox(ctx, account, func(mail observe.Mail) {
+		err := h.scanMailbox(ctx, user, account, func(mail observe.Mail) {
 			if event, isRecorded := recorder.InspectMail(mail); isRecorded {
 				event.Flags |= history.Audited
 				events = append(events, event)
@@ -246,13 +234,13 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 
 // scanMailbox calls visit for each mail of account, and changes nothing. It
 // shares no code with the client's fetcher, which the audit is a check of.
-func (h *Host) scanMailbox(ctx context.Context, account population.Account, visit func(observe.Mail)) error {
-	return h.openSession(ctx, account, func(session *imapclient.Client) error { return h.scanSession(session, account, visit) })
+func (h *Host) scanMailbox(ctx context.Context, user int, account population.Account, visit func(observe.Mail)) error {
+	return h.openSession(ctx, user, account, func(session *imapclient.Client) error { return h.scanSession(session, account, visit) })
 }
 
 // openSession calls use with an IMAP session that is logged in to account.
-func (h *Host) openSession(ctx context.Context, account population.Account, use func(*imapclient.Client) error) error {
-	connection, err := h.network.DialTLS(ctx, account.Address.Domain(), network.IMAP)
+func (h *Host) openSession(ctx context.Context, user int, account population.Account, use func(*imapclient.Client) error) error {
+	connection, err := h.getNetwork(user).DialTLS(ctx, account.Address.Domain(), network.IMAP)
 	if err != nil {
 		return err
 	}

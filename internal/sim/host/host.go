@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -21,6 +22,7 @@ import (
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/sim/clientaddress"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
 	"example.org/vostok/internal/sim/population"
@@ -127,6 +129,14 @@ func Open(settings Settings, logger *slog.Logger) (*Host, error) {
 // Close completes the history file.
 func (h *Host) Close() error {
 	return errors.Join(h.history.Close(), h.keyring.close())
+}
+
+// getNetwork returns the network in which a user has the address of their group.
+// Consecutive users, who share a relay, are in different groups.
+func (h *Host) getNetwork(user int) *network.Network {
+	size := h.settings.Scenario.Network.UsersPerAddress
+	address := clientaddress.Derive(user % ((h.users.GetUserCount() + size - 1) / size))
+	return h.network.WithConnectionWrapper(func(connection net.Conn) net.Conn { return clientaddress.Present(connection, address) })
 }
 
 func (h *Host) isResumed() bool { return !h.settings.ResumedStart.IsZero() }

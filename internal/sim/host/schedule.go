@@ -207,6 +207,18 @@ func (h *Host) runVisit(ctx context.Context, id DeviceID, current visit, briefVi
 // finishDevices closes each online device after it has fetched all its mail.
 func (h *Host) finishDevices(ctx context.Context) error {
 	return processConcurrently(ctx, slices.Values(h.onlineDevices), maxConcurrentSyncs, func(ctx context.Context, d *device) error {
-		return describeDeviceError(d.id, errors.Join(d.stopRunning(), d.catchUp(ctx), d.close()))
+		return describeDeviceError(d.id, errors.Join(d.stopRunning(), d.catchUp(ctx), d.recordStatus(ctx), d.close()))
 	})
+}
+
+// recordStatus asks for the status of a mover, if this host has all contacts to compare it with.
+func (d *device) recordStatus(ctx context.Context) error {
+	if !d.recorder.IsMover || d.host.settings.Partition.Count > 1 {
+		return nil
+	}
+	status, err := d.client.GetStatus(ctx)
+	if err == nil {
+		d.recorder.RecordStatus(status)
+	}
+	return err
 }

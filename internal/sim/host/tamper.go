@@ -81,7 +81,7 @@ func (h *Host) selectTamperedUsers(failure scenario.Failure, random *rand.Rand) 
 // other faults may be in force.
 func (h *Host) useMailbox(ctx context.Context, user int, use func(*imapclient.Client) error) error {
 	for failureCount := 0; ; failureCount++ {
-		err := h.openSession(ctx, h.users.ListAccounts(user)[0], use)
+		err := h.openSession(ctx, user, h.users.ListAccounts(user)[0], use)
 		if err == nil || h.network.Clock().Sleep(ctx, retryBackoff.Delay(failureCount)) != nil {
 			return err
 		}

@@ -19,6 +19,8 @@ import (
 type LinkFault struct {
 	// Name is the Node.Name or the source of a view.
 	Name string
+	// PeerRelay, if set, limits the fault to the connections that Name opens to that domain.
+	PeerRelay string
 	// StallsOutput and StallsInput hold back the bytes that the process sends,
 	// and those sent to it. They arrive when the fault ends, as after a partition.
 	StallsOutput, StallsInput bool
@@ -34,6 +36,9 @@ type LinkFault struct {
 	PropagationDelay time.Duration
 }
 
+// allDestinations is the LinkFault.Name of SetRoundTrip.
+const allDestinations = "*"
+
 // CreateView returns a network file for the client process named source. Its
 // connections pass through a proxy, where a LinkFault can reach them. Call it
 // after SetClock, and not concurrently.
@@ -48,17 +53,24 @@ func (n *Node) ExposeToLinkFaults() (err error) {
 	return err
 }
 
-func (n *Network) createView(source string, services []network.Service, isUncounted bool) (string, error) {
+func (n *Network) createView(source string, services []network.Service, isDevice bool) (string, error) {
 	if err := n.startProxies(1); err != nil {
 		return "", err
 	}
 	nodes := slices.Concat(n.nodes, n.remoteNodes)
 	var request proxyRequest
 	for _, destination := range nodes {
+		// The faults of a node on another host act in that host's proxies.
+		entry, isRemote := destination.entry, destination.ports.isRemote
+		if isRemote && isDevice {
+			entry = destination.describeForDevices()
+		} else if isRemote {
+			entry = destination.ports.describeProxiedNode(entry.Domain)
+		}
 		for _, service := range services {
 			request.Routes = append(request.Routes, route{
-				Listen: formatLoopback(0), Target: net.JoinHostPort(destination.entry.Host, strconv.Itoa(destination.entry.Port(service))),
-				Source: source, Destination: destination.name, IsUncounted: isUncounted,
+				Listen: formatLoopback(0), Target: net.JoinHostPort(entry.Host, strconv.Itoa(entry.Port(service))),
+				Source: source, Destination: destination.name, Relay: entry.Domain, IsUncounted: isDevice || isRemote, HasNoRoundTrip: isRemote,
 			})
 		}
 	}
@@ -68,14 +80,13 @@ func (n *Network) createView(source string, services []network.Service, isUncoun
 	}
 	for _, sibling := range siblings {
 		request.Routes = append(request.Routes, route{
-			Listen: formatLoopback(0), Target: sibling.formatClusterAddress(), Source: source, Destination: sibling.name, IsUncounted: true,
+			Listen: formatLoopback(0), Target: sibling.formatClusterAddress(), Source: source, Destination: sibling.name, IsUncounted: true, HasNoRoundTrip: true,
 		})
 	}
 	n.viewCount++
 	carrier := n.proxies[n.viewCount%n.sharedProxyCount]
 	if len(siblings) > 0 {
-		// A follower passes on its users' connections, which can use up a proxy's
-		// descriptors during a partition. That must cut off no other relay.
+		// The traffic between the nodes of a large relay needs a process of its own.
 		var err error
 		if carrier, err = n.addProxy(); err != nil {
 			return "", err
@@ -174,7 +185,7 @@ func (t *linkTable) apply(served route, isReply bool) error {
 	t.mutex.RUnlock()
 	for _, link := range links {
 		switch {
-		case link.Name != sender && link.Name != receiver:
+		case link.Name != sender && link.Name != receiver, link.PeerRelay != "" && (link.Name != served.Source || link.PeerRelay != served.Relay):
 			continue
 		case link.Name == sender && link.StallsOutput || link.Name == receiver && link.StallsInput:
 			link.effectCount.Add(1)
@@ -199,7 +210,7 @@ func (t *linkTable) getPropagationDelay(served route) (delay time.Duration) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, link := range t.links {
-		if link.Name == served.Source || link.Name == served.Destination {
+		if link.Name == served.Source || link.Name == served.Destination || link.Name == allDestinations && !served.HasNoRoundTrip {
 			delay = max(delay, link.PropagationDelay)
 		}
 	}

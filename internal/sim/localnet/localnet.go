@@ -86,6 +86,8 @@ type Network struct {
 	options Options
 	nodes   []*Node
 	proxies []*proxyProcess
+	// hasStartedProxies is false in a detached network.
+	hasStartedProxies bool
 	// viewCount is the number of calls of CreateView.
 	viewCount int
 	// sharedProxyCount is the number of leading proxies that carry several relays.
@@ -209,7 +211,7 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 func (n *Network) initializeRelay(ctx context.Context, directory string, options server.InitOptions) error {
 	configure := options.Configure
 	options.Configure = func(config *server.Config) {
-		// Thousands of devices share the IP address of their host.
+		// Devices that present no address of their own share that of their host.
 		config.Limits.ExemptNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 		if configure != nil {
 			configure(config)
@@ -269,13 +271,18 @@ func (n *Network) writeNetworkFiles() error {
 		n.file.Relays[index] = current.entry
 		n.file.Relays[index].PID = int(current.pid.Load())
 	}
-	if n.proxies != nil {
+	if n.hasStartedProxies {
 		proxied := n.file
 		proxied.Relays = nil
 		for _, current := range nodes {
 			proxied.Relays = append(proxied.Relays, current.ports.describeProxiedNode(current.entry.Domain))
 		}
-		if err := proxied.Write(filepath.Join(n.options.Directory, federationFileName)); err != nil {
+		forDevices := n.file
+		forDevices.Relays = nil
+		for _, current := range nodes {
+			forDevices.Relays = append(forDevices.Relays, current.describeForDevices())
+		}
+		if err := errors.Join(proxied.Write(filepath.Join(n.options.Directory, federationFileName)), forDevices.Write(n.DeviceNetworkFile())); err != nil {
 			return err
 		}
 	}
@@ -285,6 +292,9 @@ func (n *Network) writeNetworkFiles() error {
 // Start starts the proxies and the relays, and returns once every relay serves.
 func (n *Network) Start(ctx context.Context) error {
 	if err := n.startProxies(0); err != nil {
+		return err
+	}
+	if err := n.startDeviceProxies(); err != nil {
 		return err
 	}
 	if err := n.writeNetworkFiles(); err != nil {

@@ -24,9 +24,9 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func createNetwork(t *testing.T) *Network {
+func createNetwork(t *testing.T, relayCount int) *Network {
 	t.Helper()
-	n, err := Create(t.Context(), Options{Directory: t.TempDir(), Executable: executable, Domains: ListDomains(2)})
+	n, err := Create(t.Context(), Options{Directory: t.TempDir(), Executable: executable, Domains: ListDomains(relayCount)})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, n.Stop(t.Context())) })
 	return n
@@ -48,10 +48,10 @@ func runSMTPSession(t *testing.T, networkFile, domain string) int64 {
 }
 
 func TestUsageCountsFederationAndSurvivesRestart(t *testing.T) {
-	n := createNetwork(t)
+	n := createNetwork(t, 1) // Two relays would exchange their lists of record relays.
 	requireNoError(t, n.Start(t.Context()))
 	runSMTPSession(t, n.NetworkFile(), "relay1.test") // Clients bypass the proxies.
-	expectedBytes := runSMTPSession(t, filepath.Join(n.options.Directory, federationFileName), "relay2.test")
+	expectedBytes := runSMTPSession(t, filepath.Join(n.options.Directory, federationFileName), "relay1.test")
 	before, err := n.MeasureUsage()
 	requireNoError(t, err)
 	if before.FederationBytes != expectedBytes || before.CPUSeconds <= 0 || before.PeakMemoryBytes < 1<<20 {
@@ -69,7 +69,7 @@ func TestUsageCountsFederationAndSurvivesRestart(t *testing.T) {
 }
 
 func TestFailedStartQuotesTheLog(t *testing.T) {
-	n := createNetwork(t)
+	n := createNetwork(t, 2)
 	n.nodes[1].directory = t.TempDir()
 	if err := n.Start(t.Context()); err == nil || !strings.Contains(err.Error(), server.ConfigFileName) {
 		t.Errorf("error is %v, expected it to name %s", err, server.ConfigFileName)
@@ -77,7 +77,7 @@ func TestFailedStartQuotesTheLog(t *testing.T) {
 }
 
 func TestUnexpectedExitIsAnError(t *testing.T) {
-	n := createNetwork(t)
+	n := createNetwork(t, 2)
 	requireNoError(t, n.Start(t.Context()))
 	requireNoError(t, n.nodes[0].process.Load().command.Process.Kill())
 	<-n.nodes[0].Exited()

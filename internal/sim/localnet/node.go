@@ -26,6 +26,8 @@ const (
 	stopTimeout       = 10 * time.Second
 	startPollInterval = 10 * time.Millisecond
 	logExcerptLength  = 2000
+	// killSampleTimeout is how long a kill waits for the process's last counters.
+	killSampleTimeout = 50 * time.Millisecond
 )
 
 // Node is one relay process, across its restarts. Its methods are safe for
@@ -35,13 +37,14 @@ type Node struct {
 	name    string
 	number  int
 	// networkFile replaces the shared network file of the relays, if set.
-	networkFile string
-	environment []string
-	entry       network.Node
-	directory   string
-	ports       portBlock
-	pid         atomic.Int64
-	process     atomic.Pointer[process] // the latest one; nil before the first start
+	networkFile    string
+	hasDeviceProxy bool
+	environment    []string
+	entry          network.Node
+	directory      string
+	ports          portBlock
+	pid            atomic.Int64
+	process        atomic.Pointer[process] // the latest one; nil before the first start
 }
 
 // process is one run of a relay.
@@ -53,6 +56,8 @@ type process struct {
 	// isStopping is true if this package ends the process.
 	isStopping      atomic.Bool
 	peakMemoryBytes atomic.Int64
+	// operations holds the counters of its last status.
+	operations atomic.Pointer[map[string]uint64]
 }
 
 func (p *process) hasExited() bool {
@@ -96,6 +101,7 @@ func (n *Node) Kill() error {
 	if latest == nil {
 		return nil
 	}
+	n.sampleOperations(context.Background(), killSampleTimeout)
 	latest.signal(os.Kill)
 	<-latest.exited
 	if status, ok := latest.command.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signal() != syscall.SIGKILL {
@@ -107,7 +113,7 @@ func (n *Node) Kill() error {
 // startNode returns once the relay answers on its admin socket. A network
 // without proxies is detached: its processes outlive this one.
 func (n *Network) startNode(ctx context.Context, current *Node, environment []string) error {
-	isDetached := n.proxies == nil
+	isDetached := !n.hasStartedProxies
 	networkFile := cmp.Or(current.networkFile, filepath.Join(n.options.Directory, federationFileName))
 	if isDetached {
 		networkFile = n.NetworkFile()

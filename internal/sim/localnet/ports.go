@@ -29,6 +29,9 @@ const (
 	proxySMTPOffset
 	proxyHTTPSOffset
 	clusterOffset
+	deviceSubmissionOffset
+	deviceIMAPOffset
+	deviceHTTPSOffset
 	blockSize
 )
 

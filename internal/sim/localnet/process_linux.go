@@ -3,7 +3,10 @@ package localnet
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -46,4 +49,24 @@ func readPeakMemory(pid int) (int64, error) {
 func readCommandLine(pid int) string {
 	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 	return string(bytes.ReplaceAll(arguments, []byte{0}, []byte{' '}))
+}
+
+// readContextSwitches sums over the threads of a process. It skips those that exit meanwhile.
+func readContextSwitches(pid int) (total int64) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+	for _, path := range paths {
+		status, _ := os.ReadFile(path)
+		for _, field := range bytes.Split(status, []byte("voluntary_ctxt_switches:"))[1:] {
+			var count int64
+			_, _ = fmt.Sscan(string(field), &count)
+			total += count
+		}
+	}
+	return total
+}
+
+// chooseSourceAddress returns one of many loopback addresses for a connection to a
+// loopback address. Each has its own range of ephemeral ports.
+func chooseSourceAddress() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(127, 255, 0, byte(1+rand.IntN(250)))}
 }

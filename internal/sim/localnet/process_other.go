@@ -4,6 +4,7 @@ package localnet
 
 import (
 	"errors"
+	"net"
 	"os/exec"
 	"strconv"
 	"syscall"
@@ -26,3 +27,8 @@ func readCommandLine(pid int) string {
 	arguments, _ := exec.Command("ps", "-ww", "-o", "args=", "-p", strconv.Itoa(pid)).Output()
 	return string(arguments)
 }
+
+func readContextSwitches(int) int64 { return 0 }
+
+// chooseSourceAddress leaves the choice to the system, which may have only one loopback address.
+func chooseSourceAddress() net.Addr { return nil }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,6 +25,10 @@ type route struct {
 	// Source and Destination are the names that a LinkFault matches. Source is empty
 	// for a route that many relays share.
 	Source, Destination string
+	// Relay is the domain of Destination, for the route of a view.
+	Relay string
+	// HasNoRoundTrip is set between the nodes of a relay, and if the next hop is another host's proxy.
+	HasNoRoundTrip bool
 	// IsUncounted excludes the route from the federation bytes.
 	IsUncounted bool
 }
@@ -101,7 +106,15 @@ func (p *proxy) serveRoute(listener net.Listener, served route) {
 
 func (p *proxy) forward(source *net.TCPConn, served route) {
 	defer net.Conn(source).Close()
-	connection, err := net.Dial("tcp", served.Target)
+	var dialer net.Dialer
+	targetAddress := served.Target
+	if strings.HasPrefix(targetAddress, ":") {
+		targetAddress = loopbackHost + targetAddress
+	}
+	if strings.HasPrefix(targetAddress, "127.") {
+		dialer.LocalAddr = chooseSourceAddress()
+	}
+	connection, err := dialer.Dial("tcp", targetAddress)
 	if err != nil {
 		_ = p.links.apply(served, true) // A partition hides the refusal too.
 		_ = source.SetLinger(0)         // A reset is the closest match to a refused connection.

@@ -26,9 +26,10 @@ type proxyProcess struct {
 // startProxies starts at least minCount, unless some are running. A host without
 // relays needs a proxy only for a view.
 func (n *Network) startProxies(minCount int) error {
-	if n.proxies != nil {
+	if n.sharedProxyCount > 0 {
 		return nil
 	}
+	n.hasStartedProxies = true
 	requests := make([]proxyRequest, max(minCount, (len(n.nodes)+relaysPerProxy-1)/relaysPerProxy))
 	for index, current := range n.nodes {
 		proxied := current.ports.describeProxiedNode(current.entry.Domain)

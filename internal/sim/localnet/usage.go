@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.org/vostok/internal/relay/server"
@@ -28,6 +30,8 @@ type Usage struct {
 	FederationBytes int64
 	// StoredBytes is the size of the files in the relays' directories.
 	StoredBytes int64
+	// Operations is for the result of CountOperations. MeasureUsage leaves it nil.
+	Operations map[string]int64
 	// Nodes has the same order in every reading.
 	Nodes []NodeUsage
 }
@@ -154,4 +158,53 @@ func (n *Network) WaitUntilSettled(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// OperationContextSwitches is the key of CountOperations for the times that a thread
+// of a relay went to sleep or was preempted, as the kernel counts them.
+const OperationContextSwitches = "context_switches"
+
+// operationsTimeout keeps a paused or overloaded relay from delaying a reading.
+const operationsTimeout = 2 * time.Second
+
+// CountOperations sums the operation counters of all relay processes since Start. A
+// process that does not answer contributes its last answer.
+func (n *Network) CountOperations(ctx context.Context) map[string]int64 {
+	var group sync.WaitGroup
+	for _, current := range n.nodes {
+		group.Go(func() { current.sampleOperations(ctx, operationsTimeout) })
+	}
+	group.Wait()
+	total := map[string]int64{}
+	for _, current := range n.nodes {
+		for run := current.process.Load(); run != nil; run = run.previous {
+			if operations := run.operations.Load(); operations != nil {
+				for name, count := range *operations {
+					total[name] += int64(count)
+				}
+			}
+			total[OperationContextSwitches] += run.countContextSwitches()
+		}
+	}
+	return total
+}
+
+func (n *Node) sampleOperations(ctx context.Context, timeout time.Duration) {
+	if latest := n.process.Load(); latest != nil && !latest.hasExited() {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if status, err := server.GetStatus(ctx, n.directory); err == nil {
+			latest.operations.Store(&status.Operations)
+		}
+	}
+}
+
+func (p *process) countContextSwitches() int64 {
+	if !p.hasExited() {
+		return readContextSwitches(p.command.Process.Pid)
+	}
+	if usage, isUnix := p.command.ProcessState.SysUsage().(*syscall.Rusage); isUnix {
+		return int64(usage.Nvcsw + usage.Nivcsw) //nolint:unconvert // The type has 32 bits on some systems.
+	}
+	return 0
 }

@@ -129,6 +129,9 @@ func (p *Population) planChange(wave *scenario.Wave, action scenario.Action, rel
 		change.Relay, change.Relays = relays[index], slices.Concat(relays[:index], relays[index+1:])
 		return change, len(change.Relays) > 0
 	}
+	if action == scenario.ActionReturn {
+		return Change{Action: scenario.ActionMove, Relay: wave.Relay, Relays: []int{wave.Relay}}, !slices.Equal(relays, []int{wave.Relay})
+	}
 	destination, found := p.pickDestination(wave, relays, random)
 	change.Relay, change.Relays = destination, []int{destination}
 	if action == scenario.ActionAdd {

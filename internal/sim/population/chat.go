@@ -22,6 +22,14 @@ type Message struct {
 	Device int
 }
 
+// GetFileSize returns the size of the file of a message, or 0.
+func (p *Population) GetFileSize(message Message) int {
+	if p.source.drawUniform(purposeChatFile, message.Sender, message.Recipient+message.Sequence*p.GetUserCount()) < p.scenario.Chat.FileShare {
+		return p.scenario.Chat.FileBytes
+	}
+	return 0
+}
+
 // ListSentMessages returns the messages that the user sends, in order of time.
 func (p *Population) ListSentMessages(user int) []Message {
 	messages := p.appendLateMessage(nil, user)

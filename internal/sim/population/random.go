@@ -33,6 +33,7 @@ const (
 	purposeChatDevice
 	purposeMoverPair
 	purposeRecordRelay
+	purposeChatFile
 )
 
 // source yields random values that depend only on the seed and the arguments.

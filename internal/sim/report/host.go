@@ -49,8 +49,60 @@ type Usage struct {
 	FederationBytes int64 `json:"federation_bytes"`
 	// RelayStoredBytes is the growth of the relays' directories.
 	RelayStoredBytes int64 `json:"relay_stored_bytes"`
+	// Operations sums the relays' own counters, such as commits and fsyncs, and the
+	// kernel's count of their context switches.
+	Operations map[string]int64 `json:"operations,omitempty"`
+	// Phases divide the window. PhaseAudit follows it.
+	Phases []Phase `json:"phases,omitempty"`
 	// RelayNodes describes a sample of the relay processes, busiest first.
 	RelayNodes []NodeUsage `json:"relay_nodes,omitempty"`
+}
+
+// The names of the phases, in order. A run lacks those that take no time in it.
+const (
+	// PhaseArrival lasts from the first wave until all movers have arrived, or the first hold ends.
+	PhaseArrival = "arrival"
+	// PhaseHold lasts until the first hold ends.
+	PhaseHold = "hold"
+	// PhaseRelease lasts until a minute after the last hold has ended.
+	PhaseRelease = "release"
+	// PhaseSettle lasts until the relays are idle.
+	PhaseSettle = "settle"
+	// PhaseAudit has the later fetches: every mailbox is read, some also by a real client.
+	PhaseAudit = "audit"
+)
+
+var phaseNames = []string{PhaseArrival, PhaseHold, PhaseRelease, PhaseSettle, PhaseAudit}
+
+// Phase is what the relays consumed in a part of the run.
+type Phase struct {
+	Name            string           `json:"name"`
+	Seconds         float64          `json:"seconds"`
+	RelayCPUSeconds float64          `json:"relay_cpu_seconds"`
+	Operations      map[string]int64 `json:"operations"`
+}
+
+func addOperations(total, other map[string]int64) map[string]int64 {
+	if total == nil {
+		total = map[string]int64{}
+	}
+	for name, count := range other {
+		total[name] += count
+	}
+	return total
+}
+
+func (u *Usage) addPhase(other Phase) {
+	index := slices.IndexFunc(u.Phases, func(phase Phase) bool { return phase.Name == other.Name })
+	if index < 0 {
+		index, u.Phases = len(u.Phases), append(u.Phases, Phase{Name: other.Name})
+	}
+	phase := &u.Phases[index]
+	phase.Seconds, phase.RelayCPUSeconds = max(phase.Seconds, other.Seconds), phase.RelayCPUSeconds+other.RelayCPUSeconds
+	phase.Operations = addOperations(phase.Operations, other.Operations)
+	slices.SortFunc(u.Phases, func(a, b Phase) int {
+		return cmp.Compare(slices.Index(phaseNames, a.Name), slices.Index(phaseNames, b.Name))
+	})
 }
 
 // NodeUsage is what one relay process consumed in the measured window.
@@ -70,6 +122,10 @@ func (u *Usage) merge(other Usage) {
 	u.RelayPeakMemoryBytes = max(u.RelayPeakMemoryBytes, other.RelayPeakMemoryBytes)
 	u.FederationBytes += other.FederationBytes
 	u.RelayStoredBytes += other.RelayStoredBytes
+	u.Operations = addOperations(u.Operations, other.Operations)
+	for _, phase := range other.Phases {
+		u.addPhase(phase)
+	}
 	u.RelayNodes = append(u.RelayNodes, other.RelayNodes...)
 	slices.SortFunc(u.RelayNodes, func(a, b NodeUsage) int {
 		return cmp.Or(cmp.Compare(b.CPUSeconds, a.CPUSeconds), cmp.Compare(a.Name, b.Name))

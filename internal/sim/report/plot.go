@@ -14,7 +14,7 @@ import (
 
 // The geometry of a plot, in SVG user units. All plots share the time axis.
 const (
-	plotLeft, plotRight = 170.0, 870.0
+	plotLeft, plotRight = 170.0, 880.0
 	plotTop, plotHeight = 10.0, 160.0
 	faultRowHeight      = 16.0
 	labelHeight         = 24.0
@@ -30,6 +30,9 @@ type plot struct {
 	XTicks, YTicks                   []tick
 	Lines                            []line
 	Bars                             []bar
+	// Marks show the faults above a line plot, and Jumps the calendar jumps.
+	Marks []bar
+	Jumps []tick
 }
 
 type tick struct {
@@ -37,16 +40,26 @@ type tick struct {
 	Label    string
 }
 
+// line has a NaN for each interval without a value.
 type line struct {
 	Name   string
 	Values []float64
-	Points string
+	// Segments has the points of each part without a gap.
+	Segments []string
 }
 
-type bar struct{ X, Y, Width float64 }
+type bar struct {
+	X, Y, Width float64
+	// Label is drawn after the bar, and Description shown on hover.
+	Label, Description string
+	IsPermanent        bool
+}
 
 // timeAxis maps simulated seconds to positions.
-type timeAxis struct{ intervalSeconds, lengthSeconds float64 }
+type timeAxis struct {
+	intervalSeconds, lengthSeconds float64
+	course                         *timeline.Timeline
+}
 
 func (a timeAxis) getPosition(seconds float64) float64 {
 	return math.Round(plotLeft + (plotRight-plotLeft)*min(max(seconds/a.lengthSeconds, 0), 1))
@@ -54,6 +67,9 @@ func (a timeAxis) getPosition(seconds float64) float64 {
 
 func (a timeAxis) newPlot(title string, height float64) plot {
 	result := plot{Title: title, Left: plotLeft, Right: plotRight, Top: plotTop, Bottom: plotTop + height, Height: plotTop + height + labelHeight}
+	for _, jump := range a.course.Jumps {
+		result.Jumps = append(result.Jumps, tick{a.getPosition(a.course.RemoveJumps(jump.Start).Seconds()), "+" + formatNumber(jump.Length.Hours()/24) + " d"})
+	}
 	unit, suffix := 1.0, " s"
 	for _, larger := range []struct {
 		length time.Duration
@@ -91,48 +107,121 @@ func formatNumber(value float64) string {
 	return strconv.FormatFloat(value, 'g', 4, 64)
 }
 
-func (a timeAxis) buildLinePlot(title string, lines ...line) plot {
-	result := a.newPlot(title, plotHeight)
-	var highest float64
+// scale maps a value to its share of a plot's height.
+type scale struct {
+	getShare func(value float64) float64
+	ticks    []float64
+}
+
+// chooseScale is logarithmic if allowed and if the greatest value would flatten most others.
+func chooseScale(lines []line, allowsLogarithm bool) (result scale, isLogarithmic bool) {
+	var values []float64
 	for _, current := range lines {
-		highest = slices.Max(append([]float64{highest}, current.Values...))
+		values = append(values, slices.DeleteFunc(slices.Clone(current.Values), func(value float64) bool { return !(value > 0) })...)
 	}
-	if highest <= 0 {
-		highest = 1
+	if slices.Sort(values); len(values) == 0 {
+		values = []float64{1}
+	}
+	highest := values[len(values)-1]
+	if allowsLogarithm && highest > 20*values[len(values)/2] {
+		first, last := math.Floor(math.Log10(values[0])), math.Ceil(math.Log10(highest))
+		for exponent := first; exponent <= last; exponent++ {
+			result.ticks = append(result.ticks, math.Pow(10, exponent))
+		}
+		result.getShare = func(value float64) float64 { return max(math.Log10(value)-first, 0) / (last - first) }
+		return result, true
 	}
 	step := chooseStep(highest, 5)
 	stepCount := math.Ceil(highest / step)
-	getPosition := func(value float64) float64 { return math.Round(result.Bottom - plotHeight*value/(stepCount*step)) }
 	for index := range int(stepCount) + 1 {
-		result.YTicks = append(result.YTicks, tick{getPosition(float64(index) * step), formatNumber(float64(index) * step)})
+		result.ticks = append(result.ticks, float64(index)*step)
+	}
+	result.getShare = func(value float64) float64 { return max(value, 0) / (stepCount * step) }
+	return result, false
+}
+
+func (a timeAxis) buildLinePlot(title string, allowsLogarithm bool, lines ...line) plot {
+	vertical, isLogarithmic := chooseScale(lines, allowsLogarithm)
+	if isLogarithmic {
+		title += " (logarithmic)"
+	}
+	result := a.newPlot(title, plotHeight)
+	getPosition := func(value float64) float64 { return math.Round(result.Bottom - plotHeight*vertical.getShare(value)) }
+	for _, value := range vertical.ticks {
+		result.YTicks = append(result.YTicks, tick{getPosition(value), formatNumber(value)})
 	}
 	for _, current := range lines {
-		var points strings.Builder
+		isAfterGap := true
 		for index, value := range current.Values {
-			fmt.Fprintf(&points, "%g,%g ", a.getPosition(float64(index+1)*a.intervalSeconds), getPosition(value))
+			if math.IsNaN(value) {
+				isAfterGap = true
+				continue
+			}
+			point := fmt.Sprintf("%g,%g ", a.getPosition((float64(index)+0.5)*a.intervalSeconds), getPosition(value))
+			if isAfterGap { // The first point is repeated, so that a single one is drawn as a dot.
+				current.Segments, isAfterGap = append(current.Segments, point), false
+			}
+			current.Segments[len(current.Segments)-1] += point
 		}
-		if current.Points = points.String(); current.Points != "" {
+		if current.Segments != nil {
 			result.Lines = append(result.Lines, current)
 		}
+	}
+	for _, fault := range a.course.Faults {
+		result.Marks = append(result.Marks, a.newBar(fault, plotTop))
 	}
 	return result
 }
 
-// buildFaultPlot has one row for each kind of fault.
-func (a timeAxis) buildFaultPlot(faults []timeline.Fault) plot {
-	byKind := map[string][]timeline.Fault{}
-	for _, fault := range faults {
-		byKind[fault.Kind] = append(byKind[fault.Kind], fault)
+// newBar extends a permanent fault to the end of the axis.
+func (a timeAxis) newBar(fault timeline.Fault, middle float64) bar {
+	start, end := a.getPosition(fault.StartSeconds), a.getPosition(fault.EndSeconds)
+	period := fmt.Sprintf("%.0f s to %.0f s", fault.StartSeconds, fault.EndSeconds)
+	if fault.IsPermanent {
+		end, period = plotRight, fmt.Sprintf("from %.0f s on", fault.StartSeconds)
 	}
-	result := a.newPlot("Faults", faultRowHeight*float64(len(byKind)))
-	for row, kind := range slices.Sorted(maps.Keys(byKind)) {
-		middle := plotTop + faultRowHeight*(float64(row)+0.5)
-		result.YTicks = append(result.YTicks, tick{middle, kind})
-		for _, fault := range byKind[kind] {
-			start := a.getPosition(fault.StartSeconds)
-			result.Bars = append(result.Bars, bar{start, middle, max(a.getPosition(fault.EndSeconds)-start, minFaultWidth)})
+	return bar{
+		X: start, Y: middle, Width: max(end-start, minFaultWidth), IsPermanent: fault.IsPermanent,
+		Label: strings.ReplaceAll(strings.ReplaceAll(fault.Target, ".test", ""), "client process", "process"), Description: fault.Kind + " " + fault.Target + ", " + period,
+	}
+}
+
+// buildFaultPlot has rows for each kind of fault, as many as keep its labels apart.
+// Faults of a kind that start together share a bar.
+func (a timeAxis) buildFaultPlot() plot {
+	const characterWidth, maxRowsPerKind = 6.0, 6
+	byKind := map[string][]bar{}
+	var previous timeline.Fault
+	sharedCount := 1
+	for _, fault := range a.course.Faults {
+		bars := byKind[fault.Kind]
+		if sharedCount++; fault.Kind == previous.Kind && fault.StartSeconds == previous.StartSeconds && len(bars) > 0 {
+			last := &bars[len(bars)-1]
+			last.Label, last.Description = fmt.Sprintf("%d targets", sharedCount), last.Description+"\n"+a.newBar(fault, 0).Description
+			continue
 		}
+		byKind[fault.Kind], previous, sharedCount = append(bars, a.newBar(fault, 0)), fault, 1
 	}
+	var labels []tick
+	var bars []bar
+	rowCount := 0
+	getMiddle := func(row int) float64 { return plotTop + faultRowHeight*(float64(row)+0.5) }
+	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
+		var rowEnds []float64
+		for _, next := range byKind[kind] {
+			row := slices.IndexFunc(rowEnds, func(end float64) bool { return end < next.X })
+			if row < 0 && len(rowEnds) < maxRowsPerKind {
+				row, rowEnds = len(rowEnds), append(rowEnds, 0)
+			} else if row < 0 {
+				row, next.Label = len(rowEnds)-1, ""
+			}
+			next.Y, rowEnds[row] = getMiddle(rowCount+row), max(rowEnds[row], next.X+next.Width+characterWidth*float64(len(next.Label)+1))
+			bars = append(bars, next)
+		}
+		labels, rowCount = append(labels, tick{getMiddle(rowCount), kind}), rowCount+len(rowEnds)
+	}
+	result := a.newPlot("Faults", faultRowHeight*float64(rowCount))
+	result.YTicks, result.Bars = labels, bars
 	return result
 }
 
@@ -155,21 +244,23 @@ func buildPlots(course *timeline.Timeline) []plot {
 	if length == 0 || course.IntervalSeconds <= 0 {
 		return nil
 	}
-	axis := timeAxis{float64(course.IntervalSeconds), float64(course.IntervalSeconds) * float64(length)}
+	axis := timeAxis{float64(course.IntervalSeconds), float64(course.IntervalSeconds) * float64(length), course}
 	reached := newLine("in total", course.ContactsReached, 1)
 	for index := 1; index < len(reached.Values); index++ {
 		reached.Values[index] += reached.Values[index-1]
 	}
-	meanLatency := newLine("mean", course.ChatTotalMilliseconds, 1e-3)
-	for index := range min(len(meanLatency.Values), len(course.ChatCount)) {
-		meanLatency.Values[index] /= float64(max(course.ChatCount[index], 1))
+	meanLatency, maxLatency := newLine("mean", course.ChatTotalMilliseconds, 1e-3), newLine("maximum", course.ChatMaxMilliseconds, 1e-3)
+	for index := range min(len(meanLatency.Values), len(maxLatency.Values), len(course.ChatCount)) {
+		if meanLatency.Values[index] /= float64(max(course.ChatCount[index], 1)); course.ChatCount[index] <= 0 {
+			meanLatency.Values[index], maxLatency.Values[index] = math.NaN(), math.NaN()
+		}
 	}
 	return slices.DeleteFunc([]plot{
-		axis.buildLinePlot("Contacts reached", reached),
-		axis.buildLinePlot("Contacts reached per second", newLine("per second", course.ContactsReached, 1/axis.intervalSeconds)),
-		axis.buildLinePlot("Queued deliveries on the busiest relays", backlogs...),
-		axis.buildLinePlot("Cores used by the busiest relays", cores...),
-		axis.buildLinePlot("Chat latency in seconds, by send time", meanLatency, newLine("maximum", course.ChatMaxMilliseconds, 1e-3)),
-		axis.buildFaultPlot(course.Faults),
+		axis.buildLinePlot("Contacts reached", false, reached),
+		axis.buildLinePlot("Contacts reached per second", true, newLine("per second", course.ContactsReached, 1/axis.intervalSeconds)),
+		axis.buildLinePlot("Chat latency in seconds, by send time", true, meanLatency, maxLatency),
+		axis.buildLinePlot("Queued deliveries on the busiest relays", true, backlogs...),
+		axis.buildLinePlot("Cores used by the busiest relays", false, cores...),
+		axis.buildFaultPlot(),
 	}, func(figure plot) bool { return len(figure.Lines)+len(figure.Bars) == 0 })
 }

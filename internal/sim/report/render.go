@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed" // for the page template
 	"fmt"
 	"html/template"
@@ -39,24 +40,69 @@ func buildCountTable(subject, unit string, counts map[string]int64) table {
 	return result
 }
 
-// buildMainTables returns the sections that both formats show.
-func (r *Report) buildMainTables() []table {
+// listPromises returns the verdicts, those with violations first.
+func (r *Report) listPromises() []check.NamedResult {
+	promises := r.Promises.List()
+	slices.SortStableFunc(promises, func(a, b check.NamedResult) int { return cmp.Compare(min(b.Violations, 1), min(a.Violations, 1)) })
+	return promises
+}
+
+func (r *Report) buildPromiseTable() table {
 	promises := table{Header: []string{"Promise", "Checked", "Violations"}}
-	for _, promise := range r.Promises.List() {
+	for _, promise := range r.listPromises() {
 		promises.addRow(promise.Name, promise.Checked, promise.Violations)
 	}
+	return promises
+}
+
+// buildPhaseTable has a column for each phase, and a row for each operation.
+func (r *Report) buildPhaseTable(operations []string) table {
+	result := table{Header: []string{"Relays, by phase"}}
+	seconds, cpuSeconds := []any{"seconds"}, []any{"CPU-seconds"}
+	for _, phase := range r.Phases {
+		result.Header = append(result.Header, phase.Name)
+		seconds, cpuSeconds = append(seconds, fmt.Sprintf("%.0f", phase.Seconds)), append(cpuSeconds, fmt.Sprintf("%.1f", phase.RelayCPUSeconds))
+	}
+	if len(r.Phases) > 0 {
+		result.addRow(seconds...)
+		result.addRow(cpuSeconds...)
+	}
+	for _, name := range operations {
+		row, total := []any{name}, int64(0)
+		for _, phase := range r.Phases {
+			row, total = append(row, phase.Operations[name]), total+phase.Operations[name]
+		}
+		if total != 0 {
+			result.addRow(row...)
+		}
+	}
+	return result
+}
+
+// buildMainTables returns the sections that both formats show after the promises.
+func (r *Report) buildMainTables() []table {
 	latencies := table{Header: []string{"Latency", "Samples", "p50", "p99", "Max"}}
 	addLatency := func(name string, latency Latency) {
-		latencies.addRow(name, latency.Count, latency.P50, latency.P99, latency.Max)
+		if latency.Count > 0 {
+			latencies.addRow(name, latency.Count, latency.P50, latency.P99, latency.Max)
+		}
 	}
 	addLatency("save to applied", r.SaveToApplied)
 	addLatency("release to applied", r.ReleaseToApplied)
 	addLatency("chat", r.ChatLatency)
 	addLatency("chat, quiet", r.QuietChatLatency)
 	addLatency("chat, at peak", r.PeakChatLatency)
+	if r.FaultySaveToApplied.Count+r.FaultyChatLatency.Count > 0 {
+		addLatency("save to applied, healthy path", r.HealthySaveToApplied)
+		addLatency("save to applied, faulty path", r.FaultySaveToApplied)
+		addLatency("chat, healthy path", r.HealthyChatLatency)
+		addLatency("chat, faulty path", r.FaultyChatLatency)
+		addLatency("chat, healthy path, at peak", r.HealthyPeakChatLatency)
+	}
 	costs := table{Header: []string{"Measurement", "Value"}}
 	costs.addRow("contact deliveries", r.ContactDeliveries)
 	costs.addRow("applied by a real client", r.Counters[check.CounterAppliedDeliveries])
+	costs.addRow("failed attempts to add an address", r.Counters[CounterFailedChanges])
 	costs.addRow("measured window", fmt.Sprintf("%.1f s", r.WindowSeconds))
 	costs.addRow("sustained deliveries per second", fmt.Sprintf("%.0f", r.SustainedDeliveriesPerSecond))
 	costs.addRow("peak cores of the busiest relay", r.RelayPeakCores)
@@ -66,7 +112,7 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
 	return slices.DeleteFunc([]table{
-		promises, latencies, costs, buildCountTable("Fault", "Fired", r.FaultsFired),
+		latencies, costs, r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))), buildCountTable("Fault", "Fired", r.FaultsFired),
 		buildCountTable("Cause of a second set", "Contacts", r.SecondSets), buildCountTable("Cause of an exemption", "Deliveries", r.Exemptions),
 	}, func(section table) bool { return len(section.Rows) == 0 })
 }
@@ -94,13 +140,16 @@ func (r *Report) describeVerdict() string {
 	if err := r.Err(); err != nil {
 		return "Failed: " + err.Error() + "."
 	}
+	if len(r.LostHosts) > 0 {
+		return fmt.Sprintf("Passed: no violations in the %.1f%% of the pairs that were judged. %d of %d hosts were lost.", 100*r.JudgedShare, len(r.LostHosts), r.HostCount)
+	}
 	return "Passed: no violations."
 }
 
 // Print writes the report as text.
 func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "Scenario %s\n\n", r.describe())
-	for _, section := range r.buildMainTables() {
+	for _, section := range append([]table{r.buildPromiseTable()}, r.buildMainTables()...) {
 		columns := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 		for _, row := range slices.Insert(section.Rows, 0, section.Header) {
 			fmt.Fprintln(columns, strings.Join(row, "\t"))
@@ -127,7 +176,7 @@ func (r *Report) renderHTML() ([]byte, error) {
 		"Report":   r,
 		"Plots":    buildPlots(&r.Timeline),
 		"Verdict":  r.describeVerdict(),
-		"Problems": r.listProblems(),
+		"Promises": r.listPromises(),
 		"Tables": append(r.buildMainTables(), r.buildNodeTable(),
 			buildCountTable("Counter", "Value", r.Counters), buildCountTable("Maximum", "Value", r.Maxima)),
 	})

@@ -14,6 +14,10 @@ import (
 	"example.org/vostok/internal/sim/timeline"
 )
 
+// CounterFailedChanges is the key in Report.Counters of the attempts to add an address
+// that returned an error.
+const CounterFailedChanges = "failed_change_attempts"
+
 // Report is the content of report.json.
 type Report struct {
 	Version int `json:"version"`

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/sim/timeline"
 )
 
 func makeHost(index, hostCount int) Host {
@@ -144,4 +145,34 @@ func FuzzParseHost(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestHostThatOthersSawFailLeavesItsPairsUnjudged(t *testing.T) {
+	survivor := makeHost(0, 2)
+	survivor.LostHosts, survivor.Check.Counters[check.CounterPairsNotJudged] = []int{1}, 1000
+	report, err := mergeHosts(t, survivor)
+	if err != nil || !report.Passed || report.JudgedShare != 0.25 || !strings.Contains(report.describeVerdict(), "25.0%") {
+		t.Fatalf("the report is %+v with error %v, expected a pass on a quarter of the pairs", report, err)
+	}
+}
+
+func TestPageStartsWithTheBrokenPromiseAndThePlots(t *testing.T) {
+	host := makeHost(0, 1)
+	host.Check.Promises.Status = check.Result{Checked: 1, Violations: 1, Examples: []string{"<overstated>"}}
+	host.Timeline = &timeline.Timeline{
+		IntervalSeconds: 1, ChatCount: timeline.Series{1, 1, 0, 1}, ChatTotalMilliseconds: timeline.Series{10, 10, 0, 90_000}, ChatMaxMilliseconds: timeline.Series{10, 10, 0, 9},
+		Faults: []timeline.Fault{{Kind: "relay_gone_silent", Target: "relay7.test", StartSeconds: 2, EndSeconds: 2, IsPermanent: true}},
+	}
+	_, page := writeReport(t, host)
+	position := 0
+	for _, expected := range []string{"<b>status</b>", "&lt;overstated&gt;", "<b>reach</b>", "(logarithmic)", `class="mark"`, "relay7, permanently", "<table>"} {
+		offset := strings.Index(page[position:], expected)
+		if offset < 0 {
+			t.Fatalf("%q is missing or too early in:\n%s", expected, page)
+		}
+		position += offset
+	}
+	if count := strings.Count(page, "<polyline"); count != 4 {
+		t.Errorf("the page has %d lines, expected two series with a gap in each", count)
+	}
 }

@@ -3,9 +3,11 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -37,10 +39,6 @@ const (
 	// profilesPerProcess is the least number of profiles that justifies a further process.
 	profilesPerProcess = 100
 )
-
-// CounterFailedChanges is the key in report.Report.Counters of the attempts to add an
-// address that returned an error.
-const CounterFailedChanges = "failed_change_attempts"
 
 // Options configure a run.
 type Options struct {
@@ -196,7 +194,7 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	if err := r.checkHistory(ctx); err != nil {
 		return err
 	}
-	r.result.Check.Counters[CounterFailedChanges] = int64(r.progress.getActual().FailedChanges)
+	r.result.Check.Counters[report.CounterFailedChanges] = int64(r.progress.getActual().FailedChanges)
 	return r.result.Timeline.AddHistory(r.settings.GetHistoryDirectory(), r.getPeriods())
 }
 
@@ -219,7 +217,7 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	if r.faults, err = fault.New(r.settings.Scenario, r.relays, filepath.Join(r.settings.Directory, "machines")); err != nil {
 		return err
 	}
-	if err := r.relays.Start(ctx); err != nil {
+	if err := r.startRelays(ctx); err != nil {
 		return err
 	}
 	r.progress.enterPhase(PhaseProfiles)
@@ -242,7 +240,22 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	}
 	r.progress.enterPhase(PhaseAudit)
 	// The relays run until the other hosts have audited their mailboxes here.
-	return r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx)) })
+	before, beforeErr := r.takeReading(ctx, report.PhaseAudit)
+	err = r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx)) })
+	after, afterErr := r.takeReading(ctx, "")
+	r.result.Usage.Phases = append(r.result.Usage.Phases, describePhase(before, after))
+	return errors.Join(err, r.tolerateFailure(ctx, "measure the audit", errors.Join(beforeErr, afterErr)))
+}
+
+func (r *runner) startRelays(ctx context.Context) error {
+	roundTrip := r.settings.Scenario.Network.RoundTrip.Duration
+	for relay := 1; relay <= r.settings.Scenario.Relays.Count && roundTrip > 0; relay++ {
+		r.relays.RouteDevicesThroughProxies(population.FormatRelayDomain(relay))
+	}
+	if err := r.relays.Start(ctx); err != nil || roundTrip == 0 {
+		return err
+	}
+	return r.relays.SetRoundTrip(roundTrip)
 }
 
 func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
@@ -256,6 +269,11 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 		Cluster:    localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex, ShareJoinFiles: r.shareJoinFiles},
 		Authority:  authority,
 		DKIMKeyPEM: seed.DKIMKeyPEM,
+		Configure: func(config *server.Config) {
+			limits, relays := &config.Limits, r.settings.Scenario.Relays
+			limits.ExemptNetworks = []netip.Prefix{}
+			limits.ChatQuotaBytes, limits.UpdateQuotaBytes = cmp.Or(relays.ChatQuotaBytes, limits.ChatQuotaBytes), cmp.Or(relays.UpdateQuotaBytes, limits.UpdateQuotaBytes)
+		},
 	}
 	numbers := map[string]int{}
 	for number := 1; number <= r.settings.Scenario.Relays.Count; number++ {
@@ -292,7 +310,7 @@ func (r *runner) countDevices() (onlineCount, stayingCount int) {
 }
 
 func (r *runner) startProcesses() error {
-	r.settings.NetworkFile = r.relays.NetworkFile()
+	r.settings.NetworkFile = r.relays.DeviceNetworkFile()
 	localNetwork, err := network.Load(r.settings.NetworkFile)
 	if err != nil {
 		return err
@@ -366,7 +384,7 @@ func (r *runner) tolerateFailure(ctx context.Context, operation string, err erro
 // fault has touched.
 func (r *runner) audit(ctx context.Context) error {
 	settings := r.settings
-	settings.LostRelays = r.getLostRelays()
+	settings.NetworkFile, settings.LostRelays = r.relays.NetworkFile(), r.getLostRelays()
 	settings.ProcessCount = max(1, countUsefulProcesses(r.progress.expected.AuditedUsers))
 	r.processes = nil
 	defer r.stopProcesses()

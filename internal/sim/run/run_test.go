@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/host"
@@ -89,12 +90,12 @@ func TestSmokeScenario(t *testing.T) {
 
 // listLoopbackHosts gives each host its own loopback address, so that the ports
 // after its first one are free too.
-func listLoopbackHosts(t *testing.T, count int) (hosts []peer.Address) {
+func listLoopbackHosts(t *testing.T, count, firstIndex int) (hosts []peer.Address) {
 	t.Helper()
 	const port = 9000
 	for index := range count {
 		processID := os.Getpid()
-		candidate := peer.Address{Host: net.IPv4(127, byte(processID>>8)|1, byte(processID), byte(index+1)).String(), Port: port}
+		candidate := peer.Address{Host: net.IPv4(127, byte(processID>>8)|1, byte(processID), byte(firstIndex+index)).String(), Port: port}
 		hosts = append(hosts, candidate)
 	}
 	return hosts
@@ -103,7 +104,7 @@ func listLoopbackHosts(t *testing.T, count int) (hosts []peer.Address) {
 func TestHostsShareARunWithoutACoordinator(t *testing.T) {
 	t.Parallel()
 	settings := loadScenario(t, "mixed", "hosts.relay_cores=1", "hosts.seed_horizon=1s", "audit.apply_share=0", "audit.apply_time=1h")
-	hosts, directory := listLoopbackHosts(t, 3), t.TempDir()
+	hosts, directory := listLoopbackHosts(t, 3, 1), t.TempDir()
 	var workers sync.WaitGroup
 	for index := range hosts {
 		workers.Go(func() {
@@ -153,5 +154,58 @@ func TestEveryPairOfMoversChatsAfterSuddenDeath(t *testing.T) {
 	if len(result.Exemptions) > 0 || result.ChatLatency.Count < result.Promises.Drain.Checked || result.ChatLatency.Max > 30*60 {
 		t.Errorf("chat latency is %+v with the exemptions %v, expected every message on an online device within 30 simulated minutes",
 			result.ChatLatency, result.Exemptions)
+	}
+}
+
+func TestLostHostLeavesAVerdictOnTheOtherPairs(t *testing.T) {
+	t.Parallel()
+	const lostIndex = 0
+	// Host 0 has relay 1, which the users leave, and it computes the rounds' results.
+	settings := loadScenario(t, "smoke")
+	hosts, directory := listLoopbackHosts(t, 3, 10), t.TempDir()
+	var workers sync.WaitGroup
+	for index := range hosts {
+		workers.Go(func() {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			_, err := ExecuteShare(ctx, settings, Options{
+				Executable: executable, ReportDirectory: directory, Hosts: hosts, HostIndex: index, SilenceTimeout: 5 * time.Second,
+				OnProgress: func(progress Progress) {
+					if index == lostIndex && progress.Actual.Changes > 0 {
+						cancel()
+					}
+				},
+			})
+			if (err != nil) != (index == lostIndex) {
+				t.Errorf("host %d returned %v", index, err)
+			}
+		})
+	}
+	workers.Wait()
+	result, err := report.Merge(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !result.Passed || !slices.Equal(result.LostHosts, []int{lostIndex}) || result.JudgedShare <= 0 || result.JudgedShare > 0.67 {
+		t.Errorf("the verdict is %v with the lost hosts %v on %v of the pairs; promises: %+v", result.Err(), result.LostHosts, result.JudgedShare, result.Promises)
+	}
+}
+
+func TestPartitionCutsDevicesOff(t *testing.T) {
+	t.Parallel()
+	settings := loadScenario(t, "smoke", "network.round_trip=20ms", "chat.file_share=0.2", "chat.file_bytes=100000")
+	settings.Waves[0].NoticeAt.Duration = time.Millisecond
+	settings.Faults = []scenario.Fault{
+		{Kind: "relay_partition", Count: 1, Targets: 1, Relays: settings.Waves[0].PopularRelays[:1], Duration: scenario.Duration{Duration: 12 * time.Second}},
+		{Kind: "relay_partition", Count: 1, Targets: 1, Relays: []int{1}, From: 3, Duration: scenario.Duration{Duration: 12 * time.Second}},
+	}
+	result, err := Run(t.Context(), settings, Options{Executable: executable})
+	requireCompleteReport(t, settings, result, err)
+	// No user can sign up on the partitioned relay, so the last update follows the partition.
+	if reached := result.Timeline.ContactsReached; len(reached) < 15 || result.FaultsFired["relay_partition"] < 2 || result.FaultyChatLatency.Count == 0 {
+		t.Errorf("contacts were reached in the seconds %v, with the faults %v and the latency %+v", reached, result.FaultsFired, result.FaultyChatLatency)
+	}
+	if result.Operations["commits"] == 0 || len(result.Phases) < 3 || result.Phases[len(result.Phases)-1].Name != report.PhaseAudit {
+		t.Errorf("the operations are %v and the phases %+v", result.Operations, result.Phases)
 	}
 }

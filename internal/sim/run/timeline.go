@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/sim/history"
+	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/scenario"
 	"example.org/vostok/internal/sim/timeline"
 )
 
@@ -37,7 +40,13 @@ func (r *runner) listBusiestDomains() (domains []string) {
 // startSampling reads the relays' load once per interval of a new timeline, and
 // adds it to the result when stop is called.
 func (r *runner) startSampling(ctx context.Context) (stop func()) {
-	course := timeline.New(r.settings.Scenario.GetEnd())
+	var jumps []timeline.Jump
+	for _, fault := range r.settings.Scenario.Faults {
+		if fault.Kind.GetFailure() == scenario.CalendarJump {
+			jumps = append(jumps, timeline.Jump{Start: fault.At.Duration, Length: fault.Offset.Duration})
+		}
+	}
+	course := timeline.New(max(r.settings.Scenario.GetEnd(), r.getPeriods().PeakEnd), jumps...)
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan []timeline.Relay)
 	go func() { result <- r.sampleRelays(ctx, course) }()
@@ -80,6 +89,10 @@ func (r *runner) getPeriods() timeline.Periods {
 	periods := timeline.Periods{IsOnline: r.users.IsOnline, QuietEnd: waves[0].Start.Duration, PeakStart: waves[0].Start.Duration + r.getHold()}
 	for _, wave := range waves {
 		periods.PeakEnd = max(periods.PeakEnd, wave.GetEnd()+r.getHold())
+	}
+	periods.Domains = map[uint64]string{}
+	for _, domain := range localnet.ListDomains(r.settings.Scenario.Relays.Count) {
+		periods.Domains[history.Digest(domain)] = domain
 	}
 	return periods
 }

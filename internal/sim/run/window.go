@@ -1,18 +1,24 @@
 package run
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/internal/sim/scenario"
 )
 
 const (
@@ -22,12 +28,6 @@ const (
 	// once the relays have settled.
 	finishTimeout = 10 * time.Minute
 )
-
-// window is the start of the measured window.
-type window struct {
-	start time.Time
-	usage localnet.Usage
-}
 
 // chooseStart sets the origin of the schedule, once every host is ready.
 func (r *runner) chooseStart(ctx context.Context) (err error) {
@@ -52,7 +52,9 @@ func (r *runner) runWindow(ctx context.Context) error {
 
 	r.progress.enterPhase(PhaseSchedule)
 	defer r.startSampling(ctx)()
-	var measured window
+	stopReadings := sync.OnceValue(r.startPhaseReadings(ctx))
+	defer stopReadings()
+	var measured reading
 	err := r.runBesidePeers(ctx, func() (err error) {
 		if measured, err = r.runSchedule(ctx, deadline); measured.usage.Nodes == nil && err != nil {
 			return err
@@ -82,11 +84,11 @@ func (r *runner) runWindow(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.tolerateFailure(ctx, "close the window", r.closeWindow(ctx, measured))
+	return r.tolerateFailure(ctx, "close the window", r.closeWindow(ctx, append([]reading{measured}, stopReadings()...)))
 }
 
 // runSchedule returns when this host's part of the schedule is complete.
-func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured window, err error) {
+func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured reading, err error) {
 	settings := r.settings.Scenario
 	ctx, cancel := context.WithDeadlineCause(ctx, deadline,
 		fmt.Errorf("scheduled actions were unfinished %v after the last was due (settle_timeout)", settings.SettleTimeout))
@@ -114,10 +116,13 @@ func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured 
 		return err
 	})
 	for _, wave := range settings.Waves {
+		if wave.NoticeAt.Duration > 0 {
+			scheduleStep(wave.NoticeAt.Duration, func() error { return r.publishNotice(ctx, wave) })
+		}
 		if domain := population.FormatRelayDomain(wave.Relay); wave.StopAt.Duration > 0 && r.relays.HasRelay(domain) {
 			scheduleStep(wave.StopAt.Duration, func() error {
 				r.progress.addStoppedRelay(domain)
-				return r.relays.Kill(domain)
+				return errors.Join(r.relays.Kill(domain), r.recordShutdown(domain, wave.StopAt.Duration))
 			})
 		}
 	}
@@ -128,30 +133,61 @@ func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured 
 	return measured, err
 }
 
-func (r *runner) openWindow(ctx context.Context) (measured window, err error) {
+// publishNotice announces the shutdown of the wave's relay, if this host has its leader.
+func (r *runner) publishNotice(ctx context.Context, wave scenario.Wave) error {
+	notice := &server.ShutdownNotice{Date: r.start.Add(cmp.Or(wave.StopAt.Duration, wave.NoticeAt.Duration+30*24*time.Hour))}
+	for _, relay := range wave.PopularRelays {
+		notice.SuggestedRelays = append(notice.SuggestedRelays, population.FormatRelayDomain(relay))
+	}
+	for _, node := range r.relays.ListNodes(population.FormatRelayDomain(wave.Relay)) {
+		if !r.settings.Scenario.Relays.IsReplicated(wave.Relay) || node.FindLeader(ctx) == node.Number() {
+			_, err := server.SetShutdown(ctx, node.Directory(), notice)
+			return err
+		}
+	}
+	return nil
+}
+
+// recordShutdown tells the checker that a relay has stopped permanently.
+func (r *runner) recordShutdown(domain string, at time.Duration) error {
+	writer, err := history.Create(r.settings.GetHistoryDirectory())
+	if err != nil {
+		return err
+	}
+	writer.Append(history.Event{
+		Kind: history.FaultFired, Text: "relay_shutdown", Mailbox: history.Digest(domain), Reference: at, At: at,
+		Flags: history.Outage | history.LosesData | history.Permanent,
+	})
+	return writer.Close()
+}
+
+func (r *runner) openWindow(ctx context.Context) (measured reading, err error) {
 	if err := r.relays.LimitCores(r.settings.Scenario.Hosts.RelayCores); err != nil {
 		return measured, err
 	}
-	measured.start = time.Now()
-	if measured.usage, err = r.relays.MeasureUsage(); err != nil || r.options.CPUProfileDirectory == "" {
+	if measured, err = r.takeReading(ctx, report.PhaseArrival); err != nil || r.options.CPUProfileDirectory == "" {
 		return measured, err
 	}
 	return measured, r.relays.StartCPUProfiles(ctx)
 }
 
-func (r *runner) closeWindow(ctx context.Context, measured window) error {
-	before := measured.usage
-	after, err := r.relays.MeasureUsage()
+func (r *runner) closeWindow(ctx context.Context, readings []reading) error {
+	last, err := r.takeReading(ctx, "")
 	if err != nil {
 		return err
 	}
+	before, after := readings[0].usage, last.usage
 	r.result.Usage = report.Usage{
-		WindowSeconds:        time.Since(measured.start).Seconds(),
+		WindowSeconds:        last.at.Sub(readings[0].at).Seconds(),
+		Operations:           describePhase(readings[0], last).Operations,
 		RelayCPUSeconds:      after.CPUSeconds - before.CPUSeconds,
 		RelayPeakMemoryBytes: after.PeakMemoryBytes,
 		FederationBytes:      after.FederationBytes - before.FederationBytes,
 		RelayStoredBytes:     after.StoredBytes - before.StoredBytes,
 		RelayNodes:           r.sampleNodes(before.Nodes, after.Nodes),
+	}
+	for index, next := range append(readings[1:], last) {
+		r.result.Usage.Phases = append(r.result.Usage.Phases, describePhase(readings[index], next))
 	}
 	if err := r.relays.LimitCores(0); err != nil || r.options.CPUProfileDirectory == "" {
 		return err

@@ -115,6 +115,8 @@ type Fault struct {
 	Relays  []int    `toml:"relays"`
 	Targets int      `toml:"targets"`
 	Node    NodeRole `toml:"node"`
+	// From, if positive, limits a relay_partition to the traffic with that relay.
+	From int `toml:"from"`
 
 	// Points are the candidates of CrashPoint, each as NAME or NAME:COUNT.
 	Points []string `toml:"points"`
@@ -200,6 +202,9 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	v.require(fault.Node == "" || fault.Node == RoleLeader || fault.Node == RoleFollower,
 		"%s.node is %q, expected %q or %q", key, fault.Node, RoleLeader, RoleFollower)
 	v.require(fault.Kind.TargetsRelay() || len(fault.Relays) == 0 && fault.Node == "", "%s has relays or node, but %s targets no relay", key, fault.Kind)
+
+	requireRange(v, key+".from", fault.From, 0, s.Relays.Count)
+	v.require(fault.From == 0 || fault.Kind == relayPrefix+FaultKind(Partition) && fault.Node == "", "%s.from needs the kind relay_partition and no node", key)
 
 	requireKey := func(isSet bool, name string) {
 		v.require(isSet, "%s.%s is missing, which %s needs", key, name, fault.Kind)

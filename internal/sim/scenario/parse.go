@@ -43,6 +43,7 @@ func Parse(data []byte) (*Scenario, error) {
 		SettleTimeout: Duration{30 * time.Minute},
 		Relays:        Relays{ZipfExponent: 1},
 		Audit:         Audit{ApplyShare: 1},
+		Network:       Network{UsersPerAddress: 100},
 	}
 	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	if err := decoder.DisallowUnknownFields().Decode(scenario); err != nil {

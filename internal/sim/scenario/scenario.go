@@ -34,6 +34,7 @@ type Scenario struct {
 	Chat     Chat     `toml:"chat"`
 	Audit    Audit    `toml:"audit"`
 	Hosts    Hosts    `toml:"hosts"`
+	Network  Network  `toml:"network"`
 	Faults   []Fault  `toml:"faults"`
 
 	// Overrides are those that ApplyOverrides applied.
@@ -50,6 +51,18 @@ type Relays struct {
 	FirstShare float64 `toml:"first_share"`
 	// Replicated lists the relays that run as three nodes.
 	Replicated []int `toml:"replicated"`
+	// ChatQuotaBytes and UpdateQuotaBytes, if positive, replace the default quotas of a mailbox.
+	ChatQuotaBytes   int64 `toml:"chat_quota_bytes"`
+	UpdateQuotaBytes int64 `toml:"update_quota_bytes"`
+}
+
+// Network describes the paths between devices and relays.
+type Network struct {
+	// RoundTrip is added, in real time, to every connection except those between
+	// the nodes of one relay and those of the audit.
+	RoundTrip Duration `toml:"round_trip"`
+	// UsersPerAddress share one IP address, to which the relays' limits per client apply.
+	UsersPerAddress int `toml:"users_per_address"`
 }
 
 // IsReplicated reports whether a relay runs as three nodes.
@@ -141,6 +154,8 @@ type Wave struct {
 	PopularRelays []int   `toml:"popular_relays"`
 	// StayOnline is how long an offline user's device runs after a change.
 	StayOnline Duration `toml:"stay_online"`
+	// NoticeAt, if positive, is when the relay announces its shutdown, and suggests PopularRelays.
+	NoticeAt Duration `toml:"notice_at"`
 	// StopAt, if positive, is when the relay's process ends permanently.
 	StopAt Duration `toml:"stop_at"`
 	// Bursts are the sequences of changes that a user picks from. The default
@@ -167,6 +182,8 @@ const (
 	// ActionRemove removes the address on the wave's relay, or else the
 	// oldest one, unless it is the only address.
 	ActionRemove Action = "remove"
+	// ActionReturn moves back to the wave's relay.
+	ActionReturn Action = "return"
 )
 
 // DeviceChoice selects the device that makes a change.
@@ -202,6 +219,9 @@ type Chat struct {
 	Duration          Duration `toml:"duration"`
 	// Sigma is the standard deviation of the logarithm of a sender's rate.
 	Sigma float64 `toml:"sigma"`
+	// FileShare is the share of the messages that have a file of FileBytes.
+	FileShare float64 `toml:"file_share"`
+	FileBytes int     `toml:"file_bytes"`
 	// OfflineShare is the share of messages that go to offline users.
 	OfflineShare float64 `toml:"offline_share"`
 	// LateWriterShare is the share of offline users who, at LateWriteAt, write
@@ -269,7 +289,7 @@ func (s *Scenario) GetEnd() time.Duration {
 		end = max(end, fault.GetEnd())
 	}
 	for _, wave := range s.Waves {
-		end = max(end, wave.GetEnd()+wave.StayOnline.Duration, wave.StopAt.Duration)
+		end = max(end, wave.GetEnd()+wave.StayOnline.Duration, wave.StopAt.Duration, wave.NoticeAt.Duration)
 	}
 	return end
 }

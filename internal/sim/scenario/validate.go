@@ -25,6 +25,8 @@ const (
 	maxDuration              = 10 * 365 * 24 * time.Hour
 	maxWeight                = 1e9
 	maxMessageCount          = 1e9
+	maxQuotaBytes            = 1 << 40
+	maxFileBytes             = 24 << 20
 )
 
 // validator collects every problem of a file, so that one run reports all.
@@ -95,6 +97,11 @@ func (s *Scenario) validate() error {
 	requireRange(v, "hosts.offline_niceness", s.Hosts.OfflineNiceness, 0, maxNiceness)
 	v.requireDuration("hosts.seed_horizon", s.Hosts.SeedHorizon)
 
+	requireRange(v, "network.round_trip", s.Network.RoundTrip.Duration, 0, 10*time.Second)
+	requireRange(v, "network.users_per_address", s.Network.UsersPerAddress, 1, maxAccountCount)
+	requireRange(v, "relays.chat_quota_bytes", s.Relays.ChatQuotaBytes, 0, maxQuotaBytes)
+	requireRange(v, "relays.update_quota_bytes", s.Relays.UpdateQuotaBytes, 0, maxQuotaBytes)
+
 	s.validateContacts(v)
 	s.validateChat(v)
 	for index := range s.Faults {
@@ -137,6 +144,9 @@ func (s *Scenario) validateChat(v *validator) {
 	v.requireDuration("chat.start", chat.Start)
 	v.requireDuration("chat.duration", chat.Duration)
 	requireRange(v, "chat.sigma", chat.Sigma, 0, 3)
+	v.requireShare("chat.file_share", chat.FileShare)
+	requireRange(v, "chat.file_bytes", chat.FileBytes, 0, maxFileBytes)
+	v.require((chat.FileShare > 0) == (chat.FileBytes > 0), "chat.file_share and chat.file_bytes must be set together")
 	v.requireShare("chat.offline_share", chat.OfflineShare)
 	v.requireShare("chat.late_writer_share", chat.LateWriterShare)
 	v.requireDuration("chat.late_write_at", chat.LateWriteAt)
@@ -160,6 +170,7 @@ func (s *Scenario) validateWave(v *validator, index int) {
 	v.requireShare(key+".share", wave.Share)
 	v.requireDuration(key+".start", wave.Start)
 	v.requireDuration(key+".duration", wave.Duration)
+	v.requireDuration(key+".notice_at", wave.NoticeAt)
 	v.requireDuration(key+".stop_at", wave.StopAt)
 	v.requireDuration(key+".stay_online", wave.StayOnline)
 	v.require(index == 0 || wave.Start.Duration >= s.Waves[index-1].Start.Duration,
@@ -186,8 +197,8 @@ func validateBurst(v *validator, key string, burst Burst) {
 		v.requireDuration(stepKey+".at", step.At)
 		v.require(index == 0 || step.At.Duration >= burst.Steps[index-1].At.Duration,
 			"%s.at is %v, which is before the previous step", stepKey, step.At)
-		v.require(slices.Contains([]Action{ActionMove, ActionAdd, ActionRemove}, step.Action),
-			"%s.action is %q, expected %q, %q or %q", stepKey, step.Action, ActionMove, ActionAdd, ActionRemove)
+		v.require(slices.Contains([]Action{ActionMove, ActionAdd, ActionRemove, ActionReturn}, step.Action),
+			"%s.action is %q, expected %q, %q, %q or %q", stepKey, step.Action, ActionMove, ActionAdd, ActionRemove, ActionReturn)
 		v.require(slices.Contains([]DeviceChoice{DeviceSame, DeviceNext, DeviceRandom}, step.Device),
 			"%s.device is %q, expected %q, %q or %q", stepKey, step.Device, DeviceSame, DeviceNext, DeviceRandom)
 		v.require(!step.Now || step.Action == ActionMove, "%s.now is set, but only %q supports it", stepKey, ActionMove)

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"example.org/vostok/internal/sim/history"
@@ -11,6 +12,8 @@ import (
 type Periods struct {
 	// IsOnline reports whether a user's devices run throughout.
 	IsOnline func(user int) bool
+	// Domains maps the digest of each relay's domain to the domain.
+	Domains map[uint64]string
 	// Messages that are scheduled before QuietEnd count as quiet, and those
 	// from PeakStart to PeakEnd as peak.
 	QuietEnd, PeakStart, PeakEnd time.Duration
@@ -31,8 +34,8 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 				t.addChat(event.Reference, event.At, periods)
 			}
 		case history.FaultFired:
-			if event.Flags&history.Effective != 0 {
-				t.addFaults(Fault{event.Text, event.Reference.Seconds(), event.At.Seconds()})
+			if event.Flags&(history.Effective|history.Permanent) != 0 {
+				t.addFaults(t.describeFault(event, periods))
 			}
 		}
 	})
@@ -43,7 +46,7 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 }
 
 func (t *Timeline) addChat(scheduled, stored time.Duration, periods Periods) {
-	index, milliseconds := t.FindIndex(scheduled), max(stored-scheduled, 0).Round(time.Millisecond).Milliseconds()
+	index, milliseconds := t.FindIndex(scheduled), max(t.RemoveJumps(stored)-t.RemoveJumps(scheduled), 0).Round(time.Millisecond).Milliseconds()
 	t.ChatCount.Add(index, 1)
 	t.ChatTotalMilliseconds.Add(index, milliseconds)
 	t.ChatMaxMilliseconds.Raise(index, milliseconds)
@@ -52,4 +55,23 @@ func (t *Timeline) addChat(scheduled, stored time.Duration, periods Periods) {
 	} else if scheduled >= periods.PeakStart && scheduled <= periods.PeakEnd {
 		t.PeakChat.AddInterval(scheduled, stored)
 	}
+}
+
+func (t *Timeline) describeFault(event history.Event, periods Periods) Fault {
+	fault := Fault{
+		Kind: event.Text, StartSeconds: t.RemoveJumps(event.Reference).Seconds(), EndSeconds: t.RemoveJumps(event.At).Seconds(),
+		Target: periods.Domains[event.Mailbox], IsPermanent: event.Flags&history.Permanent != 0,
+	}
+	switch {
+	case event.Flags&history.OnClient != 0:
+		fault.Target = fmt.Sprint("client process ", event.Peer)
+	case event.List != 0:
+		fault.Target += " from " + periods.Domains[event.List]
+	case event.Count != 0:
+		fault.Target += fmt.Sprint(" node ", event.Count)
+	}
+	if event.Flags&history.LosesData != 0 && event.Reference == 0 {
+		fault.StartSeconds = fault.EndSeconds // An empty disk goes back to before the run.
+	}
+	return fault
 }

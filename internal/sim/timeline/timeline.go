@@ -30,6 +30,8 @@ type Series []int64
 type Timeline struct {
 	// IntervalSeconds is the simulated length of one interval.
 	IntervalSeconds int64 `json:"interval_seconds"`
+	// Jumps are the calendar jumps, ascending. The series and the faults leave their time out.
+	Jumps []Jump `json:"calendar_jumps,omitempty"`
 	// ContactsReached counts the first update of a mover in a contact's mailboxes.
 	ContactsReached Series `json:"contacts_reached"`
 	// The chat series describe messages to online devices, by scheduled time.
@@ -43,6 +45,12 @@ type Timeline struct {
 	// Relays are the relay processes with the highest peak of CPU use.
 	Relays []Relay `json:"relays"`
 	Faults []Fault `json:"faults"`
+}
+
+// Jump is a step of the calendar. Start includes the earlier jumps.
+type Jump struct {
+	Start  time.Duration `json:"start_nanoseconds"`
+	Length time.Duration `json:"length_nanoseconds"`
 }
 
 // Relay is the load of one relay process.
@@ -59,11 +67,25 @@ type Fault struct {
 	Kind         string  `json:"kind"`
 	StartSeconds float64 `json:"start_seconds"`
 	EndSeconds   float64 `json:"end_seconds"`
+	// Target names the relay, node or client process, if the fault has one.
+	Target      string `json:"target,omitempty"`
+	IsPermanent bool   `json:"permanent,omitempty"`
 }
 
-// New returns an empty timeline for a run of about the given length.
-func New(length time.Duration) *Timeline {
-	return &Timeline{IntervalSeconds: max(1, int64(math.Ceil(length.Seconds()/targetLength)))}
+// New returns an empty timeline for a run that ends at about the given time.
+func New(end time.Duration, jumps ...Jump) *Timeline {
+	t := &Timeline{Jumps: jumps}
+	t.IntervalSeconds = max(1, int64(math.Ceil(t.RemoveJumps(end).Seconds()/targetLength)))
+	return t
+}
+
+// RemoveJumps returns a time of the run without the calendar jumps before it.
+func (t *Timeline) RemoveJumps(at time.Duration) time.Duration {
+	result := at
+	for _, jump := range t.Jumps {
+		result -= min(max(at-jump.Start, 0), jump.Length)
+	}
+	return result
 }
 
 // GetInterval returns the simulated length of one interval.
@@ -71,7 +93,7 @@ func (t *Timeline) GetInterval() time.Duration { return time.Duration(t.Interval
 
 // FindIndex returns the interval that contains a time.
 func (t *Timeline) FindIndex(at time.Duration) int {
-	return int(min(max(at/t.GetInterval(), 0), maxLength-1))
+	return int(min(max(t.RemoveJumps(at)/t.GetInterval(), 0), maxLength-1))
 }
 
 func (s *Series) extend(length int) {
@@ -107,7 +129,8 @@ func (t *Timeline) AddRelays(relays ...Relay) {
 func (t *Timeline) addFaults(faults ...Fault) {
 	t.Faults = append(t.Faults, faults...)
 	slices.SortFunc(t.Faults, func(a, b Fault) int {
-		return cmp.Or(cmp.Compare(a.StartSeconds, b.StartSeconds), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.EndSeconds, b.EndSeconds))
+		return cmp.Or(cmp.Compare(a.StartSeconds, b.StartSeconds), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.EndSeconds, b.EndSeconds),
+			cmp.Compare(a.Target, b.Target))
 	})
 	t.Faults = slices.Compact(t.Faults)
 	t.Faults = t.Faults[:min(len(t.Faults), maxFaultCount)]
@@ -116,7 +139,7 @@ func (t *Timeline) addFaults(faults ...Fault) {
 // Merge adds the timeline of other hosts of the same run. The zero Timeline is
 // that of no hosts.
 func (t *Timeline) Merge(other *Timeline) {
-	t.IntervalSeconds = max(t.IntervalSeconds, other.IntervalSeconds)
+	t.IntervalSeconds, t.Jumps = max(t.IntervalSeconds, other.IntervalSeconds), other.Jumps
 	for target, source := range map[*Series]Series{
 		&t.ContactsReached: other.ContactsReached, &t.ChatCount: other.ChatCount, &t.ChatTotalMilliseconds: other.ChatTotalMilliseconds,
 	} {

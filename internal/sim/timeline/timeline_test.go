@@ -47,7 +47,7 @@ func TestHistoryBecomesSeries(t *testing.T) {
 		course.ContactsReached, course.ChatCount, course.ChatTotalMilliseconds, course.ChatMaxMilliseconds,
 		course.QuietChat.Count(), course.PeakChat.Count(), course.Faults,
 	}
-	expected := []any{Series{0, 1, 1}, Series{1, 0, 2}, Series{250, 0, 4000}, Series{250, 0, 3000}, int64(1), int64(2), []Fault{{"relay_kill", 1, 4}}}
+	expected := []any{Series{0, 1, 1}, Series{1, 0, 2}, Series{250, 0, 4000}, Series{250, 0, 3000}, int64(1), int64(2), []Fault{{Kind: "relay_kill", StartSeconds: 1, EndSeconds: 4}}}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("timeline has %v, expected %v", actual, expected)
 	}
@@ -88,5 +88,13 @@ func TestSustainedRateIgnoresIdleTimeAndTails(t *testing.T) {
 	course := Timeline{IntervalSeconds: 10, ContactsReached: Series{0, 10, 0, 0, 1000, 1000, 1000, 0, 0, 10}}
 	if rate := course.ComputeSustainedRate(); rate != 100 {
 		t.Fatalf("sustained rate is %v, expected 100", rate)
+	}
+}
+
+func TestCalendarJumpTakesNoInterval(t *testing.T) {
+	const length = 240 * time.Hour
+	course := New(length+2*time.Minute, Jump{time.Minute, length})
+	if index := course.FindIndex(length + 90*time.Second); course.IntervalSeconds != 1 || index != 90 {
+		t.Fatalf("30 s after the jump is in interval %d of %d s, expected interval 90 of 1 s", index, course.IntervalSeconds)
 	}
 }
