@@ -136,7 +136,7 @@ func (q *Queue) admit(tx *store.Tx, charged account, groups []domainGroup) error
 	defer q.mutex.Unlock()
 	limits, usage := streamLimits[charged.kind], int64(rowUsage)+q.windowUsage[charged]
 	switch {
-	case q.windows[charged.kind].byteCount > 2*limits.windowBytes && q.startAttempt != nil && q.handlerDepth == 0:
+	case q.windows[charged.kind].byteCount > 2*q.windows[charged.kind].maxBytes && q.startAttempt != nil && q.handlerDepth == 0:
 		return fmt.Errorf("%w: the relay is overloaded", ErrLimited)
 	case usage <= limits.ownerBytes:
 		return nil
@@ -215,8 +215,9 @@ func buildLogKey(e *entry) store.Key { return store.NewKey(tableLog).AppendUint6
 
 // window is the entries of one kind of stream that are in tableLog, oldest first.
 type window struct {
-	entries   []*entry
-	byteCount int64
+	entries []*entry
+	// Past maxBytes the oldest entries move to rows, and past twice as much Append refuses.
+	byteCount, maxBytes int64
 }
 
 // addToWindow hands the sections of e to their streams. The caller holds q.mutex.
@@ -257,5 +258,5 @@ func (q *Queue) addToWindow(e *entry, now time.Time) {
 
 // isWindowCrowded reports whether a window is half full. The caller holds q.mutex.
 func (q *Queue) isWindowCrowded(kind Stream) bool {
-	return q.windows[kind].byteCount > streamLimits[kind].windowBytes/2
+	return q.windows[kind].byteCount > q.windows[kind].maxBytes/2
 }

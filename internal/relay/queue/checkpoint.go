@@ -100,10 +100,10 @@ func (q *Queue) commitLazily(ctx context.Context) error {
 	return <-finished
 }
 
-// canTruncate reports whether e, the first entry of a window with byteCount, leaves the
-// log. The caller holds q.mutex.
-func canTruncate(e *entry, byteCount int64, now time.Time) bool {
-	if e.pendingCount == 0 || now.Sub(e.queuedAt) >= maxWindowAge || byteCount > streamLimits[e.getStream()].windowBytes {
+// canTruncate reports whether e, the first entry of the window, leaves the log. The caller
+// holds q.mutex.
+func (w window) canTruncate(e *entry, now time.Time) bool {
+	if e.pendingCount == 0 || now.Sub(e.queuedAt) >= maxWindowAge || w.byteCount > w.maxBytes {
 		return true
 	}
 	for index := range e.sections {
@@ -119,7 +119,7 @@ func (q *Queue) hasCheckpointWork() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, w := range q.windows {
-		if len(w.entries) > 0 && canTruncate(w.entries[0], w.byteCount, now) {
+		if len(w.entries) > 0 && w.canTruncate(w.entries[0], now) {
 			return true
 		}
 	}
@@ -142,7 +142,7 @@ func (q *Queue) planCheckpoint() *checkpoint {
 	for _, w := range q.windows {
 		var rowCount, rowBytes int
 		for index, e := range w.entries {
-			if !canTruncate(e, w.byteCount, now) {
+			if !w.canTruncate(e, now) {
 				break
 			} else if index == maxCheckpointEntries || rowCount >= maxCheckpointRows || rowBytes >= maxCheckpointBytes/int(StreamCount) {
 				plan.hasMore = true

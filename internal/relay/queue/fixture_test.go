@@ -91,7 +91,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 
 func newFixture(t testingT) *fixture {
 	f := &fixture{
-		t: t, disk: vfs.NewCrashableMem(), clock: clock.System(), batchDelay: time.Second, memory: budget.New(64 << 20),
+		t: t, disk: vfs.NewCrashableMem(), clock: clock.System(), batchDelay: time.Second, memory: budget.New(fullWindowBudget),
 		remotes: map[string]*remote{}, replyCodes: map[address.Address]int{}, outcomes: map[string][]Outcome{}, notified: map[Ticket]int{},
 	}
 	f.openStore()

@@ -38,6 +38,8 @@ const (
 	// receiptLifetime leaves a device a week to learn that its message has expired.
 	receiptLifetime = Lifetime + 7*24*time.Hour
 
+	// With a smaller memory budget than this, the windows shrink in proportion.
+	fullWindowBudget = 512 << 20
 	// A page of background work ends at either limit.
 	maxPageEntries, maxPageBytes = 256, 1 << 20
 )
@@ -98,7 +100,7 @@ type Options struct {
 	ExpiryClock *clock.Clock
 	// Slots is shared with the receiver of updates. Without it nothing waits.
 	Slots *Slots
-	// Memory is charged for each batch that is not small.
+	// Memory is charged for each batch that is not small, and its size scales the windows.
 	Memory *budget.Budget
 }
 
@@ -162,6 +164,11 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
 		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},
 		dirtyStreams: map[*stream]bool{}, troubled: map[string]*destination{}, incidents: map[string]bool{}, blocked: map[string]bool{},
+	}
+	for kind, limits := range streamLimits {
+		if q.windows[kind].maxBytes = limits.windowBytes; options.Memory != nil {
+			q.windows[kind].maxBytes = limits.windowBytes * min(options.Memory.GetStats().Total, fullWindowBudget) / fullWindowBudget
+		}
 	}
 	if err := options.Store.View(ctx, q.loadState); err != nil {
 		return nil, fmt.Errorf("load delivery queue: %w", err)

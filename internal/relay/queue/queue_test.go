@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -106,6 +107,34 @@ func TestSilentDestinationAndLargeMailBlockNobodyAndPinNothing(t *testing.T) {
 		for index := range 5 {
 			f.requireCopies(fmt.Sprint(index), 1, alice, carol)
 		}
+	})
+}
+
+func TestSmallMailFlowsWhileSlowDestinationsHoldAllMemory(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		var held []*budget.Reservation
+		for amount := int64(1 << 20); amount > 0; {
+			if reservation, err := f.memory.TryReserve(budget.IdentifyPeer(fmt.Sprint(len(held))), amount); err == nil {
+				held = append(held, reservation)
+			} else {
+				amount /= 2
+			}
+		}
+		_, err := f.tryAppend(buildMessage(envelope.Chat, "photo", MediumBytes, alice), Terms{})
+		f.requireNoError(err)
+		recipients := buildRecipients(MaxMessageRecipients, "user%d@"+one)
+		for index := range 20 {
+			f.enqueue(envelope.Class(index%2), fmt.Sprint(index), recipients...)
+		}
+		time.Sleep(time.Minute)
+		f.requireCopies("18", 1, recipients...)
+		f.requireCopies("19", 1, recipients...)
+		f.requireCopies("photo", 0, alice)
+		for _, reservation := range held {
+			reservation.Release()
+		}
+		f.requireEmpty()
+		f.requireCopies("photo", 1, alice)
 	})
 }
 

@@ -120,7 +120,7 @@ func (q *Queue) appendDueRetries(ctx context.Context) (next time.Time, err error
 				return false, nil
 			}
 			q.mutex.Lock()
-			isFull := q.windows[row.entry.getStream()].byteCount > streamLimits[row.entry.getStream()].windowBytes
+			isFull := q.windows[row.entry.getStream()].byteCount > q.windows[row.entry.getStream()].maxBytes
 			q.mutex.Unlock()
 			if next = now; isFull {
 				next = now.Add(time.Second)
