@@ -40,7 +40,7 @@ func (n *Node) runControl(ctx context.Context, remote *peer, token string) error
 	if err := control.sendJSON(controlGreeting{n.id, token}); err != nil {
 		return err
 	}
-	return remote.sendMessages(ctx, control, nil, remote.controlQueue, n.options.TickInterval)
+	return sendMessages(ctx, control, nil, remote.controlQueue)
 }
 
 func (n *Node) serveControl(connection net.Conn) error {

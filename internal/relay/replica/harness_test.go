@@ -53,7 +53,7 @@ type machine struct {
 	isPoweredOff   bool
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -160,7 +160,7 @@ func (c *cluster) copyDisk(id uint64) *vfs.MemFS {
 
 // link is a connection whose writes fail while its nodes are partitioned.
 type link struct {
-	*net.TCPConn
+	net.Conn
 	cluster *cluster
 	nodes   [2]uint64
 }
@@ -181,13 +181,13 @@ func (l *link) Write(data []byte) (int, error) {
 			if err := limiter.WaitN(context.Background(), len(packet)); err != nil {
 				return 0, err
 			}
-			if _, err := l.TCPConn.Write(packet); err != nil {
+			if _, err := l.Conn.Write(packet); err != nil {
 				return 0, err
 			}
 		}
 		return len(data), nil
 	}
-	return l.TCPConn.Write(data)
+	return l.Conn.Write(data)
 }
 
 func (c *cluster) dial(ctx context.Context, from uint64, address string) (net.Conn, error) {
@@ -197,7 +197,7 @@ func (c *cluster) dial(ctx context.Context, from uint64, address string) (net.Co
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	result := &link{TCPConn: connection.(*net.TCPConn), cluster: c, nodes: [2]uint64{from}}
+	result := &link{Conn: connection, cluster: c, nodes: [2]uint64{from}}
 	for to, member := range c.machines {
 		if member.socket.Addr().String() == address {
 			result.nodes[1] = to

@@ -36,6 +36,12 @@ type leadership struct {
 	// pendingReads wait for the heartbeat round with number readRound.
 	pendingReads []chan<- struct{}
 	readRound    uint64
+	// waitingReads are confirmed by the next entry, or get a round at readTimer.
+	waitingReads []chan<- struct{}
+	readTimer    *time.Timer
+	// proposalGap is the average time between two proposals, up to lastProposalAt.
+	proposalGap    time.Duration
+	lastProposalAt time.Time
 }
 
 type proposal struct {
@@ -47,13 +53,21 @@ type pendingWrite struct {
 	applied   chan<- struct{}
 	startedAt time.Time
 	byteCount int
+	// reads began before the entry was proposed.
+	reads []chan<- struct{}
 }
 
-// maxReadsPerRound is the capacity of the queue for the next heartbeat round.
-const maxReadsPerRound = 1024
+const (
+	// maxReadsPerRound is the capacity of the queue for the next round.
+	maxReadsPerRound = 1024
+	// maxReadDelay is how long a read waits to share the round of a write, while
+	// writes are at least that frequent.
+	maxReadDelay = 8 * time.Millisecond
+)
 
 func newLeadership(ctx context.Context, term uint64) *leadership {
 	l := &leadership{term: term, proposals: make(chan proposal), reads: make(chan chan<- struct{}, maxReadsPerRound)}
+	l.readTimer, l.proposalGap = time.NewTimer(0), 2*maxReadDelay
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
 }
@@ -69,7 +83,7 @@ func (l *leadership) Commit(changes []byte) error {
 	return l.waitUntilClosed(context.Background(), applied)
 }
 
-// Confirm returns once a majority has answered a heartbeat that was sent after
+// Confirm returns once a majority has answered a heartbeat or an entry that was sent after
 // the call began. No write was acknowledged by a later leader before then, and
 // this leader applies its own writes before it acknowledges them, so the store
 // is current. No clock is involved.
@@ -105,7 +119,7 @@ func (l *leadership) end() error {
 // startServices runs the relay's services for the rest of the term.
 func (l *loop) startServices() {
 	n, current := l.node, l.leadership
-	// The term's services also end when watchLoop withdraws the node.
+	// The term's services also end when the node is withdrawn.
 	l.publishState()
 	context.AfterFunc(n.state.Load().leaderContext, current.cancel)
 	database := l.log.disk.NewStore(current)
@@ -135,4 +149,20 @@ func (l *loop) resign(stopped *leadership) error {
 
 func (l *leadership) encodeReadRound() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readRound)
+}
+
+// takeReads returns the reads that have begun and belong to no round.
+func (l *leadership) takeReads() []chan<- struct{} {
+	reads := l.waitingReads
+	for l.waitingReads = nil; len(l.reads) > 0; {
+		reads = append(reads, <-l.reads)
+	}
+	l.readTimer.Stop()
+	return reads
+}
+
+func closeAll(channels []chan<- struct{}) {
+	for _, channel := range channels {
+		close(channel)
+	}
 }

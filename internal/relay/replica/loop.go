@@ -94,12 +94,18 @@ func (l *loop) close() (err error) {
 func (l *loop) run() (err error) {
 	ticker := time.NewTicker(l.node.options.TickInterval)
 	defer ticker.Stop()
+	stallTimer := time.AfterFunc(stallTicks*l.node.options.TickInterval, l.node.withdraw)
+	defer stallTimer.Stop()
 	for err == nil {
 		var proposals <-chan proposal
 		var reads <-chan chan<- struct{}
+		var readsDue <-chan time.Time
 		if current := l.leadership; current != nil {
-			proposals = current.proposals
-			if len(current.pendingReads) == 0 {
+			switch proposals = current.proposals; {
+			case len(current.pendingReads) > 0:
+			case len(current.waitingReads) > 0:
+				readsDue = current.readTimer.C
+			default:
 				reads = current.reads
 			}
 		}
@@ -111,11 +117,14 @@ func (l *loop) run() (err error) {
 		case <-l.log.disk.Failed():
 			return l.log.disk.Close()
 		case <-ticker.C:
+			stallTimer.Reset(stallTicks * l.node.options.TickInterval)
 			err = l.tick()
 		case next := <-proposals:
 			l.propose(next)
 		case first := <-reads:
-			l.startReadRound(first)
+			l.scheduleRead(first)
+		case <-readsDue:
+			l.startReadRound()
 		case function := <-l.node.inbox:
 			err = function(l)
 			// One fsync covers all messages that have arrived.
@@ -262,17 +271,27 @@ func (l *loop) propose(next proposal) {
 		l.leadership.cancel()
 		return
 	}
-	l.leadership.pendingWrites = append(l.leadership.pendingWrites, pendingWrite{next.applied, time.Now(), len(next.changes)})
+	current, now := l.leadership, time.Now()
+	current.pendingWrites = append(current.pendingWrites, pendingWrite{next.applied, now, len(next.changes), current.takeReads()})
+	current.proposalGap += (min(now.Sub(current.lastProposalAt), 4*maxReadDelay) - current.proposalGap) / 4
+	current.lastProposalAt = now
 	roundCount.Add(1)
 }
 
-// startReadRound confirms the leadership once for all waiting reads.
-func (l *loop) startReadRound(first chan<- struct{}) {
+// scheduleRead lets a read wait for the next entry, if one is likely to come soon.
+func (l *loop) scheduleRead(confirmed chan<- struct{}) {
 	current := l.leadership
-	current.pendingReads = append(current.pendingReads, first)
-	for range len(current.reads) {
-		current.pendingReads = append(current.pendingReads, <-current.reads)
+	if current.waitingReads = append(current.waitingReads, confirmed); max(current.proposalGap, time.Since(current.lastProposalAt)) < maxReadDelay {
+		current.readTimer.Reset(maxReadDelay)
+	} else {
+		l.startReadRound()
 	}
+}
+
+// startReadRound confirms the leadership once for all waiting reads.
+func (l *loop) startReadRound() {
+	current := l.leadership
+	current.pendingReads = current.takeReads()
 	current.readRound++
 	roundCount.Add(1)
 	readRoundCount.Add(1)
@@ -291,7 +310,7 @@ func (l *loop) processReady() error {
 		// learner could get ahead of the only node that can be elected.
 		sendsEarly := l.leadership != nil && l.leadership.isServing && !l.isGrowing()
 		if sendsEarly {
-			l.sendMessages(ready.Messages)
+			l.sendMessages(&ready)
 			l.finishReads(ready.ReadStates)
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
@@ -306,7 +325,7 @@ func (l *loop) processReady() error {
 			crashpoint.Reach("replica.after-log-sync")
 		}
 		if !sendsEarly {
-			l.sendMessages(ready.Messages)
+			l.sendMessages(&ready)
 			l.finishReads(ready.ReadStates)
 		}
 		for _, entry := range ready.CommittedEntries {
@@ -339,12 +358,12 @@ func (l *loop) updateLeadership() error {
 	return nil
 }
 
-func (l *loop) sendMessages(messages []*raftpb.Message) {
-	for _, message := range messages {
+func (l *loop) sendMessages(ready *raft.Ready) {
+	for _, message := range ready.Messages {
 		remote := l.node.peers[message.GetTo()]
 		if message.GetType() == raftpb.MsgSnap {
 			l.node.startSnapshotTransfer(remote, message)
-		} else if !remote.offer(message) {
+		} else if isNotice := len(ready.CommittedEntries) > 0 && remote.isCommitNotice(message); !isNotice && !remote.offer(message) {
 			l.raft.ReportUnreachable(remote.id)
 		}
 	}
@@ -353,9 +372,7 @@ func (l *loop) sendMessages(messages []*raftpb.Message) {
 func (l *loop) finishReads(states []raft.ReadState) {
 	for _, state := range states {
 		if current := l.leadership; current != nil && slices.Equal(state.RequestCtx, current.encodeReadRound()) {
-			for _, confirmed := range current.pendingReads {
-				close(confirmed)
-			}
+			closeAll(current.pendingReads)
 			current.pendingReads = nil
 		}
 	}
@@ -387,6 +404,7 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 	case isWrite:
 		crashpoint.Reach("replica.after-commit")
 		close(current.pendingWrites[0].applied)
+		closeAll(current.pendingWrites[0].reads)
 		current.pendingWrites = current.pendingWrites[1:]
 	}
 	return nil
@@ -408,6 +426,5 @@ func (l *loop) publishState() {
 	case !slices.Contains(l.log.applied.GetConfState().GetVoters(), l.node.id):
 		report.Role = RoleLearner
 	}
-	l.node.blockedTicks.Store(0)
 	l.node.publishState(report)
 }

@@ -93,8 +93,6 @@ type Node struct {
 	state       atomic.Pointer[publishedState]
 	// publishMutex serializes the writers of state.
 	publishMutex sync.Mutex
-	// blockedTicks counts the ticks since the Raft loop last published its state.
-	blockedTicks atomic.Int32
 	isSlow       atomic.Bool
 	// leadMutex serializes the calls of Options.Lead.
 	leadMutex sync.Mutex
@@ -139,7 +137,6 @@ func Start(options Options) (*Node, error) {
 		n.closeErr = errors.Join(err, raftLoop.close())
 	})
 	n.goroutines.Go(n.acceptPeers)
-	n.goroutines.Go(n.watchLoop)
 	for _, remote := range n.peers {
 		n.goroutines.Go(func() { n.maintainStream(remote) })
 	}

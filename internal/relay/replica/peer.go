@@ -18,8 +18,9 @@ import (
 
 const (
 	sendQueueCapacity = 1024
-	// reportInterval is well below peerTimeout.
-	reportInterval = 250 * time.Millisecond
+	// A node repeats its report after idleReportInterval, which is well below
+	// peerTimeout, and sends its progress after reportInterval.
+	reportInterval, idleReportInterval = 250 * time.Millisecond, time.Second
 )
 
 // greeting is the first line of a stream, in each direction.
@@ -60,6 +61,13 @@ func newPeer(id uint64) *peer {
 type appendRange struct {
 	term, index uint64
 	entryCount  int
+}
+
+// isCommitNotice reports whether message, which a new commit index has caused, tells
+// the peer nothing else. Nobody waits for that, and the next append or heartbeat has it.
+func (p *peer) isCommitNotice(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
+		message.GetTerm() == p.lastAppend.term && message.GetIndex() == p.lastAppend.index+uint64(p.lastAppend.entryCount)
 }
 
 // offer queues message, unless it cannot be sent soon. Raft repeats what is lost.
@@ -129,7 +137,7 @@ func (n *Node) runStream(remote *peer) error {
 	defer closeWhenDone(ctx, connection)()
 	stream := newChannel(connection, tls.Client, n.tlsConfig)
 	defer remote.isLegacy.Store(false)
-	answer, err := n.greetPeer(stream, remote)
+	answer, err := n.greetPeer(stream, connection, remote)
 	if err != nil {
 		return err
 	}
@@ -153,43 +161,30 @@ func (n *Node) runStream(remote *peer) error {
 		}
 	})
 	group.Go(func() error {
-		return remote.sendMessages(ctx, stream, remote.sendQueue, controlQueue, n.options.TickInterval)
+		return sendMessages(ctx, stream, remote.sendQueue, controlQueue)
 	})
 	return group.Wait()
 }
 
-// sendMessages writes two queues, of which either may be nil, to stream. An append
-// without entries mostly carries a new commit index, for which nobody waits. It stays
-// in the buffer until the next message, or for maxDelay, and so costs no round trip.
-func (*peer) sendMessages(ctx context.Context, stream *channel, appends, others <-chan *raftpb.Message, maxDelay time.Duration) (err error) {
-	timer := time.NewTimer(maxDelay)
-	defer timer.Stop()
-	for needsFlush, isTimerSet := false, true; err == nil; {
+// sendMessages writes two queues, of which either may be nil, to stream.
+func sendMessages(ctx context.Context, stream *channel, appends, others <-chan *raftpb.Message) (err error) {
+	for err == nil {
 		var message *raftpb.Message
 		select {
 		case message = <-appends:
 		case message = <-others:
-		case <-timer.C:
-			needsFlush, isTimerSet = true, false
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if message != nil {
-			needsFlush = needsFlush || message.GetType() != raftpb.MsgApp || len(message.GetEntries()) > 0
-			err = stream.writeMessage(message)
-			messageCount.Add(1)
-		}
-		if err == nil && needsFlush && len(appends)+len(others) == 0 {
-			needsFlush, err = false, stream.writer.Flush()
-		} else if !needsFlush && !isTimerSet {
-			isTimerSet = true
-			timer.Reset(maxDelay)
+		messageCount.Add(1)
+		if err = stream.writeMessage(message); err == nil && len(appends)+len(others) == 0 {
+			err = stream.writer.Flush()
 		}
 	}
 	return err
 }
 
-func (n *Node) greetPeer(stream *channel, remote *peer) (answer greeting, err error) {
+func (n *Node) greetPeer(stream *channel, connection net.Conn, remote *peer) (answer greeting, err error) {
 	err = stream.sendJSON(greeting{Node: n.id, Members: n.GetMembership().Members, Version: streamVersion})
 	if err == nil {
 		err = stream.receiveJSON(&answer)
@@ -207,7 +202,7 @@ func (n *Node) greetPeer(stream *channel, remote *peer) (answer greeting, err er
 	}
 	remote.isLegacy.Store(answer.Version < streamVersion)
 	return answer, n.enqueue(n.ctx, func(l *loop) error {
-		if !remote.outbound.holds(stream.socket.Conn) {
+		if !remote.outbound.holds(connection) {
 			return nil // The answer may be from before restartEmpty.
 		}
 		l.updateFitness()
@@ -339,11 +334,17 @@ func (n *Node) answerGreeting(stream *channel, inbound *inboundStream) (*peer, e
 
 // sendReports shows the peer that the stream works, and what this node is doing.
 func (n *Node) sendReports(ctx context.Context, stream *channel) error {
-	for ctx.Err() == nil {
-		if err := stream.sendJSON(n.state.Load().Report); err != nil {
+	for {
+		state := n.state.Load()
+		if err := stream.sendJSON(state.Report); err != nil {
 			return err
 		}
-		sleep(ctx, reportInterval)
+		select {
+		case <-state.superseded:
+			sleep(state.leaderContext, min(reportInterval, 3*n.options.TickInterval))
+		case <-time.After(idleReportInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	return ctx.Err()
 }

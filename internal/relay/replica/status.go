@@ -93,6 +93,8 @@ type publishedState struct {
 	// leaderContext ends when Leader changes.
 	leaderContext context.Context
 	cancelLeader  context.CancelFunc
+	// superseded is closed when there is a later state.
+	superseded chan struct{}
 }
 
 func (n *Node) publishState(report Report) {
@@ -102,7 +104,7 @@ func (n *Node) publishState(report Report) {
 	if previous != nil && previous.Report == report {
 		return
 	}
-	next := &publishedState{Report: report}
+	next := &publishedState{Report: report, superseded: make(chan struct{})}
 	if previous != nil && previous.Leader == report.Leader {
 		next.leaderContext, next.cancelLeader = previous.leaderContext, previous.cancelLeader
 	} else {
@@ -111,22 +113,20 @@ func (n *Node) publishState(report Report) {
 			defer previous.cancelLeader()
 		}
 	}
-	n.state.Store(next)
+	if n.state.Store(next); previous != nil {
+		close(previous.superseded)
+	}
 	if previous == nil || previous.Role != report.Role || previous.Leader != report.Leader {
 		n.logger.Info("replication state changed", "node", n.id, "role", report.Role, "leader", report.Leader, "term", report.Term)
 	}
 }
 
-// watchLoop withdraws the node while the Raft loop is blocked. The peers elect
+// withdraw runs when the Raft loop has been blocked for stallTicks. The peers elect
 // another leader by themselves, but the users' connections would hang here.
-func (n *Node) watchLoop() {
-	for ; n.ctx.Err() == nil; sleep(n.ctx, n.options.TickInterval) {
-		if n.blockedTicks.Add(1) == stallTicks {
-			report := n.state.Load().Report
-			report.Role, report.Leader = RoleStalled, 0
-			n.publishState(report)
-		}
-	}
+func (n *Node) withdraw() {
+	report := n.state.Load().Report
+	report.Role, report.Leader = RoleStalled, 0
+	n.publishState(report)
 }
 
 // waitForState returns the first state that condition accepts. It checks again

@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
+
+	"example.org/vostok/internal/network"
 )
 
 // A connection between nodes starts with protocolVersion and a connectionKind.
@@ -66,7 +68,7 @@ type channel struct {
 }
 
 func newChannel(connection net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *channel {
-	socket := &timeoutConn{Conn: connection, readTimeout: peerTimeout, writeTimeout: peerTimeout}
+	socket := &timeoutConn{Conn: network.UseRawSystemCalls(connection), readTimeout: peerTimeout, writeTimeout: peerTimeout}
 	secured := secure(socket, config)
 	return &channel{bufio.NewReaderSize(secured, bufferBytes), bufio.NewWriterSize(secured, bufferBytes), socket}
 }
