@@ -137,6 +137,7 @@ func TestTwoRelaysMakeOneSetWithoutALease(t *testing.T) {
 func TestRestoredRelayGetsTheUpdateAgain(t *testing.T) {
 	for name, schedule := range map[string]string{
 		"restore, mover online":  onlineMover + "0s backup far\n1m move alice new\n2h restore far",
+		"late restore":           onlineMover + "0s backup far\n1m move alice new\n9h restore far",
 		"restore, mover returns": offlineMover + "0s backup far\n1m move alice new\n2h restore far\n5h sync alice",
 		"empty disk":             onlineMover + "1m move alice new\n2h erase far\n3h sync carol",
 		"dead relay":             onlineMover + "1m move alice new\n2h destroy far\n3h move carol second",

@@ -26,7 +26,7 @@ const (
 	maxBatches         = 4
 	// concurrentCommits is the number of a batch's transactions that wait for the
 	// store at one time. They share an fsync.
-	concurrentCommits = 32
+	concurrentCommits = 16
 	// minPollInterval is the first wait for the queue's progress. It doubles.
 	minPollInterval = time.Second
 )
@@ -97,10 +97,10 @@ type task struct {
 	// needsRound is false if the upload is not due or has nothing ready or unreported.
 	needsRound bool
 	// isDirty means that the stored row is behind.
-	isDirty    bool
-	operations []api.RecordOperation
-	next       wait
-	err        error
+	isDirty, hasSent bool
+	operations       []api.RecordOperation
+	next             wait
+	err              error
 }
 
 func (t *task) needsPublication() bool {
@@ -289,14 +289,30 @@ func (s *Service) commitTask(ctx context.Context, t *task) error {
 	if !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.next.isFinished() {
 		return nil
 	}
-	groups := map[store.BlobID]api.Group{}
+	var blobs []store.BlobID
 	if t.outcome.maySend {
-		if err := s.preloadGroups(ctx, t, groups); err != nil {
+		blobs = t.listReadyGroups(s.options.Clock.Now())
+	}
+	// Each transaction sends a bounded part, so that other writers wait for none long.
+	for isFirst := true; isFirst || len(blobs) > 0; isFirst = false {
+		groups := map[store.BlobID]api.Group{}
+		var err error
+		if blobs, err = s.preloadGroups(ctx, blobs, groups); err == nil {
+			err = s.commitPart(ctx, t, groups)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	hasSent := false
-	err := s.options.Store.Update(store.WithOwner(ctx, store.Owner("account:"+t.upload.owner)), func(tx *store.Tx) error {
+	if t.hasSent {
+		t.outcome.updateCounters()
+		crashpoint.Reach("relay.outbox.after-release")
+	}
+	return nil
+}
+
+func (s *Service) commitPart(ctx context.Context, t *task, groups map[store.BlobID]api.Group) error {
+	return s.options.Store.Update(store.WithOwner(ctx, t.entry.chargedTo), func(tx *store.Tx) error {
 		// A request may have changed the upload since the round began.
 		u, err := loadUpload(tx.BypassCache(), t.entry.identifier)
 		if err != nil || u == nil {
@@ -312,7 +328,7 @@ func (s *Service) commitTask(ctx context.Context, t *task) error {
 			u.needsReport, hasChanged = false, true
 		}
 		if t.outcome.maySend {
-			if hasSent, err = s.sendReady(tx, u, t, groups, now); err != nil {
+			if err := s.sendReady(tx, u, t, groups, now); err != nil {
 				return err
 			}
 			// Local recipients have their outcome already.
@@ -331,11 +347,6 @@ func (s *Service) commitTask(ctx context.Context, t *task) error {
 		}
 		return saveUpload(tx, u)
 	})
-	if err == nil && hasSent {
-		t.outcome.updateCounters()
-		crashpoint.Reach("relay.outbox.after-release")
-	}
-	return err
 }
 
 func (o outcome) updateCounters() {
@@ -348,30 +359,40 @@ func (o outcome) updateCounters() {
 	}
 }
 
-// preloadGroups reads the groups with a ready destination outside the transaction.
-// One that cannot be read holds up no other.
-func (s *Service) preloadGroups(ctx context.Context, t *task, groups map[store.BlobID]api.Group) error {
-	now := s.options.Clock.Now()
-	return s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-		for _, entry := range t.upload.groups {
-			if !slices.ContainsFunc(entry.destinations, func(target destination) bool { return target.isReady(t.isOpen, now) }) {
-				continue
-			}
-			if stored, err := loadGroup(reader, entry.blob); err == nil {
-				groups[entry.blob] = stored
+func (t *task) listReadyGroups(now time.Time) (blobs []store.BlobID) {
+	for _, entry := range t.upload.groups {
+		if slices.ContainsFunc(entry.destinations, func(target destination) bool { return target.isReady(t.isOpen, now) }) {
+			blobs = append(blobs, entry.blob)
+		}
+	}
+	return blobs
+}
+
+// preloadGroups reads the first of blobs into groups, outside the transaction, and returns
+// the others. One that cannot be read holds up no other.
+func (s *Service) preloadGroups(ctx context.Context, blobs []store.BlobID, groups map[store.BlobID]api.Group) ([]store.BlobID, error) {
+	if len(blobs) == 0 {
+		return nil, nil
+	}
+	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		for recipientCount := 0; len(blobs) > 0 && recipientCount < maxGroupRecipients; blobs = blobs[1:] {
+			if stored, err := loadGroup(reader, blobs[0]); err == nil {
+				groups[blobs[0]], recipientCount = stored, recipientCount+len(stored.Recipients)
 			} else if !errors.Is(err, store.ErrBlobNotFound) {
 				s.options.Logger.Error("cannot read a group of an upload", "error", err)
 			}
 		}
 		return nil
 	})
+	return blobs, err
 }
 
 // sendReady appends the ready recipients of groups to the queue, under the lease of t.
-func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, groups map[store.BlobID]api.Group, now time.Time) (hasSent bool, err error) {
+func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, groups map[store.BlobID]api.Group, now time.Time) (err error) {
+	hasSent := false
 	u.needsReport = u.needsReport || u.isLeased() && !t.outcome.isForced
 	if !now.Before(t.leaseEnd) {
-		return false, nil
+		return nil
 	}
 	for _, entry := range u.groups {
 		stored, isLoaded := groups[entry.blob]
@@ -380,7 +401,7 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, groups map[store.B
 		for index := 0; isLoaded && index < len(entry.destinations); index++ {
 			if target := &entry.destinations[index]; target.isReady(t.isOpen, now) {
 				if selected, err = selectRecipients(selected, stored, target); err != nil {
-					return false, err
+					return err
 				}
 				targets = append(targets, target)
 			}
@@ -390,7 +411,7 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, groups map[store.B
 		}
 		ticket, err := s.options.Queue.Append(tx, s.buildEnvelope(stored.Payload, selected), queue.Terms{Owner: u.owner, IsTracked: true, NotAfter: t.leaseEnd})
 		if err != nil {
-			return false, err
+			return err
 		}
 		for _, target := range targets {
 			target.ticket, target.retryAt = ticket, time.Time{}
@@ -398,7 +419,8 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, groups map[store.B
 		// The first attempts have most recipients, so the limit drops later ones.
 		u.attempts, hasSent = append(u.attempts[:min(len(u.attempts), maxAttempts-1)], attempt{ticket: ticket}), true
 	}
-	if hasSent {
+	if hasSent && !t.hasSent {
+		t.hasSent = true
 		u.sentAt, u.leaseEnd, u.leaseCount = now, t.leaseEnd, u.leaseCount+1
 		if t.outcome.isForced {
 			u.forcedCount++
@@ -407,7 +429,7 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, groups map[store.B
 			u.takeoverCount++
 		}
 	}
-	return hasSent, nil
+	return nil
 }
 
 func (s *Service) buildEnvelope(payload []byte, recipients []api.TaggedRecipient) envelope.Envelope {
@@ -426,7 +448,7 @@ func (t *task) computeWait(now time.Time) (next wait) {
 	u := t.upload
 	// The jitter separates competing holders, and the alignment batches the uploads of one.
 	nextRound := roundUp(now.Add(t.timers.round-2*batchInterval+rand.N(2*batchInterval)), batchInterval)
-	backoff := nextRound.Add(t.timers.computeRetryDelay(now.Sub(u.getIdleStart())) - t.timers.round)
+	backoff := nextRound.Add(t.timers.computeRetryDelay(now.Sub(u.getIdleStart()), 0) - t.timers.round)
 	if t.needsPublication() {
 		next.until = backoff
 	}

@@ -3,11 +3,16 @@ package holder
 import (
 	"bytes"
 	"context"
+	"iter"
 	"slices"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 )
+
+// maxGroupRecipients bounds a stored group, and with it the memory and the time of the
+// transaction that sends it.
+const maxGroupRecipients = 1536
 
 // preparedGroup is a group of a request, encoded and indexed outside the transaction.
 type preparedGroup struct {
@@ -29,7 +34,7 @@ func (g group) listDomains() []string {
 // passes the result to discardGroups, also after an error.
 func (s *Service) prepareGroups(ctx context.Context, groups []api.Group) (prepared []preparedGroup, err error) {
 	inlineBytes := 0
-	for _, entry := range groups {
+	for entry := range splitGroups(groups) {
 		next := preparedGroup{group: newGroup(0, entry), encoded: api.AppendGroup(nil, entry)}
 		if inlineBytes+len(next.encoded) <= maxInlineBytes {
 			inlineBytes += len(next.encoded)
@@ -41,6 +46,19 @@ func (s *Service) prepareGroups(ctx context.Context, groups []api.Group) (prepar
 		prepared = append(prepared, next)
 	}
 	return prepared, nil
+}
+
+// splitGroups yields groups of at most maxGroupRecipients.
+func splitGroups(groups []api.Group) iter.Seq[api.Group] {
+	return func(yield func(api.Group) bool) {
+		for _, entry := range groups {
+			for recipients := range slices.Chunk(entry.Recipients, maxGroupRecipients) {
+				if entry.Recipients = recipients; !yield(entry) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (s *Service) discardGroups(ctx context.Context, groups []preparedGroup) {

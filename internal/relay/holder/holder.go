@@ -96,7 +96,7 @@ func New(ctx context.Context, options Options) (*Service, error) {
 			if row.publishedSequence == 0 || runAt.Sub(now) > TakeoverTimeout+2*StandbyDelay {
 				runAt = now // The clock may have been set back.
 			}
-			s.scheduler.add(id, row.dueAt, runAt)
+			s.scheduler.add(id, store.Owner("account:"+id.owner), row.dueAt, runAt)
 			return true, errors.Join(keyErr, rowErr)
 		})
 	})
@@ -141,11 +141,8 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 		if err := s.mergeUpload(tx, stored, request, content, groups); err != nil {
 			return err
 		}
-		s.activateUpload(tx, stored, request)
-		if uploads, err = evictUpload(tx, uploads, stored); err != nil {
-			return err
-		}
-		list, err = s.describeUploads(tx, uploads, false)
+		s.activateUpload(tx, stored, request, store.GetOwner(ctx))
+		uploads, err = evictUpload(tx, uploads, stored)
 		return err
 	})
 	if err != nil {
@@ -160,7 +157,11 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 	for _, prepared := range groups {
 		s.options.Queue.Probe(prepared.listDomains()...)
 	}
-	return list, nil
+	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+		list, err = s.describeUploads(reader, uploads, false)
+		return err
+	})
+	return list, err
 }
 
 // checkUpload returns the content of the release record, and checks that the
@@ -234,13 +235,13 @@ func (s *Service) Publish(ctx context.Context, request api.Upload) {
 }
 
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
-func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload) {
+func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
 	id, row, runAt := u.identifier, activeRow{u.getDueTime(), request.Release.Sequence}, u.getDueTime()
 	if u.isLeased() && !request.IsPublished {
 		row.publishedSequence, runAt = 0, clock.Earliest(row.dueAt, roundUp(s.options.Clock.Now().Add(batchInterval), batchInterval))
 	}
 	tx.Set(id.buildKey(tableActive), row.encode())
-	tx.OnCommit(func() { s.scheduler.add(id, row.dueAt, runAt) })
+	tx.OnCommit(func() { s.scheduler.add(id, chargedTo, row.dueAt, runAt) })
 }
 
 // evictUpload deletes the oldest finished upload other than kept if the account has too many.

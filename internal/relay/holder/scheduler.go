@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/store"
 )
 
 // entry is an upload with work left. It waits for a time, for domains, or for both.
 type entry struct {
 	identifier
+	// chargedTo shares commit time with others. It can name an IP address, so it is not stored.
+	chargedTo store.Owner
 	// memory belongs to the batch that has taken the entry.
 	memory memory
 
@@ -44,11 +47,11 @@ func newScheduler() *scheduler {
 }
 
 // add makes the upload run at runAt or earlier.
-func (s *scheduler) add(id identifier, dueAt, runAt time.Time) {
+func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.entries[id] == nil {
-		s.entries[id] = &entry{identifier: id, heapIndex: -1}
+		s.entries[id] = &entry{identifier: id, chargedTo: chargedTo, heapIndex: -1}
 	}
 	s.entries[id].dueAt = dueAt
 	s.advanceEntry(s.entries[id], runAt)

@@ -41,9 +41,15 @@ func newTimers(timeSource *clock.Clock) timers {
 	return timers{round: max(RoundInterval, realSecond/20), lease: lease, takeover: max(TakeoverTimeout, 2*lease)}
 }
 
-// computeRetryDelay backs off in proportion to the time without progress.
-func (t timers) computeRetryDelay(idle time.Duration) time.Duration {
-	return min(max(idle/4, t.round), maxRetryDelay)
+// computeRetryDelay backs off in proportion to the time without progress. On the first
+// day it meets the deadline for reach, unless failedCount makes that too expensive.
+func (t timers) computeRetryDelay(idle time.Duration, failedCount int) time.Duration {
+	const firstDayDelay, delayPerRecipient = 25 * time.Minute, 100 * time.Millisecond
+	delay := idle / 4
+	if idle < 24*time.Hour {
+		delay = min(delay, firstDayDelay)
+	}
+	return min(max(delay, t.round, time.Duration(failedCount)*delayPerRecipient), maxRetryDelay)
 }
 
 // roundUp returns the first multiple of interval that is not before instant.

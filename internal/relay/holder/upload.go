@@ -16,8 +16,11 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// maxReasonBytes bounds the text that a destination can make the relay store.
-const maxReasonBytes = 200
+// These bound the text that destinations can make the relay store for one upload.
+const (
+	maxReasonBytes = 200
+	maxExceptions  = 2048
+)
 
 // identifier names one upload on this relay.
 type identifier struct {
@@ -227,9 +230,7 @@ func (u *upload) listOpenTickets() (tickets []queue.Ticket) {
 func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, limits timers, now time.Time) (hasChanged bool) {
 	var delivered []release.Tag
 	var exceptions map[exceptionKey]api.UndeliveredRecipient
-	if progress != nil {
-		exceptions = indexExceptions(progress.Exceptions)
-	}
+	var retryAt time.Time
 	for target := range u.iterateDestinations {
 		if target.ticket != ticket || progress != nil && slices.Contains(progress.Pending, target.domain) {
 			continue
@@ -244,6 +245,10 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 			}
 			continue
 		}
+		if exceptions == nil {
+			exceptions = indexExceptions(progress.Exceptions)
+			retryAt = now.Add(limits.computeRetryDelay(now.Sub(u.getIdleStart()), len(exceptions)*len(u.groups)))
+		}
 		for _, held := range target.recipients {
 			failure, hasFailed := exceptions[exceptionKey{target.domain, held.addressHash}]
 			if !hasFailed {
@@ -253,8 +258,9 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 			if u.exceptions == nil {
 				u.exceptions = map[release.Tag]api.UndeliveredRecipient{}
 			}
-			u.exceptions[held.getDeliveryTag()] = failure
-			target.retryAt = now.Add(limits.computeRetryDelay(now.Sub(u.getIdleStart())))
+			if target.retryAt = retryAt; len(u.exceptions) < maxExceptions {
+				u.exceptions[held.getDeliveryTag()] = failure
+			}
 		}
 	}
 	if len(delivered) > 0 {

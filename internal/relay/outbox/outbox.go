@@ -1,5 +1,6 @@
-// Package outbox holds announcements of relay changes, releases them to the
-// queue and tracks their delivery.
+// Package outbox serves the clients from before uploads (see package holder), whose
+// relay may be upgraded under them. It holds their announcements of relay changes,
+// releases them to the queue without a lease, and tracks their delivery.
 //
 // [State] is the state machine, without I/O. [Service] applies each of its
 // transitions in one store transaction, together with the transition's effects:
