@@ -24,3 +24,10 @@ around decompression would bound the first and not the second. A batch is now de
 times each mail's size. What exceeds it, or needs a stored key or a password, starts a new run after the
 previous one has been committed. That also removed the second decryption inside the write transaction.
 Expansion beyond Deflate's greatest ratio is refused, so the time is proportional to the bytes received.
+
+## Pipelining against a rate limit
+
+The first version wrote a whole batch at once. Postfix with a before-queue filter reports the rate limit
+at `RCPT`, and sleeps a second per error after the tenth: a batch of 50 took about 19 s. The window now starts
+at 4 and doubles, and a deferral at its end defers the rest unsent. That costs a new connection three more
+round trips for 50 messages.

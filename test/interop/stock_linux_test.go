@@ -19,6 +19,7 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
@@ -42,15 +43,20 @@ type mixedNetwork struct {
 
 func startMixedNetwork(t *testing.T) mixedNetwork {
 	t.Helper()
+	return startMixedNetworkWith(t, stock.Options{})
+}
+
+func startMixedNetworkWith(t *testing.T, options stock.Options) mixedNetwork {
+	t.Helper()
 	if err := stock.CheckRequirements(); err != nil {
 		skipOutsideCI(t, err.Error())
 	}
 	n := mixedNetwork{t: t}
 	n.Network = relaytest.Start(t, 2, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
 		var err error
-		n.stock, err = stock.Start(t.Context(), stock.Options{
-			Domain: stockDomain, Authority: authority, Peers: file.Relays, TXTRecords: file.TXTRecords, MaxLifetime: 10 * time.Minute,
-		})
+		options.Domain, options.Authority, options.Peers, options.TXTRecords = stockDomain, authority, file.Relays, file.TXTRecords
+		options.MaxLifetime = 10 * time.Minute
+		n.stock, err = stock.Start(t.Context(), options)
 		requireNoError(t, err)
 		t.Cleanup(func() {
 			if t.Failed() {
@@ -225,7 +231,7 @@ func TestStockRelayRefusesAnInvalidSignature(t *testing.T) {
 
 func TestVostokRefusesCleartextFromPostfix(t *testing.T) {
 	t.Parallel()
-	n := startMixedNetwork(t)
+	n := startMixedNetworkWith(t, stock.Options{IsUnfiltered: true})
 	sender, recipient := generateLogin(stockDomain), n.CreateAccount(0)
 	requireNoError(t, n.SubmitMail(sender, fmt.Appendf(nil, "From: <%s>\r\nMessage-ID: <a@b>\r\n\r\nhello\r\n", sender.Address), recipient.Address))
 	bounces := n.waitForStockMail(sender.Address, 1)
@@ -265,5 +271,32 @@ func TestBounceFromPostfixFailsTheMessage(t *testing.T) {
 	})
 	if !strings.Contains(messages[0].Failure, "unknown user") {
 		t.Errorf("failure is %q, expected the diagnostic of Postfix", messages[0].Failure)
+	}
+}
+
+// Postfix slows down after 10 refused commands, and hangs up after 20.
+func TestBatchBeyondTheStockRateLimitIsDeferred(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	sender, recipient := generateLogin(stockDomain), n.CreateAccount(0)
+	var mails []submit.Mail
+	for range 50 {
+		mails = append(mails, submit.Mail{Recipients: []address.Address{recipient.Address}, Raw: relaytest.NewMail(t, sender.Address)})
+	}
+	submitter := submit.New(n.Network.Network())
+	defer submitter.Close()
+	results, err := submitter.SubmitBatch(t.Context(), sender, mails)
+	requireNoError(t, err)
+	acceptedCount := 0
+	for _, result := range results {
+		if result.Err == nil {
+			acceptedCount++
+		} else if !errors.Is(result.Err, submit.ErrDeferred) {
+			t.Errorf("result is %+v", result)
+		}
+	}
+	n.waitUntilAllSettled()
+	if deliveredCount := len(n.FetchMail(recipient)); acceptedCount < 10 || deliveredCount != acceptedCount {
+		t.Errorf("%d mails were accepted, and %d delivered", acceptedCount, deliveredCount)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	helloName = "[127.0.0.1]"
 	// maxReplySize bounds one reply, in bytes.
 	maxReplySize = 64 << 10
+	// initialWindowSize and its double exceed the stock relays' burst of 10 by little.
+	initialWindowSize = 4
 	// codeClosing ends the connection and says nothing about the message.
 	codeClosing = 421
 )
@@ -47,10 +49,12 @@ type session struct {
 	writer *bufio.Writer
 
 	canPipeline, canChunk bool
+	// windowSize is the number of mails that may await their replies.
+	windowSize int
 }
 
 func openSession(ctx context.Context, connection net.Conn, login api.Credentials) (*session, error) {
-	s := &session{connection: watchdog.New(connection), sender: login.Address}
+	s := &session{connection: watchdog.New(connection), sender: login.Address, windowSize: initialWindowSize}
 	s.input.R = s.connection
 	s.reader, s.writer = textproto.NewReader(bufio.NewReader(&s.input)), bufio.NewWriterSize(s.connection, 16<<10)
 	err := s.connection.Run(ctx, func() error {
@@ -112,30 +116,45 @@ func classifyReply(err error) (isFatal bool, classified error) {
 	return false, fmt.Errorf("%w: %w", ErrDeferred, err)
 }
 
-// sendBatch returns the results that precede a failure of the connection or the
-// account.
+// sendBatch returns the results that precede a failure of the connection or the account.
+//
+// It sends a window of mails at a time, and doubles that while the relay keeps up. Past a rate
+// limit every command fails, and Postfix answers slowly after 10 failures and hangs up after 20.
+// So a window that ends with a deferral defers the rest of the batch.
 func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result, err error) {
-	send := s.sendWithData
-	if s.canChunk {
-		send = s.readChunkedResult
-	}
 	err = s.connection.Run(ctx, func() error {
-		exchange := func() error {
-			for _, mail := range mails {
-				result, err := send(mail)
-				if err != nil {
-					return err
-				}
-				results = append(results, result)
+		for len(results) < len(mails) {
+			window := mails[len(results):min(len(results)+s.windowSize, len(mails))]
+			if err := s.sendWindow(window, func(result Result) { results = append(results, result) }); err != nil {
+				return err
 			}
-			return nil
+			if last := results[len(results)-1].Err; errors.Is(last, ErrDeferred) {
+				s.windowSize = initialWindowSize
+				results = append(results, slices.Repeat([]Result{{Err: last}}, len(mails)-len(results))...)
+			} else if len(window) == s.windowSize {
+				s.windowSize *= 2
+			}
 		}
-		if s.canChunk {
-			return s.pipeline(func() { s.writeChunked(mails) }, exchange)
-		}
-		return exchange()
+		return nil
 	})
 	return results, err
+}
+
+func (s *session) sendWindow(mails []Mail, record func(Result)) error {
+	collect := func(getResult func(Mail) (Result, error)) error {
+		for _, mail := range mails {
+			result, err := getResult(mail)
+			if err != nil {
+				return err
+			}
+			record(result)
+		}
+		return nil
+	}
+	if !s.canChunk {
+		return collect(s.sendWithData)
+	}
+	return s.pipeline(func() { s.writeChunked(mails) }, func() error { return collect(s.readChunkedResult) })
 }
 
 // pipeline writes while it reads, since otherwise both sides could block on full

@@ -19,6 +19,8 @@ import (
 	"text/template"
 	"time"
 
+	"github.com/emersion/go-smtp"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/mailauth"
@@ -61,6 +63,8 @@ type Options struct {
 	// IsReceiverOnly makes it accept mail without TLS and DKIM, and store it
 	// without logging and caching.
 	IsReceiverOnly bool
+	// IsUnfiltered leaves out the rate limit and the encryption check of submission.
+	IsUnfiltered bool
 	// MaxLifetime, unless 0, ends Postfix even if Close is never called. The other
 	// servers end with this process; Postfix loses that setting when it changes
 	// its user ID.
@@ -77,15 +81,16 @@ type Relay struct {
 	directory string
 	processes []*process
 	web       *http.Server
+	filter    *smtp.Server
 }
 
 // templateData is the input of the files in config.
 type templateData struct {
 	Options
-	Node       network.Node
-	Directory  string
-	Selector   string
-	MilterPort int
+	Node                                 network.Node
+	Directory                            string
+	Selector                             string
+	MilterPort, FilterPort, ReinjectPort int
 }
 
 // Start returns once all servers listen. They keep their files in a new
@@ -109,10 +114,13 @@ func Start(ctx context.Context, options Options) (*Relay, error) {
 
 func (r *Relay) startServers(ctx context.Context, options Options) (err error) {
 	data := templateData{Options: options, Directory: r.directory, Selector: dkimSelector}
-	for _, port := range []*int{&r.Node.SMTPPort, &r.Node.SubmissionPort, &r.Node.IMAPPort, &data.MilterPort} {
+	for _, port := range []*int{&r.Node.SMTPPort, &r.Node.SubmissionPort, &r.Node.IMAPPort, &data.MilterPort, &data.ReinjectPort} {
 		if *port, err = reservePort(); err != nil {
 			return err
 		}
+	}
+	if data.FilterPort, err = r.serveFilter(data.ReinjectPort); err != nil {
+		return err
 	}
 	data.Node = r.Node
 	if err := errors.Join(r.writeKeys(options), r.writeConfiguration(data)); err != nil {
@@ -216,10 +224,13 @@ func (r *Relay) Stop() (err error) {
 	if r.web != nil {
 		err = r.web.Close()
 	}
+	if r.filter != nil {
+		err = errors.Join(err, r.filter.Close())
+	}
 	for _, running := range r.processes {
 		err = errors.Join(err, running.killGroup())
 	}
-	r.web, r.processes = nil, nil
+	r.web, r.filter, r.processes = nil, nil, nil
 	return err
 }
 
