@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -202,5 +206,45 @@ func TestFollowerRejoinsWithRoomForOneCopy(t *testing.T) {
 	c.putBlobs(confirmed, 10, testSegmentBytes)
 	c.machines[away].wrapFiles = func(files vfs.FS) vfs.FS { return sizedFS{files, snapshotReserveBytes + 100*testSegmentBytes} }
 	c.start(away)
+	c.waitUntilIntact(confirmed)
+}
+
+func holdsBytes(files vfs.FS, path string, data []byte) bool {
+	if names, err := files.List(path); err == nil {
+		return slices.ContainsFunc(names, func(name string) bool { return holdsBytes(files, files.PathJoin(path, name), data) })
+	}
+	file, err := files.Open(path)
+	if err != nil {
+		return false
+	}
+	content, _ := io.ReadAll(file) // A file in memory cannot fail.
+	return file.Close() == nil && bytes.Contains(content, data)
+}
+
+func TestDeletedBlobLeavesTheLogOfAQuietRelay(t *testing.T) {
+	c, confirmed := startCluster(t, nil), map[store.BlobID][]byte{}
+	c.putBlobs(confirmed, 3, 100)
+	c.waitUntilIntact(confirmed)
+	id := slices.Min(slices.Collect(maps.Keys(confirmed)))
+	isStored := func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(c.machines)), func(member *machine) bool { return holdsBytes(member.files, "/", confirmed[id]) })
+	}
+	c.waitUntil("the blob is deleted", func() bool {
+		err := c.tryLeaders(func(database *store.Store) error {
+			return database.Update(t.Context(), func(tx *store.Tx) error { return tx.ReleaseBlob(id, 1) })
+		})
+		_, readErr := c.getNode(1).GetDisk().ReadBlob(id)
+		return err == nil || errors.Is(readErr, store.ErrBlobNotFound)
+	})
+	if c.waitUntilRedundant(); !isStored() {
+		t.Fatal("the search finds no blob in the log")
+	}
+	c.clock.Jump(20 * time.Hour)
+	c.waitUntil("no file holds the blob", func() bool { c.clock.Jump(2 * time.Second); return !isStored() })
+	delete(confirmed, id)
+	for node := range c.machines {
+		c.cutPower(node)
+		c.start(node)
+	}
 	c.waitUntilIntact(confirmed)
 }

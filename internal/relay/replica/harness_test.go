@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/listener"
 	"example.org/vostok/internal/relay/store"
@@ -34,6 +35,8 @@ type cluster struct {
 	maxLogBytes  int64
 	tickInterval time.Duration
 	serve        func(node uint64, service network.Service, connection net.Conn)
+
+	clock *clock.Clock
 
 	mutex    sync.Mutex
 	machines map[uint64]*machine
@@ -75,7 +78,7 @@ func startCluster(t *testing.T, configure func(*cluster)) *cluster {
 }
 
 func newCluster(t *testing.T, configure func(*cluster)) *cluster {
-	c := &cluster{t: t, machines: map[uint64]*machine{}, blocked: map[[2]uint64]bool{}}
+	c := &cluster{t: t, clock: clock.System(), machines: map[uint64]*machine{}, blocked: map[[2]uint64]bool{}}
 	if configure != nil {
 		configure(c)
 	}
@@ -114,7 +117,7 @@ func (c *cluster) start(id uint64) {
 	}
 	node, err := Start(Options{
 		Membership: membership, MembershipPath: member.membershipPath, StoreDirectory: "/store", Directory: "/raft",
-		Store:    store.Options{FS: files, Logger: logger, SegmentBytes: testSegmentBytes, MemTableBytes: 1 << 20, CacheBytes: 1 << 20},
+		Store:    store.Options{FS: files, Logger: logger, Clock: c.clock, SegmentBytes: testSegmentBytes, MemTableBytes: 1 << 20, CacheBytes: 1 << 20},
 		Listener: member.socket.Attach(), MaxLogBytes: c.maxLogBytes, TickInterval: cmp.Or(c.tickInterval, testTickInterval),
 		Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return c.dial(ctx, id, address) },
 		Lead: func(ctx context.Context, database *store.Store) error {

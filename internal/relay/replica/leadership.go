@@ -39,9 +39,8 @@ type leadership struct {
 	// waitingReads are confirmed by the next entry, or get a round at readTimer.
 	waitingReads []chan<- struct{}
 	readTimer    *time.Timer
-	// proposalGap is the average time between two proposals, up to lastProposalAt.
-	proposalGap    time.Duration
-	lastProposalAt time.Time
+	// isBusy is set by a read that meets a commit, and cleared by one that waits in vain.
+	isBusy bool
 }
 
 type proposal struct {
@@ -60,14 +59,13 @@ type pendingWrite struct {
 const (
 	// maxReadsPerRound is the capacity of the queue for the next round.
 	maxReadsPerRound = 1024
-	// maxReadDelay is how long a read waits to share the round of a write, while
-	// writes are at least that frequent.
+	// maxReadDelay is how long a read on a busy leader waits to share the round of a write.
 	maxReadDelay = 8 * time.Millisecond
 )
 
 func newLeadership(ctx context.Context, term uint64) *leadership {
 	l := &leadership{term: term, proposals: make(chan proposal), reads: make(chan chan<- struct{}, maxReadsPerRound)}
-	l.readTimer, l.proposalGap = time.NewTimer(0), 2*maxReadDelay
+	l.readTimer = time.NewTimer(0)
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
 }

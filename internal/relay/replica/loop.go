@@ -124,6 +124,7 @@ func (l *loop) run() (err error) {
 		case first := <-reads:
 			l.scheduleRead(first)
 		case <-readsDue:
+			l.leadership.isBusy = false
 			l.startReadRound()
 		case function := <-l.node.inbox:
 			err = function(l)
@@ -271,17 +272,16 @@ func (l *loop) propose(next proposal) {
 		l.leadership.cancel()
 		return
 	}
-	current, now := l.leadership, time.Now()
-	current.pendingWrites = append(current.pendingWrites, pendingWrite{next.applied, now, len(next.changes), current.takeReads()})
-	current.proposalGap += (min(now.Sub(current.lastProposalAt), 4*maxReadDelay) - current.proposalGap) / 4
-	current.lastProposalAt = now
+	current := l.leadership
+	current.pendingWrites = append(current.pendingWrites, pendingWrite{next.applied, time.Now(), len(next.changes), current.takeReads()})
 	roundCount.Add(1)
 }
 
 // scheduleRead lets a read wait for the next entry, if one is likely to come soon.
 func (l *loop) scheduleRead(confirmed chan<- struct{}) {
 	current := l.leadership
-	if current.waitingReads = append(current.waitingReads, confirmed); max(current.proposalGap, time.Since(current.lastProposalAt)) < maxReadDelay {
+	current.waitingReads = append(current.waitingReads, confirmed)
+	if current.isBusy = current.isBusy || len(current.pendingWrites) > 0; current.isBusy {
 		current.readTimer.Reset(maxReadDelay)
 	} else {
 		l.startReadRound()

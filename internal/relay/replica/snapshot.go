@@ -45,11 +45,13 @@ func (n *Node) startSnapshotTransfer(remote *peer, message *raftpb.Message) {
 		status := raft.SnapshotFailure
 		// A transfer from an earlier term may still be running.
 		if remote.isSendingSnapshot.CompareAndSwap(false, true) {
+			start := time.Now()
 			if err := n.sendSnapshot(disk, remote.id, message); err == nil {
 				status = raft.SnapshotFinish
 			} else if n.ctx.Err() == nil {
 				n.logger.Warn("could not send a snapshot", "node", remote.id, "error", err)
-				sleep(n.ctx, n.getElectionTimeout())
+				// Each attempt reads the whole store.
+				sleep(n.ctx, min(max(n.getElectionTimeout(), 2*time.Since(start)), snapshotTimeout))
 			}
 			remote.isSendingSnapshot.Store(false)
 		}
@@ -124,6 +126,7 @@ func (n *Node) receiveSnapshot(stream *channel) error {
 	var result snapshotResult
 	if err = n.acceptSnapshot(message, tar.NewReader(stream.reader)); err != nil {
 		result.Error = err.Error()
+		n.logger.Warn("could not take a snapshot", "error", err)
 	}
 	return errors.Join(err, stream.sendJSON(result))
 }

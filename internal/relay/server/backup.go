@@ -73,12 +73,15 @@ func writeOfflineBackup(ctx context.Context, directory string, output io.Writer)
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeBackup(ctx, config, database.GetDisk(), output), database.Close())
+	if err = database.View(ctx, checkNoLoss); err == nil {
+		err = writeBackup(ctx, config, database.GetDisk(), output)
+	}
+	return errors.Join(err, database.Close())
 }
 
 func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request) {
 	// The view shows that this node leads, and so has every confirmed write.
-	err := s.useServices(func(*services) error { return s.store.View(request.Context(), func(store.Reader) error { return nil }) })
+	err := s.useServices(func(*services) error { return s.store.View(request.Context(), checkNoLoss) })
 	output := &watchedWriter{Writer: writer}
 	if err = errors.Join(err, http.NewResponseController(writer).SetWriteDeadline(time.Time{})); err == nil {
 		err = writeBackup(request.Context(), s.config, s.getDisk(), output)
@@ -88,6 +91,15 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request) 
 	} else if err != nil {
 		writeAdminResponse(writer, nil, err)
 	}
+}
+
+// checkNoLoss keeps a backup from replacing one that may have the lost writes.
+func checkNoLoss(reader store.Reader) error {
+	loss, err := store.GetLoss(reader)
+	if loss != "" {
+		return fmt.Errorf("%s; see `vostok relay status`", loss)
+	}
+	return err
 }
 
 type watchedWriter struct {

@@ -70,7 +70,7 @@ func prepareStore(ctx context.Context, database *store.Store, domain string) err
 	if err := checkDomain(ctx, database, domain); err != nil {
 		return err
 	}
-	if err := database.Migrate(ctx, listMigrations(domain)); err != nil {
+	if err := errors.Join(database.Migrate(ctx, listMigrations(domain)), database.DiscardPendingBodies(ctx)); err != nil {
 		return err
 	}
 	return database.Update(ctx, func(tx *store.Tx) error {

@@ -100,6 +100,9 @@ func TestLostEndOfLogReusesNoUIDAndGivesAwayNoAddress(t *testing.T) {
 	if count, after := len(relays.FetchMail(login)), relays.GetLastCursor(login); count != 6 || after.UID <= before.UID || after.UIDValidity != before.UIDValidity {
 		t.Errorf("the mailbox has %d messages up to %+v, expected 6 up to a UID after %+v", count, after, before)
 	}
+	if _, err := server.Backup(t.Context(), directory, io.Discard); err == nil || !strings.Contains(err.Error(), "were lost") {
+		t.Errorf("Backup returned %v, expected the loss", err)
+	}
 	lostLogin.Password += "OTHER"
 	if _, err := relays.API().CreateAccount(t.Context(), lostLogin); err == nil {
 		t.Errorf("the relay gave %s to another password", lostLogin.Address)

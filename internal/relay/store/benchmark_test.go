@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -30,4 +31,39 @@ func BenchmarkUpdate(b *testing.B) {
 			requireNoError(b, s.Close())
 		})
 	}
+}
+
+// BenchmarkBlobs stores 64 KiB per transaction, with rows that take time to write, and
+// deletes each blob 500 transactions later.
+func BenchmarkBlobs(b *testing.B) {
+	const writerCount, rowCount, lifetime = 64, 50, 500
+	s, err := Open(b.TempDir(), Options{})
+	requireNoError(b, err)
+	data := buildRandomBytes(0, 64<<10)
+	var startedCount atomic.Int64
+	var writers sync.WaitGroup
+	var ids []BlobID
+	b.SetBytes(int64(len(data)))
+	b.ResetTimer()
+	for range writerCount {
+		writers.Go(func() {
+			for startedCount.Add(1) <= int64(b.N) {
+				err := s.Update(b.Context(), func(tx *Tx) error {
+					id, err := tx.PutBlob(data, 1)
+					for row := range rowCount {
+						err = errors.Join(err, incrementRow(tx, (len(ids)*rowCount+row)*7919%100_000))
+					}
+					if ids = append(ids, id); len(ids) > lifetime {
+						err = errors.Join(err, tx.ReleaseBlob(ids[len(ids)-1-lifetime], 1))
+					}
+					return err
+				})
+				if err != nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	requireNoError(b, s.Close())
 }

@@ -27,7 +27,7 @@ type blobReader struct {
 	disk  *Disk
 	cache *blobCache
 	// uncommitted is nil outside a transaction.
-	uncommitted *blobChanges
+	uncommitted *overlay
 }
 
 func (r blobReader) GetBlob(id BlobID) ([]byte, error) { return r.readRange(id, 0, wholeBlob) }
@@ -44,21 +44,14 @@ func (r blobReader) GetBlobSize(id BlobID) (int64, error) {
 		list, err := readChunkList(r.rows, id)
 		return list.size, err
 	}
-	if blob, found := r.findUncommitted(id); found {
-		return blob.size, nil
+	if _, size, found := r.uncommitted.findBlob(id); found {
+		return size, nil
 	}
 	if location, found, err := readLocation(r.rows, id); found || err != nil {
 		return location.Size, err
 	}
 	data, err := r.GetBlob(id)
 	return int64(len(data)), err
-}
-
-func (r blobReader) findUncommitted(id BlobID) (blob newBlob, found bool) {
-	if r.uncommitted == nil {
-		return blob, false
-	}
-	return r.uncommitted.find(id)
 }
 
 func (r blobReader) readRange(id BlobID, offset, length int64) (data []byte, err error) {
@@ -68,12 +61,12 @@ func (r blobReader) readRange(id BlobID, offset, length int64) (data []byte, err
 	if data, found := r.cache.get(id); found {
 		return sliceRange(data, offset, length)
 	}
-	if blob, found := r.findUncommitted(id); found {
-		if length, err = resolveRange(offset, length, blob.size); err != nil {
+	if blocks, size, found := r.uncommitted.findBlob(id); found {
+		if length, err = resolveRange(offset, length, size); err != nil {
 			return nil, err
 		}
-		return segment.ReadBlocks(uint64(id), blob.size, offset, length, func(buffer []byte, storedOffset int64) error {
-			copy(buffer, r.uncommitted.payload[blob.offset+storedOffset:])
+		return segment.ReadBlocks(uint64(id), size, offset, length, func(buffer []byte, storedOffset int64) error {
+			copy(buffer, blocks[storedOffset:])
 			return nil
 		})
 	}

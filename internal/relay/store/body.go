@@ -21,6 +21,7 @@ const (
 	chunkListVersion = 1
 	// maxExpiredBodies bounds one transaction of expireBodies.
 	maxExpiredBodies = 16
+	expiryInterval   = time.Minute
 )
 
 var chunkBuffers = sync.Pool{New: func() any { return new([ChunkBytes]byte) }}
@@ -104,10 +105,15 @@ func (tx *Tx) appendChunk(id BlobID, data []byte) (_ BlobID, err error) {
 		return 0, err
 	}
 	var list chunkList
-	if id == 0 {
-		if err = tx.expireBodies(); err == nil {
-			id, err = tx.allocateBlobID(chunkedBlobFlag)
+	if now := time.Now(); now.Sub(tx.overlay.bodiesExpiredAt) >= expiryInterval {
+		if hasMore, err := tx.expireBodies(now); err != nil {
+			return 0, err
+		} else if !hasMore {
+			tx.overlay.bodiesExpiredAt = now
 		}
+	}
+	if id == 0 {
+		id, err = tx.allocateBlobID(chunkedBlobFlag)
 	} else {
 		list, err = readChunkList(tx.BypassCache(), id)
 	}
@@ -143,16 +149,29 @@ func (tx *Tx) discardBody(id BlobID) error {
 	return tx.deleteBlob(id)
 }
 
-// expireBodies deletes some of the pending bodies whose lifetime has ended.
-func (tx *Tx) expireBodies() error {
+// expireBodies deletes some of the pending bodies whose lifetime ends before deadline.
+func (tx *Tx) expireBodies(deadline time.Time) (hasMore bool, err error) {
 	table, expiredCount := NewKey(tablePendingBodies), 0
-	return tx.Scan(table, table.End(), func(key, value []byte) (bool, error) {
-		if NewDecoder(value, 1).ReadTime().After(time.Now()) {
+	err = tx.Scan(table, table.End(), func(key, value []byte) (bool, error) {
+		if NewDecoder(value, 1).ReadTime().After(deadline) {
 			return true, nil
 		}
 		expiredCount++
 		return expiredCount < maxExpiredBodies, tx.discardBody(parseBlobKey(key))
 	})
+	return expiredCount == maxExpiredBodies, err
+}
+
+// DiscardPendingBodies deletes the bodies that no transaction has retained. Call it
+// before the first WriteBody, for those of an earlier process or leader.
+func (s *Store) DiscardPendingBodies(ctx context.Context) (err error) {
+	for hasMore := true; hasMore && err == nil; {
+		err = s.Update(ctx, func(tx *Tx) (err error) {
+			hasMore, err = tx.expireBodies(time.Now().AddDate(1000, 0, 0))
+			return err
+		})
+	}
+	return err
 }
 
 func readChunkList(reader rowReader, id BlobID) (chunkList, error) {

@@ -77,6 +77,11 @@ func TestBodyExpiresUnlessRetained(t *testing.T) {
 		if err := retainBody(abandoned); !errors.Is(err, ErrBlobNotFound) {
 			t.Fatalf("retaining an expired body returned %v, expected ErrBlobNotFound", err)
 		}
+		interrupted := writeBody()
+		requireNoError(t, errors.Join(s.DiscardPendingBodies(t.Context()), retainBody(retained)))
+		if err := retainBody(interrupted); !errors.Is(err, ErrBlobNotFound) {
+			t.Fatalf("retaining a discarded body returned %v, expected ErrBlobNotFound", err)
+		}
 	})
 }
 

@@ -56,10 +56,8 @@ func (d *Disk) runCollector() {
 			d.logger.Error("cannot remove deleted data", "error", err)
 			d.written.notify()
 		}
-		select {
-		case <-time.After(collectInterval + time.Duration(c.blobCount)*collectIntervalPerBlob):
-		case <-d.intactRows.Done():
-		}
+		interval := collectInterval + time.Duration(c.blobCount)*collectIntervalPerBlob
+		_ = d.options.Clock.Sleep(d.intactRows, time.Duration(float64(interval)*d.options.Clock.Scale())) // The loop sees the end.
 	}
 }
 

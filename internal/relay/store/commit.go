@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 )
 
 // A group ends at any of these limits, which bounds the latency of its first member.
+// Urgent transactions may fill it to twice the bytes and the time.
 const (
 	maxGroupRequests = 1024
 	maxGroupBytes    = 512 << 10
@@ -86,37 +88,84 @@ func (s *Store) submitRequest(pending *request) error {
 	return pending.err
 }
 
+// group is the transactions that share one commit.
+type group struct {
+	members   []*request
+	hasUrgent bool
+	// elapsed is the execution time of members.
+	elapsed time.Duration
+}
+
+// isOpen reports whether the group takes any transaction, and not only urgent ones.
+func (g *group) isOpen(byteCount int) bool {
+	return byteCount < maxGroupBytes && g.elapsed < maxGroupTime && (!g.hasUrgent || g.elapsed < urgentGroupTime)
+}
+
+// runCommitLoop commits each group itself, which costs no wake-up. Only when requests
+// are left waiting does it execute the next group during the commit.
 func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
-	var members []*request
-	for s.requests.waitUntilDue() {
-		members = s.executeGroup(members[:0])
-		err := s.commitOverlay()
-		// Failed and read-only transactions also wait for the fsync: their result
-		// may depend on an earlier write of the same group.
-		for _, member := range members {
-			member.finish(err)
+	var current group
+	for s.committing != nil || s.requests.waitUntilDue() {
+		if s.executeRequests(&current); s.committing != nil {
+			s.finishCommit(<-s.commitResult)
+			s.executeRequests(&current)
 		}
-		transactionCount.Add(len(members))
-		clear(members)
+		if len(current.members) == 0 {
+			continue
+		}
+		changes, err := s.overlay.sealChanges()
+		s.committing, s.failure, current = current.members, cmp.Or(s.failure, err), group{}
+		switch {
+		case s.failure != nil:
+			s.finishCommit(s.failure)
+		case changes == nil:
+			// The members' results may depend on what another leader has written.
+			finishRequests(s.committing, s.log.Confirm(context.Background()))
+			s.overlay.sealed.reset()
+			s.committing = nil
+		case s.requests.isDue():
+			commitCount.Add(1)
+			go func() { s.commitResult <- s.log.Commit(changes) }()
+		default:
+			commitCount.Add(1)
+			s.finishCommit(s.log.Commit(changes))
+		}
 	}
 }
 
-// executeGroup runs waiting requests against the overlay, and appends them to members.
-func (s *Store) executeGroup(members []*request) []*request {
-	start := time.Now()
-	var elapsed time.Duration
-	for hasUrgent := false; len(members) < maxGroupRequests && s.overlay.byteCount < maxGroupBytes && elapsed < maxGroupTime; {
-		pending := s.requests.pop(!hasUrgent || elapsed < urgentGroupTime)
-		if pending == nil {
-			break
-		}
-		previousBytes, previousElapsed := s.overlay.byteCount, elapsed
-		s.executeRequest(pending)
-		members, hasUrgent, elapsed = append(members, pending), hasUrgent || pending.isUrgent, time.Since(start)
-		s.requests.charge(pending, costPerTransaction+elapsed-previousElapsed+time.Duration(s.overlay.byteCount-previousBytes)*costPerByte)
+// finishCommit also ends the failed and read-only transactions of the group, whose
+// result may depend on an earlier write of it.
+func (s *Store) finishCommit(err error) {
+	s.failure = err
+	s.overlay.sealed.reset()
+	finishRequests(s.committing, err)
+	s.committing = nil
+}
+
+func finishRequests(requests []*request, commitErr error) {
+	for _, pending := range requests {
+		pending.finish(commitErr)
 	}
-	return members
+	transactionCount.Add(len(requests))
+}
+
+// executeRequests runs waiting requests against the overlay, and adds them to current.
+func (s *Store) executeRequests(current *group) {
+	for len(current.members) < maxGroupRequests && s.overlay.byteCount < 2*maxGroupBytes && current.elapsed < 2*maxGroupTime {
+		if len(s.commitResult) > 0 {
+			s.finishCommit(<-s.commitResult)
+		}
+		pending := s.requests.pop(current.isOpen(s.overlay.byteCount))
+		if pending == nil {
+			return
+		}
+		previousBytes, start := s.overlay.byteCount, time.Now()
+		s.executeRequest(pending)
+		elapsed := time.Since(start)
+		current.members, current.hasUrgent, current.elapsed = append(current.members, pending), current.hasUrgent || pending.isUrgent, current.elapsed+elapsed
+		s.requests.charge(pending, costPerTransaction+elapsed+time.Duration(s.overlay.byteCount-previousBytes)*costPerByte)
+	}
 }
 
 func (s *Store) executeRequest(pending *request) {
@@ -124,7 +173,7 @@ func (s *Store) executeRequest(pending *request) {
 		return
 	}
 	tx := &Tx{overlay: s.overlay, space: s.disk.space}
-	tx.blobReader = blobReader{rows: uncachedReader{tx}, disk: s.disk, cache: s.blobs, uncommitted: &s.overlay.blobs}
+	tx.blobReader = blobReader{rows: uncachedReader{tx}, disk: s.disk, cache: s.blobs, uncommitted: s.overlay}
 	previousBytes := s.overlay.byteCount
 	pending.err = s.callFunction(pending.function, tx)
 	if byteCount := s.overlay.byteCount - previousBytes; pending.err == nil && byteCount > MaxTransactionBytes {
@@ -144,21 +193,6 @@ func (s *Store) callFunction(function func(*Tx) error, tx *Tx) (err error) {
 		}
 	}()
 	return function(tx)
-}
-
-func (s *Store) commitOverlay() error {
-	changes, err := s.overlay.extractChanges()
-	switch {
-	case s.failure != nil:
-	case err != nil:
-		s.failure = err
-	case changes == nil:
-		return s.log.Confirm(context.Background())
-	default:
-		commitCount.Add(1)
-		s.failure = s.log.Commit(changes)
-	}
-	return s.failure
 }
 
 func (r *request) finish(commitErr error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2"
@@ -24,19 +25,38 @@ type keyedRow struct {
 	row
 }
 
-// overlay holds the uncommitted writes of one group, on top of the database.
-// Repeated writes of a key become one, and Pebble receives them sorted, which
-// is the order in which its memtable inserts fastest.
-type overlay struct {
-	committed pebbleReader
-	batch     pebble.Batch // reused by extractChanges
-	blobs     blobChanges
-	// keptBlobs has the lengths of the slices of blobs as of the last endTransaction.
-	keptBlobs struct{ addedCount, deletedCount, payloadBytes int }
-	rows      *btreemap.BTreeMap[[]byte, row]
-	// arena holds the keys and values of rows. Each group reuses it.
+// layer holds the writes of one group. Repeated writes of a key become one, and Pebble
+// receives them sorted, which is the order in which its memtable inserts fastest.
+type layer struct {
+	rows  *btreemap.BTreeMap[[]byte, row]
+	blobs blobChanges
+	// arena holds the keys and values of rows. Later groups reuse it.
 	arena     []byte
 	byteCount int // of all writes, also replaced ones
+}
+
+func newLayer() layer { return layer{rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare)} }
+
+func (l *layer) reset() {
+	l.rows.Clear(true)
+	if l.blobs = (blobChanges{l.blobs.added[:0], l.blobs.deleted[:0], l.blobs.payload[:0]}); cap(l.blobs.payload) > 4*maxGroupBytes {
+		l.blobs.payload = nil
+	}
+	l.arena, l.byteCount = l.arena[:0], 0
+}
+
+// overlay holds the uncommitted writes on top of the database.
+type overlay struct {
+	// layer is that of the group that is being executed, and sealed that of the
+	// group that is being committed.
+	layer
+	sealed    layer
+	committed pebbleReader
+	batch     pebble.Batch // reused by sealChanges
+	// keptBlobs has the lengths of the slices of blobs as of the last endTransaction.
+	keptBlobs struct{ addedCount, deletedCount, payloadBytes int }
+	// bodiesExpiredAt is the time of the last complete expireBodies.
+	bodiesExpiredAt time.Time
 
 	// cache holds the rows that transactions have read, and the absence of rows.
 	cache boundedMap[row]
@@ -64,7 +84,7 @@ type undoRecord struct {
 func newOverlay(committed pebbleReader, memory memoryPlan) *overlay {
 	const referenceCountBytes = 32
 	return &overlay{
-		committed: committed, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare), derivedBytes: memory.derivedBytes,
+		committed: committed, layer: newLayer(), sealed: newLayer(), derivedBytes: memory.derivedBytes,
 		referenceCounts: map[BlobID]uint64{}, maxReferenceCounts: memory.referenceBytes / referenceCountBytes,
 		cache: boundedMap[row]{maxBytes: memory.rowBytes, measure: func(cached row) int { return cap(cached.value) }},
 	}
@@ -85,8 +105,10 @@ func (o *overlay) getRow(key []byte) (row, error) {
 
 // readRow is like getRow, but bypasses the cache.
 func (o *overlay) readRow(key []byte) (result row, err error) {
-	if _, written, found := o.rows.Get(key); found {
-		return written.clone(), nil
+	for _, rows := range [...]*btreemap.BTreeMap[[]byte, row]{o.rows, o.sealed.rows} {
+		if _, written, found := rows.Get(key); found {
+			return written.clone(), nil
+		}
 	}
 	result.value, result.exists, err = o.committed.Get(key)
 	return result, err
@@ -146,8 +168,17 @@ func (o *overlay) rollBack() {
 	}
 }
 
+type visitFunc = func(key, value []byte) (more bool, err error)
+
 // scanRows merges the overlay, as it is now, into a scan of the database.
-func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+func (o *overlay) scanRows(lower, upper []byte, visit visitFunc) error {
+	return o.mergeScan(lower, upper, visit, func(visit visitFunc) error {
+		return o.sealed.mergeScan(lower, upper, visit, func(visit visitFunc) error { return o.committed.Scan(lower, upper, visit) })
+	})
+}
+
+// mergeScan merges the layer into scanBelow.
+func (l *layer) mergeScan(lower, upper []byte, visit visitFunc, scanBelow func(visitFunc) error) error {
 	stop := btreemap.Max[[]byte]()
 	if upper != nil {
 		if bytes.Compare(lower, upper) >= 0 {
@@ -156,8 +187,11 @@ func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (b
 		stop = btreemap.LT(upper)
 	}
 	var written []keyedRow
-	for key, value := range o.rows.Ascend(btreemap.GE(lower), stop) {
+	for key, value := range l.rows.Ascend(btreemap.GE(lower), stop) {
 		written = append(written, keyedRow{key, value})
+	}
+	if len(written) == 0 {
+		return scanBelow(visit)
 	}
 	more := true
 	visitFirstWritten := func() (err error) {
@@ -167,7 +201,7 @@ func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (b
 		}
 		return err
 	}
-	err := o.committed.Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
+	err := scanBelow(func(key, value []byte) (_ bool, err error) {
 		for len(written) > 0 && bytes.Compare(written[0].key, key) <= 0 {
 			replacesKey := bytes.Equal(written[0].key, key)
 			if err := visitFirstWritten(); err != nil || !more || replacesKey {
@@ -183,8 +217,9 @@ func (o *overlay) scanRows(lower, upper []byte, visit func(key, value []byte) (b
 	return err
 }
 
-// extractChanges moves the writes into a change set. It returns nil if there are none.
-func (o *overlay) extractChanges() (changes []byte, err error) {
+// sealChanges returns the group's change set, or nil if it wrote nothing, and starts the
+// next group. The previous sealed group must have been committed, and sealed reset.
+func (o *overlay) sealChanges() (changes []byte, err error) {
 	for key, written := range o.rows.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
 		if written.exists {
 			err = o.batch.Set(key, written.value, nil)
@@ -200,11 +235,20 @@ func (o *overlay) extractChanges() (changes []byte, err error) {
 		changes = o.blobs.encode(o.batch.Repr())
 	}
 	o.batch.Reset()
-	o.rows.Clear(true)
-	if o.blobs = (blobChanges{o.blobs.added[:0], o.blobs.deleted[:0], o.blobs.payload[:0]}); cap(o.blobs.payload) > 4*maxGroupBytes {
-		o.blobs.payload = nil
-	}
-	o.arena, o.byteCount = o.arena[:0], 0
+	o.layer, o.sealed = o.sealed, o.layer
 	o.endTransaction(true)
 	return changes, err
+}
+
+// findBlob returns the blocks of a blob that the database may not have yet.
+func (o *overlay) findBlob(id BlobID) (blocks []byte, size int64, found bool) {
+	if o == nil {
+		return nil, 0, false
+	}
+	for _, blobs := range [...]*blobChanges{&o.blobs, &o.sealed.blobs} {
+		if blob, found := blobs.find(id); found {
+			return blobs.payload[blob.offset:], blob.size, true
+		}
+	}
+	return nil, 0, false
 }

@@ -17,7 +17,8 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 		s := openTestStore(t, vfs.NewMem())
 		s.overlay.cache.maxBytes = 6 * cacheEntryOverhead // so that it evicts
 		committed, indexes := map[int]uint64{}, rapid.IntRange(0, 12)
-		for range 4 {
+		var sealedChanges []byte
+		for range 5 {
 			// The test goroutine stands in for the commit loop, which is idle.
 			tx, model := &Tx{overlay: s.overlay}, maps.Clone(committed)
 			for range rapid.IntRange(0, 20).Draw(t, "operationCount") {
@@ -33,7 +34,12 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 				committed = model
 			}
 			if rapid.Bool().Draw(t, "endsGroup") {
-				requireNoError(t, s.commitOverlay())
+				// The previous group is committed only now, as when groups overlap.
+				if sealedChanges != nil {
+					requireNoError(t, s.log.Commit(sealedChanges))
+				}
+				s.overlay.sealed.reset()
+				sealedChanges = must(s.overlay.sealChanges())
 			}
 		}
 	})

@@ -145,6 +145,13 @@ func (q *requestQueue) charge(served *request, cost time.Duration) {
 	}
 }
 
+// isDue reports whether a request wants no further delay.
+func (q *requestQueue) isDue() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.count > 0 && !q.dueAt.After(time.Now())
+}
+
 // waitUntilDue returns false once the queue is closed.
 func (q *requestQueue) waitUntilDue() bool {
 	for {

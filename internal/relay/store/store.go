@@ -50,6 +50,9 @@ type Store struct {
 
 	overlay *overlay
 	failure error // first error of log.Commit
+	// committing holds the members of the sealed group, or is nil.
+	committing   []*request
+	commitResult chan error
 }
 
 // Open opens the store of a one-node relay in directory, and creates it if it does
@@ -71,7 +74,7 @@ func Open(directory string, options Options) (*Store, error) {
 func (d *Disk) NewStore(log Log) *Store {
 	s := &Store{
 		disk: d, log: log, logger: d.logger, blobs: newBlobCache(d.memory.blobBytes),
-		requests: newRequestQueue(), stopped: make(chan struct{}), overlay: newOverlay(d.getRows(), d.memory),
+		requests: newRequestQueue(), commitResult: make(chan error, 1), stopped: make(chan struct{}), overlay: newOverlay(d.getRows(), d.memory),
 	}
 	go s.runCommitLoop()
 	return s

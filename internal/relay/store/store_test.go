@@ -401,3 +401,33 @@ func TestBlobIsDeletedWithItsLastReference(t *testing.T) {
 		t.Fatal("RetainBlob accepted a deleted blob")
 	}
 }
+
+// Each transaction fills a group, so it runs while its predecessor is being committed.
+func TestOverlappingGroupsSeeEachOtherAndFailTogether(t *testing.T) {
+	const transactionCount, failingSync = 8, 6
+	var syncCount atomic.Int32
+	s := openTestStore(t, interceptLogSyncs(func() error {
+		if syncCount.Add(1) == 2*failingSync {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	var functions []func(*Tx) error
+	for index := range transactionCount {
+		functions = append(functions, func(tx *Tx) error {
+			if previous := BlobID(must(GetUint(tx.BypassCache(), buildTestKey(index)))); index > 0 {
+				if data, err := tx.GetBlobRange(previous, 9000, 1); err != nil || data[0] != byte(index-1) {
+					t.Errorf("transaction %d read %v, %v from its predecessor's blob", index, data, err)
+				}
+			}
+			id, err := tx.PutBlob(slices.Repeat([]byte{byte(index)}, maxGroupBytes), 1)
+			tx.SetUint(buildTestKey(index+1), uint64(id))
+			return err
+		})
+	}
+	results := updateAsOneGroup(t, s, functions)
+	confirmedCount := slices.IndexFunc(results, func(err error) bool { return err != nil })
+	if rows := readRows(t, s); confirmedCount < 2 || len(rows) != confirmedCount || slices.Contains(results[confirmedCount:], nil) {
+		t.Fatalf("the transactions returned %v, and the rows are %v", results, rows)
+	}
+}
