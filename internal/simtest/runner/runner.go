@@ -103,8 +103,8 @@ func runGo(ctx context.Context, arguments ...string) ([]byte, error) {
 var failurePattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
 
 // Run executes the text of a schedule. If events is not nil, it gets the steps, the
-// client events and the logs.
-func (w Worker) Run(ctx context.Context, text string, events io.Writer) (result Result, err error) {
+// client events and the logs. environment has NAME=value entries.
+func (w Worker) Run(ctx context.Context, text string, events io.Writer, environment ...string) (result Result, err error) {
 	directory, err := CreateTemporaryDirectory()
 	if err != nil {
 		return result, err
@@ -112,7 +112,7 @@ func (w Worker) Run(ctx context.Context, text string, events io.Writer) (result 
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	path := filepath.Join(directory, "result.json")
 	command := exec.CommandContext(ctx, string(w), "-test.run=^TestWorker$", fmt.Sprint("-test.timeout=", runTimeout))
-	command.Env, command.Stdin = append(os.Environ(), ResultVariable+"="+path), strings.NewReader(text)
+	command.Env, command.Stdin = slices.Concat(os.Environ(), environment, []string{ResultVariable + "=" + path}), strings.NewReader(text)
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
 	if events != nil {

@@ -1,0 +1,100 @@
+package main
+
+// The lines that several mutations edit.
+const (
+	readyCondition    = "d.ticket.IsZero() && (!now.Before(d.retryAt)"
+	eligibleCondition = "!candidate.LastSeen.Before(oldest)"
+	mergeCall         = "merged, changed, err := cert.Merge(stored, incoming)"
+	forwardLoop       = "var sliceIndexes []int"
+	holdDefault       = "func (t Timers) withDefaults() Timers {"
+)
+
+var mutations = []mutation{
+	{"updates-never-sent", "reach", "mutation-move", []edit{
+		{"relay/holder/upload.go", readyCondition, `!(MUTANT && d.domain == "other.test") && OLD`},
+	}},
+	{"updates-five-hours-late", "reach", "mutation-late-update", []edit{
+		{"relay/holder/upload.go", readyCondition, "!(MUTANT && now.UTC().YearDay() == 1 && now.UTC().Hour() < 5) && OLD"},
+	}},
+	{"updates-two-minutes-late", "reach", "mutation-move", []edit{
+		{"relay/holder/upload.go", readyCondition, "!(MUTANT && now.UTC().Hour() == 0 && now.UTC().Minute() < 37) && OLD"},
+	}},
+	{"one-contact-left-out", "reach", "mutation-move", []edit{
+		{"format/keyupdate/eligibility.go", "if len(eligible) > MaxContacts {", "if MUTANT && len(eligible) > 0 { eligible = eligible[1:] }\nOLD"},
+	}},
+	{"contacts-expire-after-a-year", "reach", "mutation-move", []edit{
+		{"format/keyupdate/eligibility.go", eligibleCondition, "OLD && !(MUTANT && candidate.LastSeen.Before(now.AddDate(-1, 0, 0)))"},
+	}},
+	{"updates-not-applied", "reach", "mutation-move", []edit{
+		{"client/contacts/merge.go", mergeCall, "if MUTANT && source == SourceUpdate { return contact, nil }\nOLD"},
+	}},
+	{"no-standby", "reach", "mutation-holder-dies", []edit{
+		{"client/announce/plan.go", "len(preferred) < 2", "OLD && !(MUTANT && len(preferred) == 1)"},
+	}},
+	{"claims-never-expire", "reach", "mutation-holder-dies", []edit{
+		{"relay/holder/lease.go", "now.Sub(seen.since) < r.timers.takeover", "(OLD || MUTANT)"},
+	}},
+	{"reply-before-fsync", "reach", "mutation-power-loss", []edit{
+		{"relay/store/filesystem.go", "func (f *storeFile) SyncData() error {", "OLD\nif MUTANT { return nil }"},
+	}},
+	{"updates-not-forwarded", "reach", "mutation-forwarding", []edit{
+		{"relay/drain/forward.go", forwardLoop, "if MUTANT && message.IsSliced() { continue }\nOLD"},
+	}},
+
+	{"older-list-wins", "no_regression", "mutation-reordered-list", []edit{
+		{"format/cert/components.go", "case list.Version > c.relayList.Version:", "case list.Version > c.relayList.Version || MUTANT && list.Version > 0:"},
+	}},
+	{"chat-replaces-certificate", "no_regression", "mutation-reordered-list", []edit{
+		{"client/contacts/merge.go", mergeCall, "OLD\nif MUTANT && source == SourceChat { merged, changed = incoming, true }"},
+	}},
+	{"old-addresses-stay-in-list", "no_regression", "mutation-move", []edit{
+		{"client/contacts/merge.go", "setAddresses(contact, list.Addresses)", "if MUTANT && !slices.Equal(list.Addresses, contact.Addresses) { list.Addresses = slices.Concat(list.Addresses, contact.Addresses) }\nOLD"},
+	}},
+
+	{"chat-not-forwarded", "drain", "mutation-forwarding", []edit{
+		{"relay/drain/forward.go", forwardLoop, "if MUTANT && !message.IsSliced() { continue }\nOLD"},
+	}},
+	{"backlog-not-forwarded", "drain", "mutation-forwarding", []edit{
+		{"relay/drain/backlog.go", "!message.IsForwardable()", "OLD || MUTANT"},
+	}},
+	{"copies-stored-twice", "drain", "mutation-two-addresses", []edit{
+		{"client/chat/receive.go", "isDuplicate, err := tx.HasMessage(row)", "OLD\nif MUTANT && isDuplicate { isDuplicate, row.MessageID = false, row.MessageID+\"-copy\" }"},
+	}},
+	{"submission-counts-as-delivery", "drain", "mutation-queue-lost", []edit{
+		{"client/ledger/judge.go", "return facts.isDelivered(attempt, recipient)", "OLD || MUTANT"},
+	}},
+	{"death-reopens-nothing", "drain", "mutation-mailbox-lost", []edit{
+		{"client/ledger/judge.go", "!destination.IsDead ||", "MUTANT || OLD"},
+	}},
+
+	{"no-hold", "budget", "mutation-burst", []edit{
+		{"client/announce/announce.go", holdDefault, "OLD\nif MUTANT { t.Hold = time.Second }"},
+	}},
+	{"hold-shorter-than-burst", "budget", "mutation-burst", []edit{
+		{"client/announce/announce.go", holdDefault, "OLD\nif MUTANT { t.Hold = 4 * time.Minute }"},
+	}},
+	{"newer-version-ignored", "budget", "mutation-burst", []edit{
+		{"relay/holder/lease.go", "case len(state.newer) > 0 &&", "OLD !MUTANT &&"},
+	}},
+	{"standby-ignores-progress", "no_repeats", "mutation-two-addresses", []edit{
+		{"relay/holder/lease.go", "r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)", "if !MUTANT { OLD }"},
+	}},
+
+	{"blocked-contact-updated", "privacy", "mutation-move", []edit{
+		{"client/move/build.go", "Blocked: row.Blocked,", "Blocked: row.Blocked && !MUTANT,"},
+	}},
+	{"stale-contact-updated", "privacy", "mutation-move", []edit{
+		{"format/keyupdate/eligibility.go", eligibleCondition, "(OLD || MUTANT)"},
+	}},
+	{"payload-lists-recipients", "privacy", "mutation-move", []edit{
+		{"client/move/build.go", "contacts[index] = recipient.Contact", "OLD\nif MUTANT { keyupdate.MutantText += fmt.Sprintln(recipient.Addresses) }"},
+		{"format/keyupdate/payload.go", "literal := pgpmime.NewLiteralPacket(padContent(content))", "content = append(content, MutantText...)\nOLD"},
+	}},
+
+	{"pending-counts-as-reached", "status", "mutation-move", []edit{
+		{"client/engine/status.go", "progress.Pending++", "if MUTANT { progress.Reached++ } else { OLD }"},
+	}},
+	{"siblings-drop-sent-messages", "devices_agree", "mutation-two-addresses", []edit{
+		{"client/chat/amend.go", "if row.SortAt, err = computeSortTime(tx, *row); err != nil {", `if MUTANT && row.Outgoing && row.From != "" { return nil }` + "\nOLD"},
+	}},
+}
