@@ -116,7 +116,15 @@ func measureDirectory(directory string) (byteCount int64) {
 // VisitStatus calls visit, concurrently, with the status of each running relay.
 // It skips killed relays, and fails for one that exited by itself.
 func (n *Network) VisitStatus(ctx context.Context, visit func(server.Status)) error {
+	return n.VisitRelayStatus(ctx, "", visit)
+}
+
+// VisitRelayStatus is VisitStatus for the nodes of one relay, or of all if domain is empty.
+func (n *Network) VisitRelayStatus(ctx context.Context, domain string, visit func(server.Status)) error {
 	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
+		if domain != "" && domain != current.entry.Domain {
+			return nil
+		}
 		latest := current.process.Load()
 		if latest == nil || latest.hasExited() {
 			return current.findFailure()

@@ -18,8 +18,8 @@ import (
 const (
 	// hostSilenceTimeout is how long a host may start late, or be cut off,
 	// before the others continue without it.
-	hostSilenceTimeout = 3 * time.Minute
-	settlePollInterval = 250 * time.Millisecond
+	hostSilenceTimeout                        = 3 * time.Minute
+	settlePollInterval, maxSettlePollInterval = 250 * time.Millisecond, 5 * time.Second
 	// sortableTimeLayout makes the order of strings the order of times.
 	sortableTimeLayout = "2006-01-02T15:04:05.000000000Z"
 )
@@ -132,40 +132,59 @@ func (r *runner) getPollInterval() time.Duration {
 	return max(settlePollInterval, time.Duration(len(r.options.Hosts))*5*time.Millisecond)
 }
 
-// waitUntilSettled reports whether the relays of all hosts became idle before
-// deadline. Two successive rounds must agree, because mail can pass to a relay
-// that a round has already asked.
-func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool, error) {
-	for settledRounds := 0; settledRounds < 2; {
-		var busy atomic.Pointer[server.Status]
-		err := r.relays.VisitStatus(ctx, func(status server.Status) {
-			if !r.isSettled(status) {
-				busy.Store(&status)
-			}
-		})
-		if err := r.tolerateFailure(ctx, "wait until the relays have settled", err); err != nil {
-			return false, err
-		}
-		state := stateSettled
-		if status := busy.Load(); err != nil {
-			state = stateTimedOut
-		} else if status != nil && time.Now().After(deadline) {
-			state = stateTimedOut
-			r.result.Errors = append(r.result.Errors, fmt.Sprintf("settle_timeout has passed, and a relay still reports %+v", *status))
-		} else if status != nil {
-			state = stateBusy
-		}
-		if state, err = r.computeMaximum(ctx, state); err != nil || state == stateTimedOut {
-			return false, err
-		}
-		if settledRounds++; state == stateBusy {
-			settledRounds = 0
-			select {
-			case <-ctx.Done():
-				return false, ctx.Err()
-			case <-time.After(r.getPollInterval()):
-			}
+// findBusyRelay returns the status of a relay of this host that is not idle, or nil.
+// It asks the others only if the relay at previous is idle, because each answer costs
+// CPU time in the measured window.
+func (r *runner) findBusyRelay(ctx context.Context, previous *server.Status) (*server.Status, error) {
+	var busy atomic.Pointer[server.Status]
+	visit := func(status server.Status) {
+		if !r.isSettled(status) {
+			busy.Store(&status)
 		}
 	}
-	return true, nil
+	if previous != nil {
+		if err := r.relays.VisitRelayStatus(ctx, previous.Domain, visit); err != nil || busy.Load() != nil {
+			return busy.Load(), err
+		}
+	}
+	err := r.relays.VisitStatus(ctx, visit)
+	return busy.Load(), err
+}
+
+// waitUntilSettled reports whether the relays of all hosts became idle before
+// deadline. Once each host has been idle, all are asked again, because mail can pass
+// to a relay that was already asked.
+func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool, error) {
+	var busy *server.Status
+	for isConfirming, needsPoll, started := false, true, time.Now(); ; {
+		state := stateSettled
+		if needsPoll {
+			var err error
+			if busy, err = r.findBusyRelay(ctx, busy); err != nil {
+				state = stateTimedOut
+			}
+			if err := r.tolerateFailure(ctx, "wait until the relays have settled", err); err != nil {
+				return false, err
+			}
+		}
+		if busy != nil && time.Now().After(deadline) {
+			state = stateTimedOut
+			r.result.Errors = append(r.result.Errors, fmt.Sprintf("settle_timeout has passed, and a relay still reports %+v", *busy))
+		} else if busy != nil {
+			state = max(state, stateBusy)
+		}
+		state, err := r.computeMaximum(ctx, state)
+		if err != nil || state == stateTimedOut || state == stateSettled && isConfirming {
+			return err == nil && state == stateSettled, err
+		}
+		if isConfirming, needsPoll = state == stateSettled, state == stateSettled || busy != nil; isConfirming {
+			continue
+		}
+		// The error of the window's end stays below a twentieth of the wait.
+		select {
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(max(r.getPollInterval(), min(time.Since(started)/20, maxSettlePollInterval))):
+		}
+	}
 }

@@ -17,6 +17,9 @@ import (
 // defaultHold is the client's hold, for a scenario that sets none.
 const defaultHold = 12 * time.Minute
 
+// minStatusInterval limits the CPU time that relays spend on the plot of their backlog.
+const minStatusInterval = 5 * time.Second
+
 func (r *runner) getHold() time.Duration {
 	return cmp.Or(r.settings.Scenario.Timers.Hold.Duration, defaultHold)
 }
@@ -60,13 +63,17 @@ func (r *runner) startSampling(ctx context.Context) (stop func()) {
 func (r *runner) sampleRelays(ctx context.Context, course *timeline.Timeline) []timeline.Relay {
 	relays, cpuTimes := map[string]timeline.Relay{}, map[string]time.Duration{}
 	domains, interval := r.listBusiestDomains(), course.GetInterval()
-	var previous time.Time
+	var previous, previousStatus time.Time
 	for due := time.Duration(0); r.clock.WaitUntil(ctx, r.start.Add(due), nil) == nil; {
 		now, index := time.Now(), course.FindIndex(due-interval)
 		// A paused relay must not delay the next reading, and a failed reading
 		// only leaves a gap in the plot.
 		sampleContext, cancel := context.WithTimeout(ctx, r.clock.ToRealDuration(interval)/2)
-		loads, _ := r.relays.SampleLoads(sampleContext, domains)
+		var polled []string
+		if r.clock.Scale() > 1 || now.Sub(previousStatus) >= minStatusInterval {
+			polled, previousStatus = domains, now
+		}
+		loads, _ := r.relays.SampleLoads(sampleContext, polled)
 		cancel()
 		for _, load := range loads {
 			relay := relays[load.Name]
@@ -75,6 +82,8 @@ func (r *runner) sampleRelays(ctx context.Context, course *timeline.Timeline) []
 			}
 			if load.Status != nil {
 				relay.Backlog.Raise(index, int64(load.Status.QueuedDeliveries))
+			} else if count := len(relay.Backlog); polled == nil && count > 0 {
+				relay.Backlog.Raise(index, relay.Backlog[count-1])
 			}
 			relays[load.Name], cpuTimes[load.Name] = relay, load.CPUTime
 		}
