@@ -93,13 +93,35 @@ func (c checkedBody) ReadAt(buffer []byte, offset int64) (int, error) {
 	return length, err
 }
 
+// readBody returns the data, or the payload of a slice. It also sets the From and the
+// keyPacket of a packed slice, which must not be stored again afterwards.
 func (s *Service) readBody(reader store.Reader, message *Message) (data []byte, err error) {
 	if message.isPacked {
-		data, err = reader.GetBlobRange(message.blob, message.offset, message.getBodySize())
+		data, err = readPackedSlice(reader, message)
 	} else {
 		data, err = reader.GetBlob(message.blob)
 	}
 	return data, s.judgeRead(message.getBodyKey(), err)
+}
+
+func readPackedSlice(reader store.Reader, message *Message) (payload []byte, err error) {
+	const maxReadGapBytes = 4 << 10
+	location, end := message.pack, message.getBlobEnd()
+	start, keyPacketLength := int64(location.offset), int64(location.keyPacketLength)
+	length := int64(location.senderLength) + message.getBodySize()
+	var data, keyPacket []byte
+	if location.gapLength > maxReadGapBytes {
+		if data, err = reader.GetBlobRange(message.blob, start, length); err == nil {
+			keyPacket, err = reader.GetBlobRange(message.blob, end-keyPacketLength, keyPacketLength)
+		}
+	} else if data, err = reader.GetBlobRange(message.blob, start, end-start); err == nil {
+		keyPacket = data[end-start-keyPacketLength:]
+	}
+	if err != nil {
+		return nil, err
+	}
+	message.From, message.keyPacket = address.Address(data[:location.senderLength]), keyPacket
+	return data[location.senderLength:length:length], nil
 }
 
 // judgeRead takes the result of reading a whole body, and turns damage that has
@@ -117,11 +139,11 @@ func (s *Service) judgeRead(key bodyKey, err error) error {
 }
 
 type bodyKey struct {
-	blob   store.BlobID
-	offset int64
+	blob              store.BlobID
+	offset, gapLength uint32
 }
 
-func (m *Message) getBodyKey() bodyKey { return bodyKey{m.blob, m.offset} }
+func (m *Message) getBodyKey() bodyKey { return bodyKey{m.blob, m.pack.offset, m.pack.gapLength} }
 
 // damageLog has the time at which each damaged body was first found.
 type damageLog struct {
@@ -172,16 +194,14 @@ func (m *Message) deriveMessageID() string {
 // has its Body and its deduplication key, except that one from store format 2 has
 // its Data and no key.
 func (s *Service) ReadEnvelope(reader store.Reader, message Message) (result envelope.Envelope, err error) {
-	result = envelope.Envelope{
-		From: message.From, Recipients: []address.Address{message.owner}, Class: message.Class, IsForwarded: message.IsForwarded,
-		SourceDomain: message.sourceDomain, DeduplicationKey: message.deduplicationKey,
-	}
-	if message.IsSlice() {
-		result.KeyPackets, result.SourceDomain = [][]byte{message.keyPacket}, message.From.Domain()
-	} else if len(message.deduplicationKey) > 0 {
+	if message.IsSlice() || len(message.deduplicationKey) == 0 {
+		result.Data, err = s.readBody(reader, &message)
+	} else {
 		result.Body = store.Body{ID: message.blob, Size: message.Size}
-		return result, nil
 	}
-	result.Data, err = s.readBody(reader, &message)
+	result.From, result.Recipients, result.Class, result.IsForwarded = message.From, []address.Address{message.owner}, message.Class, message.IsForwarded
+	if result.SourceDomain, result.DeduplicationKey = message.sourceDomain, message.deduplicationKey; message.IsSlice() {
+		result.KeyPackets, result.SourceDomain = [][]byte{message.keyPacket}, message.From.Domain()
+	}
 	return result, err
 }

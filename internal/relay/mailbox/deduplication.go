@@ -15,10 +15,13 @@ import (
 const (
 	// containsSlice looks at the latest maxComparedUIDs of a mailbox, and at about
 	// maxComparedEntries in one transaction.
-	maxComparedUIDs    = 4096
-	maxComparedEntries = 16384
+	maxComparedUIDs    = 2048
+	maxComparedEntries = 4096
 	// minComparisonCost is the cost of starting a scan, in entries.
 	minComparisonCost = 64
+	// maxListedRecipients of a message share a row. Each further one has its own, so
+	// that a delivery costs the same however many came before.
+	maxListedRecipients = 16
 )
 
 // deliveryRecord lists the recipients that already got one message. It commits
@@ -69,22 +72,42 @@ func decodeDeliveryRecord(key store.Key, value []byte) (deliveryRecord, error) {
 
 // formatRecipient identifies the recipient at index within its message.
 func formatRecipient(message *envelope.Envelope, index int) string {
-	if message.IsSliced() {
-		return string(message.Recipients[index]) + " " + string(message.KeyPackets[index])
+	if !message.IsSliced() {
+		return string(message.Recipients[index])
 	}
-	return string(message.Recipients[index])
+	return hashRecipient(string(message.Recipients[index]) + " " + string(message.KeyPackets[index]))
 }
 
-func (r *deliveryRecord) contains(message *envelope.Envelope, index int) bool {
-	return r.recipients != nil && r.recipients[formatRecipient(message, index)]
+func hashRecipient(recipient string) string {
+	digest := sha256.Sum256([]byte(recipient))
+	return string(digest[:12])
 }
 
-func (r *deliveryRecord) add(message *envelope.Envelope, index int) {
-	if r.recipients != nil {
+func (r *deliveryRecord) isFull() bool {
+	return r.key != nil && len(r.recipients) >= maxListedRecipients
+}
+
+func (r *deliveryRecord) contains(reader store.Reader, message *envelope.Envelope, index int) (bool, error) {
+	if r.recipients == nil {
+		return false, nil
+	}
+	recipient := formatRecipient(message, index)
+	if r.recipients[recipient] || !r.isFull() {
+		return r.recipients[recipient], nil
+	}
+	_, found, err := bypassCache(reader).Get(r.key.AppendString(hashRecipient(recipient)))
+	return found, err
+}
+
+func (r *deliveryRecord) add(tx *store.Tx, message *envelope.Envelope, index int, now time.Time) {
+	if r.isFull() {
+		tx.Set(r.key.AppendString(hashRecipient(formatRecipient(message, index))), store.NewEncoder(1).PutTime(now).PutUint(0).Bytes())
+	} else if r.recipients != nil {
 		r.recipients[formatRecipient(message, index)] = true
 	}
 }
 
+// save renews the row, which must outlive those of the further recipients.
 func (r *deliveryRecord) save(tx *store.Tx, now time.Time) {
 	if r.key == nil {
 		return
@@ -99,8 +122,8 @@ func (r *deliveryRecord) save(tx *store.Tx, now time.Time) {
 // sliceComparisons is what containsSlice has read in one transaction.
 type sliceComparisons struct {
 	tx *store.Tx
-	// knownSlices has the slices of each mailbox by key packet.
-	knownSlices  map[*state]map[string][]Message
+	// knownSlices has the slices of each mailbox by the tag of their key packet.
+	knownSlices  map[*state]map[uint16][]Message
 	scannedCount int
 }
 
@@ -109,15 +132,19 @@ type sliceComparisons struct {
 // that a later one repeats it.
 func (d *delivery) containsSlice(current *state, keyPacket []byte) (bool, error) {
 	if d.comparisons.tx != d.tx {
-		d.comparisons = sliceComparisons{tx: d.tx, knownSlices: map[*state]map[string][]Message{}}
+		d.comparisons = sliceComparisons{tx: d.tx, knownSlices: map[*state]map[uint16][]Message{}}
 	}
 	known, isScanned := d.comparisons.knownSlices[current]
 	if !isScanned && d.comparisons.scannedCount < maxComparedEntries {
-		known, d.comparisons.scannedCount = map[string][]Message{}, d.comparisons.scannedCount+minComparisonCost
+		known, d.comparisons.scannedCount = map[uint16][]Message{}, d.comparisons.scannedCount+minComparisonCost
 		d.comparisons.knownSlices[current] = known
 		err := d.scanMessages(d.tx, current, current.nextUID-min(current.nextUID, maxComparedUIDs), func(stored Message, _ bool) (bool, error) {
-			if d.comparisons.scannedCount++; stored.IsSlice() && len(known[string(stored.keyPacket)]) < maxSlicesPerRecipient {
-				known[string(stored.keyPacket)] = append(known[string(stored.keyPacket)], stored)
+			tag := stored.pack.keyPacketTag
+			if !stored.isPacked {
+				tag = computeTag(stored.keyPacket)
+			}
+			if d.comparisons.scannedCount++; stored.IsSlice() && len(known[tag]) < maxSlicesPerRecipient {
+				known[tag] = append(known[tag], stored)
 			}
 			return true, nil
 		})
@@ -125,8 +152,8 @@ func (d *delivery) containsSlice(current *state, keyPacket []byte) (bool, error)
 			return false, err
 		}
 	}
-	return slices.ContainsFunc(known[string(keyPacket)], func(stored Message) bool {
+	return slices.ContainsFunc(known[computeTag(keyPacket)], func(stored Message) bool {
 		payload, err := d.readBody(d.tx, &stored) // A copy that is damaged or evicted does not count.
-		return err == nil && bytes.Equal(payload, d.messages[d.index].Data)
+		return err == nil && bytes.Equal(stored.keyPacket, keyPacket) && bytes.Equal(payload, d.messages[d.index].Data)
 	}), nil
 }

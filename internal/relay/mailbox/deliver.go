@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	// maxPackBytes bounds the payloads that share a blob. Its space is freed with
-	// the last of its slices; each slice becomes unreadable with its own entry,
-	// which has the key packet.
+	// maxPackBytes bounds the updates that share a blob, whose space is freed with the
+	// last of its slices.
 	maxPackBytes = 16 << 10
 	// maxSlicesPerRecipient bounds the keys that can share an address in one update.
 	maxSlicesPerRecipient = 8
@@ -84,14 +83,16 @@ type delivery struct {
 	entry   Message
 	record  deliveryRecord
 	results []envelope.Result
+	// The first skippedCount key packets of the message have skippedBytes.
+	skippedCount, skippedBytes int
 	// repeats has the earlier indexes of the recipients that occur several times.
 	repeats map[*state][]int
 
-	// blob holds the bodies of the messages before blobEnd, at blobOffsets. It has
-	// unusedReferences for the recipients that have not been admitted.
+	// blob holds the bodies of the messages before blobEnd, at blobOffsets if it is a
+	// pack. It has unusedReferences for the recipients that have not been admitted.
 	blob             store.BlobID
 	blobEnd          int
-	blobOffsets      []int64
+	blobOffsets      []uint32
 	unusedReferences int
 
 	journalRow []byte
@@ -147,7 +148,7 @@ func (d *delivery) deliverMessage(results []envelope.Result) (err error) {
 		return err
 	}
 	d.envelopeCount++
-	d.results, d.repeats = results, nil
+	d.results, d.repeats, d.skippedCount, d.skippedBytes = results, nil, 0, 0
 	d.entry = Message{From: message.From, Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded, isLocalOnly: d.isLocalOnly}
 	if !message.IsSliced() {
 		d.entry.sourceDomain, d.entry.deduplicationKey = message.SourceDomain, message.DeduplicationKey
@@ -197,7 +198,10 @@ func (d *delivery) deliverMessage(results []envelope.Result) (err error) {
 // deliverToRecipient returns the mailbox only if it has appended to it.
 func (d *delivery) deliverToRecipient(index int) (_ *state, result envelope.Result, err error) {
 	message := &d.messages[d.index]
-	isRetry := d.record.contains(message, index)
+	isRetry, err := d.record.contains(d.tx, message, index)
+	if err != nil {
+		return nil, result, err
+	}
 	current, result, err := d.loadRecipient(message.Recipients[index], isRetry)
 	if current == nil {
 		return nil, result, err
@@ -215,9 +219,10 @@ func (d *delivery) deliverToRecipient(index int) (_ *state, result envelope.Resu
 		if result, err = d.checkRepeatedSlice(current, index); err != nil || result.Code != 0 {
 			return nil, result, err
 		}
-		d.entry.keyPacket = message.KeyPackets[index]
+		d.entry.Size = message.GetSize() + int64(len(message.KeyPackets[index]))
+	} else {
+		d.entry.Size = message.GetSize()
 	}
-	d.entry.Size = message.GetSize() + int64(len(d.entry.keyPacket))
 	result, err = d.checkQuota(d.tx, current, &d.entry, message.SourceDomain)
 	if err == nil && result.Code == codeMailboxFull {
 		if err = d.writeJournalRow(); err == nil {
@@ -227,10 +232,10 @@ func (d *delivery) deliverToRecipient(index int) (_ *state, result envelope.Resu
 	if err != nil || result.Status != envelope.Delivered {
 		return nil, result, err
 	}
-	if err := d.appendEntry(current); err != nil {
+	if err := d.appendEntry(current, index); err != nil {
 		return nil, result, err
 	}
-	d.record.add(message, index)
+	d.record.add(d.tx, message, index, d.now)
 	if d.isAwaited() && (current.isDraining || d.isDormant(current.owner, time.Unix(current.lastLogin, 0), d.now)) {
 		d.arrivalCount++
 	}
@@ -315,8 +320,8 @@ func (d *delivery) checkRepeatedSlice(current *state, index int) (envelope.Resul
 }
 
 // appendEntry stores d.entry in the mailbox.
-func (d *delivery) appendEntry(current *state) error {
-	if err := d.takeBodyReference(); err != nil {
+func (d *delivery) appendEntry(current *state, index int) error {
+	if err := d.takeBodyReference(index); err != nil {
 		return err
 	}
 	isJournaled := d.entry.IsSlice() && !d.isJournalFull
@@ -342,9 +347,9 @@ func (d *delivery) appendEntry(current *state) error {
 	return current.addUsage(d.tx, &d.entry, 1)
 }
 
-// takeBodyReference points d.entry to the body of the current message, which it
-// stores at the first call.
-func (d *delivery) takeBodyReference() (err error) {
+// takeBodyReference points d.entry to the body of the current message, for the
+// recipient at index. It stores the body at the first call.
+func (d *delivery) takeBodyReference(index int) (err error) {
 	if d.index >= d.blobEnd {
 		if err := d.tx.ReleaseBlob(d.blob, d.unusedReferences); err != nil {
 			return err
@@ -353,37 +358,59 @@ func (d *delivery) takeBodyReference() (err error) {
 			return err
 		}
 	}
+	message := &d.messages[d.index]
 	d.unusedReferences--
-	if d.entry.blob, d.entry.isPacked = d.blob, len(d.blobOffsets) > 1; d.entry.isPacked {
-		d.entry.offset = d.blobOffsets[len(d.blobOffsets)-(d.blobEnd-d.index)]
+	if d.entry.blob, d.entry.isPacked = d.blob, len(d.blobOffsets) > 0; d.entry.isPacked {
+		for ; d.skippedCount < index; d.skippedCount++ {
+			d.skippedBytes += len(message.KeyPackets[d.skippedCount])
+		}
+		d.entry.pack = packLocation{
+			offset: d.blobOffsets[len(d.blobOffsets)-(d.blobEnd-d.index)], senderLength: uint32(len(message.From)),
+			gapLength: uint32(d.skippedBytes), keyPacketLength: uint32(len(message.KeyPackets[index])), keyPacketTag: computeTag(message.KeyPackets[index]),
+		}
+	} else if message.IsSliced() {
+		d.entry.keyPacket = message.KeyPackets[index]
 	}
 	return nil
 }
 
-// storeBodies stores the current body, in one blob with the payloads that follow it.
-// A forwarded payload stays alone, since other drains bring the same one.
-func (d *delivery) storeBodies() (err error) {
-	isPackable := func(message *envelope.Envelope) bool {
-		return message.IsSliced() && !message.IsForwarded && message.Data != nil
+// measurePacked returns the bytes that message takes in a pack, or 0 if it is stored
+// alone. A forwarded payload is, since other drains bring the same one. So is an update
+// for more than one chunk, which would let one slice keep many refused key packets.
+func measurePacked(message *envelope.Envelope) int {
+	if !message.IsSliced() || message.IsForwarded || message.HasBody() {
+		return 0
 	}
-	first := &d.messages[d.index]
-	d.blobEnd, d.blobOffsets, d.unusedReferences = d.index+1, append(d.blobOffsets[:0], 0), len(first.Recipients)
-	if isPackable(first) {
-		d.packBuffer = append(d.packBuffer[:0], first.Data...)
-		for ; d.blobEnd < len(d.messages); d.blobEnd++ {
-			next := &d.messages[d.blobEnd]
-			if !isPackable(next) || len(d.packBuffer)+len(next.Data) > maxPackBytes {
-				break
-			}
-			d.blobOffsets, d.packBuffer = append(d.blobOffsets, int64(len(d.packBuffer))), append(d.packBuffer, next.Data...)
-			d.unusedReferences += len(next.Recipients)
+	byteCount := len(message.From) + len(message.Data)
+	for _, keyPacket := range message.KeyPackets {
+		byteCount += len(keyPacket)
+	}
+	if byteCount > 2*maxPackBytes {
+		return 0
+	}
+	return byteCount
+}
+
+// storeBodies stores the current body, in one pack with the updates that follow it.
+func (d *delivery) storeBodies() (err error) {
+	d.blobEnd, d.blobOffsets, d.packBuffer, d.unusedReferences = d.index, d.blobOffsets[:0], d.packBuffer[:0], 0
+	for ; d.blobEnd < len(d.messages); d.blobEnd++ {
+		next := &d.messages[d.blobEnd]
+		if byteCount := measurePacked(next); byteCount == 0 || d.blobEnd > d.index && len(d.packBuffer)+byteCount > maxPackBytes {
+			break
+		}
+		d.blobOffsets, d.unusedReferences = append(d.blobOffsets, uint32(len(d.packBuffer))), d.unusedReferences+len(next.Recipients)
+		d.packBuffer = append(append(d.packBuffer, next.From...), next.Data...)
+		for _, keyPacket := range next.KeyPackets {
+			d.packBuffer = append(d.packBuffer, keyPacket...)
 		}
 	}
-	if len(d.blobOffsets) > 1 {
+	if len(d.blobOffsets) > 0 {
 		d.blob, err = d.tx.PutBlob(d.packBuffer, d.unusedReferences)
-	} else {
-		d.blob, err = first.StoreData(d.tx, d.unusedReferences)
+		return err
 	}
+	d.blobEnd, d.unusedReferences = d.index+1, len(d.messages[d.index].Recipients)
+	d.blob, err = d.messages[d.index].StoreData(d.tx, d.unusedReferences)
 	return err
 }
 

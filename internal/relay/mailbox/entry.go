@@ -3,6 +3,7 @@ package mailbox
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -15,7 +16,7 @@ import (
 const (
 	singleMessageVersion = 1
 	runVersion           = 2
-	maxRunLength         = 32
+	maxRunLength         = 64
 )
 
 // The bits of an entry beside the flags.
@@ -42,7 +43,8 @@ const (
 // Message describes a stored message. [Service.OpenMessage] returns its bytes.
 type Message struct {
 	UID uint32
-	// From is the envelope sender. It is empty for mail from this relay itself.
+	// From is the envelope sender. It is empty for mail from this relay itself, and
+	// may be for a slice, whose sender only ReadEnvelope returns.
 	From  address.Address
 	Class envelope.Class
 	// Size is what the quota counts: the length of the message or, for a
@@ -59,10 +61,11 @@ type Message struct {
 	// storedAt is Received on the expiry clock, to the second.
 	storedAt time.Time
 	blob     store.BlobID
-	// isPacked is true if blob also has other payloads, and this one starts at offset.
-	isPacked  bool
-	offset    int64
-	keyPacket []byte // nil unless the message is a slice
+	// isPacked is true for a slice whose sender, payload and key packet are in blob.
+	isPacked bool
+	pack     packLocation
+	// keyPacket is nil unless the message is a slice that is not packed.
+	keyPacket []byte
 	// chargedSource is the sending relay whose share of the update quota holds
 	// the message, or empty for the unmetered part.
 	chargedSource string
@@ -72,16 +75,37 @@ type Message struct {
 	deduplicationKey []byte
 }
 
+// packLocation is where a slice is in its pack. A pack has, for each update, the sender,
+// the payload and all key packets, with nothing in between.
+type packLocation struct {
+	offset, senderLength uint32
+	// gapLength bytes separate the payload from the key packet.
+	gapLength, keyPacketLength uint32
+	// keyPacketTag is computeTag of the key packet.
+	keyPacketTag uint16
+}
+
+func computeTag(keyPacket []byte) uint16 { return uint16(crc32.Checksum(keyPacket, tagTable)) }
+
+var tagTable = crc32.MakeTable(crc32.Castagnoli)
+
 // IsSlice reports whether the message is assembled from a shared payload.
-func (m Message) IsSlice() bool { return m.keyPacket != nil }
+func (m Message) IsSlice() bool { return m.isPacked || m.keyPacket != nil }
 
 // IsForwardable reports whether a drain passes the message on. It does not for the
 // relay's own notifications, which are not encrypted, nor for a copy that a device has
 // uploaded or that was imported. Devices fetch those from this mailbox.
-func (m Message) IsForwardable() bool { return m.From != "" && !m.isLocalOnly }
+func (m Message) IsForwardable() bool { return m.isPacked || m.From != "" && !m.isLocalOnly }
 
-// getBodySize returns the length of the message's part of its blob.
-func (m *Message) getBodySize() int64 { return m.Size - int64(len(m.keyPacket)) }
+// getBodySize returns the length of the message without its key packet.
+func (m *Message) getBodySize() int64 {
+	return m.Size - int64(len(m.keyPacket)) - int64(m.pack.keyPacketLength)
+}
+
+// getBlobEnd returns the offset in blob at which the message ends.
+func (m *Message) getBlobEnd() int64 {
+	return m.Size - int64(len(m.keyPacket)) + int64(m.pack.offset) + int64(m.pack.senderLength) + int64(m.pack.gapLength)
+}
 
 func buildRunKey(owner address.Address, lastUID uint32) store.Key {
 	return buildOwnerKey(tableMessages, owner).AppendUint32(lastUID)
@@ -102,12 +126,21 @@ func packBit(isSet bool, bit uint64) uint64 {
 func (m *Message) appendEntry(buffer []byte) []byte {
 	bits := uint64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) | packBit(m.isPacked, bitPacked) |
 		packBit(m.isLocalOnly, bitLocalOnly)
-	for _, number := range [...]uint64{uint64(m.UID), bits, uint64(m.Size), uint64(max(m.Received.UnixMicro(), 0)), uint64(m.blob), uint64(m.offset)} {
+	receivedAt := m.Received.UnixMicro()
+	if m.isPacked {
+		receivedAt = m.Received.Unix()
+	}
+	for _, number := range [...]uint64{uint64(m.UID), bits, uint64(m.Size), uint64(max(receivedAt, 0)), uint64(m.blob)} {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	buffer = binary.AppendVarint(buffer, m.storedAt.Unix()-m.Received.Unix())
-	buffer = appendField(appendField(appendField(buffer, m.From), m.chargedSource), m.keyPacket)
-	if m.IsSlice() {
+	buffer = appendField(binary.AppendVarint(buffer, m.storedAt.Unix()-m.Received.Unix()), m.chargedSource)
+	if m.isPacked {
+		for _, number := range [...]uint32{m.pack.offset, m.pack.senderLength, m.pack.gapLength, m.pack.keyPacketLength, uint32(m.pack.keyPacketTag)} {
+			buffer = binary.AppendUvarint(buffer, uint64(number))
+		}
+		return buffer
+	}
+	if buffer = appendField(appendField(buffer, m.From), m.keyPacket); m.IsSlice() {
 		return buffer
 	}
 	return appendField(appendField(buffer, m.sourceDomain), m.deduplicationKey)
@@ -117,14 +150,20 @@ func readEntry(row *store.Decoder, owner address.Address) Message {
 	uid, bits := uint32(row.ReadUint()), row.ReadUint()
 	m := Message{
 		UID: uid, Flags: Flags(bits & flagsMask), IsForwarded: bits&bitForwarded != 0, isPacked: bits&bitPacked != 0, isLocalOnly: bits&bitLocalOnly != 0,
-		owner: owner,
-		Size:  int64(row.ReadUint()), Received: row.ReadTime(), blob: store.BlobID(row.ReadUint()), offset: int64(row.ReadUint()),
+		owner: owner, Size: int64(row.ReadUint()),
 	}
 	if bits&bitUpdate != 0 {
 		m.Class = envelope.Update
 	}
-	m.storedAt = time.Unix(m.Received.Unix()+row.ReadInt(), 0)
-	if m.From, m.chargedSource, m.keyPacket = address.Address(row.ReadString()), row.ReadString(), row.ReadBytes(); !m.IsSlice() {
+	if m.isPacked {
+		m.Received = time.Unix(int64(row.ReadUint()), 0).UTC()
+	} else {
+		m.Received = row.ReadTime()
+	}
+	m.blob, m.storedAt, m.chargedSource = store.BlobID(row.ReadUint()), time.Unix(m.Received.Unix()+row.ReadInt(), 0), row.ReadString()
+	if m.isPacked {
+		m.pack = packLocation{uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint()), uint16(row.ReadUint())}
+	} else if m.From, m.keyPacket = address.Address(row.ReadString()), row.ReadBytes(); !m.IsSlice() {
 		m.sourceDomain, m.deduplicationKey = row.ReadString(), row.ReadBytes()
 	}
 	return m
@@ -140,7 +179,7 @@ func putRun(tx *store.Tx, owner address.Address, lastUID uint32, messages []Mess
 		tx.Delete(buildRunKey(owner, lastUID))
 		return
 	}
-	const typicalEntryBytes = 160
+	const typicalEntryBytes = 64
 	value := startRun(make([]byte, 0, typicalEntryBytes*len(messages)), len(messages))
 	for index := range messages {
 		value = messages[index].appendEntry(value)

@@ -40,10 +40,12 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 		if err != nil {
 			return 0, err
 		}
-		if record.contains(&message.Envelope, 0) || max(message.UID, nextUID) == math.MaxUint32 {
+		if isRepeat, err := record.contains(tx, &message.Envelope, 0); err != nil {
+			return 0, err
+		} else if isRepeat || max(message.UID, nextUID) == math.MaxUint32 {
 			continue
 		}
-		record.add(&message.Envelope, 0)
+		record.add(tx, &message.Envelope, 0, now)
 		record.save(tx, now)
 		entry := Message{
 			UID: max(message.UID, nextUID), From: message.From, Class: message.Class, Size: message.GetSize(), Received: message.Received,

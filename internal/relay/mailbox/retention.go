@@ -149,7 +149,7 @@ func (s *Service) sweepDeliveryRecords(ctx context.Context, now time.Time) (err 
 		count = 0
 		err = s.store.ViewLocal(ctx, func(reader store.Reader) error {
 			return reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
-				lower, count = store.Key(key).End(), count+1
+				lower, count = store.Key(key).AppendByte(0), count+1
 				if now.Sub(store.NewDecoder(value, 1).ReadTime()) > s.limits.DeduplicationWindow {
 					expired = append(expired, slices.Clone(key))
 				}

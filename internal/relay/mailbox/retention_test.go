@@ -179,7 +179,7 @@ func TestLongDeletionsAndIndexingFinishInTheBackground(t *testing.T) {
 		})
 		time.Sleep(10 * time.Minute)
 		requireElements(t, []int{f.GetStatus(alice).MessageCount, f.GetStatus(bob).MessageCount}, 1, messageCount)
-		requireElements(t, []int{countRowsContaining(f, "key packet 0")}, 1) // The journal is gone.
+		requireElements(t, []bool{f.Mailboxes.IsJournalEmpty()}, true)
 		f.Clock.Jump(day)
 		time.Sleep(time.Minute)
 		requireElements(t, []int{f.GetStatus(alice).MessageCount, f.GetStatus(bob).MessageCount}, 1, 0)

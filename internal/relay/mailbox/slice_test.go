@@ -3,6 +3,7 @@ package mailbox_test
 import (
 	"fmt"
 	"net/mail"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -81,4 +82,47 @@ func TestDrainingMailboxDeletesNothing(t *testing.T) {
 	requireElements(t, f.ReadMessages(alice), "text")
 	f.Update(func(tx *store.Tx) error { return f.Mailboxes.SetDraining(tx, alice, false) })
 	requireElements(t, f.ReadMessages(alice))
+}
+
+func TestSlicesOfALargeChunkKeepTheirKeyPackets(t *testing.T) {
+	var owners []address.Address
+	for index := range 200 {
+		owners = append(owners, address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain)))
+	}
+	f := mailboxtest.New(t, mailbox.Limits{}, owners[1:]...)
+	message := newSlices(owners...)
+	for index := range owners {
+		message.KeyPackets[index] = fmt.Appendf(nil, "%089d", index)
+	}
+	// The second delivery is a later forward of the same slices.
+	repeated := message
+	repeated.IsForwarded, repeated.DeduplicationKey = true, []byte("key")
+	f.Deliver(message)
+	f.Deliver(repeated.SelectRecipients(1, 100, 199))
+	f.View(func(reader store.Reader) error {
+		for index, owner := range owners[1:] {
+			stored, _, _ := f.Mailboxes.GetMessage(reader, owner, 1)
+			read, err := f.Mailboxes.ReadEnvelope(reader, stored)
+			if err != nil || !reflect.DeepEqual(read, message.SelectRecipients(index+1)) || f.GetStatus(owner).MessageCount != 1 {
+				t.Fatalf("%s has %+v with error %v and status %+v, expected one slice", owner, read, err, f.GetStatus(owner))
+			}
+		}
+		return nil
+	})
+}
+
+func TestRetryReachesNoneOfManyRecipientsTwice(t *testing.T) {
+	var owners []address.Address
+	for index := range 50 {
+		owners = append(owners, address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain)))
+	}
+	f := mailboxtest.New(t, mailbox.Limits{}, owners...)
+	for _, count := range []int{10, 30, 50} {
+		message := newChat("text", append(owners[:count:count], owners[count-1])...)
+		message.DeduplicationKey = []byte("key")
+		f.Deliver(message)
+	}
+	for _, owner := range owners {
+		requireElements(t, f.ReadMessages(owner), "text")
+	}
 }

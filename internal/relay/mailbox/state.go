@@ -16,7 +16,7 @@ const (
 	stateVersion = 2
 	// The state row is written again after this many messages or runs, which bounds
 	// what rebuildState reads.
-	checkpointMessageCount = 128
+	checkpointMessageCount = 256
 	checkpointRunCount     = 32
 	// The cache holds the states of at least 350,000 mailboxes.
 	stateCacheBytes = 208 << 20

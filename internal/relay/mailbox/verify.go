@@ -26,7 +26,7 @@ func (s *Service) Verify(reader store.Reader) (totals Totals, err error) {
 		err = s.scanMessages(reader, &actual, 0, func(message Message, _ bool) (bool, error) {
 			actual.addTotals(&message, 1)
 			size, err := reader.GetBlobSize(message.blob)
-			if end := message.offset + message.getBodySize(); err == nil && (size < end || size > end && !message.isPacked) {
+			if end := message.getBlobEnd(); err == nil && (size < end || size > end && !message.isPacked) {
 				err = fmt.Errorf("the blob of message %d has %d bytes, expected %d", message.UID, size, end)
 			}
 			return true, err

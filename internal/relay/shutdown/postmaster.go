@@ -79,7 +79,7 @@ func (s *Service) readInboxPage(ctx context.Context) (count int, err error) {
 	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		return mailboxes.Scan(reader, s.getSender(), 0, func(message mailbox.Message) (_ bool, err error) {
 			var raw []byte
-			if message.Size <= maxRequestBytes && message.From != "" {
+			if message.Size <= maxRequestBytes && message.IsForwardable() {
 				raw, err = mailboxes.ReadMessage(reader, message)
 			}
 			page, lastUID = append(page, raw), message.UID
