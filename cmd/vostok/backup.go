@@ -11,6 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/textfile"
 )
 
 // maxPassphraseSize is in bytes.
@@ -110,7 +111,7 @@ func (app *application) readPassphrase(path string, needsConfirmation bool) (str
 		input = file
 	}
 	content, err := io.ReadAll(io.LimitReader(input, maxPassphraseSize+1))
-	line, _, _ := strings.Cut(strings.TrimPrefix(string(content), "\ufeff"), "\n")
+	line, _, _ := strings.Cut(string(textfile.Decode(content)), "\n")
 	if err == nil && len(line) > maxPassphraseSize {
 		err = fmt.Errorf("the passphrase in %s has more than %d bytes", path, maxPassphraseSize)
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/certificate"
 	"example.org/vostok/internal/relay/server"
 )
 
@@ -92,7 +92,7 @@ func checkCertificate(certificateFile, keyFile, domainFlag string) error {
 	if err != nil {
 		return fmt.Errorf("--domain: %w", err)
 	}
-	pair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	pair, err := certificate.LoadFiles(certificateFile, keyFile)
 	if err != nil {
 		return fmt.Errorf("load --certificate and --key: %w", err)
 	}

@@ -1,7 +1,6 @@
 package network
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/textfile"
 )
 
 // FileVersion is the format version of network files. A file without a version
@@ -85,7 +85,7 @@ func (f File) Write(path string) error {
 
 func parseFile(data []byte) (File, error) {
 	var file File
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &file); err != nil {
+	if err := json.Unmarshal(textfile.Decode(data), &file); err != nil {
 		return File{}, err
 	}
 	switch {

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/textfile"
 )
 
 // Load returns the local network that the file at path describes.
@@ -25,7 +25,7 @@ func Load(path string) (*Network, error) {
 
 // FromFile returns the local network that file describes.
 func FromFile(file File) (*Network, error) {
-	rootsPEM, err := os.ReadFile(file.CAFile)
+	rootsPEM, err := textfile.Read(file.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("read ca_file: %w", err)
 	}

@@ -11,12 +11,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/textfile"
 )
 
 // ErrNoCertificate means that the authority has not issued a certificate yet.
@@ -68,7 +68,7 @@ func JoinPEM(certificatePEM, keyPEM []byte) []byte {
 func NewKeeper(options Options) *Keeper {
 	k := &Keeper{options: options, lock: make(chan struct{}, 1)}
 	var saved *pair
-	pem, err := os.ReadFile(options.SavedPath)
+	pem, err := textfile.Read(options.SavedPath)
 	if err == nil {
 		saved, err = parsePair(pem)
 	}
@@ -193,7 +193,20 @@ func (k *Keeper) adopt(next *pair, isWorking bool) {
 
 // OfferFiles offers the PEM certificate chain and the key in two files.
 func (k *Keeper) OfferFiles(certificatePath, keyPath string) {
-	certificatePEM, certificateErr := os.ReadFile(certificatePath)
-	keyPEM, keyErr := os.ReadFile(keyPath)
-	k.Offer(JoinPEM(certificatePEM, keyPEM), errors.Join(certificateErr, keyErr))
+	k.Offer(readFiles(certificatePath, keyPath))
+}
+
+// LoadFiles parses the files that OfferFiles takes.
+func LoadFiles(certificatePath, keyPath string) (tls.Certificate, error) {
+	pem, err := readFiles(certificatePath, keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(pem, pem)
+}
+
+func readFiles(certificatePath, keyPath string) ([]byte, error) {
+	certificatePEM, certificateErr := textfile.Read(certificatePath)
+	keyPEM, keyErr := textfile.Read(keyPath)
+	return JoinPEM(certificatePEM, keyPEM), errors.Join(certificateErr, keyErr)
 }

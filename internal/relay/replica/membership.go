@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"reflect"
 	"strconv"
 	"strings"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/textfile"
 )
 
 // NodeCount is the number of nodes of a replicated relay. They are numbered
@@ -82,7 +82,7 @@ func (m Membership) ListAddresses() (addresses [NodeCount]string) {
 
 // ReadMembership reads the file that Write wrote.
 func ReadMembership(path string) (Membership, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return Membership{}, err
 	}

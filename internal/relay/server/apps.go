@@ -14,13 +14,13 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"example.org/vostok/internal/relay/push"
 	"example.org/vostok/internal/relay/smtpd"
+	"example.org/vostok/internal/textfile"
 )
 
 const (
@@ -109,7 +109,7 @@ func (s *Server) formatTURNMetadata(ctx context.Context) string {
 
 func (s *Server) issueTURNCredentials(ctx context.Context) (string, error) {
 	if s.config.Apps.TURNSecretFile != "" { // draft-uberti-behave-turn-rest-00, section 2.2
-		secret, err := os.ReadFile(s.config.resolvePath(s.config.Apps.TURNSecretFile))
+		secret, err := textfile.Read(s.config.resolvePath(s.config.Apps.TURNSecretFile))
 		userName := strconv.FormatInt(s.options.Clock.Now().Add(turnCredentialLifetime).Unix(), 10)
 		mac := hmac.New(sha1.New, []byte(strings.TrimSpace(string(secret))))
 		mac.Write([]byte(userName))

@@ -13,6 +13,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/relay/replica"
+	"example.org/vostok/internal/textfile"
 )
 
 const (
@@ -46,7 +47,7 @@ type JoinFile struct {
 // ReadJoinFile reads the file that JoinFile.Write wrote.
 func ReadJoinFile(path string) (JoinFile, error) {
 	var file JoinFile
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return file, err
 	}
@@ -69,11 +70,11 @@ func (f JoinFile) Write(path string) error {
 func buildJoinFile(config Config, membership replica.Membership, id uint64) (JoinFile, error) {
 	membership.Node = id
 	file := JoinFile{Version: joinFileVersion, Membership: membership}
-	configText, err := os.ReadFile(config.resolvePath(ConfigFileName))
+	configText, err := textfile.Read(config.resolvePath(ConfigFileName))
 	file.Config = string(configText)
 	readFile := func(name string) (content []byte) {
 		if name != "" && err == nil {
-			content, err = os.ReadFile(config.resolvePath(name))
+			content, err = textfile.Read(config.resolvePath(name))
 		}
 		return content
 	}

@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/textfile"
 )
 
 // ConfigFileName is the name of the configuration file in a relay directory.
@@ -184,7 +185,7 @@ func LoadConfig(directory string) (Config, error) {
 
 func parseConfig(directory string, content []byte) (Config, error) {
 	config := NewConfig(directory, "")
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	content = textfile.Decode(content)
 	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&config); err != nil {
 		return Config{}, describeTOMLError(err)
 	}

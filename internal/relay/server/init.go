@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/textfile"
 )
 
 // InitOptions are the inputs of Init. Only Domain is required.
@@ -95,7 +96,7 @@ func (c *Config) ReadDKIMRecord() (name, value string, err error) {
 }
 
 func (c *Config) loadSigner() (*mailauth.Signer, error) {
-	keyPEM, err := os.ReadFile(c.resolvePath(c.DKIM.KeyFile))
+	keyPEM, err := textfile.Read(c.resolvePath(c.DKIM.KeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("dkim.key_file: %w", err)
 	}

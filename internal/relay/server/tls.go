@@ -9,12 +9,12 @@ import (
 	"net"
 	"net/mail"
 	"net/url"
-	"os"
 	"time"
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/certificate"
+	"example.org/vostok/internal/textfile"
 )
 
 // LetsEncryptDirectory is the ACME directory of Let's Encrypt.
@@ -142,7 +142,7 @@ func (s *Server) newACME() (*certificate.ACME, error) {
 		}
 		return certificate.NewACME(options), nil
 	}
-	rootsPEM, err := os.ReadFile(s.config.resolvePath(settings.ACMECAFile))
+	rootsPEM, err := textfile.Read(s.config.resolvePath(settings.ACMECAFile))
 	if err != nil {
 		return nil, fmt.Errorf("tls.acme_ca_file: %w", err)
 	}

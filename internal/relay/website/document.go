@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/textfile"
 )
 
 const (
@@ -32,7 +33,7 @@ func buildDocumentKey(name string) store.Key { return store.NewKey(tableDocument
 // SetDocument publishes plain text as the page "contact" or "privacy". Empty
 // text removes the page.
 func SetDocument(ctx context.Context, database *store.Store, name string, content []byte) error {
-	text := strings.TrimSpace(strings.ReplaceAll(strings.TrimPrefix(string(content), "\ufeff"), "\r\n", "\n"))
+	text := strings.TrimSpace(strings.ReplaceAll(string(textfile.Decode(content)), "\r\n", "\n"))
 	switch {
 	case !slices.ContainsFunc(documents, func(known document) bool { return known.Name == name }):
 		return fmt.Errorf("the page is %q, expected contact or privacy", name)

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+
+	"example.org/vostok/internal/textfile"
 )
 
 // DefaultPort is the port of a host whose entry names none.
@@ -34,7 +36,7 @@ func (a Address) GetListenHost() string {
 func ParseHosts(text string) ([]Address, error) {
 	var hosts []Address
 	seen := map[Address]bool{}
-	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+	for index, line := range strings.Split(string(textfile.Decode([]byte(text))), "\n") {
 		entry, _, _ := strings.Cut(line, "#")
 		if entry = strings.ToLower(strings.TrimSpace(entry)); entry == "" {
 			continue

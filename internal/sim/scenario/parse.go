@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/internal/textfile"
 	"github.com/pelletier/go-toml/v2"
 )
 
@@ -45,7 +46,7 @@ func Parse(data []byte) (*Scenario, error) {
 		Audit:         Audit{ApplyShare: 1},
 		Network:       Network{UsersPerAddress: 100},
 	}
-	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder := toml.NewDecoder(bytes.NewReader(textfile.Decode(data)))
 	if err := decoder.DisallowUnknownFields().Decode(scenario); err != nil {
 		return nil, describeDecodeError(err)
 	}

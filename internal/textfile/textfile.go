@@ -1,0 +1,22 @@
+// Package textfile reads text as editors save it.
+package textfile
+
+import (
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Decode drops a byte-order mark, and converts UTF-16 that has one to UTF-8.
+func Decode(content []byte) []byte {
+	// The decoders replace invalid input, and do not fail.
+	decoded, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return decoded
+}
+
+// Read returns the decoded content of the file at path.
+func Read(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return Decode(content), err
+}
