@@ -74,13 +74,16 @@ func getReferenceID(row store.Message) string {
 	return row.MessageID
 }
 
-// InsertMessage stores row of any kind with its files, and applies the amendments that
-// concern it. It sets row.ID, which stays 0 for a duplicate.
+// InsertMessage stores row of any kind with its files, and applies its timer and the
+// amendments that concern it. It sets row.ID, which stays 0 for a duplicate.
 func (c *Service) InsertMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) (err error) {
 	if row.SortAt, err = computeSortTime(tx, *row); err != nil {
 		return err
 	}
 	if err := insertRow(tx, row, files); err != nil || row.ID == 0 {
+		return err
+	}
+	if err := applyTimer(tx, *row); err != nil {
 		return err
 	}
 	if !row.ExpiresAt.IsZero() {

@@ -160,7 +160,12 @@ func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
 	if row.Kind == store.KindShown {
 		row.Details.Quote, row.Details.IsForwarded = received.Quote, received.IsForwarded
 	}
-	row.ExpiresAt = computeExpiry(row, received.Headers)
+	if received.Headers[headerContent] == contentTimerChange {
+		row.Details.Headers = map[string]string{headerContent: contentTimerChange}
+	}
+	// A mail program knows nothing of the timer.
+	row.Details.IgnoresTimer = !received.IsChat
+	row.ExpiresAt = computeExpiry(row)
 	return row
 }
 
@@ -197,11 +202,6 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	isEmpty := row.Kind == store.KindShown && strings.TrimSpace(row.Text+row.Details.Quote) == "" && len(received.Attachments) == 0
 	if isDuplicate || isEmpty {
 		return row, nil
-	}
-	if isMember && received.IsChat && row.Kind != store.KindHandshake {
-		if err := applyTimer(tx, row, received.Headers); err != nil {
-			return row, err
-		}
 	}
 	var files []pgpmime.Attachment
 	if row.Kind == store.KindShown {

@@ -26,9 +26,13 @@ type Chat struct {
 	Group   string
 }
 
+func isTimerChange(row store.Message) bool {
+	return row.Details.Headers[headerContent] == contentTimerChange
+}
+
 // computeExpiry starts the timer when the device stores a message.
-func computeExpiry(row store.Message, headers map[string]string) time.Time {
-	if row.Details.Timer == 0 || row.Kind == store.KindDeletion || row.Kind == store.KindHandshake || headers[headerContent] == contentTimerChange {
+func computeExpiry(row store.Message) time.Time {
+	if row.Details.Timer == 0 || row.Kind == store.KindDeletion || row.Kind == store.KindHandshake || isTimerChange(row) {
 		return time.Time{}
 	}
 	return row.StoredAt.Add(time.Duration(row.Details.Timer) * time.Second)
@@ -36,9 +40,12 @@ func computeExpiry(row store.Message, headers map[string]string) time.Time {
 
 // applyTimer adopts the timer of a new message from a member, unless its sender had not yet
 // seen the latest change.
-func applyTimer(tx *store.Tx, row store.Message, headers map[string]string) error {
+func applyTimer(tx *store.Tx, row store.Message) error {
+	if row.Details.IgnoresTimer || row.Details.IsFromNonMember || row.Kind == store.KindHandshake || row.Kind == store.KindTombstone {
+		return nil
+	}
 	stored, err := tx.GetTimer(row.GetChat())
-	isExplicit := headers[headerContent] == contentTimerChange
+	isExplicit := isTimerChange(row)
 	if err != nil || (stored.Seconds == row.Details.Timer && !isExplicit) {
 		return err
 	}

@@ -214,6 +214,18 @@ func TestExpiredAndDeletedTextLeavesTheProfile(t *testing.T) {
 	}
 }
 
+func TestTimerFollowsChatProgramsAndASiblingsHistory(t *testing.T) {
+	d := newOfflineDevice(t)
+	carol, certificate := certtest.NewPlainKey(t, "carol@mail.test")
+	row := store.Message{Contact: certificate.Fingerprint(), MessageID: "a", Text: "a", SentAt: time.Now().Add(-time.Hour), StoredAt: time.Now(), Details: store.MessageDetails{Timer: 60}}
+	requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error { return d.Chat.InsertMessage(tx, &row, nil) }))
+	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, certificate, "b")))
+	d.expectHistory("a b")
+	if timer, err := d.GetTimer(chat.Chat{Contact: row.Contact}); err != nil || timer != time.Minute {
+		t.Errorf("GetTimer = %v, %v", timer, err)
+	}
+}
+
 func TestContactStaysEligibleUnderAWrongClockOrAnOldCard(t *testing.T) {
 	const decade = 10 * 365 * 24 * time.Hour
 	bob, carol, dave := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "carol@relay2.test"), certtest.NewUser(t, "dave@relay2.test")

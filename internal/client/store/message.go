@@ -92,14 +92,16 @@ func (m Message) IsDeleted(now time.Time) bool {
 // MessageDetails are the parts that most messages lack.
 type MessageDetails struct {
 	Attachments []Attachment `json:"attachments,omitempty"`
-	// Headers are further header fields of an outgoing message.
+	// Headers are further header fields: of an outgoing message, or that mark a change of the timer.
 	Headers map[string]string `json:"headers,omitempty"`
 	// Previous is the Message-ID of the last message that the sender had seen.
 	Previous string `json:"previous,omitempty"`
-	// Timer is the sender's time after which messages disappear, in seconds.
-	Timer       uint32 `json:"timer,omitempty"`
-	Quote       string `json:"quote,omitempty"`
-	IsForwarded bool   `json:"forwarded,omitempty"`
+	// Timer is the sender's time after which messages disappear, in seconds. IgnoresTimer
+	// means that its absence says nothing.
+	Timer        uint32 `json:"timer,omitempty"`
+	IgnoresTimer bool   `json:"ignores_timer,omitempty"`
+	Quote        string `json:"quote,omitempty"`
+	IsForwarded  bool   `json:"forwarded,omitempty"`
 	// IsFromNonMember means that the sender was not in the group when the message arrived.
 	IsFromNonMember bool `json:"from_non_member,omitempty"`
 	// EditedAt is the SentAt of the newest edit.

@@ -136,12 +136,12 @@ func TestWindowGrowsUntilTheRelayDefers(t *testing.T) {
 		opened := scriptedServer{extensions: extensionSets[2], replyDelay: roundTrip}.openSession(t)
 		for _, step := range []struct {
 			code           string
-			roundTripCount time.Duration
+			roundTripCount int
 			expected       error
 		}{{"250", 4, nil}, {"250", 2, nil}, {"250", 1, nil}, {"450", 1, ErrDeferred}, {"450", 1, ErrDeferred}, {"250", 4, nil}} {
 			start := time.Now()
 			results, err := opened.sendBatch(t.Context(), slices.Repeat([]Mail{newMail(step.code, 250, 3000)}, 50))
-			if err != nil || len(results) != 50 || !errors.Is(results[49].Err, step.expected) || time.Since(start) != step.roundTripCount*roundTrip {
+			if err != nil || len(results) != 50 || !errors.Is(results[49].Err, step.expected) || time.Since(start) != time.Duration(step.roundTripCount)*roundTrip {
 				t.Fatalf("%+v: %d results after %v, error %v", step, len(results), time.Since(start), err)
 			}
 		}
