@@ -140,7 +140,8 @@ func (s *Session) startTask(ctx context.Context, task func() (notice string, err
 		if err != nil {
 			notice = err.Error()
 		}
-		s.postUpdate(ctx, func(m *model) { m.notice = notice })
+		// A task without a notice must not erase that of a later one.
+		s.postUpdate(ctx, func(m *model) { m.notice = cmp.Or(notice, m.notice) })
 	})
 }
 

@@ -34,8 +34,6 @@ var ErrUnverified = errors.New("message has no valid signature by a known key")
 // IncomingMail is a fetched mail after the work that needs no transaction.
 type IncomingMail struct {
 	fetch.Message
-	// OuterID is the cleartext Message-ID.
-	OuterID string
 	// Received is nil if Err is set, for a report, and for the receipt of an
 	// announcement.
 	Received *pgpmime.Received
@@ -115,12 +113,11 @@ func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptio
 	}
 	const maxHeaderSize = 256 << 10
 	if outer, err := mail.ReadMessage(bytes.NewReader(message.Raw[:min(len(message.Raw), maxHeaderSize)])); err == nil {
-		incoming.OuterID = outer.Header.Get("Message-Id")
+		if _, _, isReceipt := api.ParseReceiptID(outer.Header.Get("Message-Id")); isReceipt {
+			return incoming
+		}
 	}
-	if _, _, isReceipt := api.ParseReceiptID(incoming.OuterID); !isReceipt {
-		incoming.Received, incoming.Err = pgpmime.DecryptWithOptions(c.Identity, message.Raw, options)
-	}
-	if incoming.Err == nil {
+	if incoming.Received, incoming.Err = pgpmime.DecryptWithOptions(c.Identity, message.Raw, options); incoming.Err == nil {
 		limitText(&incoming.Received.Message, max(maxTextExpansion*len(message.Raw), sharedAllowance))
 	}
 	if errors.Is(incoming.Err, pgpmime.ErrNotEncrypted) {

@@ -61,7 +61,6 @@ type Session struct {
 	// uidNext is 0 if the server did not report it.
 	uidValidity, uidNext uint32
 	epoch                string
-	onProgress           func()
 	listing              listing
 }
 
@@ -114,8 +113,6 @@ func (s *Session) applyResponse(next response) error {
 		s.applyCode(first, rest)
 	case first == "BYE":
 		return fmt.Errorf("server closed the connection: %.300q", rest)
-	case first == "XVOSTOK" && second == "PROGRESS" && s.onProgress != nil:
-		s.onProgress()
 	case second == "EXISTS" && !s.listing.isPushed:
 		s.announceMail()
 	case second == "FETCH":
@@ -175,14 +172,6 @@ func (s *Session) UIDValidity() uint32 { return readLocked(s, &s.uidValidity) }
 
 // Epoch changes when a Vostok relay may have lost state. Other relays have none.
 func (s *Session) Epoch() string { return readLocked(s, &s.epoch) }
-
-// SetProgressHandler sets the function that is called when a Vostok relay has news of the
-// account's outgoing mail, from the first WaitForMail on. It must neither block nor use s.
-func (s *Session) SetProgressHandler(onProgress func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.onProgress = onProgress
-}
 
 // Close drops the connection.
 func (s *Session) Close() {
