@@ -183,6 +183,9 @@ func (n *Network) HasAddress(ctx context.Context, domain string, remote net.Addr
 // against the network's trust roots.
 func (n *Network) TLSConfig(serverName string) *tls.Config {
 	config := &tls.Config{ServerName: serverName, RootCAs: n.roots, MinVersion: tls.VersionTLS12}
+	// Every Vostok relay has this post-quantum hybrid, whose P-256 half costs less than
+	// the X25519 of the default. Other servers take its share for P-256 alone.
+	config.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768, tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
 	config.InsecureSkipVerify = n.acceptsSelfSigned && (strings.HasPrefix(serverName, "_") || net.ParseIP(serverName) != nil)
 	if n.configureTLS != nil {
 		n.configureTLS(config)

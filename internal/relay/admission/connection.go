@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -68,6 +69,12 @@ func StopMetering(stream net.Conn) {
 	if accepted := findConnection(stream); accepted != nil {
 		accepted.meteredBytes.Store(-1)
 	}
+}
+
+// RemoteAddr is the first call that net/http makes on a connection's goroutine.
+func (c *connection) RemoteAddr() net.Addr {
+	stack.Grow()
+	return c.Conn.RemoteAddr()
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

@@ -110,7 +110,7 @@ func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, he
 			continue
 		}
 		// A whole message is signed here too, so that it can be forwarded.
-		message, err := t.messages.buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain))
+		message, err := t.selectLinkBuilder(ctx).buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain))
 		if err != nil {
 			return 0, peer.Payload{}, err
 		}

@@ -69,21 +69,39 @@ type Options struct {
 // Transport implements queue.Transport. It is safe for concurrent use, and opens
 // at most as many connections to a domain as it has concurrent calls for it.
 type Transport struct {
-	options  Options
-	messages *messageBuilder
-	smtp     *smtpTransport
+	options         Options
+	messages        *messageBuilder
+	ed25519Messages *messageBuilder
+	keys            *mailauth.KeySelector
+	smtp            *smtpTransport
 
 	mutex  sync.Mutex
 	routes map[string]route
 }
 
+// dnsPropagationDelay is how long a new record may take to reach all name servers of its domain.
+const dnsPropagationDelay = 10 * time.Minute
+
 // New returns a transport without open connections.
 func New(options Options) *Transport {
 	messages := &messageBuilder{domain: options.Domain, signer: options.Signer}
-	return &Transport{
-		options: options, messages: messages, routes: map[string]route{},
-		smtp: newSMTPTransport(options.Domain, options.Network.WithSelfSignedRelays(), messages),
+	keys := &mailauth.KeySelector{Signer: options.Signer, LookupTXT: options.Network.LookupTXT}
+	if !options.Network.IsLocal() {
+		keys.PropagationDelay = dnsPropagationDelay
 	}
+	return &Transport{
+		options: options, messages: messages, keys: keys, routes: map[string]route{},
+		ed25519Messages: &messageBuilder{domain: options.Domain, signer: options.Signer.GetEd25519Signer()},
+		smtp:            newSMTPTransport(options.Domain, options.Network.WithSelfSignedRelays(), messages),
+	}
+}
+
+// selectLinkBuilder returns the builder for a Vostok relay, which verifies Ed25519 too.
+func (t *Transport) selectLinkBuilder(ctx context.Context) *messageBuilder {
+	if t.keys.SelectSigner(ctx) == t.messages.signer {
+		return t.messages
+	}
+	return t.ed25519Messages
 }
 
 // Close closes the idle SMTP connections, and each busy one when its call returns.

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/wire"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -139,6 +140,7 @@ func (s *session) Resume() (isOpen bool) {
 			timeout = loginTimeout
 		}
 		hasInput, err := s.conn.WaitForInput(s.lastInputAt.Add(timeout))
+		stack.Grow()
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			s.logOut("", "no command for "+timeout.String())

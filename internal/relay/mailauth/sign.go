@@ -24,8 +24,7 @@ import (
 // DefaultSelector is the DKIM selector of a new relay.
 const DefaultSelector = "vostok"
 
-// keyBits is the RSA modulus size. Ed25519 (RFC 8463) signs faster, but many
-// verifiers do not implement it.
+// keyBits is the RSA modulus size.
 const keyBits = 2048
 
 var signatureCount = counter.New("dkim_signatures", "DKIM signatures that the relay has made.")
@@ -46,7 +45,10 @@ func GenerateKey() ([]byte, error) {
 // Signer signs mail for one domain. It is safe for concurrent use.
 type Signer struct {
 	options   dkim.SignOptions
+	keyType   string
 	publicKey []byte
+	// ed25519 is nil in the signer that it points to.
+	ed25519 *Signer
 }
 
 // NewSigner returns a Signer for keyPEM, an RSA key as GenerateKey returns it.
@@ -67,7 +69,7 @@ func NewSigner(domain, selector string, keyPEM []byte) (*Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode DKIM public key: %w", err)
 	}
-	return &Signer{publicKey: publicKey, options: dkim.SignOptions{
+	signer := &Signer{keyType: "rsa", publicKey: publicKey, options: dkim.SignOptions{
 		Domain:                 domain,
 		Selector:               selector,
 		Signer:                 key,
@@ -79,13 +81,15 @@ func NewSigner(domain, selector string, keyPEM []byte) (*Signer, error) {
 			"From", "From", "To", "Subject", "Date", "Message-ID",
 			"MIME-Version", "Content-Type", "Autocrypt",
 		},
-	}}, nil
+	}}
+	signer.ed25519, err = signer.deriveEd25519Signer(key)
+	return signer, err
 }
 
 // GetRecord returns the DNS TXT record that publishes the key.
 func (s *Signer) GetRecord() (name, value string) {
 	return s.options.Selector + "._domainkey." + s.options.Domain,
-		"v=DKIM1; k=rsa; p=" + base64.StdEncoding.EncodeToString(s.publicKey)
+		"v=DKIM1; k=" + s.keyType + "; p=" + base64.StdEncoding.EncodeToString(s.publicKey)
 }
 
 // Sign returns the DKIM-Signature field to prepend to message, with its final

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -349,6 +350,7 @@ func (l *link) readRequest(frame header) error {
 }
 
 func (l *link) callHandler(frame header, request Request) (response Response) {
+	stack.Grow()
 	handler := l.service.handlers[Kind(frame.frameType)]
 	if l.authenticationErr != nil {
 		return Response{Status: StatusUnsupported, Body: []byte(l.authenticationErr.Error())}

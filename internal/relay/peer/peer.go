@@ -144,7 +144,7 @@ type Options struct {
 	// TLSConfig is the relay's server configuration, with Domain's certificate.
 	TLSConfig *tls.Config
 	Logger    *slog.Logger
-	// UsesP256 selects P-256 instead of X25519MLKEM768 for the links that this relay
+	// UsesP256 selects P-256 instead of SecP256r1MLKEM768 for the links that this relay
 	// opens, which saves 0.4 ms of CPU on each. It is off because a quantum computer
 	// could then read recorded envelopes. Turn it on only if handshakes saturate the
 	// relay; see journal/links.md.

@@ -154,7 +154,7 @@ func TestOneConnectionCarriesConcurrentRequestsInBothDirections(t *testing.T) {
 }
 
 func TestKeyExchangeIsPostQuantumUnlessP256IsChosen(t *testing.T) {
-	for usesP256, expected := range map[bool]tls.CurveID{false: tls.X25519MLKEM768, true: tls.CurveP256} {
+	for usesP256, expected := range map[bool]tls.CurveID{false: tls.SecP256r1MLKEM768, true: tls.CurveP256} {
 		f := newFixture(t)
 		f.services[first].options.UsesP256 = usesP256
 		f.checkEcho(first, second, nil)

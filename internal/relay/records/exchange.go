@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -86,6 +87,7 @@ func (s *Service) runRequests(ctx context.Context, operations []api.RecordOperat
 	var group sync.WaitGroup
 	for _, indexes := range requests {
 		group.Go(func() {
+			stack.Grow()
 			part := make([]api.RecordOperation, len(indexes))
 			for partIndex, index := range indexes {
 				part[partIndex] = operations[index]

@@ -91,7 +91,7 @@ type OutboxConfig struct {
 // FederationConfig trades the latency of updates for CPU time.
 type FederationConfig struct {
 	BatchDelay Duration `toml:"batch_delay" comment:"How long an update may wait to share a request with others. Chat never waits."`
-	UseP256    bool     `toml:"use_p256" comment:"Whether links to other relays use P-256 instead of the post-quantum X25519MLKEM768. That saves 0.4 ms of CPU for each link, but a quantum computer could read recorded addresses."`
+	UseP256    bool     `toml:"use_p256" comment:"Whether links to other relays use P-256 instead of the post-quantum SecP256r1MLKEM768. That saves 0.4 ms of CPU for each link, but a quantum computer could read recorded addresses."`
 }
 
 // RetentionConfig says how long the relay keeps data.

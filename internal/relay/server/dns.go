@@ -33,14 +33,17 @@ func (r DNSRecord) String() string {
 // ListDNSRecords returns the records that the relay needs, apart from the A and
 // AAAA records of its domain.
 func (c *Config) ListDNSRecords() ([]DNSRecord, error) {
-	dkimName, dkimValue, err := c.ReadDKIMRecord()
+	signer, err := c.loadSigner()
 	if err != nil {
 		return nil, err
 	}
+	dkimName, dkimValue := signer.GetRecord()
+	ed25519Name, ed25519Value := signer.GetEd25519Signer().GetRecord()
 	return []DNSRecord{
 		{c.Domain, "MX", "10 " + c.Domain + "."},
 		{dkimName, "TXT", dkimValue},
 		{c.Domain, "TXT", "v=spf1 a ~all"},
 		{"_dmarc." + c.Domain, "TXT", "v=DMARC1; p=reject; adkim=s; aspf=s"},
+		{ed25519Name, "TXT", ed25519Value},
 	}, nil
 }

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/wire"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -64,6 +65,7 @@ func (s *Server) newSession(ctx context.Context, conn *wire.Conn) wire.Session {
 
 // Resume implements wire.Session.
 func (s *session) Resume() (isOpen bool) {
+	stack.Grow()
 	for line, found := s.readCommand(); found; line, found = s.readCommand() {
 		s.runCommand(line)
 	}

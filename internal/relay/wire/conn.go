@@ -16,6 +16,7 @@ import (
 
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -90,6 +91,7 @@ func (c *Conn) Fail(cause error) { c.err = cmp.Or(c.err, cause) }
 
 func (c *Conn) completeHandshake(ctx context.Context) error {
 	if secured, isTLS := c.stream.(*tls.Conn); isTLS && c.err == nil {
+		stack.Grow()
 		if c.err = secured.SetDeadline(time.Now().Add(handshakeTimeout)); c.err == nil {
 			c.err = secured.HandshakeContext(context.WithoutCancel(ctx)) // Server.Close closes the socket.
 		}

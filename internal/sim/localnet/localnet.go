@@ -188,6 +188,8 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 		}
 		name, value := signer.GetRecord()
 		n.file.TXTRecords[name] = value
+		name, value = signer.GetEd25519Signer().GetRecord()
+		n.file.TXTRecords[name] = value
 	}
 	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if current.number > 1 {
