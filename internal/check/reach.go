@@ -111,6 +111,26 @@ func (u *user) findArrival(mover, version uint32) (arrival time.Duration, isExac
 	return arrival, isExact
 }
 
+// findFirstRead returns when an update of at least version was first read, or arrival
+// without one. A mailbox that was lost before then may have had an earlier copy.
+func (u *user) findFirstRead(mover, version uint32, arrival time.Duration) time.Duration {
+	first := forever
+	for _, candidate := range u.findUpdates(mover) {
+		if candidate.version >= version {
+			first = min(first, candidate.fetched)
+		}
+	}
+	if first == forever {
+		return arrival
+	}
+	return first
+}
+
+// hasRetiredMailbox reports whether a drain both began and ended in period.
+func (u *user) hasRetiredMailbox(period interval) bool {
+	return slices.ContainsFunc(u.lists[1:], func(list *ownList) bool { return list.published >= period.start && list.at+drainDuration <= period.end })
+}
+
 // newUpdateDelivery describes where the change to owed is.
 func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligibleSince time.Duration) *delivery {
 	d := c.newDelivery(mover, recipient, max(owed.at, eligibleSince))
@@ -221,9 +241,10 @@ func (r *reachCheck) checkChange(owed *ownList) {
 		return path
 	}
 	arrival, isExact := r.recipient.findArrival(r.mover.index, owed.version)
+	firstRead := r.recipient.findFirstRead(r.mover.index, owed.version, arrival)
 	switch {
 	case arrival <= owed.at+reachTimeout:
-	case !isExact:
+	case !isExact || arrival != forever && r.recipient.hasRetiredMailbox(interval{owed.at, firstRead}):
 		r.summary.Counters[CounterArrivedAtUnknownTime]++
 	case arrival == forever && r.recipient.hasLostAllDevices():
 		r.addOutcome(outcome{exemption: "missing_recipient_without_device"}, "")
@@ -231,7 +252,7 @@ func (r *reachCheck) checkChange(owed *ownList) {
 		r.addOutcome(outcome{exemption: "merged_in_audit"}, "")
 		return
 	default:
-		result := getPath().judge(arrival, getPath().computeArrivalDeadline(arrival))
+		result := getPath().judge(arrival, getPath().computeArrivalDeadline(firstRead))
 		r.addOutcome(result, "version %d, saved at %v and due at %v, reached a mailbox: %v", owed.version, moment(owed.at), moment(result.due), moment(arrival))
 	}
 	if !r.plan.HasContact(r.recipient.index, r.mover.index) {
