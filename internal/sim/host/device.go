@@ -56,7 +56,7 @@ func (h *Host) newDevice(id DeviceID, inspectsMail bool, openClient func(DeviceI
 		Clock:             h.deviceClock,
 		Logger:            d.logger,
 		OnEvent:           d.handleEvent,
-		Announcement:      client.AnnouncementOptions{Hold: timers.Hold.Duration, MaxHold: timers.MaxHold.Duration},
+		Announcement:      client.AnnouncementOptions{Hold: timers.Hold.Duration},
 		WrapHTTPTransport: recorder.WrapTransport,
 	})
 	if err != nil {

@@ -17,9 +17,6 @@ func listNotes(settings *scenario.Scenario) []string {
 	if hold := settings.Timers.Hold; hold.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("The hold of announcements was set to %v.", hold))
 	}
-	if maxHold := settings.Timers.MaxHold; maxHold.Duration > 0 {
-		notes = append(notes, fmt.Sprintf("The maximum hold of announcements was set to %v.", maxHold))
-	}
 	if settings.NeedsMachine() {
 		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
 	}

@@ -121,7 +121,7 @@ type Returns struct {
 type Timers struct {
 	// Hold is the delay from the last change of a burst to the release.
 	Hold Duration `toml:"hold"`
-	// MaxHold is the longest delay from the first change to the release.
+	// MaxHold has no effect. Older scenario files set it.
 	MaxHold Duration `toml:"max_hold"`
 }
 
