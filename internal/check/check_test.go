@@ -193,8 +193,8 @@ func TestShuffleTestDetectsOrderByActivity(t *testing.T) {
 
 func TestHistogramRanksUnfinishedAsInfinite(t *testing.T) {
 	var histogram Histogram
-	for seconds := range time.Duration(99) {
-		histogram.AddInterval(0, (seconds+1)*time.Second)
+	for seconds := range 99 {
+		histogram.AddInterval(0, time.Duration(seconds+1)*time.Second)
 	}
 	histogram.AddInterval(0, forever)
 	if median, highest := histogram.ComputeQuantile(0.5), histogram.ComputeQuantile(1); median < 50 || median > 52 || highest < 1e300 {

@@ -51,7 +51,6 @@ type deadline struct {
 func computeDeadline(start, timeout time.Duration, bounds []time.Duration, findCause func(time.Duration) cause) deadline {
 	result := deadline{at: start + timeout, blockedAt: forever}
 	var longest time.Duration
-	var blocked cause
 	from := start
 	for _, until := range removeDuplicates(append(bounds, forever)) {
 		if until <= from {
@@ -60,11 +59,7 @@ func computeDeadline(start, timeout time.Duration, bounds []time.Duration, findC
 		if from >= result.at {
 			break
 		}
-		previous := blocked
-		if blocked = findCause(from); blocked != "" {
-			if until == forever && blocked == causeSenderOffline {
-				blocked = cmp.Or(previous, blocked) // All devices are offline after the run.
-			}
+		if blocked := findCause(from); blocked != "" {
 			if result.blockedAt = min(result.blockedAt, from); until == forever {
 				result.at, result.cause = forever, blocked
 				break
@@ -163,7 +158,13 @@ func (d *delivery) computeArrivalDeadline(horizon time.Duration) deadline {
 	for _, outages := range d.accountOutages {
 		bounds = outages.appendBounds(bounds)
 	}
-	return computeDeadline(d.start, reachTimeout, bounds, func(at time.Duration) cause { return d.findCause(at, horizon) })
+	return computeDeadline(d.start, reachTimeout, bounds, func(at time.Duration) cause {
+		blocked := d.findCause(at, horizon)
+		if at >= d.end && blocked == causeSenderOffline {
+			return cmp.Or(d.findCause(d.end-1, horizon), blocked) // All devices are offline after the run.
+		}
+		return blocked
+	})
 }
 
 // findCause returns "" if the mail has a path at the given time.

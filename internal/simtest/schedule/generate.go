@@ -67,7 +67,7 @@ type generator struct {
 // names that the product passes to crashpoint.Reach.
 func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x76)), profile: profile, crashPoints: crashPoints}
-	g.addLine("settings seed=%d round_trip=%v sync_delay=%v", seed, pick[time.Duration](g, 10, 60, 60, 300)*time.Millisecond, pick[time.Duration](g, 0, 2, 20)*time.Millisecond)
+	g.addLine("settings seed=%d round_trip=%dms sync_delay=%dms", seed, pick(g, 10, 60, 60, 300), pick(g, 0, 2, 20))
 	for index := range 4 + g.IntN(3) {
 		g.relays = append(g.relays, fmt.Sprint("r", index))
 		if index == 0 && profile == ProfileReplicated {
