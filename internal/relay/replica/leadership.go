@@ -60,7 +60,7 @@ const (
 	// maxReadsPerRound is the capacity of the queue for the next round.
 	maxReadsPerRound = 1024
 	// maxReadDelay is how long a read on a busy leader waits to share the round of a write.
-	maxReadDelay = 8 * time.Millisecond
+	maxReadDelay = 20 * time.Millisecond
 )
 
 func newLeadership(ctx context.Context, term uint64) *leadership {

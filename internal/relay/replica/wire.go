@@ -4,13 +4,17 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"net"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/vostok/internal/network"
 )
@@ -40,8 +44,9 @@ const (
 	// as broken, and the limit on each step of its set-up.
 	peerTimeout = 3 * time.Second
 	// maxFrameBytes is above the largest group of transactions.
-	maxFrameBytes = 1 << 30
-	bufferBytes   = 64 << 10
+	maxFrameBytes         = 1 << 30
+	maxRetainedFrameBytes = 2 << 20
+	bufferBytes           = 64 << 10
 )
 
 // dialPeer opens a connection of the given kind to node id.
@@ -65,12 +70,14 @@ type channel struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
 	socket *timeoutConn
+	// input and output are reused for Raft messages.
+	input, output []byte
 }
 
 func newChannel(connection net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *channel {
 	socket := &timeoutConn{Conn: network.UseRawSystemCalls(connection), readTimeout: peerTimeout, writeTimeout: peerTimeout}
 	secured := secure(socket, config)
-	return &channel{bufio.NewReaderSize(secured, bufferBytes), bufio.NewWriterSize(secured, bufferBytes), socket}
+	return &channel{reader: bufio.NewReaderSize(secured, bufferBytes), writer: bufio.NewWriterSize(secured, bufferBytes), socket: socket}
 }
 
 // sendJSON writes value as one line.
@@ -88,13 +95,35 @@ func (c *channel) receiveJSON(value any) error {
 
 // writeMessage buffers message, preceded by its length.
 func (c *channel) writeMessage(message *raftpb.Message) error {
-	_, err := protodelim.MarshalTo(c.writer, message)
+	size := proto.Size(message)
+	frame := binary.AppendUvarint(slices.Grow(c.output[:0], size+binary.MaxVarintLen64), uint64(size))
+	frame, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(frame, message)
+	if err == nil {
+		_, err = c.writer.Write(frame)
+	}
+	if cap(frame) <= maxRetainedFrameBytes {
+		c.output = frame
+	}
 	return err
 }
 
 func (c *channel) receiveMessage() (*raftpb.Message, error) {
+	size, err := binary.ReadUvarint(c.reader)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxFrameBytes {
+		return nil, fmt.Errorf("a message has %d bytes, and the limit is %d", size, maxFrameBytes)
+	}
+	frame := slices.Grow(c.input[:0], int(size))[:size]
+	if cap(frame) <= maxRetainedFrameBytes {
+		c.input = frame
+	}
+	if _, err := io.ReadFull(c.reader, frame); err != nil {
+		return nil, err
+	}
 	message := &raftpb.Message{}
-	return message, protodelim.UnmarshalOptions{MaxSize: maxFrameBytes}.UnmarshalFrom(c.reader, message)
+	return message, proto.Unmarshal(frame, message)
 }
 
 // timeoutConn limits each single read and write. A timeout of 0 means none.

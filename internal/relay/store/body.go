@@ -50,10 +50,10 @@ func (s *Store) WriteBody(ctx context.Context, source io.Reader) (body Body, err
 	for length := ChunkBytes; length == ChunkBytes; {
 		if length, err = readChunk(source, buffer); err == nil && (length > 0 || body.ID == 0) {
 			var id BlobID
-			if err = s.Update(ctx, func(tx *Tx) (err error) {
+			if err = s.submitRequest(&request{ctx: ctx, isBulk: true, function: func(tx *Tx) (err error) {
 				id, err = tx.appendChunk(body.ID, buffer[:length])
 				return err
-			}); err == nil {
+			}}); err == nil {
 				body = Body{id, body.Size + int64(length)}
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"example.org/vostok/internal/relay/store/segment"
 )
@@ -93,10 +94,13 @@ func (d *Disk) addChanges(batch *pebble.Batch, record segment.Record) error {
 	if err != nil {
 		return err
 	}
-	const rowBytes = 48 // room for a location, and twice for the cursor and the position
-	if err := batch.SetRepr(append(make([]byte, 0, len(rows)+(len(blobs.added)+len(blobs.deleted)+4)*rowBytes), rows...)); err != nil {
-		return err
-	}
+	// Unlike SetRepr, this keeps the buffer that Pebble reuses.
+	err = visitBatch(rows, func(key []byte, written row) error {
+		if written.exists {
+			return batch.Set(key, written.value, nil)
+		}
+		return batch.Delete(key, nil)
+	})
 	payloadOffset := record.GetEnd().Offset - int64(len(blobs.payload))
 	for _, blob := range blobs.added {
 		location := segment.Location{File: segment.IdentifySegment(record.Start.Segment), Offset: payloadOffset + blob.offset, Size: blob.size}
@@ -110,6 +114,22 @@ func (d *Disk) addChanges(batch *pebble.Batch, record segment.Record) error {
 	}
 	d.damage.removeBlobs(blobs.deleted...)
 	return err
+}
+
+// visitBatch calls visit for each write in the encoded Pebble batch.
+func visitBatch(encoded []byte, visit func(key []byte, written row) error) error {
+	for reader := batchrepr.Read(encoded); ; {
+		kind, key, value, hasNext, err := reader.Next()
+		if !hasNext {
+			return err
+		}
+		if len(key) == 0 || kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindDelete {
+			return fmt.Errorf("a batch has the unsupported operation %s on a key of %d bytes", kind, len(key))
+		}
+		if err := visit(key, row{value, kind == pebble.InternalKeyKindSet}); err != nil {
+			return err
+		}
+	}
 }
 
 // A location row says where one node keeps a blob. It is not replicated.

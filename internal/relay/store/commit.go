@@ -41,6 +41,7 @@ var (
 //
 // Functions run one at a time and see all earlier writes. Those of one [Owner] run
 // in arrival order, and owners share the commit time equally.
+// While the store is busy, they wait up to 15 ms to share an fsync.
 // They run on the store's goroutine, so they must not block, use the network,
 // or call Update or View. If function returns an error or panics, or if ctx
 // ends before function starts, the transaction has no effect. Once function
@@ -114,6 +115,11 @@ func (s *Store) runCommitLoop() {
 		if len(current.members) == 0 {
 			continue
 		}
+		if s.overlay.byteCount < maxGroupBytes/2 {
+			s.requests.startCommit(current.members)
+		} else {
+			s.requests.startCommit(nil) // Waiting would save little, and limit the throughput.
+		}
 		changes, err := s.overlay.sealChanges()
 		s.committing, s.failure, current = current.members, cmp.Or(s.failure, err), group{}
 		switch {
@@ -173,7 +179,7 @@ func (s *Store) executeRequest(pending *request) {
 		return
 	}
 	tx := &Tx{overlay: s.overlay, space: s.disk.space}
-	tx.blobReader = blobReader{rows: uncachedReader{tx}, disk: s.disk, cache: s.blobs, uncommitted: s.overlay}
+	tx.blobReader = blobReader{rows: tx, disk: s.disk, cache: s.blobs, uncommitted: s.overlay}
 	previousBytes := s.overlay.byteCount
 	pending.err = s.callFunction(pending.function, tx)
 	if byteCount := s.overlay.byteCount - previousBytes; pending.err == nil && byteCount > MaxTransactionBytes {

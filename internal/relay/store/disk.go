@@ -44,6 +44,7 @@ type Disk struct {
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
 	files         *segment.Files
+	rowCache      *rowCache
 	gate          gate
 
 	// ctx ends when the Disk is closed, and intactRows also when rows are damaged.
@@ -68,8 +69,10 @@ type Disk struct {
 	cursor     cursor
 	// isReplicated is set if Raft, and not the Disk, decides where the log starts.
 	isReplicated bool
-	// flushedSegment is cursor.replayStart.Segment as of the last flush's start.
-	flushedSegment uint64
+	// flushedPosition is cursor.replayStart as of flushedAt, the start of the last
+	// flush that Pebble did not start by itself.
+	flushedPosition segment.Position
+	flushedAt       time.Time
 	// lastFlush is closed when the latest flush has ended. It is nil if rows have
 	// been written since that began.
 	lastFlush <-chan struct{}
@@ -94,6 +97,7 @@ func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 		written: newSignal(), fileMutex: newDiskMutex(), writeMutex: newDiskMutex(),
 		damage: damageList{blobs: map[BlobID]bool{}, found: newSignal(), rescan: newSignal()},
 	}
+	d.rowCache = newRowCache(d.memory.rowBytes)
 	d.space = &spaceMonitor{fs: d.fs, directory: directory}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.intactRows, d.cancelIntactRows = context.WithCancel(d.ctx)

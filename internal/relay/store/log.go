@@ -59,7 +59,7 @@ func (d *Disk) recoverLog(mode diskMode) (err error) {
 	if err != nil {
 		return err
 	}
-	d.isReplicated, d.flushedSegment = mode == modeNode || len(position) > 0, d.cursor.replayStart.Segment
+	d.isReplicated, d.flushedPosition, d.flushedAt = mode == modeNode || len(position) > 0, d.cursor.replayStart, time.Now()
 	var applyErr error
 	end, err := d.files.Recover(d.cursor.replayStart, func(record segment.Record) error {
 		if record.Kind == segment.KindChanges {
@@ -117,9 +117,18 @@ func (d *Disk) write(change func() error) error {
 // commitBatch writes batch with the cursor, and releases it. The caller holds
 // writeMutex.
 func (d *Disk) commitBatch(batch *pebble.Batch) error {
-	if err := errors.Join(batch.Set(cursorKey, d.cursor.encode(), nil), batch.Commit(pebble.NoSync)); err != nil {
+	d.rowCache.beginWrite()
+	err := visitBatch(batch.Repr(), func(key []byte, written row) error {
+		d.rowCache.recordWrite(key, written)
+		return nil
+	})
+	if err == nil {
+		err = errors.Join(batch.Set(cursorKey, d.cursor.encode(), nil), batch.Commit(pebble.NoSync))
+	}
+	if err != nil {
 		return fmt.Errorf("write rows: %w", err)
 	}
+	d.rowCache.endWrite()
 	d.lastFlush = nil
 	d.invalidateSnapshot()
 	return batch.Close()
@@ -146,14 +155,14 @@ func (d *Disk) applyRecord(record segment.Record, position []byte) error {
 		return err
 	}
 	d.written.notify()
-	if record.Start.Segment < d.flushedSegment+maxUnflushedSegments {
+	if record.Start.Segment < d.flushedPosition.Segment+maxUnflushedSegments {
 		return nil
 	}
 	return d.startFlush()
 }
 
 func (d *Disk) startFlush() (err error) {
-	d.flushedSegment = d.cursor.replayStart.Segment
+	d.flushedPosition, d.flushedAt = d.cursor.replayStart, time.Now()
 	d.lastFlush, err = d.db.AsyncFlush()
 	return err
 }

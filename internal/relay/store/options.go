@@ -65,7 +65,7 @@ func planMemory(options Options) memoryPlan {
 		// kept for reuse.
 		memTableBytes: cmp.Or(int(options.MemTableBytes), share),
 		blockBytes:    cmp.Or(int(options.CacheBytes), 3*share),
-		rowBytes:      share, referenceBytes: share, derivedBytes: 12 * share, blobBytes: 4 * share,
+		rowBytes:      2 * share, referenceBytes: share, derivedBytes: 12 * share, blobBytes: 3 * share,
 	}
 }
 

@@ -9,10 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	overlayDegree       = 16
-	maxCachedValueBytes = 4 << 10
-)
+const overlayDegree = 16
 
 // row is the state of one key.
 type row struct {
@@ -50,19 +47,14 @@ type overlay struct {
 	// layer is that of the group that is being executed, and sealed that of the
 	// group that is being committed.
 	layer
-	sealed    layer
-	committed pebbleReader
-	batch     pebble.Batch // reused by sealChanges
+	sealed layer
+	disk   *Disk
+	batch  pebble.Batch // reused by sealChanges
 	// keptBlobs has the lengths of the slices of blobs as of the last endTransaction.
 	keptBlobs struct{ addedCount, deletedCount, payloadBytes int }
 	// bodiesExpiredAt is the time of the last complete expireBodies.
 	bodiesExpiredAt time.Time
 
-	// cache holds the rows that transactions have read, and the absence of rows.
-	cache boundedMap[row]
-	// isTableCached spares writes a lookup in cache, which misses the CPU's caches,
-	// for the tables that transactions never read through it.
-	isTableCached [256]bool
 	// referenceCounts holds those of the blobs that transactions have changed.
 	referenceCounts    map[BlobID]uint64
 	maxReferenceCounts int
@@ -81,37 +73,23 @@ type undoRecord struct {
 	wasWritten bool // whether the overlay had the key
 }
 
-func newOverlay(committed pebbleReader, memory memoryPlan) *overlay {
+func newOverlay(disk *Disk) *overlay {
+	memory := disk.memory
 	const referenceCountBytes = 32
 	return &overlay{
-		committed: committed, layer: newLayer(), sealed: newLayer(), derivedBytes: memory.derivedBytes,
+		disk: disk, layer: newLayer(), sealed: newLayer(), derivedBytes: memory.derivedBytes,
 		referenceCounts: map[BlobID]uint64{}, maxReferenceCounts: memory.referenceBytes / referenceCountBytes,
-		cache: boundedMap[row]{maxBytes: memory.rowBytes, measure: func(cached row) int { return cap(cached.value) }},
 	}
 }
 
 // getRow returns a row whose value the caller owns.
-func (o *overlay) getRow(key []byte) (row, error) {
-	if cached, found := o.cache.get(string(key)); found {
-		return cached.clone(), nil
-	}
-	result, err := o.readRow(key)
-	if err == nil && len(result.value) <= maxCachedValueBytes {
-		o.isTableCached[key[0]] = true
-		o.cache.put(string(key), result.clone())
-	}
-	return result, err
-}
-
-// readRow is like getRow, but bypasses the cache.
-func (o *overlay) readRow(key []byte) (result row, err error) {
+func (o *overlay) getRow(key []byte, shouldCache bool) (row, error) {
 	for _, rows := range [...]*btreemap.BTreeMap[[]byte, row]{o.rows, o.sealed.rows} {
 		if _, written, found := rows.Get(key); found {
 			return written.clone(), nil
 		}
 	}
-	result.value, result.exists, err = o.committed.Get(key)
-	return result, err
+	return o.disk.getLatestRows().getRow(key, shouldCache)
 }
 
 func (r row) clone() row { return row{bytes.Clone(r.value), r.exists} }
@@ -135,10 +113,6 @@ func (o *overlay) putRow(key []byte, next row) {
 	_, previous, wasWritten := o.rows.ReplaceOrInsert(storedKey, stored)
 	o.undoLog = append(o.undoLog, undoRecord{keyedRow{storedKey, previous}, wasWritten})
 	o.byteCount += len(key) + len(next.value)
-	// Rows that are written and never read take no room in the cache.
-	if o.isTableCached[key[0]] && o.cache.contains(string(storedKey)) {
-		o.cache.put(string(storedKey), stored.clone())
-	}
 }
 
 // endTransaction keeps or undoes the writes since its last call.
@@ -157,7 +131,7 @@ func (o *overlay) rollBack() {
 		if bytes.HasPrefix(record.key, NewKey(tableBlobReferences)) {
 			delete(o.referenceCounts, parseBlobKey(record.key))
 		}
-		if o.cache.remove(string(record.key)); record.wasWritten {
+		if record.wasWritten {
 			o.rows.ReplaceOrInsert(record.key, record.row)
 		} else {
 			o.rows.Delete(record.key)
@@ -173,7 +147,7 @@ type visitFunc = func(key, value []byte) (more bool, err error)
 // scanRows merges the overlay, as it is now, into a scan of the database.
 func (o *overlay) scanRows(lower, upper []byte, visit visitFunc) error {
 	return o.mergeScan(lower, upper, visit, func(visit visitFunc) error {
-		return o.sealed.mergeScan(lower, upper, visit, func(visit visitFunc) error { return o.committed.Scan(lower, upper, visit) })
+		return o.sealed.mergeScan(lower, upper, visit, func(visit visitFunc) error { return o.disk.getRows().Scan(lower, upper, visit) })
 	})
 }
 

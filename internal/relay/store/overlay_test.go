@@ -15,7 +15,6 @@ import (
 func TestTransactionReadsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := openTestStore(t, vfs.NewMem())
-		s.overlay.cache.maxBytes = 6 * cacheEntryOverhead // so that it evicts
 		committed, indexes := map[int]uint64{}, rapid.IntRange(0, 12)
 		var sealedChanges []byte
 		for range 5 {

@@ -12,11 +12,17 @@ import (
 // ahead of the others' shares.
 const urgentAdvance = 10 * time.Millisecond
 
+// busyCommitInterval separates the commits of a store whose requests overlap, unless one
+// is urgent. A commit costs each node about 0.4 ms of CPU time, whatever its size.
+const busyCommitInterval = 15 * time.Millisecond
+
 // request is one call of Update.
 type request struct {
-	ctx       context.Context
-	maxDelay  time.Duration
-	isUrgent  bool
+	ctx      context.Context
+	maxDelay time.Duration
+	isUrgent bool
+	// isBulk is set for a request that fills a group by itself.
+	isBulk    bool
 	function  func(*Tx) error
 	callbacks []func()
 	err       error
@@ -57,8 +63,10 @@ type requestQueue struct {
 	// sweepCount is the size of flows at which idle ones are dropped.
 	sweepCount int
 	// dueAt is when a group must start. It is valid while count is positive.
-	dueAt    time.Time
-	isClosed bool
+	dueAt time.Time
+	// nextCommitAt is the earliest dueAt of an ordinary request.
+	nextCommitAt time.Time
+	isClosed     bool
 }
 
 func newRequestQueue() *requestQueue {
@@ -73,6 +81,9 @@ func (q *requestQueue) push(pending *request) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !pending.isUrgent && !pending.isBulk && dueAt.Before(q.nextCommitAt) {
+		dueAt = q.nextCommitAt
+	}
 	current := q.findFlow(key)
 	if pending.flow = current; current.first == nil {
 		current.first = pending
@@ -145,6 +156,24 @@ func (q *requestQueue) charge(served *request, cost time.Duration) {
 	}
 }
 
+// startCommit makes later requests wait for each other if this group shows that there
+// are several callers. A lone caller is never delayed.
+func (q *requestQueue) startCommit(members []*request) {
+	var nextCommitAt time.Time
+	waitingCount := 0
+	for _, member := range members {
+		if member.maxDelay <= 0 {
+			waitingCount++
+		}
+	}
+	if waitingCount > 1 {
+		nextCommitAt = time.Now().Add(busyCommitInterval)
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.nextCommitAt = nextCommitAt
+}
+
 // isDue reports whether a request wants no further delay.
 func (q *requestQueue) isDue() bool {
 	q.mutex.Lock()
@@ -163,7 +192,7 @@ func (q *requestQueue) waitUntilDue() bool {
 			return false
 		case count == 0:
 			<-q.wake
-		case dueAt.IsZero() || count >= maxGroupRequests:
+		case !dueAt.After(time.Now()) || count >= maxGroupRequests:
 			return true
 		default:
 			select {

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// scrubBytesPerSecond is the scrubber's average rate, which takes about 0.02%
+	// scrubBytesPerSecond is the scrubber's average rate, which takes about 0.005%
 	// of a core. The least interval between its passes grows from
 	// minScrubInterval after a start to steadyScrubInterval.
-	scrubBytesPerSecond                                     = 256 << 10
+	scrubBytesPerSecond                                     = 64 << 10
 	minScrubInterval, steadyScrubInterval, maxScrubInterval = time.Minute, 15 * time.Minute, 24 * time.Hour
 	// The scrubber pauses after each scrubStepBytes, so that it leaves the disk to
 	// the relay's work.
@@ -146,25 +146,32 @@ func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
 }
 
 // scrubLog makes the store independent of a damaged log, whose changes it still has
-// in memory. On one node it always flushes, which bounds what later damage can cost.
+// in memory. On one node it also flushes, which bounds what later damage can cost.
 func (d *Disk) scrubLog(progress func(byteCount int64) error) error {
 	d.writeMutex.lock()
-	start, end, isReplicated := d.cursor.logStart.Position, d.log.GetEnd(), d.isReplicated
+	start, replayStart, end, isReplicated, flushedAt := d.cursor.logStart.Position, d.flushedPosition, d.log.GetEnd(), d.isReplicated, d.flushedAt
 	d.writeMutex.unlock()
 	if !isReplicated {
-		start = segment.Position{Segment: end.Segment}
+		start = replayStart
 	}
 	_, err := d.files.Scan(start, end, func(record segment.Record) error { return progress(int64(len(record.Data))) })
-	if current, _ := d.GetLogStart(); errors.Is(err, ErrCorrupt) && (!isReplicated || current.Position == start) {
+	if errors.Is(err, ErrCorrupt) && d.needsLogFrom(start) {
 		d.logger.Warn("the log is damaged; continuing in a new segment", "error", err)
 		err = d.releaseLog()
 	} else if errors.Is(err, ErrCorrupt) {
 		err = nil // The collector has removed what was being read.
 	}
-	if err != nil || isReplicated {
+	if err != nil || isReplicated || time.Since(flushedAt) < steadyScrubInterval/2 {
 		return err
 	}
 	return d.flush()
+}
+
+// needsLogFrom reports whether a start would read the log from position.
+func (d *Disk) needsLogFrom(position segment.Position) bool {
+	d.writeMutex.lock()
+	defer d.writeMutex.unlock()
+	return d.isReplicated && position == d.cursor.logStart.Position || !d.isReplicated && position == d.flushedPosition
 }
 
 // Verify reads all tables and blobs from their files, and checks that blobs and

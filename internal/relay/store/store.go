@@ -74,7 +74,7 @@ func Open(directory string, options Options) (*Store, error) {
 func (d *Disk) NewStore(log Log) *Store {
 	s := &Store{
 		disk: d, log: log, logger: d.logger, blobs: newBlobCache(d.memory.blobBytes),
-		requests: newRequestQueue(), commitResult: make(chan error, 1), stopped: make(chan struct{}), overlay: newOverlay(d.getRows(), d.memory),
+		requests: newRequestQueue(), commitResult: make(chan error, 1), stopped: make(chan struct{}), overlay: newOverlay(d),
 	}
 	go s.runCommitLoop()
 	return s

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -430,4 +431,22 @@ func TestOverlappingGroupsSeeEachOtherAndFailTogether(t *testing.T) {
 	if rows := readRows(t, s); confirmedCount < 2 || len(rows) != confirmedCount || slices.Contains(results[confirmedCount:], nil) {
 		t.Fatalf("the transactions returned %v, and the rows are %v", results, rows)
 	}
+}
+
+func TestBusyStoreSharesCommitsAndALoneCallerNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openTestStore(t, vfs.NewMem())
+		increment := func(tx *Tx) error { return incrementRow(tx, 0) }
+		measureDelay := func(update func(context.Context, func(*Tx) error) error) time.Duration {
+			start := time.Now()
+			requireNoError(t, update(t.Context(), increment))
+			return time.Since(start)
+		}
+		updateAsOneGroup(t, s, []func(*Tx) error{increment, increment})
+		delays := []time.Duration{measureDelay(s.Update), measureDelay(s.Update)}
+		updateAsOneGroup(t, s, []func(*Tx) error{increment, increment})
+		if delays = append(delays, measureDelay(s.UpdateUrgently)); !slices.Equal(delays, []time.Duration{busyCommitInterval, 0, 0}) {
+			t.Fatalf("the delays are %v, expected one only for the first ordinary update after a shared commit", delays)
+		}
+	})
 }

@@ -14,7 +14,7 @@ type Tx struct {
 
 // Get implements Reader.
 func (tx *Tx) Get(key []byte) (value []byte, found bool, err error) {
-	result, err := tx.overlay.getRow(key)
+	result, err := tx.overlay.getRow(key, true)
 	return result.value, result.exists, err
 }
 
@@ -25,7 +25,7 @@ func (tx *Tx) BypassCache() Reader { return uncachedReader{tx} }
 type uncachedReader struct{ *Tx }
 
 func (r uncachedReader) Get(key []byte) (value []byte, found bool, err error) {
-	result, err := r.overlay.readRow(key)
+	result, err := r.overlay.getRow(key, false)
 	return result.value, result.exists, err
 }
 

@@ -9,6 +9,13 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/vostok/internal/relay/counter"
+)
+
+var (
+	pebbleReadCount = counter.New("pebble_reads", "Reads of one row that no cache or filter answered.")
+	pebbleScanCount = counter.New("pebble_scans", "Scans of rows.")
 )
 
 // Reader reads one consistent state. It is valid only inside the function that
@@ -66,13 +73,13 @@ func (s *Store) view(ctx context.Context, needsConfirmation bool, function func(
 	}
 	current := s.disk.acquireSnapshot()
 	defer current.release()
-	rows := pebbleReader{current.state, s.disk}
+	rows := cachedReader{pebbleReader{current.state, s.disk}, current.version}
 	return function(viewReader{rows, blobReader{rows: rows, disk: s.disk, cache: s.blobs}})
 }
 
 // viewReader implements Reader on a snapshot.
 type viewReader struct {
-	pebbleReader
+	cachedReader
 	blobReader
 }
 
@@ -80,6 +87,7 @@ type viewReader struct {
 // writes share.
 type snapshot struct {
 	state      *pebble.Snapshot
+	version    version
 	references atomic.Int32
 }
 
@@ -93,7 +101,8 @@ func (d *Disk) acquireSnapshot() *snapshot {
 	d.snapshotMutex.Lock()
 	defer d.snapshotMutex.Unlock()
 	if d.snapshot == nil {
-		d.snapshot = &snapshot{state: d.db.NewSnapshot()}
+		d.snapshot = &snapshot{version: d.rowCache.getVersion()}
+		d.snapshot.state = d.db.NewSnapshot()
 		d.snapshot.references.Store(1)
 	}
 	d.snapshot.references.Add(1)
@@ -137,6 +146,7 @@ func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) (b
 	if upper != nil && bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
+	pebbleScanCount.Add(1)
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return r.describeError(err)

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Each transaction moves a token to another key. Views of any age must find it exactly
+// where their counter says, while the cache evicts and filters are built.
+func TestConcurrentViewsSeeOneVersionThroughTheCache(t *testing.T) {
+	const moveCount, keyCount = 3000, 200
+	s := must(Open("store", Options{FS: vfs.NewMem(), MemoryBytes: 24 * 4096, CacheBytes: 1 << 20, MemTableBytes: 1 << 20}))
+	counterKey := NewKey(tableTest + 1)
+	locateToken := func(move uint64) Key { return buildTestKey(int(move % keyCount * (1 + move/1000))) }
+	checkToken := func(reader Reader, random *rand.Rand) (move uint64, err error) {
+		move, err = GetUint(reader, counterKey)
+		for range 20 {
+			key, expected := locateToken(move+uint64(random.IntN(3)*random.IntN(keyCount))), uint64(0)
+			if string(key) == string(locateToken(move)) {
+				expected = move
+			}
+			if actual := must(GetUint(reader, key)); actual != expected {
+				t.Errorf("after move %d, key %x has %d, expected %d", move, key, actual, expected)
+			}
+		}
+		return move, err
+	}
+	var readers sync.WaitGroup
+	for seed := range uint64(3) {
+		readers.Go(func() {
+			for random, move := rand.New(rand.NewPCG(seed, 0)), uint64(0); move < moveCount && !t.Failed(); {
+				if err := s.View(t.Context(), func(reader Reader) (err error) { move, err = checkToken(reader, random); return err }); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	random := rand.New(rand.NewPCG(0, 1))
+	for range moveCount {
+		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+			move, err := checkToken(tx, random)
+			tx.Delete(locateToken(move))
+			tx.SetUint(locateToken(move+1), move+1)
+			tx.SetUint(counterKey, move+1)
+			return err
+		}))
+	}
+	readers.Wait()
+	requireNoError(t, s.Close())
+}
+
+func TestFilterAnswersForAbsentKeysOfItsVersions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openTestStore(t, vfs.NewMem())
+		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return errors.Join(incrementRow(tx, 0), incrementRow(tx, 1)) }))
+		requireNoError(t, s.View(t.Context(), func(earlier Reader) error {
+			requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+				tx.Delete(buildTestKey(0))
+				return nil
+			}))
+			for index := range minAbsentReads {
+				must(GetUint(viewReader{cachedReader: s.disk.getLatestRows()}, buildTestKey(100+index)))
+			}
+			synctest.Wait()
+			if value := must(GetUint(earlier, buildTestKey(0))); value != 1 {
+				t.Errorf("an earlier view reads %d for a row that was deleted later, expected 1", value)
+			}
+			return nil
+		}))
+		answeredCount := 0
+		for index := range 1000 {
+			if cached, found := s.disk.rowCache.find(buildTestKey(1000+index), s.disk.rowCache.getVersion()); found && !cached.exists {
+				answeredCount++
+			}
+		}
+		if value := must(GetUint(viewReader{cachedReader: s.disk.getLatestRows()}, buildTestKey(1))); value != 1 || answeredCount < 990 {
+			t.Errorf("a present row is %d, and %d of 1000 absent ones need no read; expected 1 and at least 990", value, answeredCount)
+		}
+	})
+}
