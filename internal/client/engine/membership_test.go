@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
@@ -220,6 +224,31 @@ func TestSyncAcknowledgesOverItsIMAPConnection(t *testing.T) {
 	})
 	if err != nil || progress.Acknowledged.UID == 0 {
 		t.Errorf("progress is %+v, error %v", progress, err)
+	}
+}
+
+func TestOnlineDeviceSubmitsOverItsIMAPConnection(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	var tunneledCount atomic.Int32
+	alice.Submitter.Tunnel = func(ctx context.Context, owner profile.Address, method, target string, body []byte) (int, []byte, error) {
+		status, content, err := alice.Tunnels.Call(ctx, owner, method, target, body)
+		if status == http.StatusOK {
+			tunneledCount.Add(1)
+		}
+		return status, content, err
+	}
+	alice.startRun()
+	login, recipients := alice.getFirstLogin(), []profile.Address{bob.getFirstLogin().Address}
+	for name, raw := range map[string][]byte{"cleartext": []byte("Subject: a\r\n\r\nb\r\n"), "foreign From": relaytest.NewMail(t, recipients[0])} {
+		if _, err := alice.Submitter.Submit(t.Context(), login, recipients, raw); !errors.Is(err, submit.ErrRefused) {
+			t.Errorf("%s: Submit returned %v", name, err)
+		}
+	}
+	_, err := alice.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	requireNoError(t, err)
+	relays.WaitUntil("the message is submitted", func() bool { return len(listEvents[chat.MessageSubmitted](alice)) > 0 })
+	if bob.syncAndExpectInbox("1"); tunneledCount.Load() != 3 {
+		t.Errorf("%d mails went through the tunnel, expected 3", tunneledCount.Load())
 	}
 }
 

@@ -44,25 +44,32 @@ func (t *Tunnels) Add(session *Session) {
 	}
 }
 
-func (t *Tunnels) findSession(request *http.Request) *Session {
-	user, _, _ := request.BasicAuth()
-	if address.Address(user).Domain() != request.URL.Host || request.ContentLength > maxTunneledSize || !t.IsEligible(request) {
-		return nil
-	}
+func (t *Tunnels) findSession(owner address.Address) *Session {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, session := range slices.Backward(t.sessions) {
-		if session.owner.String() == user && !session.isBusy.Load() {
+		if session.owner == owner && !session.isBusy.Load() {
 			return session
 		}
 	}
 	return nil
 }
 
+// Call sends a request over a session of owner, and fails if there is none.
+func (t *Tunnels) Call(ctx context.Context, owner address.Address, method, target string, body []byte) (status int, content []byte, err error) {
+	session := t.findSession(owner)
+	if session == nil {
+		return 0, nil, errors.New("no IMAP session is open")
+	}
+	return session.callAPI(ctx, method, target, body)
+}
+
 // RoundTrip implements http.RoundTripper.
 func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
-	session := t.findSession(request)
-	if session == nil || (request.Body != nil && request.GetBody == nil) {
+	user, _, _ := request.BasicAuth()
+	session := t.findSession(address.Address(user))
+	if session == nil || session.owner.Domain() != request.URL.Host || request.ContentLength > maxTunneledSize || !t.IsEligible(request) ||
+		(request.Body != nil && request.GetBody == nil) {
 		return t.Fallback.RoundTrip(request)
 	}
 	body := []byte{}

@@ -98,6 +98,7 @@ func New(options Options) *Profile {
 	}
 	c.API = api.NewClient(skippingTransport{transport})
 	c.Submitter = submit.New(c.Network)
+	c.Submitter.Tunnel = c.Tunnels.Call
 	return c
 }
 

@@ -12,6 +12,7 @@ import (
 	"net/textproto"
 	"slices"
 	"strings"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -51,6 +52,8 @@ type session struct {
 	canPipeline, canChunk bool
 	// windowSize is the number of mails that may await their replies.
 	windowSize int
+	// usedAt is the end of the last batch.
+	usedAt time.Time
 }
 
 func openSession(ctx context.Context, connection net.Conn, login api.Credentials) (*session, error) {

@@ -31,8 +31,9 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 		Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger, TLSConfig: set.gate.LimitHandshakes(s.tlsConfig),
 		LookupTXT: s.options.Network.LookupTXT, MaxMessageBytes: limits.MessageBytes, HandlePostmasterMail: set.shutdown.HandleMail,
 	}
-	apiHandler := s.buildAPIHandler(set)
 	submissionServer := smtpd.NewSubmission(smtpOptions)
+	set.routes = append(set.routes, httpd.MessagesAPI{Submit: submissionServer.SubmitMessage}.ListRoutes()...)
+	apiHandler := s.buildAPIHandler(set)
 	imapDependencies := imapd.Dependencies{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
 		MaxMessageBytes: limits.MessageBytes, QuotaBytes: limits.ChatQuotaBytes, ServerMetadata: s.buildServerMetadata(),

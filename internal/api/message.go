@@ -1,0 +1,25 @@
+package api
+
+import "example.org/vostok/internal/address"
+
+// PathMessages takes one small mail with POST. On an open IMAP connection, that spares the relay
+// the TLS handshake and the login of an SMTP connection.
+const PathMessages = PathPrefix + "/messages"
+
+// The limits of a MessageRequest. The size is in bytes.
+const (
+	MaxMessageRequestSize       = 16 << 10
+	MaxMessageRequestRecipients = 32
+)
+
+// MessageRequest is the body of POST PathMessages.
+type MessageRequest struct {
+	Recipients []address.Address `json:"recipients"`
+	Message    []byte            `json:"message"`
+}
+
+// MessageResult is the reply that SMTP submission would give to the content of the mail.
+type MessageResult struct {
+	Code int    `json:"code"`
+	Text string `json:"text"`
+}

@@ -1,0 +1,37 @@
+package submit
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+// Tunnel sends an API request on a connection of owner that is open anyway. It fails if there is none.
+type Tunnel func(ctx context.Context, owner address.Address, method, target string, body []byte) (status int, content []byte, err error)
+
+// submitThroughTunnel returns false if mail has to go by SMTP, though the relay may have accepted it.
+func (s *Submitter) submitThroughTunnel(ctx context.Context, owner address.Address, mail Mail) (Result, bool) {
+	if s.Tunnel == nil || len(mail.Raw) > api.MaxMessageRequestSize || len(mail.Recipients) > api.MaxMessageRequestRecipients {
+		return Result{}, false
+	}
+	body, err := json.Marshal(api.MessageRequest{Recipients: mail.Recipients, Message: mail.Raw})
+	if err != nil {
+		return Result{}, false
+	}
+	var reply api.MessageResult
+	status, content, err := s.Tunnel(ctx, owner, http.MethodPost, api.PathMessages, body)
+	if err != nil || status != http.StatusOK || json.Unmarshal(content, &reply) != nil {
+		return Result{}, false
+	}
+	switch reply.Code / 100 {
+	case 2:
+		return Result{Reply: reply.Text}, true
+	case 4, 5:
+		_, err = classifyReply(&replyError{reply.Code, reply.Text})
+		return Result{Err: err}, true
+	}
+	return Result{}, false
+}
