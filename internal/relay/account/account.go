@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -113,8 +114,10 @@ type Service struct {
 	domain string
 	hasher *hasher
 
-	clients      clientLocks
-	formatAdvice func(store.Reader) (string, error)
+	clients       clientLocks
+	logins        loginCache
+	moveStepCount atomic.Int32
+	formatAdvice  func(store.Reader) (string, error)
 
 	createHooks []func(*store.Tx, *Account) error
 	stateHooks  []func(*store.Tx, address.Address)
@@ -178,7 +181,7 @@ func (s *Service) Register(ctx context.Context, owner address.Address, password 
 }
 
 func (s *Service) insertAccount(tx *store.Tx, account Account) error {
-	_, found, err := s.Get(tx, account.Address)
+	_, found, err := s.Get(tx.BypassCache(), account.Address)
 	if err != nil {
 		return err
 	}
@@ -191,6 +194,7 @@ func (s *Service) insertAccount(tx *store.Tx, account Account) error {
 		}
 	}
 	putAccount(tx, account)
+	s.logins.recordChange(tx, account, true)
 	tx.OnCommit(func() { signUpCount.Add(1) })
 	return tx.AddUint(buildCountKey(account.State), 1)
 }
@@ -257,6 +261,7 @@ func (s *Service) modifyAccount(tx *store.Tx, owner address.Address, modify func
 	previous := account
 	modify(&account)
 	putAccount(tx, account)
+	s.logins.recordChange(tx, account, false)
 	if account.State == previous.State && account.Restriction == previous.Restriction {
 		for _, hook := range s.loginHooks {
 			hook(tx, account)

@@ -54,13 +54,7 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 	if err := s.gate.AdmitLogin(ctx); err != nil {
 		return Account{}, err
 	}
-	var found bool
-	// A login says nothing about what is current, so it needs no Raft round. An
-	// account that a stale node lacks is found by the transaction of the sign-up.
-	err = s.store.ViewLocal(ctx, func(reader store.Reader) (err error) {
-		account, found, err = s.Get(reader, owner)
-		return err
-	})
+	account, found, err := s.findAccount(ctx, owner)
 	if err != nil {
 		return Account{}, err
 	}
@@ -92,8 +86,12 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 }
 
 // CheckAccess returns an error that matches ErrDenied if owner could no longer log
-// in. A connection calls it before it acts for an account that has logged in earlier.
+// in. A connection calls it before it acts for an account that has logged in to this
+// Service earlier, which usually takes no read.
 func (s *Service) CheckAccess(reader store.Reader, owner address.Address) error {
+	if !s.logins.mayBeDenied(owner) {
+		return nil
+	}
 	account, found, err := s.Get(reader, owner)
 	switch {
 	case err != nil:
@@ -154,7 +152,7 @@ func (s *Service) signUp(ctx context.Context, owner address.Address, password st
 	if unlock(); err != nil {
 		return Account{}, err
 	}
-	return account, s.store.Update(ctx, func(tx *store.Tx) error {
+	return account, s.UpdateForMove(ctx, func(tx *store.Tx) error {
 		// The address may belong to an account that damage has erased.
 		if loss, err := store.GetLoss(tx); err != nil {
 			return err

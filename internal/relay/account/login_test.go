@@ -64,10 +64,10 @@ func TestLoginReplacesTheFastHashOfAPassphrase(t *testing.T) {
 		return nil
 	})
 	for range 2 {
+		f.SimulatePowerLoss()
 		if err := f.Accounts.Authenticate(t.Context(), alice, passphrase); err != nil {
 			t.Fatal(err)
 		}
-		f.SimulatePowerLoss()
 	}
 	f.View(func(reader store.Reader) error {
 		value, _, err := reader.Get(key)

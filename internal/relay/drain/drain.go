@@ -170,7 +170,7 @@ func (s *Service) stopForwarding(tx *store.Tx, current *state) error {
 
 // update lets modify change the drain of an account that is not retired.
 func (s *Service) update(ctx context.Context, owner address.Address, modify func(*store.Tx, *state) error) error {
-	return s.options.Store.Update(ctx, func(tx *store.Tx) error {
+	return s.options.Accounts.UpdateForMove(ctx, func(tx *store.Tx) error {
 		if err := s.checkNotRetired(tx, owner); err != nil {
 			return err
 		}

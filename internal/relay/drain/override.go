@@ -92,3 +92,9 @@ func (s *Service) NeedsSignedUpdates(tx *store.Tx, owner address.Address) (bool,
 	current, err := s.loadState(tx, owner)
 	return err == nil && current.isOverride, err
 }
+
+// HasOverrides implements mailbox.Forwarder.
+func (s *Service) HasOverrides(tx *store.Tx) (bool, error) {
+	count, err := store.GetUint(tx, store.NewKey(tableOverrideCount))
+	return count > 0, err
+}

@@ -20,7 +20,7 @@ const (
 	tableTimers
 	tableActiveCount
 	tableBacklogCount
-	_ // Store format 2 counted overrides here.
+	tableOverrideCount
 )
 
 // A row of version 2 ends after the cursors of the targets.
@@ -54,7 +54,7 @@ type state struct {
 	isOverride bool
 
 	// The counters include the state as it was loaded or last saved.
-	isCountedActive, isCountedBacklog bool
+	isCountedActive, isCountedBacklog, isCountedOverride bool
 }
 
 // target is one forwarding address. The messages with a UID in
@@ -199,7 +199,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	version := store.SelectVersion(value, untrackedRowVersion, rowVersion)
 	row := store.NewDecoder(value, version)
 	result := &state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), isCountedBacklog: row.ReadBool(), isOverride: row.ReadBool()}
-	result.isCountedActive = result.isActive()
+	result.isCountedActive, result.isCountedOverride = result.isActive(), result.isOverride
 	for range row.ReadCount() {
 		result.targets = append(result.targets, target{
 			address: address.Address(row.ReadString()), backlogNext: uint32(row.ReadUint()), backlogEnd: uint32(row.ReadUint()),
@@ -229,6 +229,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 func (s *Service) saveState(tx *store.Tx, current *state) error {
 	err := errors.Join(
 		updateCount(tx, tableActiveCount, &current.isCountedActive, current.isActive()),
+		updateCount(tx, tableOverrideCount, &current.isCountedOverride, current.isOverride),
 		updateCount(tx, tableBacklogCount, &current.isCountedBacklog, current.hasBacklog()))
 	row := store.NewEncoder(rowVersion).PutUint(uint64(current.version)).PutTime(current.endsAt).
 		PutBool(current.isCountedBacklog).PutBool(current.isOverride).PutUint(uint64(len(current.targets)))

@@ -30,7 +30,7 @@ func (h *Handler) putAccount(request *http.Request, owner address.Address) (any,
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
 	var status mailbox.Status
-	err = h.options.Store.Update(request.Context(), func(tx *store.Tx) (err error) {
+	err = h.options.Accounts.UpdateForMove(request.Context(), func(tx *store.Tx) (err error) {
 		if err = h.linkDevices(tx, owner, body.Devices); err == nil {
 			status, err = h.options.Mailboxes.GetStatus(tx, owner)
 		}

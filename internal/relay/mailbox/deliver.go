@@ -76,6 +76,7 @@ type delivery struct {
 	isUpload, isLocalOnly bool
 	// isJournalFull makes slices go to runs at once.
 	isJournalFull bool
+	hasOverrides  bool
 	now           time.Time // on the expiry clock
 
 	// The fields for the current message. entry lacks what differs by recipient.
@@ -96,6 +97,8 @@ type delivery struct {
 	unusedReferences int
 
 	journalRow []byte
+	// journaled has the slot of the mailbox for each entry of journalRow.
+	journaled []*journalSlot
 	// firstDrainedUIDs has the first UID of each draining mailbox that the Forwarder
 	// has not been told of.
 	firstDrainedUIDs map[*state]uint32
@@ -120,13 +123,21 @@ func (s *Service) newDelivery(tx *store.Tx, messages []envelope.Envelope) *deliv
 	}
 }
 
-func (d *delivery) run() ([][]envelope.Result, error) {
+func (d *delivery) run() (_ [][]envelope.Result, err error) {
 	recipientCount := 0
 	for _, message := range d.messages {
 		if recipientCount += len(message.Recipients); message.IsSliced() &&
 			(len(message.KeyPackets) != len(message.Recipients) || slices.ContainsFunc(message.KeyPackets, isEmpty)) {
 			return nil, errors.New("sliced envelope lacks a key packet for some recipient")
 		}
+	}
+	if d.forwarder != nil {
+		if d.hasOverrides, err = d.forwarder.HasOverrides(d.tx); err != nil {
+			return nil, err
+		}
+	}
+	if len(d.messages) > 0 && d.messages[0].IsSliced() {
+		d.appended[envelope.Update], d.journaled = make([]address.Address, 0, recipientCount), make([]*journalSlot, 0, recipientCount)
 	}
 	results, unassigned := make([][]envelope.Result, len(d.messages)), make([]envelope.Result, recipientCount)
 	d.journalRow, d.journalBuffer = d.journalBuffer[:0], nil // The hooks may start another delivery.
@@ -211,7 +222,7 @@ func (d *delivery) deliverToRecipient(index int) (_ *state, result envelope.Resu
 		return nil, result, err
 	}
 	if message.IsSliced() {
-		if current.isDraining && d.forwarder != nil && !message.IsForwarded && message.SourceDomain != d.accounts.Domain() {
+		if current.isDraining && d.hasOverrides && !message.IsForwarded && message.SourceDomain != d.accounts.Domain() {
 			if needsSignature, err := d.forwarder.NeedsSignedUpdates(d.tx, current.owner); err != nil || needsSignature {
 				return nil, envelope.NewResult(envelope.CodeSendWhole, "4.6.0 mailbox takes updates only as signed messages"), err
 			}
@@ -343,7 +354,7 @@ func (d *delivery) appendEntry(current *state, index int) error {
 	}
 	d.entryBuffer = d.entry.appendEntry(d.entryBuffer[:0])
 	d.journalRow = append(binary.AppendUvarint(appendField(d.journalRow, current.owner.Local()), uint64(len(d.entryBuffer))), d.entryBuffer...)
-	current.nextUID, current.tailLength = current.nextUID+1, current.tailLength+1
+	current.nextUID, current.tailLength, d.journaled = current.nextUID+1, current.tailLength+1, append(d.journaled, &current.slot)
 	return current.addUsage(d.tx, &d.entry, 1)
 }
 
@@ -425,9 +436,9 @@ func (d *delivery) writeJournalRow() error {
 		d.tx.OnCommit(func() { signal(grown) })
 	}
 	journalRowCount.Add(1)
-	row := bytes.Clone(d.journalRow)
-	d.journalRow = d.journalRow[:0]
-	return d.journal.appendRow(d.tx, row)
+	err := d.journal.appendRow(d.tx, bytes.Clone(d.journalRow), d.journaled)
+	d.journalRow, d.journaled = d.journalRow[:0], d.journaled[:0]
+	return err
 }
 
 // finish runs the hooks last, because they may deliver to the same mailboxes.

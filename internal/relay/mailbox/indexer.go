@@ -118,7 +118,7 @@ func (s *Service) indexMailboxes(tx *store.Tx, locals []string) (remaining []str
 			return nil, err
 		}
 		writtenCount, err := s.writeTail(tx, current, maxIndexedEntries)
-		if err == nil && writtenCount == maxIndexedEntries {
+		if err == nil && writtenCount == maxIndexedEntries && !current.isRowExact {
 			return locals[index:], nil
 		}
 		if entryCount += writtenCount; err == nil {

@@ -65,8 +65,14 @@ type tailEntry struct {
 	start, length uint32
 }
 
+// journalSlot remembers a mailbox's index in one generation, which spares its later
+// entries a lookup that misses the CPU's caches.
+type journalSlot struct{ generationID, mailbox uint32 }
+
 // generation is consecutive rows of the journal, with their entries by mailbox.
 type generation struct {
+	// id is not zero, and differs among the generations of a journalCache.
+	id            uint32
 	firstSequence uint64
 	startedAt     time.Time
 	isSealed      bool
@@ -79,15 +85,15 @@ type generation struct {
 	byteCount int
 }
 
-func newGeneration(firstSequence uint64) *generation {
-	return &generation{firstSequence: firstSequence, startedAt: time.Now(), mailboxes: map[string]uint32{}}
+func newGeneration(id uint32, firstSequence uint64) *generation {
+	return &generation{id: id, firstSequence: firstSequence, startedAt: time.Now(), mailboxes: map[string]uint32{}}
 }
 
 func (g *generation) getNextSequence() uint64 { return g.firstSequence + uint64(len(g.rows)) }
 
-// addRow keeps row.
-func (g *generation) addRow(row []byte) error {
-	const entryBytes, mailboxBytes = 24, 64
+// addRow keeps row. slots is nil, or has an element for each entry.
+func (g *generation) addRow(row []byte, slots []*journalSlot) error {
+	const entryBytes = 24
 	if len(row) == 0 || row[0] != journalVersion {
 		return fmt.Errorf("journal row %d does not have version %d", g.getNextSequence(), journalVersion)
 	}
@@ -99,10 +105,14 @@ func (g *generation) addRow(row []byte) error {
 			g.removeLastRow()
 			return fmt.Errorf("journal row %d is truncated", g.getNextSequence())
 		}
-		mailbox, found := g.mailboxes[string(local)]
-		if rest = afterEntry; !found {
-			mailbox, g.heads, g.byteCount = uint32(len(g.heads)), append(g.heads, 0), g.byteCount+mailboxBytes
-			g.mailboxes[string(local)] = mailbox
+		var mailbox uint32
+		if rest = afterEntry; slots == nil {
+			mailbox = g.findOrAddMailbox(local)
+		} else {
+			if slots[0].generationID != g.id {
+				*slots[0] = journalSlot{g.id, g.findOrAddMailbox(local)}
+			}
+			mailbox, slots = slots[0].mailbox, slots[1:]
 		}
 		g.entries = append(g.entries, tailEntry{
 			g.heads[mailbox], mailbox, readEntryUID(entry), uint32(len(g.rows) - 1), uint32(len(row) - len(rest) - len(entry)), uint32(len(entry)),
@@ -110,6 +120,16 @@ func (g *generation) addRow(row []byte) error {
 		g.heads[mailbox], g.byteCount = uint32(len(g.entries)), g.byteCount+entryBytes
 	}
 	return nil
+}
+
+func (g *generation) findOrAddMailbox(local []byte) uint32 {
+	const mailboxBytes = 64
+	mailbox, found := g.mailboxes[string(local)]
+	if !found {
+		mailbox, g.heads, g.byteCount = uint32(len(g.heads)), append(g.heads, 0), g.byteCount+mailboxBytes
+		g.mailboxes[string(local)] = mailbox
+	}
+	return mailbox
 }
 
 func (g *generation) removeLastRow() {
@@ -146,6 +166,7 @@ type journalCache struct {
 	generations     []*generation
 	bounds          journalBounds
 	indexedSequence uint64
+	generationCount uint32
 }
 
 func (c *journalCache) getBounds() journalBounds {
@@ -165,7 +186,7 @@ func (c *journalCache) synchronize(reader store.Reader) (journalBounds, error) {
 	if _, isTransaction := reader.(*store.Tx); isTransaction && cached.next > bounds.next {
 		c.truncate(bounds.next)
 	} else if missing := (journalBounds{max(cached.next, bounds.first), bounds.next}); missing.first < missing.next {
-		err = scanJournal(reader, missing, func(sequence uint64, row []byte) error { return c.addRow(bounds, sequence, row) })
+		err = scanJournal(reader, missing, func(sequence uint64, row []byte) error { return c.addRow(bounds, sequence, row, nil) })
 		if err == nil && c.getBounds().next < bounds.next {
 			err = fmt.Errorf("journal row %d is missing: %w", c.getBounds().next, store.ErrCorrupt)
 		}
@@ -175,7 +196,7 @@ func (c *journalCache) synchronize(reader store.Reader) (journalBounds, error) {
 
 // addRow does nothing unless row continues the cache, or begins a journal that the
 // cache has nothing of.
-func (c *journalCache) addRow(bounds journalBounds, sequence uint64, row []byte) error {
+func (c *journalCache) addRow(bounds journalBounds, sequence uint64, row []byte, slots []*journalSlot) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.bounds.next < bounds.first {
@@ -185,9 +206,10 @@ func (c *journalCache) addRow(bounds journalBounds, sequence uint64, row []byte)
 		return nil
 	}
 	if len(c.generations) == 0 || c.generations[len(c.generations)-1].isSealed {
-		c.generations = append(c.generations, newGeneration(sequence))
+		c.generationCount++
+		c.generations = append(c.generations, newGeneration(c.generationCount, sequence))
 	}
-	err := c.generations[len(c.generations)-1].addRow(row)
+	err := c.generations[len(c.generations)-1].addRow(row, slots)
 	if err == nil {
 		c.bounds.next++
 	}
@@ -210,14 +232,14 @@ func (c *journalCache) truncate(nextSequence uint64) {
 }
 
 // appendRow writes row to the journal, and keeps it.
-func (c *journalCache) appendRow(tx *store.Tx, row []byte) error {
+func (c *journalCache) appendRow(tx *store.Tx, row []byte, slots []*journalSlot) error {
 	bounds, err := c.synchronize(tx)
 	if err != nil {
 		return err
 	}
 	tx.Set(buildJournalKey(bounds.next), row)
 	journalBounds{bounds.first, bounds.next + 1}.save(tx)
-	return c.addRow(bounds, bounds.next, row)
+	return c.addRow(bounds, bounds.next, row, slots)
 }
 
 // listEntries returns the encoded entries of owner with a UID of at least firstUID,
@@ -234,8 +256,8 @@ func (c *journalCache) listEntries(reader store.Reader, owner address.Address, f
 	dropped := journalBounds{bounds.first, min(c.bounds.first, bounds.next)}
 	c.mutex.RUnlock()
 	if dropped.first < dropped.next { // The reader's state is older than the cache.
-		old := newGeneration(dropped.first)
-		err = scanJournal(reader, dropped, func(_ uint64, row []byte) error { return old.addRow(row) })
+		old := newGeneration(0, dropped.first)
+		err = scanJournal(reader, dropped, func(_ uint64, row []byte) error { return old.addRow(row, nil) })
 		entries = old.collectEntries(entries, owner.Local(), firstUID, dropped)
 	}
 	slices.Reverse(entries)

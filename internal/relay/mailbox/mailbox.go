@@ -114,6 +114,8 @@ type Forwarder interface {
 	// NeedsSignedUpdates reports whether owner defers a slice from its origin with
 	// envelope.CodeSendWhole.
 	NeedsSignedUpdates(tx *store.Tx, owner address.Address) (bool, error)
+	// HasOverrides reports whether NeedsSignedUpdates is true for any mailbox.
+	HasOverrides(tx *store.Tx) (bool, error)
 }
 
 // Service manages all mailboxes of a relay. It is safe for concurrent use.

@@ -145,6 +145,8 @@ func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, erro
 }
 func (testForwarder) NeedsSignedUpdates(*store.Tx, address.Address) (bool, error) { return false, nil }
 
+func (testForwarder) HasOverrides(*store.Tx) (bool, error) { return false, nil }
+
 func TestHookMayDeliverAndItsErrorAbortsDelivery(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
 	errHook := errors.New("hook failed")

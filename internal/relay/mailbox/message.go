@@ -65,11 +65,15 @@ func (s *Service) UpdateFlagsOfAll(tx *store.Tx, owner address.Address, uids []u
 	if err != nil {
 		return err
 	}
-	return s.editMessages(tx, current, uids, func(message *Message) (isKept bool) {
+	err = s.editMessages(tx, current, uids, func(message *Message) (isKept bool) {
 		message.Flags = message.Flags&^cleared | set&flagsMask
 		report(message.UID, message.Flags)
 		return true
 	})
+	if err != nil {
+		return err
+	}
+	return s.checkpointIfDue(tx, current)
 }
 
 // Expunge deletes those of the given messages that have FlagDeleted and that no

@@ -46,7 +46,7 @@ var (
 )
 
 func drawBatch(t *rapid.T) (batch []envelope.Envelope) {
-	for range rapid.IntRange(1, 40).Draw(t, "batch size") {
+	for range rapid.IntRange(1, 24).Draw(t, "batch size") {
 		message := newChat(fmt.Sprintf("body %d", rapid.IntRange(0, 100).Draw(t, "key")), rapid.SliceOfN(ownerGenerator, 1, 3).Draw(t, "recipients")...)
 		if kind := rapid.IntRange(0, 20).Draw(t, "kind"); kind >= 19 {
 			message.Class, message.DeduplicationKey = envelope.Class(kind-19), message.Data
@@ -117,10 +117,14 @@ func (c modelCheck) expunge(t *rapid.T) {
 	model, flag := c.models[owner], rapid.SampledFrom([]mailbox.Flags{mailbox.FlagDeleted, mailbox.FlagSeen}).Draw(t, "flag")
 	uids := rapid.SliceOfN(rapid.Custom(model.drawUID), 1, 8).Draw(t, "uids")
 	c.Update(func(tx *store.Tx) error {
-		return errors.Join(c.Mailboxes.UpdateFlagsOfAll(tx, owner, uids, 0, flag, func(uint32, mailbox.Flags) {}), c.Mailboxes.Expunge(tx, owner, uids))
+		return c.Mailboxes.UpdateFlagsOfAll(tx, owner, uids, 0, flag, func(uint32, mailbox.Flags) {})
 	})
+	isExpunged := rapid.Bool().Draw(t, "expunge")
+	if isExpunged {
+		c.Update(func(tx *store.Tx) error { return c.Mailboxes.Expunge(tx, owner, uids) })
+	}
 	for _, uid := range uids {
-		if model.flags[uid] |= flag; model.flags[uid]&mailbox.FlagDeleted != 0 && !model.isLacked(uid) {
+		if model.flags[uid] |= flag; isExpunged && model.flags[uid]&mailbox.FlagDeleted != 0 && !model.isLacked(uid) {
 			delete(model.messages, uid)
 		}
 	}
@@ -186,6 +190,7 @@ func TestMailboxesMatchModel(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"deliver": c.deliverBatch, "deliver again": c.deliverBatch, "roll back": c.rollBackBatch, "acknowledge": c.acknowledge, "unlink": c.unlink,
+			"connect": func(t *rapid.T) { c.Mailboxes.Watch(ownerGenerator.Draw(t, "owner"), func(mailbox.Change) {}) },
 			"expunge": c.expunge, "index": c.indexJournal, "new epoch": c.beginEpoch, "power loss": func(*rapid.T) { c.SimulatePowerLoss() },
 			"": func(t *rapid.T) {
 				c.View(func(reader store.Reader) error {

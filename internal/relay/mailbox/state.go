@@ -45,6 +45,10 @@ type state struct {
 	isDraining      bool
 	// isFull is true from a deferral for the quota until the next deletion.
 	isFull bool
+	// isRowExact promises that the state row is written again with the next run. Until
+	// then a reader of new messages needs no scan. That is worth a write only for a
+	// mailbox that is empty or has a client connected.
+	isRowExact bool
 
 	// The remaining fields are not stored.
 
@@ -59,6 +63,9 @@ type state struct {
 	// The tail is the tailLength entries of the journal from tailUID on.
 	tailUID    uint32
 	tailLength int
+	slot       journalSlot
+	// isComplete is false for the state row alone, whose tailUID may be too low.
+	isComplete bool
 	// lastEnvelope numbers the envelope that last named the mailbox; see delivery.repeats.
 	lastEnvelope       uint64
 	lastRecipientIndex int
@@ -120,6 +127,7 @@ func (s *Service) rebuildState(reader store.Reader, owner address.Address, first
 	if err != nil {
 		return nil, err
 	}
+	current.isComplete = true
 	epoch, err := s.getEpoch(reader)
 	if epoch.uidSkip > current.uidSkip {
 		current.nextUID = uint32(min(uint64(current.nextUID)+epoch.uidSkip-current.uidSkip, math.MaxUint32))
@@ -133,17 +141,19 @@ func (s *Service) rebuildState(reader store.Reader, owner address.Address, first
 func (s *Service) scanMessages(reader store.Reader, current *state, firstUID uint32, visit func(_ Message, isInTail bool) (bool, error)) error {
 	firstUID = max(firstUID, current.firstUID)
 	tailUID, more := max(firstUID, current.tailUID), true
-	err := scanRuns(reader, current.owner, firstUID, func(lastUID uint32, run []Message) (_ bool, err error) {
-		tailUID = max(tailUID, lastUID+1)
-		for index := 0; index < len(run) && more && err == nil; index++ {
-			if run[index].UID >= firstUID {
-				more, err = visit(run[index], false)
+	if !current.isComplete && !current.isRowExact || firstUID < current.tailUID {
+		err := scanRuns(reader, current.owner, firstUID, func(lastUID uint32, run []Message) (_ bool, err error) {
+			tailUID = max(tailUID, lastUID+1)
+			for index := 0; index < len(run) && more && err == nil; index++ {
+				if run[index].UID >= firstUID {
+					more, err = visit(run[index], false)
+				}
 			}
+			return more, err
+		})
+		if err != nil || !more {
+			return err
 		}
-		return more, err
-	})
-	if err != nil || !more {
-		return err
 	}
 	entries, err := s.journal.listEntries(reader, current.owner, tailUID)
 	for index := 0; index < len(entries) && more && err == nil; index++ {
@@ -182,7 +192,7 @@ func loadCheckpoint(reader store.Reader, owner address.Address) (*state, error) 
 		result.unlinkedDevices = append(result.unlinkedDevices, row.ReadString())
 	}
 	if version == stateVersion {
-		result.uidValidity, result.uidSkip, result.isFull = uint32(row.ReadUint()), row.ReadUint(), row.ReadBool()
+		result.uidValidity, result.uidSkip, result.isFull, result.isRowExact = uint32(row.ReadUint()), row.ReadUint(), row.ReadBool(), row.ReadBool()
 	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("read mailbox state: %w", err)
@@ -209,7 +219,7 @@ func (current *state) encode() []byte {
 	for _, deviceID := range current.unlinkedDevices {
 		row.PutString(deviceID)
 	}
-	return row.PutUint(uint64(current.uidValidity)).PutUint(current.uidSkip).PutBool(current.isFull).Bytes()
+	return row.PutUint(uint64(current.uidValidity)).PutUint(current.uidSkip).PutBool(current.isFull).PutBool(current.isRowExact).Bytes()
 }
 
 // saveState writes current, and notifies the mailbox's watchers on commit.
@@ -226,13 +236,15 @@ func (s *Service) writeCheckpoint(tx *store.Tx, current *state) error {
 	if current.messageCount == 0 {
 		current.firstUID = current.nextUID
 	}
+	current.isRowExact = current.messageCount == 0 || s.watchers.contains(current.owner)
 	current.checkpointUID, current.tailUID, current.uncheckpointedRuns, current.hasUnsavedSkip = current.nextUID, current.nextUID, 0, false
 	tx.Set(buildOwnerKey(tableStates, current.owner), current.encode())
 	return nil
 }
 
 func (s *Service) checkpointIfDue(tx *store.Tx, current *state) error {
-	if current.nextUID-current.checkpointUID < checkpointMessageCount && current.uncheckpointedRuns < checkpointRunCount {
+	isPromised := current.isRowExact && current.uncheckpointedRuns > 0
+	if !isPromised && current.nextUID-current.checkpointUID < checkpointMessageCount && current.uncheckpointedRuns < checkpointRunCount {
 		return nil
 	}
 	return s.writeCheckpoint(tx, current)
