@@ -31,3 +31,10 @@ The first version wrote a whole batch at once. Postfix with a before-queue filte
 at `RCPT`, and sleeps a second per error after the tenth: a batch of 50 took about 19 s. The window now starts
 at 4 and doubles, and a deferral at its end defers the rest unsent. That costs a new connection three more
 round trips for 50 messages.
+
+## Submitting on the IMAP connection
+
+In a surge, an online device rarely writes twice within a minute, so each chat message cost its relay a TLS
+handshake and a login. Keeping SMTP open would double the idle connections. A single small mail now goes
+through the API tunnel, into the same checks and commit as SMTP. Batches and large mail stay on SMTP, which
+pipelines and streams. The gain in CPU time has not been measured by itself.
