@@ -5,39 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
-	"slices"
 
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/host"
-	"example.org/vostok/internal/sim/localnet"
 )
-
-func (r *runner) isSettled(status server.Status) bool {
-	if len(r.result.LostHosts) > 0 && status.Cluster != nil && status.Cluster.Nodes[status.Cluster.Node-1].Leader != 0 {
-		status.Cluster = nil // A lost node does not return.
-	}
-	return isSettledDespiteLosses(status, func(domain string) bool {
-		return r.users.IsStopped(domain) || slices.Contains(r.getLostRelays(), domain)
-	}, r.faults.LosesData)
-}
-
-// isSettledDespiteLosses ignores what stays queued for days: mail for relays that
-// are gone, and updates for offline users whose accounts a relay has lost with its disk.
-func isSettledDespiteLosses(status server.Status, isStopped, losesData func(domain string) bool) bool {
-	for _, destination := range status.Destinations {
-		var ignoredCount uint64
-		if isStopped(destination.Domain) {
-			ignoredCount = destination.QueuedDeliveries
-		} else if losesData(destination.Domain) {
-			ignoredCount = destination.DeferredDeliveries
-		}
-		if ignoredCount > 0 {
-			status.QueuedDeliveries -= min(ignoredCount, status.QueuedDeliveries)
-			status.ReleasedAnnouncements = 0 // Their other recipients are in the queue.
-		}
-	}
-	return localnet.IsSettled(status)
-}
 
 // shareJoinFiles returns the files of the one host that has any.
 func (r *runner) shareJoinFiles(ctx context.Context, files []server.JoinFile) (shared []server.JoinFile, err error) {

@@ -161,7 +161,7 @@ func TestLostHostLeavesAVerdictOnTheOtherPairs(t *testing.T) {
 	t.Parallel()
 	const lostIndex = 0
 	// Host 0 has relay 1, which the users leave, and it computes the rounds' results.
-	settings := loadScenario(t, "smoke")
+	settings := loadScenario(t, "smoke", "time_scale=10", "timers.hold=40s", "settle_timeout=30m", "chat.duration=70s", "chat.messages_per_second=0.8")
 	hosts, directory := listLoopbackHosts(t, 3, 10), t.TempDir()
 	var workers sync.WaitGroup
 	for index := range hosts {
@@ -193,16 +193,16 @@ func TestLostHostLeavesAVerdictOnTheOtherPairs(t *testing.T) {
 
 func TestPartitionCutsDevicesOff(t *testing.T) {
 	t.Parallel()
-	settings := loadScenario(t, "smoke", "network.round_trip=20ms", "chat.file_share=0.2", "chat.file_bytes=100000")
+	settings := loadScenario(t, "smoke", "time_scale=10", "timers.hold=40s", "settle_timeout=30m", "network.round_trip=20ms", "chat.file_share=0.2", "chat.file_bytes=100000")
 	settings.Waves[0].NoticeAt.Duration = time.Millisecond
 	settings.Faults = []scenario.Fault{
-		{Kind: "relay_partition", Count: 1, Targets: 1, Relays: settings.Waves[0].PopularRelays[:1], Duration: scenario.Duration{Duration: 12 * time.Second}},
-		{Kind: "relay_partition", Count: 1, Targets: 1, Relays: []int{1}, From: 3, Duration: scenario.Duration{Duration: 12 * time.Second}},
+		{Kind: "relay_partition", Count: 1, Targets: 1, Relays: settings.Waves[0].PopularRelays[:1], Duration: scenario.Duration{Duration: time.Minute}},
+		{Kind: "relay_partition", Count: 1, Targets: 1, Relays: []int{1}, From: 3, Duration: scenario.Duration{Duration: time.Minute}},
 	}
 	result, err := Run(t.Context(), settings, Options{Executable: executable})
 	requireCompleteReport(t, settings, result, err)
 	// No user can sign up on the partitioned relay, so the last update follows the partition.
-	if reached := result.Timeline.ContactsReached; len(reached) < 15 || result.FaultsFired["relay_partition"] < 2 || result.FaultyChatLatency.Count == 0 {
+	if reached := result.Timeline.ContactsReached; int64(len(reached))*result.Timeline.IntervalSeconds < 100 || result.FaultsFired["relay_partition"] < 2 || result.FaultyChatLatency.Count == 0 {
 		t.Errorf("contacts were reached in the seconds %v, with the faults %v and the latency %+v", reached, result.FaultsFired, result.FaultyChatLatency)
 	}
 	if result.Operations["commits"] == 0 || len(result.Phases) < 3 || result.Phases[len(result.Phases)-1].Name != report.PhaseAudit {

@@ -2,6 +2,7 @@ package run
 
 import (
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/relay/server"
 )
@@ -21,11 +22,25 @@ func TestSettlingIgnoresOnlyDeliveriesThatALossExplains(t *testing.T) {
 		{"intact.test", 2, 0, false},
 	} {
 		status := server.Status{
-			QueuedDeliveries: 2, ReleasedAnnouncements: 1, HeldAnnouncements: test.heldCount,
+			QueuedDeliveries: 2, HeldAnnouncements: test.heldCount,
 			Destinations: []server.DestinationStatus{{Domain: test.domain, QueuedDeliveries: 2, DeferredDeliveries: test.deferredCount}},
 		}
 		if actual := isSettledDespiteLosses(status, isStopped, losesData); actual != test.expected {
 			t.Errorf("isSettledDespiteLosses = %v for %+v", actual, test)
+		}
+	}
+}
+
+func TestUploadsAreStalledOnlyWithoutProgress(t *testing.T) {
+	var stalls stallDetector
+	start := time.Now()
+	for _, step := range []struct {
+		count    uint64
+		elapsed  time.Duration
+		expected bool
+	}{{5, 0, false}, {4, stallTimeout, false}, {4, stallTimeout + time.Second, false}, {4, 2 * stallTimeout, true}} {
+		if actual := stalls.isStalled(server.Status{Domain: "a.test", ReleasedAnnouncements: step.count}, start.Add(step.elapsed)); actual != step.expected {
+			t.Errorf("isStalled is %t at %+v", actual, step)
 		}
 	}
 }

@@ -1,0 +1,74 @@
+package run
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/sim/localnet"
+)
+
+// stallTimeout exceeds a lease and a round, after which an upload that can make progress has.
+const stallTimeout = 150 * time.Second
+
+// stallDetector finds the relays whose released uploads wait for recipients that are gone.
+// It is safe for concurrent use.
+type stallDetector struct {
+	mutex sync.Mutex
+	// counts has the last number of released uploads of each relay, and since when.
+	counts map[string]stalledCount
+}
+
+type stalledCount struct {
+	count uint64
+	since time.Time
+}
+
+// isStalled reports whether the number of released uploads has been constant for stallTimeout.
+func (s *stallDetector) isStalled(status server.Status, now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.counts == nil {
+		s.counts = map[string]stalledCount{}
+	}
+	if last := s.counts[status.Domain]; last.count != status.ReleasedAnnouncements {
+		s.counts[status.Domain] = stalledCount{status.ReleasedAnnouncements, now}
+	}
+	return now.Sub(s.counts[status.Domain].since) >= stallTimeout
+}
+
+func (r *runner) isSettled(status server.Status) bool {
+	hasLostHost := len(r.result.LostHosts) > 0
+	if hasLostHost && status.Cluster != nil && status.Cluster.Nodes[status.Cluster.Node-1].Leader != 0 {
+		status.Cluster = nil // A lost node does not return.
+	}
+	isStopped := func(domain string) bool {
+		return r.users.IsStopped(domain) || slices.Contains(r.getLostRelays(), domain)
+	}
+	// A holder keeps the recipients on a relay that is gone for 30 days. After a scheduled
+	// loss, another holder may still take over until the deadline for reach, at 5/2 of a hold.
+	if now := r.clock.Now(); status.ReleasedAnnouncements > 0 && r.stalls.isStalled(status, now) {
+		hasLoss := slices.ContainsFunc(localnet.ListDomains(r.settings.Scenario.Relays.Count), func(domain string) bool {
+			return r.users.IsStopped(domain) || r.faults.LosesData(domain)
+		})
+		if hasLoss && now.After(r.start.Add(r.getPeriods().PeakEnd+r.getHold()*3/2)) || !hasLoss && hasLostHost {
+			status.ReleasedAnnouncements = 0
+		}
+	}
+	return isSettledDespiteLosses(status, isStopped, r.faults.LosesData)
+}
+
+// isSettledDespiteLosses ignores what stays queued for days: mail for relays that
+// are gone, and for offline users whose accounts a relay has lost with its disk.
+func isSettledDespiteLosses(status server.Status, isStopped, losesData func(domain string) bool) bool {
+	for _, destination := range status.Destinations {
+		if isStopped(destination.Domain) {
+			status.QueuedDeliveries -= min(destination.QueuedDeliveries, status.QueuedDeliveries)
+			status.DrainBacklogs = 0 // The window of a drain to that relay stays full.
+		} else if losesData(destination.Domain) {
+			status.QueuedDeliveries -= min(destination.DeferredDeliveries, status.QueuedDeliveries)
+		}
+	}
+	return localnet.IsSettled(status)
+}
