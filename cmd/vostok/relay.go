@@ -33,7 +33,7 @@ func newRelayCommand(app *application) *cobra.Command {
 		commands.newInitCommand(), commands.newRunCommand(), commands.newStatusCommand(),
 		commands.newCheckCommand(), commands.newDNSCommand(), commands.newShutdownCommand(), commands.newForwardCommand(),
 		commands.newSignUpCommand(), commands.newInviteCommand(), commands.newPageCommand(),
-		commands.newBackupCommand(), commands.newRestoreCommand(), commands.newAcceptDamageCommand(), commands.newNodeCommand())
+		commands.newBackupCommand(), commands.newRestoreCommand(), commands.newAcceptDamageCommand(), commands.newNodeCommand(), commands.newDomainCommand())
 	parent.AddCommand(commands.listMailboxCommands()...)
 	parent.PersistentFlags().StringVar(&commands.directory, "dir", "vostok-relay", "`DIR` with the relay's configuration, keys and store")
 	return parent

@@ -8,7 +8,10 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 )
@@ -130,6 +133,39 @@ type recordingDNS struct {
 func (d recordingDNS) LookupTXT(ctx context.Context, name string) ([]string, error) {
 	*d.names = append(*d.names, name)
 	return d.DNS.LookupTXT(ctx, name)
+}
+
+// slowDNS answers each query for a TXT record after a delay.
+type slowDNS struct {
+	DNS
+	isUp *atomic.Bool
+}
+
+func (d slowDNS) LookupTXT(context.Context, string) ([]string, error) {
+	if time.Sleep(5 * time.Second); d.isUp.Load() {
+		return []string{"key"}, nil
+	}
+	return nil, &net.DNSError{IsTimeout: true}
+}
+
+func TestSlowNameDelaysOnlyItsFirstCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isUp atomic.Bool
+		var results []string
+		relays := Public(PublicOptions{DNS: slowDNS{isUp: &isUp}})
+		for index := range 4 {
+			isUp.Store(index >= 2)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			start := time.Now()
+			records, _ := relays.LookupTXT(ctx, "key.test")
+			results = append(results, fmt.Sprint(records, time.Since(start)))
+			cancel()
+			time.Sleep(10 * time.Second)
+		}
+		if expected := "[[] 1s [] 0s [] 0s [key] 0s]"; fmt.Sprint(results) != expected {
+			t.Errorf("the lookups returned %s, expected %s", results, expected)
+		}
+	})
 }
 
 func TestNextMailHostIsTriedAfterAFailedGreeting(t *testing.T) {

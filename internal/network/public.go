@@ -8,20 +8,12 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"example.org/vostok/internal/clock"
 )
 
 // maxEndpointCount bounds the connection attempts that one domain can cause.
 const maxEndpointCount = 10
-
-// The limits of the cache of TXT records. The resolver does not report their own lifetime.
-const (
-	txtLifetime                          = time.Minute
-	maxCachedTXTCount, maxCachedTXTBytes = 2048, 2048
-)
 
 // ErrPrivateAddress means that a domain resolves only to addresses that
 // PublicOptions.AllowedPrivate does not cover.
@@ -56,35 +48,13 @@ func Public(options PublicOptions) *Network {
 type dnsResolver struct {
 	PublicOptions
 
-	mutex sync.Mutex
-	// txtRecords spares each received message a query for its DKIM key.
-	txtRecords map[string]cachedRecords
-}
-
-type cachedRecords struct {
-	records   []string
-	expiresAt time.Time
+	txt txtCache
 }
 
 func qualifyName(name string) string { return strings.TrimSuffix(name, ".") + "." }
 
 func (r *dnsResolver) lookupTXT(ctx context.Context, name string) ([]string, error) {
-	r.mutex.Lock()
-	cached := r.txtRecords[name]
-	r.mutex.Unlock()
-	if time.Now().Before(cached.expiresAt) {
-		return cached.records, nil
-	}
-	records, err := r.DNS.LookupTXT(ctx, qualifyName(name))
-	if err == nil && len(strings.Join(records, "")) <= maxCachedTXTBytes {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if r.txtRecords == nil || len(r.txtRecords) >= maxCachedTXTCount {
-			r.txtRecords = map[string]cachedRecords{}
-		}
-		r.txtRecords[name] = cachedRecords{records, time.Now().Add(txtLifetime)}
-	}
-	return records, err
+	return r.txt.lookup(ctx, r.DNS, qualifyName(name))
 }
 
 // lookupIPs reports that host has no address only if the queries of both families say so.

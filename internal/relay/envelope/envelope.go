@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 
 	"example.org/vostok/internal/address"
@@ -191,6 +192,12 @@ func NewResult(code int, reason string) Result {
 func CombineResults(results []Result) Result {
 	return slices.MinFunc(results, func(a, b Result) int { return cmp.Compare(a.Status, b.Status) })
 }
+
+var enhancedStatusPattern = regexp.MustCompile(`^[45]\.\d{1,3}\.\d{1,3}\b`)
+
+// GetEnhancedStatus returns the code that may start the reason of a failure (RFC 2034
+// section 4), or "".
+func (r Result) GetEnhancedStatus() string { return enhancedStatusPattern.FindString(r.Reason) }
 
 // String formats the result like an SMTP reply.
 func (r Result) String() string { return fmt.Sprintf("%d %s", r.Code, r.Reason) }

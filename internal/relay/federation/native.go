@@ -65,6 +65,7 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	}
 	header := streamHeader{
 		domain: request.Domain, stream: request.Stream, hasBacklog: request.HasBacklog || len(messages) < len(request.Messages),
+		isPing: request.IsPing, incarnation: t.options.Incarnation,
 		previous: request.Previous, settleVersion: request.SettleVersion, messageCount: len(messages),
 	}
 	if len(messages) > 0 {

@@ -64,6 +64,7 @@ type nativeFixture struct {
 	// lacksMarks makes the receiver take only version 2.
 	lacksMarks      bool
 	maxMessageBytes int64
+	bounces         []envelope.Envelope
 }
 
 func newNativeFixture(t mailboxtest.T, transport *Transport) *nativeFixture {
@@ -95,13 +96,18 @@ func (f *nativeFixture) serveBatch(ctx context.Context, kind peer.Kind, body []b
 // buildReceiver returns a new Receiver, which knows only what the store has.
 func (f *nativeFixture) buildReceiver() *Receiver {
 	return NewReceiver(ReceiverOptions{
-		Domain: mailboxtest.Domain, Store: f.Store, Mailboxes: deferringMailboxes{f}, Slots: queue.NewSlots(f.Clock, mailboxtest.Domain, 0), Logger: slog.New(slog.DiscardHandler),
+		Domain: mailboxtest.Domain, Store: f.Store, Mailboxes: deferringMailboxes{f}, Bounces: f, Slots: queue.NewSlots(f.Clock, mailboxtest.Domain, 0), Logger: slog.New(slog.DiscardHandler),
 		LookupTXT: func(context.Context, string) ([]string, error) {
 			_, value := f.transport.options.Signer.GetRecord()
 			return []string{value}, nil
 		},
 		MaxMessageBytes: f.maxMessageBytes,
 	})
+}
+
+func (f *nativeFixture) Enqueue(_ *store.Tx, message envelope.Envelope, _ queue.Origin) error {
+	f.bounces = append(f.bounces, message)
+	return nil
 }
 
 type deferringMailboxes struct{ *nativeFixture }
@@ -306,6 +312,9 @@ func TestMXDelivAcceptsOnlySignedMailForLocalMailboxes(t *testing.T) {
 	}
 	if texts := f.readPayloads(t, alice); len(texts) != 1 {
 		t.Errorf("alice has %q, expected one message", texts)
+	}
+	if len(f.bounces) != 1 || f.bounces[0].Recipients[0] != "carol@local.test" || !bytes.Contains(f.bounces[0].Data, []byte(unknown)) {
+		t.Errorf("the notifications are %v, expected one about the refusal that a success has hidden", f.bounces)
 	}
 }
 

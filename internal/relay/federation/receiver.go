@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -34,6 +33,9 @@ const (
 	// maxBacklogCommits bounds the full update batches that are ahead of chat in
 	// the store. The others wait in arrival order.
 	maxBacklogCommits = 2
+	// batchLookupTimeout is how long the DKIM keys of a batch can hold up its stream. A
+	// message whose key comes later is deferred, and finds it cached.
+	batchLookupTimeout = 2 * time.Second
 )
 
 // Mailboxes stores received mail.
@@ -52,11 +54,17 @@ type ReceiverOptions struct {
 	Logger          *slog.Logger
 	LookupTXT       mailauth.LookupTXT
 	MaxMessageBytes int64
+	// Bounces takes the notifications for senders on /mxdeliv.
+	Bounces intake.Queue
 	// Slots is that of the queue.
 	Slots  *queue.Slots
 	Memory *budget.Budget
 	// Clock is the relay's expiry clock.
 	Clock *clock.Clock
+	// Incarnation is random for each start of the relay.
+	Incarnation uint64
+	// NoteRequest is queue.Queue.NoteRequest.
+	NoteRequest func(domain string, incarnation uint64)
 	// IsBlocked reports whether the operator refuses the mail of a domain.
 	IsBlocked func(domain string) bool
 	// HasForwardedAll reports whether the relay is closing, and its drains have
@@ -67,7 +75,6 @@ type ReceiverOptions struct {
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
 type Receiver struct {
 	options        ReceiverOptions
-	incarnation    uint64
 	backlogCommits *semaphore.Weighted
 
 	mutex         sync.Mutex
@@ -86,7 +93,7 @@ func NewReceiver(options ReceiverOptions) *Receiver {
 		options.HasForwardedAll = func(context.Context) bool { return false }
 	}
 	return &Receiver{
-		options: options, incarnation: rand.Uint64() | 1, backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
+		options: options, backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
 		requestCounts: map[string]int{}, uninformed: map[string]bool{},
 	}
 }
@@ -235,7 +242,7 @@ func (r *Receiver) commitMail(ctx context.Context, class envelope.Class, hasBack
 // checkMessages completes the envelopes. It returns results for those that it
 // refuses, and nil for the others.
 func (r *Receiver) checkMessages(ctx context.Context, sender string, class envelope.Class, messages []envelope.Envelope) [][]envelope.Result {
-	deadline, updateSender, isBlocked := time.Now().Add(intake.KeyLookupTimeout), address.UpdateSender(sender), r.options.IsBlocked(sender)
+	deadline, updateSender, isBlocked := time.Now().Add(batchLookupTimeout), address.UpdateSender(sender), r.options.IsBlocked(sender)
 	results := make([][]envelope.Result, len(messages))
 	for index := range messages {
 		var refusal *envelope.Result

@@ -64,12 +64,14 @@ func (r *Receiver) handleMXDeliv(request *http.Request, interrupt func()) (envel
 	if refusal := r.checkWholeMessage(ctx, time.Now().Add(intake.KeyLookupTimeout), &message); refusal != nil {
 		return *refusal, nil
 	}
-	var results []envelope.Result
-	if err := r.options.Store.UpdateUrgently(ctx, func(tx *store.Tx) (err error) {
-		results, err = r.options.Mailboxes.Deliver(tx, message)
-		return err
-	}); err != nil {
+	shared, err := intake.PrepareSharedReply(ctx, r.options.Store, message)
+	if err != nil {
 		return envelope.Result{}, err
 	}
-	return envelope.CombineResults(results), nil
+	var result envelope.Result
+	err = r.options.Store.UpdateUrgently(ctx, func(tx *store.Tx) (err error) {
+		result, err = shared.Deliver(tx, r.options.Mailboxes, r.options.Bounces, time.Now())
+		return err
+	})
+	return result, err
 }

@@ -105,12 +105,17 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 	var reply queue.Reply
 	var err error
 	key := buildMarkKey(sender, received.stream)
+	if r.options.NoteRequest != nil {
+		r.options.NoteRequest(sender, received.incarnation)
+	}
 	if len(received.messages) == 0 {
-		// The mark of a replaced leader would look like a loss, so this is no local view.
-		err = r.options.Store.View(ctx, func(reader store.Reader) (err error) {
-			reply, err = loadMark(reader, key)
-			return err
-		})
+		if reply.Mark = received.previous; !received.isPing {
+			// The mark of a replaced leader would look like a loss, so this is no local view.
+			err = r.options.Store.View(ctx, func(reader store.Reader) (err error) {
+				reply, err = loadMark(reader, key)
+				return err
+			})
+		}
 		reply.HasForwardedAll = r.options.HasForwardedAll(ctx)
 	} else {
 		class := envelope.Chat
@@ -138,7 +143,7 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		delete(r.uninformed, sender)
 	}
 	r.mutex.Unlock()
-	reply.Incarnation = r.incarnation
+	reply.Incarnation = r.options.Incarnation
 	return encodeReply(reply), nil
 }
 

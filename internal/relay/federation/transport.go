@@ -64,6 +64,8 @@ type Options struct {
 	// HTTP returns responses that are already in memory.
 	HTTP   http.RoundTripper
 	Signer *mailauth.Signer
+	// Incarnation is that of the relay's Receiver.
+	Incarnation uint64
 }
 
 // Transport implements queue.Transport. It is safe for concurrent use, and opens
@@ -124,7 +126,7 @@ func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue
 	case err != nil && request.body != nil && isDamage(request.body.err):
 		// A replicated store repairs the body, and until then it blocks nothing.
 		request.results, err = append(request.results[:0], repeatResult(batch.Messages[0].RecipientCount, 451, queue.ReasonDamaged)), nil
-	case errors.Is(err, network.ErrUnknownDomain):
+	case errors.Is(err, network.ErrUnknownDomain) && !batch.IsKnownDomain:
 		for _, message := range batch.Messages[len(request.results):] {
 			request.results = append(request.results, repeatResult(message.RecipientCount, 550, "5.1.2 domain does not exist or accepts no mail"))
 		}

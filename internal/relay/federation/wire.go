@@ -29,9 +29,10 @@ const (
 // streamHeader starts a request.
 type streamHeader struct {
 	// domain is that of all recipients.
-	domain     string
-	stream     queue.Stream
-	hasBacklog bool
+	domain             string
+	stream             queue.Stream
+	hasBacklog, isPing bool
+	incarnation        uint64
 	// previous is the mark that the batch follows, and epoch that of its last message.
 	previous             queue.Ticket
 	epoch, settleVersion uint64
@@ -39,7 +40,8 @@ type streamHeader struct {
 }
 
 func (h streamHeader) encode(sizeHint int) *store.Encoder {
-	return store.NewEncoder(streamVersion).Grow(sizeHint + len(h.domain) + 64).PutString(h.domain).PutUint(uint64(h.stream)).PutBool(h.hasBacklog).
+	return store.NewEncoder(streamVersion).Grow(sizeHint + len(h.domain) + 64).PutString(h.domain).PutUint(uint64(h.stream)).
+		PutBool(h.hasBacklog).PutBool(h.isPing).PutUint(h.incarnation).
 		PutUint(h.previous.Epoch).PutUint(h.previous.Sequence).PutUint(h.epoch).PutUint(h.settleVersion).PutUint(uint64(h.messageCount))
 }
 
@@ -66,7 +68,7 @@ func (b *streamBatch) getMark() queue.Ticket {
 func decodeStreamBatch(body []byte) (*streamBatch, error) {
 	fields := store.NewDecoder(body, streamVersion)
 	b := &streamBatch{streamHeader: streamHeader{
-		fields.ReadString(), queue.Stream(min(fields.ReadUint(), uint64(queue.StreamCount))), fields.ReadBool(),
+		fields.ReadString(), queue.Stream(min(fields.ReadUint(), uint64(queue.StreamCount))), fields.ReadBool(), fields.ReadBool(), fields.ReadUint(),
 		queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, fields.ReadUint(), fields.ReadUint(), fields.ReadCount(),
 	}}
 	if b.messageCount > queue.MaxBatchRecipients || len(b.domain) > address.MaxLength || b.stream == queue.StreamCount {

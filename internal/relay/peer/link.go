@@ -39,6 +39,7 @@ var (
 	errClosed     = errors.New("link is closed")
 	errExpired    = errors.New("link is idle, or its certificate has expired")
 	errSilent     = fmt.Errorf("no frame for %s", silenceTimeout)
+	errNoProgress = fmt.Errorf("a transfer has not moved for %s", ProgressTimeout)
 	errNoResponse = errors.New("no response in time")
 )
 
@@ -54,6 +55,10 @@ type link struct {
 	authenticationErr error
 	expiresAt         time.Time
 	needsAddressCheck atomic.Bool
+
+	// readDeadline and writeDeadline, unless zero, are when checkActivity closes the link, in
+	// Unix nanoseconds. Deadlines of the socket would cost a timer for each frame.
+	readDeadline, writeDeadline atomic.Int64
 
 	// ctx ends, with the cause, when the link is closed.
 	ctx    context.Context
@@ -151,6 +156,11 @@ func (l *link) checkActivity() {
 			failure = errSilent
 		} else if !call.deadline.IsZero() && now.After(call.deadline) {
 			failure = errNoResponse
+		}
+	}
+	for _, deadline := range [...]int64{l.readDeadline.Load(), l.writeDeadline.Load()} {
+		if deadline != 0 && now.UnixNano() > deadline {
+			failure = errNoProgress
 		}
 	}
 	if l.isActive && l.ctx.Err() == nil {
@@ -255,11 +265,10 @@ func (l *link) writeFrame(frame header, payload Payload) {
 	defer func() { <-l.writeLock }()
 	buffer := recordBuffers.Get().(*[recordBytes]byte)
 	defer recordBuffers.Put(buffer)
-	var memory *budget.Reservation
-	if payload.isLarge() {
-		memory = payload.Memory
+	var writer io.Writer = (*linkWriter)(l)
+	if payload.Memory != nil && payload.isLarge() {
+		writer = payload.Memory.Writer(writer, func() { l.close(budget.ErrStalled) })
 	}
-	writer := NewProgressWriter(l.stream, memory, func() { l.close(budget.ErrStalled) })
 	copiedCount := min(len(payload.Head), recordBytes-headerBytes)
 	_, err := writer.Write(append(frame.appendTo(buffer[:0]), payload.Head[:copiedCount]...))
 	if err == nil && copiedCount < len(payload.Head) {

@@ -34,12 +34,28 @@ func NewProgressWriter(connection net.Conn, memory *budget.Reservation, interrup
 
 type progressWriter struct{ connection net.Conn }
 
-func (w progressWriter) Write(data []byte) (writtenCount int, err error) {
-	const maxWriteBytes = 4 * recordBytes
+func (w progressWriter) Write(data []byte) (int, error) {
+	return writeInSteps(w.connection, data, func() error { return w.connection.SetWriteDeadline(time.Now().Add(ProgressTimeout)) })
+}
+
+// linkWriter is progressWriter for a link.
+type linkWriter link
+
+func (w *linkWriter) Write(data []byte) (int, error) {
+	defer w.writeDeadline.Store(0)
+	return writeInSteps(w.stream, data, func() error {
+		w.writeDeadline.Store(time.Now().Add(ProgressTimeout).UnixNano())
+		return nil
+	})
+}
+
+// writeInSteps calls beginStep before each part of data.
+func writeInSteps(output io.Writer, data []byte, beginStep func() error) (writtenCount int, err error) {
+	const maxStepBytes = 4 * recordBytes
 	for writtenCount < len(data) && err == nil {
-		if err = w.connection.SetWriteDeadline(time.Now().Add(ProgressTimeout)); err == nil {
+		if err = beginStep(); err == nil {
 			var count int
-			count, err = w.connection.Write(data[writtenCount:min(len(data), writtenCount+maxWriteBytes)])
+			count, err = output.Write(data[writtenCount:min(len(data), writtenCount+maxStepBytes)])
 			writtenCount += count
 		}
 	}
@@ -60,11 +76,11 @@ func (r *progressReader) Read(buffer []byte) (count int, err error) {
 	} else if r.remaining == 0 {
 		return 0, io.EOF
 	}
-	if r.err = r.link.stream.SetReadDeadline(time.Now().Add(ProgressTimeout)); r.err == nil {
-		count, r.err = r.link.stream.Read(buffer[:min(len(buffer), r.remaining)])
-	}
+	r.link.readDeadline.Store(time.Now().Add(ProgressTimeout).UnixNano())
+	count, r.err = r.link.stream.Read(buffer[:min(len(buffer), r.remaining)])
+	r.link.readDeadline.Store(0)
 	if r.remaining -= count; r.remaining == 0 {
-		r.err = r.link.stream.SetReadDeadline(time.Time{})
+		r.err = nil
 	} else if r.err == io.EOF { //nolint:errorlint // tls.Conn does not wrap it.
 		r.err = io.ErrUnexpectedEOF
 	}

@@ -195,9 +195,11 @@ func (e *entry) storeData(tx *store.Tx, referenceCount int) error {
 // appendToLog stores e, which must have the newest ticket that has no entry yet.
 func (q *Queue) appendToLog(tx *store.Tx, e *entry) error {
 	value := e.encode()
-	tx.Set(buildLogKey(e), value)
 	// The decoded entry refers to nothing of the caller's.
 	stored, err := decodeEntry(value)
+	if err == nil {
+		err = writeLogRow(tx, stored, value)
+	}
 	if err != nil {
 		return err
 	}
@@ -210,8 +212,6 @@ func (q *Queue) appendToLog(tx *store.Tx, e *entry) error {
 	})
 	return nil
 }
-
-func buildLogKey(e *entry) store.Key { return store.NewKey(tableLog).AppendUint64(e.Ticket.Sequence) }
 
 // window is the entries of one kind of stream that are in tableLog, oldest first.
 type window struct {

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,12 +15,18 @@ import (
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/stack"
 )
 
 const (
 	// maxMismatches bounds the marks that a destination can show in a row, without
 	// accepting a batch, before it counts as failing.
 	maxMismatches = 3
+	// maxSingleFailures is how often a message can fail alone before it is deferred.
+	maxSingleFailures = 3
+	// dnsOutageLimit is how long mail waits for a domain that does not exist. A lapsed
+	// registration or a broken zone is often repaired.
+	dnsOutageLimit = 24 * time.Hour
 	// maxLosses bounds the ranges of a stream. Older ones merge.
 	maxLosses = 16
 )
@@ -45,12 +52,15 @@ type attempt struct {
 	sections            []*section
 	areRows, hasBacklog bool
 	memory              *budget.Reservation
+	// isKnownDomain and isPing are as in Batch.
+	isKnownDomain, isPing bool
 }
 
 // destinationError is a failure of the destination, and not of this relay.
 type destinationError struct{ error }
 
 func (q *Queue) runAttempt(ctx context.Context, s *stream) {
+	stack.Grow()
 	a := &attempt{queue: q, stream: s, domain: s.destination.domain, startedAt: q.options.ExpiryClock.Now()}
 	err := a.run(ctx)
 	a.memory.Release()
@@ -81,9 +91,12 @@ func (a *attempt) run(ctx context.Context) error {
 	for kind := range a.cursors {
 		a.cursors[kind] = s.destination.streams[kind].cursor
 	}
-	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe, q.isBlockedLocked(a.domain), s.refuseThrough
+	d := s.destination
+	a.isKnownDomain = !d.getDeliveredAt().IsZero() && (d.downAt.IsZero() || a.startedAt.Sub(d.downAt) < dnsOutageLimit)
+	a.isPing = s.needsPing && !s.needsProbe && !s.hasPending()
+	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe || a.isPing, q.isBlockedLocked(a.domain), s.refuseThrough
 	isPurged := s.isBeingPurged()
-	s.needsProbe, s.destination.isConnected = needsProbe && isPurged, s.destination.isConnected || isBlocked
+	s.needsProbe, s.needsPing, d.isConnected = s.needsProbe && isPurged, false, d.isConnected || isBlocked
 	q.mutex.Unlock()
 	switch {
 	case recovered != nil:
@@ -117,10 +130,14 @@ func (a *attempt) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.singleFailureCount >= maxSingleFailures { // A probe has shown that it did not arrive.
+		s.singleFailureCount = 0
+		return a.settleAll(ctx, a.sections[:1], envelope.NewResult(451, "4.4.2 the destination answers, but fails on this message"))
+	}
 	messages, err := a.loadMessages(ctx)
 	if len(messages) > 0 {
 		return a.send(ctx, messages)
-	} else if !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrBlobNotFound) {
+	} else if !isDamage(err) {
 		return err
 	}
 	// A replicated store repairs the body, and until then it blocks nothing.
@@ -139,6 +156,9 @@ func getLastSequence(sections []*section) uint64 {
 func (a *attempt) takeSections(ctx context.Context, sequence uint64) (err error) {
 	q, s := a.queue, a.stream
 	limits := streamLimits[s.kind]
+	if s.batchLimit > 0 {
+		limits.batchMessages = s.batchLimit
+	}
 	q.mutex.Lock()
 	isSmall := !s.hasRows() && s.sectionBytes <= SmallBytes
 	q.mutex.Unlock()
@@ -220,9 +240,12 @@ func (a *attempt) loadMessages(ctx context.Context) (messages []Message, err err
 func (a *attempt) send(ctx context.Context, messages []Message) error {
 	q, s := a.queue, a.stream
 	sent := a.sections[:len(messages)]
+	if s.kind == StreamChat && a.memory == nil {
+		q.watchForStall(s)
+	}
 	reply, err := q.options.Transport.Deliver(ctx, Batch{
 		Domain: a.domain, Stream: s.kind, Messages: messages, Previous: a.start.mark, SettleVersion: a.start.settleVersion,
-		HasBacklog: a.hasBacklog, Memory: a.memory,
+		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, Memory: a.memory,
 	})
 	if a.memory.Release(); err == nil && reply.MessageCount == 0 && len(messages) > 0 {
 		err = errors.New("the reply has no result")
@@ -232,6 +255,7 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	} else {
 		a.noteAnswer(reply, len(messages) == 0)
 	}
+	s.adaptBatchLimit(len(messages), err)
 	if reply.MessageCount > 0 {
 		if reply.MessageCount < len(sent) {
 			sent, a.hasBacklog = sent[:reply.MessageCount], true
@@ -241,6 +265,9 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	}
 	switch {
 	case !reply.HasMark && reply.MessageCount > 0:
+		if reply.IsUnknownDomain && a.start.deliveredAt.IsZero() {
+			a.deferYoungMail(sent, reply.Exceptions)
+		}
 		// No mark can tell later what was delivered, so the cursor is saved at once.
 		return errors.Join(err, a.settle(ctx, settlement{
 			sections: sent, exceptions: reply.Exceptions, through: getLastSequence(sent), isAccepted: !reply.IsUnknownDomain,
@@ -251,6 +278,33 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 		return a.confirm(ctx, sent, &reply, reply.Mark)
 	}
 	return a.resolveMismatch(ctx, &reply)
+}
+
+// deferYoungMail turns the refusals of a domain that does not exist into deferrals, for
+// those of sections that are younger than dnsOutageLimit. Under a lease the holder retries.
+func (a *attempt) deferYoungMail(sections []*section, exceptions []Exception) {
+	for index := range exceptions {
+		position, found := slices.BinarySearchFunc(sections, exceptions[index].Sequence, func(each *section, sequence uint64) int {
+			return cmp.Compare(each.getSequence(), sequence)
+		})
+		if found && sections[position].entry.terms.NotAfter.IsZero() && a.startedAt.Sub(sections[position].entry.createdAt) < dnsOutageLimit {
+			exceptions[index].Result = envelope.NewResult(450, "4.1.2 domain does not exist or accepts no mail")
+		}
+	}
+}
+
+// adaptBatchLimit halves the batches after a failure, and doubles them after a success. A
+// message on which the destination fails is thus soon alone, and then leaves the stream.
+func (s *stream) adaptBatchLimit(messageCount int, err error) {
+	switch {
+	case messageCount == 0:
+	case err == nil:
+		s.batchLimit = min(2*s.batchLimit, streamLimits[s.kind].batchMessages)
+	case messageCount == 1:
+		s.singleFailureCount++
+	default:
+		s.batchLimit = messageCount / 2
+	}
 }
 
 // noteAnswer updates what an answer says about the destination as a whole.
@@ -264,26 +318,24 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 	} else {
 		q.markUp(d, now)
 	}
-	// A probe that was asked for during this attempt stays due.
-	if !d.contactedAt.After(a.startedAt) && (isProbe || d.probeAt.After(now.Add(time.Second))) {
-		d.probeAt = now.Add(probeInterval)
-	}
-	if s.isMarkConfirmed = s.isMarkConfirmed || reply.HasMark && reply.Mark == s.mark; isProbe && !s.hasPending() {
+	d.pingAt = now.Add(pingInterval)
+	if s.isMarkConfirmed = s.isMarkConfirmed || reply.HasMark && !a.isPing && reply.Mark == s.mark; isProbe && !s.hasPending() {
 		s.failureCount = 0
 	}
 	for kind := range d.streams {
 		other := &d.streams[kind]
 		other.stallAt = time.Time{}
-		if reply.HasMark && reply.Incarnation != d.incarnation && other != s && !other.mark.IsZero() {
-			other.needsProbe = true
-		}
 		if reply.HasForwardedAll && reply.Mark == a.start.mark && a.cursors[kind] > 0 {
 			other.forwardedThrough, other.forwardedAt = a.cursors[kind], q.convertToWallTime(a.startedAt)
+			d.forwardedAt = other.forwardedAt
 			q.markDirty(other)
 		}
 	}
 	if reply.HasMark {
-		d.incarnation = reply.Incarnation
+		needsProbe := s.needsProbe
+		if d.setIncarnation(reply.Incarnation); !a.isPing { // The reply has the mark of s.
+			s.needsProbe = needsProbe
+		}
 	}
 }
 
@@ -318,7 +370,7 @@ func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply
 // have settled. The caller holds q.mutex.
 func (a *attempt) advanceStream() []*entry {
 	s := a.stream
-	if s.failureCount, s.mismatchCount = 0, 0; !a.hasBacklog {
+	if s.failureCount, s.mismatchCount, s.singleFailureCount = 0, 0, 0; !a.hasBacklog {
 		s.sendAt = time.Time{}
 	}
 	return s.dropSections(s.cursor, nil)

@@ -214,8 +214,7 @@ func (plan *checkpoint) truncateEntry(tx *store.Tx, truncated truncatedEntry) er
 		err = errors.Join(err, addUsage(tx, row.getAccount(), row.charge))
 	}
 	backlogRowCount.Add(sharerCount)
-	tx.Delete(buildLogKey(truncated.entry))
-	return errors.Join(err, truncated.entry.releaseBody(tx))
+	return errors.Join(err, deleteLogRow(tx, truncated.entry), truncated.entry.releaseBody(tx))
 }
 
 func (q *Queue) applyCheckpoint(plan *checkpoint) {

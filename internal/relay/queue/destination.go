@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// probeInterval is the longest silence towards a destination that has recent
-	// mail. It bounds the time to notice that the destination has died or lost mail.
-	probeInterval = 5 * time.Minute
+	// pingInterval is the longest silence towards a destination that has recent mail. It
+	// bounds the time to notice that the destination has died or lost mail.
+	pingInterval = 5 * time.Minute
 	// watchDuration is how long Probe keeps a destination checked.
 	watchDuration = 20 * time.Minute
 )
@@ -24,13 +24,15 @@ type destination struct {
 
 	// isConnected is true if the latest attempt got an answer, and hasAnswered if any has.
 	isConnected, hasAnswered bool
-	incarnation              uint64
+	// forwardedAt is the latest one of streams.
+	forwardedAt time.Time
+	incarnation uint64
 	// downAt and downSince are the start of the current outage, on both clocks.
 	downAt, downSince time.Time
 	// isOutageLong is true once that has lasted for OutageThreshold.
 	isOutageLong            bool
 	lastError, lastDeferral string
-	probeAt, watchedUntil   time.Time
+	pingAt, watchedUntil    time.Time
 	contactedAt             time.Time
 
 	// wakeAt is when schedule must run again, and heapIndex the position in
@@ -67,6 +69,8 @@ type stream struct {
 	isRunning, isStrangerAttempt bool
 	// needsProbe is true if the next batch is empty, because the mark is in doubt.
 	needsProbe bool
+	// needsPing asks for an empty batch unless there is mail to send.
+	needsPing bool
 	// isMarkConfirmed is true once the destination has shown mark to this Queue.
 	isMarkConfirmed bool
 	// recovered, unless nil, is a reply whose mark is above markSequence.
@@ -78,8 +82,14 @@ type stream struct {
 	// No attempt starts before resumeAt, and no short batch of updates before sendAt.
 	// An attempt that is still running at stallAt counts as an outage.
 	resumeAt, sendAt, stallAt time.Time
+
+	// Only the running attempt uses the rest.
+
+	// batchLimit, unless zero, bounds the messages of a batch. singleFailureCount counts
+	// the failed batches that had only the first pending message.
+	batchLimit, singleFailureCount int
 	// reportedThrough has, for each deferral, the last row that has reached it.
-	// None reaches the next before reportAt. Only the running attempt uses them.
+	// None reaches the next before reportAt.
 	reportedThrough [deferralDelayed + 1]uint64
 	reportAt        time.Time
 }
@@ -135,6 +145,14 @@ func (d *destination) getDeliveredAt() (latest time.Time) {
 	return latest
 }
 
+// setIncarnation has each stream read its mark if the destination may have been restored.
+func (d *destination) setIncarnation(incarnation uint64) {
+	for kind := 0; kind < len(d.streams) && incarnation != d.incarnation; kind++ {
+		d.streams[kind].needsProbe = d.streams[kind].needsProbe || !d.streams[kind].mark.IsZero()
+	}
+	d.incarnation = incarnation
+}
+
 // isMonitored reports whether anyone depends on knowing that the destination is up.
 func (d *destination) isMonitored(now time.Time) bool {
 	return now.Before(d.watchedUntil) || now.Sub(d.getDeliveredAt()) < Lifetime
@@ -154,7 +172,7 @@ func (d *destination) isIdle() bool {
 func (q *Queue) ensureDestination(domain string) *destination {
 	d := q.destinations[domain]
 	if d == nil {
-		d = &destination{domain: domain, heapIndex: -1, probeAt: q.options.ExpiryClock.Now().Add(probeInterval)}
+		d = &destination{domain: domain, heapIndex: -1, pingAt: q.options.ExpiryClock.Now().Add(pingInterval)}
 		for kind := range StreamCount {
 			d.streams[kind].destination, d.streams[kind].kind = d, kind
 		}
@@ -175,7 +193,6 @@ func (q *Queue) markDirty(s *stream) {
 
 // GetDestination returns the state of domain, without reading the store.
 func (q *Queue) GetDestination(domain string) Destination {
-	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	state, d := Destination{IsConnected: domain == q.options.Domain}, q.destinations[domain]
@@ -183,13 +200,8 @@ func (q *Queue) GetDestination(domain string) Destination {
 		return state
 	}
 	oldest := d.streams[StreamUpdate].getOldestQueuedAt()
-	state.IsConnected, state.DownSince = state.IsConnected || d.isConnected, d.downSince
-	state.HasBacklog = !oldest.IsZero() && now.Sub(oldest) > BacklogAge
-	for kind := range d.streams {
-		if forwardedAt := d.streams[kind].forwardedAt; forwardedAt.After(state.ForwardedAllAt) {
-			state.ForwardedAllAt = forwardedAt
-		}
-	}
+	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected, d.downSince, d.forwardedAt
+	state.HasBacklog = !oldest.IsZero() && q.options.ExpiryClock.Now().Sub(oldest) > BacklogAge
 	return state
 }
 
@@ -204,13 +216,34 @@ func (q *Queue) Probe(domains ...string) {
 			continue
 		}
 		d := q.ensureDestination(domain)
-		wasMonitored, isUnknown := d.isMonitored(now), !d.isConnected && d.downAt.IsZero()
-		if d.watchedUntil = now.Add(watchDuration); isUnknown && !d.streams[StreamChat].isRunning {
-			d.probeAt = now
+		// A domain that is connected and has a timer is being monitored.
+		if d.watchedUntil = now.Add(watchDuration); d.isConnected && d.heapIndex >= 0 {
+			continue
 		}
-		if isUnknown || !wasMonitored {
-			q.schedule(d, now)
+		if !d.isConnected && d.downAt.IsZero() && !d.streams[StreamChat].isRunning {
+			d.pingAt = now
 		}
+		q.schedule(d, now)
+	}
+}
+
+// NoteRequest says that a relay has sent a batch. That shows as much as the reply to a
+// ping, so of two idle relays only one sends those.
+func (q *Queue) NoteRequest(domain string, incarnation uint64) {
+	now := q.options.ExpiryClock.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	d := q.destinations[domain]
+	if d == nil && len(q.destinations) < maxDestinations/2 {
+		d = q.ensureDestination(domain)
+	}
+	if d == nil || !d.downAt.IsZero() {
+		return // Only an answer ends an outage, which may be one-way.
+	}
+	d.isConnected, d.pingAt = true, now.Add(pingInterval+pingInterval/8)
+	if incarnation != d.incarnation {
+		d.setIncarnation(incarnation)
+		q.schedule(d, now)
 	}
 }
 
@@ -226,11 +259,8 @@ func (q *Queue) NoteContact(domain string) bool {
 		return false
 	}
 	// A peer can cause one round of attempts per second.
-	if earliest := d.contactedAt.Add(time.Second); now.Before(earliest) {
-		d.probeAt = earliest
-		q.schedule(d, now)
-	} else {
-		d.probeAt, d.contactedAt = now, now
+	if now.Sub(d.contactedAt) >= time.Second {
+		d.contactedAt, d.streams[StreamChat].needsPing = now, true
 		q.resumeStreams(d, now)
 	}
 	return d.isMonitored(now)

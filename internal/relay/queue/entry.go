@@ -24,6 +24,8 @@ type entry struct {
 	sections []section
 
 	// The rest is not stored, and applies to an entry in a window.
+	// blob, unless zero, holds the encoded entry.
+	blob         store.BlobID
 	memoryBytes  int64
 	pendingCount int
 }

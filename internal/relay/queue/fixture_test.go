@@ -196,7 +196,7 @@ func (f *fixture) Deliver(ctx context.Context, batch Batch) (reply Reply, err er
 		} else {
 			r.batchCount++
 		}
-		if r.isDead || r.isSilent || f.isCutOff {
+		if r.isDead || r.isUnknown && batch.IsKnownDomain || r.isSilent || f.isCutOff || slices.Contains(texts, "poison") {
 			err = errConnectionRefused
 		} else if reply = f.receiveBatch(r, batch, texts); r.losesReplies {
 			reply, err = Reply{}, io.ErrUnexpectedEOF
@@ -232,6 +232,9 @@ func (f *fixture) receiveBatch(r *remote, batch Batch, texts []string) Reply {
 		*stored = Reply{Mark: batch.Messages[len(batch.Messages)-1].Ticket, SettleVersion: batch.SettleVersion, Exceptions: reply.Exceptions}
 	}
 	reply := *stored
+	if batch.IsPing {
+		reply = Reply{Mark: batch.Previous}
+	}
 	reply.HasMark, reply.IsUnknownDomain, reply.MessageCount = !r.lacksMarks && !r.isUnknown, r.isUnknown, len(batch.Messages)
 	reply.Incarnation, reply.HasForwardedAll = r.incarnation, r.isDone && len(batch.Messages) == 0
 	return reply

@@ -53,6 +53,38 @@ func TestLeasedRecipientIsNotRetriedExceptAsAWholeMessage(t *testing.T) {
 	})
 }
 
+func TestMailWaitsADayForADomainThatDoesNotExist(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.enqueue(envelope.Chat, "first", alice)
+		time.Sleep(time.Second)
+		f.useRemote(one, func(r *remote) { r.isUnknown = true })
+		f.useRemote(two, func(r *remote) { r.isUnknown = true })
+		ticket := f.enqueue(envelope.Chat, "second", alice, carol)
+		time.Sleep(dnsOutageLimit - time.Minute)
+		f.requireProgress(ticket, "pending[one.test]down[one.test]exceptions[carol@two.test:450]")
+		time.Sleep(15 * time.Minute)
+		f.requireProgress(ticket, "down[one.test]exceptions[alice@one.test:550 carol@two.test:550]")
+	})
+}
+
+func TestRequestsOfADestinationReplacePingsAndRevealItsRestore(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		ticket := f.enqueue(envelope.Update, "text", alice)
+		for range 5 {
+			time.Sleep(pingInterval - time.Second)
+			f.queue.NoteRequest(one, 1)
+		}
+		f.useRemote(one, func(r *remote) {
+			if r.replies, r.incarnation = [StreamCount]Reply{}, 2; r.probeCount > 0 {
+				t.Errorf("the destination got %d empty batches, expected none", r.probeCount)
+			}
+		})
+		f.queue.NoteRequest(one, 2)
+		time.Sleep(time.Second)
+		f.requireProgress(ticket, "lost[one.test]")
+	})
+}
+
 func TestLeaseEndsAlthoughTheWallClockIsSetBack(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.useRemote(one, func(r *remote) { r.isDead = true })
@@ -76,7 +108,7 @@ func TestRestoredDestinationRevealsWhatItLostWithoutNewMail(t *testing.T) {
 		f.restart()
 		time.Sleep(2 * time.Minute)
 		f.useRemote(one, func(r *remote) { r.remoteDisk, r.incarnation = backup, 2; clear(f.notified) })
-		time.Sleep(probeInterval + time.Second)
+		time.Sleep(pingInterval + time.Second)
 		resent := f.enqueue(envelope.Update, "resent", alice)
 		f.requireEmpty()
 		f.restart()
@@ -104,7 +136,7 @@ func TestDeathIsReportedAfterTenMinutesAndACleanShutdownIsMarked(t *testing.T) {
 		if affected := f.listAffected(); len(affected) > 0 {
 			t.Errorf("ListAffected returned %v before OutageThreshold", affected)
 		}
-		time.Sleep(probeInterval)
+		time.Sleep(pingInterval)
 		f.requireProgress(forwarded, "down[one.test]forwarded[one.test]")
 		f.requireProgress(late, "down[one.test]")
 		if affected := f.listAffected(); !slices.Contains(affected, late) {

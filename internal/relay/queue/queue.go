@@ -102,6 +102,9 @@ type Options struct {
 	Slots *Slots
 	// Memory is charged for each batch that is not small, and its size scales the windows.
 	Memory *budget.Budget
+	// IsReplicated makes New fail with store.ErrCorrupt on a damaged entry of the log,
+	// which the other nodes can repair. Otherwise the entry is dropped.
+	IsReplicated bool
 }
 
 // Queue is the relay's outgoing mail. Its methods are safe for concurrent use,
@@ -170,18 +173,27 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 			q.windows[kind].maxBytes = limits.windowBytes * min(options.Memory.GetStats().Total, fullWindowBudget) / fullWindowBudget
 		}
 	}
-	if err := options.Store.View(ctx, q.loadState); err != nil {
+	var damaged []*entry
+	err := options.Store.View(ctx, func(reader store.Reader) (err error) {
+		damaged, err = q.loadState(reader)
+		return err
+	})
+	if err == nil && len(damaged) > 0 {
+		err = q.dropDamaged(ctx, damaged)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("load delivery queue: %w", err)
 	}
 	return q, nil
 }
 
-// loadState reads the streams and the log, and no row of a backlog.
-func (q *Queue) loadState(reader store.Reader) error {
+// loadState reads the streams and the log, and no row of a backlog. It returns the entries
+// that it cannot read.
+func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 	now := q.options.ExpiryClock.Now()
 	head, err := loadHead(reader)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	q.epochEnds[head.Epoch], q.lastSequence = head.Sequence, head.Sequence
 	err = errors.Join(
@@ -201,26 +213,22 @@ func (q *Queue) loadState(reader store.Reader) error {
 				return errors.Join(fmt.Errorf("stream %d has an invalid row", kind), err)
 			}
 			d := q.ensureDestination(domain)
-			d.streams[kind].streamRow = row
+			if d.streams[kind].streamRow = row; row.forwardedAt.After(d.forwardedAt) {
+				d.forwardedAt = row.forwardedAt
+			}
 			// The probes of all destinations are spread, since each may need a handshake.
-			d.probeAt = now.Add(rand.N(time.Minute))
+			d.pingAt = now.Add(rand.N(time.Minute))
 			q.updateTrouble(d, now)
 			return nil
 		}),
-		scanTable(reader, tableLog, func(_ *store.KeyDecoder, value []byte) error {
-			e, err := decodeEntry(append([]byte(nil), value...))
-			if err == nil {
-				q.addToWindow(e, now)
-			}
-			return err
-		}))
+		scanLog(reader, func(e *entry) { q.addToWindow(e, now) }, func(e *entry) { damaged = append(damaged, e) }))
 	for _, d := range q.destinations {
 		for kind := range d.streams {
 			// The destination may have more than the saved cursor says.
 			d.streams[kind].needsProbe = d.streams[kind].hasPending()
 		}
 	}
-	return err
+	return damaged, err
 }
 
 // HandleResults sets the handler for kind. Call it before Append and Run. The

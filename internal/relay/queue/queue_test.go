@@ -279,8 +279,7 @@ func TestUnreadableBodyBlocksNothingBehindIt(t *testing.T) {
 		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
 			key := buildStreamKey(tableBacklog, one, StreamMedium).AppendUint64(tickets[1].Sequence)
 			return scanRows(tx, key, key.End(), func(_ []byte, row *section) (bool, error) {
-				const tableBlobLocations = 0x08 // Of package store.
-				tx.Delete(store.NewKey(tableBlobLocations).AppendUint64(uint64(row.entry.Envelope.Body.ID)))
+				removeBlobData(tx, row.entry.Envelope.Body.ID)
 				return false, nil
 			})
 		}))
@@ -289,6 +288,45 @@ func TestUnreadableBodyBlocksNothingBehindIt(t *testing.T) {
 		f.requireCopies("before", 1, alice)
 		f.requireCopies("after", 1, alice)
 		f.requireProgress(tickets[1], "exceptions[alice@one.test:451]")
+	})
+}
+
+func TestDamagedLogEntryBecomesAnUnknownTicket(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.stop()
+		damaged, intact := f.enqueueLeased("damaged", buildRecipients(999, "user%d@"+one)...), f.enqueueLeased("intact", buildRecipients(999, "user%d@"+one)...)
+		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
+			removeBlobData(tx, f.queue.windows[StreamUpdate].entries[0].blob)
+			return nil
+		}))
+		f.startQueue()
+		f.requireEmpty()
+		f.requireProgress(intact, "")
+		if _, err := f.tryGetProgress(damaged); !errors.Is(err, ErrUnknownTicket) {
+			t.Errorf("GetProgress returned %v, expected ErrUnknownTicket", err)
+		}
+	})
+}
+
+func removeBlobData(tx *store.Tx, id store.BlobID) {
+	const tableBlobLocations = 0x08 // Of package store.
+	tx.Delete(store.NewKey(tableBlobLocations).AppendUint64(uint64(id)))
+}
+
+func TestMessageOnWhichTheDestinationFailsBlocksNothingBehindIt(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		var poison Ticket
+		for index := range 500 {
+			if f.enqueue(envelope.Update, fmt.Sprint(index), alice); index == 333 {
+				poison = f.enqueue(envelope.Update, "poison", alice)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		f.requireCopies("333", 1, alice)
+		f.requireCopies("499", 1, alice)
+		if progress, err := f.tryGetProgress(poison); err != nil || progress.Exceptions[alice].Code != 451 {
+			t.Errorf("GetProgress returned %+v and %v, expected a deferral", progress, err)
+		}
 	})
 }
 

@@ -12,7 +12,7 @@ const (
 	// maxStrangerAttempts bounds the lookups and connection attempts for domains that
 	// have never answered, which anyone can name in any number.
 	maxStrangerAttempts = 256
-	// stallTimeout is how long a small batch can go unanswered before its destination
+	// stallTimeout is how long a small batch of chat can go unanswered before its destination
 	// counts as down. The attempt continues.
 	stallTimeout = 10 * time.Second
 	// The longest pause after a failure is a share of the outage, between two bounds.
@@ -61,13 +61,13 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 		return !deadline.After(now)
 	}
 	isMonitored := d.isMonitored(now) && d.domain != q.options.Domain
-	if chat := &d.streams[StreamChat]; isMonitored && !chat.isRunning && isDue(d.probeAt) {
-		chat.needsProbe, d.probeAt = true, now.Add(probeInterval)
+	if chat := &d.streams[StreamChat]; isMonitored && !chat.isRunning && isDue(d.pingAt) {
+		chat.needsPing, d.pingAt = true, now.Add(pingInterval)
 	}
 	for kind := range d.streams {
 		s := &d.streams[kind]
-		s.needsProbe = s.needsProbe && (isMonitored || s.hasPending())
-		if !s.isRunning && (s.needsProbe || s.recovered != nil || s.hasPending()) && isDue(s.resumeAt) && isDue(q.getSendTime(s, now)) {
+		s.needsProbe, s.needsPing = s.needsProbe && (isMonitored || s.hasPending()), s.needsPing && isMonitored
+		if !s.isRunning && (s.needsProbe || s.needsPing || s.recovered != nil || s.hasPending()) && isDue(s.resumeAt) && isDue(q.getSendTime(s, now)) {
 			q.beginAttempt(s, now)
 		}
 		if s.isRunning && !s.stallAt.IsZero() && isDue(s.stallAt) {
@@ -110,12 +110,20 @@ func (q *Queue) beginAttempt(s *stream, now time.Time) {
 	if s.isRunning, s.isStrangerAttempt = true, isStranger; isStranger {
 		q.strangerAttemptCount++
 	}
-	if d.domain != q.options.Domain && d.downAt.IsZero() && (s.needsProbe || s.sectionBytes <= SmallBytes && !s.hasRows()) {
-		// Sockets do not get faster on a scaled clock.
-		timeSource := q.options.ExpiryClock
-		s.stallAt = now.Add(time.Duration(float64(timeSource.ShortenTimeout(stallTimeout)) * timeSource.Scale()))
-	}
 	q.startAttempt(s)
+}
+
+// watchForStall has the destination of s count as down unless it answers within stallTimeout.
+func (q *Queue) watchForStall(s *stream) {
+	timeSource := q.options.ExpiryClock
+	now := timeSource.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if s.destination.downAt.IsZero() {
+		// Sockets do not get faster on a scaled clock.
+		s.stallAt = now.Add(time.Duration(float64(timeSource.ShortenTimeout(stallTimeout)) * timeSource.Scale()))
+		q.schedule(s.destination, now)
+	}
 }
 
 // endAttempt is the counterpart of beginAttempt. The caller holds q.mutex.

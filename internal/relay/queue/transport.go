@@ -149,6 +149,10 @@ type Batch struct {
 	SettleVersion uint64
 	// HasBacklog is true if a full batch is waiting behind this one.
 	HasBacklog bool
+	// IsKnownDomain makes a missing domain a failure instead of a refusal.
+	IsKnownDomain bool
+	// IsPing marks an empty batch whose reply may repeat Previous instead of the stored mark.
+	IsPing bool
 	// Memory, unless nil, is the reservation under which the batch is written.
 	Memory *budget.Reservation
 }

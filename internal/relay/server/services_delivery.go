@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"time"
 
 	"example.org/vostok/internal/relay/federation"
@@ -15,11 +17,14 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.peers = peer.New(peer.Options{
 		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, UsesP256: s.config.Federation.UseP256,
 	})
-	set.transport = federation.New(federation.Options{Domain: domain, Network: s.options.Network, Store: s.store, Peers: set.peers, HTTP: set.peers, Signer: s.signer})
+	incarnation := rand.Uint64() | 1
+	set.transport = federation.New(federation.Options{
+		Domain: domain, Network: s.options.Network, Store: s.store, Peers: set.peers, HTTP: set.peers, Signer: s.signer, Incarnation: incarnation,
+	})
 	set.slots = queue.NewSlots(timeSource, domain, time.Duration(s.config.Federation.BatchDelay))
-	set.queue, err = queue.New(ctx, queue.Options{
+	set.queue, err = loadQueue(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
-		ExpiryClock: set.expiryClock, Slots: set.slots, Memory: set.memory,
+		ExpiryClock: set.expiryClock, Slots: set.slots, Memory: set.memory, IsReplicated: s.node.Load() != nil,
 	})
 	if err != nil {
 		return err
@@ -27,11 +32,26 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.receiver = federation.NewReceiver(federation.ReceiverOptions{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Logger: logger, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots, Memory: set.memory, Clock: set.expiryClock,
+		Incarnation: incarnation, NoteRequest: set.queue.NoteRequest, Bounces: set.queue,
 		IsBlocked: set.queue.IsBlocked, HasForwardedAll: func(ctx context.Context) bool { return hasForwardedAll(ctx, s.store, set) },
 	})
 	set.receiver.Register(set.peers.Handle)
 	set.peers.Handle(peer.KindNotice, federation.NewNoticeHandler(set.queue))
 	return nil
+}
+
+// loadQueue gives the other nodes bodyRepairTimeout to repair a damaged message.
+func loadQueue(ctx context.Context, options queue.Options) (*queue.Queue, error) {
+	for deadline := time.Now().Add(bodyRepairTimeout); ; {
+		loaded, err := queue.New(ctx, options)
+		if !errors.Is(err, store.ErrCorrupt) || !options.IsReplicated || time.Now().After(deadline) {
+			return loaded, err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // hasForwardedAll reports whether the relay is closing, and no mail waits in a drain's

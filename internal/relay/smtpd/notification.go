@@ -2,7 +2,6 @@ package smtpd
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 
 	"example.org/vostok/internal/address"
@@ -13,10 +12,6 @@ import (
 )
 
 const referenceVersion = 1
-
-// enhancedStatusPattern matches the code that may start the text of a failure
-// reply (RFC 2034 section 4).
-var enhancedStatusPattern = regexp.MustCompile(`^[45]\.\d{1,3}\.\d{1,3}\b`)
 
 // encodeReference returns what the queue keeps for notifySender.
 func encodeReference(sender address.Address, messageID string) []byte {
@@ -39,7 +34,7 @@ func (s *Server) notifySender(tx *store.Tx, reference []byte, outcomes []queue.O
 		default:
 			continue
 		}
-		if status := enhancedStatusPattern.FindString(outcome.Result.Reason); status != "" {
+		if status := outcome.Result.GetEnhancedStatus(); status != "" {
 			recipient.Status = status
 		}
 		recipient.Diagnostic = outcome.Result.String()

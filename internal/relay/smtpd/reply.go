@@ -33,7 +33,7 @@ func convertResult(result envelope.Result) *reply {
 	switch {
 	case result.Status == envelope.Delivered:
 		return replyOK
-	case enhancedStatusPattern.MatchString(result.Reason):
+	case result.GetEnhancedStatus() != "":
 		return newReply(result.Code, result.Reason)
 	}
 	return newReply(result.Code, fmt.Sprintf("%d.0.0 %s", result.Code/100, result.Reason))

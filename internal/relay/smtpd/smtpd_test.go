@@ -48,12 +48,14 @@ func TestSubmissionAcceptsEveryRecipientAndReportsFailuresLater(t *testing.T) {
 	if received := f.waitForMail(bob, 1, 0)[0]; !strings.HasSuffix(string(received.Data), data) || received.Class != envelope.Chat {
 		t.Errorf("bob received %s %q, expected the chat message", received.Class, received.Data)
 	}
+	f.waitForMail(alice, 2, 0)
 	expected := []string{
+		"m1@localhost a@missing.test delayed 4.1.2",
 		"m1@localhost a@missing.test failed 5.1.2",
 		"m1@localhost nobody@one.test failed 5.1.1",
 		"m1@localhost nobody@two.test failed 5.1.1",
 	}
-	if reports := summarizeReports(t, f.waitForMail(alice, 3, 0)); !slices.Equal(reports, expected) {
+	if reports := summarizeReports(t, f.waitForMail(alice, 4, time.Hour)); !slices.Equal(reports, expected) {
 		t.Errorf("reports are %q, expected %q", reports, expected)
 	}
 }
