@@ -1,13 +1,19 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
 )
 
 func TestDrainStartsWithoutDeviceWhenOldRelayReturns(t *testing.T) {
@@ -59,5 +65,34 @@ func TestDrainOrderTellsSiblingThatHasNoAccountRecord(t *testing.T) {
 	sibling.requireSync()
 	if addresses := sibling.requireStatus().Addresses; !slices.Equal(addresses, result.Addresses) {
 		t.Errorf("the sibling has the addresses %v, expected %v", addresses, result.Addresses)
+	}
+}
+
+func TestMoveIsNotQueuedUntilItsDrainStartsWithoutTheDevice(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	var isSubmissionDown atomic.Bool
+	relays := f.Network.Network().WithDialer(func(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
+		if isSubmissionDown.Load() && hostPort == f.Addr(1, network.Submission).String() {
+			return nil, errors.New("submission is down")
+		}
+		return new(net.Dialer).DialContext(ctx, protocol, hostPort)
+	})
+	mover, err := client.Create(t.Context(), t.TempDir(), f.Domain(0), client.Options{Network: relays})
+	f.requireSuccess(err)
+	defer func() { f.requireSuccess(mover.Close()) }()
+	f.createContactOf(&recordingDevice{Client: mover, fixture: f}, 1)
+	f.Stop(0)
+	isSubmissionDown.Store(true)
+	result, err := mover.Move(t.Context(), f.Domain(1), client.MoveOptions{})
+	f.requireSuccess(err)
+	status, err := mover.GetStatus(t.Context())
+	f.requireSuccess(err)
+	if result.State != client.ChangeStateSaved || !strings.Contains(result.Problem, "forward") || status.State != client.ChangeStateSaved {
+		t.Errorf("the result is %+v and the state %q, expected a saved change with a drain that has not started", result, status.State)
+	}
+	isSubmissionDown.Store(false)
+	f.requireSuccess(mover.Sync(t.Context()))
+	if status, err = mover.GetStatus(t.Context()); err != nil || status.State != client.ChangeStateQueued {
+		t.Errorf("after the order, the state is %q and the error %v, expected queued", status.State, err)
 	}
 }

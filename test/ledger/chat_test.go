@@ -168,3 +168,28 @@ func TestResendSkipsABlockedContact(t *testing.T) {
 		r.checkSubmissionCount("alice.0", 1)
 	})
 }
+
+func TestSubmissionThatHangsOnTheOldRelayFollowsTheMove(t *testing.T) {
+	simulate(t, "user alice one\nuser bob one\ncontacts alice bob", func(r *run) {
+		r.runSteps("send alice bob", "destroy one silent", "move bob three")
+		queryClient(r, "alice", func(ctx context.Context, c *client.Client) (client.Message, error) {
+			return c.QueueDraft(ctx, client.Draft{Contact: r.GetFingerprint("bob"), Text: "hangs"})
+		})
+		for r.runSteps("move alice two"); countEvents[client.ChangeSaved](r, "alice.0") == 0; {
+			time.Sleep(time.Second)
+		}
+		r.runSteps("send alice bob", "20s")
+		r.checkReceivedCount("bob", 3)
+	})
+}
+
+func TestDeviceThatSyncsDailyNoticesADeath(t *testing.T) {
+	simulate(t, offlinePair, func(r *run) {
+		r.runSteps("send alice bob stay=0s", "1m", "sync alice stay=0s", "move alice three", "30m", "destroy two", "move bob four")
+		for range 3 {
+			r.runSteps("jump 1d", "1h", "sync alice stay=0s")
+		}
+		r.runSteps("sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}

@@ -1,8 +1,6 @@
 package announce
 
 import (
-	"slices"
-
 	"example.org/vostok/internal/api"
 )
 
@@ -27,12 +25,4 @@ func (a *Account) ListMailboxes() []Mailbox {
 		}
 	}
 	return mailboxes
-}
-
-// ListTrustedMailboxes is ListMailboxes without the draining addresses whose
-// relays must not learn the current list.
-func (a *Account) ListTrustedMailboxes() []Mailbox {
-	return slices.DeleteFunc(a.ListMailboxes(), func(mailbox Mailbox) bool {
-		return mailbox.Draining && a.State.IsUnforwarded(mailbox.Address)
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -143,6 +144,9 @@ func (f Facts) isDelivered(attempt Attempt, recipient Recipient) bool {
 func (f Facts) planRepeat(attempt Attempt) (via address.Address, needsRepeat bool) {
 	switch {
 	case attempt.Count >= maxAttemptCount || attempt.isConfirmed():
+		return "", false
+	case strings.Contains(attempt.Reason, " 5.3.4 ") || strings.Contains(attempt.Reason, " 5.2.3 "):
+		// The message is too large for that relay (RFC 3463), and costly to upload in vain.
 		return "", false
 	case !attempt.IsOpen():
 		return "", true

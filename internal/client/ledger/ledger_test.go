@@ -65,6 +65,7 @@ func TestJudge(t *testing.T) {
 		"own relay is cut off":           {stayed, newAttempt(old, OutcomeDelayed, 0), describeOld(dead, Destination{Via: second}), Verdict{State: StatePending, SendTo: stayed.Addresses, Via: second, NeedsLookup: true}},
 		"refusal waits":                  {stayed, newAttempt(old, OutcomeRefused, time.Minute), Facts{Relays: healthy}, Verdict{State: StateRefused, NeedsLookup: true, ReviewAt: now.Add(4 * time.Minute)}},
 		"refusal is repeated":            {stayed, newAttempt(old, OutcomeRefused, time.Hour), Facts{Relays: healthy}, Verdict{State: StateRefused, NeedsLookup: true, SendTo: stayed.Addresses}},
+		"size refusal is not repeated":   {stayed, Attempt{To: old, Outcome: OutcomeRefused, Reason: "552 5.3.4 too large"}, Facts{Relays: healthy}, Verdict{State: StateRefused, NeedsLookup: true}},
 		"clock was set back":             {stayed, newAttempt(old, OutcomeRefused, -365*day), Facts{Relays: healthy}, Verdict{State: StateRefused, NeedsLookup: true, SendTo: stayed.Addresses}},
 		"excluded recipient":             {Recipient{IsExcluded: true, Addresses: left.Addresses}, delivered, describeOld(dead), Verdict{State: StateCancelled}},
 		"key that has not arrived waits": {Recipient{Key: KeyMissing}, Attempt{}, Facts{Relays: healthy}, Verdict{State: StatePending}},

@@ -242,13 +242,6 @@ func (tx *Tx) SetSubmissionResult(message Message) error {
 	return err
 }
 
-// GetNextQueuedMessage returns the oldest message in MessageQueued whose ID is
-// greater than afterID.
-func (tx *Tx) GetNextQueuedMessage(afterID int64) (message Message, found bool, err error) {
-	return getRow(tx, newMessageDecoder(), "SELECT id, "+messageColumns+` FROM messages INDEXED BY queued_messages
-		WHERE state = 'queued' AND id > ? ORDER BY id LIMIT 1`, afterID)
-}
-
 // errLimitReached ends a scan early.
 var errLimitReached = errors.New("limit reached")
 
