@@ -123,7 +123,7 @@ func TestFrozenRelaySlowsNeitherSendsNorSync(t *testing.T) {
 		r.runSteps("add alice three", "30m", "pause three")
 		r.checkDuration("send alice bob stay=0s", 5*time.Second)
 		r.checkDuration("send alice bob stay=0s", 2*time.Second)
-		r.checkDuration("sync alice stay=0s", 10*time.Second)
+		r.checkDuration("sync alice stay=0s", 4*time.Second)
 		r.runSteps("sync bob")
 		r.checkReceivedCount("bob", 2)
 	})
@@ -192,4 +192,17 @@ func TestDeviceThatSyncsDailyNoticesADeath(t *testing.T) {
 		r.runSteps("sync bob")
 		r.checkReceivedCount("bob", 1)
 	})
+}
+
+func TestChatThatTheCommonRelayLostIsSentAgain(t *testing.T) {
+	// An empty relay refuses both messages once, because their recipient has not logged in yet.
+	for fault, expectedSubmissionCount := range map[string]int{"restore one": 3, "rollback one": 3, "erase one": 6} {
+		t.Run(fault, func(t *testing.T) {
+			simulate(t, "user alice one\nuser bob one offline\ncontacts alice bob", func(r *run) {
+				r.runSteps("send alice bob", "10s", "backup one", "send alice bob", "1m", fault, "5m", "sync bob", "20m", "sync bob")
+				r.checkReceivedCount("bob", 2)
+				r.checkSubmissionCount("alice.0", expectedSubmissionCount)
+			})
+		})
+	}
 }

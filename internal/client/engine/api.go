@@ -52,18 +52,21 @@ func (c *Client) SendDraft(ctx context.Context, draft chat.Draft) (chat.Message,
 
 // Move is the method of package client, which also confirms the drains.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
+	ctx = profile.WithSkipList(ctx, &profile.SkipList{})
 	result, err := c.Moves.Move(ctx, relay, options)
 	return c.confirmDrains(ctx, result, err)
 }
 
 // AddAddress is the method of package client, which also confirms the drains.
 func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
+	ctx = profile.WithSkipList(ctx, &profile.SkipList{})
 	result, err := c.Moves.AddAddress(ctx, relay)
 	return c.confirmDrains(ctx, result, err)
 }
 
 // RemoveAddress is the method of package client, which also confirms the drains.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
+	ctx = profile.WithSkipList(ctx, &profile.SkipList{})
 	result, err := c.Moves.RemoveAddress(ctx, text)
 	return c.confirmDrains(ctx, result, err)
 }

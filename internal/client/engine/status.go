@@ -164,9 +164,12 @@ func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, 
 	}
 	status.applyProgress(view)
 	// ChangeStateQueued says that every device may go offline.
-	if problem := drains.DescribeUnstarted(a); problem != "" && status.Problem == "" && status.WaitingFor != WaitDevice {
-		if status.Problem, status.WaitingFor = problem, WaitSync; status.State == records.ChangeStateQueued {
+	if problem := drains.DescribeUnstarted(a); problem != "" {
+		if status.State == records.ChangeStateQueued {
 			status.State = records.ChangeStateSaved
+		}
+		if status.Problem == "" && status.WaitingFor != WaitDevice {
+			status.Problem, status.WaitingFor = problem, WaitSync
 		}
 	}
 	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.DeviceID))

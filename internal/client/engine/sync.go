@@ -1,9 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -15,9 +15,8 @@ import (
 
 // The durations are in real time, except for slowRelayInterval.
 const (
-	// stragglerTimeout is how long Sync waits for a login once another relay has
-	// shown that the network works.
-	stragglerTimeout = 3 * time.Second
+	// failingRelayTimeout replaces profile.StragglerTimeout for a relay that failed last time.
+	failingRelayTimeout = time.Second
 	// slowRelayInterval is how often a failing relay gets the whole timeout instead,
 	// in case it is merely slow.
 	slowRelayInterval = time.Hour
@@ -26,11 +25,13 @@ const (
 	// message and a change of the account.
 	sendRefreshTimeout   = 2 * time.Second
 	changeRefreshTimeout = 10 * time.Second
+	// refreshLoginTimeout is the part of those that a login may take.
+	refreshLoginTimeout = 5 * time.Second
 	// sendRefreshInterval lets a series of messages share one fetch.
 	sendRefreshInterval = time.Second
 )
 
-var errStraggler = fmt.Errorf("no login within %v, while another relay answered", stragglerTimeout)
+var errStraggler = errors.New("no answer in time, while another relay answered")
 
 // Sync does all pending work once: it fetches every mailbox, advances a relay
 // change and submits queued messages. A failure in one part stops no other, and
@@ -39,8 +40,10 @@ var errStraggler = fmt.Errorf("no login within %v, while another relay answered"
 //
 // On a device that another has removed, Sync and Run return ErrDeviceRemoved.
 func (c *Client) Sync(ctx context.Context) error {
-	pass := c.newFetchPass()
-	ctx = context.WithValue(profile.WithSkipList(ctx, &pass.skipped), refreshedKey{}, true)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pass := c.newFetchPass(&profile.SkipList{SkipsStragglers: true})
+	ctx = context.WithValue(profile.WithSkipList(ctx, pass.skipped), refreshedKey{}, true)
 	// Fetching comes first, because it brings the contacts' newest addresses.
 	if _, err := pass.syncNewMailboxes(ctx); err != nil {
 		return err
@@ -90,19 +93,19 @@ func (c *Client) checkRemovalBeforeSubmission(ctx context.Context) error {
 }
 
 // fetchPass reads mailboxes in parallel, so that one relay that hangs delays the
-// whole by at most stragglerTimeout.
+// whole by at most profile.StragglerTimeout.
 type fetchPass struct {
 	client  *Client
 	errors  map[store.Mailbox]*error
-	skipped profile.SkipList
+	skipped *profile.SkipList
 
 	// connected is closed at the first login.
 	connected     chan struct{}
 	markConnected func()
 }
 
-func (c *Client) newFetchPass() *fetchPass {
-	p := &fetchPass{client: c, errors: make(map[store.Mailbox]*error), connected: make(chan struct{})}
+func (c *Client) newFetchPass(skipped *profile.SkipList) *fetchPass {
+	p := &fetchPass{client: c, skipped: skipped, errors: make(map[store.Mailbox]*error), connected: make(chan struct{})}
 	p.markConnected = sync.OnceFunc(func() { close(p.connected) })
 	return p
 }
@@ -124,20 +127,20 @@ func (p *fetchPass) syncNewMailboxes(ctx context.Context) ([]store.Mailbox, erro
 
 // openMailbox gives up on a straggler, and adds its relay to the skip list.
 func (p *fetchPass) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
-	getsFullTimeout, err := p.client.claimFullTimeout(ctx, mailbox.Address)
+	timeout, err := p.client.selectStragglerTimeout(ctx, mailbox.Address)
 	if err != nil {
 		return nil, err
 	}
 	dialCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if !getsFullTimeout {
+	if timeout != 0 {
 		go func() {
 			select {
 			case <-p.connected:
 			case <-dialCtx.Done():
 			}
 			select {
-			case <-time.After(stragglerTimeout):
+			case <-time.After(timeout):
 				cancel(errStraggler)
 			case <-dialCtx.Done():
 			}
@@ -146,22 +149,29 @@ func (p *fetchPass) openMailbox(ctx context.Context, mailbox store.Mailbox) (*ma
 	reader, err := p.client.openMailbox(dialCtx, mailbox)
 	switch {
 	case err == nil:
+		p.skipped.Exempt(mailbox.Address.Domain())
 		p.markConnected()
 	case errors.Is(context.Cause(dialCtx), errStraggler):
 		p.skipped.Add(mailbox.Address.Domain())
 		err = errStraggler
+	case errors.Is(err, context.DeadlineExceeded):
+		p.skipped.Add(mailbox.Address.Domain())
 	}
 	return reader, err
 }
 
-// claimFullTimeout is true once per slowRelayInterval while the relay of owner fails.
-func (c *Client) claimFullTimeout(ctx context.Context, owner profile.Address) (bool, error) {
+// selectStragglerTimeout returns 0, for none, once per slowRelayInterval while the relay of
+// owner fails.
+func (c *Client) selectStragglerTimeout(ctx context.Context, owner profile.Address) (time.Duration, error) {
 	state, err := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(owner) })
 	now := c.Clock.Now()
-	if err != nil || state.FailingSince.IsZero() || min(now.Sub(state.FailingSince).Abs(), now.Sub(state.WaitedAt).Abs()) < slowRelayInterval {
-		return false, err
+	switch {
+	case err != nil || state.FailingSince.IsZero():
+		return profile.StragglerTimeout, err
+	case min(now.Sub(state.FailingSince).Abs(), now.Sub(state.WaitedAt).Abs()) < slowRelayInterval:
+		return failingRelayTimeout, nil
 	}
-	return true, c.Store.Update(ctx, func(tx *store.Tx) error {
+	return 0, c.Store.Update(ctx, func(tx *store.Tx) error {
 		state, err := tx.GetRelayState(owner)
 		state.WaitedAt = now
 		return errors.Join(err, tx.PutRelayState(owner, state))
@@ -169,8 +179,8 @@ func (c *Client) claimFullTimeout(ctx context.Context, owner profile.Address) (b
 }
 
 // refresh applies the mail that waits, so that what follows acts on the newest
-// addresses. It leaves out the mailboxes that Run follows, and those that fail while
-// another works. A relay's failure is no error, but the removal of this device is. With the
+// addresses. It leaves out the mailboxes that Run follows, and before a send those that
+// fail while another works. A relay's failure is no error, but the removal of this device is. With the
 // returned context, a further refresh does nothing.
 func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Context, error) {
 	if ctx.Value(refreshedKey{}) != nil {
@@ -189,27 +199,34 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	if err != nil {
 		return ctx, err
 	}
-	fetchCtx, cancel := context.WithTimeout(ctx, timeout)
+	// A change goes on to skip the relays that hang here.
+	pass := c.newFetchPass(cmp.Or(profile.GetSkipList(ctx), &profile.SkipList{}))
+	fetchCtx, cancel := context.WithTimeout(profile.WithSkipList(ctx, pass.skipped), timeout)
 	defer cancel()
-	pass := c.newFetchPass()
 	var workers sync.WaitGroup
 	isRunning := false
 	for _, mailbox := range mailboxes {
 		_, isFollowed := c.followedMailboxes.Load(mailbox.Address)
-		if isRunning = isRunning || isFollowed; isFollowed || mailbox.Closing || !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute() {
-			continue
+		switch isRunning = isRunning || isFollowed; {
+		case isFollowed || mailbox.Closing:
+		case timeout == sendRefreshTimeout && !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute():
+			pass.skipped.Add(mailbox.Address.Domain())
+		default:
+			workers.Go(func() {
+				loginCtx, cancel := context.WithTimeout(fetchCtx, refreshLoginTimeout)
+				defer cancel()
+				reader, err := pass.openMailbox(loginCtx, mailbox)
+				c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
+				if err == nil {
+					defer reader.Close()
+					_, err = c.fetchNewMail(fetchCtx, reader)
+					c.LogFailure(fetchCtx, "fetch mail", err)
+				}
+			})
 		}
-		workers.Go(func() {
-			reader, err := pass.openMailbox(fetchCtx, mailbox)
-			c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
-			if err == nil {
-				defer reader.Close()
-				_, err = c.fetchNewMail(fetchCtx, reader)
-				c.LogFailure(fetchCtx, "fetch mail", err)
-			}
-		})
 	}
-	if !isRunning {
+	// A change has merged the record already.
+	if !isRunning && timeout == sendRefreshTimeout {
 		workers.Go(func() { c.LogFailure(fetchCtx, "read account record", c.readSiblingChanges(fetchCtx, facts)) })
 	}
 	workers.Wait()

@@ -22,6 +22,8 @@ const (
 	progressDelay = 3 * time.Second
 	// defaultMaxLatency is how long a message may be queued before it counts as delayed.
 	defaultMaxLatency = 10 * time.Second
+	// ticketLifetime is how long a relay is sure to know a ticket.
+	ticketLifetime = ledger.ReopenWindow - 24*time.Hour
 	// The least real durations of the two, because sockets do not follow a time scale.
 	minRealProgressDelay = 200 * time.Millisecond
 	minRealMaxLatency    = 2 * time.Second
@@ -119,6 +121,9 @@ type inquiry struct {
 	state   store.RelayState
 	tickets []api.Ticket
 	domains []string
+	// localTicket is among tickets. No mark covers the mail between two users of one relay,
+	// but a relay that has lost any has lost the newest.
+	localTicket api.Ticket
 	// includesMailbox also makes a request necessary.
 	includesMailbox bool
 	outcomes        []ledger.Outcome
@@ -140,7 +145,11 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 	}
 	if isSurvey {
 		domains, domainsErr := m.listWatchedDomains(tx)
-		err, q.domains = errors.Join(err, domainsErr), append(q.domains, domains...)
+		var ticketErr error
+		if q.localTicket, ticketErr = tx.GetNewestLocalTicket(m.owner, m.service.Clock.Now().Add(-ticketLifetime)); q.localTicket != "" {
+			q.tickets = append(q.tickets, q.localTicket)
+		}
+		err, q.domains = errors.Join(err, domainsErr, ticketErr), append(q.domains, domains...)
 	}
 	slices.Sort(q.tickets)
 	slices.Sort(q.domains)
@@ -179,7 +188,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	c := m.service
 	m.askedAt = c.Clock.Now()
 	q, err := profile.Read(c.Profile, func(tx *store.Tx) (inquiry, error) { return m.prepareInquiry(tx, isSurvey) })
-	if q.includesMailbox = isInspection; err != nil || !isInspection && len(q.domains) == 0 && q.state.FailingSince.IsZero() {
+	if q.includesMailbox = isInspection; err != nil || !isInspection && len(q.domains)+len(q.tickets) == 0 && q.state.FailingSince.IsZero() {
 		return api.ProgressReport{}, err
 	}
 	report, failure := m.requestReport(ctx, q)
@@ -201,7 +210,13 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	if err := c.RecordRelayResult(ctx, m.owner, failure); err != nil || failure != nil {
 		return report, cmp.Or(err, ctx.Err())
 	}
-	return report, c.Store.Update(ctx, func(tx *store.Tx) error {
+	hasLocalLoss := q.localTicket != "" && isAnswered && report.Messages[q.localTicket].IsUnknown
+	err = c.Store.Update(ctx, func(tx *store.Tx) error {
+		if hasLocalLoss {
+			if err := c.reopenLocalAttempts(tx, m.owner); err != nil {
+				return err
+			}
+		}
 		if isAnswered {
 			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report)); err != nil {
 				return err
@@ -209,6 +224,10 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 		}
 		return errors.Join(m.applyProgress(tx, q, report, !isInspection), c.reviewDue(tx))
 	})
+	if err == nil && hasLocalLoss {
+		_, err = m.check(ctx, false, isInspection)
+	}
+	return report, err
 }
 
 // requestReport makes as many requests as the limits require, and merges the answers.
@@ -311,9 +330,26 @@ func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressRepo
 // have lost with its state. The relay itself says so about the others.
 func (c *Service) HandleRestore(tx *store.Tx, owner profile.Address) error {
 	attempts, err := c.NewMonitor(store.Mailbox{Address: owner}).listAttempts(tx, []ledger.Outcome{ledger.OutcomeSubmitted, ledger.OutcomeDelayed})
-	return errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+	return errors.Join(err, c.reopenLocalAttempts(tx, owner), editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
 		if attempt.Ticket == "" {
 			attempt.SetOutcome(ledger.OutcomeLost, "", c.Clock.Now())
+		}
+	}))
+}
+
+// reopenLocalAttempts withdraws the evidence that the relay of owner gave about its own users.
+// The next check tells the tickets that it still knows from those that it has lost.
+func (c *Service) reopenLocalAttempts(tx *store.Tx, owner profile.Address) error {
+	attempts, err := tx.ListConfirmedAttempts(owner, owner.Domain())
+	now := c.Clock.Now()
+	tx.Notify(store.TopicProgress)
+	return errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+		switch {
+		case now.Sub(attempt.SubmittedAt) > ticketLifetime:
+		case attempt.Ticket == "":
+			attempt.SetOutcome(ledger.OutcomeLost, "", now)
+		default:
+			attempt.SetOutcome(ledger.OutcomeSubmitted, "", now)
 		}
 	}))
 }

@@ -71,6 +71,12 @@ func (p *RecordProxy) MergeCopies(ctx context.Context, a *announce.Account, host
 		})
 	}
 	hosts, candidates := slices.Clone(hosts), a.ListHolderCandidates()
+	hosts = slices.DeleteFunc(hosts, func(host string) bool {
+		if profile.IsSkipped(ctx, host) {
+			results = append(results, announce.CopyResult{Host: host, Err: profile.ErrRelaySkipped})
+		}
+		return profile.IsSkipped(ctx, host)
+	})
 	for _, mailbox := range a.ListMailboxes() {
 		domain := mailbox.Address.Domain()
 		isTrusted := slices.ContainsFunc(candidates, func(candidate announce.Mailbox) bool { return candidate.Address.Domain() == domain })

@@ -81,7 +81,16 @@ func (tx *Tx) GetOldestSubmission(via address.Address) (time.Time, error) {
 
 // ListConfirmedAttempts returns the attempts through via that domain has accepted.
 func (tx *Tx) ListConfirmedAttempts(via address.Address, domain string) ([]Attempt, error) {
-	return listRows(tx, decodeAttempt, "SELECT "+attemptColumns+" FROM attempts WHERE domain = ? AND via = ? AND outcome = 'delivered'", domain, via.String())
+	return listRows(tx, decodeAttempt, "SELECT "+attemptColumns+" FROM attempts WHERE domain = ? AND via = ? AND outcome IN ('delivered', 'assumed')", domain, via.String())
+}
+
+// GetNewestLocalTicket returns that of the newest attempt since cutoff that the relay of via
+// has delivered to one of its own users, or "" if there is none.
+func (tx *Tx) GetNewestLocalTicket(via address.Address, cutoff time.Time) (api.Ticket, error) {
+	ticket, _, err := getRow(tx, decodeColumn[string], `SELECT ticket FROM attempts
+		WHERE domain = ? AND submitted_at >= ? AND via = ? AND outcome = 'delivered' ORDER BY submitted_at DESC LIMIT 1`,
+		via.Domain(), encodeTime(cutoff), via.String())
+	return api.Ticket(ticket), err
 }
 
 // ListAttemptedDomains returns the domains with a submission at or after cutoff. It
