@@ -41,6 +41,7 @@ var floods = []flood{
 	{name: "slow-logins", start: logInWithShortPasswords},
 	{name: "password-guesses", start: guessPasswords},
 	{name: "idle-connections", start: openIdleConnections, descriptorLimit: 1024},
+	{name: "small-commands", start: pipelineSmallCommands},
 	{name: "searches", start: searchLargeMailbox, seed: seedLargeMailbox},
 }
 
@@ -142,7 +143,9 @@ func announceToForwardingTree(f *floodRun) {
 }
 
 func announceToUnknownAddresses(f *floodRun) {
-	f.startUploads(50_000, func(index int) address.Address { return address.Address(fmt.Sprintf("unknown%d@%s", index, targetDomain)) })
+	f.startUploads(50_000, func(index int) address.Address {
+		return address.Address(fmt.Sprintf("unknown%d@%s", index, targetDomain))
+	})
 }
 
 // retargetDrains gives a mailbox of 50 MiB 24 new targets per source, on a silent relay.
@@ -199,7 +202,9 @@ func (f *floodRun) pauseAfterRefusal() { _ = clock.System().Sleep(f.ctx, 100*tim
 // moveInLoop has each source create accounts that announce to 5,000 addresses.
 func moveInLoop(f *floodRun) {
 	contacts := make([]api.Credentials, 500)
-	f.runEach(len(contacts), func(index int, _ source) { contacts[index], _ = f.sources[100+index%100].createAccount(f.ctx, targetDomain) })
+	f.runEach(len(contacts), func(index int, _ source) {
+		contacts[index], _ = f.sources[100+index%100].createAccount(f.ctx, targetDomain)
+	})
 	var acceptedCount atomic.Int64
 	f.startEach(f.sourceCount, func(_ int, from source) {
 		for f.ctx.Err() == nil {
@@ -299,6 +304,24 @@ func searchLargeMailbox(f *floodRun) {
 	f.startEach(100, func(_ int, from source) {
 		for d := selectInbox(from); d.err == nil; {
 			d.exchange("a SEARCH "+strings.Repeat("NOT ", 63)+"ALL\r\n", "a OK")
+		}
+	})
+}
+
+// pipelineSmallCommands keeps 1,500 connections busy with trivial requests.
+func pipelineSmallCommands(f *floodRun) {
+	services := []network.Service{network.IMAP, network.Submission, network.HTTPS}
+	requests := []string{"a NOOP\r\n", "NOOP\r\n", "GET " + api.PathInfo + " HTTP/1.1\r\nHost: relay\r\n\r\n"}
+	replies := []string{"a OK", "250", "Date:"}
+	dialogs := make([]*dialog, 1500)
+	f.runEach(len(dialogs), func(index int, from source) { dialogs[index] = from.dial(f.ctx, services[index%len(services)]) })
+	f.startEach(len(dialogs), func(index int, _ source) {
+		d, kind := dialogs[index], index%len(services)
+		for d.err == nil {
+			d.exchange(strings.Repeat(requests[kind], 500), "")
+			for range 500 {
+				d.exchange("", replies[kind])
+			}
 		}
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +58,8 @@ type Gate struct {
 	failedLogins  *ratelimit.Limiter[budget.Owner]
 	uploads       *budget.Budget
 	handshakes    *budget.Budget
+	computations  *budget.Budget
+	work          *ratelimit.Limiter[budget.Owner]
 	connections   connectionTable
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
@@ -73,7 +74,8 @@ func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, 
 		*limit = cmp.Or(*limit, math.MaxInt32)
 	}
 	gate := &Gate{
-		limits: limits, store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), handshakes: budget.New(computeHandshakeSlots(runtime.NumCPU())),
+		limits: limits, store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), handshakes: newProcessorBudget(),
+		computations: newProcessorBudget(), work: ratelimit.New[budget.Owner](timeSource, workBurst, workPeriod),
 		recipients:    ratelimit.New[address.Address](timeSource, limits.RecipientsPerHour, time.Hour),
 		newRecipients: ratelimit.New[budget.Owner](timeSource, limits.NewRecipientsPerHour, time.Hour),
 		signUps:       ratelimit.New[budget.Owner](timeSource, limits.SignUpsPerHour, time.Hour),

@@ -6,7 +6,9 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -91,4 +93,26 @@ func TestFullConnectionTableIsSharedFairly(t *testing.T) {
 	if slices.ContainsFunc(established, func(kept *connection) bool { return kept.group == nil }) || gate.connections.getCount() != 100 {
 		t.Errorf("with %d connections, one of an established account was refused or evicted", gate.connections.getCount())
 	}
+}
+
+func TestThrottleDelaysOnlyTheOwnerThatIsOverItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, start := New(nil, clock.System(), nil, Limits{}), time.Now()
+		var connections sync.WaitGroup
+		for range 30 {
+			connections.Go(func() {
+				ctx := gate.ChargeConnection(t.Context(), newConnection(gate, "192.0.2.1"))
+				for range workBurst / 10 {
+					gate.Throttle(ctx, 1)
+				}
+			})
+		}
+		synctest.Wait()
+		if gate.Throttle(gate.ChargeConnection(t.Context(), newConnection(gate, "192.0.2.2")), workBurst); time.Since(start) != 0 {
+			t.Errorf("another client waited for %v", time.Since(start))
+		}
+		if connections.Wait(); time.Since(start).Round(time.Second) != 2*workPeriod {
+			t.Errorf("three bursts took %v, expected %v", time.Since(start), 2*workPeriod)
+		}
+	})
 }

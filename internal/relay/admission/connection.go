@@ -128,12 +128,6 @@ func (c *connection) releaseHandshakeSlot() {
 	}
 }
 
-// computeHandshakeSlots returns the total of a budget in which strangers can hold
-// one slot per two processors, and at least two.
-func computeHandshakeSlots(processorCount int) int64 {
-	return int64(2 * (max(processorCount/2, 2) + 1))
-}
-
 // LimitHandshakes returns config with a queue before the key exchange and the
 // signature, in which clients take turns. Thousands of handshakes at once would
 // otherwise be ahead of every chat message in the scheduler's queue. A handshake

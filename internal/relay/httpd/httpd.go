@@ -134,7 +134,7 @@ func (h *Handler) serveRoute(route Route, writer http.ResponseWriter, request *h
 	ctx, owner, err := h.authenticate(request, route.Access)
 	var result any
 	if err == nil {
-		memory := &requestMemory{budget: h.options.Memory}
+		memory := &requestMemory{budget: h.options.Memory, gate: h.options.Gate}
 		result, err = func() (any, error) {
 			defer func() { memory.reservation.Release() }()
 			return route.Serve(request.WithContext(context.WithValue(ctx, requestMemoryKey{}, memory)), owner)

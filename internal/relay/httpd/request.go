@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"strconv"
@@ -42,6 +43,19 @@ func decodeBody[Body any](request *http.Request, limit int64) (body Body, err er
 	if err != nil {
 		return body, err
 	}
+	return parseBodyInTurn[Body](request.Context(), data)
+}
+
+// parseBodyInTurn lets the owners of large bodies take turns for the processors.
+func parseBodyInTurn[Body any](ctx context.Context, data []byte) (body Body, err error) {
+	const maxUnqueuedBytes = 4 << 10
+	if len(data) > maxUnqueuedBytes {
+		release, err := ctx.Value(requestMemoryKey{}).(*requestMemory).gate.AdmitComputation(ctx)
+		if err != nil {
+			return body, err
+		}
+		defer release()
+	}
 	return parseBody[Body](data)
 }
 
@@ -51,6 +65,7 @@ const bodyCopyCount = 4
 // requestMemory has the reservation for the body of one request.
 type requestMemory struct {
 	budget      *budget.Budget
+	gate        *admission.Gate
 	reservation *budget.Reservation
 }
 

@@ -20,6 +20,8 @@ const (
 	MaxHeaderBytes = 128 << 10
 	// writeStepBytes is what a response must move within wire.ProgressTimeout.
 	writeStepBytes = 16 << 10
+	// requestCost is the work of a small request, in the units of Gate.Throttle.
+	requestCost = 5
 )
 
 var requestCount = counter.New("https_requests", "Requests on the HTTPS port, without those on links.")
@@ -33,6 +35,7 @@ func NewServer(logger *slog.Logger, gate *admission.Gate, handler http.Handler) 
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			requestCount.Add(1)
 			admission.StopMetering(request.Context().Value(connectionKey{}).(net.Conn))
+			gate.Throttle(request.Context(), requestCost)
 			progress := &progressWriter{writer, http.NewResponseController(writer)}
 			if request.Body != http.NoBody {
 				body := &progressReader{request.Body, progress.controller}

@@ -60,7 +60,7 @@ func serveLargeBody[Body any](request *http.Request, gate *admission.Gate, commi
 		return nil, err
 	}
 	defer release()
-	body, err := parseBody[Body](data)
+	body, err := parseBodyInTurn[Body](request.Context(), data)
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func (s *session) countFlags() (unseenCount, deletedCount int64, err error) {
 				if message.Flags&mailbox.FlagDeleted != 0 {
 					deletedCount++
 				}
-				firstUID, rowCount = message.UID+1, rowCount+1
+				firstUID, rowCount, s.rowCount = message.UID+1, rowCount+1, s.rowCount+1
 				return rowCount < maxScanRows, nil
 			})
 		})

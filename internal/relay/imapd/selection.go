@@ -125,6 +125,7 @@ func (s *session) refreshSelection(removes, isLarge bool) (removed []span, hasGr
 	if err != nil {
 		return nil, false, err
 	}
+	s.rowCount += len(listing.UIDs)
 	uids := selected.uids
 	if len(removed) > 0 {
 		uids.remove(removed)
@@ -192,6 +193,7 @@ func (s *session) scanSpan(reader store.Reader, indexes span, visit func(entry) 
 	uids := &s.selection.uids
 	lastUID := uids.getUID(indexes.end - 1)
 	return s.Mailboxes.Scan(reader, s.owner, uids.getUID(indexes.start), func(message mailbox.Message) (bool, error) {
+		s.rowCount++
 		return message.UID <= lastUID && visit(entry{message, uids.countThrough(message.UID) - 1}) && message.UID < lastUID, nil
 	})
 }

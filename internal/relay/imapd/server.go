@@ -26,9 +26,6 @@ const (
 	defaultMaxMessageBytes = 50 << 20
 	// readBufferBytes holds a typical command. Every idle connection has one buffer.
 	readBufferBytes = 512
-	// scanSlots is the total of the budget for scans of large mailboxes. It lets
-	// one owner use two processors at most.
-	scanSlots = 8
 )
 
 var (
@@ -65,7 +62,6 @@ type Dependencies struct {
 type Server struct {
 	*wire.Server
 	dependencies Dependencies
-	scans        *budget.Budget
 	deletions    deletionLogs
 }
 
@@ -74,7 +70,7 @@ func New(dependencies Dependencies) *Server {
 	dependencies.Logger = cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler))
 	dependencies.Clock = cmp.Or(dependencies.Clock, clock.System())
 	dependencies.MaxMessageBytes = cmp.Or(dependencies.MaxMessageBytes, defaultMaxMessageBytes)
-	server := &Server{dependencies: dependencies, scans: budget.New(scanSlots)}
+	server := &Server{dependencies: dependencies}
 	server.Server = wire.NewServer(dependencies.Logger, readBufferBytes, server.newSession)
 	return server
 }

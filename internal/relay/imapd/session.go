@@ -25,6 +25,10 @@ const (
 	logoutTimeout = 35 * time.Minute
 	// maxMalformedCommands ends a connection that is not speaking IMAP.
 	maxMalformedCommands = 20
+	// A command is throttled by its length and by the rows that it has read. Rows past
+	// maxScanRows take turns for a processor instead.
+	bytesPerWorkUnit = 256
+	rowsPerWorkUnit  = 16
 )
 
 // state is a stage of RFC 3501 section 3, as a bit.
@@ -54,6 +58,8 @@ type session struct {
 	// idleTag is the tag of the IDLE command in progress, or "".
 	idleTag        string
 	malformedCount int
+	// rowCount counts the messages that were scanned since the last command.
+	rowCount int
 	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
 	selection *selection
 	changes   changeTracker
@@ -202,7 +208,8 @@ func (s *session) runCommand() {
 	}
 	c.discardRemainder()
 	c.releaseMemory()
-	if err == nil && s.state == stateSelected {
+	s.Gate.Throttle(s.ctx, 1+c.byteCount/bytesPerWorkUnit+min(s.rowCount, maxScanRows)/rowsPerWorkUnit)
+	if s.rowCount = 0; err == nil && s.state == stateSelected {
 		if s.reportChanges(c.isUID || !selected.forbidsExpunge); s.state == stateLogout {
 			return // An OK would say that the client is current.
 		}
@@ -283,11 +290,11 @@ func (s *session) scan(isLarge bool, read func(store.Reader) error) error {
 		return err
 	}
 	if isLarge {
-		slot, err := s.server.scans.Reserve(s.ctx, budget.GetOwner(s.ctx), 1)
+		release, err := s.Gate.AdmitComputation(s.ctx)
 		if err != nil {
 			return err
 		}
-		defer slot.Release()
+		defer release()
 	}
 	return s.Store.ViewLocal(s.ctx, read)
 }

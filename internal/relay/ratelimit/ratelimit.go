@@ -47,11 +47,26 @@ func (l *Limiter[Key]) Take(key Key, cost int) (delay time.Duration) {
 	if delay = l.computeDelay(state, cost); delay == 0 {
 		state.used += float64(cost)
 	}
+	l.putBucket(key, state)
+	return delay
+}
+
+// Borrow takes cost tokens even if the bucket lacks them, and returns the time until
+// that debt is paid. Callers that wait for so long are served in turn.
+func (l *Limiter[Key]) Borrow(key Key, cost int) (delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.getBucket(key)
+	state.used += float64(cost)
+	l.putBucket(key, state)
+	return time.Duration(max(state.used/l.amount-1, 0) * float64(l.period))
+}
+
+func (l *Limiter[Key]) putBucket(key Key, state bucket) {
 	if _, found := l.current[key]; !found && (l.current == nil || len(l.current) >= generationSize) {
 		l.previous, l.current = l.current, map[Key]bucket{}
 	}
 	l.current[key] = state
-	return delay
 }
 
 // GetDelay returns what Take would return, and takes nothing.

@@ -160,6 +160,7 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 			return 0, io.EOF
 		}
 		s.addReply(replyOK)
+		s.Gate.Throttle(s.ctx, 1)
 		line, _ := s.readCommand()
 		verb, arguments, _ := strings.Cut(line, " ")
 		if !strings.EqualFold(verb, "BDAT") {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -115,6 +116,7 @@ func (s *session) readCommand() (line string, found bool) {
 
 func (s *session) runCommand(line string) {
 	verb, arguments, _ := strings.Cut(line, " ")
+	previous := s.transaction
 	var err error
 	switch verb = strings.ToUpper(verb); verb {
 	case "EHLO", "HELO":
@@ -146,6 +148,14 @@ func (s *session) runCommand(line string) {
 	}
 	if err != nil && !s.isClosing {
 		s.addReply(s.convertError(err))
+	}
+	// Accepted messages are limited by their recipients and by commit time.
+	if err != nil || !slices.Contains([]string{"MAIL", "RCPT", "DATA", "BDAT"}, verb) {
+		cost := 1
+		if previous != nil && previous != s.transaction {
+			cost += len(previous.recipients)
+		}
+		s.Gate.Throttle(s.ctx, cost)
 	}
 	if s.malformedCount >= maxMalformedCommands {
 		s.closeWith(newReply(421, "4.7.0 too many unknown commands"))
