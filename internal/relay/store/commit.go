@@ -41,7 +41,7 @@ var (
 //
 // Functions run one at a time and see all earlier writes. Those of one [Owner] run
 // in arrival order, and owners share the commit time equally.
-// While the store is busy, they wait up to 15 ms to share an fsync.
+// While the store is busy, those of clients and peers wait up to 50 ms to share an fsync.
 // They run on the store's goroutine, so they must not block, use the network,
 // or call Update or View. If function returns an error or panics, or if ctx
 // ends before function starts, the transaction has no effect. Once function
@@ -107,6 +107,7 @@ func (g *group) isOpen(byteCount int) bool {
 func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
 	var current group
+	var pace pacer
 	for s.committing != nil || s.requests.waitUntilDue() {
 		if s.executeRequests(&current); s.committing != nil {
 			s.finishCommit(<-s.commitResult)
@@ -115,11 +116,8 @@ func (s *Store) runCommitLoop() {
 		if len(current.members) == 0 {
 			continue
 		}
-		if s.overlay.byteCount < maxGroupBytes/2 {
-			s.requests.startCommit(current.members)
-		} else {
-			s.requests.startCommit(nil) // Waiting would save little, and limit the throughput.
-		}
+		now := time.Now()
+		s.requests.delayUntil(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)))
 		changes, err := s.overlay.sealChanges()
 		s.committing, s.failure, current = current.members, cmp.Or(s.failure, err), group{}
 		switch {

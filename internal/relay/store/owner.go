@@ -1,11 +1,20 @@
 package store
 
-import "context"
+import (
+	"context"
+	"strings"
+)
 
 // Owner names who is charged for a request: an account, a client prefix, a peer
 // or a destination, with a prefix for its kind, such as "peer:example.org".
 // Owners share commit time equally. The empty Owner is the relay itself.
 type Owner string
+
+// isInternal reports whether o is the relay itself, one of its tasks, or a destination
+// for which it works.
+func (o Owner) isInternal() bool {
+	return o == "" || strings.HasPrefix(string(o), "task:") || strings.HasPrefix(string(o), "destination:")
+}
 
 type ownerKey struct{}
 

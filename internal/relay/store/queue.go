@@ -12,10 +12,6 @@ import (
 // ahead of the others' shares.
 const urgentAdvance = 10 * time.Millisecond
 
-// busyCommitInterval separates the commits of a store whose requests overlap, unless one
-// is urgent. A commit costs each node about 0.4 ms of CPU time, whatever its size.
-const busyCommitInterval = 15 * time.Millisecond
-
 // request is one call of Update.
 type request struct {
 	ctx      context.Context
@@ -81,7 +77,7 @@ func (q *requestQueue) push(pending *request) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !pending.isUrgent && !pending.isBulk && dueAt.Before(q.nextCommitAt) {
+	if !pending.isUrgent && !pending.isBulk && !key.owner.isInternal() && dueAt.Before(q.nextCommitAt) {
 		dueAt = q.nextCommitAt
 	}
 	current := q.findFlow(key)
@@ -156,22 +152,11 @@ func (q *requestQueue) charge(served *request, cost time.Duration) {
 	}
 }
 
-// startCommit makes later requests wait for each other if this group shows that there
-// are several callers. A lone caller is never delayed.
-func (q *requestQueue) startCommit(members []*request) {
-	var nextCommitAt time.Time
-	waitingCount := 0
-	for _, member := range members {
-		if member.maxDelay <= 0 {
-			waitingCount++
-		}
-	}
-	if waitingCount > 1 {
-		nextCommitAt = time.Now().Add(busyCommitInterval)
-	}
+// delayUntil makes later ordinary requests of clients and peers wait until start.
+func (q *requestQueue) delayUntil(start time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.nextCommitAt = nextCommitAt
+	q.nextCommitAt = start
 }
 
 // isDue reports whether a request wants no further delay.

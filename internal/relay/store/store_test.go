@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -439,14 +440,22 @@ func TestBusyStoreSharesCommitsAndALoneCallerNeverWaits(t *testing.T) {
 		increment := func(tx *Tx) error { return incrementRow(tx, 0) }
 		measureDelay := func(update func(context.Context, func(*Tx) error) error) time.Duration {
 			start := time.Now()
-			requireNoError(t, update(t.Context(), increment))
+			requireNoError(t, update(WithOwner(t.Context(), "account:a"), increment))
 			return time.Since(start)
 		}
 		updateAsOneGroup(t, s, []func(*Tx) error{increment, increment})
 		delays := []time.Duration{measureDelay(s.Update), measureDelay(s.Update)}
 		updateAsOneGroup(t, s, []func(*Tx) error{increment, increment})
-		if delays = append(delays, measureDelay(s.UpdateUrgently)); !slices.Equal(delays, []time.Duration{busyCommitInterval, 0, 0}) {
+		if delays = append(delays, measureDelay(s.UpdateUrgently)); !slices.Equal(delays, []time.Duration{overlapInterval, 0, 0}) {
 			t.Fatalf("the delays are %v, expected one only for the first ordinary update after a shared commit", delays)
+		}
+		for owner := range 4 * crowdOwnerCount {
+			requireNoError(t, s.Update(WithOwner(t.Context(), Owner(fmt.Sprint("peer:", owner))), increment))
+		}
+		delays = []time.Duration{measureDelay(s.Update), measureDelay(s.UpdateUrgently)}
+		time.Sleep(2 * crowdWindow)
+		if delays = append(delays, measureDelay(s.Update), measureDelay(s.Update)); !slices.Equal(delays, []time.Duration{crowdInterval, 0, 0, 0}) {
+			t.Fatalf("the delays are %v, expected one only for the first ordinary update after those of many owners", delays)
 		}
 	})
 }
