@@ -193,20 +193,21 @@ func (k *Keeper) adopt(next *pair, isWorking bool) {
 
 // OfferFiles offers the PEM certificate chain and the key in two files.
 func (k *Keeper) OfferFiles(certificatePath, keyPath string) {
-	k.Offer(readFiles(certificatePath, keyPath))
+	certificatePEM, keyPEM, err := readFiles(certificatePath, keyPath)
+	k.Offer(JoinPEM(certificatePEM, keyPEM), err)
 }
 
 // LoadFiles parses the files that OfferFiles takes.
 func LoadFiles(certificatePath, keyPath string) (tls.Certificate, error) {
-	pem, err := readFiles(certificatePath, keyPath)
+	certificatePEM, keyPEM, err := readFiles(certificatePath, keyPath)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	return tls.X509KeyPair(pem, pem)
+	return tls.X509KeyPair(certificatePEM, keyPEM)
 }
 
-func readFiles(certificatePath, keyPath string) ([]byte, error) {
+func readFiles(certificatePath, keyPath string) (certificatePEM, keyPEM []byte, err error) {
 	certificatePEM, certificateErr := textfile.Read(certificatePath)
 	keyPEM, keyErr := textfile.Read(keyPath)
-	return JoinPEM(certificatePEM, keyPEM), errors.Join(certificateErr, keyErr)
+	return certificatePEM, keyPEM, errors.Join(certificateErr, keyErr)
 }

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,9 +32,9 @@ func TestCheckNamesEachFault(t *testing.T) {
 			},
 			map[string]string{"smtp": "not relay1.test", "https": "not relay1.test"},
 		},
-		"wrong protocol":    {func(file *network.File) { file.Relays[0].IMAPPort = file.Relays[0].SubmissionPort }, map[string]string{"imap": "greeting"}},
-		"missing port":      {func(file *network.File) { file.Relays[0].SubmissionPort = 0 }, map[string]string{"submission": "firewall"}},
-		"few record relays": {func(file *network.File) { file.Relays = file.Relays[:2] }, map[string]string{"records": "expected 3"}},
+		"wrong protocol":           {func(file *network.File) { file.Relays[0].IMAPPort = file.Relays[0].SubmissionPort }, map[string]string{"imap": "greeting"}},
+		"missing port":             {func(file *network.File) { file.Relays[0].SubmissionPort = 0 }, map[string]string{"submission": "firewall"}},
+		"unreachable record relay": {func(file *network.File) { file.Relays = file.Relays[:3] }, map[string]string{"records": "relay4.test"}},
 	} {
 		file, err := network.ReadFile(relays.NetworkFile())
 		requireNoError(t, err)
@@ -49,5 +50,16 @@ func TestCheckNamesEachFault(t *testing.T) {
 		if !maps.EqualFunc(actual, test.expected, strings.Contains) {
 			t.Errorf("%s: findings are %q, expected %q", name, actual, test.expected)
 		}
+	}
+}
+
+func TestCheckWarnsOfTooFewRecordRelays(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	findings := server.Check(t.Context(), relays.Config(0), relays.Network())
+	if !slices.ContainsFunc(findings, func(finding server.Finding) bool {
+		return finding.Severity == server.SeverityWarning && strings.Contains(finding.Message, "expected 3")
+	}) {
+		t.Errorf("findings are %v, expected a warning about the record relays", findings)
 	}
 }

@@ -98,7 +98,7 @@ func TestVerdictNamesEachReasonAcrossRestarts(t *testing.T) {
 	}
 	waitForReasons()
 	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
-	requireNoError(t, relays.SubmitMail(mover, relaytest.NewMail(t, mover.Address), mover.Address))
+	requireNoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), mover.Address))
 	waitForReasons("told of a shutdown: 1", "not moved: 1", "fetched: 1")
 	relays.Stop(1)
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}})

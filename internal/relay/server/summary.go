@@ -43,7 +43,7 @@ func (s Status) Summarize() (rows []SummaryRow) {
 
 func (s Status) summarizeRelay(add func(label, explanation, format string, arguments ...any)) {
 	if s.Shutdown != nil {
-		text := website.FormatTime(s.Shutdown.Date)
+		text := s.Shutdown.Date.Format(time.DateOnly)
 		if len(s.Shutdown.SuggestedRelays) > 0 {
 			text += ", suggesting " + strings.Join(s.Shutdown.SuggestedRelays, ", ")
 		}
