@@ -45,10 +45,10 @@ func (c *blobChanges) find(id BlobID) (blob newBlob, found bool) {
 	return blob, found
 }
 
-// encode returns the change set that also has rows, which is a Pebble batch.
-func (c *blobChanges) encode(rows []byte) []byte {
-	const fieldBytes = 6
-	encoder := NewEncoder(changesVersion).Grow((4+2*len(c.added)+len(c.deleted))*fieldBytes + len(rows) + len(c.payload))
+// encode returns the change set that also has rows, which is a Pebble batch. It reuses
+// buffer if that is large enough.
+func (c *blobChanges) encode(buffer, rows []byte) []byte {
+	encoder := NewEncoder(changesVersion)
 	encoder.PutUint(uint64(len(c.payload))).PutUint(uint64(len(c.added)))
 	for _, blob := range c.added {
 		encoder.PutUint(uint64(blob.id)).PutUint(uint64(blob.size))
@@ -57,7 +57,11 @@ func (c *blobChanges) encode(rows []byte) []byte {
 	for _, id := range c.deleted {
 		encoder.PutUint(uint64(id))
 	}
-	return append(encoder.PutBytes(rows).Bytes(), c.payload...)
+	fields := encoder.PutUint(uint64(len(rows))).Bytes()
+	if cap(buffer) < len(fields)+len(rows)+len(c.payload) {
+		return bytes.Join([][]byte{fields, rows, c.payload}, nil) // Unlike append, it clears nothing first.
+	}
+	return append(append(append(buffer[:0], fields...), rows...), c.payload...)
 }
 
 // decodeChanges returns parts of data.

@@ -108,6 +108,7 @@ func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
 	var current group
 	var pace pacer
+	var buffer []byte
 	for s.committing != nil || s.requests.waitUntilDue() {
 		if s.executeRequests(&current); s.committing != nil {
 			s.finishCommit(<-s.commitResult)
@@ -118,7 +119,11 @@ func (s *Store) runCommitLoop() {
 		}
 		now := time.Now()
 		s.requests.delayUntil(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)))
-		changes, err := s.overlay.sealChanges()
+		changes, err := s.overlay.sealChanges(buffer)
+		// A localLog keeps nothing, and its commit has ended before the next group is sealed.
+		if _, isLocal := s.log.(localLog); isLocal && changes != nil && cap(changes) <= 4*maxGroupBytes {
+			buffer = changes
+		}
 		s.committing, s.failure, current = current.members, cmp.Or(s.failure, err), group{}
 		switch {
 		case s.failure != nil:

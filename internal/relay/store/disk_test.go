@@ -253,7 +253,7 @@ func FuzzDecodeChanges(f *testing.F) {
 	var seed blobChanges
 	seed.add(2, []byte("blob"))
 	seed.deleted = []BlobID{4}
-	f.Add(seed.encode([]byte("rows")))
+	f.Add(seed.encode(nil, []byte("rows")))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if blobs, _, err := decodeChanges(data); err == nil && len(blobs.payload) != MeasurePayload(data) {
 			t.Errorf("the payload has %d bytes, and MeasurePayload returns %d", len(blobs.payload), MeasurePayload(data))

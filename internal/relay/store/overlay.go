@@ -193,7 +193,7 @@ func (l *layer) mergeScan(lower, upper []byte, visit visitFunc, scanBelow func(v
 
 // sealChanges returns the group's change set, or nil if it wrote nothing, and starts the
 // next group. The previous sealed group must have been committed, and sealed reset.
-func (o *overlay) sealChanges() (changes []byte, err error) {
+func (o *overlay) sealChanges(buffer []byte) (changes []byte, err error) {
 	for key, written := range o.rows.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
 		if written.exists {
 			err = o.batch.Set(key, written.value, nil)
@@ -206,7 +206,7 @@ func (o *overlay) sealChanges() (changes []byte, err error) {
 	}
 	// Every change of a blob also changes a row.
 	if !o.batch.Empty() {
-		changes = o.blobs.encode(o.batch.Repr())
+		changes = o.blobs.encode(buffer, o.batch.Repr())
 	}
 	o.batch.Reset()
 	o.layer, o.sealed = o.sealed, o.layer

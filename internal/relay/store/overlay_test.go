@@ -38,7 +38,7 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 					requireNoError(t, s.log.Commit(sealedChanges))
 				}
 				s.overlay.sealed.reset()
-				sealedChanges = must(s.overlay.sealChanges())
+				sealedChanges = must(s.overlay.sealChanges(nil))
 			}
 		}
 	})
