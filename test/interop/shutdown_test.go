@@ -70,3 +70,24 @@ func TestDeltaChatShowsShutdownNoticeIfItAcceptsCleartext(t *testing.T) {
 		return false
 	})
 }
+
+func TestDeltaChatShowsTheClosingDateInItsConnectivityViewWithoutSubscribing(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	login := relays.CreateAccount(0)
+	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{
+		Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)},
+	})
+	requireNoError(t, err)
+	bob, node := newDeltaChatUser(t, relays, 1, "Bob"), findNode(t, relays, relays.Domain(0))
+	bob.callMethod(nil, "add_or_update_transport", map[string]any{
+		"addr": login.Address, "password": login.Password, "certificateChecks": "acceptInvalidCertificates",
+		"imapServer": "127.0.0.1", "imapPort": node.IMAPPort, "imapSecurity": "ssl",
+		"smtpServer": "127.0.0.1", "smtpPort": node.SubmissionPort, "smtpSecurity": "ssl",
+	})
+	relays.WaitUntil("the view has the advice", func() bool {
+		var page string
+		bob.callMethod(&page, "get_connectivity_html")
+		return strings.Contains(page, "closing date is 2099-03-04; add another relay in your app, such as relay2.test")
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -125,7 +126,18 @@ func (s *session) runGetQuotaRoot(c *command) error {
 	if err := c.readInboxName(); err != nil {
 		return err
 	}
-	s.conn.Print("* QUOTAROOT INBOX \"\"\r\n")
+	var advice string
+	err := s.scan(false, func(reader store.Reader) (err error) {
+		advice, err = shutdown.FormatAdvice(reader)
+		return err
+	})
+	if err != nil || advice == "" {
+		s.conn.Print("* QUOTAROOT INBOX \"\"\r\n")
+		return cmp.Or(err, s.writeQuota())
+	}
+	// The name of a second root is the only text of a relay that every Delta Chat shows,
+	// in its connectivity view. The advice has no character that needs an escape.
+	s.conn.Print("* QUOTAROOT INBOX \"\" \"", advice, "\"\r\n* QUOTA \"", advice, "\" (STORAGE 0 1)\r\n")
 	return s.writeQuota()
 }
 

@@ -58,16 +58,21 @@ func BenchmarkDeliverSlices(b *testing.B) {
 			relay.waitUntilSettled()
 			b.StopTimer()
 			after := readUsage(b)
-			cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
-			b.ReportMetric(float64(cpuNanoseconds)/1000/float64(deliveredCount), "cpu-µs/op")
+			b.ReportMetric(measureCPUMicroseconds(before, after)/float64(deliveredCount), "cpu-µs/op")
 			b.ReportMetric(float64(after.Oublock-before.Oublock)*512/float64(deliveredCount), "written-B/op")
 			b.ReportMetric(float64(relay.store.Stats().DiskBytes-storedBefore)/float64(deliveredCount), "stored-B/op")
 			b.ReportMetric(float64(after.Maxrss)/1024, "peak-MiB")
-			if storedCount := relay.countMessages(b); storedCount != preloadedCount+deliveredCount {
+			storedCount := relay.fetchMessages(b)
+			b.ReportMetric(measureCPUMicroseconds(after, readUsage(b))/float64(storedCount), "fetch-cpu-µs/op")
+			if storedCount != preloadedCount+deliveredCount {
 				b.Fatalf("mailboxes hold %d messages, expected %d", storedCount, preloadedCount+deliveredCount)
 			}
 		})
 	}
+}
+
+func measureCPUMicroseconds(before, after syscall.Rusage) float64 {
+	return float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano()) / 1000
 }
 
 func readUsage(b *testing.B) (usage syscall.Rusage) {
@@ -156,12 +161,14 @@ func (r *benchmarkRelay) waitUntilSettled() {
 	}
 }
 
-func (r *benchmarkRelay) countMessages(b *testing.B) (messageCount int) {
+// fetchMessages reads and assembles every message, mailbox by mailbox.
+func (r *benchmarkRelay) fetchMessages(b *testing.B) (messageCount int) {
 	err := r.store.View(b.Context(), func(reader store.Reader) error {
 		for _, owner := range r.owners {
-			err := r.mailboxes.Scan(reader, owner, 0, func(mailbox.Message) (bool, error) {
+			err := r.mailboxes.Scan(reader, owner, 0, func(message mailbox.Message) (bool, error) {
 				messageCount++
-				return true, nil
+				_, err := r.mailboxes.ReadMessage(reader, message)
+				return true, err
 			})
 			if err != nil {
 				return err
