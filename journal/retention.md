@@ -30,4 +30,4 @@ Subdomains cost nothing, so the share belongs to the registered domain. An attac
 
 ## A wrong clock
 
-With expiry by the wall clock, one sweep on a machine whose clock is ten years ahead deletes every account, for good. Sweeps go by a stored horizon that advances at most three days per sweep. The price is that expiry lags after a long outage, which is also when devices could not fetch.
+With expiry by the wall clock, one sweep on a machine whose clock is ten years ahead deletes every account, for good. Sweeps first went by a stored horizon that advanced at most three days per sweep. That protected nothing else, and the [expiry clock](expiry-clock.md) has replaced it.

@@ -182,9 +182,14 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	_, bobToCarol := bob.importCard(carol.exportCard())
 	bob.waitForTexts(bobToCarol, "to the old address")
 	relays.WaitUntilSettled()
-	relays.WaitUntil("nothing would be lost by stopping", func() bool {
-		census, err := relays.Server(0).GetCensus(t.Context())
-		return err == nil && census.MovedUsers == 2 && census.ActiveAccounts+census.UnforwardedMessages+census.FailingForwards == 0 && census.Arrivals.Recent > 0
+	var status server.Status
+	if admin.runCommand(&status, "status"); status.Verdict.IsSafeToStop || status.Census.MovedUsers != 2 {
+		t.Fatalf("while the drains run, the verdict is %+v and the census %+v, expected 2 moved users and no stop", status.Verdict, status.Census)
+	}
+	relays.Clock().Jump(31 * 24 * time.Hour)
+	relays.WaitUntil("it is safe to stop", func() bool {
+		admin.runCommand(&status, "status")
+		return status.Verdict.IsSafeToStop
 	})
 }
 

@@ -118,7 +118,7 @@ type appendedChat struct {
 func (s *Service) newDelivery(tx *store.Tx, messages []envelope.Envelope) *delivery {
 	byteCount, _ := s.journal.measure()
 	return &delivery{
-		Service: s, tx: tx, messages: messages, isJournalFull: byteCount > maxJournalBytes,
+		Service: s, tx: tx, messages: messages, isJournalFull: byteCount > 2*s.indexingBytes,
 		now: s.expiryClock.Now(), entry: Message{Received: s.clock.Now()},
 	}
 }
@@ -431,7 +431,7 @@ func (d *delivery) writeJournalRow() error {
 		return nil
 	}
 	byteCount, _ := d.journal.measure()
-	if byteCount == 0 || byteCount+len(d.journalRow) >= indexingJournalBytes {
+	if byteCount == 0 || byteCount+len(d.journalRow) >= d.indexingBytes {
 		grown := d.journalGrown
 		d.tx.OnCommit(func() { signal(grown) })
 	}

@@ -8,3 +8,9 @@ func (s *Service) IsJournalEmpty() bool {
 	bounds := s.journal.getBounds()
 	return bounds.first == bounds.next
 }
+
+// MeasureJournal returns the memory that the journal takes.
+func (s *Service) MeasureJournal() int {
+	byteCount, _ := s.journal.measure()
+	return byteCount
+}

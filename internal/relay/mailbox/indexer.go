@@ -16,10 +16,8 @@ import (
 const (
 	// The journal is indexed at either limit. Longer runs cost less per delivery,
 	// and a longer journal costs memory, and time after a restart.
-	indexingJournalBytes = 64 << 20
+	defaultIndexingBytes = 64 << 20
 	maxJournalAge        = 2 * time.Minute
-	// maxJournalBytes is the size at which deliveries write runs themselves.
-	maxJournalBytes = 2 * indexingJournalBytes
 	// One transaction of indexing ends at either limit.
 	maxIndexedEntries   = 4096
 	maxIndexedMailboxes = 512
@@ -41,7 +39,7 @@ func (s *Service) runIndexer(ctx context.Context) {
 		var due <-chan time.Time
 		if !startedAt.IsZero() {
 			remaining := time.Until(startedAt.Add(maxJournalAge))
-			if remaining > 0 && byteCount < indexingJournalBytes {
+			if remaining > 0 && byteCount < s.indexingBytes {
 				due = time.After(remaining)
 			} else if err := s.IndexJournal(ctx); err == nil {
 				select {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -167,6 +168,7 @@ type journalCache struct {
 	bounds          journalBounds
 	indexedSequence uint64
 	generationCount uint32
+	revived         atomic.Pointer[generation]
 }
 
 func (c *journalCache) getBounds() journalBounds {
@@ -256,12 +258,30 @@ func (c *journalCache) listEntries(reader store.Reader, owner address.Address, f
 	dropped := journalBounds{bounds.first, min(c.bounds.first, bounds.next)}
 	c.mutex.RUnlock()
 	if dropped.first < dropped.next { // The reader's state is older than the cache.
-		old := newGeneration(0, dropped.first)
-		err = scanJournal(reader, dropped, func(_ uint64, row []byte) error { return old.addRow(row, nil) })
+		old, err := c.reviveRows(reader, dropped)
+		if err != nil {
+			return nil, err
+		}
 		entries = old.collectEntries(entries, owner.Local(), firstUID, dropped)
 	}
 	slices.Reverse(entries)
 	return entries, err
+}
+
+// reviveRows returns rows that the cache has dropped. It keeps them briefly, since a
+// reader that is this slow usually goes on to many more mailboxes.
+func (c *journalCache) reviveRows(reader store.Reader, bounds journalBounds) (*generation, error) {
+	const keepDuration = 10 * time.Second
+	if old := c.revived.Load(); old != nil && old.firstSequence <= bounds.first && bounds.next <= old.getNextSequence() {
+		return old, nil
+	}
+	old := newGeneration(0, bounds.first)
+	if err := scanJournal(reader, bounds, func(_ uint64, row []byte) error { return old.addRow(row, nil) }); err != nil {
+		return nil, err
+	}
+	c.revived.Store(old)
+	time.AfterFunc(keepDuration, func() { c.revived.CompareAndSwap(old, nil) })
+	return old, nil
 }
 
 // measure returns the size of the cache, and the start of its oldest generation.

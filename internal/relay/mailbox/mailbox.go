@@ -90,6 +90,9 @@ type Dependencies struct {
 	ExpiryClock *clock.Clock
 	Logger      *slog.Logger
 	Limits      Limits
+	// JournalBytes, unless zero, lowers the limit on the journal's memory. At the limit,
+	// deliveries write runs themselves.
+	JournalBytes int64
 	// RepairTimeout is how long other nodes get to repair a damaged body.
 	RepairTimeout time.Duration
 	// GetClosingDate returns the date of an announced shutdown, or zero.
@@ -126,6 +129,7 @@ type Service struct {
 	expiryClock    *clock.Clock
 	logger         *slog.Logger
 	limits         Limits
+	indexingBytes  int
 	repairTimeout  time.Duration
 	getClosingDate func(store.Reader) (time.Time, error)
 	serviceAddress address.Address
@@ -158,6 +162,7 @@ func New(dependencies Dependencies) *Service {
 		expiryClock:    cmp.Or(dependencies.ExpiryClock, dependencies.Clock),
 		logger:         cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler)),
 		limits:         dependencies.Limits.applyDefaults(),
+		indexingBytes:  int(min(cmp.Or(dependencies.JournalBytes/2, defaultIndexingBytes), defaultIndexingBytes)),
 		repairTimeout:  dependencies.RepairTimeout,
 		getClosingDate: dependencies.GetClosingDate,
 		states:         store.NewCache[*state](stateCacheBytes, stateBytes),

@@ -111,6 +111,19 @@ func TestSlicesOfALargeChunkKeepTheirKeyPackets(t *testing.T) {
 	})
 }
 
+func TestFullJournalMakesDeliveriesWriteRuns(t *testing.T) {
+	f := mailboxtest.New(t, mailbox.Limits{}, alice)
+	f.Mailboxes = mailbox.New(mailbox.Dependencies{Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, JournalBytes: 1000})
+	for range 100 {
+		f.Deliver(newSlices(alice))
+	}
+	if byteCount := f.Mailboxes.MeasureJournal(); byteCount > 1200 {
+		t.Errorf("the journal has %d bytes, expected about 1000", byteCount)
+	}
+	f.SimulatePowerLoss()
+	requireElements(t, []int{len(f.ReadMessages(alice)), int(f.GetStatus(alice).NextUID)}, 100, 101)
+}
+
 func TestRetryReachesNoneOfManyRecipientsTwice(t *testing.T) {
 	var owners []address.Address
 	for index := range 50 {

@@ -19,13 +19,16 @@ import (
 // bodyRepairTimeout is how long the other nodes get to repair a damaged message.
 const bodyRepairTimeout = 30 * time.Second
 
+// journalMemoryDivisor sets the share of the memory for slices that are not indexed yet.
+const journalMemoryDivisor = 24
+
 func (s *Server) buildMailboxServices(ctx context.Context, set *services) error {
 	set.accounts = account.New(account.Dependencies{
 		Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate, FormatAdvice: shutdown.FormatAdvice,
 	})
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
-		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate,
+		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate, JournalBytes: s.config.Limits.GetMemoryBytes() / journalMemoryDivisor,
 	}
 	if s.node.Load() != nil {
 		dependencies.RepairTimeout = bodyRepairTimeout

@@ -158,7 +158,7 @@ func (state State) encode() []byte {
 func (s *Service) save(tx *store.Tx, state State) {
 	tx.Set(store.NewKey(tableState), state.encode())
 	if state.IsMailing {
-		s.timers.Add(tx, s.options.Clock.Now(), nil)
+		s.timers.Add(tx, time.Unix(1, 0), nil) // It is due whatever the clock says.
 	}
 }
 
