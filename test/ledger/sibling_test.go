@@ -66,3 +66,12 @@ func TestSiblingGetsUnforwardedMailFromAUserOfTheNewRelay(t *testing.T) {
 		r.checkReceivedCount("alice.1", 1)
 	})
 }
+
+func TestRepeatAfterARollbackHasTheSiblingsCopy(t *testing.T) {
+	simulate(t, offlineSiblings, func(r *run) {
+		r.runSteps("backup one", "send alice.0 bob stay=0s", "rollback one", "10s", "sync alice.0 stay=0s", "kill alice.0", "sync alice.1")
+		if history := r.listMessages("alice.1", client.MessageQuery{}); len(history) != 1 {
+			t.Errorf("the sibling has %+v, expected the sent message", history)
+		}
+	})
+}

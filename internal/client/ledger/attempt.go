@@ -99,7 +99,9 @@ func (a *Attempt) ApplyProgress(progress api.MessageProgress, destination api.De
 	domain := a.To.Domain()
 	exception, hasException := progress.Exceptions[a.To]
 	switch {
-	case progress.IsUnknown || slices.Contains(progress.Lost, domain):
+	case progress.IsUnknown:
+		a.SetOutcome(OutcomeLost, reasonLostByOwnRelay, now)
+	case slices.Contains(progress.Lost, domain):
 		a.SetOutcome(OutcomeLost, "", now)
 	case exception.IsRefused:
 		a.SetOutcome(OutcomeRefused, cmp.Or(exception.Reason, "refused"), now)

@@ -14,7 +14,10 @@ import (
 // maxAttemptCount submissions to one address take about 30 days.
 const maxAttemptCount = 38
 
-const reasonUnreachable = "the relay is unreachable"
+const (
+	reasonUnreachable    = "the relay is unreachable"
+	reasonLostByOwnRelay = "your relay has lost the message"
+)
 
 // RepeatBackoff spaces the submissions of one message to one address.
 var RepeatBackoff = clock.Backoff{Initial: 5 * time.Minute, Max: 24 * time.Hour}
@@ -62,6 +65,8 @@ type Verdict struct {
 	// SendTo has the addresses to submit to now, preferably through Via.
 	SendTo []address.Address
 	Via    address.Address
+	// NeedsCopy is true if the siblings' copy was lost together with the message.
+	NeedsCopy bool
 	// NeedsLookup is true if the recipient's relay list may be out of date.
 	NeedsLookup bool
 	// ReviewAt is when time alone changes the verdict, or zero.
@@ -70,7 +75,7 @@ type Verdict struct {
 
 // Judge compares the attempts of one delivery with the present facts.
 func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) Verdict {
-	if slices.ContainsFunc(attempts, func(attempt Attempt) bool { return facts.isDelivered(attempt, recipient) }) {
+	if slices.ContainsFunc(attempts, func(attempt Attempt) bool { return facts.isDelivered(attempt, recipient, now) }) {
 		return Verdict{State: StateDelivered}
 	}
 	switch {
@@ -106,6 +111,7 @@ func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) 
 		if attempt.Outcome == OutcomeLost || attempt.Outcome == OutcomeSubmitted && !attempt.isRefused() {
 			verdict.NeedsLookup = false
 		}
+		verdict.NeedsCopy = verdict.NeedsCopy || attempt.Reason == reasonLostByOwnRelay
 		via, needsRepeat := facts.planRepeat(attempt)
 		if !needsRepeat {
 			continue
@@ -121,10 +127,10 @@ func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) 
 
 // isDelivered reports whether attempt is evidence that the recipient can fetch the
 // message. A death voids the evidence; a move or a clean shutdown does not.
-func (f Facts) isDelivered(attempt Attempt, recipient Recipient) bool {
+func (f Facts) isDelivered(attempt Attempt, recipient Recipient, now time.Time) bool {
 	if attempt.Ticket == "" && attempt.Outcome == OutcomeSubmitted {
-		// The user's own relay has closed cleanly, and had sent no report.
-		if f.SummarizeDestination(attempt.Via.Domain()).ForwardedAllAt.Sub(attempt.SubmittedAt) < ReportDelay {
+		// No report has come, and the user's own relay has closed cleanly or would have given up.
+		if now.Sub(attempt.SubmittedAt) < ReopenWindow && f.SummarizeDestination(attempt.Via.Domain()).ForwardedAllAt.Sub(attempt.SubmittedAt) < ReportDelay {
 			return false
 		}
 	} else if !attempt.isConfirmed() {
@@ -176,7 +182,7 @@ func (f Facts) explainAttempt(attempt Attempt) string {
 	case attempt.isConfirmed():
 		return fmt.Sprintf("%s: the relay accepted the message, and has been unreachable since", attempt.To)
 	case attempt.Outcome == OutcomeLost:
-		return fmt.Sprintf("%s: a relay has lost the message", attempt.To)
+		return cmp.Or(attempt.Reason, fmt.Sprintf("%s: a relay has lost the message", attempt.To))
 	case attempt.IsOpen() && !f.IsWorking(attempt.Via):
 		return fmt.Sprintf("your relay %s has the message and does not answer", attempt.Via.Domain())
 	}

@@ -212,8 +212,9 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	}
 	hasLocalLoss := q.localTicket != "" && isAnswered && report.Messages[q.localTicket].IsUnknown
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
-		if hasLocalLoss {
-			if err := c.reopenLocalAttempts(tx, m.owner); err != nil {
+		// A relay that is back on an old disk may show that in nothing else.
+		if slices.ContainsFunc(q.tickets, func(ticket api.Ticket) bool { return report.Messages[ticket].IsUnknown }) {
+			if err := c.Hooks.HandleRestore(tx, m.owner); err != nil {
 				return err
 			}
 		}

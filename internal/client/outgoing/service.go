@@ -6,6 +6,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 )
 
 // Service is safe for concurrent use.
@@ -18,6 +19,8 @@ type Service struct {
 
 // Hooks tell the other parts of the device what a relay has reported.
 type Hooks struct {
+	// HandleRestore is called when the relay of owner has lost part of its state.
+	HandleRestore func(tx *store.Tx, owner profile.Address) error
 	// HandleIncident is called when a loss or an outage affects the account's mail,
 	// its updates included. It must not block.
 	HandleIncident func()

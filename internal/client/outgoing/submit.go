@@ -168,6 +168,7 @@ func (r *reviewer) addSubmission(next *batch, id int64, hasSiblings bool) error 
 	}
 	added := submission{message: id, queued: queued, targets: make(map[profile.Fingerprint][]profile.Address)}
 	var recipients []profile.Fingerprint
+	isCopyLost := !r.facts.IsWorking(message.From)
 	verdicts, err := r.judge(message, queued)
 	if err != nil {
 		return err
@@ -176,10 +177,11 @@ func (r *reviewer) addSubmission(next *batch, id int64, hasSiblings bool) error 
 		verdict := verdicts[index]
 		if next.via = cmp.Or(next.via, verdict.Via); len(verdict.SendTo) > 0 && (verdict.Via == "" || verdict.Via == next.via) {
 			added.targets[key.Contact], recipients = verdict.SendTo, append(recipients, key.Contact)
+			isCopyLost = isCopyLost || verdict.NeedsCopy
 		}
 	}
 	// The first submission has the siblings' copy, which may have died with its relay.
-	needsCopy := hasSiblings && !message.IsDeleted(r.now) && (message.From == "" || len(recipients) > 0 && !r.facts.IsWorking(message.From))
+	needsCopy := hasSiblings && !message.IsDeleted(r.now) && (message.From == "" || len(recipients) > 0 && isCopyLost)
 	var mail Mail
 	if len(recipients) > 0 || needsCopy {
 		content, err := r.service.Chat.Compose(r.tx, message, message.From != "")

@@ -76,3 +76,17 @@ func TestDeleteOldDeliveriesKeepsOpenAndNewest(t *testing.T) {
 		return err
 	})
 }
+
+func TestDeletingAMessageReviewsItsOpenDeliveries(t *testing.T) {
+	mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
+		message := Message{Contact: "A", Outgoing: true, MessageID: "id", State: MessageSubmitted}
+		id, _, err := tx.InsertMessage(message)
+		message.ID = id
+		err = errors.Join(err, tx.PutVerdict(DeliveryKey{id, "A"}, ledger.Verdict{State: ledger.StatePending}), tx.TombstoneMessage(message))
+		reviews, listErr := tx.ListDueReviews(time.Now(), 10)
+		if len(reviews) != 1 {
+			t.Errorf("reviews are %v, expected the delivery of the deleted message", reviews)
+		}
+		return errors.Join(err, listErr)
+	})
+}

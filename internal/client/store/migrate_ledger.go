@@ -79,11 +79,15 @@ ALTER TABLE contact_changes DROP COLUMN via;
 CREATE TRIGGER review_new_contact AFTER INSERT ON contacts BEGIN
 	UPDATE deliveries SET review_at = 1 WHERE contact = NEW.fingerprint AND state IN ('pending', 'refused');
 END;
+CREATE TRIGGER review_deleted_message AFTER UPDATE OF kind ON messages WHEN NEW.outgoing BEGIN
+	UPDATE deliveries SET review_at = 1 WHERE message = NEW.id AND state IN ('pending', 'refused');
+END;
 CREATE TRIGGER review_changed_contact AFTER UPDATE ON contacts
 WHEN NEW.addresses != OLD.addresses OR NEW.blocked != OLD.blocked OR NEW.certificate != OLD.certificate BEGIN
 	UPDATE deliveries SET review_at = 1 WHERE contact = NEW.fingerprint AND state IN ('pending', 'refused');
 END;
 
+UPDATE released_deliveries SET via = '' WHERE via NOT IN (SELECT address FROM mailboxes);
 INSERT INTO deliveries (message, contact, is_queued, review_at) SELECT message, contact, queued, 1 FROM released_deliveries;
 `
 
