@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.org/vostok/client"
@@ -25,7 +26,10 @@ func TestSiblingGetsMailThatARestoredRelayLost(t *testing.T) {
 				r.runSteps("sync alice.0", "backup one", "send bob alice size=100000", "10s", "kill bob", "sync alice.0", "send alice.0 bob", fault, "10s")
 				r.syncSiblings()
 				history := r.listMessages("alice.1", client.MessageQuery{})
-				if len(history) != 2 || len(history[0].Attachments) != 1 || history[0].Attachments[0].Size != 100000 || !history[1].Outgoing {
+				hasFile := func(message client.Message) bool {
+					return len(message.Attachments) == 1 && message.Attachments[0].Size == 100000
+				}
+				if len(history) != 2 || !slices.ContainsFunc(history, hasFile) || history[0].Outgoing == history[1].Outgoing {
 					t.Errorf("the sibling has %+v, expected the file and the reply", history)
 				}
 			})

@@ -11,6 +11,8 @@ import (
 
 // AddGroupMember is the method of package client, which reads before it acts.
 func (c *Client) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (chat.Group, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
 		return chat.Group{}, err
@@ -20,6 +22,8 @@ func (c *Client) AddGroupMember(ctx context.Context, id string, member profile.F
 
 // RemoveGroupMember is the method of package client, which reads before it acts.
 func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (chat.Group, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
 		return chat.Group{}, err
@@ -29,6 +33,8 @@ func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profil
 
 // RenameGroup is the method of package client, which reads before it acts.
 func (c *Client) RenameGroup(ctx context.Context, id string, name string) (chat.Group, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
 		return chat.Group{}, err
@@ -43,6 +49,8 @@ func (c *Client) Send(ctx context.Context, contact profile.Fingerprint, text str
 
 // SendDraft is the method of package client, which reads before it acts.
 func (c *Client) SendDraft(ctx context.Context, draft chat.Draft) (chat.Message, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
 		return chat.Message{}, err
@@ -52,21 +60,24 @@ func (c *Client) SendDraft(ctx context.Context, draft chat.Draft) (chat.Message,
 
 // Move is the method of package client, which also confirms the drains.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
-	ctx = profile.WithSkipList(ctx, &profile.SkipList{})
+	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, &profile.SkipList{}))
+	defer cancel()
 	result, err := c.Moves.Move(ctx, relay, options)
 	return c.confirmDrains(ctx, result, err)
 }
 
 // AddAddress is the method of package client, which also confirms the drains.
 func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
-	ctx = profile.WithSkipList(ctx, &profile.SkipList{})
+	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, &profile.SkipList{}))
+	defer cancel()
 	result, err := c.Moves.AddAddress(ctx, relay)
 	return c.confirmDrains(ctx, result, err)
 }
 
 // RemoveAddress is the method of package client, which also confirms the drains.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
-	ctx = profile.WithSkipList(ctx, &profile.SkipList{})
+	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, &profile.SkipList{}))
+	defer cancel()
 	result, err := c.Moves.RemoveAddress(ctx, text)
 	return c.confirmDrains(ctx, result, err)
 }

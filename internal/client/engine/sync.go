@@ -182,6 +182,8 @@ func (c *Client) selectStragglerTimeout(ctx context.Context, owner profile.Addre
 // addresses. It leaves out the mailboxes that Run follows, and before a send those that
 // fail while another works. A relay's failure is no error, but the removal of this device is. With the
 // returned context, a further refresh does nothing.
+//
+// The connections stay open until ctx ends, and carry the small requests that follow.
 func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Context, error) {
 	if ctx.Value(refreshedKey{}) != nil {
 		return ctx, nil
@@ -218,9 +220,12 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 				reader, err := pass.openMailbox(loginCtx, mailbox)
 				c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
 				if err == nil {
-					defer reader.Close()
-					_, err = c.fetchNewMail(fetchCtx, reader)
-					c.LogFailure(fetchCtx, "fetch mail", err)
+					if _, err = c.fetchNewMail(fetchCtx, reader); err != nil {
+						c.LogFailure(fetchCtx, "fetch mail", err)
+						reader.Close()
+						return
+					}
+					context.AfterFunc(ctx, reader.Close)
 				}
 			})
 		}
@@ -266,6 +271,8 @@ func (c *Client) refreshAccount(ctx context.Context) error {
 
 // submitAfterRefresh submits what a method of the Client has queued.
 func (c *Client) submitAfterRefresh(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
 		return err
