@@ -116,3 +116,27 @@ func TestThrottleDelaysOnlyTheOwnerThatIsOverItsRate(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleHTTPConnectionsAreBoundedAndReplacedFirst(t *testing.T) {
+	gate := New(nil, clock.System(), nil, Limits{Connections: maxIdleConnections + 2})
+	connect := func(isIdle bool) *connection {
+		added := newConnection(gate, "192.0.2.1")
+		if _, reason := gate.connections.add(added, gate.limits.ConnectionsPerClient); reason != "" {
+			t.Fatal(reason)
+		}
+		gate.connections.setIdle(added, isIdle)
+		return added
+	}
+	active, oldest, second := connect(true), connect(true), connect(true)
+	gate.connections.setIdle(active, false)
+	for range maxIdleConnections - 1 {
+		connect(true)
+	}
+	if oldest.group != nil || second.group == nil {
+		t.Error("expected only the oldest idle connection to be closed")
+	}
+	connect(false)
+	if connect(false); second.group != nil || active.group == nil {
+		t.Error("expected a new connection to replace the idle one, and not the active one")
+	}
+}

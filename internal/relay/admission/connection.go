@@ -30,9 +30,9 @@ type connection struct {
 	net.Conn
 	gate   *Gate
 	origin origin
-	// group and element are guarded by the mutex of the table.
-	group   *connectionGroup
-	element *list.Element
+	// group and the elements are guarded by the mutex of the table.
+	group                *connectionGroup
+	element, idleElement *list.Element
 
 	// meteredBytes is the input since MeterInput, or -1 after StopMetering.
 	meteredBytes  atomic.Int64
@@ -61,6 +61,16 @@ func MeterInput(stream net.Conn) {
 	if accepted := findConnection(stream); accepted != nil {
 		accepted.releaseHeader()
 		accepted.meteredBytes.Store(0)
+	}
+}
+
+// SetIdle says whether stream waits for another HTTP request. Clients repeat a request
+// that meets a closed connection, so an idle one is the first to be replaced.
+func SetIdle(stream net.Conn, isIdle bool) {
+	if accepted := findConnection(stream); accepted != nil {
+		if evicted := accepted.gate.connections.setIdle(accepted, isIdle); evicted != nil {
+			evicted.Conn.Close()
+		}
 	}
 }
 

@@ -3,14 +3,20 @@ package admission
 import (
 	"net"
 	"time"
+
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/ratelimit"
 )
 
 const (
-	// A refusal costs a TLS handshake. Past this many at once, a connection is
-	// closed without one.
+	// A refusal costs a TLS handshake. Past either limit, a connection is closed
+	// without one, so that retries do not slow an overloaded relay down.
 	maxConcurrentRefusals = 16
+	maxRefusalsPerSecond  = 100
 	refusalTimeout        = 5 * time.Second
 )
+
+var evictionCount = counter.New("evicted_connections", "Connections that were closed to make room for a new one.")
 
 // RefuseFunc tells the client of a new connection, in its protocol, why the
 // connection is about to be closed.
@@ -19,14 +25,16 @@ type RefuseFunc func(connection net.Conn, reason string)
 // LimitListener returns a listener that accepts the connections of socket which
 // are within the limits, and passes the others to refuse.
 func (g *Gate) LimitListener(socket net.Listener, refuse RefuseFunc) net.Listener {
-	return &limitedListener{socket, g, refuse, make(chan struct{}, maxConcurrentRefusals)}
+	return &limitedListener{socket, g, refuse, make(chan struct{}, maxConcurrentRefusals),
+		ratelimit.New[struct{}](g.clock, maxRefusalsPerSecond, time.Second)}
 }
 
 type limitedListener struct {
 	net.Listener
-	gate     *Gate
-	refuse   RefuseFunc
-	refusals chan struct{}
+	gate        *Gate
+	refuse      RefuseFunc
+	refusals    chan struct{}
+	refusalRate *ratelimit.Limiter[struct{}]
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -39,13 +47,17 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		accepted.origin.connection = accepted
 		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.ConnectionsPerClient)
 		if evicted != nil {
-			l.gate.refusedConnections.Add(1)
+			evictionCount.Add(1)
 			evicted.Conn.Close()
 		}
 		if reason == "" {
 			return accepted, nil
 		}
 		l.gate.refusedConnections.Add(1)
+		if !l.refusalRate.Allow(struct{}{}, 1) {
+			socket.Close()
+			continue
+		}
 		select {
 		case l.refusals <- struct{}{}:
 			go l.refuseConnection(socket, reason)

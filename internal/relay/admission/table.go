@@ -11,11 +11,15 @@ import (
 	"example.org/vostok/internal/relay/budget"
 )
 
-const groupTreeDegree = 16
+const (
+	groupTreeDegree = 16
+	// maxIdleConnections bounds the HTTP connections that wait for another request.
+	maxIdleConnections = 4096
+)
 
 // connectionTable shares the limit on connections max-min fairly. When it is full,
-// a new connection replaces the oldest one of the owner that has most, unless its
-// own client has nearly as many.
+// a new connection replaces an idle HTTP connection, or else the oldest one of the
+// owner that has most, unless its own client has nearly as many.
 type connectionTable struct {
 	limit int
 
@@ -27,6 +31,8 @@ type connectionTable struct {
 	// clientCounts has the connections of each limited client, whoever their owner is.
 	clientCounts map[budget.Owner]int
 	sequence     uint64
+	// idle has the connections whose closing costs a client only a handshake, oldest first.
+	idle list.List
 }
 
 // connectionGroup has the connections of one owner, oldest first.
@@ -84,6 +90,9 @@ func (t *connectionTable) add(added *connection, clientLimit int) (evicted *conn
 // strangers have over half of the limit. However many addresses they use, an
 // established account can then still connect and log in.
 func (t *connectionTable) selectEvicted(client budget.Owner) *connection {
+	if oldest := t.idle.Front(); oldest != nil {
+		return oldest.Value.(*connection)
+	}
 	ownCount := t.clientCounts[client]
 	for class, ranked := range t.ranked {
 		rank, largest, found := ranked.Min()
@@ -92,6 +101,27 @@ func (t *connectionTable) selectEvicted(client budget.Owner) *connection {
 		}
 	}
 	return nil
+}
+
+// setIdle returns a connection that the caller must close, or nil.
+func (t *connectionTable) setIdle(changed *connection, isIdle bool) (evicted *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.unlinkIdle(changed); !isIdle || changed.group == nil {
+		return nil
+	}
+	if changed.idleElement = t.idle.PushBack(changed); t.idle.Len() > maxIdleConnections {
+		evicted = t.idle.Front().Value.(*connection)
+		t.removeLocked(evicted)
+	}
+	return evicted
+}
+
+func (t *connectionTable) unlinkIdle(changed *connection) {
+	if changed.idleElement != nil {
+		t.idle.Remove(changed.idleElement)
+		changed.idleElement = nil
+	}
 }
 
 // transfer charges an open connection to owner.
@@ -115,6 +145,7 @@ func (t *connectionTable) remove(removed *connection) {
 
 func (t *connectionTable) removeLocked(removed *connection) {
 	t.unlink(removed)
+	t.unlinkIdle(removed)
 	client := removed.origin.client
 	if t.clientCounts[client]--; t.clientCounts[client] == 0 {
 		delete(t.clientCounts, client)

@@ -50,7 +50,7 @@ func NewServer(logger *slog.Logger, gate *admission.Gate, handler http.Handler) 
 			return context.WithValue(gate.ChargeConnection(ctx, stream), connectionKey{}, stream)
 		},
 		ConnState: func(stream net.Conn, state http.ConnState) {
-			if state == http.StateIdle {
+			if admission.SetIdle(stream, state == http.StateIdle); state == http.StateIdle {
 				admission.MeterInput(stream)
 			}
 		},

@@ -96,10 +96,11 @@ func (s *Server) buildAdmissionServices(set *services) {
 }
 
 // computeConnectionLimit returns how many public connections fit into the memory and
-// the descriptors, beside the store's files and the links to other relays.
+// the descriptors, beside the store's files, the links that this relay opens, and the
+// connections that wait to be admitted.
 func computeConnectionLimit(memoryBytes int64, descriptorLimit int) int {
 	byMemory := max((memoryBytes-baseMemoryBytes)/admission.ConnectionBytes, minConnections)
-	return int(min(byMemory, int64(descriptorLimit-min(descriptorLimit/2, 512+descriptorLimit/50))))
+	return int(min(byMemory, int64(descriptorLimit-min(descriptorLimit/2, 1024+descriptorLimit/8))))
 }
 
 // listPrivateNetworks returns the loopback and private ranges (RFC 1918, RFC 4193).
