@@ -1,10 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,10 +16,12 @@ import (
 // overload, where an election would only do harm. So a leader whose commits are slow
 // has its followers time one between themselves.
 const (
-	// A window is slow if a commit took slowCommitTime on average, or took
-	// busyCommitTime and commits filled a quarter of the window.
-	slowWindow, slowWindowCount    = 1500 * time.Millisecond, 2
-	slowCommitTime, busyCommitTime = 400 * time.Millisecond, 40 * time.Millisecond
+	// A window is slow if a commit took stuckCommitTime on average. Below
+	// slowBytesPerSecond, slowCommitTime is enough, or busyCommitTime if commits
+	// filled a quarter of the window.
+	stuckCommitTime, slowBytesPerSecond = 3 * time.Second, 128 << 10
+	slowWindow, slowWindowCount         = 1500 * time.Millisecond, 2
+	slowCommitTime, busyCommitTime      = 400 * time.Millisecond, 40 * time.Millisecond
 	// slowFactor is how much faster the slowest of probeCount probes must be.
 	slowFactor, probeCount = 3, 3
 	maxProbeBytes          = 1 << 20
@@ -26,8 +29,9 @@ const (
 	wakeUpsPerCommit = 10
 	// probeInterval separates the comparisons while commits get no slower.
 	probeInterval = time.Minute
-	// recheckInterval separates the probes of a node that was slow.
-	recheckInterval = 5 * time.Second
+	// recheckInterval separates the probes of a node that was slow. They are larger than
+	// the burst that an idle, rate-limited link lets through.
+	recheckInterval, recheckBytes = 5 * time.Second, 48 << 10
 	// slowPenalty is the least time for which that node does not lead. It bounds the
 	// elections if the comparison was wrong.
 	slowPenalty = 5 * time.Minute
@@ -57,6 +61,17 @@ func (w *speedWindow) add(write pendingWrite) {
 	w.totalTime, w.commitCount, w.byteCount = w.totalTime+time.Since(write.startedAt), w.commitCount+1, w.byteCount+write.byteCount
 }
 
+// isSlow is false for a leader that is only overloaded, whose commits are late but large.
+func (w *speedWindow) isSlow(commitTime time.Duration) bool {
+	switch {
+	case commitTime >= stuckCommitTime:
+		return true
+	case commitTime < busyCommitTime || float64(w.byteCount) >= slowBytesPerSecond*w.totalTime.Seconds():
+		return false
+	}
+	return commitTime >= slowCommitTime || w.totalTime >= slowWindow/4
+}
+
 // checkSpeed runs at each tick of a leader.
 func (l *loop) checkSpeed() {
 	current, speed := l.leadership, &l.leadership.speed
@@ -71,7 +86,7 @@ func (l *loop) checkSpeed() {
 		}
 	}
 	commitTime := window.totalTime / time.Duration(max(window.commitCount, 1))
-	if speed.slowCount++; commitTime < busyCommitTime || commitTime < slowCommitTime && window.totalTime < slowWindow/4 {
+	if speed.slowCount++; !window.isSlow(commitTime) {
 		speed.slowCount = 0
 	}
 	if speed.slowCount < slowWindowCount || speed.isComparing || time.Since(speed.comparedAt) < probeInterval && commitTime < 2*speed.comparedTime {
@@ -92,9 +107,7 @@ func (l *loop) checkSpeed() {
 			l.node.logger.Warn("giving up the leadership", "reason", UnfitSlow, "commit_time", commitTime, "commit_time_of_followers", probeTime)
 			l.slowUntil, l.unfit = time.Now().Add(slowPenalty), UnfitSlow
 			l.node.isSlow.Store(true)
-			l.node.goroutines.Go(func() {
-				l.node.waitUntilFast(window.byteCount/window.commitCount, max(slowFactor*probeTime, busyCommitTime))
-			})
+			l.node.goroutines.Go(l.node.waitUntilFast)
 			// A transfer would wait for the entries that are on their way.
 			for _, remote := range l.node.peers {
 				remote.outbound.replace(nil)
@@ -108,22 +121,21 @@ func (l *loop) checkSpeed() {
 // much slower than the others. Users are then better off at another node.
 func (n *Node) IsSlow() bool { return n.isSlow.Load() }
 
-// waitUntilFast clears isSlow once a probe of byteCount bytes takes less than limit, or
-// a peer is missing.
-func (n *Node) waitUntilFast(byteCount int, limit time.Duration) {
+// waitUntilFast clears isSlow once this node is about as fast as its peers, or they cannot
+// be timed, as when one is missing.
+func (n *Node) waitUntilFast() {
 	defer n.isSlow.Store(false)
 	for {
 		sleep(n.ctx, recheckInterval)
-		peers := n.ListPeers()
-		if n.ctx.Err() != nil || slices.ContainsFunc(peers, func(id uint64) bool { return !n.peers[id].report.Load().hasVote() }) {
+		peerTime, err := n.probeFollowers(n.ctx, recheckBytes)
+		if err != nil {
 			return
 		}
-		for _, id := range peers {
-			ctx, cancel := context.WithTimeout(n.ctx, probeCount*limit)
-			probeTime, err := n.measureCommit(ctx, probeRequest{id, min(byteCount, maxProbeBytes)})
-			if cancel(); err == nil && probeTime < limit {
-				return
-			}
+		limit := max(slowFactor*peerTime, busyCommitTime)
+		ctx, cancel := context.WithTimeout(n.ctx, probeCount*limit)
+		ownTime, err := n.measureCommit(ctx, probeRequest{cmp.Or(n.state.Load().Leader, n.ListPeers()[0]), recheckBytes})
+		if cancel(); err == nil && ownTime < limit || n.state.Load().Leader == n.id {
+			return
 		}
 	}
 }
@@ -134,6 +146,7 @@ func measureWakeUpDelay() time.Duration {
 	start := time.Now()
 	for range sampleCount {
 		time.Sleep(interval)
+		runtime.Gosched() // A timer overtakes the run queue, and a network event does not.
 	}
 	return time.Since(start)/sampleCount - interval
 }

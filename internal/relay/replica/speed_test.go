@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -41,4 +42,23 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	c.limiters[slow].Store(nil)
 	c.waitUntil("the node takes users again", func() bool { return !c.getNode(slow).IsSlow() })
 	c.waitUntilIntact(confirmed)
+}
+
+func TestOverloadIsNotSlowness(t *testing.T) {
+	for name, test := range map[string]struct {
+		commitCount, commitBytes int
+		commitTime               time.Duration
+		expected                 bool
+	}{
+		"slow link":         {19, 3 << 10, 78 * time.Millisecond, true},
+		"slow disk":         {1, 3 << 10, 500 * time.Millisecond, true},
+		"stuck large entry": {1, 1 << 20, 4 * time.Second, true},
+		"overload":          {2, 1 << 20, 678 * time.Millisecond, false},
+		"distant followers": {2, 3 << 10, 78 * time.Millisecond, false},
+	} {
+		window := speedWindow{totalTime: time.Duration(test.commitCount) * test.commitTime, commitCount: test.commitCount, byteCount: test.commitCount * test.commitBytes}
+		if actual := window.isSlow(test.commitTime); actual != test.expected {
+			t.Errorf("%s: isSlow = %v, expected %v", name, actual, test.expected)
+		}
+	}
 }

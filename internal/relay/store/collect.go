@@ -71,13 +71,23 @@ func (c *collector) runRound() (err error) {
 	if start, _ := c.GetLogStart(); c.purgeBefore != 0 && start.Segment >= c.purgeBefore {
 		return c.finishPurge()
 	}
-	// Copying frees at least twice its bytes, unless space is short.
-	maxLivePercent := int64(33)
-	if c.CheckSpace() != nil {
-		maxLivePercent = 90
-	}
+	maxLivePercent := c.chooseLivePercent()
 	c.blobCount, err = c.collectFiles(func(file fileUsage) bool { return file.liveBytes*100 <= file.size*maxLivePercent })
 	return err
+}
+
+// chooseLivePercent returns how full a file may be and still be collected. Copying costs
+// time, so it must free more the more room there is.
+func (d *Disk) chooseLivePercent() int64 {
+	usage, err := d.fs.GetDiskUsage(d.directory)
+	switch {
+	case err != nil:
+	case usage.AvailBytes < 4*reservedBytes:
+		return 90
+	case usage.AvailBytes < d.GetStats().DiskBytes:
+		return 66
+	}
+	return 33
 }
 
 // startPurge ends the current segment if a purge is due.

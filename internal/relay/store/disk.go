@@ -93,7 +93,7 @@ func OpenDisk(directory string, options Options) (*Disk, error) {
 func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 	options = options.ApplyDefaults()
 	d := &Disk{
-		directory: directory, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(options),
+		directory: directory, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options),
 		written: newSignal(), fileMutex: newDiskMutex(), writeMutex: newDiskMutex(),
 		damage: damageList{blobs: map[BlobID]bool{}, found: newSignal(), rescan: newSignal()},
 	}
@@ -190,6 +190,7 @@ func (d *Disk) closeFiles() (err error) {
 	if d.files != nil {
 		d.files.CloseHandles()
 	}
+	d.fs.closeSpares()
 	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())
 	}

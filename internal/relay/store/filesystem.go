@@ -35,15 +35,19 @@ var (
 type storeFS struct {
 	vfs.FS
 	logger *slog.Logger
-	// blockedCount is the number of operations that are waiting.
+	// directory is opened for each of spares.
+	directory string
+	spares    chan vfs.File
+	isClosed  atomic.Bool
+	// blockedCount is the number of operations that are waiting for disk space.
 	blockedCount atomic.Int32
 	// failure ends with the first failed write as its cause.
 	failure    context.Context
 	setFailure context.CancelCauseFunc
 }
 
-func newStoreFS(options Options) *storeFS {
-	s := &storeFS{FS: options.FS, logger: options.Logger}
+func newStoreFS(directory string, options Options) *storeFS {
+	s := &storeFS{FS: options.FS, logger: options.Logger, directory: directory, spares: make(chan vfs.File, spareCount)}
 	s.failure, s.setFailure = context.WithCancelCause(context.Background())
 	return s
 }
@@ -55,22 +59,28 @@ func (s *storeFS) fail(err error) {
 	}
 }
 
-func lacksResource(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (s *storeFS) retryOperation(operation func() error) error {
-	err := operation()
-	if !lacksResource(err) {
+	err := s.useSpares(operation)
+	if lacksDescriptor(err) {
+		s.logger.Error("the process has used up its descriptors; the store waits for one", "error", err)
+	}
+	for ; lacksDescriptor(err); err = s.useSpares(operation) {
+		time.Sleep(retryInterval / 10)
+	}
+	if !isOutOfSpace(err) {
 		return err
 	}
 	if s.blockedCount.Add(1) == 1 {
-		s.logger.Error("disk is full or descriptors are used up; new writes are refused until that ends", "error", err)
+		s.logger.Error("disk is full; writes wait until there is room", "error", err)
 	}
 	defer s.blockedCount.Add(-1)
-	for lacksResource(err) {
+	for isOutOfSpace(err) || lacksDescriptor(err) {
 		time.Sleep(retryInterval)
-		err = operation()
+		err = s.useSpares(operation)
 	}
 	return err
 }
@@ -166,6 +176,12 @@ func (f *storeFile) Sync() error {
 func (f *storeFile) SyncData() error {
 	fsyncCount.Add(1)
 	return f.checkResult(f.File.SyncData())
+}
+
+// Close offers the file's descriptor to the spares.
+func (f *storeFile) Close() error {
+	defer f.fs.refillSpares()
+	return f.File.Close()
 }
 
 func (f *storeFile) checkResult(err error) error {

@@ -76,3 +76,54 @@ func TestFullDiskDelaysWritesAndLosesNone(t *testing.T) {
 		requireNoError(t, recovered.Verify(t.Context()))
 	}
 }
+
+// limitedFS has a number of descriptors.
+type limitedFS struct {
+	vfs.FS
+	freeCount *atomic.Int32
+}
+
+type limitedFile struct {
+	vfs.File
+	freeCount *atomic.Int32
+}
+
+func (f limitedFile) Close() error { f.freeCount.Add(1); return f.File.Close() }
+
+func (f limitedFS) openFile(open func() (vfs.File, error)) (file vfs.File, err error) {
+	if err = syscall.EMFILE; f.freeCount.Add(-1) >= 0 {
+		file, err = open()
+	}
+	if err != nil {
+		f.freeCount.Add(1)
+		return nil, err
+	}
+	return limitedFile{file, f.freeCount}, nil
+}
+
+func (f limitedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f limitedFS) OpenDir(name string) (vfs.File, error) {
+	return f.openFile(func() (vfs.File, error) { return f.FS.OpenDir(name) })
+}
+
+func (f limitedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openFile(func() (vfs.File, error) { return f.FS.Open(name, options...) })
+}
+
+func TestStoreWorksWhileConnectionsTakeEveryFreeDescriptor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var freeCount atomic.Int32
+		freeCount.Store(100)
+		s, expected := openTestStore(t, limitedFS{vfs.NewMem(), &freeCount}), map[BlobID][]byte{}
+		for index := range 20 { // They fill several segments, and cause a flush.
+			synctest.Wait()
+			freeCount.Store(0)
+			data := buildRandomBytes(byte(index), 100<<10)
+			expected[putBlob(t, s, data)] = data
+		}
+		requireBlobs(t, s, expected)
+	})
+}
