@@ -66,11 +66,16 @@ func FormatField(login api.Credentials, request api.DrainRequest) ([]byte, error
 	return field, nil
 }
 
+// HasField reports whether the header of message has the field of an order.
+func HasField(message []byte) bool {
+	header, _, isComplete := bytes.Cut(message[:min(len(message), maxHeaderBytes)], []byte("\r\n\r\n"))
+	return isComplete && (bytes.HasPrefix(header, []byte(fieldName+":")) || bytes.Contains(header, []byte("\n"+fieldName+":")))
+}
+
 // Parse returns the unverified order in the header of message. found is false
 // if there is none, or if it is malformed or has another format version.
 func Parse(message []byte) (order Order, found bool) {
-	header, _, isComplete := bytes.Cut(message[:min(len(message), maxHeaderBytes)], []byte("\r\n\r\n"))
-	if !isComplete || !bytes.Contains(header, []byte(fieldName)) {
+	if !HasField(message) {
 		return Order{}, false
 	}
 	parsed, err := mail.ReadMessage(bytes.NewReader(message))

@@ -19,7 +19,7 @@ import (
 const (
 	// A backlog transaction ends at either limit, which bounds its delay to others.
 	maxBatchCopies = 128
-	maxBatchBytes  = 1 << 20
+	maxBatchBytes  = 256 << 10
 	// A drain sends its backlog again at once for freeReplayCount changes of its
 	// targets, and then once per replayInterval, to the targets of that moment. A
 	// user's moves thus cost in proportion to their number, not to its square.

@@ -33,6 +33,10 @@ import (
 // address after it starts, so that senders can retry what waited during an outage.
 const startGraceDivisor = 120
 
+// timerBatchSize drains advance per commit, so that a thousand new ones a second keep
+// up with commits that take 200 ms. Each may have prefetched maxBatchBytes.
+const timerBatchSize = 256
+
 // Queue is the part of [queue.Queue] that the drain uses.
 type Queue interface {
 	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
@@ -81,6 +85,7 @@ func New(options Options) *Service {
 		retiresFrom: options.Clock.Now().Add(options.Duration / startGraceDivisor), censusLock: make(chan struct{}, 1),
 	}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
+	s.timers.SetBatchSize(timerBatchSize)
 	s.timers.SetPrefetch(func(ctx context.Context, reference []byte) {
 		owner := address.Address(reference)
 		s.prefetches.Store(owner, s.prefetchBacklog(ctx, owner, nil))

@@ -277,6 +277,7 @@ func TestChatIsForwardedToARelayThatNeedsDKIM(t *testing.T) {
 
 func TestMailedOrderNeedsOwnersSignatureAndNewVersion(t *testing.T) {
 	f := newFixture(t)
+	messages := f.sendMail(f.first, 2)
 	for _, order := range []struct {
 		name     string
 		password string
@@ -298,7 +299,5 @@ func TestMailedOrderNeedsOwnersSignatureAndNewVersion(t *testing.T) {
 			t.Fatalf("%s: the drain is %+v with error %v, expected the targets %v", order.name, status, err, order.expected)
 		}
 	}
-	if messageCount := len(f.FetchMail(f.second)); messageCount != 4 {
-		t.Errorf("the last target has %d messages, expected the backlog of 4", messageCount)
-	}
+	f.requireMail(messages, f.second, f.third) // The orders stay in the old mailbox.
 }

@@ -8,6 +8,9 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
+// maxInlineBacklog is the most messages that are forwarded with the order itself.
+const maxInlineBacklog = 16
+
 // applyOrder is the mailbox's chat hook. It starts the drain that a recipient
 // has ordered in message. The order's version must be a new one, so a replay
 // undoes neither a later request nor an operator's override.
@@ -25,9 +28,16 @@ func (s *Service) applyOrder(tx *store.Tx, recipients []address.Address, message
 			return nil
 		}
 		current.version, current.isOverride = order.Version, false
-		// The backlog may hold orders for other local addresses, so forwarding it
-		// here could run a chain of drains inside one transaction.
-		s.scheduleBacklog(tx, current)
-		return s.setForwarding(tx, current, order.ForwardTo)
+		if err := s.setForwarding(tx, current, order.ForwardTo); err != nil {
+			return err
+		}
+		// A local target could run a chain of drains inside this transaction, and a
+		// long backlog would delay the other mail of its batch.
+		status, err := s.options.Mailboxes.GetStatus(tx, order.Address)
+		if err != nil || current.isLocalMove || status.MessageCount > maxInlineBacklog {
+			s.scheduleBacklog(tx, current)
+			return err
+		}
+		return s.forwardBacklog(tx, current, nil)
 	})
 }

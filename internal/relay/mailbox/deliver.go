@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
@@ -163,6 +164,9 @@ func (d *delivery) deliverMessage(results []envelope.Result) (err error) {
 	d.entry = Message{From: message.From, Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded, isLocalOnly: d.isLocalOnly}
 	if !message.IsSliced() {
 		d.entry.sourceDomain, d.entry.deduplicationKey = message.SourceDomain, message.DeduplicationKey
+		if drainorder.HasField(message.Data) {
+			d.entry.From = "" // It concerns this address alone, so nobody waits for it or forwards it.
+		}
 	}
 	appended := &d.appended[message.Class]
 	firstAppended := len(*appended)

@@ -43,7 +43,7 @@ const (
 // Message describes a stored message. [Service.OpenMessage] returns its bytes.
 type Message struct {
 	UID uint32
-	// From is the envelope sender. It is empty for mail from this relay itself, and
+	// From is the envelope sender. It is empty for mail from this relay or to it, and
 	// may be for a slice, whose sender only ReadEnvelope returns.
 	From  address.Address
 	Class envelope.Class

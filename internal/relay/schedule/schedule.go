@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// batchSize bounds the handlers that wait for the store at one time. They
+	// defaultBatchSize bounds the handlers that wait for the store at one time. They
 	// share an fsync, and other writers wait behind at most this many.
-	batchSize = 16
+	defaultBatchSize = 16
 	// retryDelay separates the attempts of a handler that fails.
 	retryDelay = 10 * time.Second
 )
@@ -37,13 +37,14 @@ type Prefetch func(ctx context.Context, reference []byte)
 
 // Schedule is a set of timers with one handler. It is safe for concurrent use.
 type Schedule struct {
-	store    *store.Store
-	clock    *clock.Clock
-	logger   *slog.Logger
-	table    store.Table
-	handler  Handler
-	prefetch Prefetch
-	wake     chan struct{}
+	store     *store.Store
+	clock     *clock.Clock
+	logger    *slog.Logger
+	table     store.Table
+	handler   Handler
+	prefetch  Prefetch
+	batchSize int
+	wake      chan struct{}
 
 	mutex sync.Mutex
 	// earliest is a lower bound of the timers that Run has not loaded, or zero
@@ -54,18 +55,22 @@ type Schedule struct {
 // New returns the schedule that is stored in table.
 func New(database *store.Store, timeSource *clock.Clock, logger *slog.Logger, table store.Table, handler Handler) *Schedule {
 	return &Schedule{
-		store:    database,
-		clock:    timeSource,
-		logger:   logger,
-		table:    table,
-		handler:  handler,
-		wake:     make(chan struct{}, 1),
-		earliest: time.Unix(0, 0),
+		store:     database,
+		clock:     timeSource,
+		logger:    logger,
+		table:     table,
+		handler:   handler,
+		batchSize: defaultBatchSize,
+		wake:      make(chan struct{}, 1),
+		earliest:  time.Unix(0, 0),
 	}
 }
 
 // SetPrefetch makes prefetch run before each handler. Call it before Run.
 func (s *Schedule) SetPrefetch(prefetch Prefetch) { s.prefetch = prefetch }
+
+// SetBatchSize lets size handlers share a commit. Call it before Run.
+func (s *Schedule) SetBatchSize(size int) { s.batchSize = size }
 
 type timer struct {
 	dueAt     time.Time
@@ -131,12 +136,12 @@ func (s *Schedule) Run(ctx context.Context) error {
 // fireBatch fires the first timers in [earliest, now].
 func (s *Schedule) fireBatch(ctx context.Context, earliest, now time.Time) error {
 	var due []timer
-	err := s.store.View(ctx, func(reader store.Reader) error {
+	err := s.store.ViewLocal(ctx, func(reader store.Reader) error {
 		table := store.NewKey(s.table)
 		return reader.Scan(table.AppendTime(earliest), table.End(), func(key, _ []byte) (bool, error) {
 			decoder := store.NewKeyDecoder(key)
 			entry := timer{decoder.ReadTime(), decoder.ReadBytes()}
-			if entry.dueAt.After(now) || len(due) == batchSize {
+			if entry.dueAt.After(now) || len(due) == s.batchSize {
 				s.lowerEarliest(entry.dueAt)
 				return false, decoder.Err()
 			}

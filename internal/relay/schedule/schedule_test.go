@@ -91,7 +91,7 @@ func (f *fixture) requireFired(expected ...string) {
 func TestTimersFireOnceInOrderAcrossRestart(t *testing.T) {
 	f := newFixture(t, nil)
 	var references []string
-	for index := range 5 * batchSize {
+	for index := range 5 * defaultBatchSize {
 		references = append(references, fmt.Sprint(index))
 	}
 	f.addTimers(2*time.Hour, "late", "late")
