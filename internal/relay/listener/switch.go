@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/network"
@@ -18,8 +19,9 @@ const acceptRetryDelay = 50 * time.Millisecond
 // that was attached last. While none is open, it closes them. A Switch is safe
 // for concurrent use.
 type Switch struct {
-	socket  net.Listener
-	stopped chan struct{}
+	socket   net.Listener
+	stopped  chan struct{}
+	isClosed atomic.Bool
 
 	mutex    sync.Mutex
 	attached *attachment
@@ -52,6 +54,7 @@ func (s *Switch) Attach() net.Listener {
 
 // Close closes the socket and the attached listener.
 func (s *Switch) Close() error {
+	s.isClosed.Store(true)
 	err := s.socket.Close()
 	if current := s.getAttached(); current != nil {
 		current.close()
@@ -68,7 +71,11 @@ func (s *Switch) getAttached() *attachment {
 
 func (s *Switch) acceptConnections() {
 	defer close(s.stopped)
-	for {
+	for maxSockets := computeMaxSockets(GetDescriptorLimit()); ; {
+		// Further clients wait in the socket's backlog, which takes no descriptor.
+		for openSocketCount.Load() >= maxSockets && !s.isClosed.Load() {
+			time.Sleep(acceptRetryDelay)
+		}
 		connection, err := s.socket.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -77,9 +84,12 @@ func (s *Switch) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		if _, hasDescriptor := connection.(*net.TCPConn); hasDescriptor {
+			connection = countSocket(network.UseRawSystemCalls(connection))
+		}
 		current := s.getAttached()
 		select {
-		case current.connections <- network.UseRawSystemCalls(connection):
+		case current.connections <- connection:
 		case <-current.closed:
 			connection.Close()
 		}

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/httpd"
+	"example.org/vostok/internal/relay/listener"
 	"example.org/vostok/internal/relay/mailbox"
 )
 
@@ -89,7 +90,7 @@ func (l LimitsConfig) GetMemoryBytes() int64 {
 func (s *Server) buildAdmissionServices(set *services) {
 	limits, memoryBytes := s.config.Limits.getAdmissionLimits(), s.config.Limits.GetMemoryBytes()
 	bufferBytes := min(memoryBytes/4, maxBufferBytes)
-	limits.Connections = min(limits.Connections, computeConnectionLimit(memoryBytes-bufferBytes, getDescriptorLimit()))
+	limits.Connections = min(limits.Connections, computeConnectionLimit(memoryBytes-bufferBytes, listener.GetDescriptorLimit()))
 	s.options.Logger.Debug("limits", "memory_bytes", memoryBytes, "buffer_bytes", bufferBytes, "connections", limits.Connections)
 	set.memory = budget.New(bufferBytes)
 	set.gate = admission.New(s.store, s.options.Clock, set.memory, limits)

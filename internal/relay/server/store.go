@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"syscall"
 
+	"example.org/vostok/internal/relay/listener"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
@@ -25,7 +26,7 @@ func buildStoreOptions(config Config, options Options) store.Options {
 		FS: options.FS, Logger: options.Logger, Clock: options.Clock,
 		MemoryBytes: min(config.Limits.GetMemoryBytes()/5, store.DefaultMemoryBytes),
 		// This is half of what computeConnectionLimit leaves.
-		MaxOpenFiles: min(getDescriptorLimit()/4, 256+getDescriptorLimit()/100),
+		MaxOpenFiles: min(listener.GetDescriptorLimit()/4, 256+listener.GetDescriptorLimit()/100),
 	}.ApplyDefaults()
 }
 

@@ -1,14 +1,14 @@
 //go:build unix
 
-package server
+package listener
 
 import (
 	"math"
 	"syscall"
 )
 
-// getDescriptorLimit returns how many files and sockets the process can have open.
-func getDescriptorLimit() int {
+// GetDescriptorLimit returns how many files and sockets the process can have open.
+func GetDescriptorLimit() int {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxInt32
