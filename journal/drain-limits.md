@@ -35,4 +35,4 @@ The first fix refused an `APPEND` whose author was another local account, since 
 
 ## Backlogs in the surge
 
-On real machines the closing relay had 107,650 of 243,658 drains waiting to forward their backlog. Each mailed order left a timer, and timers ran 16 per commit, whatever a commit took. Nearly all those backlogs were the order itself. An order is now not forwarded, a backlog of up to 16 messages goes out in the order's transaction, and 256 timers share a commit.
+On real machines the closing relay had 107,650 of 243,658 drains waiting to forward their backlog. Each mailed order left a timer, and timers ran 16 per commit, whatever a commit took. A mover has fetched the mailbox before, so such a backlog is usually the order itself. An order is now not forwarded, a backlog of up to 16 messages goes out in the order's transaction, and 256 timers share a commit.

@@ -82,8 +82,8 @@ func TestTreeWithLoopStoresFewSlicesOfAnUpdateThatRepeatsItsRoot(t *testing.T) {
 		f.Deliver(newSlices("payload", owners[0], 50_000))
 		time.Sleep(time.Hour)
 		for _, owner := range owners {
-			if count := f.GetStatus(owner).MessageCount; count != 8 {
-				t.Errorf("%s has %d slices, expected 8", owner, count)
+			if count := f.GetStatus(owner).MessageCount; count != 16 {
+				t.Errorf("%s has %d slices, expected 16", owner, count)
 			}
 		}
 	})

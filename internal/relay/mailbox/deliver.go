@@ -22,7 +22,7 @@ const (
 	// last of its slices.
 	maxPackBytes = 16 << 10
 	// maxSlicesPerRecipient bounds the keys that can share an address in one update.
-	maxSlicesPerRecipient = 8
+	maxSlicesPerRecipient = 16
 	// hookPrefixBytes is the part of a large message that a ChatHook gets.
 	hookPrefixBytes = 16 << 10
 )
