@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
@@ -81,7 +82,9 @@ type Assessment struct {
 	skip release.TagSet
 	// deviceReleaseAt is when this device sends, if no relay takes uploads.
 	deviceReleaseAt time.Time
-	digest          string
+	// deathAt is when the next outage reaches deathThreshold, or zero.
+	deathAt time.Time
+	digest  string
 }
 
 type pendingContact struct {
@@ -192,6 +195,11 @@ func (e *Evidence) Assess(a *Account, book *Book, olderHeld release.TagSet, time
 			}
 		}
 		result.Contacts = append(result.Contacts, view)
+	}
+	for domain, since := range all.down {
+		if deathAt := since.Add(deathThreshold + time.Second); !all.dead[domain] && now.Before(deathAt) {
+			result.deathAt = clock.Earliest(result.deathAt, deathAt)
+		}
 	}
 	result.skip = release.NewTagSet(skip)
 	result.LeftOutCount, result.ChunkCount = book.contactCount-len(result.Contacts), keyupdate.CountChunks(len(result.Contacts))

@@ -88,6 +88,8 @@ type Answer struct {
 	Err       error
 	// IsUploadLost means that Err is that of an upload without a reply.
 	IsUploadLost bool
+	// HadUpload means that the relay had the version when the pass began.
+	HadUpload bool
 }
 
 // IsUnsupported reports whether the answer is from a stock relay, or from a release
@@ -135,6 +137,36 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		report, e.IsConfirmed = Report{Upload: &status, At: now, IsCutOff: answer.IsCutOff}, true
 	}
 	e.Reports[answer.Mailbox.Address] = report
+}
+
+// ListRolledBackHolders returns the domains of holders that have lost the record of their
+// deliveries, and with it the updates in their own mailboxes. No other relay's mark
+// reveals that. isComplete means that answers has every relay of the account.
+func (e *Evidence) ListRolledBackHolders(answers []Answer, isComplete bool, now time.Time) []string {
+	if len(e.Delivered) == 0 || e.HasUsedSummary || now.Sub(e.HoldEnd) > giveUpAfter-24*time.Hour {
+		return nil
+	}
+	var erased, restored []string
+	for _, answer := range answers {
+		switch status, domain := answer.findUpload(e.Version), answer.Mailbox.Address.Domain(); {
+		case answer.Err != nil:
+			isComplete = false
+		case slices.ContainsFunc(answer.Uploads, func(listed api.UploadStatus) bool { return listed.Version > e.Version }):
+			return nil
+		case status == nil:
+			if answer.HadUpload {
+				erased = append(erased, domain)
+			}
+		case status.LeaseCount > 0:
+			return nil
+		case !status.IsStandby && status.RecipientCount > 0 && len(status.Held) == 0:
+			restored = append(restored, domain)
+		}
+	}
+	if len(erased) == 0 && isComplete {
+		return restored
+	}
+	return erased
 }
 
 // IsListed reports whether one of answers has the version, so that the hold does not
@@ -213,11 +245,11 @@ func (e *Evidence) NeedsRequests(a *Account, assessment *Assessment, timers Time
 // could not be handed to a relay, or nil.
 func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, now time.Time) {
 	timers = timers.withDefaults()
-	e.CheckedAt, e.Digest, e.NextCheck = now, assessment.digest, time.Time{}
+	e.CheckedAt, e.Digest, e.NextCheck = now, assessment.digest, assessment.deathAt
 	previous := e.Failure
 	if e.Failure = (Failure{}); failure != nil {
 		e.Failure = previous.extend(failure, now)
-		e.NextCheck = e.Failure.computeRetry(timers, now)
+		e.NextCheck = clock.Earliest(e.NextCheck, e.Failure.computeRetry(timers, now))
 	}
 	age := now.Sub(e.HoldEnd)
 	switch {

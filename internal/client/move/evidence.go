@@ -70,7 +70,7 @@ func (p *pass) gatherEvidence(ctx context.Context) error {
 // isSettled reports whether the answers so far leave nothing to upload anywhere.
 func (p *pass) isSettled() bool {
 	p.assess()
-	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero()
+	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero() && len(p.evidence.ListRolledBackHolders(p.answers, true, p.getTime())) == 0
 }
 
 func (p *pass) applyHold() {
@@ -109,6 +109,9 @@ func (p *pass) applyLosses() {
 			loss := report.Upload.Losses[index]
 			reopened.Reopenings = append(reopened.Reopenings, account.Reopening{Scope: tagger.ComputeTextTag(loss.Domain), Incident: tagger.ComputeTextTag(loss.ID)})
 		}
+	}
+	for _, domain := range p.evidence.ListRolledBackHolders(p.answers, len(p.answers) == len(p.account.ListMailboxes()), p.getTime()) {
+		reopened.Reopenings = append(reopened.Reopenings, account.Reopening{Scope: tagger.ComputeTextTag(domain), Incident: tagger.ComputeTextTag("holder rolled back")})
 	}
 	if len(reopened.Reopenings) > 0 && p.account.State.PutRelease(reopened) {
 		p.tagContacts()
@@ -151,7 +154,7 @@ func (p *pass) askRelays(ctx context.Context, mailboxes []announce.Mailbox) {
 // askRelay lists the relay's uploads. Unless they are all delivered, it also reads the
 // version's progress record through the relay, which shows whether it can connect out.
 func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.Answer {
-	answer := announce.Answer{Mailbox: mailbox}
+	answer := announce.Answer{Mailbox: mailbox, HadUpload: p.evidence.HasUpload(mailbox)}
 	if mailbox.Address != p.created {
 		list, err := p.API.ListUploads(ctx, mailbox.Credentials, false)
 		if answer.Uploads, answer.Err = list.Uploads, err; err != nil {

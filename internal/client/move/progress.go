@@ -60,17 +60,6 @@ func ListUnreached(tx *store.Tx) (map[profile.Fingerprint]time.Time, error) {
 	return evidence.Unreached, err
 }
 
-// ReopenDomain voids the deliveries of the current list to domain, on all devices.
-// Repeating it with the same incident changes nothing.
-func (c *Service) ReopenDomain(tx *store.Tx, domain, incident string) error {
-	a, err := records.LoadAccount(tx)
-	if err != nil || a.State.RequiredVersion() == 0 {
-		return err
-	}
-	tagger := c.deriveKeys(&a.Account).newTagger()
-	return c.reopen(tx, a, tagger.ComputeTextTag(incident), tagger.ComputeTextTag(domain))
-}
-
 func (c *Service) reopen(tx *store.Tx, a *records.StoredAccount, incident release.Tag, scopes ...release.Tag) error {
 	reopened := account.Release{Version: a.State.RequiredVersion()}
 	for _, scope := range scopes {
