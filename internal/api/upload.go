@@ -107,8 +107,10 @@ type UploadStatus struct {
 	Held      release.TagSet `json:"held,omitempty"`
 	Delivered release.TagSet `json:"delivered,omitempty"`
 	// Down says for how long the relays of held or delivered recipients have been
-	// unreachable. It leaves out a closed relay that has forwarded all it got.
+	// unreachable.
 	Down map[string]Duration `json:"down,omitempty"`
+	// Forwarded says how long ago those among them that closed had forwarded all they got.
+	Forwarded map[string]Duration `json:"forwarded,omitempty"`
 	// Exceptions has the held recipients whose last attempt was deferred or refused.
 	Exceptions []UndeliveredRecipient `json:"exceptions,omitempty"`
 	// Losses has the deliveries that a recipient's relay no longer has.

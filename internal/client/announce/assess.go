@@ -98,9 +98,11 @@ type pendingContact struct {
 type holdings struct {
 	held, skip release.TagSet
 	// down has the start of each outage, and dead the domains whose deliveries are void.
-	down       map[string]time.Time
-	dead       map[string]bool
-	exceptions map[address.Address]api.UndeliveredRecipient
+	down map[string]time.Time
+	dead map[string]bool
+	// forwardedAt has the closed domains that forwarded all their mail.
+	forwardedAt map[string]time.Time
+	exceptions  map[address.Address]api.UndeliveredRecipient
 }
 
 // isLeased reports whether the holders of the account coordinate through records.
@@ -115,7 +117,10 @@ func (e *Evidence) computeFailoverTime(report Report, timers Timers) time.Time {
 }
 
 func (e *Evidence) collectHoldings(view *View, isLeased bool, timers Timers, now time.Time) holdings {
-	all := holdings{down: map[string]time.Time{}, dead: map[string]bool{}, exceptions: map[address.Address]api.UndeliveredRecipient{}}
+	all := holdings{
+		down: map[string]time.Time{}, dead: map[string]bool{}, forwardedAt: map[string]time.Time{},
+		exceptions: map[address.Address]api.UndeliveredRecipient{},
+	}
 	var standbys []string
 	var revision uint32
 	for _, holder := range slices.Sorted(maps.Keys(e.Reports)) {
@@ -128,10 +133,18 @@ func (e *Evidence) collectHoldings(view *View, isLeased bool, timers Timers, now
 			all.down[domain] = report.At.Add(-time.Duration(outage))
 			all.dead[domain] = all.dead[domain] || time.Duration(outage) >= deathThreshold
 		}
+		for domain, age := range status.Forwarded {
+			all.forwardedAt[domain] = report.At.Add(-time.Duration(age))
+		}
 		if status.Revision >= revision {
 			revision, all.skip = status.Revision, status.Skip
 		}
 		if !report.Failure.Since.IsZero() {
+			// No other relay watches what a holder has delivered to its own mailboxes.
+			if _, isKnown := all.down[holder.Domain()]; !isKnown && !status.IsStandby && len(e.Reports) > 1 {
+				all.down[holder.Domain()] = report.Failure.Since
+				all.dead[holder.Domain()] = now.Sub(report.Failure.Since) >= deathThreshold
+			}
 			failoverAt := e.computeFailoverTime(report, timers)
 			if view.Problem = report.Failure.Reason; !now.Before(failoverAt) {
 				continue
@@ -246,7 +259,12 @@ func (e *Evidence) assessContact(view *ContactView, contact taggedContact, all h
 		reason, _ := all.describeFailure(target)
 		return reason == "" && all.held.Contains(target.getDeliveryTag()) && !isDelivered(target)
 	}
-	if contact.hasTarget(func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }) {
+	isReadable := func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }
+	// A closing relay forwards only for the users who have left by then.
+	isForwarded := func(target Target) bool {
+		return isDelivered(target) && all.forwardedAt[target.Address.Domain()].After(contact.MovedAt)
+	}
+	if contact.hasTarget(isReadable) || slices.ContainsFunc(contact.former, isForwarded) {
 		view.State = ContactReached
 		return nil
 	}

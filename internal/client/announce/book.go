@@ -16,6 +16,8 @@ import (
 type Contact struct {
 	keyupdate.Contact
 	FormerAddresses []address.Address
+	// MovedAt is the date of the contact's relay list.
+	MovedAt time.Time
 	// IsUnblocked means that the user has lifted a block.
 	IsUnblocked bool
 }

@@ -181,7 +181,11 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 		return time.Time{}, err
 	}
 	isNeeded, next := p.evidence.NeedsRequests(p.account, p.assessment, p.GetTimers(), p.getTime())
-	if !isNeeded && !p.force {
+	hasLostHolder, err := profile.Read(p.Profile, p.hasLostHolder)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if !isNeeded && !p.force && !hasLostHolder {
 		if p.assessment.Stage == p.account.GetStage() {
 			return next, nil
 		}
@@ -201,6 +205,20 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 	p.evidence.Finish(p.assessment, failure, p.GetTimers(), p.getTime())
 	p.assess()
 	return p.evidence.NextCheck, p.save(ctx)
+}
+
+// hasLostHolder reports whether a holder has begun to fail since the last requests.
+func (p *pass) hasLostHolder(tx *store.Tx) (bool, error) {
+	checkedAt := records.ConvertToDeviceTime(p.account, p.evidence.CheckedAt)
+	for holder, report := range p.evidence.Reports {
+		if report.Upload == nil || !report.Failure.Since.IsZero() {
+			continue
+		}
+		if state, err := tx.GetRelayState(holder); err != nil || state.FailingSince.After(checkedAt) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 func (p *pass) save(ctx context.Context) error {

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 )
@@ -126,6 +127,8 @@ type inquiry struct {
 	localTicket api.Ticket
 	// includesMailbox also makes a request necessary.
 	includesMailbox bool
+	// hasRecentChange does too, because an incident can void the updates of a relay change.
+	hasRecentChange bool
 	outcomes        []ledger.Outcome
 }
 
@@ -145,6 +148,12 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 	}
 	if isSurvey {
 		domains, domainsErr := m.listWatchedDomains(tx)
+		stored, accountErr := records.LoadAccount(tx)
+		if accountErr != nil {
+			return q, accountErr
+		}
+		q.hasRecentChange = slices.Contains(stored.State.ListAddresses(), m.owner) &&
+			len(stored.State.ListChangesSince(m.service.Clock.Now().Add(-ledger.ReopenWindow))) > 0
 		var ticketErr error
 		if q.localTicket, ticketErr = tx.GetNewestLocalTicket(m.owner, m.service.Clock.Now().Add(-ticketLifetime)); q.localTicket != "" {
 			q.tickets = append(q.tickets, q.localTicket)
@@ -158,8 +167,7 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 }
 
 // listWatchedDomains returns the domains whose death would reopen mail. They include those
-// of the draining addresses, which also keeps the surveys going while the losses of a
-// change's updates matter. Only a current relay watches.
+// of the draining addresses. Only a current relay watches.
 func (m *Monitor) listWatchedDomains(tx *store.Tx) (domains []string, err error) {
 	mailboxes, err := tx.ListMailboxes()
 	for _, mailbox := range mailboxes {
@@ -188,7 +196,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	c := m.service
 	m.askedAt = c.Clock.Now()
 	q, err := profile.Read(c.Profile, func(tx *store.Tx) (inquiry, error) { return m.prepareInquiry(tx, isSurvey) })
-	if q.includesMailbox = isInspection; err != nil || !isInspection && len(q.domains)+len(q.tickets) == 0 && q.state.FailingSince.IsZero() {
+	if q.includesMailbox = isInspection; err != nil || !isInspection && !q.hasRecentChange && len(q.domains)+len(q.tickets) == 0 && q.state.FailingSince.IsZero() {
 		return api.ProgressReport{}, err
 	}
 	report, failure := m.requestReport(ctx, q)

@@ -27,8 +27,8 @@ const (
 	// concurrentCommits is the number of a batch's transactions that wait for the
 	// store at one time. They share an fsync.
 	concurrentCommits = 16
-	// minPollInterval is the first wait for the queue's progress. It doubles.
-	minPollInterval = time.Second
+	// reportInterval aligns the reports of uploads that the queue has finished.
+	reportInterval = time.Second
 )
 
 // Run releases the uploads until ctx is done.
@@ -111,6 +111,19 @@ func (t *task) needsPublication() bool {
 func (s *Service) runBatch(ctx context.Context, entries []*entry) {
 	batchCount.Add(1)
 	tasks := s.loadTasks(ctx, entries)
+	if slices.ContainsFunc(tasks, func(t *task) bool { return t.needsRound && t.upload.needsReport }) {
+		crashpoint.Reach("relay.outbox.before-report")
+	}
+	s.exchange(ctx, tasks, func(t *task, now time.Time) ([]api.RecordOperation, error) {
+		if !t.needsRound {
+			return nil, nil
+		}
+		roundCount.Add(1)
+		t.memory.needsFullRound = t.memory.needsFullRound || t.needsPublication()
+		return t.planFastRound(now)
+	}, func(t *task, results []api.RecordResult, now time.Time) {
+		t.needsRound = t.needsRound && !t.applyFastRound(t.operations, results, now)
+	})
 	s.exchange(ctx, tasks, func(t *task, _ time.Time) ([]api.RecordOperation, error) {
 		return t.planRead(t.needsPublication(), t.needsRound), nil
 	}, func(t *task, results []api.RecordResult, now time.Time) {
@@ -124,18 +137,15 @@ func (s *Service) runBatch(ctx context.Context, entries []*entry) {
 			active = append(active, t)
 		}
 	}
-	roundCount.Add(len(active))
+	fullRoundCount.Add(len(active))
 	s.exchange(ctx, active, func(t *task, now time.Time) ([]api.RecordOperation, error) {
 		if !t.upload.hasReady(t.isOpen, now) {
 			return nil, nil
 		}
 		return t.planNewerRead(), nil
 	}, func(t *task, results []api.RecordResult, now time.Time) { t.applyRead(t.operations, results, now) })
-	if slices.ContainsFunc(active, func(t *task) bool { return t.upload.needsReport }) {
-		crashpoint.Reach("relay.outbox.before-report")
-	}
 	s.exchange(ctx, active, (*task).planWrite, func(t *task, results []api.RecordResult, now time.Time) { t.applyWrite(t.operations, results, now) })
-	if slices.ContainsFunc(active, func(t *task) bool { return t.outcome.maySend }) {
+	if slices.ContainsFunc(tasks, func(t *task) bool { return t.outcome.maySend }) {
 		crashpoint.Reach("relay.outbox.before-release")
 	}
 	s.commitTasks(ctx, tasks)
@@ -227,7 +237,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	hasReady := u.hasReady(t.isOpen, now)
 	if !hasReady && u.isSending(now) {
 		// Most attempts end within seconds, and then need one report and one commit.
-		// Stragglers delay the report of the others by at most batchInterval.
+		// Stragglers delay the report of the others by at most twice batchInterval.
 		t.isDirty = t.isDirty && now.Sub(t.memory.wroteAt).Abs() >= batchInterval && now.Sub(u.sentAt) >= batchInterval
 		t.needsRound = t.isDirty && u.needsReport
 		return nil
@@ -461,8 +471,9 @@ func (t *task) computeWait(now time.Time) (next wait) {
 	isSending := u.isSending(now)
 	switch {
 	case isSending:
-		poll := now.Add(min(max(now.Sub(u.sentAt), minPollInterval), t.timers.round))
-		next.until = clock.Earliest(next.until, clock.Earliest(roundUp(poll, minPollInterval), u.leaseEnd))
+		// The queue signals the end of an attempt. The poll reports a part of it.
+		poll := now.Add(min(max(now.Sub(u.sentAt), batchInterval), t.timers.round))
+		next.until, next.isSending = clock.Earliest(next.until, roundUp(poll, batchInterval)), true
 	case u.needsReport && t.outcome.maySend:
 		next.until = now
 	case u.needsReport:

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"slices"
 	"time"
@@ -38,12 +39,13 @@ const (
 )
 
 var (
-	uploadCount   = counter.New("uploads", "Uploads of relay changes that were stored or extended.")
-	roundCount    = counter.New("release_rounds", "Rounds that read the records of an upload.")
-	batchCount    = counter.New("release_batches", "Batches of uploads that were examined together.")
-	leaseCount    = counter.New("release_leases", "Times that an upload was handed to the queue.")
-	forcedCount   = counter.New("release_forced", "Releases without a lease, because no two record relays answered.")
-	takeoverCount = counter.New("release_takeovers", "Leases that replaced the expired claim of another holder.")
+	uploadCount    = counter.New("uploads", "Uploads of relay changes that were stored or extended.")
+	roundCount     = counter.New("release_rounds", "Rounds that claimed or reported an upload, or tried to.")
+	fullRoundCount = counter.New("release_full_rounds", "Rounds that had to read the records before they could write.")
+	batchCount     = counter.New("release_batches", "Batches of uploads that were examined together.")
+	leaseCount     = counter.New("release_leases", "Times that an upload was handed to the queue.")
+	forcedCount    = counter.New("release_forced", "Releases without a lease, because no two record relays answered.")
+	takeoverCount  = counter.New("release_takeovers", "Leases that replaced the expired claim of another holder.")
 )
 
 // Queue is the part of [queue.Queue] that the holder uses.
@@ -52,6 +54,7 @@ type Queue interface {
 	GetProgress(reader store.Reader, owner address.Address, ticket queue.Ticket) (queue.Progress, error)
 	GetDestination(domain string) queue.Destination
 	Probe(domains ...string)
+	WatchAll(notify func(owner address.Address, ticket queue.Ticket))
 }
 
 // Records runs record operations on any relays. It returns one result for each,
@@ -80,12 +83,16 @@ type Service struct {
 	timers    timers
 	expiry    *schedule.Schedule
 	scheduler *scheduler
+	// phase separates the releases of different relays, so that their receivers see no peak.
+	phase time.Duration
 }
 
 // New returns the holder in options.Store.
 func New(ctx context.Context, options Options) (*Service, error) {
 	s := &Service{options: options, timers: newTimers(options.Clock), scheduler: newScheduler()}
 	s.expiry = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableExpiry, s.expireUpload)
+	s.phase = time.Duration(crc32.ChecksumIEEE([]byte(options.Domain))%uint32(RoundInterval/time.Second)) * time.Second
+	options.Queue.WatchAll(func(owner address.Address, _ queue.Ticket) { s.scheduler.wakeSending(owner, options.Clock.Now()) })
 	now := options.Clock.Now()
 	err := options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		table := store.NewKey(tableActive)
@@ -236,7 +243,8 @@ func (s *Service) Publish(ctx context.Context, request api.Upload) {
 
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
 func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
-	id, row, runAt := u.identifier, activeRow{u.getDueTime(), request.Release.Sequence}, u.getDueTime()
+	id, row := u.identifier, activeRow{u.getDueTime(), request.Release.Sequence}
+	runAt := s.scheduler.alignRelease(row.dueAt, s.options.Clock.Now(), s.phase)
 	if u.isLeased() && !request.IsPublished {
 		row.publishedSequence, runAt = 0, clock.Earliest(row.dueAt, roundUp(s.options.Clock.Now().Add(batchInterval), batchInterval))
 	}

@@ -24,6 +24,9 @@ type memory struct {
 	wroteAt time.Time
 	// progressKey is zero until a round has derived it.
 	progressKey record.Key
+	// quorum has the two record relays of the fast path. needsFullRound ends that path.
+	quorum         []string
+	needsFullRound bool
 }
 
 type seenProgress struct {
@@ -110,6 +113,49 @@ func (r *round) appendOperations(operations []api.RecordOperation, key record.Ke
 		operations = append(operations, api.RecordOperation{Relay: domain, Key: key, Write: write})
 	}
 	return operations
+}
+
+// planFastRound returns a whole round as one request to each of two record relays, or nil
+// if the round has to read first. It assumes that their progress records are absent or
+// this holder's last write. The compare-and-swap verifies that, and so replaces the read.
+func (r *round) planFastRound(now time.Time) ([]api.RecordOperation, error) {
+	u, state := r.upload, r.memory
+	if state.quorum == nil && !state.needsFullRound && u.isLeased() && !u.isStandby && u.leaseCount == 0 {
+		state.quorum = r.selectQuorum()
+	}
+	if state.needsFullRound = state.needsFullRound || state.quorum == nil || len(state.newer) > 0; state.needsFullRound {
+		return nil, nil
+	}
+	r.answered = state.quorum
+	operations, err := r.planWrite(now)
+	for index := 0; r.isClaiming && index < majority; index++ {
+		operations = append(operations, api.RecordOperation{Relay: state.quorum[index], Key: u.releaseKey})
+	}
+	return operations, err
+}
+
+// selectQuorum prefers the record relays that answer, and otherwise spreads the load.
+func (r *round) selectQuorum() []string {
+	relays := slices.Clone(r.upload.recordRelays)
+	omitted := slices.IndexFunc(relays, func(domain string) bool { return !r.isOpen(domain) })
+	if omitted < 0 {
+		omitted = int(r.upload.nonce % uint64(len(relays)))
+	}
+	return slices.Delete(relays, omitted, omitted+1)
+}
+
+// applyFastRound reports whether the round is finished. If not, it continues with planRead.
+func (r *round) applyFastRound(operations []api.RecordOperation, results []api.RecordResult, now time.Time) (isFinished bool) {
+	if len(operations) > 0 {
+		r.applyRead(operations[majority:], results[majority:], now)
+		if len(r.memory.newer) == 0 && !slices.ContainsFunc(results, func(result api.RecordResult) bool { return result.Error != nil }) {
+			r.applyWrite(operations[:majority], results[:majority], now)
+			return true
+		}
+		r.memory.readyCount = 0
+	}
+	r.answered, r.isClaiming, r.memory.needsFullRound = nil, false, true
+	return false
 }
 
 // planRead returns the first requests of a round. A write of the release record
@@ -247,7 +293,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	r.written = release.Progress{Delivered: r.upload.delivered}
 	switch {
 	case r.isClaiming || r.upload.needsReport && r.upload.isSending(now):
-		// A report would end the lease while the queue can still send.
+		// A report would let another holder send what this one can still send, or may have sent.
 		r.written.Claimant = r.getNonce()
 	case !r.upload.needsReport:
 		return nil, nil

@@ -118,7 +118,10 @@ func (m *model) advanceHolder(h *modelHolder) {
 	if h.round == nil {
 		if !m.now.Before(h.nextRoundAt) {
 			h.round = &round{upload: h.upload, memory: &h.memory, timers: modelTimers, isOpen: func(string) bool { return true }}
-			h.step, h.operations, h.results, h.recorded = 0, h.round.planRead(true, true), nil, m.listRecorded(h.upload)
+			operations, err := h.round.planFastRound(m.now)
+			if h.step, h.operations, h.results, h.recorded = -1, operations, nil, m.listRecorded(h.upload); err != nil {
+				m.t.Fatal(err)
+			}
 		}
 		return
 	}
@@ -128,6 +131,12 @@ func (m *model) advanceHolder(h *modelHolder) {
 	}
 	var err error
 	switch h.step++; h.step {
+	case 0:
+		if h.round.applyFastRound(h.operations, h.results, m.now) {
+			m.finishRound(h)
+		} else {
+			h.operations = h.round.planRead(true, true)
+		}
 	case 1:
 		h.round.applyRead(h.operations, h.results, m.now)
 		h.operations = h.round.planNewerRead()
@@ -187,7 +196,7 @@ func (m *model) checkInvariants() {
 	leaseCounts := map[uint32]int{}
 	for _, h := range m.holders {
 		u, held := h.upload, h.upload.listHeldTags()
-		if u.isSending(m.now) && !h.isLeaseForced {
+		if u.isSending(m.now) && m.now.Before(u.leaseEnd) && !h.isLeaseForced {
 			if leaseCounts[u.version]++; leaseCounts[u.version] > 1 {
 				m.t.Fatalf("version %d has two leases", u.version)
 			}

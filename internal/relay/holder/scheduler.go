@@ -7,8 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	manyUploads    = 3000
+	minAlignedHold = 10 * RoundInterval
 )
 
 // entry is an upload with work left. It waits for a time, for domains, or for both.
@@ -40,10 +46,12 @@ type scheduler struct {
 	entries map[identifier]*entry
 	byTime  entryHeap
 	blocked map[string]map[*entry]struct{}
+	// sending has, for each owner, an entry that may wait for the queue.
+	sending map[address.Address]*entry
 }
 
 func newScheduler() *scheduler {
-	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}}
+	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}, sending: map[address.Address]*entry{}}
 }
 
 // add makes the upload run at runAt or earlier.
@@ -64,6 +72,29 @@ func (s *scheduler) wake(id identifier, runAt time.Time) {
 	if found := s.entries[id]; found != nil {
 		s.advanceEntry(found, runAt)
 	}
+}
+
+// wakeSending makes the entry of owner that waits for the queue, if any, run soon.
+func (s *scheduler) wakeSending(owner address.Address, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found := s.sending[owner]; found != nil && len(s.entries) < manyUploads {
+		s.advanceEntry(found, roundUp(now, reportInterval))
+	} else if found != nil {
+		s.advanceEntry(found, roundUp(now, batchInterval))
+	}
+}
+
+// alignRelease delays the end of a long hold to the next multiple of RoundInterval plus
+// phase, so that uploads share their requests to each relay. A relay with many uploads
+// fills its requests without that, and must not queue them all at once.
+func (s *scheduler) alignRelease(dueAt, now time.Time, phase time.Duration) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if dueAt.Sub(now) < minAlignedHold || len(s.entries) >= manyUploads {
+		return dueAt
+	}
+	return roundUp(dueAt.Add(-phase), RoundInterval).Add(phase)
 }
 
 // wakeAll makes every entry run at now.
@@ -120,7 +151,7 @@ func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.T
 			}
 		}
 		taken.isTaken, taken.runAt, taken.blockedBy = true, time.Time{}, nil
-		due = append(due, taken)
+		due, s.sending[taken.owner] = append(due, taken), taken
 	}
 	return due, time.Time{}
 }
@@ -129,6 +160,8 @@ func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.T
 type wait struct {
 	until   time.Time
 	domains []string
+	// isSending adds the wait for the queue.
+	isSending bool
 }
 
 func (w wait) isFinished() bool { return w.until.IsZero() && len(w.domains) == 0 }
@@ -137,6 +170,11 @@ func (w wait) isFinished() bool { return w.until.IsZero() && len(w.domains) == 0
 func (s *scheduler) release(taken *entry, next wait) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if next.isSending {
+		s.sending[taken.owner] = taken
+	} else if s.sending[taken.owner] == taken {
+		delete(s.sending, taken.owner)
+	}
 	if taken.isTaken = false; next.isFinished() && taken.runAt.IsZero() {
 		delete(s.entries, taken.identifier)
 		return

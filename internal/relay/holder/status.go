@@ -49,8 +49,10 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	status := api.UploadStatus{
 		Version: u.version, ReleaseIn: api.Duration(max(u.holdEnd.Sub(now), 0)), IsStandby: u.isStandby,
 		Revision: uint32(u.sealedRelease.Sequence), Skip: u.skip, RecipientCount: u.recipientCount,
-		LeaseCount: u.leaseCount, ForcedCount: u.forcedCount, TakeoverCount: u.takeoverCount, Down: map[string]api.Duration{},
+		LeaseCount: u.leaseCount, ForcedCount: u.forcedCount, TakeoverCount: u.takeoverCount,
+		Down: map[string]api.Duration{}, Forwarded: map[string]api.Duration{},
 	}
+	var unforwarded []string
 	for index := range u.attempts {
 		entry := &u.attempts[index]
 		progress, err := s.getProgress(reader, u.owner, entry.ticket)
@@ -62,8 +64,11 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 			continue
 		}
 		for domain, since := range progress.Down {
-			if _, hasForwarded := progress.Forwarded[domain]; !hasForwarded {
-				status.Down[domain] = api.Duration(now.Sub(since))
+			status.Down[domain] = api.Duration(now.Sub(since))
+			if forwardedAt, hasForwarded := progress.Forwarded[domain]; hasForwarded {
+				status.Forwarded[domain] = api.Duration(now.Sub(forwardedAt))
+			} else {
+				unforwarded = append(unforwarded, domain)
 			}
 		}
 		for _, domain := range progress.Lost {
@@ -71,6 +76,9 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 				status.Losses = append(status.Losses, api.Loss{Domain: domain, ID: entry.ticket.String()})
 			}
 		}
+	}
+	for _, domain := range unforwarded {
+		delete(status.Forwarded, domain)
 	}
 	for target := range u.iterateDestinations {
 		if since := s.options.Queue.GetDestination(target.domain).DownSince; !since.IsZero() {

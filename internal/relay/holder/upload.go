@@ -312,7 +312,11 @@ func (u *upload) hasReady(isOpen isOpenFunc, now time.Time) bool {
 	return false
 }
 
-// isSending reports whether the queue may still start a batch of the upload.
+// claimExtension is how long after its lease a holder keeps its claim for an attempt whose
+// outcome is unknown. Others take over by then.
+const claimExtension = TakeoverTimeout - LeaseDuration
+
+// isSending reports whether a batch of the upload may start, or may have arrived without a reply.
 func (u *upload) isSending(now time.Time) bool {
-	return now.Before(u.leaseEnd) && len(u.listOpenTickets()) > 0
+	return now.Before(u.leaseEnd.Add(claimExtension)) && len(u.listOpenTickets()) > 0
 }

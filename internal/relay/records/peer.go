@@ -6,20 +6,53 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/store"
 )
 
+// jsonFallbackDuration is how long a relay gets JSON after it has refused a binary request.
+const jsonFallbackDuration = time.Hour
+
+func (s *Service) needsJSON(domain string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.jsonUntil[domain])
+}
+
+func (s *Service) fallBackToJSON(domain string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.jsonUntil) >= maxSilentRelays {
+		clear(s.jsonUntil)
+	}
+	s.jsonUntil[domain] = time.Now().Add(jsonFallbackDuration)
+}
+
+// callRelay sends exchange in the binary encoding, unless the relay at domain reads only JSON.
+func (s *Service) callRelay(ctx context.Context, domain string, exchange api.RecordExchange) (peer.Response, error) {
+	if !exchange.IsGreeting && !s.needsJSON(domain) {
+		response, err := s.options.Peers.Call(ctx, domain, peer.KindRecords, encodeOperations(exchange.Operations))
+		if err != nil || response.Status != peer.StatusMalformed {
+			return response, err
+		}
+		s.fallBackToJSON(domain)
+	}
+	body, err := json.Marshal(exchange)
+	if err != nil {
+		return peer.Response{}, err
+	}
+	return s.options.Peers.Call(ctx, domain, peer.KindRecords, body)
+}
+
+func isBinary(body []byte) bool { return len(body) > 0 && body[0] == binaryVersion }
+
 // sendExchange has the relay at domain apply the operations, charged to this one.
 func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.RecordExchange) ([]api.RecordResult, error) {
 	operations := exchange.Operations
-	body, err := json.Marshal(exchange)
-	if err != nil {
-		return nil, err
-	}
-	response, err := s.options.Peers.Call(ctx, domain, peer.KindRecords, body)
+	response, err := s.callRelay(ctx, domain, exchange)
 	if foreign, isForeign := errors.AsType[*peer.NoLinkError](err); isForeign && foreign.ProbeStatus < http.StatusInternalServerError {
 		return nil, api.ErrUnsupported
 	}
@@ -30,7 +63,12 @@ func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.
 		return nil, fmt.Errorf("relay %s answered with status %#x", domain, response.Status)
 	}
 	var decoded api.RecordResults
-	if err := json.Unmarshal(response.Body, &decoded); err != nil {
+	if isBinary(response.Body) {
+		decoded.Results, err = decodeResults(response.Body)
+	} else {
+		err = json.Unmarshal(response.Body, &decoded)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decode the response of relay %s: %w", domain, err)
 	}
 	if len(decoded.Results) != len(operations) {
@@ -52,7 +90,9 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	}
 	var exchange api.RecordExchange
 	body, err := request.ReadBody()
-	if err == nil {
+	if err == nil && isBinary(body) {
+		exchange.Operations, err = decodeOperations(body, s.options.Domain)
+	} else if err == nil {
 		err = json.Unmarshal(body, &exchange)
 	}
 	if err == nil {
@@ -65,7 +105,9 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 		s.directory.handleGreeting(request.Sender)
 	}
 	results, err := s.Apply(store.WithOwner(ctx, store.Owner("peer:"+request.Sender)), request.Sender, exchange.Operations)
-	if err == nil {
+	if err == nil && isBinary(body) {
+		body = encodeResults(results)
+	} else if err == nil {
 		body, err = json.Marshal(api.RecordResults{Results: results})
 	}
 	if err != nil {

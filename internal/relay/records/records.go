@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/schedule"
@@ -35,12 +36,19 @@ const (
 	// Lifetime is how long a record is kept after its last write.
 	Lifetime = 1096 * 24 * time.Hour
 
+	commitInterval = 200 * time.Millisecond
+
 	// overheadBytes is charged for each record on top of its ciphertext.
 	overheadBytes = 256
 	// An account can look up 5,000 contacts on four relays three times an hour,
 	// and write the largest record to eight relays 64 times a day.
 	accountOperationsPerHour = 60000
 	accountBytesPerDay       = 64 << 20
+)
+
+var (
+	operationCount      = counter.New("record_operations", "Reads and writes of this relay's records.")
+	signatureCheckCount = counter.New("record_signature_checks", "Signatures of written records that were verified.")
 )
 
 // Options are the dependencies and settings of a Service. All are required.
@@ -76,6 +84,10 @@ type Service struct {
 	watchers map[record.Key]*watcher
 	// silentUntil has the relays whose last exchange timed out.
 	silentUntil map[string]time.Time
+	// jsonUntil has the relays of releases that lack the binary encoding.
+	jsonUntil map[string]time.Time
+	// commitAt is the deadline of the latest write, in real time.
+	commitAt time.Time
 }
 
 // New returns the record store in options.Store.
@@ -88,6 +100,7 @@ func New(options Options) *Service {
 		accountGrowth:     ratelimit.New[address.Address](options.Clock, accountGrowthPerDay, 24*time.Hour),
 		clientGrowth:      ratelimit.New[string](options.Clock, clientGrowthPerDay, 24*time.Hour),
 		watchers:          map[record.Key]*watcher{},
+		jsonUntil:         map[string]time.Time{},
 		silentUntil:       map[string]time.Time{},
 	}
 	s.timers = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableTimers, s.expireRecord)
@@ -156,6 +169,7 @@ func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, erro
 func (s *Service) Apply(ctx context.Context, voucher string, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	results := make([]api.RecordResult, len(operations))
 	hasWrites := false
+	operationCount.Add(len(operations))
 	for index, operation := range operations {
 		results[index].Error = s.checkOperation(voucher, operation)
 		hasWrites = hasWrites || operation.Write != nil && results[index].Error == nil
@@ -181,9 +195,23 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	if !hasWrites {
 		return results, s.options.Store.View(ctx, func(reader store.Reader) error { return applyOperations(reader, nil) })
 	}
-	err := s.options.Store.Update(ctx, func(tx *store.Tx) error { return applyOperations(tx, tx) })
+	err := s.options.Store.UpdateWithin(ctx, s.computeCommitDelay(), func(tx *store.Tx) error { return applyOperations(tx, tx) })
 	crashpoint.Reach("relay.records.after-write")
 	return results, err
+}
+
+// computeCommitDelay lets records cause at most one fsync per commitInterval. A quiet
+// relay commits at once.
+func (s *Service) computeCommitDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, interval := time.Now(), time.Duration(float64(commitInterval)/s.options.Clock.Scale())
+	if !now.Before(s.commitAt) {
+		if s.commitAt = s.commitAt.Add(interval); s.commitAt.Before(now) {
+			s.commitAt = now
+		}
+	}
+	return s.commitAt.Sub(now)
 }
 
 // checkOperation does the checks that need no transaction.
@@ -196,6 +224,7 @@ func (s *Service) checkOperation(voucher string, operation api.RecordOperation) 
 	case voucher != s.options.Domain && !s.voucherBytes.Allow(address.GetRegisteredDomain(voucher), countChargedBytes(*operation.Write)):
 		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", voucher, s.options.VoucherQuotaBytes)
 	}
+	signatureCheckCount.Add(1)
 	if err := operation.Write.Verify(operation.Key); err != nil {
 		return api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}

@@ -1,0 +1,69 @@
+package records
+
+import (
+	"context"
+	"encoding/json"
+	"reflect"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/peer"
+)
+
+var (
+	exampleRecord     = &record.Record{Sequence: 300, Ciphertext: []byte("ciphertext"), Signature: make([]byte, 64)}
+	exampleOperations = []api.RecordOperation{
+		{Relay: "other.test", Key: record.Key{1}},
+		{Relay: "other.test", Key: record.Key{2}, Write: exampleRecord, IfSequence: new(uint64(0)), MustNotGrow: true},
+		{Relay: "other.test", Key: record.Key{3}, Write: exampleRecord, IsFromNewAccount: true},
+	}
+	exampleResults = []api.RecordResult{{}, {Record: exampleRecord, Error: api.Errorf(api.CodeConflict, "conflict")}, {ReplacedBytes: 553}}
+)
+
+func TestBinaryExchangeRoundTrips(t *testing.T) {
+	if decoded, err := decodeOperations(encodeOperations(exampleOperations), "other.test"); err != nil || !reflect.DeepEqual(decoded, exampleOperations) {
+		t.Errorf("operations are %+v, %v, expected %+v", decoded, err, exampleOperations)
+	}
+	if decoded, err := decodeResults(encodeResults(exampleResults)); err != nil || !reflect.DeepEqual(decoded, exampleResults) {
+		t.Errorf("results are %+v, %v, expected %+v", decoded, err, exampleResults)
+	}
+}
+
+func FuzzDecodeExchange(f *testing.F) {
+	f.Add(encodeOperations(exampleOperations))
+	f.Add(encodeResults(exampleResults))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		operations, _ := decodeOperations(body, "other.test")
+		results, _ := decodeResults(body)
+		if max(len(operations), len(results)) > api.MaxRecordOperations {
+			t.Errorf("decoded %d operations and %d results, expected at most %d", len(operations), len(results), api.MaxRecordOperations)
+		}
+	})
+}
+
+// jsonOnlyRelay answers like a release without the binary encoding.
+type jsonOnlyRelay struct{ requestCount int }
+
+func (r *jsonOnlyRelay) Call(_ context.Context, _ string, _ peer.Kind, body []byte) (peer.Response, error) {
+	if r.requestCount++; !json.Valid(body) {
+		return peer.Response{Status: peer.StatusMalformed}, nil
+	}
+	body, err := json.Marshal(api.RecordResults{Results: exampleResults})
+	return peer.Response{Status: peer.StatusOK, Body: body}, err
+}
+
+func TestOlderRelayGetsJSON(t *testing.T) {
+	relay := &jsonOnlyRelay{}
+	service := &Service{options: Options{Peers: relay}, jsonUntil: map[string]time.Time{}}
+	for range 2 {
+		results, err := service.sendExchange(t.Context(), "other.test", api.RecordExchange{Operations: exampleOperations})
+		if err != nil || !reflect.DeepEqual(results, exampleResults) {
+			t.Errorf("results are %+v, %v, expected %+v", results, err, exampleResults)
+		}
+	}
+	if relay.requestCount != 3 {
+		t.Errorf("two exchanges took %d requests, expected 3", relay.requestCount)
+	}
+}
