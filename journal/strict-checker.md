@@ -28,6 +28,7 @@ Each was a false alarm that the soak or a test showed.
 - The first copy that anyone read is the first that arrived. An old mailbox can be destroyed or retired unread, after it has forwarded its copy.
 - The audit takes no time. At time scale 120 its 9 seconds were 18 minutes, and devices at the end of its order missed their deadline.
 - A status in the audit can be compared with the mailboxes. The audited device sends what it owed to mailboxes that were already read.
+- A scaled clock scales everything. Socket timeouts and elections keep real time, and at scale 120 one of them takes a third of the deadline. Such runs now allow 5 real seconds after a fault on the path, and count each use. Only virtual time and scale 1 test the 30 minutes exactly.
 - One payload twice in a mailbox is always a repeat. A user with two addresses gets two slices, and a move forwards both.
 
 ## What it found in its first soaks

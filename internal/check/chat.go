@@ -137,7 +137,7 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 			period.start = found.scheduled
 		}
 		if current.online.cover(interval{period.start, min(stored, c.end)}) && (stored != forever || result.isViolated) &&
-			path.addLatency(&c.summary.ChatLatency, &c.summary.HealthyChat, &c.summary.FaultyChat, current, period) &&
+			path.addLatency(&c.summary.ChatLatency, &c.summary.HealthyChat, &c.summary.FaultyChat, period) &&
 			c.options.PeakStart <= period.start && period.start <= c.options.PeakEnd {
 			c.summary.HealthyPeakChat.AddInterval(period.start, period.end)
 		}

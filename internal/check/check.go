@@ -82,6 +82,10 @@ type Options struct {
 	BurstWindow time.Duration
 	// Hold is the time from a change to its release. Only latencies depend on it.
 	Hold time.Duration
+	// TimeoutSkew is for runs on a fast clock, in which timeouts and elections still take
+	// real time. It is added to the deadline of a delivery if a fault hit one of its
+	// relays, record relays or devices.
+	TimeoutSkew time.Duration
 	// PeakStart and PeakEnd delimit the messages of Summary.HealthyPeakChat.
 	PeakStart, PeakEnd time.Duration
 	// Origin is subtracted from the times in the descriptions of violations.

@@ -118,7 +118,7 @@ func (f *faultIndex) hasAnyLoss(targets []relay, period interval) bool {
 }
 
 // isDisturbed reports whether any fault hit one of targets in period, even one
-// that the relay should survive. It classifies latencies, and exempts nothing.
+// that the relay should survive.
 func (f *faultIndex) isDisturbed(targets []relay, period interval) bool {
 	return slices.ContainsFunc(targets, func(target relay) bool {
 		found := f.relays[target]

@@ -311,6 +311,9 @@ func (d *delivery) judge(actual time.Duration, due deadline) outcome {
 	switch {
 	case actual <= d.start+reachTimeout:
 		return outcome{}
+	case actual != forever && actual > due.at && actual-due.at <= d.options.TimeoutSkew &&
+		d.isDisturbed(slices.Concat(d.listRelays(), d.sender.recordRelays), interval{d.start, due.at}):
+		return outcome{exemption: "late_real_time_timeouts"}
 	case actual > due.at || actual == forever && due.blockedAt >= d.end:
 		isLost := d.isOnLostHost()
 		return outcome{isViolated: !isLost, isUnjudged: isLost, due: due.at}
@@ -378,17 +381,21 @@ func (d *delivery) addFetchTime(target *device, arrival deadline) deadline {
 }
 
 // addLatency adds a sample to total, and to one of the other two.
-func (d *delivery) addLatency(total, healthy, faulty *Histogram, target *device, period interval) (isHealthy bool) {
+func (d *delivery) addLatency(total, healthy, faulty *Histogram, period interval) (isHealthy bool) {
 	total.AddInterval(period.start, period.end)
 	// A fault leaves a backlog and broken connections behind.
 	const aftermath = 30 * time.Second
-	exposed := interval{period.start - aftermath, period.end}
-	isHit := func(current *device) bool { return current.outages[0].overlap(exposed) }
-	isHealthy = !d.faults.isDisturbed(d.listRelays(), exposed) && !isHit(target) && !slices.ContainsFunc(d.sender.devices, isHit)
+	isHealthy = !d.isDisturbed(d.listRelays(), interval{period.start - aftermath, period.end})
 	if isHealthy {
 		healthy.AddInterval(period.start, period.end)
 	} else {
 		faulty.AddInterval(period.start, period.end)
 	}
 	return isHealthy
+}
+
+// isDisturbed reports whether any fault hit one of relays, or a device of either user, in period.
+func (d *delivery) isDisturbed(relays []relay, period interval) bool {
+	isHit := func(current *device) bool { return current.outages[0].overlap(period) }
+	return d.faults.isDisturbed(relays, period) || slices.ContainsFunc(d.sender.devices, isHit) || slices.ContainsFunc(d.recipient.devices, isHit)
 }

@@ -269,7 +269,7 @@ func (r *reachCheck) checkChange(owed *ownList) {
 		result := r.judgeApplication(getPath(), current, owed, applied)
 		r.addOutcome(result, "version %d, saved at %v and due at %v, was applied on %v: %v", owed.version, moment(owed.at), moment(result.due), current, moment(applied))
 		if isOnline := current.online.cover(interval{owed.at, min(applied, r.end)}); isOnline && (applied != forever || result.isViolated) {
-			path.addLatency(&r.summary.SaveToApplied, &r.summary.HealthySaveToApplied, &r.summary.FaultySaveToApplied, current, interval{owed.at, applied})
+			path.addLatency(&r.summary.SaveToApplied, &r.summary.HealthySaveToApplied, &r.summary.FaultySaveToApplied, interval{owed.at, applied})
 			if release := r.estimateRelease(owed, applied); applied >= release { // Otherwise a chat message carried the list first.
 				r.summary.ReleaseToApplied.AddInterval(release, applied)
 			}

@@ -47,11 +47,14 @@ func (i *Injector) hitTarget(ctx context.Context, fault instance, chosen *target
 		return i.restoreOldDisk(ctx, fault, chosen, event)
 	}
 	return chosen.useExclusively(func() (bool, error) {
+		if !fault.Kind.IsPermanent() {
+			event.Reference = i.getElapsed() // It may have waited for its turn.
+		}
 		switch fault.failure {
 		case scenario.Kill:
 			return true, chosen.restart(ctx, func() error { return i.waitForEnd(ctx, fault) })
 		case scenario.CrashPoint:
-			return i.crashAtPoint(ctx, fault, chosen)
+			return i.crashAtPoint(ctx, fault, chosen, event)
 		case scenario.PowerLoss:
 			return i.cutPower(ctx, fault, chosen)
 		case scenario.Pause:
@@ -112,7 +115,7 @@ func (t *target) waitForEffect(count int64) bool {
 
 // crashAtPoint restarts the process with a crash point armed, and again without
 // it as soon as it has crashed, or when the fault ends.
-func (i *Injector) crashAtPoint(ctx context.Context, fault instance, chosen *target) (isEffective bool, err error) {
+func (i *Injector) crashAtPoint(ctx context.Context, fault instance, chosen *target, event *history.Event) (isEffective bool, err error) {
 	if err := chosen.process.Kill(); err != nil {
 		return false, err
 	}
@@ -121,9 +124,12 @@ func (i *Injector) crashAtPoint(ctx context.Context, fault instance, chosen *tar
 	if err := chosen.process.Start(ctx, crashpoint.EnvironmentVariable+"="+point); err != nil && !chosen.hasExited() {
 		return false, err
 	}
+	// The process runs between the two restarts, so each is an outage of its own.
+	i.recordOutage(*event)
 	if err := i.clock.WaitUntil(ctx, i.clock.Now().Add(fault.Duration.Duration), chosen.process.Exited()); err != nil {
 		return false, err
 	}
+	event.Reference = i.getElapsed()
 	isEffective = chosen.hasExited()
 	return isEffective, errors.Join(chosen.process.Kill(), chosen.process.Start(ctx))
 }

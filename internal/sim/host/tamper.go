@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"time"
 
@@ -119,9 +120,11 @@ func (h *Host) takeUpdates(ctx context.Context, user int, removes bool) (updates
 	})
 }
 
-// appendMail adds a header, because the relay stores the same bytes only once.
+var messageIDPattern = regexp.MustCompile(`(?mi)^Message-ID: <`)
+
+// appendMail changes the Message-ID, because the relay stores each only once.
 func appendMail(session *imapclient.Client, raw []byte) error {
-	raw = slices.Concat([]byte("X-Copy: "+cryptorand.Text()+"\r\n"), raw)
+	raw = messageIDPattern.ReplaceAll(raw, []byte("${0}"+cryptorand.Text()))
 	command := session.Append("INBOX", int64(len(raw)), nil)
 	_, writeErr := command.Write(raw)
 	closeErr := command.Close()

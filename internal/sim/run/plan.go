@@ -12,12 +12,16 @@ import (
 	"example.org/vostok/internal/sim/population"
 )
 
+// realTimeout is the real time that a request to a silent relay, or an election, takes.
+const realTimeout = 5 * time.Second
+
 // checkHistory judges this host's users, with the events that the other hosts export.
 func (r *runner) checkHistory(ctx context.Context) error {
 	periods, hostCount := r.getPeriods(), r.settings.Partition.Count
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
 	checker := check.New(plan{r.users, r.settings}, check.Options{
 		Hold: r.getHold(), BurstWindow: r.getHold() * 10 / 12, PeakStart: periods.PeakStart, PeakEnd: periods.PeakEnd,
+		TimeoutSkew: time.Duration((r.settings.Scenario.TimeScale - 1) * float64(realTimeout)),
 	})
 	findHost := func(user uint32) int { return int(user) % hostCount }
 	exporter := check.NewExporter(checker, findHost)
