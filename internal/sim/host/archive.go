@@ -20,12 +20,12 @@ import (
 // the current state.
 const archiveExtension, dictionaryID = ".zst", 1
 
-// archiveProfile replaces the database of a deferred device's closed profile with
-// its archive. It leaves a profile on a simulated disk, whose faults refer to the
+// archiveProfile replaces the database of an offline user's closed profile with its
+// archive, if the scenario has a seed horizon. It leaves a profile on a simulated disk, whose faults refer to the
 // database file.
 func (h *Host) archiveProfile(id DeviceID) error {
 	path := store.GetDatabasePath(h.settings.GetProfileDirectory(id))
-	if isMissing(path) || !h.isDeferred(id) || h.settings.Scenario.NeedsMachine() {
+	if isMissing(path) || h.settings.Scenario.Hosts.SeedHorizon.Duration == 0 || h.users.IsOnline(id.User) || h.settings.Scenario.NeedsMachine() {
 		return nil
 	}
 	return h.convertFile(id.User, path, path+archiveExtension, func(data, dictionary []byte) ([]byte, error) {

@@ -97,6 +97,7 @@ type Host struct {
 	scheduleErr  error
 	// deferredSeeds maps a DeviceID to the function that seeds it once.
 	deferredSeeds sync.Map
+	archiveMutex  sync.Mutex
 	// onlineDevices stay open from runSchedule to finishDevices.
 	onlineDevices []*device
 

@@ -178,7 +178,10 @@ func (h *Host) runVisits(ctx context.Context, id DeviceID, visits []visit, brief
 			return err
 		}
 	}
-	return nil
+	// One at a time, so that the compression yields to the actions while movers arrive.
+	h.archiveMutex.Lock()
+	defer h.archiveMutex.Unlock()
+	return h.archiveProfile(id)
 }
 
 func (h *Host) runVisit(ctx context.Context, id DeviceID, current visit, briefVisits *semaphore.Weighted) error {
@@ -198,10 +201,7 @@ func (h *Host) runVisit(ctx context.Context, id DeviceID, current visit, briefVi
 	if current.isRunning {
 		d.startRunning(ctx)
 	}
-	if err := errors.Join(d.performActions(ctx, current.actions), d.close()); err != nil {
-		return err
-	}
-	return h.archiveProfile(id)
+	return errors.Join(d.performActions(ctx, current.actions), d.close())
 }
 
 // finishDevices closes each online device after it has fetched all its mail.

@@ -28,7 +28,10 @@ func (h *Host) seedProfiles(ctx context.Context) error {
 			return os.MkdirAll(h.settings.GetProfileDirectory(id), 0o700)
 		}
 		defer h.addCounts(Counts{Profiles: 1})
-		return describeDeviceError(id, h.seedProfile(id))
+		if err := h.seedProfile(id); err != nil {
+			return describeDeviceError(id, err)
+		}
+		return describeDeviceError(id, h.archiveProfile(id))
 	})
 }
 
