@@ -15,6 +15,8 @@ const (
 	causeLongOutage = "holder_outage_over_3m"
 	// A relay of the mover reached fewer than two record relays for that long.
 	causeRecordRelaysDown = "record_relays_outage_over_3m"
+	// The clock of a relay of the mover stepped, which can end a hold or a claim early.
+	causeClockStep = "holder_clock_stepped"
 	// A device could hand its change to no relay for that long.
 	causePublishedLate = "change_published_late"
 	// The contact had several addresses, and their copies were forwarded to one.
@@ -115,6 +117,9 @@ func (c *Checker) findRepeatCause(mover, recipient *user, updates []update) stri
 		}
 		if isLong(c.faults.jumps) || slices.ContainsFunc(recipient.relays, func(target relay) bool { return isLong(c.faults.listLinkOutages(holder, target)) }) {
 			return causeLongOutage
+		}
+		if slices.ContainsFunc(c.faults.get(holder).clockSteps, intervals{period}.contain) {
+			return causeClockStep
 		}
 		if isLong(c.listRecordOutages(mover, holder)) {
 			return causeRecordRelaysDown

@@ -72,6 +72,8 @@ func TestBudgetAndRepeats(t *testing.T) {
 		{"two sets in a burst", second(9 * time.Minute), "budget"},
 		{"two sets after a short outage", append(second(9*time.Minute), failRelay("n.test", 10*time.Minute, 13*time.Minute, history.Outage)), "budget"},
 		{"two sets after a long outage", append(second(9*time.Minute), failRelay("n.test", 8*time.Minute, 13*time.Minute, history.Outage)), causeLongOutage},
+		{"two sets after a clock step", append(second(9*time.Minute), failRelay("n.test", 2*time.Minute, 3*time.Minute, history.StepsClock)), causeClockStep},
+		{"two sets with a constant clock error", append(second(9*time.Minute), failRelay("n.test", 0, time.Second, history.StepsClock)), "budget"},
 		{"read twice", events{deliverUpdate(13*time.Minute, movedVersion, 1)}, ""},
 		{"stored twice", events{repeat}, "no_repeats"},
 		{"stored twice with an unrelated loss", events{repeat, removeRelay("c.test", 15*time.Minute)}, "no_repeats"},

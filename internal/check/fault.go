@@ -22,6 +22,7 @@ type relayFaults struct {
 	outages, outboundOutages intervals
 	partitions               map[relay]intervals
 	losses                   []dataLoss
+	clockSteps               []time.Duration
 	// nodeOutages has the faults of single nodes. Only two at once are an outage.
 	nodeOutages map[uint32]intervals
 }
@@ -61,6 +62,9 @@ func (c *Checker) addFault(event history.Event) {
 	case flags&history.LosesData != 0:
 		target := c.faults.edit(event.Mailbox)
 		target.losses = append(target.losses, dataLoss{interval: period})
+	case flags&history.StepsClock != 0 && event.Mailbox != 0:
+		target := c.faults.edit(event.Mailbox)
+		target.clockSteps = append(target.clockSteps, event.Reference, event.At)
 	case flags&history.Outage == 0:
 	case flags&history.OnClient != 0:
 		c.faults.processes[event.Peer] = append(c.faults.processes[event.Peer], event)

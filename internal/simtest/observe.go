@@ -184,7 +184,9 @@ func (d *device) recordChangeRequest(run *deviceRun, step schedule.Line) (finish
 func (w *World) describeFault(step schedule.Line, target *machine) (events []history.Event) {
 	event := history.Event{Kind: history.FaultFired, Text: step.Verb, Reference: w.getElapsed(), Flags: history.Effective | history.Outage}
 	switch step.Verb {
-	case "wrong_clock", "reset":
+	case "wrong_clock":
+		event.Flags ^= history.Outage | history.StepsClock
+	case "reset":
 		event.Flags &^= history.Outage
 	case "latency":
 		if must(schedule.ParseDuration(step.Arguments[1])) < minOutageLatency {

@@ -211,7 +211,9 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 // classifyFault returns the flags that tell the checker what a fault can explain.
 func (i *Injector) classifyFault(fault instance) history.Flags {
 	switch fault.failure {
-	case scenario.WrongClock, scenario.ReorderedUpdate, scenario.ReplayedUpdate, scenario.ForgedUpdate, scenario.DelayedUpdate:
+	case scenario.WrongClock:
+		return history.StepsClock
+	case scenario.ReorderedUpdate, scenario.ReplayedUpdate, scenario.ForgedUpdate, scenario.DelayedUpdate:
 		return 0
 	case scenario.CalendarJump:
 		return history.Outage | history.SkipsTime

@@ -144,6 +144,8 @@ const (
 	Restarts
 	// OutboundOnly marks a fault that only keeps a relay from connecting to others.
 	OutboundOnly
+	// StepsClock marks a fault that sets a clock wrong at its start, and right at its end.
+	StepsClock
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take
