@@ -47,7 +47,7 @@ func TestRestoredDeviceGetsMailThatItHadAcknowledged(t *testing.T) {
 
 func TestSiblingGetsMailFromARelayThatDied(t *testing.T) {
 	simulate(t, offlineSiblings, func(r *run) {
-		r.runSteps("sync alice.0", "send bob alice", "10s", "kill bob", "sync alice.0", "destroy one", "move alice.0 three")
+		r.runSteps("sync alice.0", "send bob alice", "10s", "kill bob", "sync alice.0", "destroy one", "move alice.0 three", "11m")
 		r.syncSiblings()
 		r.checkReceivedCount("alice.1", 1)
 	})

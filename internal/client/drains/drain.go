@@ -20,7 +20,11 @@ import (
 	"example.org/vostok/internal/crashpoint"
 )
 
-const lockName = "drain"
+const (
+	lockName = "drain"
+	// maxBusyCount is how often a request is repeated for a busy relay before it goes by mail.
+	maxBusyCount = 3
+)
 
 // ErrNotDraining means that an address is not one that the device is draining.
 var ErrNotDraining = errors.New("not a draining address")
@@ -112,13 +116,14 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 		c.Records.SelectClockOffset(ctx, a, offsets)
 		reply.IsDeviceOnline = len(offsets) > 0
 	}
-	requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
-	defer cancel()
 	crashpoint.Reach("client.drain.before-request")
-	if obligation.Goal.Stop {
-		reply.Err = c.API.DeleteDrain(requestCtx, obligation.Login, obligation.Goal.Request.Version)
-	} else {
-		reply.Status, reply.Err = c.API.PutDrain(requestCtx, obligation.Login, obligation.Goal.Request)
+	// A relay that is merely busy says when to return. An order would add to its load.
+	for busyCount := 0; ; busyCount++ {
+		reply.Status, reply.Err = c.sendRequest(ctx, obligation)
+		refusal, isRefusal := errors.AsType[*api.Error](reply.Err)
+		if !isRefusal || refusal.RetryAfter == 0 || busyCount == maxBusyCount || clock.System().Sleep(ctx, min(time.Duration(refusal.RetryAfter), profile.AccountRequestTimeout)) != nil {
+			break
+		}
 	}
 	crashpoint.Reach("client.drain.after-request")
 	if obligation.Drain.NeedsOrder(obligation.Goal, reply.Err) {
@@ -130,6 +135,15 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 		editDrain(a, obligation.Login.Address, func(drain *ledger.Drain) { drain.ApplyReply(obligation.Goal, reply, now) })
 		return nil
 	})
+}
+
+func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+	defer cancel()
+	if obligation.Goal.Stop {
+		return api.DrainStatus{}, c.API.DeleteDrain(ctx, obligation.Login, obligation.Goal.Request.Version)
+	}
+	return c.API.PutDrain(ctx, obligation.Login, obligation.Goal.Request)
 }
 
 func editDrain(a *announce.Account, owner profile.Address, edit func(*ledger.Drain)) {

@@ -3,10 +3,12 @@ package engine
 import (
 	"context"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 )
 
 // AddGroupMember is the method of package client, which reads before it acts.
@@ -60,26 +62,17 @@ func (c *Client) SendDraft(ctx context.Context, draft chat.Draft) (chat.Message,
 
 // Move is the method of package client, which also confirms the drains.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
-	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, &profile.SkipList{}))
-	defer cancel()
-	result, err := c.Moves.Move(ctx, relay, options)
-	return c.confirmDrains(ctx, result, err)
+	return c.changeList(ctx, relay, func(ctx context.Context) (move.ChangeResult, error) { return c.Moves.Move(ctx, relay, options) })
 }
 
 // AddAddress is the method of package client, which also confirms the drains.
 func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
-	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, &profile.SkipList{}))
-	defer cancel()
-	result, err := c.Moves.AddAddress(ctx, relay)
-	return c.confirmDrains(ctx, result, err)
+	return c.changeList(ctx, "", func(ctx context.Context) (move.ChangeResult, error) { return c.Moves.AddAddress(ctx, relay) })
 }
 
 // RemoveAddress is the method of package client, which also confirms the drains.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
-	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, &profile.SkipList{}))
-	defer cancel()
-	result, err := c.Moves.RemoveAddress(ctx, text)
-	return c.confirmDrains(ctx, result, err)
+	return c.changeList(ctx, "", func(ctx context.Context) (move.ChangeResult, error) { return c.Moves.RemoveAddress(ctx, text) })
 }
 
 // ExportDevice is the method of package client, which reads before it acts.
@@ -96,4 +89,31 @@ func (c *Client) RemoveDevice(ctx context.Context, query string) (devices.Device
 		return devices.Device{}, err
 	}
 	return c.Devices.RemoveDevice(ctx, query)
+}
+
+// changeList fetches before change runs, so that the connection to each mailbox also carries
+// the requests of the change. A move to onlyRelay does not try a second way to the other
+// relays whose login fails: they may be overloaded by everyone who is leaving.
+func (c *Client) changeList(ctx context.Context, onlyRelay string, change func(context.Context) (move.ChangeResult, error)) (move.ChangeResult, error) {
+	skipped := &profile.SkipList{}
+	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, skipped))
+	defer cancel()
+	defer c.HTTPTransport.CloseIdleConnections()
+	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
+		return move.ChangeResult{}, err
+	}
+	if domain, err := address.ParseRelay(onlyRelay); err == nil {
+		facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+		if err != nil {
+			return move.ChangeResult{}, err
+		}
+		skipped.Exempt(domain)
+		for _, relay := range facts.Relays {
+			if relay.IsFailing() {
+				skipped.Add(relay.Address.Domain())
+			}
+		}
+	}
+	result, err := change(ctx)
+	return c.confirmDrains(ctx, result, err)
 }

@@ -111,8 +111,11 @@ func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) error {
 	reader, err := open(ctx, mailbox)
 	if err == nil {
-		defer reader.Close() // The requests below use its connection.
-		_, err = c.fetchNewMail(ctx, reader)
+		if _, err = c.fetchNewMail(ctx, reader); err != nil || mailbox.Closing {
+			defer reader.Close()
+		} else {
+			context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
+		}
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))

@@ -42,6 +42,7 @@ var errStraggler = errors.New("no answer in time, while another relay answered")
 func (c *Client) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer c.HTTPTransport.CloseIdleConnections()
 	pass := c.newFetchPass(&profile.SkipList{SkipsStragglers: true})
 	ctx = context.WithValue(profile.WithSkipList(ctx, pass.skipped), refreshedKey{}, true)
 	// Fetching comes first, because it brings the contacts' newest addresses.
@@ -99,7 +100,8 @@ type fetchPass struct {
 	errors  map[store.Mailbox]*error
 	skipped *profile.SkipList
 
-	// connected is closed at the first login.
+	// connected is closed at the first login to a current mailbox. The relay of a draining
+	// one is no substitute for a slow current relay.
 	connected     chan struct{}
 	markConnected func()
 }
@@ -150,12 +152,16 @@ func (p *fetchPass) openMailbox(ctx context.Context, mailbox store.Mailbox) (*ma
 	switch {
 	case err == nil:
 		p.skipped.Exempt(mailbox.Address.Domain())
-		p.markConnected()
+		if !mailbox.Draining {
+			p.markConnected()
+		}
 	case errors.Is(context.Cause(dialCtx), errStraggler):
 		p.skipped.Add(mailbox.Address.Domain())
 		err = errStraggler
 	case errors.Is(err, context.DeadlineExceeded):
 		p.skipped.Add(mailbox.Address.Domain())
+	case !mailbox.Draining && p.skipped.SkipsStragglers:
+		p.skipped.Exempt(mailbox.Address.Domain())
 	}
 	return reader, err
 }
@@ -210,7 +216,7 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	for _, mailbox := range mailboxes {
 		_, isFollowed := c.followedMailboxes.Load(mailbox.Address)
 		switch isRunning = isRunning || isFollowed; {
-		case isFollowed || mailbox.Closing:
+		case isFollowed || mailbox.Closing || !pass.skipped.Visit(mailbox.Address):
 		case timeout == sendRefreshTimeout && !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute():
 			pass.skipped.Add(mailbox.Address.Domain())
 		default:
@@ -230,11 +236,16 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 			})
 		}
 	}
-	// A change has merged the record already.
-	if !isRunning && timeout == sendRefreshTimeout {
-		workers.Go(func() { c.LogFailure(fetchCtx, "read account record", c.readSiblingChanges(fetchCtx, facts)) })
-	}
 	workers.Wait()
+	// A change merges the whole record by itself.
+	if !isRunning && timeout == sendRefreshTimeout {
+		readCtx, cancel := context.WithTimeout(profile.WithSkipList(ctx, pass.skipped), timeout)
+		defer cancel()
+		if facts, err = profile.Read(c.Profile, (*store.Tx).LoadFacts); err == nil {
+			err = c.readSiblingChanges(readCtx, facts)
+		}
+		c.LogFailure(readCtx, "read account record", err)
+	}
 	c.refreshedAt.Store(new(time.Now()))
 	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
 }

@@ -20,6 +20,9 @@ const (
 // drainBackoff can be slow, because a new connection to the mailbox ends the wait.
 var drainBackoff = clock.Backoff{Initial: 5 * time.Second, Max: time.Hour}
 
+// orderedBackoff replaces it once the request has gone by mail, and needs only confirmation.
+var orderedBackoff = clock.Backoff{Initial: 10 * time.Minute, Max: drainBackoff.Max}
+
 // Drain is what one device knows about the drain of an address. Its JSON form is stored.
 type Drain struct {
 	// Version is the list version of the last request, and At is its time. It is 0 if
@@ -72,8 +75,10 @@ func (d Drain) NeedsDevice(goal DrainGoal) bool {
 // a failed request is due at once.
 func (d Drain) ComputeDueTime(goal DrainGoal, force bool, now time.Time) time.Time {
 	switch {
-	case d.Version < goal.Request.Version || now.Before(d.At) || force && d.isFailing():
+	case d.Version < goal.Request.Version || now.Before(d.At) || force && d.isFailing() && (d.OrderedVersion < goal.Request.Version || now.Sub(d.At) >= time.Minute):
 		return now
+	case d.isFailing() && d.OrderedVersion >= goal.Request.Version && len(goal.Request.ForwardTo) > 0:
+		return d.At.Add(orderedBackoff.ComputeBound(d.Failure.Count - 1))
 	case d.isFailing():
 		return d.At.Add(drainBackoff.ComputeBound(d.Failure.Count - 1))
 	case goal.Stop:
@@ -159,8 +164,9 @@ func (d *Drain) ApplyCheck(goal DrainGoal, status api.DrainStatus, err error, no
 		d.Version, d.OrderedVersion = 0, 0
 	}
 	// A repeated request also makes the relay try a target again that has refused.
-	if d.isFailing() || status.Problem != "" || len(status.ForwardTo) != len(goal.Request.ForwardTo) {
-		d.Version, d.Unanswered, d.Failure = 0, 0, DrainFailure{}
+	if status.Problem != "" || len(status.ForwardTo) != len(goal.Request.ForwardTo) {
+		d.Version = 0
 	}
+	d.Unanswered, d.Failure = 0, DrainFailure{}
 	return nil
 }

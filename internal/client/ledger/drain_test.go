@@ -79,5 +79,5 @@ func TestReleasedDrainStateIsRead(t *testing.T) {
 	if err := json.Unmarshal([]byte(released), &drain); err != nil || drain.NeedsDevice(forwardToSecond) {
 		t.Errorf("decoding gives %v and %+v, expected an ordered drain", err, drain)
 	}
-	checkDueTime(t, drain, forwardToSecond, now, now.Add(10*time.Second))
+	checkDueTime(t, drain, forwardToSecond, now, now.Add(20*time.Minute))
 }

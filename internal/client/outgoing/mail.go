@@ -109,7 +109,10 @@ func (c *Service) submitBatch(ctx context.Context, preferred profile.Address, ma
 	var mutex sync.Mutex
 	failures := make(map[profile.Address]error)
 	delay := hedgeDelay + time.Duration(size/slowUploadRate)*time.Second
-	result, err := hedge.Do(ctx, delay, routes, func(ctx context.Context, route store.Mailbox) (batchResult, error) {
+	routeCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.cancelOnRemoval(routes, cancel)()
+	result, err := hedge.Do(routeCtx, delay, routes, func(ctx context.Context, route store.Mailbox) (batchResult, error) {
 		result, err := c.submitThrough(ctx, route, mails)
 		if err != nil && ctx.Err() != nil {
 			err = errTooSlow
@@ -128,6 +131,25 @@ func (c *Service) submitBatch(ctx context.Context, preferred profile.Address, ma
 		}
 	}
 	return result, err
+}
+
+// cancelOnRemoval ends a submission that hangs on relays which the user has left meanwhile.
+func (c *Service) cancelOnRemoval(routes []store.Mailbox, cancel context.CancelFunc) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(hedgeDelay):
+			}
+			mailboxes, err := profile.Read(c.Profile, (*store.Tx).ListMailboxes)
+			if err == nil && !slices.ContainsFunc(routes, func(route store.Mailbox) bool { return slices.Contains(mailboxes, route) }) {
+				cancel()
+			}
+		}
+	}()
+	return func() { close(stopped) }
 }
 
 // listRoutes returns the current mailboxes in the order in which to submit through them.

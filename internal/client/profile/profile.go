@@ -104,6 +104,14 @@ func New(options Options) *Profile {
 
 // isTunneled selects the frequent requests, none of which is a long poll.
 func isTunneled(request *http.Request) bool {
+	switch request.URL.Path {
+	case api.PathUploads:
+		return request.Method == http.MethodGet
+	case api.PathRecordExchange:
+		// It can take seconds, in which the connection carries no mail. That is acceptable
+		// during a command, but not for the lookups of Run.
+		return GetSkipList(request.Context()) != nil
+	}
 	return slices.ContainsFunc([]string{"/progress", "/devices/", "/drain"}, func(route string) bool {
 		return strings.HasPrefix(request.URL.Path, api.PathPrefix+route)
 	})

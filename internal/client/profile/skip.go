@@ -25,6 +25,7 @@ type SkipList struct {
 
 	mutex           sync.Mutex
 	skipped, exempt map[string]bool
+	visited         sync.Map
 }
 
 type skipListKey struct{}
@@ -43,6 +44,12 @@ func (l *SkipList) Add(domain string) { l.insert(&l.skipped, domain) }
 
 // Exempt gives the requests to domain their whole timeout.
 func (l *SkipList) Exempt(domain string) { l.insert(&l.exempt, domain) }
+
+// Visit reports whether this is the operation's first call for mailbox.
+func (l *SkipList) Visit(mailbox Address) bool {
+	_, wasVisited := l.visited.LoadOrStore(mailbox, true)
+	return !wasVisited
+}
 
 func (l *SkipList) classify(domain string) (isSkipped, mayStraggle bool) {
 	if l == nil {

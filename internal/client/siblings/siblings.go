@@ -127,10 +127,7 @@ func (c schedule) computeDigestTime(facts ledger.Facts, now time.Time) time.Time
 	}
 	due := c.ComparedAt.Add(digestInterval)
 	for _, relay := range facts.Relays {
-		deadAt := relay.FailingSince
-		if relay.IsCurrent {
-			deadAt = deadAt.Add(ledger.DeathThreshold)
-		}
+		deadAt := relay.FailingSince.Add(ledger.DeathThreshold)
 		if relay.IsFailing() && facts.HasWorkingRoute() && deadAt.After(c.ComparedAt) && deadAt.Before(due) {
 			due = deadAt
 		}
