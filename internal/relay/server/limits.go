@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -90,7 +91,12 @@ func (l LimitsConfig) GetMemoryBytes() int64 {
 func (s *Server) buildAdmissionServices(set *services) {
 	limits, memoryBytes := s.config.Limits.getAdmissionLimits(), s.config.Limits.GetMemoryBytes()
 	bufferBytes := min(memoryBytes/4, maxBufferBytes)
-	limits.Connections = min(limits.Connections, computeConnectionLimit(memoryBytes-bufferBytes, listener.GetDescriptorLimit()))
+	descriptorLimit := listener.GetDescriptorLimit()
+	if s.node.Load() != nil {
+		// A follower's users take none of the leader's descriptors, and each node guards its own.
+		descriptorLimit = min(descriptorLimit, math.MaxInt32/NodeCount) * NodeCount
+	}
+	limits.Connections = min(limits.Connections, computeConnectionLimit(memoryBytes-bufferBytes, descriptorLimit))
 	s.options.Logger.Debug("limits", "memory_bytes", memoryBytes, "buffer_bytes", bufferBytes, "connections", limits.Connections)
 	set.memory = budget.New(bufferBytes)
 	set.gate = admission.New(s.store, s.options.Clock, set.memory, limits)
