@@ -55,6 +55,13 @@ func (t *Tunnels) findSession(owner address.Address) *Session {
 	return nil
 }
 
+// HasSession reports whether a session with the relay at domain is open.
+func (t *Tunnels) HasSession(domain string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.sessions, func(session *Session) bool { return session.owner.Domain() == domain })
+}
+
 // Call sends a request over a session of owner, and fails if there is none.
 func (t *Tunnels) Call(ctx context.Context, owner address.Address, method, target string, body []byte) (status int, content []byte, err error) {
 	session := t.findSession(owner)

@@ -290,6 +290,10 @@ func (s *recordSync) attachWrites(operations []api.RecordOperation, state *accou
 func (s *recordSync) startDirectReads(ctx context.Context) {
 	client := s.proxy.client
 	for _, host := range s.listUnresolved() {
+		// A relay that is slow on its open connection would only get slower from another.
+		if client.Tunnels.HasSession(host) && s.runningCount > 0 {
+			continue
+		}
 		s.startRequest(ctx, "", func(report func(announce.CopyResult)) (relayErr, localErr error) {
 			ctx, cancel := context.WithTimeout(ctx, client.Clock.ShortenTimeout(profile.DirectReadTimeout))
 			defer cancel()
