@@ -29,3 +29,5 @@ All 19,000 devices were logged in and idle again within 5.2 to 5.6 s.
 ## METADATA
 
 Delta Chat reads the recipient limit with `GETMETADATA`. go-imap's server has no hook for commands or capabilities. A proxy in front of it would need a second parser that agrees with the library on literals, `AUTHENTICATE` and `IDLE`, and would have to rewrite capability lines; where the two disagree, message bytes become commands. Without it, Delta Chat submits 50 recipients per transaction, which works. It was left out. A second look at v2.0.0-beta.9 and at the development branch of January 2027 found the same: a fixed command switch and a fixed list of capabilities.
+
+The library has since been replaced; see `servers.md`.

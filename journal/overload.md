@@ -36,3 +36,5 @@ Not built:
 The price is that every new HTTPS connection waits in the same backlog, also one from another
 relay. Open links, IMAP and submission do not. `docs/performance.md` has the figures from an
 idle machine.
+
+The pacing has since been replaced; see `bounds.md`.

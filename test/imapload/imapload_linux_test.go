@@ -86,20 +86,29 @@ func startRelay(b *testing.B, accountCount, updateCount int) *testRelay {
 func seedStore(ctx context.Context, database *store.Store, accountCount, updateCount int) error {
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: domain})
 	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
-	return database.Update(ctx, func(tx *store.Tx) (err error) {
-		for index := 0; index < accountCount && err == nil; index++ {
-			err = accounts.Create(tx, formatAddress(index), password)
-		}
-		data := make([]byte, 1100+89)
-		for index := 0; index < updateCount && err == nil; index++ {
-			_, _ = rand.Read(data) // never fails
-			_, err = mailboxes.Deliver(tx, envelope.Envelope{
-				From: address.UpdateSender(domain), Recipients: []address.Address{formatAddress(0)}, Class: envelope.Update,
-				Data: data[:1100], KeyPackets: [][]byte{data[1100:]},
+	const batchSize = 1000
+	repeat := func(count int, step func(tx *store.Tx, index int) error) (err error) {
+		for first := 0; first < count && err == nil; first += batchSize {
+			err = database.Update(ctx, func(tx *store.Tx) (err error) {
+				for index := first; index < min(first+batchSize, count) && err == nil; index++ {
+					err = step(tx, index)
+				}
+				return err
 			})
 		}
 		return err
-	})
+	}
+	return errors.Join(
+		repeat(accountCount, func(tx *store.Tx, index int) error { return accounts.Create(tx, formatAddress(index), password) }),
+		repeat(updateCount, func(tx *store.Tx, _ int) error {
+			data := make([]byte, 1100+89)
+			_, _ = rand.Read(data) // never fails
+			_, err := mailboxes.Deliver(tx, envelope.Envelope{
+				From: address.UpdateSender(domain), Recipients: []address.Address{formatAddress(0)}, Class: envelope.Update,
+				Data: data[:1100], KeyPackets: [][]byte{data[1100:]},
+			})
+			return err
+		}))
 }
 
 // reportCPU reports the relay's CPU time during work, per iteration.
@@ -228,6 +237,26 @@ func BenchmarkWaitingUpdates(b *testing.B) {
 		requireNoError(b, err)
 		requireNoError(b, d.fetchAndIdle(b.N))
 		b.ReportMetric(float64(*d.receivedBytes)/float64(b.N), "fetched-bytes/op")
+	})
+	b.StopTimer()
+}
+
+// BenchmarkExpungeInBatches fetches and deletes b.N waiting updates, ten at a time, and
+// selects the mailbox again after each batch, as Delta Chat does.
+func BenchmarkExpungeInBatches(b *testing.B) {
+	if b.N == 1 {
+		return // the harness's trial run
+	}
+	r := startRelay(b, 1, b.N)
+	d, err := r.connectDevice(0)
+	requireNoError(b, err)
+	b.ResetTimer()
+	r.reportCPU("cpu-µs/op", func() {
+		for first := 1; first <= b.N; first += 10 {
+			last := min(first+9, b.N)
+			requireNoError(b, d.exchange(fmt.Sprintf("a UID FETCH %d:%d BODY.PEEK[]\r\na UID STORE %[1]d:%[2]d +FLAGS.SILENT (\\Deleted)\r\n"+
+				"a CLOSE\r\na SELECT INBOX\r\n", first, last), fmt.Sprintf("* %d EXISTS", b.N-last), last-first+1))
+		}
 	})
 	b.StopTimer()
 }
