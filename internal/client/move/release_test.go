@@ -2,6 +2,7 @@ package move_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -80,6 +81,14 @@ func TestBriefFaultOfAHolderRepeatsNothing(t *testing.T) {
 	}
 }
 
+// The batch has no reply until after the lease, whenever in its interval the holder releases.
+func TestUnansweredBatchKeepsTheClaim(t *testing.T) {
+	for seconds := 0; seconds <= 30; seconds += 10 {
+		fault := fmt.Sprintf("12m%ds pause other for=5m", seconds)
+		t.Run(fault, func(t *testing.T) { runStrictly(t, withStandby+fault, simtest.Options{}) })
+	}
+}
+
 func TestChangeOfLeaderRepeatsNothing(t *testing.T) {
 	if !simtest.HasOverlay() {
 		t.Skip("three-node relays need the runtime overlay")
@@ -106,6 +115,7 @@ func TestChangeReachesEveryContactInTime(t *testing.T) {
 		"contact turns up after the release":             offlineMover + "user dave other offline\nknows dave alice\n0s move alice new\n1h import alice dave",
 		"contact moves off a dead relay":                 onlineMover + "0s destroy far\n1m move alice new\n5m move carol second",
 		"contact moves twice off dead relays":            onlineMover + "0s destroy far\n1m move alice new\n2m move carol second\n3m destroy second\n20m move carol spare",
+		"holder loses its own mailboxes":                 offlineMover + "user dave new offline\ncontacts alice dave\n0s move alice new now\n10m erase new",
 		"contact moves during the hold":                  onlineMover + "0s move alice new\n1m move carol second now",
 		"move does not know the contact's waiting move":  offlineMover + "0s move carol second now\n5m destroy far\n10m move alice new",
 		"unblocked after the release":                    offlineMover + "blocks alice carol\n0s move alice new\n1h unblock alice carol\n+1s sync alice",
@@ -195,6 +205,19 @@ func TestRestoredSoleDeviceRecoversItsLaterAddress(t *testing.T) {
 				}
 				runSteps(t, w, "send bob alice")
 			}})
+		})
+	}
+}
+
+// The update is late in each case, because it was first stored on a relay that is gone.
+func TestUnfetchedUpdateFollowsTheContact(t *testing.T) {
+	for name, schedule := range map[string]string{
+		"holder dies with its own mailboxes":    withStandby + "user dave new offline\ncontacts alice dave\n20m destroy new\n25m move dave spare",
+		"contact leaves after a clean closure":  onlineMover + "0s move alice new\n32m notice far in=2h suggest=spare\n92m close far\n122m move carol spare stay=0s",
+		"contact adds an address, relay closes": withStandby + "4m add carol spare\n30m notice far in=2h suggest=spare\n150m close far",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStrictly(t, schedule, simtest.Options{}, "update_late_recipient_relay_down", "update_late_partition")
 		})
 	}
 }
