@@ -8,7 +8,7 @@ A tenth of the surge on 17 machines spent, of 2,131 profiled CPU-seconds, 154 on
 
 | Change | Effect |
 |---|---|
-| No append that only carries the commit index; reports on change; a timer in place of a polling watchdog; raw socket calls; reads share a write's round | Together, 36% to 45% less CPU on three nodes when idle or busy; see [segments.md](segments.md). They were not measured apart. |
+| No append that only carries the commit index; reports on change; a timer in place of a polling watchdog; raw socket calls; reads share a write's round | Together, 30% to 43% less CPU on three nodes when idle or busy; see [segments.md](segments.md). They were not measured apart. |
 | One row cache for views and transactions, and a Bloom filter per table for absent keys | Pebble reads fell from 154 to 62 CPU-seconds in the next run, which also had other changes. Most of the rest is scans. |
 | 15 ms between commits after two callers met | Little. A commit takes 1 ms, so callers of a small relay seldom meet: 17,500 commits for 23,800 transactions in a 12-relay flood. |
 | 50 ms while eight owners write in a second | 6,300 commits, and 38.6 CPU-seconds against 42.7, in one run each. Chat is exempt. |
