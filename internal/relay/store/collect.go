@@ -62,6 +62,9 @@ func (d *Disk) runCollector() {
 }
 
 func (c *collector) runRound() (err error) {
+	if err := c.checkCurrentSegment(); err != nil {
+		return err
+	}
 	if err := c.moveLegacyBlobs(); err != nil {
 		return err
 	}
@@ -74,6 +77,19 @@ func (c *collector) runRound() (err error) {
 	maxLivePercent := c.chooseLivePercent()
 	c.blobCount, err = c.collectFiles(func(file fileUsage) bool { return file.liveBytes*100 <= file.size*maxLivePercent })
 	return err
+}
+
+// checkCurrentSegment stops the writes to a file that was removed or truncated, which
+// would succeed and be lost.
+func (d *Disk) checkCurrentSegment() error {
+	end := d.log.GetEnd()
+	size, err := d.files.GetSize(segment.IdentifySegment(end.Segment))
+	if !errors.Is(err, ErrCorrupt) && (err != nil || size >= end.Offset) {
+		return err
+	}
+	d.logger.Warn("the current segment is missing or truncated; continuing in a new one")
+	d.damage.rescan.notify()
+	return d.releaseLog()
 }
 
 // chooseLivePercent returns how full a file may be and still be collected. Copying costs

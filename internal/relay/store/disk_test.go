@@ -272,3 +272,38 @@ func TestOversizedTransactionFailsAlone(t *testing.T) {
 	}
 	requireNoError(t, s.Verify(t.Context()))
 }
+
+func TestWritesLeaveASegmentThatWasRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		s := openTestStore(t, fileSystem)
+		synctest.Wait()
+		requireNoError(t, fileSystem.Remove("store/segments/00000001.seg"))
+		lost := putBlob(t, s, []byte("lost"))
+		time.Sleep(2 * collectInterval)
+		if ids := s.disk.ListDamagedBlobs(); !slices.Equal(ids, []BlobID{lost}) {
+			t.Errorf("the damaged blobs are %v, expected %d", ids, lost)
+		}
+		if data, err := s.disk.ReadBlob(putBlob(t, s, []byte("kept"))); string(data) != "kept" {
+			t.Errorf("a later blob is %q, %v", data, err)
+		}
+	})
+}
+
+func TestStoreIsScrubbedSoonAfterItBecomesQuiet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		s := openTestStore(t, fileSystem)
+		for range 30 {
+			putBlob(t, s, make([]byte, 1<<20))
+		}
+		// After the pass in this time, the next regular one is 8 minutes away.
+		time.Sleep(minScrubInterval + time.Second)
+		putBlob(t, s, make([]byte, quietBytes))
+		requireNoError(t, fileSystem.Remove("store/segments/00000005.seg"))
+		time.Sleep(3 * minScrubInterval)
+		if damage := s.disk.GetDamage(); damage.BlobCount != 1 {
+			t.Errorf("the store reports %q, expected one blob", damage)
+		}
+	})
+}

@@ -21,6 +21,9 @@ const (
 	// minScrubInterval after a start to steadyScrubInterval.
 	scrubBytesPerSecond                                     = 64 << 10
 	minScrubInterval, steadyScrubInterval, maxScrubInterval = time.Minute, 15 * time.Minute, 24 * time.Hour
+	// A store that has new data, and then writes less than quietBytes in an interval,
+	// has its next pass at a higher rate.
+	quietBytes, quietScrubBytesPerSecond = 64 << 10, 2 << 20
 	// The scrubber pauses after each scrubStepBytes, so that it leaves the disk to
 	// the relay's work.
 	scrubStepBytes, scrubPause = 4 << 20, 10 * time.Millisecond
@@ -46,12 +49,33 @@ func (d *Disk) runScrubber() {
 		if err != nil && d.ctx.Err() == nil && !errors.Is(err, ErrCorrupt) {
 			d.logger.Error("cannot verify the store", "error", err)
 		}
-		interval := min(max(time.Since(start)/10, minScrubInterval), steadyScrubInterval)
-		select {
-		case <-time.After(min(max(time.Duration(totalBytes/scrubBytesPerSecond)*time.Second, interval), maxScrubInterval)):
-		case <-d.damage.rescan:
-		case <-d.ctx.Done():
+		if !d.waitForNextScrub(start, totalBytes) {
 			return
+		}
+	}
+}
+
+// waitForNextScrub follows a pass of byteCount bytes. It returns false if the Disk is closed.
+func (d *Disk) waitForNextScrub(openedAt time.Time, byteCount int64) bool {
+	start, scrubbedEnd := time.Now(), d.log.GetEnd()
+	hasGrown := func(from, to segment.Position) bool {
+		return to.Segment != from.Segment || to.Offset-from.Offset >= quietBytes
+	}
+	for {
+		previousEnd := d.log.GetEnd()
+		select {
+		case <-time.After(min(max(time.Since(openedAt)/10, minScrubInterval), steadyScrubInterval)):
+		case <-d.damage.rescan:
+			return true
+		case <-d.ctx.Done():
+			return false
+		}
+		bytesPerSecond := int64(scrubBytesPerSecond)
+		if end := d.log.GetEnd(); hasGrown(scrubbedEnd, end) && !hasGrown(previousEnd, end) {
+			bytesPerSecond = quietScrubBytesPerSecond
+		}
+		if time.Since(start) >= min(time.Duration(byteCount/bytesPerSecond)*time.Second, maxScrubInterval) {
+			return true
 		}
 	}
 }
