@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,13 +23,14 @@ const (
 	stuckCommitTime, slowBytesPerSecond = 3 * time.Second, 128 << 10
 	slowWindow, slowWindowCount         = 1500 * time.Millisecond, 2
 	slowCommitTime, busyCommitTime      = 400 * time.Millisecond, 40 * time.Millisecond
-	// slowFactor is how much faster the slowest of probeCount probes must be.
+	// slowFactor is how much faster the median of probeCount probes must be.
 	slowFactor, probeCount = 3, 3
 	maxProbeBytes          = 1 << 20
 	// wakeUpsPerCommit bounds the goroutine switches on a leader's path of a commit.
 	wakeUpsPerCommit = 10
-	// probeInterval separates the comparisons while commits get no slower.
-	probeInterval = time.Minute
+	// The interval between comparisons doubles up to maxProbeInterval while commits
+	// get no slower.
+	maxProbeInterval = time.Minute
 	// recheckInterval separates the probes of a node that was slow. They are larger than
 	// the burst that an idle, rate-limited link lets through.
 	recheckInterval, recheckBytes = 5 * time.Second, 48 << 10
@@ -47,8 +49,9 @@ type commitSpeed struct {
 	slowCount   int
 	isComparing bool
 	// The last comparison, at comparedAt, was for commits that took comparedTime.
-	comparedAt   time.Time
-	comparedTime time.Duration
+	comparedAt    time.Time
+	comparedTime  time.Duration
+	probeInterval time.Duration
 }
 
 type speedWindow struct {
@@ -87,9 +90,9 @@ func (l *loop) checkSpeed() {
 	}
 	commitTime := window.totalTime / time.Duration(max(window.commitCount, 1))
 	if speed.slowCount++; !window.isSlow(commitTime) {
-		speed.slowCount = 0
+		speed.slowCount, speed.probeInterval = 0, 0
 	}
-	if speed.slowCount < slowWindowCount || speed.isComparing || time.Since(speed.comparedAt) < probeInterval && commitTime < 2*speed.comparedTime {
+	if speed.slowCount < slowWindowCount || speed.isComparing || time.Since(speed.comparedAt) < speed.probeInterval && commitTime < 2*speed.comparedTime {
 		return
 	}
 	speed.isComparing = true
@@ -101,7 +104,9 @@ func (l *loop) checkSpeed() {
 			if speed.isComparing = false; err != nil || l.leadership != current || speed.slowCount == 0 {
 				return nil //nolint:nilerr // Without two working followers there is nobody to take over.
 			}
-			if speed.comparedAt, speed.comparedTime = time.Now(), commitTime; ownTime < slowFactor*probeTime {
+			if speed.comparedAt, speed.comparedTime = time.Now(), commitTime; ownTime < max(slowFactor*probeTime, busyCommitTime) {
+				speed.probeInterval = min(max(2*speed.probeInterval, slowWindow/2), maxProbeInterval)
+				l.node.logger.Debug("commits are slow, but the followers are not much faster", "commit_time", commitTime, "own_time", ownTime, "commit_time_of_followers", probeTime)
 				return nil
 			}
 			l.node.logger.Warn("giving up the leadership", "reason", UnfitSlow, "commit_time", commitTime, "commit_time_of_followers", probeTime)
@@ -142,13 +147,20 @@ func (n *Node) waitUntilFast() {
 
 // measureWakeUpDelay returns how long a runnable goroutine waits for a processor.
 func measureWakeUpDelay() time.Duration {
-	const sampleCount, interval = 10, 2 * time.Millisecond
-	start := time.Now()
-	for range sampleCount {
+	const interval = 2 * time.Millisecond
+	samples := make([]time.Duration, 11)
+	for index := range samples {
+		start := time.Now()
 		time.Sleep(interval)
 		runtime.Gosched() // A timer overtakes the run queue, and a network event does not.
+		samples[index] = time.Since(start) - interval
 	}
-	return time.Since(start)/sampleCount - interval
+	return computeMedian(samples)
+}
+
+func computeMedian(samples []time.Duration) time.Duration {
+	slices.Sort(samples)
+	return samples[len(samples)/2]
 }
 
 // probeFollowers returns the time that a commit of byteCount bytes would take with a
@@ -176,7 +188,7 @@ func (n *Node) measureCommit(ctx context.Context, request probeRequest) (time.Du
 	if report := n.peers[request.Peer].report.Load(); !report.hasVote() {
 		return 0, fmt.Errorf("node %d has the role %q", request.Peer, report.Role)
 	}
-	var slowest time.Duration
+	var samples []time.Duration
 	for range probeCount {
 		start, data := time.Now(), make([]byte, request.ByteCount)
 		var group errgroup.Group
@@ -184,9 +196,9 @@ func (n *Node) measureCommit(ctx context.Context, request probeRequest) (time.Du
 		if _, err := n.storeProbe(ctx, data); errors.Join(err, group.Wait()) != nil {
 			return 0, errors.Join(err, group.Wait())
 		}
-		slowest = max(slowest, time.Since(start))
+		samples = append(samples, time.Since(start))
 	}
-	return slowest, nil
+	return computeMedian(samples), nil
 }
 
 func (n *Node) storeProbe(_ context.Context, data []byte) (struct{}, error) {
