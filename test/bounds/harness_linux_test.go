@@ -263,7 +263,9 @@ func buildGroupTemplate(t testing.TB) api.Group {
 	return api.Group{SEIPDVersion: 2, Payload: payloads.V2, Recipients: []api.TaggedRecipient{{KeyPacket: chunks[0].Recipients[0].KeyPacket}}}
 }
 
-func generateSigner() record.Signer { return record.NewSigner([32]byte([]byte(rand.Text() + "padded"))) }
+func generateSigner() record.Signer {
+	return record.NewSigner([32]byte([]byte(rand.Text() + "padded")))
+}
 
 // buildUpload returns an upload that is due at once, for recipientCount addresses on one relay.
 func (h *harness) buildUpload(recipientCount int, getAddress func(index int) address.Address) (api.Upload, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/emersion/go-imap/v2/imapserver"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/store"
@@ -155,4 +156,11 @@ func FuzzMessageStructure(f *testing.F) {
 			t.Fatalf("FETCH returned %d messages and %v", len(messages), err)
 		}
 	})
+}
+
+func TestSuspensionAppliesToAnOpenSession(t *testing.T) {
+	s := startServer(t, 1)
+	c := s.connect(loginCommand, "SELECT INBOX")
+	s.Update(func(tx *store.Tx) error { return s.Accounts.Restrict(tx, alice, account.Suspended) })
+	c.expectReply("FETCH 1 BODY[]", "tag NO [AUTHENTICATIONFAILED]", "disabled the account")
 }

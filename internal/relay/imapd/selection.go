@@ -206,6 +206,11 @@ func (s *session) visitPages(spans []span, pageLength int, visit func(page []ent
 	for scannedCount := 0; len(spans) > 0; scannedCount += len(page) {
 		page = page[:0]
 		err := s.scan(scannedCount >= maxScanRows, func(reader store.Reader) error {
+			if scannedCount == 0 {
+				if err := s.Accounts.CheckAccess(reader, s.owner); err != nil {
+					return err
+				}
+			}
 			for ; len(spans) > 0; spans = spans[1:] {
 				err := s.scanSpan(reader, spans[0], func(message entry) bool {
 					page, spans[0].start = append(page, message), message.index+1

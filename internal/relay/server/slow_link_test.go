@@ -89,8 +89,9 @@ func TestTimeoutsMeasureProgressOnEachPort(t *testing.T) {
 		exchange := func(request, expectedPrefix string) (byteCount int) {
 			t.Helper()
 			_, err := io.WriteString(connection, request)
-			for line, previous := "", ""; !strings.HasPrefix(line, expectedPrefix); byteCount += len(line) {
-				if previous = line; err == nil {
+			for line := ""; !strings.HasPrefix(line, expectedPrefix); byteCount += len(line) {
+				previous := line
+				if err == nil {
 					line, err = reader.ReadString('\n')
 				}
 				if err != nil {
