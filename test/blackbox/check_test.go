@@ -17,6 +17,8 @@ const (
 	// burstWindow is 10 minutes of protocol time.
 	burstWindow = 10 * time.Minute / timeScale
 	chunkSize   = 200
+	// toleratedOutage is the longest outage that must cause no second set.
+	toleratedOutage = 3 * time.Minute / timeScale
 )
 
 // verdict is the result of all checks of one history.
@@ -63,12 +65,47 @@ func (h *history) check(checks ...func(*history, *verdict)) error {
 var allChecks = []func(*history, *verdict){
 	checkProcesses, checkDelivery, checkMailboxReads, checkRecords,
 	checkConvergence, checkReach, checkOfflineReach, checkNoRegression, checkChat, checkDrainOrders, checkBudget, checkPrivacy,
+	checkHandovers, checkDamage, checkStatus,
 }
 
 func checkProcesses(h *history, v *verdict) {
 	v.expect("no process fails", len(h.FailedProcesses) == 0, "see %v", h.FailedProcesses)
 	for domain, defect := range h.StoreDefects {
 		v.expect("a store is consistent", defect == "", "%s: %s", domain, defect)
+	}
+}
+
+func checkHandovers(h *history, v *verdict) {
+	for _, handover := range h.Handovers {
+		v.expect("another node takes over", !handover.End.IsZero(), "%+v", handover)
+	}
+}
+
+// checkDamage allows a one-node relay to lose only what it has reported as damaged.
+func checkDamage(h *history, v *verdict) {
+	for _, outcome := range h.Damages {
+		copyCounts, labels := map[string]int{}, map[uint32]string{}
+		for _, message := range outcome.Before.Messages {
+			labels[message.UID] = message.Label
+		}
+		for _, message := range outcome.After.Messages {
+			copyCounts[message.Label]++
+			isNew := message.UID > outcome.Before.getHighestUID()
+			v.expect("damage: no UID is reused", outcome.After.UIDValidity != outcome.Before.UIDValidity || isNew || labels[message.UID] == message.Label,
+				"after %s and remedy %s, UID %d is %q instead of %q", outcome.Damage, outcome.Remedy, message.UID, message.Label, labels[message.UID])
+		}
+		for index, label := range outcome.Accepted {
+			isOwed := !outcome.IsReported || index == len(outcome.Accepted)-1 || outcome.Remedy == "restore" && index < outcome.BackedUpCount
+			v.expect("damage: nothing is lost silently", copyCounts[label] == 1 || copyCounts[label] == 0 && !isOwed,
+				"after %s and remedy %s, %q has %d copies", outcome.Damage, outcome.Remedy, label, copyCounts[label])
+		}
+		v.expect("damage: status reports what a backup finds", outcome.IsReported || !outcome.IsBackupRefused, "after %s", outcome.Damage)
+	}
+}
+
+func checkStatus(h *history, v *verdict) {
+	for _, claim := range h.ServedClaims {
+		v.expect("status: served is true", claim.StoredVersion >= claim.ClaimedVersion, "%+v", claim)
 	}
 }
 
@@ -225,11 +262,7 @@ func checkReach(h *history, v *verdict) {
 		}
 		for name, device := range h.Devices {
 			owner, stored := h.Users[device.User], device.Contacts[fingerprint]
-			switch {
-			case owner == user || !owner.HasContacts || !user.HasContacts && !h.HasReplayed:
-			case slices.Contains(owner.Domains, diskLossDomain) && !h.isCurrent(fingerprint, stored):
-				v.counts["exception: update lost with a one-node relay's disk"]++
-			default:
+			if owner != user && owner.HasContacts && (user.HasContacts || h.HasReplayed) {
 				v.expect("reach: applied", h.isCurrent(fingerprint, stored), "%s has %v for %s, expected %v", name, stored, user.Name, h.getFinalList(fingerprint))
 			}
 		}
@@ -241,7 +274,7 @@ func checkOfflineReach(h *history, v *verdict) {
 	updates := h.groupUpdates()
 	for fingerprint, user := range h.Users {
 		for observer, isEligible := range h.Observers {
-			if isEligible && !user.ReturnedAt.IsZero() {
+			if isEligible && !user.ReturnedAt.IsZero() && user.isAnnouncing() {
 				v.expect("reach: with all devices off", slices.ContainsFunc(updates[[2]string{fingerprint, observer}], func(update observedUpdate) bool {
 					return update.List.Version >= user.getSavedVersion() && update.FetchedAt.Before(user.ReturnedAt)
 				}), "%s lacked the list of %s", observer, user.Name)
@@ -265,21 +298,8 @@ func checkNoRegression(h *history, v *verdict) {
 	}
 }
 
-// mayBeLost reports whether a relay that lost its only disk can have held chat, or
-// has refused it because the account was missing.
-func (h *history) mayBeLost(chat sentChat) bool {
-	return slices.ContainsFunc(h.Faults, func(loss fault) bool {
-		sender, recipient := h.Users[chat.From], h.Users[chat.To]
-		hasOtherMailbox := slices.ContainsFunc(h.getFinalList(chat.To).Addresses, func(address string) bool {
-			return getDomain(address) == recipient.Domains[0] && getDomain(address) != loss.Domain
-		})
-		isUsed := slices.Contains(sender.Domains, loss.Domain) || slices.Contains(recipient.Domains, loss.Domain) && !hasOtherMailbox
-		return isUsed && (loss.Domain == deadDomain || loss.Domain == diskLossDomain) &&
-			(chat.StartedAt.Before(loss.End) || loss.Domain == diskLossDomain && chat.IsReportedFailed)
-	})
-}
-
-// checkChat is the drain promise: most recipients move while they are written to.
+// checkChat is the drain promise: most recipients move while they are written to. All
+// devices return, so no loss of a relay or its disk excuses a message.
 func checkChat(h *history, v *verdict) {
 	for name, device := range h.Devices {
 		copyCounts := map[string]int{}
@@ -287,11 +307,7 @@ func checkChat(h *history, v *verdict) {
 			copyCounts[text]++
 		}
 		for _, chat := range h.Chat {
-			switch count := copyCounts[chat.Text]; {
-			case chat.To != device.User || count == 0 && !chat.IsSaved:
-			case count == 0 && h.mayBeLost(chat):
-				v.counts["exception: chat lost with a one-node relay's disk"]++
-			default:
+			if count := copyCounts[chat.Text]; chat.To == device.User && (count > 0 || chat.IsSaved) {
 				v.expect("drain: once per device", count == 1, "%s has %d copies of %q (reported as failed: %t)", name, count, chat.Text, chat.IsReportedFailed)
 			}
 		}
@@ -311,12 +327,19 @@ func (h *history) findSecondSetCause(user *userHistory) string {
 	if len(user.Changes) > 1 && last.Sub(first) > burstWindow {
 		return "the changes were not queued within 10 minutes"
 	}
+	failedRecordRelays := map[string]bool{}
 	for _, outage := range h.Faults {
-		isDuringBurst := outage.End.After(first) && outage.Start.Before(last)
-		isNearRelease := user.ReturnedAt.IsZero() && outage.End.After(first.Add(burstWindow))
-		if slices.Contains(user.Domains, outage.Domain) && (isDuringBurst || isNearRelease || !slices.Contains(durableDomains, outage.Domain)) {
-			return "a relay of the user was cut off"
+		isLong := outage.End.After(first) && outage.End.Sub(outage.Start) > toleratedOutage
+		isLoss := outage.Domain == deadDomain || outage.Domain == diskLossDomain
+		if (isLong || isLoss) && slices.Contains(user.Domains, outage.Domain) {
+			return "a relay of the user lost its data, or was cut off for over 3 minutes"
 		}
+		if (isLong || isLoss) && slices.Contains(user.RecordRelays, outage.Domain) {
+			failedRecordRelays[outage.Domain] = true
+		}
+	}
+	if len(failedRecordRelays) > 1 {
+		return "two record relays failed"
 	}
 	return ""
 }

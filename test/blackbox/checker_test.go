@@ -50,6 +50,13 @@ func buildValidHistory() *history {
 	h.Chat = []sentChat{{Text: "text", From: "B", To: "A", IsSaved: true, StartedAt: atSecond(5)}}
 	h.DrainOrders = []drainOrder{{"text", []string{"text"}}}
 	h.StoreDefects["relay1.test"] = ""
+	h.Handovers = []fault{{interval: spanSeconds(0, 1)}}
+	h.ServedClaims = []servedClaim{{ClaimedVersion: 2, StoredVersion: 2}}
+	h.Damages = []damageOutcome{{
+		IsReported: true, Remedy: "restore", Accepted: []string{"early", "late", "last"}, BackedUpCount: 1,
+		Before: mailboxRead{Messages: []storedMail{{1, "early", ""}, {2, "late", ""}}},
+		After:  mailboxRead{Messages: []storedMail{{1, "early", ""}, {3, "last", ""}}},
+	}}
 	h.Observers = map[string]bool{"one": true, "two": true, "blocked": false}
 	for _, address := range []string{"one", "two"} {
 		h.Updates = append(h.Updates, observedUpdate{
@@ -76,6 +83,14 @@ var defects = map[string][]func(*history){
 	"no process fails":                   {func(h *history) { h.FailedProcesses = []string{"relay1.test.log"} }},
 	"a store is consistent":              {func(h *history) { h.StoreDefects["relay1.test"] = "blob 3 has no reference" }},
 	"drain: starts with all devices off": {func(h *history) { h.DrainOrders[0].Inbox = nil }},
+	"another node takes over":            {func(h *history) { h.Handovers[0].End = time.Time{} }},
+	"status: served is true":             {func(h *history) { h.ServedClaims[0].StoredVersion = 1 }},
+	"damage: no UID is reused":           {func(h *history) { h.Damages[0].After.Messages[1].UID = 2 }},
+	"damage: nothing is lost silently": {
+		func(h *history) { h.Damages[0].IsReported = false },
+		func(h *history) { h.Damages[0].BackedUpCount = 2 },
+	},
+	"damage: status reports what a backup finds": {func(h *history) { h.Damages[0].IsReported, h.Damages[0].IsBackupRefused = false, true }},
 	"accepted mail is stored once": {
 		editMailbox("second@relay2.test", func(stored []storedMail) []storedMail { return stored[1:] }),
 		editMailbox("first@relay1.test", func(stored []storedMail) []storedMail { return append(stored, stored[0]) }),
@@ -116,16 +131,16 @@ var defects = map[string][]func(*history){
 	"drain: once per device": {
 		func(h *history) { h.Devices["a"].Inbox = nil },
 		func(h *history) { h.Devices["a"].Inbox = []string{"text", "text"} },
-		func(h *history) { // The relay was dead before the message was written.
-			h.Devices["a"].Inbox, h.Users["A"].Domains[0], h.Faults = nil, deadDomain, []fault{{"dead", deadDomain, spanSeconds(1, 2)}}
+		func(h *history) { // The sender has to send it again after the relay's death.
+			h.Devices["a"].Inbox, h.Users["A"].Domains[0], h.Faults = nil, deadDomain, []fault{{"dead", deadDomain, spanSeconds(6, 7)}}
 		},
 	},
 	"budget: a set arrives once": {func(h *history) { addUpdate(h, "one", "key") }},
 	"budget: one set": {
 		func(h *history) { addUpdate(h, "one", "another") },
-		func(h *history) { // Neither fault can have cut the outbox relay off from a device.
+		func(h *history) { // One fault is on another relay, and the other is too short.
 			addUpdate(h, "one", "another")
-			h.Faults = []fault{{"kill", "relay1.test", spanSeconds(1, 2)}, {"kill", "relay6.test", spanSeconds(11, 16)}}
+			h.Faults = []fault{{"kill", "relay1.test", spanSeconds(1, 9)}, {"kill", "relay6.test", spanSeconds(11, 13)}}
 		},
 	},
 	"budget: chunks":     {func(h *history) { h.Devices["a"].ChunkCount = 2 }},

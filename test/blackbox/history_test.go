@@ -17,6 +17,12 @@ type history struct {
 	// StoreDefects has, by relay, why its final store fails verification, or "".
 	StoreDefects map[string]string
 
+	// Handovers has the time from each fault of a leader until another node accepted a write.
+	Handovers []fault
+	Damages   []damageOutcome
+	// ServedClaims has what contacts had after `status` had reported the state "served".
+	ServedClaims []servedClaim
+
 	// Mail has every accepted message, and every announcement that was not cancelled.
 	Mail             []acceptedMail
 	Forwards         map[string]string
@@ -61,6 +67,25 @@ type interval struct{ Start, End time.Time }
 type fault struct {
 	Kind, Domain string
 	interval
+}
+
+// damageOutcome is one damaged file of a one-node relay.
+type damageOutcome struct {
+	Damage string
+	// IsReported is true if the relay refused to start, or `relay status` named a problem.
+	IsReported, IsBackupRefused bool
+	// Remedy is "none", "accept-damage" or "restore".
+	Remedy string
+	// Accepted has the labels in order. The backup has the first BackedUpCount, and the last follows the remedy.
+	Accepted      []string
+	BackedUpCount int
+	Before, After mailboxRead
+}
+
+type servedClaim struct {
+	Device, Observer string
+	// StoredVersion is the newest in the observer's mailbox after the claim.
+	ClaimedVersion, StoredVersion uint32
 }
 
 type acceptedMail struct {
@@ -111,6 +136,8 @@ type userHistory struct {
 	Name string
 	// Domains has every relay on which the user had or asked for an address.
 	Domains []string
+	// RecordRelays has every record relay that `status` has named.
+	RecordRelays []string
 	// Changes form one burst, if they were fast enough.
 	Changes []change
 	// HasContacts is false for a user whose new list spreads only by replays.

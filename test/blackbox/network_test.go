@@ -197,6 +197,7 @@ func (m *node) editConfig() {
 
 type relayStatus struct {
 	IsServing         bool                `json:"is_serving"`
+	Problems          []string            `json:"problems"`
 	HeldAnnouncements int                 `json:"held_announcements"`
 	DrainBacklogs     int                 `json:"drain_backlogs"`
 	Destinations      []destinationStatus `json:"destinations"`
@@ -221,15 +222,20 @@ func (n *localNetwork) findLeader(domain string) (*node, relayStatus, error) {
 // waitUntilRedundant follows the operator's procedure, and returns the leader.
 func (n *localNetwork) waitUntilRedundant(domain string) (leader *node, err error) {
 	err = waitUntil(func() (err error) {
-		if leader, _, err = n.findLeader(domain); err != nil || !slices.Contains(replicatedDomains, domain) {
-			return err
-		}
-		output, _ := newCommand(n.ctx, "", "relay", "node", "list", "--dir", leader.directory).CombinedOutput()
-		if !strings.Contains(string(output), "Any one node can be stopped") {
-			return fmt.Errorf("%s is not redundant: %s", domain, output)
-		}
-		return nil
+		leader, err = n.checkRedundant(domain)
+		return err
 	})
+	return leader, err
+}
+
+func (n *localNetwork) checkRedundant(domain string) (leader *node, err error) {
+	if leader, _, err = n.findLeader(domain); err != nil || !slices.Contains(replicatedDomains, domain) {
+		return leader, err
+	}
+	output, _ := newCommand(n.ctx, "", "relay", "node", "list", "--dir", leader.directory).CombinedOutput()
+	if !strings.Contains(string(output), "Any one node can be stopped") {
+		err = fmt.Errorf("%s is not redundant: %s", domain, output)
+	}
 	return leader, err
 }
 

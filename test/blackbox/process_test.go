@@ -66,10 +66,30 @@ type daemon struct {
 	mutex   sync.Mutex
 	process *os.Process
 	exited  chan struct{}
+	// mayFail is true if the running process has a fault after which it may exit with an error.
+	mayFail bool
+}
+
+func (d *daemon) allowFailure() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.mayFail = true
+}
+
+// getProcessID returns 0 unless the process is running.
+func (d *daemon) getProcessID() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.process == nil {
+		return 0
+	}
+	return d.process.Pid
 }
 
 // start does nothing if the process is running.
-func (d *daemon) start(crashPoint string) {
+func (d *daemon) start(crashPoint string) { d.startProcess(crashPoint, false) }
+
+func (d *daemon) startProcess(crashPoint string, mayFail bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.process != nil {
@@ -84,7 +104,7 @@ func (d *daemon) start(crashPoint string) {
 	mustSucceed(command.Start())
 	mustSucceed(log.Close())
 	exited := make(chan struct{})
-	d.process, d.exited = command.Process, exited
+	d.process, d.exited, d.mayFail = command.Process, exited, mayFail
 	go func() {
 		defer close(exited)
 		for lines.Scan() {
@@ -92,11 +112,12 @@ func (d *daemon) start(crashPoint string) {
 				d.onLine(lines.Bytes(), startedAt)
 			}
 		}
-		if _ = command.Wait(); command.ProcessState.ExitCode() > 0 {
-			d.history.update(func(h *history) { h.FailedProcesses = append(h.FailedProcesses, d.logPath) })
-		}
+		_ = command.Wait()
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
+		if command.ProcessState.ExitCode() > 0 && !d.mayFail {
+			d.history.update(func(h *history) { h.FailedProcesses = append(h.FailedProcesses, d.logPath) })
+		}
 		d.process = nil
 	}()
 }

@@ -25,9 +25,11 @@ const (
 	linkLosingReplies
 	// linkInterrupted ends single connections at random, while the others continue.
 	linkInterrupted
+	// linkSlow passes slowBytesPerSecond on each connection.
+	linkSlow
 )
 
-const proxyBufferBytes = 16 << 10
+const proxyBufferBytes, slowBytesPerSecond = 16 << 10, 10_000
 
 type link struct{ source, destination string }
 
@@ -97,6 +99,9 @@ func (p *proxySet) copyBytes(route link, destination, source net.Conn, isReply b
 		state := p.getState(route)
 		if state == linkStalled || state == linkReset || state == linkLosingReplies && isReply {
 			return
+		}
+		if state == linkSlow {
+			time.Sleep(time.Duration(byteCount) * time.Second / slowBytesPerSecond)
 		}
 		// A short read is usually a reply or the end of a request, and is hit most often.
 		if state == linkInterrupted && rand.IntN(proxyBufferBytes+byteCount*64) < proxyBufferBytes/5 {

@@ -70,7 +70,7 @@ func (r *run) restartLeader(domain string) error {
 	kind, start := pickOne(r.random, []string{"kill", "terminate"}), time.Now()
 	r.injectFault(kind, leader, r.random)
 	_, err = r.waitUntilRedundant(domain)
-	r.history.addFault(kind+", with many mailboxes", domain, start)
+	r.history.addFault(kind+", between two phases", domain, start)
 	return err
 }
 

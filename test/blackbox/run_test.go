@@ -39,7 +39,14 @@ const (
 	day            = 24 * time.Hour
 )
 
-func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+func TestMain(m *testing.M) {
+	flag.StringVar(&executable, "binary", "", "absolute path of the vostok command under test, instead of a fresh build")
+	if flag.Parse(); executable != "" {
+		m.Run()
+		return
+	}
+	testbinary.Run(m, &executable)
+}
 
 // failureList collects errors from many goroutines.
 type failureList struct {
@@ -64,22 +71,25 @@ type run struct {
 	observers []*observer
 }
 
-func TestGuaranteesHoldUnderFaults(t *testing.T) {
+func forEachSeed(t *testing.T, test func(r *run)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			r := startRun(t, seed)
-			r.runPhase("set-up", r.createPopulation)
-			r.runPhase("load and faults", r.applyLoad)
-			r.runPhase("reach with devices off", r.waitForOfflineUsers)
-			r.runPhase("recovery", r.waitForAllChecks)
-			r.runPhase("drain order", r.moveDuringOutage)
-			r.runPhase("end of the drain", r.writeOnLastDay)
-			r.runPhase("replays and chat", r.exchangeFinalMail)
-			r.runPhase("empty caches", r.deliverAfterRestarts)
-			r.runPhase("verification of the stores", r.verifyStores)
-			r.runPhase("lost accounts", r.deliverToLostAccounts)
-		})
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { test(startRun(t, seed)) })
 	}
+}
+
+func TestGuaranteesHoldUnderFaults(t *testing.T) {
+	forEachSeed(t, func(r *run) {
+		r.runPhase("set-up", r.createPopulation)
+		r.runPhase("load and faults", r.applyLoad)
+		r.runPhase("reach with devices off", r.waitForOfflineUsers)
+		r.runPhase("recovery", r.waitForAllChecks)
+		r.runPhase("drain order", r.moveDuringOutage)
+		r.runPhase("end of the drain", r.writeOnLastDay)
+		r.runPhase("replays and chat", r.exchangeFinalMail)
+		r.runPhase("empty caches", r.deliverAfterRestarts)
+		r.runPhase("verification of the stores", r.verifyStores)
+		r.runPhase("lost accounts", r.deliverToLostAccounts)
+	})
 }
 
 func startRun(t *testing.T, seed uint64) *run {
@@ -161,6 +171,8 @@ func planUsers(random *rand.Rand) []userPlan {
 		addPlan("stranded", userPlan{home: deadDomain, deviceCount: 1 + changeCount%2, hasSleepingDevice: changeCount == 2, delay: deathDelay}, durableDomains, 1)
 	}
 	addPlan("deadoutbox", userPlan{home: pickOne(random, durableDomains), deviceCount: 1, onlyAdds: true}, []string{deadDomain}, 1)
+	// The first holder dies during the hold, and the standby has to release with all devices off.
+	addPlan("takeover", userPlan{home: pickOne(random, faultFreeDomains), deviceCount: 1, onlyAdds: true, goesOffline: true}, []string{deadDomain}, 1)
 	addPlan("lostoutbox", userPlan{home: pickOne(random, durableDomains), deviceCount: 2, delay: 2 * time.Second}, []string{diskLossDomain}, 1)
 	addPlan("lostmailbox", userPlan{home: diskLossDomain, deviceCount: 2, hasSleepingDevice: true}, durableDomains, random.IntN(2))
 	addPlan("remover", userPlan{deviceCount: 2, onlyAdds: true, removesAll: true}, durableDomains, 1)
@@ -202,49 +214,55 @@ func (r *run) createPopulation() (err error) {
 	return errors.Join(err, accountErr)
 }
 
-// applyLoad runs all workloads and faults at once, each with its own random source.
-func (r *run) applyLoad() error {
-	ctx, cancel := context.WithTimeout(r.ctx, *faultDuration)
-	defer cancel()
-	var tasks sync.WaitGroup
-	var failures failureList
-	startTask := func(task func(random *rand.Rand) error) {
-		random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
-		tasks.Go(func() { failures.add(task(random)) })
-	}
-	for index, domain := range faultyDomains {
-		startTask(func(random *rand.Rand) error { return r.injectRelayFaults(ctx, random, domain) })
-		startTask(func(random *rand.Rand) error { return r.submitMail(ctx, random, "sender@"+domain) })
-		startTask(func(random *rand.Rand) error { return r.uploadAnnouncements(ctx, random, "announcer@"+domain) })
-		for writerIndex, proxy := range []string{domain, domain, faultyDomains[(index+1)%len(faultyDomains)]} {
-			startTask(func(random *rand.Rand) error {
-				return r.exchangeRecords(ctx, random, "writer@"+proxy, domain, uint64(writerIndex))
-			})
-		}
-	}
-	for _, route := range listBacklogRoutes() {
-		startTask(func(random *rand.Rand) error { return r.uploadBacklog(random, route, *faultDuration/2) })
-		startTask(func(random *rand.Rand) error { return r.consumeMail(ctx, random, route.getConsumer()) })
-		startTask(func(random *rand.Rand) error {
-			time.Sleep(*faultDuration/3 + pickDuration(random, *faultDuration*2/5))
-			return r.drainBacklog(route)
+// startRelayLoad submits mail and announcements on domain, and writes a record there,
+// also through otherDomain.
+func (r *run) startRelayLoad(ctx context.Context, tasks *taskGroup, domain, otherDomain string) {
+	tasks.start(func(random *rand.Rand) error { return r.submitMail(ctx, random, "sender@"+domain) })
+	tasks.start(func(random *rand.Rand) error { return r.uploadAnnouncements(ctx, random, "announcer@"+domain) })
+	for writerIndex, proxy := range []string{domain, domain, otherDomain} {
+		tasks.start(func(random *rand.Rand) error {
+			return r.exchangeRecords(ctx, random, "writer@"+proxy, domain, uint64(writerIndex))
 		})
 	}
+}
+
+// startMailboxLoad reads all mailboxes, and starts their drains.
+func (r *run) startMailboxLoad(ctx context.Context, tasks *taskGroup) {
 	for _, address := range listMailboxes() {
-		startTask(func(random *rand.Rand) error { return r.pollMailbox(ctx, random, address) })
+		tasks.start(func(random *rand.Rand) error { return r.pollMailbox(ctx, random, address) })
 		if target := listForwards()[address]; target != "" {
-			startTask(func(random *rand.Rand) error {
+			tasks.start(func(random *rand.Rand) error {
 				time.Sleep(pickDuration(random, *faultDuration))
 				return r.startDrain(address, target)
 			})
 		}
 	}
-	startTask(func(random *rand.Rand) error {
+}
+
+// applyLoad runs all workloads and faults at once.
+func (r *run) applyLoad() error {
+	ctx, cancel := context.WithTimeout(r.ctx, *faultDuration)
+	defer cancel()
+	tasks := &taskGroup{random: r.random}
+	for index, domain := range faultyDomains {
+		tasks.start(func(random *rand.Rand) error { return r.injectRelayFaults(ctx, random, domain) })
+		r.startRelayLoad(ctx, tasks, domain, faultyDomains[(index+1)%len(faultyDomains)])
+	}
+	for _, route := range listBacklogRoutes() {
+		tasks.start(func(random *rand.Rand) error { return r.uploadBacklog(random, route, *faultDuration/2) })
+		tasks.start(func(random *rand.Rand) error { return r.consumeMail(ctx, random, route.getConsumer()) })
+		tasks.start(func(random *rand.Rand) error {
+			time.Sleep(*faultDuration/3 + pickDuration(random, *faultDuration*2/5))
+			return r.drainBacklog(route)
+		})
+	}
+	r.startMailboxLoad(ctx, tasks)
+	tasks.start(func(random *rand.Rand) error {
 		time.Sleep(deathDelay)
 		r.killForGood(random.IntN(3) == 0)
 		return nil
 	})
-	startTask(func(random *rand.Rand) error {
+	tasks.start(func(random *rand.Rand) error {
 		return r.loseDisk(pickOne(random, diskReplacements), func() error {
 			time.Sleep(diskLossDelay)
 			return nil
@@ -252,17 +270,16 @@ func (r *run) applyLoad() error {
 	})
 	chatUsers := r.listChatUsers()
 	for _, u := range r.users {
-		startTask(func(random *rand.Rand) error { return r.changeRelays(random, u) })
+		tasks.start(func(random *rand.Rand) error { return r.changeRelays(random, u) })
 		others := slices.DeleteFunc(slices.Clone(chatUsers), func(other *user) bool { return other == u })
 		partners := []*user{pickOne(r.random, others), pickOne(r.random, others), pickOne(r.random, others)}
 		for _, d := range u.devices[:u.deviceCount] {
 			if d.start(""); !u.goesOffline && !u.hasNoContacts {
-				startTask(func(random *rand.Rand) error { return r.useDevice(ctx, random, u, d, partners) })
+				tasks.start(func(random *rand.Rand) error { return r.useDevice(ctx, random, u, d, partners) })
 			}
 		}
 	}
-	tasks.Wait()
-	return failures.join()
+	return tasks.wait()
 }
 
 func (r *run) fetchUpdates() error {
@@ -274,7 +291,7 @@ func (r *run) fetchUpdates() error {
 // waitForOfflineUsers turns the remaining devices on only after their queued changes have arrived.
 func (r *run) waitForOfflineUsers() error {
 	err := waitUntil(func() error {
-		err := r.fetchUpdates()
+		err := r.verifyServedClaims()
 		r.history.update(func(h *history) {
 			for _, u := range r.users {
 				if u.goesOffline {
@@ -354,7 +371,7 @@ func (r *run) waitForAllChecks() error {
 		failures.add(r.checkIdle())
 		forEachParallel(r.listDevices(), func(d *device) { failures.add(d.readFinalState(r.ctx)) })
 		failures.add(r.readFinalMailboxes(append(listMailboxes(), listBacklogMailboxes()...)))
-		return errors.Join(r.fetchUpdates(), failures.join(), r.history.check(allChecks...))
+		return errors.Join(r.verifyServedClaims(), failures.join(), r.history.check(allChecks...))
 	})
 }
 

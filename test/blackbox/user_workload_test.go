@@ -332,6 +332,37 @@ func (n *localNetwork) useDevice(ctx context.Context, random *rand.Rand, u *user
 	return nil
 }
 
+// verifyServedClaims fetches all updates. If a device has reported the state "served" before,
+// the contacts on the fault-free relays must have its list.
+func (r *run) verifyServedClaims() error {
+	claimedVersions := map[*user]uint32{}
+	for _, u := range r.listChatUsers() {
+		var status struct{ State string }
+		// With one change, the claim cannot be about an earlier version.
+		if len(u.targets) == 1 && !u.removesAll && !u.goesOffline && u.devices[0].runCommand(r.ctx, "", &status, "status") == nil && status.State == "served" {
+			claimedVersions[u] = r.history.Users[u.fingerprint].getSavedVersion()
+		}
+	}
+	if err := r.fetchUpdates(); err != nil {
+		return err
+	}
+	r.history.update(func(h *history) {
+		updates := h.groupUpdates()
+		for u, version := range claimedVersions {
+			for address, isEligible := range h.Observers {
+				claim := servedClaim{Device: u.devices[0].name, Observer: address, ClaimedVersion: version}
+				for _, update := range updates[[2]string{u.fingerprint, address}] {
+					claim.StoredVersion = max(claim.StoredVersion, update.List.Version)
+				}
+				if isEligible && slices.Contains(faultFreeDomains, getDomain(address)) {
+					h.ServedClaims = append(h.ServedClaims, claim)
+				}
+			}
+		}
+	})
+	return nil
+}
+
 // replayUpdates sends every user the first and a forged certificate of some others.
 // It also sends the new certificate of a user without contacts, which proves that
 // devices process these updates.
@@ -366,7 +397,8 @@ func (n *localNetwork) replayUpdates(random *rand.Rand, users []*user) error {
 func (d *device) readFinalState(ctx context.Context) error {
 	var status struct {
 		relayList
-		ChunkCount int `json:"chunk_count"`
+		ChunkCount   int      `json:"chunk_count"`
+		RecordRelays []string `json:"record_relays"`
 	}
 	var messages []struct {
 		Text, State string
@@ -378,6 +410,8 @@ func (d *device) readFinalState(ctx context.Context) error {
 	d.history.update(func(h *history) {
 		record, failedTexts := h.Devices[d.name], map[string]bool{}
 		record.List, record.ChunkCount, record.Inbox = status.relayList, status.ChunkCount, nil
+		owner := h.Users[record.User]
+		owner.RecordRelays = slices.Compact(slices.Sorted(slices.Values(append(owner.RecordRelays, status.RecordRelays...))))
 		for _, message := range messages {
 			if failedTexts[message.Text] = message.State == "failed"; !message.Outgoing {
 				record.Inbox = append(record.Inbox, message.Text)
