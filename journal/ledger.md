@@ -42,3 +42,23 @@ message of the history every day. A digest first costs a round more only when so
   alive for ever. Only current, working relays now count against a death.
 - An offline sender fetches a contact's update before it has asked about its own last message. Without the
   rule that waits for that answer, every polite move would have resent it.
+- Marks cover only mail between relays. The soak found that mail between two users of one relay was never
+  sent again after that relay's restore. A survey now repeats the newest local ticket.
+- Skipping a relay that is slower than another looked safe. In the full surge the draining relay often answered
+  first, so `sync` skipped the busy new relay and the change stayed saved. Only a current mailbox now starts that clock.
+- In the same run, 243,000 movers cost the closing relay 750,000 handshakes: one for the account record, one for
+  the fetch, and retries beside mailed orders. The fetch now comes first and carries the rest.
+
+## Results
+
+Real binary on loopback, on a busy shared machine, one run each.
+
+| Case | At `7266670` | Now |
+|---|---|---|
+| Half of 300 members move off a dead relay; 100 messages each are sent again | 100 CPU-s, and a concurrent `send` fails | 7.2 CPU-s, and the `send` succeeds |
+| `send` with the newest of two relays frozen | 20 s each | 2 s, then 0.05 s |
+| `sync` with a frozen relay | 20 s | 1.1 s once it is known to fail |
+| `address remove` of a frozen relay | Not measured | 27 s at first, 5 s with the skip list |
+
+In virtual time, 200 messages between users who had both left a dead relay (20 seeds of 10 users, the relay refusing
+or silent) took 0.1 s at the median and 5.4 s at p99.

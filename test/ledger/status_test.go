@@ -106,3 +106,21 @@ func TestWaitUntilServedNeedsNoCallback(t *testing.T) {
 		}
 	})
 }
+
+func TestUpdateToAUserWhoMovesAfterTheirRelayEndedIsSentAgain(t *testing.T) {
+	for name, steps := range map[string][]string{"shutdown": {"notice two in=2h suggest=three", "1h", "close two"}, "death": {"jump 5d", "1h", "destroy two"}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "user alice one\nuser bob two offline\ncontacts alice bob", func(r *run) {
+				r.runSteps("move alice four", "30m", "close one")
+				r.runSteps(steps...)
+				r.runSteps("30m", "move bob three stay=0s", "30m", "sync bob stay=0s")
+				if pending := r.getStatus("alice").Pending; len(pending) > 0 {
+					t.Errorf("pending are %+v, expected nobody", pending)
+				}
+				if count := countEvents[client.MessageFetched](r, "bob.0"); count == 0 {
+					t.Error("bob has fetched no update")
+				}
+			})
+		})
+	}
+}
