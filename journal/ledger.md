@@ -48,6 +48,8 @@ message of the history every day. A digest first costs a round more only when so
   first, so `sync` skipped the busy new relay and the change stayed saved. Only a current mailbox now starts that clock.
 - In the same run, 243,000 movers cost the closing relay 750,000 handshakes: one for the account record, one for
   the fetch, and retries beside mailed orders. The fetch now comes first and carries the rest.
+- The submitting task's own backoff seemed enough for a deferral. Recording the deferral woke that task, so a full
+  relay got the same message every round trip. Each deferred message now has its own backoff.
 
 ## Results
 

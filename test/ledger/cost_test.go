@@ -1,13 +1,16 @@
 package ledger_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/simtest"
 )
 
 // The round trip is 60 ms. Virtual time counts round trips and timers, but no CPU time.
@@ -50,4 +53,26 @@ func TestDeviceSubmits50MessagesPerSecond(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeferredSubmissionBacksOff(t *testing.T) {
+	for _, size := range []int{0, 600000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			var log lineCounter
+			simtest.RunText(t, relays+onlinePair+fmt.Sprintf("0s full_disk one for=10m\n2m send alice bob size=%d", size), simtest.Options{Output: &log})
+			if count := log.count.Load(); count == 0 || count > 25 {
+				t.Errorf("the device has submitted %d times in 8 minutes, expected 1 to 25", count)
+			}
+		})
+	}
+}
+
+// lineCounter counts the logged failures to submit.
+type lineCounter struct{ count atomic.Int64 }
+
+func (c *lineCounter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("submit messages")) {
+		c.count.Add(1)
+	}
+	return len(line), nil
 }

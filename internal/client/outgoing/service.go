@@ -15,6 +15,8 @@ type Service struct {
 	Contacts *contacts.Service
 	Chat     *chat.Service
 	Hooks    Hooks
+
+	deferrals deferrals
 }
 
 // Hooks tell the other parts of the device what a relay has reported.

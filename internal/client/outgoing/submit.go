@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 )
 
@@ -35,20 +36,27 @@ const (
 // contact change, message and mail copy once. It returns when time alone makes more
 // work due, or zero.
 func (c *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
-	submitErr := c.SubmitOutgoing(ctx)
+	isWaiting, waitEnd := c.deferrals.listWaiting(c.Clock.Now())
+	submitErr := c.submit(ctx, false, isWaiting)
+	_, retryAt := c.deferrals.listWaiting(c.Clock.Now())
 	next, err = profile.Read(c.Profile, (*store.Tx).GetNextReviewTime)
 	if submitErr != nil && !next.After(c.Clock.Now()) {
 		next = time.Time{} // The caller's backoff applies.
 	}
-	return next, errors.Join(submitErr, err)
+	return clock.Earliest(next, clock.Earliest(waitEnd, retryAt)), errors.Join(submitErr, err)
 }
 
-// SubmitOutgoing is Reconcile for a caller that schedules nothing.
-func (c *Service) SubmitOutgoing(ctx context.Context) error { return c.submit(ctx, false) }
+// SubmitOutgoing is Reconcile for a caller that schedules nothing. It waits for no backoff.
+func (c *Service) SubmitOutgoing(ctx context.Context) error {
+	return c.submit(ctx, false, make(map[int64]bool))
+}
 
 // SubmitNew is SubmitOutgoing for a user who waits. It ends once every message has had its
 // first submission, by any process, and adds at most one batch of repeats.
-func (c *Service) SubmitNew(ctx context.Context) error { return c.submit(ctx, true) }
+func (c *Service) SubmitNew(ctx context.Context) error {
+	isWaiting, _ := c.deferrals.listWaiting(c.Clock.Now())
+	return c.submit(ctx, true, isWaiting)
+}
 
 // lockSubmission returns a nil unlock if no work is left for the caller.
 func (c *Service) lockSubmission(ctx context.Context, isNewOnly bool) (unlock func(), err error) {
@@ -69,7 +77,8 @@ func (c *Service) lockSubmission(ctx context.Context, isNewOnly bool) (unlock fu
 	}
 }
 
-func (c *Service) submit(ctx context.Context, isNewOnly bool) error {
+// submit skips the messages in isDeferred, and adds those that the relay defers.
+func (c *Service) submit(ctx context.Context, isNewOnly bool, isDeferred map[int64]bool) error {
 	if err := c.Review(ctx); err != nil {
 		return err
 	}
@@ -84,7 +93,7 @@ func (c *Service) submit(ctx context.Context, isNewOnly bool) error {
 	if syncErr != nil && !errors.Is(syncErr, submit.ErrDeferred) && !errors.Is(syncErr, submit.ErrRefused) {
 		return syncErr
 	}
-	if err := c.submitQueuedMessages(ctx, isNewOnly); err != nil || isNewOnly {
+	if err := c.submitQueuedMessages(ctx, isNewOnly, isDeferred); err != nil || isNewOnly {
 		return errors.Join(syncErr, err)
 	}
 	return errors.Join(syncErr, c.uploadMailCopies(ctx))
@@ -109,12 +118,11 @@ type batch struct {
 // submitQueuedMessages goes through the queue, new messages first. It stops when none
 // of the user's relays works. A crash before a result is recorded submits the
 // message again, under the same Message-ID.
-func (c *Service) submitQueuedMessages(ctx context.Context, isNewOnly bool) (deferral error) {
-	isDeferred := make(map[int64]bool)
+func (c *Service) submitQueuedMessages(ctx context.Context, isNewOnly bool, isDeferred map[int64]bool) (deferralErr error) {
 	for isFirst := true; ; isFirst = false {
 		next, err := profile.Read(c.Profile, func(tx *store.Tx) (batch, error) { return c.prepareBatch(tx, isDeferred, isFirst || !isNewOnly) })
 		if err != nil || len(next.submissions) == 0 {
-			return errors.Join(deferral, err)
+			return errors.Join(deferralErr, err)
 		}
 		result, err := c.submitBatch(ctx, next.via, next.mails)
 		if err != nil {
@@ -125,11 +133,13 @@ func (c *Service) submitQueuedMessages(ctx context.Context, isNewOnly bool) (def
 			return err
 		}
 		for index, transactions := range result.transactions {
+			message := next.submissions[index].message
 			for _, sent := range transactions {
 				if sent.Err != nil && !errors.Is(sent.Err, submit.ErrRefused) {
-					deferral, isDeferred[next.submissions[index].message] = sent.Err, true
+					deferralErr, isDeferred[message] = sent.Err, true
 				}
 			}
+			c.deferrals.record(message, isDeferred[message], c.Clock.Now())
 		}
 	}
 }
