@@ -36,3 +36,7 @@ The first fix refused an `APPEND` whose author was another local account, since 
 ## Backlogs in the surge
 
 On real machines the closing relay had 107,650 of 243,658 drains waiting to forward their backlog. Each mailed order left a timer, and timers ran 16 per commit, whatever a commit took. A mover has fetched the mailbox before, so such a backlog is usually the order itself. An order is now not forwarded, a backlog of up to 16 messages goes out in the order's transaction, and 256 timers share a commit.
+
+## Pacing local copies did not help
+
+During the flood of uploads for a forwarding tree, a bystander kept 17% to 29% of their chat rate. Smaller batches for local targets, and then a pause of 150 µs per local copy, changed nothing beyond the noise. The same uploads for unknown addresses, with no drain at all, slow the bystander about as much, so the uploads are the cause. Neither change was kept.

@@ -30,7 +30,7 @@ import (
 func TestMailboxesDrainsAndSubscribersOfStoreFormat2KeepWorking(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/mailboxes-format2.zip")
 	requireNoError(t, err)
-	defer archive.Close()
+	defer archive.Close() //nolint:errcheck // Nothing was written.
 	var expected struct {
 		Digests                                   []string
 		Cursor                                    api.DeviceCursor
