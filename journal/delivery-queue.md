@@ -1,5 +1,7 @@
 # The delivery queue
 
+This describes the queue at commit 7266670. [log-and-marks.md](log-and-marks.md) has its successor.
+
 ## Problem
 
 When a relay shuts down, 17.5% of all updates are addressed to that relay, which

@@ -35,3 +35,13 @@ local users has no signature yet, and gets the right one when it first leaves.
 
 The cost: a forward fails if the author's relay has removed its key from DNS. The
 old relay keeps its copy for the whole drain and devices still fetch it there.
+
+## Expired signatures
+
+Stock relays set `x=` five days ahead, and a drain forwards for thirty. go-msgauth refuses such a signature
+before it checks anything, and has no option for that. Removing the tag breaks the signature, which covers it.
+So `verify.go` has the steps of RFC 6376 section 6.1. A property test signs with the library in every
+canonicalization and with both key types, and requires that the result verifies and that changes do not.
+
+Ignoring the expiry allows a replay after the receiver has forgotten the message. Our own signatures never had an
+expiry, and the content is encrypted for its recipients, whose clients drop a repeat.

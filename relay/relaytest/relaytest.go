@@ -132,9 +132,13 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 	n.requireNoError(err)
 	added.config, err = server.Init(directory, options)
 	n.requireNoError(err)
-	name, value, err := added.config.ReadDKIMRecord()
+	records, err := added.config.ListDNSRecords()
 	n.requireNoError(err)
-	file.TXTRecords[name] = value
+	for _, record := range records {
+		if record.Type == "TXT" {
+			file.TXTRecords[record.Name] = record.Value
+		}
+	}
 }
 
 func (n *Network) configureRelay(config *server.Config) {

@@ -150,6 +150,10 @@ func checkStockRules(raw []byte) error {
 		return fmt.Errorf("the From fields are %q, expected one address", message.Header["From"])
 	}
 	verdict := "dkim=pass (2048-bit key) header.d=" + address.Address(senders[0].Address).Domain() + " "
+	// A drain passes on the Ed25519 signature that mail has between Vostok relays.
+	if strings.Contains(message.Header.Get("Authentication-Results"), "header.a=ed25519-sha256") {
+		verdict = strings.Replace(verdict, "(2048-bit key) ", "", 1)
+	}
 	if results := message.Header.Get("Authentication-Results"); !strings.Contains(regexp.MustCompile(`; \w+\)`).ReplaceAllString(results, ")"), verdict) {
 		return fmt.Errorf("the verdict of OpenDKIM is %q, expected %q", results, verdict)
 	}

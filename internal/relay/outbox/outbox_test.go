@@ -174,7 +174,7 @@ func TestOverdueAnnouncementWaitsForCancellationAfterRestart(t *testing.T) {
 func TestDeadDestinationDelaysNeitherReceiptNorErasure(t *testing.T) {
 	f := newFixture(t)
 	f.Stop(1)
-	f.upload(0, "someone@missing.test")
+	f.upload(0, "mailer-daemon@relay1.test")
 	f.WaitUntil("the receipt arrives", func() bool { return len(f.FetchMail(f.owner)) > 0 })
 	status := f.getStatus(api.DetailUndelivered)
 	if status.Delivered != 1 || status.Pending != 1 || status.Refused != 1 || len(status.Undelivered) != 2 {

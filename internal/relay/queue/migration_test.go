@@ -50,7 +50,7 @@ func TestQueueOfFormat2IsDelivered(t *testing.T) {
 		}
 		finished := make(chan error)
 		go func() { finished <- f.queue.Run(ctx) }()
-		f.stop = func() { cancel(); <-finished }
+		f.stop = func() { cancel(); f.requireNoError(<-finished) }
 		defer f.close()
 		f.requireEmpty()
 		chat := "ann@relay1.test[cat@relay3.test] 0 true"

@@ -68,7 +68,7 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 		s := &d.streams[kind]
 		s.needsProbe, s.needsPing = s.needsProbe && (isMonitored || s.hasPending()), s.needsPing && isMonitored
 		if !s.isRunning && (s.needsProbe || s.needsPing || s.recovered != nil || s.hasPending()) && isDue(s.resumeAt) && isDue(q.getSendTime(s, now)) {
-			q.beginAttempt(s, now)
+			q.beginAttempt(s)
 		}
 		if s.isRunning && !s.stallAt.IsZero() && isDue(s.stallAt) {
 			s.stallAt, d.isConnected = time.Time{}, false
@@ -94,7 +94,7 @@ func (q *Queue) getSendTime(s *stream, now time.Time) time.Time {
 	return s.sendAt
 }
 
-func (q *Queue) beginAttempt(s *stream, now time.Time) {
+func (q *Queue) beginAttempt(s *stream) {
 	d := s.destination
 	isStranger := !d.hasAnswered && d.getDeliveredAt().IsZero() && d.domain != q.options.Domain
 	if isStranger && q.strangerAttemptCount >= maxStrangerAttempts {
