@@ -31,6 +31,10 @@ Each was a false alarm that the soak or a test showed.
 - A scaled clock scales everything. Socket timeouts and elections keep real time, and at scale 120 one of them takes a third of the deadline. Such runs now allow 5 real seconds after a fault on the path, and count each use. Only virtual time and scale 1 test the 30 minutes exactly.
 - One payload twice in a mailbox is always a repeat. A user with two addresses gets two slices, and a move forwards both.
 
+A review by a model that had not written the checker found six histories that it wrongly exempted: a restore excused mail that its backup must have contained, and any long outage of any relay that either user ever had excused a repeat. All six are now tests.
+
+Garbage was first collected every 30 virtual seconds. A client that resubmitted a deferred 600 kB message every 3 ms then grew one run to 126 GB, and stopped the machine. Collection now follows the number of segments, and a run is limited to 4 GiB.
+
 ## What it found in its first soaks
 
 A sibling that uploaded before it had fetched, and so addressed a contact twice. A deferred slice that each lease queued again. Mail lost on an erased relay, first for want of marks, then for local deliveries, which have none. An update lost in an unfetched mailbox of a relay that closed cleanly. Chat and forwards refused for good after 44 seconds without DNS. A hold that ended when the holder's clock stepped.

@@ -96,10 +96,14 @@ func (u *user) hasHadAddresses(count int) bool {
 // first of updates and the arrival of the last, or "".
 func (c *Checker) findRepeatCause(mover, recipient *user, updates []update) string {
 	period := interval{start: max(mover.findList(updates[0].version).at, 0)}
+	// Only an outage since shortly before the first arrival can have hidden it from a holder.
+	firstArrival := forever
 	for _, current := range updates {
+		firstArrival = min(firstArrival, cmp.Or(current.arrival, period.start))
 		period.end = max(period.end, cmp.Or(current.arrival, current.fetched)+arrivalPrecision)
 	}
-	involved := slices.Concat(mover.relays, recipient.relays, mover.recordRelays)
+	holders := c.listHolders(mover, period)
+	involved := slices.Concat(holders, recipient.relays, mover.recordRelays)
 	if c.faults.hasAnyLoss(involved, period) || c.hasLostRelay(involved) ||
 		slices.ContainsFunc(mover.devices, func(current *device) bool {
 			return slices.ContainsFunc(current.losses, func(loss dataLoss) bool { return period.start < loss.end && loss.end <= period.end })
@@ -108,10 +112,11 @@ func (c *Checker) findRepeatCause(mover, recipient *user, updates []update) stri
 	}
 	isLong := func(outages intervals) bool {
 		return slices.ContainsFunc(outages.merge(), func(outage interval) bool {
-			return outage.end-outage.start > toleratedOutage && outage.start <= period.end && period.start < outage.end && (outage.end != forever || outage.start > period.start)
+			return outage.end-outage.start > toleratedOutage && outage.start <= period.end && max(period.start, firstArrival-toleratedOutage) < outage.end &&
+				(outage.end != forever || outage.start > period.start)
 		})
 	}
-	for _, holder := range mover.relays {
+	for _, holder := range holders {
 		if c.faults.get(holder).outages.cover(interval{period.start, forever}) {
 			continue
 		}
@@ -132,6 +137,25 @@ func (c *Checker) findRepeatCause(mover, recipient *user, updates []update) stri
 		}
 	}
 	return ""
+}
+
+// listHolders returns the relays that can have had an upload of mover in period: those of
+// the lists that were saved since a hold before it. After any fault of one of these or of
+// the record relays, a device may have used a draining relay instead.
+func (c *Checker) listHolders(mover *user, period interval) (holders []relay) {
+	period.start -= c.options.Hold
+	for _, list := range mover.lists[1:] {
+		if period.start <= list.at && list.at <= period.end {
+			holders = append(holders, list.relays...)
+		}
+	}
+	isCutOff := func(own *device) bool {
+		return slices.ContainsFunc(holders, func(holder relay) bool { return own.outages[holder].overlap(period) })
+	}
+	if c.faults.isDisturbed(slices.Concat(holders, mover.recordRelays), period) || slices.ContainsFunc(mover.devices, isCutOff) {
+		return mover.relays
+	}
+	return holders
 }
 
 func (c *Checker) isConnectedThroughout(source *device, targets []relay, period interval) bool {

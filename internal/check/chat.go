@@ -108,7 +108,9 @@ func (c *Checker) newChatDelivery(sent *sentChat, message uint64, recipient *use
 func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 	var total outcome
 	devices := slices.DeleteFunc(slices.Clone(path.recipient.devices), (*device).isLost)
-	if len(path.recipient.devices) == 0 && path.isOnLostHost() {
+	if path.recipient.hasLostAllDevices() {
+		total.exemption = "missing_recipient_without_device"
+	} else if len(path.recipient.devices) == 0 && path.isOnLostHost() {
 		total.isUnjudged = true
 	} else if len(path.recipient.devices) == 0 {
 		c.reportViolation(&c.summary.Promises.Drain, "no device of %v has run, so none has the message that %v sent at %v", path.recipient, path.sender, moment(path.start))

@@ -12,6 +12,8 @@ import (
 
 func TestReachInMailbox(t *testing.T) {
 	late, timely := deliverUpdate(5*time.Hour, movedVersion, 1), deliverUpdate(13*time.Minute, movedVersion, 1)
+	readLater := late
+	readLater.At = 101 * time.Hour
 	node := func(number uint32) history.Event {
 		event := failRelay("b.test", 2*time.Minute, 290*time.Minute, history.Outage)
 		event.Count = number
@@ -29,6 +31,8 @@ func TestReachInMailbox(t *testing.T) {
 		{"late with brief faults of an unrelated relay", append(repeatFault("c.test"), late), "reach"},
 		{"late with brief faults on its path", append(repeatFault("b.test"), late), "reach"},
 		{"late with a disk loss at hour 100", events{late, failRelay("b.test", 0, 100*time.Hour, history.LosesData)}, "reach"},
+		{"late, and read after a restore that contains it", events{readLater, failRelay("b.test", 50*time.Hour, 100*time.Hour, history.LosesData)}, "reach"},
+		{"missing after a restore that must contain it", events{failRelay("b.test", 50*time.Hour, 100*time.Hour, history.LosesData)}, "reach"},
 		{"late with one node down", events{late, node(1)}, "reach"},
 		{"late with two nodes down", events{late, node(1), node(2)}, "update_late_recipient_relay_down"},
 		{"late with an unrelated partition", events{late, partition("c.test")}, "reach"},
@@ -74,6 +78,10 @@ func TestBudgetAndRepeats(t *testing.T) {
 		{"two sets after a long outage", append(second(9*time.Minute), failRelay("n.test", 8*time.Minute, 13*time.Minute, history.Outage)), causeLongOutage},
 		{"two sets after a clock step", append(second(9*time.Minute), failRelay("n.test", 2*time.Minute, 3*time.Minute, history.StepsClock)), causeClockStep},
 		{"two sets with a constant clock error", append(second(9*time.Minute), failRelay("n.test", 0, time.Second, history.StepsClock)), "budget"},
+		{"two sets after an outage of the old relay", append(second(9*time.Minute), failRelay("a.test", 2*time.Minute, 6*time.Minute, history.Outage)), "budget"},
+		{"two sets after an early outage of the contact's relay", append(second(9*time.Minute), failRelay("b.test", 2*time.Minute, 6*time.Minute, history.Outage)), "budget"},
+		{"stored twice after an early outage of the contact's relay", events{repeat, failRelay("b.test", 2*time.Minute, 6*time.Minute, history.Outage)}, "no_repeats"},
+		{"stored twice after the old relay died in the hold", events{repeat, removeRelay("a.test", 3*time.Minute)}, "no_repeats"},
 		{"read twice", events{deliverUpdate(13*time.Minute, movedVersion, 1)}, ""},
 		{"stored twice", events{repeat}, "no_repeats"},
 		{"stored twice with an unrelated loss", events{repeat, removeRelay("c.test", 15*time.Minute)}, "no_repeats"},

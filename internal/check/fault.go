@@ -117,6 +117,11 @@ func (f *faultIndex) hasLoss(target relay, period interval) bool {
 	return slices.ContainsFunc(f.get(target).losses, func(loss dataLoss) bool { return period.start < loss.end && loss.end <= period.end })
 }
 
+// losesMail reports whether target loses, by horizon, what it stores at the given time.
+func (f *faultIndex) losesMail(target relay, stored, horizon time.Duration) bool {
+	return slices.ContainsFunc(f.get(target).losses, func(loss dataLoss) bool { return loss.start <= stored && stored < loss.end && loss.end <= horizon })
+}
+
 func (f *faultIndex) hasAnyLoss(targets []relay, period interval) bool {
 	return slices.ContainsFunc(targets, func(target relay) bool { return f.hasLoss(target, period) })
 }
@@ -146,7 +151,7 @@ func (f *faultIndex) appendBounds(times []time.Duration, targets []relay) []time
 			times = found.partitions[peer].appendBounds(times)
 		}
 		for _, loss := range found.losses {
-			times = append(times, loss.end)
+			times = append(times, loss.start, loss.end)
 		}
 	}
 	return f.jumps.appendBounds(times)

@@ -175,7 +175,7 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 	current := d.recipient.findPublishedList(at)
 	var targets []relay
 	for _, target := range current.relays {
-		if d.hasAccount(target, at) && !d.faults.hasLoss(target, interval{at, horizon}) {
+		if d.hasAccount(target, at) && !d.faults.losesMail(target, at, horizon) {
 			targets = append(targets, target)
 		}
 	}

@@ -245,7 +245,7 @@ func (r *reachCheck) checkChange(owed *ownList) {
 	switch {
 	case arrival <= owed.at+reachTimeout:
 	case !isExact || arrival != forever && r.recipient.hasRetiredMailbox(interval{owed.at, firstRead}):
-		r.summary.Counters[CounterArrivedAtUnknownTime]++
+		r.addOutcome(outcome{exemption: "arrival_time_unknown"}, "")
 	case arrival == forever && r.recipient.hasLostAllDevices():
 		r.addOutcome(outcome{exemption: "missing_recipient_without_device"}, "")
 	case owed.at >= r.end:

@@ -24,9 +24,6 @@ const (
 	CounterAppliedByDevices = "final_lists_applied_by_devices"
 	// CounterAppliedAtUnknownTime counts changes that only the audit saw applied.
 	CounterAppliedAtUnknownTime = "changes_applied_at_unknown_time"
-	// CounterArrivedAtUnknownTime counts updates whose relay had a wrong clock, or whose
-	// first mailbox was retired before anyone read it.
-	CounterArrivedAtUnknownTime = "updates_arrived_at_unknown_time"
 	// CounterRepeatedCopies counts further copies of a version in one mailbox.
 	CounterRepeatedCopies = "repeated_update_copies"
 	// CounterSecondPayloads counts further payloads of a version in any mailboxes of
