@@ -31,7 +31,6 @@ const (
 // fitness is the Raft loop's view of whether its node should lead.
 type fitness struct {
 	unfit     Unfitness
-	tickCount int
 	isFull    bool
 	slowUntil time.Time
 	// legacyTicksLeft is positive while a peer runs the previous release.
@@ -40,10 +39,10 @@ type fitness struct {
 
 // updateFitness runs at each tick.
 func (l *loop) updateFitness() {
-	if l.tickCount%electionTicks == 0 {
+	if l.node.tickCount.Load()%electionTicks == 1 {
 		l.isFull = l.log.disk.CheckSpace() != nil
 	}
-	l.tickCount, l.legacyTicksLeft, l.damage = l.tickCount+1, max(l.legacyTicksLeft-1, 0), l.log.disk.GetDamage()
+	l.legacyTicksLeft, l.damage = max(l.legacyTicksLeft-1, 0), l.log.disk.GetDamage()
 	for _, remote := range l.node.peers {
 		if remote.isLegacy.Load() {
 			l.legacyTicksLeft = legacyPeerTicks

@@ -273,7 +273,8 @@ func (c *cluster) waitUntilRedundant() (leader, first, second uint64) {
 			if report.Role == RoleLeader {
 				leader = id
 			}
-			if report.AppliedIndex >= appliedIndex {
+			// The commands go by the reports of the peers, which arrive later.
+			if report.AppliedIndex >= appliedIndex && c.getNode(id).GetStatus().IsRedundant() {
 				status.Nodes = append(status.Nodes, NodeStatus{Report: report})
 			}
 		}

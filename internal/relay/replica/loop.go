@@ -94,7 +94,8 @@ func (l *loop) close() (err error) {
 func (l *loop) run() (err error) {
 	ticker := time.NewTicker(l.node.options.TickInterval)
 	defer ticker.Stop()
-	stallTimer := time.AfterFunc(stallTicks*l.node.options.TickInterval, l.node.withdraw)
+	stallDelay := (stallTicks - resumeTicks) * l.node.options.TickInterval
+	stallTimer := time.AfterFunc(stallDelay, l.node.withdraw)
 	defer stallTimer.Stop()
 	for err == nil {
 		var proposals <-chan proposal
@@ -117,7 +118,8 @@ func (l *loop) run() (err error) {
 		case <-l.log.disk.Failed():
 			return l.log.disk.Close()
 		case <-ticker.C:
-			stallTimer.Reset(stallTicks * l.node.options.TickInterval)
+			stallTimer.Reset(stallDelay)
+			l.node.tickCount.Add(1)
 			err = l.tick()
 		case next := <-proposals:
 			l.propose(next)

@@ -34,6 +34,8 @@ const (
 	electionTicks = 10
 	// stallTicks is longer than any election timeout.
 	stallTicks = 3 * electionTicks
+	// resumeTicks is the last part of stallTicks, during which the process must be running.
+	resumeTicks = 5
 	// inboxCapacity bounds the received messages that wait for the Raft loop.
 	inboxCapacity = 64
 )
@@ -94,6 +96,8 @@ type Node struct {
 	// publishMutex serializes the writers of state.
 	publishMutex sync.Mutex
 	isSlow       atomic.Bool
+	// tickCount counts the ticks of the Raft loop.
+	tickCount atomic.Uint64
 	// leadMutex serializes the calls of Options.Lead.
 	leadMutex sync.Mutex
 	// stagingMutex is held while the staging directory holds a snapshot.

@@ -121,9 +121,14 @@ func (n *Node) publishState(report Report) {
 	}
 }
 
-// withdraw runs when the Raft loop has been blocked for stallTicks. The peers elect
+// withdraw runs when the Raft loop has had no tick for nearly stallTicks. The peers elect
 // another leader by themselves, but the users' connections would hang here.
 func (n *Node) withdraw() {
+	// If the whole process was paused, the loop continues now.
+	count := n.tickCount.Load()
+	if sleep(n.ctx, resumeTicks*n.options.TickInterval); n.tickCount.Load() != count || n.ctx.Err() != nil {
+		return
+	}
 	report := n.state.Load().Report
 	report.Role, report.Leader = RoleStalled, 0
 	n.publishState(report)
