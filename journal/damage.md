@@ -26,6 +26,8 @@ One node cannot skip a damaged record, since change sets are physical: later one
 
 The tests found that Pebble retries loading a damaged table's statistics in a tight loop, and that the snapshot's rename synced only the target directory. After a power loss both names could then exist, and the next start removes the staging name recursively.
 
+A black-box test found that a founder whose log was truncated just after the growth took itself for the only voter again, and recorded a loss that closed sign-ups. A change of voters is now flushed when it is applied.
+
 ## Slow leaders
 
 Heartbeats now have their own connection. With it, a leader on a 40 kB/s link would lead for ever, so slowness needs its own rule. Four versions failed:

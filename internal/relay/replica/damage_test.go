@@ -248,3 +248,26 @@ func TestDeletedBlobLeavesTheLogOfAQuietRelay(t *testing.T) {
 	}
 	c.waitUntilIntact(confirmed)
 }
+
+func TestFounderThatLosesItsLogKnowsThatTheOthersVote(t *testing.T) {
+	c := startCluster(t, nil)
+	c.put("key", "value")
+	c.waitUntilRedundant()
+	c.cutPower(1)
+	requireNoError(t, c.machines[1].files.RemoveAll("/store/segments"))
+	c.isolate(1)
+	c.start(1)
+	requireNoError(t, c.getNode(1).call(func(l *loop) error {
+		database := l.log.disk.NewStore(nil)
+		return errors.Join(database.ViewLocal(t.Context(), func(reader store.Reader) error {
+			loss, err := store.GetLoss(reader)
+			if loss != "" || l.isSoleVoter() {
+				t.Errorf("the founder has recorded the loss %q, and is the only voter: %v", loss, l.isSoleVoter())
+			}
+			return err
+		}), database.Close())
+	}))
+	c.heal()
+	c.waitUntilRedundant()
+	c.requireValue("key", "value")
+}

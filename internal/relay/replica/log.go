@@ -215,6 +215,10 @@ func (l *diskLog) apply(entry *raftpb.Entry, state *raftpb.ConfState) error {
 	for l.cachedBytes > maxCachedBytes {
 		l.evictEntry(max(l.uncachedIndex, l.base.Index) + 1)
 	}
+	if record.Kind == segment.KindConfiguration {
+		// A founder whose log lost this entry would take itself for the only voter again.
+		return l.disk.Flush()
+	}
 	return nil
 }
 

@@ -233,6 +233,9 @@ func (d *Disk) Apply(record segment.Record, position []byte) error {
 	return d.write(func() error { return d.applyRecord(record, position) })
 }
 
+// Flush makes every completed Apply independent of the log.
+func (d *Disk) Flush() error { return d.flush() }
+
 // GetPosition returns the position of the last Apply or ResetLog, or nil.
 func (d *Disk) GetPosition() ([]byte, error) {
 	position, _, err := d.getRows().Get(NewKey(tablePosition))
