@@ -2,7 +2,6 @@ package move_test
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -81,12 +80,12 @@ func TestBriefFaultOfAHolderRepeatsNothing(t *testing.T) {
 	}
 }
 
-// The batch has no reply until after the lease, whenever in its interval the holder releases.
+// The holder can read the mark that confirms its batch only after its lease, while the
+// standby reaches the destination throughout.
 func TestUnansweredBatchKeepsTheClaim(t *testing.T) {
-	for seconds := 0; seconds <= 30; seconds += 10 {
-		fault := fmt.Sprintf("12m%ds pause other for=5m", seconds)
-		t.Run(fault, func(t *testing.T) { runStrictly(t, withStandby+fault, simtest.Options{}) })
-	}
+	const schedule = network + "user alice old offline\ncontacts alice bob\n0s add alice new\n" +
+		"11m crash new relay.queue.after-send for=50s\n12m45s partition new from=other for=5m"
+	runStrictly(t, schedule, simtest.Options{})
 }
 
 func TestChangeOfLeaderRepeatsNothing(t *testing.T) {
