@@ -28,8 +28,9 @@ const (
 	MaxUploadRecipients = 50_000
 	// MaxUploadGroups limits the groups that still have recipients.
 	MaxUploadGroups = 1024
-	// LeaseRelayCount is the number of record relays that a lease needs.
+	// A lease is on at most LeaseRelayCount record relays, of which LeaseQuorum must accept it.
 	LeaseRelayCount = 3
+	LeaseQuorum     = LeaseRelayCount/2 + 1
 )
 
 // KeyID determines a group's session key, together with the account's secret.
@@ -44,7 +45,7 @@ type Upload struct {
 	Hold Duration `json:"hold"`
 	// IsStandby makes it due a minute later.
 	IsStandby bool `json:"standby,omitempty"`
-	// RecordRelays has LeaseRelayCount domains, or none for a release without a lease.
+	// RecordRelays has two or three domains, or none for a release without a lease.
 	RecordRelays []string `json:"record_relays,omitempty"`
 	// Release is the account's release record for Version, signed by ReleaseKey.
 	ReleaseKey record.Key    `json:"release_key"`
@@ -147,8 +148,8 @@ func (u Upload) Validate() error {
 		return errors.New("version is missing")
 	case len(u.ProgressSeed) != 32 || len(u.EncryptionKey) != 32:
 		return fmt.Errorf("progress_seed has %d bytes and encryption_key %d, expected 32", len(u.ProgressSeed), len(u.EncryptionKey))
-	case len(u.RecordRelays) != 0 && len(u.RecordRelays) != LeaseRelayCount:
-		return fmt.Errorf("record_relays has %d entries, expected 0 or %d", len(u.RecordRelays), LeaseRelayCount)
+	case len(u.RecordRelays) != 0 && len(u.RecordRelays) < LeaseQuorum, len(u.RecordRelays) > LeaseRelayCount:
+		return fmt.Errorf("record_relays has %d entries, expected 0, %d or %d", len(u.RecordRelays), LeaseQuorum, LeaseRelayCount)
 	case len(u.Groups) > MaxUploadGroups:
 		return fmt.Errorf("the upload has more than %d groups", MaxUploadGroups)
 	case u.CountRecipients() > MaxUploadRecipients:

@@ -36,7 +36,7 @@ func TestInvalidUploadNamesTheCause(t *testing.T) {
 	for expected, edit := range map[string]func(*Upload){
 		"version is missing":   func(u *Upload) { u.Version = 0 },
 		"progress_seed":        func(u *Upload) { u.ProgressSeed = nil },
-		"expected 0 or 3":      func(u *Upload) { u.RecordRelays = u.RecordRelays[:2] },
+		"expected 0, 2 or 3":   func(u *Upload) { u.RecordRelays = u.RecordRelays[:1] },
 		"occurs once":          func(u *Upload) { u.RecordRelays[2] = "a.test" },
 		"not sorted by domain": func(u *Upload) { u.Groups[0].Recipients[0].Address = "z@z.test" },
 		"hold is":              func(u *Upload) { u.Hold = Duration(2 * MaxHold) },

@@ -22,6 +22,14 @@ func (s *State) ListRecordRelays() []string {
 	return nil
 }
 
+// HasLease reports whether the account's holders coordinate through records. An account
+// that drops one of three record relays keeps the lease, because holders of its earlier
+// versions use it. One that never had three must not depend on both of two.
+func (s *State) HasLease() bool {
+	return len(s.ListRecordRelays()) >= api.LeaseQuorum &&
+		slices.ContainsFunc(s.Changes, func(change Change) bool { return len(change.RecordRelays) == api.LeaseRelayCount })
+}
+
 // CanReplaceRecordRelays is false once the remaining changes are reserved for
 // those that the user asks for.
 func (s *State) CanReplaceRecordRelays() bool { return len(s.Changes) < MaxChanges/2 }

@@ -105,9 +105,6 @@ type holdings struct {
 	exceptions  map[address.Address]api.UndeliveredRecipient
 }
 
-// isLeased reports whether the holders of the account coordinate through records.
-func isLeased(a *Account) bool { return len(a.State.ListRecordRelays()) == api.LeaseRelayCount }
-
 // computeFailoverTime returns until when a holder that does not answer is relied on.
 func (e *Evidence) computeFailoverTime(report Report, timers Timers) time.Time {
 	if report.Failure.Since.After(e.HoldEnd) {
@@ -188,7 +185,7 @@ func (h holdings) describeFailure(target Target) (reason string, isRefused bool)
 func (e *Evidence) Assess(a *Account, book *Book, olderHeld release.TagSet, timers Timers, now time.Time) *Assessment {
 	timers = timers.withDefaults()
 	result := &Assessment{book: book, View: View{Version: e.Version}}
-	all, shared := e.collectHoldings(&result.View, isLeased(a), timers, now), a.State.GetRelease()
+	all, shared := e.collectHoldings(&result.View, a.State.HasLease(), timers, now), a.State.GetRelease()
 	all.skip = all.skip.Subtract(book.unblocked)
 	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
 	for _, contact := range book.eligible {
@@ -386,7 +383,7 @@ func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 	}
 	// Progress records serve as well, so a leased account saves the writes during a surge.
 	_, hasStock := e.FindStockMailbox(a)
-	isUrgent := a.State.HasSiblings() && (!isLeased(a) || hasStock)
+	isUrgent := a.State.HasSiblings() && (!a.State.HasLease() || hasStock)
 	if assessment.Stage != StageServed || len(e.Delivered) == 0 || !isUrgent && now.Sub(e.HoldEnd) < longOutageDelay {
 		return
 	}

@@ -85,7 +85,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 	pending, sources := e.collectPending(a, assessment, answers, timers)
 	holders := e.selectHolders(a, answers, timers, now)
 	template := Step{Skip: assessment.skip[:min(len(assessment.skip), release.MaxTags)]}
-	if isLeased(a) {
+	if a.State.HasLease() {
 		template.RecordRelays = a.State.ListRecordRelays()
 	}
 	template.Revision = e.computeRevision(answers, template.Skip)
@@ -113,7 +113,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 			}
 		case status != nil && status.RecipientCount > 0 && (isOutdated || holdsSkipped):
 			step.IsStandby, step.IsOptional = status.IsStandby, true
-		case isLeased(a) || len(holders) == 0 || status != nil && status.RecipientCount > 0:
+		case a.State.HasLease() || len(holders) == 0 || status != nil && status.RecipientCount > 0:
 			continue
 		default:
 			// Without records, only this device can tell a relay that another has taken over.
@@ -187,7 +187,7 @@ func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, no
 			usable = append(usable, answer)
 		}
 	}
-	if isLeased(a) {
+	if a.State.HasLease() {
 		// Two accounts on one relay would fail together.
 		for _, answer := range usable {
 			if slices.Contains(recent, answer.Mailbox.Address) && len(preferred) < 2 &&

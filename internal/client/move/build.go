@@ -159,7 +159,7 @@ func (p *pass) buildUpload(step announce.Step, groups []api.Group) (api.Upload, 
 	if err != nil {
 		return upload, err
 	}
-	upload.IsPublished = upload.Release.Sequence == p.attachedSequence && len(p.proxy.ListConfirmed(upload.ReleaseKey)) > api.LeaseRelayCount/2
+	upload.IsPublished = upload.Release.Sequence == p.attachedSequence && len(p.proxy.ListConfirmed(upload.ReleaseKey)) >= api.LeaseQuorum
 	isTaken := map[release.Tag]bool{}
 	for _, group := range groups {
 		group.Recipients = slices.DeleteFunc(slices.Clone(group.Recipients), func(recipient api.TaggedRecipient) bool {

@@ -162,7 +162,7 @@ func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.
 		}
 	}
 	relays := p.account.State.ListRecordRelays()
-	requiredCount := min(len(relays), api.LeaseRelayCount-1)
+	requiredCount := min(len(relays), api.LeaseQuorum)
 	isFinished := slices.ContainsFunc(answer.Uploads, func(status api.UploadStatus) bool {
 		return status.Version == p.evidence.Version && len(status.Held) == 0 && len(status.Delivered) > 0
 	})

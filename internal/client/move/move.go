@@ -326,7 +326,7 @@ func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) (lo
 	if err != nil {
 		return locatorKey, err
 	}
-	if p.proxy.AttachWrite(relays, locatorKey, sealed); len(relays) < api.LeaseRelayCount {
+	if p.proxy.AttachWrite(relays, locatorKey, sealed); !changed.State.HasLease() {
 		return locatorKey, nil
 	}
 	contacts, err := p.readContacts(ctx)

@@ -105,6 +105,8 @@ func TestChangeReachesEveryContactInTime(t *testing.T) {
 		"holder dies during the hold, all devices off":   withStandby + "5m destroy new",
 		"holder dies with its claim, all devices off":    withStandby + "1m crash new relay.outbox.before-release\n13m destroy new",
 		"holder dies with a contact pending":             withStandby + "11m kill far for=10m\n15m destroy new",
+		"holder's disk is full":                          withStandby + "11m full_disk new for=40m",
+		"only holder's disk is full, device on":          onlineMover + "0s move alice new\n11m full_disk new for=40m",
 		"holder cannot connect out, standby can":         withStandby + "1m no_outbound new",
 		"new relay cannot connect out, old one can":      offlineMover + "0s no_outbound new\n1s move alice new",
 		"only holder stops connecting out, device on":    onlineMover + "0s move alice new\n1m no_outbound new",
@@ -140,6 +142,17 @@ func TestTwoRelaysMakeOneSetWithoutALease(t *testing.T) {
 		"concurrent change": "0s add alice.0 new\n0s add alice.1 old",
 	} {
 		t.Run(name, func(t *testing.T) { runStrictly(t, twoRelays+steps, simtest.Options{}) })
+	}
+}
+
+func TestAccountThatHidesFromOneOfThreeRecordRelaysKeepsTheLease(t *testing.T) {
+	const threeRelays = "relay old\nrelay new\nrelay other\nuser alice old devices=2 offline\nuser bob other\ncontacts alice bob\n"
+	for name, steps := range map[string]string{
+		"concurrent moves after it": "0s move alice.0 new no_forward\n1m sync alice.1\n2m move alice.0 other\n2m add alice.1 other",
+		"first holder dies":         "0s move alice.0 new no_forward\n1m add alice.0 other\n5m destroy new",
+		"concurrent with a move":    "0s online alice.0\n0s online alice.1\n1s move alice.0 new\n2m move alice.0 old no_forward\n2m move alice.1 other",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, threeRelays+steps, simtest.Options{}) })
 	}
 }
 

@@ -234,6 +234,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	if t.isDirty, err = s.refreshUpload(reader, u, t.known, now); err != nil || now.Before(u.getDueTime()) {
 		return err
 	}
+	u.needsReport = u.needsReport || t.memory.hasUnusedClaim
 	hasReady := u.hasReady(t.isOpen, now)
 	if !hasReady && u.isSending(now) {
 		// Most attempts end within seconds, and then need one report and one commit.
@@ -285,9 +286,15 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 }
 
 func (s *Service) finishTask(ctx context.Context, t *task) {
+	if t.outcome.isReported {
+		t.memory.hasUnusedClaim = false
+	}
 	if t.err != nil {
 		if ctx.Err() == nil && !errors.Is(t.err, queue.ErrLimited) {
 			s.options.Logger.Error("cannot release an upload", "error", t.err)
+			if t.outcome.maySend && t.upload.isLeased() {
+				t.memory.failedAt, t.memory.hasUnusedClaim = s.options.Clock.Now(), true
+			}
 		}
 		t.next = wait{until: s.options.Clock.Now().Add(s.timers.round)}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // majority is the number of record relays that must accept a write.
-const majority = api.LeaseRelayCount/2 + 1
+const majority = api.LeaseQuorum
 
 // memory is the volatile state of one upload. Losing it costs time and no safety.
 type memory struct {
@@ -22,6 +22,10 @@ type memory struct {
 	readyCount, failureCount int
 	// wroteAt is when the holder last wrote a claim or a report.
 	wroteAt time.Time
+	// failedAt is when a lease last could not be used, because the store refused the write.
+	failedAt time.Time
+	// hasUnusedClaim means that no report has ended that lease.
+	hasUnusedClaim bool
 	// progressKey is zero until a round has derived it.
 	progressKey record.Key
 	// quorum has the two record relays of the fast path. needsFullRound ends that path.
@@ -137,6 +141,9 @@ func (r *round) planFastRound(now time.Time) ([]api.RecordOperation, error) {
 // selectQuorum prefers the record relays that answer, and otherwise spreads the load.
 func (r *round) selectQuorum() []string {
 	relays := slices.Clone(r.upload.recordRelays)
+	if len(relays) == majority {
+		return relays
+	}
 	omitted := slices.IndexFunc(relays, func(domain string) bool { return !r.isOpen(domain) })
 	if omitted < 0 {
 		omitted = int(r.upload.nonce % uint64(len(relays)))
@@ -283,6 +290,8 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	switch {
 	case !r.upload.hasReady(r.isOpen, now):
 		state.readyCount, state.failureCount = 0, 0
+	case now.Sub(state.failedAt).Abs() < r.timers.lease:
+		// Another holder gets its turn.
 	case len(state.newer) > 0 && state.readyCount <= maxDeferredRounds:
 		if r.upload.isLeased() && len(r.answered) < majority {
 			state.failureCount++
