@@ -62,6 +62,7 @@ type localNetwork struct {
 	nodes     []*node
 	// views maps a party to the content of its network file.
 	views map[string]map[string]any
+	jumps []map[string]any
 	roots *x509.CertPool
 	// clientRoutes maps a domain and a service to the clients' proxy addresses.
 	clientRoutes map[[2]string][]string
@@ -95,7 +96,7 @@ func newLocalNetwork(ctx context.Context, directory string, record *history) *lo
 	for _, reservation := range reservations {
 		reservation.Close()
 	}
-	n.writeViews(0)
+	n.writeViews()
 	forEachParallel(replicatedDomains, n.growRelay)
 	for _, member := range n.nodes {
 		member.editConfig()
@@ -160,10 +161,10 @@ func (n *localNetwork) buildView(party string, template map[string]any) map[stri
 	return view
 }
 
-// writeViews sets the clock offset of all processes that start from now on.
-func (n *localNetwork) writeViews(clockOffset time.Duration) {
+// writeViews sets the calendar jumps of all processes that start from now on.
+func (n *localNetwork) writeViews() {
 	for party, view := range n.views {
-		view["clock_offset_nanoseconds"] = clockOffset
+		view["clock_jumps"] = n.jumps
 		mustSucceed(os.WriteFile(n.getViewPath(party), must(json.Marshal(view)), 0o600))
 	}
 }
@@ -199,6 +200,7 @@ type relayStatus struct {
 	IsServing         bool                `json:"is_serving"`
 	Problems          []string            `json:"problems"`
 	HeldAnnouncements int                 `json:"held_announcements"`
+	RetiredAddresses  int                 `json:"retired_addresses"`
 	DrainBacklogs     int                 `json:"drain_backlogs"`
 	Destinations      []destinationStatus `json:"destinations"`
 }

@@ -123,9 +123,7 @@ func (r *run) deliverToLostAccounts() error {
 	if err := r.waitForDeferrals(domain, len(owners)); err != nil {
 		return err
 	}
-	r.killAll()
-	r.writeViews((31 + 29) * day)
-	if err := r.startRelays(); err != nil {
+	if err := r.jumpCalendar(29 * day); err != nil {
 		return err
 	}
 	if err := r.waitForDeferrals(domain, len(owners)); err != nil {

@@ -342,19 +342,50 @@ func (r *run) moveDuringOutage() error {
 	return errors.Join(err, r.history.check(checkDrainOrders))
 }
 
+// jumpCalendar kills all processes, and restarts the relays. A relay's drains and queue
+// count only the time in which it runs, so the jump must follow the start of every relay.
+func (r *run) jumpCalendar(duration time.Duration) error {
+	for delay := 3 * time.Second; ; delay *= 2 {
+		r.killAll()
+		at := time.Now().Add(delay)
+		r.jumps = append(r.jumps, map[string]any{"at": at, "by_nanoseconds": duration})
+		r.writeViews()
+		started := make(chan error, 1)
+		go func() { started <- r.startRelays() }()
+		select {
+		case err := <-started:
+			// Each relay saves its clock within this time after the jump.
+			time.Sleep(time.Until(at) + 2*time.Second)
+			return err
+		case <-time.After(delay - time.Second): // The machine is busy: no process may see this jump.
+			r.jumps = r.jumps[:len(r.jumps)-1]
+			r.killAll()
+			r.writeViews()
+			if err := errors.Join(r.startRelays(), <-started); err != nil {
+				return err
+			}
+		}
+	}
+}
+
 // writeOnLastDay has everyone write to an old address on day 29 of its drain. The
 // owner's devices return on day 31, one of them without knowing of the move.
 func (r *run) writeOnLastDay() error {
 	recipient := r.getUnannouncedUser()
-	r.killAll()
-	r.writeViews(29 * day)
-	if err := r.startRelays(); err != nil {
+	if err := r.jumpCalendar(29 * day); err != nil {
 		return err
 	}
 	forEachParallel(r.listChatUsers(), func(sender *user) { r.sendChat(sender.devices[0], sender, recipient, "") })
-	r.killAll()
-	r.writeViews(31 * day)
-	if err := r.startRelays(); err != nil {
+	if err := r.jumpCalendar(2 * day); err != nil {
+		return err
+	}
+	if err := waitUntil(func() error {
+		_, status, err := r.findLeader(recipient.home)
+		if status.RetiredAddresses == 0 {
+			return errors.Join(fmt.Errorf("no drain has ended on %s", recipient.home), err)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	r.history.update(func(h *history) { h.Devices[recipient.devices[1].name].IsAsleep = false })
