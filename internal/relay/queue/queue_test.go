@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
@@ -332,12 +334,12 @@ func TestMessageOnWhichTheDestinationFailsBlocksNothingBehindIt(t *testing.T) {
 
 func TestOwnerOverQuotaDelaysOnlyTheirOwnMailToLaggingDestinations(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		f.restartOnDisk(vfs.NewMem()) // A disk that can crash copies a file at each fsync.
 		f.useRemote(one, func(r *remote) { r.isDead = true })
-		recipients := buildRecipients(MaxMessageRecipients, "%060d@"+one)
 		var err error
 		for count := 0; err == nil; count++ {
-			if _, err = f.tryAppend(buildMessage(envelope.Chat, "filler", SmallBytes, recipients...), Terms{Owner: sender}); count > 700 {
-				t.Fatalf("%d messages of over 100 kB were accepted", count)
+			if _, err = f.tryAppend(buildMessage(envelope.Chat, "filler", SmallBytes, alice), Terms{Owner: sender}); count > 1400 {
+				t.Fatalf("%d messages of 48 KiB were accepted", count)
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
