@@ -61,7 +61,7 @@ var mutations = []mutation{
 		{"client/chat/receive.go", "isDuplicate, err := tx.HasMessage(row)", "OLD\nif MUTANT && isDuplicate { isDuplicate, row.MessageID = false, row.MessageID+\"-copy\" }"},
 	}},
 	{"submission-counts-as-delivery", "drain", "mutation-queue-lost", []edit{
-		{"client/ledger/judge.go", "return facts.isDelivered(attempt, recipient)", "OLD || MUTANT"},
+		{"client/ledger/judge.go", "now time.Time) Verdict {", "OLD\nif MUTANT && len(attempts) > 0 { return Verdict{State: StateDelivered} }"},
 	}},
 	{"death-reopens-nothing", "drain", "mutation-mailbox-lost", []edit{
 		{"client/ledger/judge.go", "!destination.IsDead ||", "MUTANT || OLD"},
