@@ -20,6 +20,8 @@ The checker of `7266670` passed a relay that forwarded nothing, and an update th
 
 One binary holds all mutations, selected by an environment variable. A mutation of `format/cert` rebuilds nearly every package, so separate builds would have cost that 27 times.
 
+A mutation can become harmless. Removing only the wait for a newer version gave three sets at first, and one on a later commit, where the newest holder delivered first and the others saw its report. It now removes all knowledge of newer versions.
+
 ## Wrong guesses
 
 Each was a false alarm that the soak or a test showed.

@@ -74,7 +74,7 @@ var mutations = []mutation{
 		{"client/announce/announce.go", holdDefault, "OLD\nif MUTANT { t.Hold = 4 * time.Minute }"},
 	}},
 	{"newer-version-ignored", "budget", "mutation-burst", []edit{
-		{"relay/holder/lease.go", "case len(state.newer) > 0 &&", "OLD !MUTANT &&"},
+		{"relay/holder/lease.go", "func (r *round) addNewerVersion(version uint32, progressKey record.Key) {", "OLD\nif MUTANT { return }"},
 	}},
 	{"standby-ignores-progress", "no_repeats", "mutation-two-addresses", []edit{
 		{"relay/holder/lease.go", "r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)", "if !MUTANT { OLD }"},
