@@ -190,10 +190,10 @@ func (n *Node) measureCommit(ctx context.Context, request probeRequest) (time.Du
 	}
 	var samples []time.Duration
 	for range probeCount {
-		start, data := time.Now(), make([]byte, request.ByteCount)
+		start := time.Now()
 		var group errgroup.Group
-		group.Go(func() error { return n.Call(ctx, request.Peer, callStoreProbe, data, nil) })
-		if _, err := n.storeProbe(ctx, data); errors.Join(err, group.Wait()) != nil {
+		group.Go(func() error { return n.Call(ctx, request.Peer, callStoreProbe, make([]byte, request.ByteCount), nil) })
+		if _, err := n.storeProbe(ctx, make([]byte, request.ByteCount)); errors.Join(err, group.Wait()) != nil {
 			return 0, errors.Join(err, group.Wait())
 		}
 		samples = append(samples, time.Since(start))
