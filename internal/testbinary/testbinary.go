@@ -10,8 +10,12 @@ import (
 )
 
 // Run builds the command, stores its path in executable, and runs the tests.
-// Call it from TestMain.
+// Call it from TestMain. On a machine that cannot build, VOSTOK_TEST_BINARY names the command.
 func Run(m *testing.M, executable *string) {
+	if *executable = os.Getenv("VOSTOK_TEST_BINARY"); *executable != "" {
+		m.Run()
+		return
+	}
 	directory, err := os.MkdirTemp("", "vostok-binary-")
 	if err == nil {
 		*executable = filepath.Join(directory, "vostok")
