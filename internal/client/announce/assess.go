@@ -113,7 +113,7 @@ func (e *Evidence) computeFailoverTime(report Report, timers Timers) time.Time {
 	return e.HoldEnd.Add(timers.FailoverGrace)
 }
 
-func (e *Evidence) collectHoldings(view *View, isLeased bool, timers Timers, now time.Time) holdings {
+func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) holdings {
 	all := holdings{
 		down: map[string]time.Time{}, dead: map[string]bool{}, forwardedAt: map[string]time.Time{},
 		exceptions: map[address.Address]api.UndeliveredRecipient{},
@@ -123,7 +123,7 @@ func (e *Evidence) collectHoldings(view *View, isLeased bool, timers Timers, now
 	for _, holder := range slices.Sorted(maps.Keys(e.Reports)) {
 		report := e.Reports[holder]
 		status := report.Upload
-		if status == nil || !isLeased && status.RecipientCount == 0 && len(status.Skip) > 0 {
+		if status == nil || status.RecipientCount == 0 && status.Skip.Contains(supersededTag) {
 			continue // The upload only supersedes older ones.
 		}
 		for domain, outage := range status.Down {
@@ -133,7 +133,7 @@ func (e *Evidence) collectHoldings(view *View, isLeased bool, timers Timers, now
 		for domain, age := range status.Forwarded {
 			all.forwardedAt[domain] = report.At.Add(-time.Duration(age))
 		}
-		if status.Revision >= revision {
+		if status.Revision >= revision && !status.Skip.Contains(supersededTag) {
 			revision, all.skip = status.Revision, status.Skip
 		}
 		if !report.Failure.Since.IsZero() {
@@ -185,7 +185,7 @@ func (h holdings) describeFailure(target Target) (reason string, isRefused bool)
 func (e *Evidence) Assess(a *Account, book *Book, olderHeld release.TagSet, timers Timers, now time.Time) *Assessment {
 	timers = timers.withDefaults()
 	result := &Assessment{book: book, View: View{Version: e.Version}}
-	all, shared := e.collectHoldings(&result.View, a.State.HasLease(), timers, now), a.State.GetRelease()
+	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
 	all.skip = all.skip.Subtract(book.unblocked)
 	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
 	for _, contact := range book.eligible {

@@ -41,6 +41,10 @@ func (e *Evidence) ListOlderHeld(answers []Answer) (held release.TagSet) {
 	return held
 }
 
+// supersededTag marks a list of skipped addresses that another relay serves. Unlike
+// blocked ones, they are still owed the update.
+const supersededTag release.Tag = 0
+
 // Step is one upload.
 type Step struct {
 	Mailbox   Mailbox
@@ -122,6 +126,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 			if step.IsOptional = true; len(step.Skip) == 0 || status != nil && status.Skip.Includes(step.Skip) {
 				continue
 			}
+			step.Skip = release.TagSet{supersededTag}.Union(step.Skip[:min(len(step.Skip), release.MaxTags-1)])
 			step.Revision = e.computeRevision([]Answer{answer}, step.Skip)
 		}
 		plan.Steps, missing = append(plan.Steps, step), missing.Union(step.Missing)
