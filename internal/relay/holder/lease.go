@@ -20,6 +20,9 @@ type memory struct {
 	// seen has the last progress record of each record relay, by domain.
 	seen                     map[string]seenProgress
 	readyCount, failureCount int
+	// readySince and failingSince are the times of the first of those rounds. A round
+	// that waits for a dead record relay is long, so counts alone would bound no delay.
+	readySince, failingSince time.Time
 	// wroteAt is when the holder last wrote a claim or a report.
 	wroteAt time.Time
 	// failedAt is when a lease last could not be used, because the store refused the write.
@@ -286,13 +289,18 @@ func (r *round) isClaimedByOther(domain string, now time.Time) bool {
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
 func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	state := r.memory
-	state.readyCount++
+	if state.readyCount++; state.readyCount == 1 {
+		state.readySince = now
+	}
+	if state.failureCount == 0 {
+		state.failingSince = now
+	}
 	switch {
 	case !r.upload.hasReady(r.isOpen, now):
 		state.readyCount, state.failureCount = 0, 0
 	case now.Sub(state.failedAt).Abs() < r.timers.lease:
 		// Another holder gets its turn.
-	case len(state.newer) > 0 && state.readyCount <= maxDeferredRounds:
+	case len(state.newer) > 0 && state.readyCount <= maxDeferredRounds && now.Sub(state.readySince) < (maxDeferredRounds-2)*r.timers.round:
 		if r.upload.isLeased() && len(r.answered) < majority {
 			state.failureCount++
 		}
@@ -353,7 +361,8 @@ func (r *round) applyWrite(operations []api.RecordOperation, results []api.Recor
 		r.memory.failureCount, r.outcome.maySend, r.outcome.isTakeover = 0, true, replacesClaim
 	case !isBlocked:
 		r.memory.failureCount++
-		r.outcome.isForced = r.memory.failureCount > maxFailedRounds
+		r.outcome.isForced = r.memory.failureCount > maxFailedRounds ||
+			r.memory.failureCount > 1 && now.Sub(r.memory.failingSince) > maxFailedRounds*r.timers.round
 		r.outcome.maySend = r.outcome.isForced
 	}
 }
