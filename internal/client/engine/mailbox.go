@@ -159,7 +159,7 @@ func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size 
 			return err
 		}
 		for _, message := range batch {
-			hasGap = hasGap || message.UID != reader.lastUID+1 && reader.lastUID != 0
+			hasGap = hasGap || message.UID != reader.lastUID+1
 			size, reader.lastUID = size+int64(len(message.Raw)), message.UID
 		}
 		return nil
