@@ -78,7 +78,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 	if err != nil {
 		return err
 	}
-	list := d.getOwnList()
+	list := d.reloadOwnList()
 	d.recorder.Record(observe.NewListEvent(history.OwnListSeen, list))
 	if state != client.ChangeStateSaved {
 		d.recorder.Record(history.Event{Kind: history.ChangeQueued, Version: list.Version, Reference: requestedAt})
@@ -109,7 +109,7 @@ func (d *device) chooseOtherRelay(failed int) int {
 // requestChange does nothing if the list already has the change, as it may after
 // a restart, or if a sibling's change has made this one impossible.
 func (d *device) requestChange(ctx context.Context, change population.Change) (client.ChangeState, error) {
-	list := d.getOwnList()
+	list := d.reloadOwnList()
 	own, exists := findAddress(list.Addresses, change.Relay)
 	domain := population.FormatRelayDomain(change.Relay)
 	var result client.ChangeResult

@@ -80,12 +80,21 @@ func (d *device) readOwnList() (cert.RelayList, error) {
 // change it without an event, so the cache serves only users with one device,
 // and a profile that cannot be read at the moment.
 func (d *device) getOwnList() cert.RelayList {
+	if d.host.users.GetDeviceCount(d.id.User) > 1 {
+		return d.reloadOwnList()
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.host.users.GetDeviceCount(d.id.User) > 1 {
-		if list, err := d.readOwnList(); err == nil {
-			d.ownList = list
-		}
+	return d.ownList
+}
+
+// reloadOwnList reads the list from the profile. No event reports a change that a device
+// published before a crash, and then recovers from the account record.
+func (d *device) reloadOwnList() cert.RelayList {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if list, err := d.readOwnList(); err == nil {
+		d.ownList = list
 	}
 	return d.ownList
 }
