@@ -136,3 +136,34 @@ power for 2 s, twice.
 
 That run also showed a deposed leader logging one error for each request in
 progress. Those records are now dropped.
+
+## A conflict that denied a stored write
+
+The old-disk fault once gave a history of 254 record operations that was not
+linearizable. The test did not print the history; it does now.
+
+The suspects were the row cache, the overlap of commit groups, reads that share
+the rounds of writes, and the recovery. Reading them found nothing, and 48 reruns
+and 565 further old-disk cycles passed. But net/http resends a request whose
+reused connection closes. If the leader dies between a commit and its reply, and
+another device replaces the record before the copy arrives, the copy gets
+`conflict`, which promises that the write changed nothing. This is defect 1 of
+independent-check.md, which had been fixed only between relays.
+
+With a crash at `relay.records.after-write` added to each old-disk cycle:
+
+| API client | Runs | Cycles | Histories that are not linearizable |
+|---|---|---|---|
+| Before | 6 | 215 | 5 |
+| After | 6 | 211 | 0 |
+| After, all runs on three cores | 12 | 141 | 0 |
+
+Each of the five failed at a write that another client had seen, and whose own
+caller got a conflict with its successor. The original history is lost, so that
+it had this cause is an inference.
+
+The first idea was to count each HTTP request as one operation in the test. That
+would have hidden a broken promise of the API, so the model is unchanged. The API
+client now counts its attempts, also the one on an IMAP session that precedes a
+fallback to HTTPS, and applies the relays' rule (`ReplaceAmbiguousConflicts`).
+Vostok's client merges after a conflict, so it lost nothing.

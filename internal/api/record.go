@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -114,13 +116,31 @@ func (c *Client) ExchangeRecords(ctx context.Context, login Credentials, operati
 	call := newRequest(login, http.MethodPost, PathRecordExchange, nil)
 	var response RecordResults
 	call.body = RecordExchange{Operations: operations}
+	// A transport may resend a request whose connection closes before the reply. It
+	// calls GetConn before each attempt.
+	var attemptCount atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { attemptCount.Add(1) }})
 	if err := c.send(ctx, call, &response); err != nil {
 		return nil, err
 	}
 	if len(response.Results) != len(operations) {
 		return nil, fmt.Errorf("relay %s: response has %d results, expected %d", call.domain, len(response.Results), len(operations))
 	}
+	if attemptCount.Load() > 1 {
+		ReplaceAmbiguousConflicts(operations, response.Results)
+	}
 	return response.Results, nil
+}
+
+// ReplaceAmbiguousConflicts corrects the results of operations that were sent more than
+// once. If the stored record is newer than a write, an earlier attempt may have stored
+// that write, so its CodeConflict becomes CodeUnavailable.
+func ReplaceAmbiguousConflicts(operations []RecordOperation, results []RecordResult) {
+	for index, operation := range operations {
+		if stored := results[index].Record; operation.Write != nil && stored != nil && stored.Sequence > operation.Write.Sequence {
+			results[index] = RecordResult{Error: Errorf(CodeUnavailable, "the reply of %s to the write was lost", operation.Relay)}
+		}
+	}
 }
 
 // GetRecord reads a record directly from the relay at domain, which therefore

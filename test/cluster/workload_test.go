@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -152,73 +151,6 @@ func (w *workload) announce(mover api.Credentials, upload api.Announcement) {
 	w.announcementCount++
 }
 
-// recordState identifies one version of the record.
-type recordState struct {
-	sequence  uint64
-	signature string
-}
-
-func describeRecord(stored *record.Record) recordState {
-	if stored == nil {
-		return recordState{}
-	}
-	return recordState{stored.Sequence, string(stored.Signature)}
-}
-
-// recordModel is a register. The input is the state that a compare-and-swap
-// would write, or the zero state for a read. The output is the state after the
-// operation, or nil if the reply was lost.
-var recordModel = porcupine.Model{
-	Init: func() any { return recordState{} },
-	Step: func(state, input, output any) (bool, any) {
-		if written := input.(recordState); written.sequence == state.(recordState).sequence+1 {
-			state = written
-		}
-		return output == nil || output == state, state
-	},
-}
-
-// swapRecord reads the record, or tries to replace the known version, and
-// returns the version that it has learned.
-func (w *workload) swapRecord(login api.Credentials, signer record.Signer, known recordState) recordState {
-	operation := api.RecordOperation{Relay: replicatedDomain, Key: signer.Key()}
-	if isWrite := rand.Text()[0]%2 == 0; isWrite {
-		next, err := signer.Seal([32]byte{}, known.sequence+1, nil)
-		if err != nil {
-			w.t.Error(err)
-		}
-		operation.Write, operation.IfSequence = &next, &known.sequence
-	}
-	ctx, cancel := context.WithTimeout(w.t.Context(), requestTimeout)
-	defer cancel()
-	entry := porcupine.Operation{Input: describeRecord(operation.Write), Call: readMonotonicTime()}
-	results, err := w.api.ExchangeRecords(ctx, login, []api.RecordOperation{operation})
-	entry.Return = readMonotonicTime()
-
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	switch {
-	case err != nil || results[0].Error != nil && results[0].Error.Code != api.CodeConflict:
-		if operation.Write != nil {
-			entry.Return = math.MaxInt64
-			w.recordHistory = append(w.recordHistory, entry)
-		}
-		return known
-	case operation.Write != nil && results[0].Error == nil:
-		known = describeRecord(operation.Write)
-	default:
-		known = describeRecord(results[0].Record)
-	}
-	entry.Output = known
-	w.recordHistory = append(w.recordHistory, entry)
-	w.longestGap, w.lastSuccess = max(w.longestGap, time.Since(w.lastSuccess)), time.Now()
-	return known
-}
-
-var processStart = time.Now()
-
-func readMonotonicTime() int64 { return int64(time.Since(processStart)) }
-
 // waitForProgress returns once every kind of client has succeeded again.
 func (w *workload) waitForProgress() {
 	w.t.Helper()
@@ -247,22 +179,11 @@ func (w *workload) verify() {
 			waitUntil(w.t, func() error { return w.checkMailbox(login) })
 		}
 	}
-	// A write without a reply that nobody saw may as well have come last.
-	seen := map[any]bool{}
-	for _, entry := range w.recordHistory {
-		seen[entry.Output] = true
-	}
-	var history []porcupine.Operation
-	for _, entry := range w.recordHistory {
-		if entry.Output != nil || seen[entry.Input] {
-			history = append(history, entry)
-		}
-	}
-	if !porcupine.CheckOperations(recordModel, history) {
-		w.t.Errorf("the history of %d record operations is not linearizable", len(history))
+	if err := checkRecordHistory(w.recordHistory); err != nil {
+		w.t.Error(err)
 	}
 	w.t.Logf("%d messages and %d announcements, each to %d mailboxes; %d record operations, at most %v apart",
-		len(w.messages), w.announcementCount, len(w.recipients), len(history), w.longestGap.Round(time.Millisecond))
+		len(w.messages), w.announcementCount, len(w.recipients), len(w.recordHistory), w.longestGap.Round(time.Millisecond))
 }
 
 // checkMailbox returns an error while mail is missing, and fails the test for a repeat.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,6 +89,10 @@ func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	// Like net/http, report each attempt, so that the caller can detect a resent request.
+	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil && trace.GetConn != nil {
+		trace.GetConn(request.URL.Host)
 	}
 	status, content, err := session.callAPI(request.Context(), request.Method, request.URL.RequestURI(), body)
 	if err != nil {

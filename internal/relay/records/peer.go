@@ -74,11 +74,8 @@ func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.
 	if len(decoded.Results) != len(operations) {
 		return nil, fmt.Errorf("response of relay %s has %d results, expected %d", domain, len(decoded.Results), len(operations))
 	}
-	for index, result := range decoded.Results {
-		// The first attempt may have stored the write, which a newer one then replaced.
-		if write := operations[index].Write; response.IsRepeat && write != nil && result.Record != nil && result.Record.Sequence > write.Sequence {
-			decoded.Results[index] = api.RecordResult{Error: api.Errorf(api.CodeUnavailable, "the reply of %s to the write was lost", domain)}
-		}
+	if response.IsRepeat {
+		api.ReplaceAmbiguousConflicts(operations, decoded.Results)
 	}
 	return decoded.Results, nil
 }
