@@ -1,5 +1,5 @@
-// Package backlog measures real relay processes under overload. It has only
-// benchmarks; docs/performance.md has the commands.
+// Package backlog measures real relay processes under overload. Its only test is of the
+// benchmarks' uploads; docs/performance.md has the commands.
 package backlog
 
 import (
@@ -36,7 +36,9 @@ const (
 	uploaderCount    = 16
 	// announcementSize is the number of recipients of each announcement.
 	announcementSize = 2 * keyupdate.ChunkSize
-	chatInterval     = 20 * time.Millisecond
+	// maxKeyPacketsPerMailbox is the number that a mailbox accepts of one update.
+	maxKeyPacketsPerMailbox = 16
+	chatInterval            = 20 * time.Millisecond
 )
 
 var executable string
@@ -212,16 +214,23 @@ type uploadBuilder struct {
 	template api.Announcement
 }
 
-func newUploadBuilder(b *testing.B) uploadBuilder {
-	announcer := relaytest.NewAnnouncer(b, buildLogin(0, 0).Address)
+func newUploadBuilder(t testing.TB) uploadBuilder {
+	announcer := relaytest.NewAnnouncer(t, buildLogin(0, 0).Address)
 	return uploadBuilder{announcer.BuildUpload(certtest.InitialVersion+1, 0, buildMailboxLogin(0).Address)}
 }
 
+// buildUpload discards each result of drawRecipient that the mailbox would refuse
+// because it already has maxKeyPacketsPerMailbox in the upload.
 func (u uploadBuilder) buildUpload(drawRecipient func() address.Address) api.Announcement {
 	chunk := api.Chunk{SEIPDVersion: 2}
-	for range announcementSize {
+	drawCounts := make(map[address.Address]int, announcementSize)
+	for len(chunk.Recipients) < announcementSize {
+		recipient := drawRecipient()
+		if drawCounts[recipient]++; drawCounts[recipient] > maxKeyPacketsPerMailbox {
+			continue
+		}
 		chunk.Recipients = append(chunk.Recipients, api.Recipient{
-			Address:   drawRecipient(),
+			Address:   recipient,
 			KeyPacket: randomizeTail(u.template.Content.Receipt.KeyPacket),
 		})
 	}

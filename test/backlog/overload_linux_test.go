@@ -89,14 +89,15 @@ type loadRun struct {
 	builder   uploadBuilder
 	mailboxes []api.Credentials
 	// expectedCounts has the number of updates for each of mailboxes.
-	expectedCounts []atomic.Int64
+	expectedCounts map[address.Address]*atomic.Int64
 	retryCount     atomic.Int64
 }
 
 func startLoadRun(b *testing.B, layout topology) *loadRun {
-	r := &loadRun{b: b, layout: layout, builder: newUploadBuilder(b), expectedCounts: make([]atomic.Int64, ownerCount)}
+	r := &loadRun{b: b, layout: layout, builder: newUploadBuilder(b), expectedCounts: map[address.Address]*atomic.Int64{}}
 	for index := range ownerCount {
 		r.mailboxes = append(r.mailboxes, buildLogin(layout.destinations[index%len(layout.destinations)], index))
+		r.expectedCounts[r.mailboxes[index].Address] = new(atomic.Int64)
 	}
 	r.processes = createRelays(b, len(layout.outboxes)+len(layout.destinations))
 	r.processes.ListNodes(buildLogin(layout.bottleneck, 0).Address.Domain())[0].AddEnvironment("GOMAXPROCS=1")
@@ -131,7 +132,7 @@ func (r *loadRun) measureThroughput(phase string, offer func() error) float64 {
 	b.ReportMetric(float64(usage.Nodes[r.layout.bottleneck].PeakMemoryBytes>>20), phase+"-MiB")
 	forEachOwner(b, func(index int) error {
 		count, err := relaytest.CountMail(b.Context(), r.relays, r.mailboxes[index])
-		if expected := int(r.expectedCounts[index].Load()); err == nil && count != expected {
+		if expected := int(r.expectedCounts[r.mailboxes[index].Address].Load()); err == nil && count != expected {
 			return fmt.Errorf("%s holds %d updates, expected %d", r.mailboxes[index].Address, count, expected)
 		}
 		return err
@@ -177,10 +178,11 @@ func (r *loadRun) offerAtRate(rate float64) (achievedRate float64, err error) {
 
 func (r *loadRun) runMover(number int) (err error) {
 	upload := r.builder.buildUpload(func() address.Address {
-		index := drawSkewedIndex(len(r.mailboxes))
-		r.expectedCounts[index].Add(1)
-		return r.mailboxes[index].Address
+		return r.mailboxes[drawSkewedIndex(len(r.mailboxes))].Address
 	})
+	for _, recipient := range upload.Recipients.Chunks[0].Recipients {
+		r.expectedCounts[recipient.Address].Add(1)
+	}
 	outboxCount := len(r.layout.outboxes)
 	owner := buildLogin(r.layout.outboxes[number%outboxCount], number/outboxCount%ownerCount)
 	transport := r.relays.NewHTTPTransport()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/mail"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,15 @@ func TestOnlyAnUnusedLocalAddressDefersASlice(t *testing.T) {
 	f.Update(func(tx *store.Tx) error { return f.Accounts.Retire(tx, bob) })
 	requireElements(t, f.Deliver(newSlices(alice, bob, "nobody@relay.test", "alice@other.test", "postmaster@relay.test", "a+b@relay.test")),
 		envelope.Delivered, envelope.Refused, envelope.Deferred, envelope.Refused, envelope.Refused, envelope.Refused)
+}
+
+func TestKeyPacketsBeyondTheLimitOfOneMailboxAreRefused(t *testing.T) {
+	const limit = 16
+	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
+	message := newSlices(append(slices.Repeat([]address.Address{alice}, limit+2), bob)...)
+	expected := append(slices.Repeat([]envelope.Status{envelope.Delivered}, limit), envelope.Refused, envelope.Refused, envelope.Delivered)
+	requireElements(t, f.Deliver(message), expected...)
+	requireElements(t, []int{len(f.ReadMessages(alice)), len(f.ReadMessages(bob))}, limit, 1)
 }
 
 func TestJournaledSlicesSurviveLossOfCachedState(t *testing.T) {
