@@ -28,6 +28,62 @@ on day 29 of its drain, replay and forge lists, and verify each store. Two phase
 go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
 ```
 
+## After the segment store, the marks and the lease
+
+The store, the queue, the release protocol, the client's ledger and the mail servers were replaced
+after 7266670. Someone who wrote none of that compared the check with today's documents, and repeated it.
+
+| Change to the check | Reason |
+|---|---|
+| No chat or update is excused because a relay or its disk was lost | The sender's devices now send it again. |
+| A second set needs an outage of over 3 minutes or a loss on a relay of the user, or two failed record relays | Any fault on those relays used to excuse it. |
+| `status` may say `served` only once the contacts on fault-free relays have the list | New promise |
+| A user's first holder dies in the hold, with all devices off | New promise |
+| The calendar jumps while the relays run, and a drain must be seen to end | Relays now count only their running time, so restarting them 31 days later had stopped ending any drain. |
+| `TestThreeNodesLoseNothing` | Damaged files on leaders and followers that are stopped, killed or running; slow, failing and full leaders; `node replace`, `continue`, `shrink` and `grow`; all under load |
+| `TestOneNodeLosesNothingSilently` | Damaged files, followed by `accept-damage` or `restore` |
+
+### Result on 3cf7e53
+
+| Test | Fresh seeds | Result |
+|---|---|---|
+| `TestGuaranteesHoldUnderFaults` | 60000 to 60002, 60010 to 60012, 60020 to 60022 | 8 passed. **60012 failed: finding 8.** |
+| `TestThreeNodesLoseNothing -tmpfs -damage-count 10` | 60100 to 60104 | Passed: 135 faults, 100 of them damaged files |
+| `TestOneNodeLosesNothingSilently -damage-count 10` | 60100 to 60104 | Passed: 50 damaged files |
+
+These runs judged 465,577 released updates, 40,037 accepted mails, 4,198 chat messages on devices and 28,197
+record operations. The budget was judged strictly for only 27 bursts; 118 others had one set although an
+exception applied. Not judged were 3 second sets of bursts that took over 10 minutes to queue, 118 repeats
+of finding 7, and 7,216 updates that went around a loop of drains once. Nine seeds are few: findings 6 to 8 each
+showed in one or two of about 25. The default run passed once on two cores, in about 3 minutes.
+
+### Findings
+
+| | Seeds | What happened | State |
+|---|---|---|---|
+| 5 | Three nodes: 13, 28 | Node 1 lost the end of its log soon after growing, and with it the entries that made the others voters. It took itself for a one-node relay that had lost writes, and closed sign-ups whenever it led. | Fixed in 4baa0d7; both seeds pass |
+| 6 | 11, 22 | With three known relays, `--no-forward` inside a burst removed record relays, and with them the lease. All contacts got two sets, with no fault of a relay. | Seed 11 passes since b6a8f02. Seed 22, with one record relay left, is **not fixed**. |
+| 7 | 12, twice | A device returned on day 31, just after the relays had restarted. The contacts on some of them got the same version again. The likely cause is that those relays counted as dead after the upload had expired. | **Not fixed** |
+| 8 | 60012 | `address add` crashed after its first upload, and `status` no longer said `saved`. The device went off, the holder died, and nobody got the update although the second address worked. The standby apparently had no upload. | **Not fixed, and not exempt** |
+| 9 | 1, once in the continuous integration on 1abcd6f | No contact got the list of one user. | ac91469 fixes a cause found by reading. No repeat showed the failure. |
+
+Findings 6 and 7 became rows of the budget's limits in `docs/guarantees.md` after they were found, and the check
+now counts them as exceptions. That is a weaker promise, not a fix. Seeds 12 and 14 of the one-node test failed
+because the harness did not expect a relay that runs, names its damage and does not serve.
+
+A review of the simulator's checker found six histories that it wrongly excused, such as a missing update
+when the contact's relay is later restored from a backup that would contain it. They are violations since a77cbf8.
+
+An upgrade from 7266670 passed by hand on 11b03d5: one-node and three-node relays, node by node under chat, with
+profiles, a link file, backups, queued mail, held announcements and a drain, beside a relay and clients that
+stayed on the old release.
+
+Still not covered: the 30 minutes and the 10 s of a handover, which are not asserted; loss of unsynced writes;
+wrong clocks; floods. The load on the relays' own protocols uses `/announcements/`, so only the users'
+moves exercise uploads and leases.
+
+The rest of this entry describes the check up to 7266670.
+
 ## Promises and result
 
 On the final code (0305bdd), all 30 fresh seeds 52000 to 52029 passed, ten at a time.
