@@ -2,18 +2,23 @@ package interop
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/server"
@@ -61,11 +66,39 @@ func (o operator) runCommand(result any, arguments ...string) {
 	}
 }
 
-// restartFrom starts the first relay with the configuration file in directory.
-func (o operator) restartFrom(directory string) {
-	loaded, err := server.LoadConfig(directory)
+// startRelay runs the binary on free ports, which it stores in ports by their
+// keys in relay.toml. The returned function stops it.
+func (o operator) startRelay(networkFile string, ports map[string]*atomic.Int32) (stopRelay func()) {
+	o.t.Helper()
+	directory := o.relays.Config(0).Directory
+	configFile := filepath.Join(directory, "relay.toml")
+	config, err := os.ReadFile(configFile)
 	requireNoError(o.t, err)
-	o.relays.Reconfigure(0, func(config *server.Config) { *config = loaded })
+	var sockets []net.Listener
+	for key, port := range ports {
+		socket, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(o.t, err)
+		sockets = append(sockets, socket)
+		port.Store(int32(socket.Addr().(*net.TCPAddr).Port))
+		config = regexp.MustCompile(`(?m)^\s*`+key+` = .*$`).ReplaceAll(config, []byte(key+" = '"+socket.Addr().String()+"'"))
+	}
+	requireNoError(o.t, os.WriteFile(configFile, config, 0o600))
+	for _, socket := range sockets {
+		requireNoError(o.t, socket.Close())
+	}
+	command := exec.Command(o.binary, "relay", "run", "--dir", directory, "--network", networkFile)
+	command.Dir, command.Stderr = o.t.TempDir(), o.t.Output()
+	requireNoError(o.t, command.Start())
+	stopRelay = sync.OnceFunc(func() {
+		if err := errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()); err != nil {
+			o.t.Errorf("stop vostok relay run: %v", err)
+		}
+	})
+	o.t.Cleanup(stopRelay)
+	o.relays.WaitUntil("the relay answers", func() bool {
+		return exec.CommandContext(o.t.Context(), o.binary, "relay", "account", "list", "--dir", directory).Run() == nil
+	})
+	return stopRelay
 }
 
 // writePasswordFile does what a stock relay's authentication service does at a first login.
@@ -94,6 +127,7 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	t.Parallel()
 	const domain = "relay1.test"
 	var old *stock.Relay
+	ports := map[string]*atomic.Int32{"smtp": {}, "submission": {}, "imap": {}, "https": {}}
 	relays := relaytest.Start(t, 2, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
 		var err error
 		old, err = stock.Start(t.Context(), stock.Options{Domain: domain, Authority: authority, MaxLifetime: 10 * time.Minute})
@@ -102,6 +136,9 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 		// Only the stock relay's key is published, so mail passes only if it is imported.
 		delete(file.TXTRecords, "vostok._domainkey."+domain)
 		file.TXTRecords[old.DKIMName] = old.DKIMRecord
+		node := &file.Relays[0]
+		node.SMTPPort, node.SubmissionPort = startPortForward(t, ports["smtp"]), startPortForward(t, ports["submission"])
+		node.IMAPPort, node.HTTPSPort = startPortForward(t, ports["imap"]), startPortForward(t, ports["https"])
 	}})
 	relays.Stop(0)
 	admin := operator{t, filepath.Join(t.TempDir(), "vostok"), relays}
@@ -110,13 +147,9 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	}
 
 	// Users chat on Postfix and Dovecot.
-	var imapPort, submissionPort atomic.Int32
-	switchTo := func(node network.Node) {
-		imapPort.Store(int32(node.IMAPPort))
-		submissionPort.Store(int32(node.SubmissionPort))
-	}
-	switchTo(old.Node)
-	entry := network.Node{Domain: domain, IMAPPort: startPortForward(t, &imapPort), SubmissionPort: startPortForward(t, &submissionPort)}
+	ports["imap"].Store(int32(old.Node.IMAPPort))
+	ports["submission"].Store(int32(old.Node.SubmissionPort))
+	entry := findNode(t, relays, domain)
 	alice, bob := newDeltaChatUserOn(t, relays, entry, "Alice"), newDeltaChatUserOn(t, relays, entry, "Bob")
 	_, aliceToBob := alice.importCard(bob.exportCard())
 	_, bobToAlice := bob.importCard(alice.exportCard())
@@ -149,8 +182,7 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	if admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory); summary.Accounts != 2 || summary.NewAccounts != 0 {
 		t.Fatalf("the last import reports %+v, expected the same 2 accounts", summary)
 	}
-	admin.restartFrom(relays.Config(0).Directory)
-	switchTo(findNode(t, relays, domain))
+	stopRelay := admin.startRelay(relays.NetworkFile(), ports)
 	alice.reconnect()
 	bob.reconnect()
 	alice.sendText(aliceToBob, "after the switch")
@@ -174,19 +206,35 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	for _, user := range []*deltaChatUser{alice, bob} {
 		user.callMethod(nil, "delete_transport", user.login.Address)
 		relays.WaitUntil("the drain has started by itself", func() bool {
-			info, err := relays.Server(0).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountShow, Address: user.login.Address.String()})
-			return err == nil && info.State == "draining"
+			var info struct{ State string }
+			admin.runCommand(&info, "account", "show", user.login.Address.String())
+			return info.State == "draining"
 		})
 	}
 	carol.sendText(carolToBob, "to the old address")
 	_, bobToCarol := bob.importCard(carol.exportCard())
 	bob.waitForTexts(bobToCarol, "to the old address")
-	relays.WaitUntilSettled()
 	var status server.Status
+	relays.WaitUntil("the old relay is settled", func() bool {
+		status = server.Status{}
+		admin.runCommand(&status, "status")
+		return status.IsSettled()
+	})
+	relays.WaitUntilSettled()
+	bob.waitForTexts(bobToCarol, "to the old address")
 	if admin.runCommand(&status, "status"); status.Verdict.IsSafeToStop || status.Census.MovedUsers != 2 {
 		t.Fatalf("while the drains run, the verdict is %+v and the census %+v, expected 2 moved users and no stop", status.Verdict, status.Census)
 	}
-	relays.Clock().Jump(31 * 24 * time.Hour)
+	stopRelay()
+	laterNetwork, err := network.ReadFile(relays.NetworkFile())
+	requireNoError(t, err)
+	// Drains count only running time, so the jumps must continue past a slow start.
+	for index := range 60 {
+		laterNetwork.ClockJumps = append(laterNetwork.ClockJumps, clock.Jump{At: time.Now().Add(time.Duration(index) * time.Second), By: 8 * 24 * time.Hour})
+	}
+	laterFile := filepath.Join(t.TempDir(), "network.json")
+	requireNoError(t, laterNetwork.Write(laterFile))
+	admin.startRelay(laterFile, ports)
 	relays.WaitUntil("it is safe to stop", func() bool {
 		admin.runCommand(&status, "status")
 		return status.Verdict.IsSafeToStop
@@ -212,7 +260,9 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	if err != nil || summary.Accounts != 1 || summary.Messages == 0 {
 		t.Fatalf("summary is %+v with error %v, expected 1 account with mail", summary, err)
 	}
-	operator{t: t, relays: relays}.restartFrom(target)
+	loaded, err := server.LoadConfig(target)
+	requireNoError(t, err)
+	relays.Reconfigure(0, func(config *server.Config) { *config = loaded })
 	relays.Clock().Jump(400 * 24 * time.Hour)
 	bob.callMethod(nil, "start_io")
 	bob.waitForTexts(chatID, notice.FormatWelcome("relay1.test"), notice.FormatClosed("relay1.test", result.Notice))
