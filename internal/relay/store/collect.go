@@ -181,7 +181,7 @@ func (d *Disk) compactRows() error {
 	if err = cmp.Or(err, d.flush()); err != nil {
 		return err
 	}
-	return d.db.Compact(d.intactRows, []byte{0}, []byte{0xff}, true)
+	return d.compactRange([]byte{0}, []byte{0xff}, true)
 }
 
 func (c *collector) recordPurge() error {
@@ -360,7 +360,7 @@ func (d *Disk) moveLegacyBlobs() error {
 			d.hasLegacyBlobs.Store(false)
 			return nil
 		}
-		if err := cmp.Or(d.flush(), d.db.Compact(d.intactRows, table, lastKey.End(), false)); err != nil {
+		if err := cmp.Or(d.flush(), d.compactRange(table, lastKey.End(), false)); err != nil {
 			return err
 		}
 		lower = lastKey.End()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,20 @@ func findSpanEnd(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err 
 	return policy, nil, nil
 }
 
+// compactRange compacts a key range, and returns early once intactRows ends. Pebble
+// panics if it is offered a grant for a manual compaction that was cancelled after it
+// was picked, so the cancellation waits for the offers that began before that end.
+func (d *Disk) compactRange(lower, upper []byte, isSplit bool) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(d.intactRows, func() {
+		d.offerMutex.Lock()
+		defer d.offerMutex.Unlock()
+		cancel()
+	})()
+	return d.db.Compact(ctx, lower, upper, isSplit)
+}
+
 // serialScheduler is a pebble.CompactionScheduler that runs one compaction at a
 // time. Pebble's own polls every 100 ms for a raised concurrency limit, which
 // would be most of an idle relay's CPU time.
@@ -26,6 +41,8 @@ type serialScheduler struct {
 	// isStopped returns true once a table is damaged, which Pebble would try to
 	// compact again and again.
 	isStopped func() bool
+	// offerMutex orders each offer before or after a cancellation by compactRange.
+	offerMutex *sync.RWMutex
 
 	mutex          sync.Mutex
 	isUnregistered bool
@@ -60,8 +77,10 @@ func (s *serialScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 // TrySchedule, so a refusal during an offer causes another offer.
 func (s *serialScheduler) Done() {
 	for isFirst := true; s.beginOffer(isFirst); isFirst = false {
+		s.offerMutex.RLock()
 		isWaiting, _ := s.db.GetWaitingCompaction()
-		isAccepted := isWaiting && s.db.Schedule(s)
+		isAccepted := isWaiting && !s.isStopped() && s.db.Schedule(s)
+		s.offerMutex.RUnlock()
 		if s.offers.Done(); isAccepted {
 			return
 		}

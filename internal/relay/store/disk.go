@@ -51,6 +51,8 @@ type Disk struct {
 	ctx, intactRows          context.Context
 	cancel, cancelIntactRows context.CancelFunc
 	goroutines               sync.WaitGroup
+	// offerMutex is held for reading while a serialScheduler offers its grant.
+	offerMutex sync.RWMutex
 	// written wakes the collector.
 	written               signal
 	damage                damageList

@@ -106,7 +106,7 @@ func (d *Disk) buildPebbleOptions() *pebble.Options {
 	result.Experimental.ReadSamplingMultiplier = -1
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].BlockSize = 16 << 10
-	result.Experimental.CompactionScheduler = &serialScheduler{isStopped: func() bool { return d.intactRows.Err() != nil }}
+	result.Experimental.CompactionScheduler = &serialScheduler{offerMutex: &d.offerMutex, isStopped: func() bool { return d.intactRows.Err() != nil }}
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Most stored bytes are ciphertext, which does not compress.
 	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
