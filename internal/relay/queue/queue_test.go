@@ -220,6 +220,8 @@ func TestDeferredMailIsReportedDelayedOnceAndThenExpires(t *testing.T) {
 			time.Sleep(20 * time.Minute)
 			requireOutcomes("[deferred delayed]")
 			f.clock.Jump(Lifetime)
+			// An attempt that began before the jump refuses nothing, and is repeated after the longest backoff.
+			time.Sleep(15 * time.Minute)
 			f.requireEmpty()
 			requireOutcomes("[deferred delayed refused]")
 			if progress, err := f.tryGetProgress(ticket); err != nil || !progress.IsSettled() || progress.Exceptions[alice].Code != 554 {
