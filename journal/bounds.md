@@ -38,9 +38,22 @@ was removed. In the first full surge, 13,900 idle keep-alive connections then fi
 limit. 186,000 refusals cost a handshake each, and the store ran out of descriptors. Idle connections are
 now bounded and replaced first, refusals have a rate, and `accept` stops before the descriptors end.
 
-## What is still missed
+## The bystander's share
 
-A bystander who sends each message as soon as the last has arrived, on loopback, keeps less than half of
-their rate while a flood keeps the store committing: each message then waits for the commit in progress.
-Leaving the store idle after each bulk commit would meet the target. It was not built, because it takes
-throughput from the surge to save a few milliseconds that a real round trip hides.
+Chat has its own fair queue, and the store anticipates a prompt sender (cf54aae). On 2 processors the
+CPU was then the limit. Figures are shares of the quiet rate; "idle" is 3 runs on an idle machine.
+
+| Change | Flood | Before | After |
+|---|---|---|---|
+| Strangers share one rate; 100 times 2% was both processors | small commands | 0.19 (local) | 0.75 to 0.78 (idle) |
+| Scans and comparisons are charged; the latter ran outside the turn | searches | 0.40 to 0.43 (idle) | 0.84 to 0.92 (idle, with the next row) |
+| `chatWeight` 7, with less garbage and no cgo. **Dropped:** other work got 13% of the commit time, and a test requires 20% | move loop | 0.39 to 0.43 (idle) | 0.52 to 0.54 (idle) |
+| Recipients of new accounts are charged | move loop | 0.35 (local) | 0.31 to 0.53 (local, 4 runs) |
+
+With the weight 3, the 13 floods other than searches and the move loop had 0.55 or more (idle).
+
+## Memory of the backlog benchmark
+
+It peaked at 1,567 MiB with 80 MiB live: the collector's headroom followed the allocation rate, and
+the tests built with cgo. Without cgo, a headroom of 256 MiB gave 597 to 669 MiB (idle), and one of 128 MiB gave
+484 MiB (one local run). Its CPU cost in the surge is not measured.

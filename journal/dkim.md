@@ -45,3 +45,9 @@ canonicalization and with both key types, and requires that the result verifies 
 
 Ignoring the expiry allows a replay after the receiver has forgotten the message. Our own signatures never had an
 expiry, and the content is encrypted for its recipients, whose clients drop a repeat.
+
+## Forwarding after a signature has lapsed
+
+Stock relays refuse a signature after five days, and all relays one whose key is withdrawn. The drain now replaces the
+outer `From` with `noreply@` and signs. Delta Chat 2.62 and Vostok show the author that is signed inside. It costs one
+verification per forwarded chat message.

@@ -29,8 +29,34 @@ A budget for granted windows was rejected: credit cannot be taken back, so a few
 connections that once downloaded a file would hold it all. The tunnel bounds the bytes that are
 really buffered, and drops the stream that has stalled for longest.
 
-## Not built
+## HTTPS goes to the leader
 
-Followers that end TLS. They would take the handshakes off the leader and could keep idle
-connections across an election, but every request would be decrypted and encrypted once more, so
-the relay's CPU time would not fall.
+Forwarding HTTPS and links took 7% of the large relays' CPU time in a surge. These connections are
+short or few, so since `9591723` their clients look for the leader.
+
+## Nodes that end TLS
+
+With raw forwarding (last at `1aec57f`) the TLS state dies with the leader, so an election drops every
+device. Now each node ends IMAP's TLS. The leader appends a checkpoint of the session to each reply,
+in the same write. It is valid until another byte moves, and the node opens a stream from it to the
+next leader. The node parses no IMAP.
+
+- The leader's own users go through a tunnel in its process, so that one mechanism also covers a handover.
+- A node starts a handshake only after the leader's greeting, so the leader's limits still decide.
+- Other ports stay raw: their connections are short, and links need the client certificate.
+
+`go test ./test/imapload -run '^$' -bench ThreeNodes -benchtime 20000x`, with relay and devices on the same three
+cores of a busy machine. Each row is one run, so differences in CPU time are within the noise.
+
+| Design | Devices | CPU µs to connect | CPU µs per push | Chat p99 while they connect, s | Largest node, MiB | Share that survives a killed leader |
+|---|---|---|---|---|---|---|
+| TLS ended | 20000 | 1746 | 303.5 | 1.321 | 1248 | 0.5007 |
+| Raw | 20000 | 2420 | 160.6 | 0.1039 | 1554 | 0 |
+| Raw | 20000 | 2149 | 191.3 | 0.1179 | 1736 | 0 |
+
+Ending TLS was chosen for the last column. Two results are unexplained: chat was slower during the
+storm, and two thirds of the connections should have survived.
+
+The design is cd08026, and the next commit to this file removes it again. Only one of its three runs completed, against two of three with raw
+forwarding, and that run missed the storm's target by a factor that no gain in memory justifies. The surge has passed only with raw forwarding.
+The comparison is weak, since the machine was busy: repeat it on an idle one. Until then, an election drops idle connections.

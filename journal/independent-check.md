@@ -62,13 +62,13 @@ showed in one or two of about 25. The default run passed once on two cores, in a
 | | Seeds | What happened | State |
 |---|---|---|---|
 | 5 | Three nodes: 13, 28 | Node 1 lost the end of its log soon after growing, and with it the entries that made the others voters. It took itself for a one-node relay that had lost writes, and closed sign-ups whenever it led. | Fixed in 4baa0d7; both seeds pass |
-| 6 | 11, 22 | With three known relays, `--no-forward` inside a burst removed record relays, and with them the lease. All contacts got two sets, with no fault of a relay. | Seed 11 passes since b6a8f02. Seed 22, with one record relay left, is **not fixed**. |
-| 7 | 12, twice | A device returned on day 31, just after the relays had restarted. The contacts on some of them got the same version again. The likely cause is that those relays counted as dead after the upload had expired. | **Not fixed** |
+| 6 | 11, 22 | With three known relays, `--no-forward` inside a burst removed record relays, and with them the lease. All contacts got two sets, with no fault of a relay. | Seed 11 passes since b6a8f02. Seed 22, with one record relay left, passes since 9c6fc8c. |
+| 7 | 12, twice | A device returned on day 31, just after the relays had restarted. The contacts on some of them got the same version again. The likely cause is that those relays counted as dead after the upload had expired. | Passes since 9c6fc8c; [release-lease.md](release-lease.md) has the cause, which was another. |
 | 8 | 60012 | `address add` crashed after its first upload, and `status` no longer said `saved`. The device went off, the holder died, and nobody got the update although the second address worked. The standby apparently had no upload. | **Not fixed, and not exempt** |
 | 9 | 1, once in the continuous integration on 1abcd6f | No contact got the list of one user. | ac91469 fixes a cause found by reading. No repeat showed the failure. |
 
 Findings 6 and 7 became rows of the budget's limits in `docs/guarantees.md` after they were found, and the check
-now counts them as exceptions. That is a weaker promise, not a fix. Seeds 12 and 14 of the one-node test failed
+counted them as exceptions until 9c6fc8c fixed both. Seeds 12 and 14 of the one-node test failed
 because the harness did not expect a relay that runs, names its damage and does not serve.
 
 A review of the simulator's checker found six histories that it wrongly excused, such as a missing update

@@ -169,3 +169,17 @@ The preload of mailbox states did what the benchmark predicted, as far as two ru
 - **A verdict on 100 machines.**
 - **A real client for every offline user** of the whole event. By extrapolation, the audit would take an hour on these 13 machines.
 - **The sudden death on many hosts.** The hosts cannot compare deliveries to a user whose relay is gone: only the sender's host knows whether it had a device online to send again.
+
+## Host roles, and real power loss
+
+2027-01-08. Users and relays shared every host, so cutting a machine's power destroyed part of the history, and its pairs
+could not be judged. `hosts.txt` now gives a host a role. A host without users holds no history, so it can restart with
+`--resume`, and every pair is still judged.
+
+Rehearsal at 7713ef0: `scenarios/sudden-death-many-hosts` with 50,000 accounts, a 3-minute hold and a 75-second wave, on 29 machines
+with 60 ms round trips and 0.1% loss. Three machines with 51 relay nodes lost power at the peak of the releases, and three others were
+then partitioned for 45 s. All 3,508,535 pairs were judged, with no violation and one exemption. Save to applied: p50 5.6 s, maximum 293 s.
+The simulator does not know of a partition that the machines' network makes, so its "healthy" latencies include those paths.
+
+It cost 73 core-hours, of which the run needed 20: the machines were idle for the rest. An earlier attempt, which was
+never finished, cost about 36.

@@ -58,3 +58,23 @@ CPU µs per write and fdatasync, three runs, ext4 without a journal. The first t
 `HEAD` is free within the noise. `O_DIRECT` saves a quarter, but mail is read back within seconds, and would then come from the device. It also needs padding, or rewrites a sector that holds confirmed data.
 
 Pebble's value separation is off for new rows, so that the daily compaction leaves nothing behind. Large rows therefore cost memtable, flush and compaction on every node. Listing a run's log by table showed that rows were two thirds of it; their owners moved most of those bytes into blobs.
+
+Zeros ahead of small writes were adopted later, after a quieter measurement; see [runtime.md](runtime.md).
+
+## Verdict: segments against Pebble for mail
+
+Both designs were on main: Pebble's blob files up to `c012983`, and segments from `c645320`.
+
+| | Pebble | Segments |
+|---|---|---|
+| CPU µs per 64 KiB on one node, median | 699 | 586 |
+| The same on three nodes | 5,221 | 2,574 |
+| Eight clients with 2 KiB, three nodes | 1,808 | 1,848 |
+| Bytes written per byte, one node | 2.02 | 1.02 |
+| MB/s on one node, median | 142 | 122 |
+| The prototype's CPU time per delivery | 18% more | |
+| The prototype's cold fetch, µs per delivery | 135 | 28 |
+| Stored bytes per delivery | 770 | 1,109 at first; 857 in a fifth of the surge at eebe105 |
+| Damage at the end of the log | Silent loss | Reported |
+
+Segments win on CPU time for bulk data, on reads of a range and on damage. They lose on space, and are code of our own to test.

@@ -117,3 +117,23 @@ once on an overloaded machine. The scenario was left as it is. The two faults no
 process's first write and last their full duration from there, as a power loss already waited for a
 sync. The checker gets the later start, so they excuse no more time than before. Both
 took effect in all 200 runs of 26d18e4.
+
+## 2027-01-09: a stricter checker, and a final phase on real processes
+
+1dd4040 exempts repeats only under the lease's limits, and lets every device run at the end. Neither soak is clean under it.
+
+| Soak | Failed |
+|---|---|
+| Virtual time, just after 1dd4040 | 18 of 1,500 |
+| Virtual time at eebe105 | 40 of 2,285; 20 were failed processes, and 1aec57f fixed a busy loop that exhausted their memory |
+| Virtual time, at about bd3514d | 7 of 2,500 |
+| `scenarios/faults` at eebe105, one run per 8-core machine | 4 of 16 |
+| The same, two at a time on 8 cores of a busy machine | 10 of 14 |
+
+| Open seed | Finding |
+|---|---|
+| `scenarios/faults` 950368961 | Lost chat. A device seems to have crashed between publishing a move and saving it. Untested idea: store the change before it is published, and finish it at the next start. |
+| 31340856 | Lost chat: a relay closes with it unread, and its sender returns after 45 days |
+| 1799454996655, 1799454996925 | Never delivered; not analysed |
+| 31330607, 31330753 | Repeats; in the first, a sibling has missed a contact's move |
+| 31341129 | Late; perhaps an error of the checker |

@@ -54,3 +54,46 @@ The target allows 5,630 CPU-seconds, and the last run took 22,378.
 Not run: twice the rate of movers, `scenarios/vostok`, `heavy-chat`, `surge-one-machine`, and 100,000 connected devices.
 Not built: followers that end TLS, idle connections that survive an election, drain orders over links, and an upload
 that is stored once.
+
+## A fifth of the surge at its full rate
+
+400,000 accounts, a wave of one minute, a hold of 4 minutes, and the faults scaled with them. Relays and users have separate machines.
+One run each, with CPU profiles on.
+
+| Commit | Per relay CPU-second | Sustained per second | Verdict | Largest node | Stored bytes | Core-hours, with soaks |
+|---|---|---|---|---|---|---|
+| 09b0179 | 7,574 | 326,649 | 1,816 repeats | 2,313 MiB | 1,040 | 69 |
+| eebe105 | 14,113 | 376,462 | passed, no exemption | 1,553 MiB | 857 | 58 |
+
+The repeats came from online movers, who redirected every contact of the closing relay as soon as it missed one answer, while a batch
+was in flight. 1767090 fixed that.
+
+At eebe105, arrival takes 702 of 1,994 CPU-seconds, the hold 277 and the release 1,013. The 296 small relays take half. The links between
+all pairs of relays cost a fifth of the surge as much as the whole: 117,000 handshakes.
+
+## The whole surge at 9baeab1
+
+36 machines, 171 core-hours; the round's total is 833. It passed with no exemption: 17,535 deliveries per relay CPU-second and
+462,259 per second. `docs/results/vostok.json` is its unedited report. The run at 7d59be1 had users and relays on the same machines and this one did not,
+so the layout may account for part of the gain; the two runs of a fifth both had separate machines.
+
+| CPU-seconds in the profiles | Arrival | Hold | Release |
+|---|---|---|---|
+| The closing relay | 404 | 75 | 352 |
+| The nine nodes of the three large relays | 1,014 | 350 | 1,573 |
+| 296 small relays | 1,096 | 334 | 2,171 |
+
+| Operations, in millions | 7d59be1 | 9baeab1 |
+|---|---|---|
+| Context switches | 109.5 | 43.6 |
+| Fsyncs | 2.82 | 1.48 |
+| TLS handshakes | 1.42 | 1.10 |
+| Link batches | 3.67 | 1.39 |
+| Mailbox runs | 53.1 | 10.6 |
+| Pebble scans | 15.9 | 1.3 |
+| Record operations | 17.7 | 9.8 |
+| Record signature checks | 8.70 | 1.69 |
+| Written gigabytes | 699 | 258 |
+
+The target needs 2,400 CPU-seconds less. Arrival still costs 7.8 ms per mover, chat included, with 2.4 handshakes, 3.2 HTTPS requests,
+4.6 IMAP commands and 13 record operations.

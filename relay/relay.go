@@ -137,8 +137,8 @@ func Backup(ctx context.Context, directory string, output io.Writer) (BackupSumm
 }
 
 // Restore verifies a backup and makes it a one-node relay in directory, which
-// must be empty or absent. Every mailbox gets a new UIDVALIDITY, so that devices
-// read it from the start. After an error, directory holds no relay.
+// must be empty or absent. Every mailbox keeps its UIDVALIDITY, and skips the UIDs
+// that it may have used since. After an error, directory holds no relay.
 func Restore(ctx context.Context, directory string, input io.Reader) (summary RestoreSummary, err error) {
 	return server.Restore(ctx, directory, input)
 }

@@ -54,7 +54,7 @@ func (app *application) useProfile(onEvent func(client.Event), use func(*client.
 	if err != nil {
 		return err
 	}
-	watcher.start(device)
+	watcher.device = device
 	if err = use(device); errors.Is(err, client.ErrDeviceRemoved) {
 		err = addHint(err, "link it again: run 'vostok device export FILE' on another device, and import FILE into a new profile")
 	}

@@ -20,13 +20,16 @@ import (
 // defaultMonitoringAddress is where a relay from `relay init` has its dashboard.
 const defaultMonitoringAddress = "127.0.0.1:9465"
 
+// noKnownRelay is the value of --known-relay for the first relay of a network.
+const noKnownRelay = "none"
+
 func (c *relayCommands) newInitCommand() *cobra.Command {
 	var domain, email, certificateFile, keyFile, knownRelay string
 	command := &cobra.Command{
-		Use:   "init --domain DOMAIN",
+		Use:   "init --domain DOMAIN --known-relay RELAY",
 		Short: "Write the configuration and the keys, and print the DNS records",
 		Example: `  vostok relay init --dir /var/lib/vostok --domain chat.example.org --known-relay other.example.net
-  vostok relay init --domain chat.example.org --certificate fullchain.pem --key privkey.pem`,
+  vostok relay init --domain chat.example.org --known-relay none --certificate fullchain.pem --key privkey.pem`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if domain == "" {
@@ -46,13 +49,12 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 			if err := errors.Join(certificateErr, keyErr); err != nil {
 				return err
 			}
-			if knownRelay == "" {
-				knownRelay = c.askForKnownRelay()
+			knownRelays, err := c.selectKnownRelays(knownRelay)
+			if err != nil {
+				return addUsageHint(command, err)
 			}
 			config, err := server.Init(c.directory, server.InitOptions{Domain: domain, Configure: func(config *server.Config) {
-				if knownRelay != "" {
-					config.Records.SuggestedRelays = []string{knownRelay}
-				}
+				config.Records.SuggestedRelays = append(config.Records.SuggestedRelays, knownRelays...)
 				config.Monitoring.Listen = defaultMonitoringAddress
 				if certificateFile == "" {
 					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = server.LetsEncryptDirectory, email
@@ -68,21 +70,36 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&domain, "domain", "", "mail `DOMAIN` of the relay")
-	flags.StringVar(&knownRelay, "known-relay", "", "any other Vostok `RELAY`, from which this one learns where its users can keep their records")
+	flags.StringVar(&knownRelay, "known-relay", "", "any other Vostok `RELAY`, from which this one learns where its users can keep their records, or "+noKnownRelay)
 	flags.StringVar(&email, "email", "", "contact `ADDRESS` for Let's Encrypt")
 	flags.StringVar(&certificateFile, "certificate", "", "PEM `FILE` with the certificate chain, instead of Let's Encrypt")
 	flags.StringVar(&keyFile, "key", "", "PEM `FILE` with the key of --certificate")
 	return command
 }
 
-// askForKnownRelay returns an empty string unless an operator at a terminal names a relay.
-func (c *relayCommands) askForKnownRelay() string {
-	if input, isFile := c.app.stdin.(*os.File); c.app.jsonOutput || !isFile || !term.IsTerminal(int(input.Fd())) {
-		return ""
+// selectKnownRelays returns the relay that flagValue or the operator at a terminal names. A
+// relay without one has no record relays for its users, so that needs an explicit choice.
+// On a local network, every relay knows all others.
+func (c *relayCommands) selectKnownRelays(flagValue string) ([]string, error) {
+	input, isFile := c.app.stdin.(*os.File)
+	isNeeded := flagValue == "" && c.app.networkFile == ""
+	if isNeeded && !c.app.jsonOutput && isFile && term.IsTerminal(int(input.Fd())) {
+		fmt.Fprintf(c.app.stderr, "Name any other Vostok relay, so that your users can find each other if yours dies (or %q): ", noKnownRelay)
+		answer, _ := bufio.NewReader(input).ReadString('\n') // An empty answer is refused below.
+		flagValue = strings.TrimSpace(answer)
 	}
-	fmt.Fprint(c.app.stderr, "Name any other Vostok relay, so that your users can find each other if yours dies (Enter for none): ")
-	answer, _ := bufio.NewReader(c.app.stdin).ReadString('\n') // The end of the input means none.
-	return strings.TrimSpace(answer)
+	switch {
+	case flagValue == "" && isNeeded:
+		return nil, fmt.Errorf("missing flag --known-relay: name any other Vostok relay, so that your users can find each other "+
+			"if yours dies, or %q if yours is the first", noKnownRelay)
+	case flagValue == "" || strings.EqualFold(flagValue, noKnownRelay):
+		return nil, nil
+	}
+	domain, err := address.ParseRelay(flagValue)
+	if err != nil {
+		return nil, fmt.Errorf("--known-relay: %w", err)
+	}
+	return []string{domain}, nil
 }
 
 // checkCertificate verifies that the two files are a key pair for the relay that

@@ -13,7 +13,7 @@ import (
 func listenForSimulatedDevices(config server.ListenConfig) (listeners map[network.Service]net.Listener, err error) {
 	listeners = map[network.Service]net.Listener{}
 	for service, address := range map[network.Service]string{network.Submission: config.Submission, network.IMAP: config.IMAP, network.HTTPS: config.HTTPS} {
-		if listeners[service], err = clientaddress.Listen(address); err != nil {
+		if listeners[service], err = clientaddress.Listen(address, service); err != nil {
 			return nil, err
 		}
 	}

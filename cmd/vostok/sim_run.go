@@ -77,6 +77,7 @@ func newSimRunCommand(app *application) *cobra.Command {
 	flags.StringVar(&options.CPUProfileDirectory, "cpu-profiles", "", "write the CPU profiles of relays and clients to `DIR`")
 	flags.StringVar(&parsed.hostsFile, "hosts", "", "`FILE` that lists the hosts of the run, one HOST or HOST:PORT per line")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "position `N` of this host in --hosts, from 0")
+	flags.BoolVar(&options.IsResumed, "resume", false, "restart the relays in --dir after a power loss, and rejoin the run")
 	flags.StringVar(&parsed.startAt, "start-at", "", "start the schedule no earlier than `TIME`, such as 2030-01-31T12:00:00Z")
 	return command
 }

@@ -87,30 +87,18 @@ func suggestLeaving(notice client.ShutdownNotice, notices []client.ShutdownNotic
 	return "run 'vostok move RELAY'"
 }
 
-// addressWatcher warns when the profile adopts a relay list that this process has not saved.
+// addressWatcher warns when the profile adopts a relay list from another device.
 type addressWatcher struct {
 	app     *application
 	onEvent func(client.Event)
-
-	device    *client.Client
-	addresses []client.Address
-}
-
-func (w *addressWatcher) start(device *client.Client) {
-	w.device = device
-	w.addresses, _ = device.ListAddresses() // The command reports a profile that cannot be read.
+	device  *client.Client
 }
 
 func (w *addressWatcher) handleEvent(event client.Event) {
-	switch event := event.(type) {
-	case client.ChangeSaved:
-		w.addresses = event.Addresses
-	case client.AnnouncementChanged:
-		if addresses, err := w.device.ListAddresses(); err == nil && !slices.Equal(addresses, w.addresses) {
-			w.addresses = addresses
-			w.app.printWarning("your addresses were changed elsewhere, to " + address.Join(addresses, ", ") +
-				"; if you did not do that, someone else has your key")
-		}
+	if changed, isChange := event.(client.AnnouncementChanged); isChange && changed.IsFromOtherDevice {
+		addresses, _ := w.device.ListAddresses() // The command reports a profile that cannot be read.
+		w.app.printWarning("your addresses were changed elsewhere, to " + address.Join(addresses, ", ") +
+			"; if you did not do that, someone else has your key")
 	}
 	if w.onEvent != nil {
 		w.onEvent(event)

@@ -273,13 +273,6 @@ func FormatReceiptID(id ID, version uint32, isComplete bool, domain string) stri
 	return fmt.Sprintf("%s%s.%d%s@%s", receiptPrefix, id, version, suffix, domain)
 }
 
-// IsCompleteReceipt returns the isComplete of a Message-ID that
-// [ParseReceiptID] accepts.
-func IsCompleteReceipt(messageID string) bool {
-	local, _, _ := strings.Cut(messageID, "@")
-	return strings.HasSuffix(local, receiptCompleteSuffix)
-}
-
 // ParseReceiptID reverses [FormatReceiptID]. It accepts angle brackets, and
 // returns ok = false for any other Message-ID.
 func ParseReceiptID(messageID string) (id ID, version uint32, ok bool) {

@@ -133,6 +133,9 @@ func (r AccountRequest) Validate() error {
 type DeviceRequest struct {
 	DeviceCursor
 	AccountRequest
+	// IsDeferrable lets the relay reply before its commit, so that the request needs no fsync of
+	// its own. Only a device that is linked already may set it: a loss then only keeps mail longer.
+	IsDeferrable bool `json:"is_deferrable,omitempty"`
 }
 
 // DeviceCursor states that a device has stored every message up to UID. The zero

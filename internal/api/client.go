@@ -49,7 +49,11 @@ func (c *Client) CreateAccount(ctx context.Context, login Credentials, devices .
 // PutDevice links a device to the mailbox and acknowledges mail up to cursor.
 // It links siblings first.
 func (c *Client) PutDevice(ctx context.Context, login Credentials, device ID, cursor DeviceCursor, siblings ...ID) error {
-	body := DeviceRequest{cursor, AccountRequest{Devices: siblings}}
+	return c.AcknowledgeMail(ctx, login, device, DeviceRequest{DeviceCursor: cursor, AccountRequest: AccountRequest{Devices: siblings}})
+}
+
+// AcknowledgeMail is PutDevice with every field of the request.
+func (c *Client) AcknowledgeMail(ctx context.Context, login Credentials, device ID, body DeviceRequest) error {
 	return c.send(ctx, newRequest(login, http.MethodPut, PathDevices+string(device), body), nil)
 }
 

@@ -46,6 +46,8 @@ type RecordOperation struct {
 	// IfSequence makes Write a compare-and-swap: it must be the stored sequence
 	// number, or 0 if the relay has no record.
 	IfSequence *uint64 `json:"if_sequence,omitempty"`
+	// KnownSequence lets a read omit a record whose sequence number is not greater.
+	KnownSequence uint64 `json:"known_sequence,omitempty"`
 	// MustNotGrow and IsFromNewAccount are set by the relay that vouches for a write.
 	// The first admits it only if it replaces a record that is at least as large.
 	MustNotGrow      bool `json:"must_not_grow,omitempty"`
@@ -74,7 +76,8 @@ type RecordResult struct {
 	Error *Error `json:"error,omitempty"`
 	// ReplacedBytes is the charged size of the record that a write replaced.
 	ReplacedBytes int `json:"replaced_bytes,omitempty"`
-	// Unchanged is true, and Record is omitted, if a wait ended without a change.
+	// Unchanged is true, and Record is omitted, if a wait ended without a change, or
+	// if the stored sequence number is the KnownSequence of a read.
 	Unchanged bool `json:"unchanged,omitempty"`
 }
 

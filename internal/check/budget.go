@@ -3,24 +3,31 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/sim/history"
 )
 
-// The causes of an exempt second set or repeat. They are the limits in docs/protocol.md.
+// The causes of an exempt second set or repeat. Each is a limit in docs/protocol.md.
 const (
-	// A relay of the mover, of the contact or of the mover's records lost data, or a device of the mover did.
-	causeDataLost = "data_lost"
-	// A relay of the mover was down or cut off from the contact's for more than toleratedOutage.
+	// A holder lost its uploads or its record of deliveries.
+	causeHolderLostData = "holder_lost_data"
+	// A record relay lost claims and reports.
+	causeRecordRelayLostData = "record_relay_lost_data"
+	// A holder could not report, or could not deliver the newer version, for over toleratedOutage.
 	causeLongOutage = "holder_outage_over_3m"
-	// A relay of the mover reached fewer than two record relays for that long.
+	// A holder reached fewer than two record relays for that long, and may have forced its release.
 	causeRecordRelaysDown = "record_relays_outage_over_3m"
-	// The clock of a relay of the mover stepped, which can end a hold or a claim early.
+	// Second sets only: the clock of a holder stepped, which can end a hold early.
 	causeClockStep = "holder_clock_stepped"
-	// A device could hand its change to no relay for that long.
+	// Second sets only: a device could hand its change to no relay for toleratedOutage.
 	causePublishedLate = "change_published_late"
-	// The contact had several addresses, and their copies were forwarded to one.
-	causeMergedByForwarding = "merged_by_forwarding"
+	// Repeats only: a relay of the contact lost mail, which reopens all deliveries to it.
+	causeContactRelayLostData = "contact_relay_lost_data"
+	// Repeats only: a relay of the contact was unreachable for deathThreshold, which does the same.
+	causeContactRelayDead = "contact_relay_outage_over_10m"
+	// Repeats only: the holder got no reply for the first copy for over toleratedOutage.
+	causeReplyLost = "reply_lost_for_over_3m"
 )
 
 // checkReceivedUpdates judges the updates that recipient got from one mover.
@@ -54,7 +61,7 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 	if versionCount <= mover.burstCount {
 		return
 	}
-	if exemption := c.findRepeatCause(mover, recipient, updates); exemption != "" {
+	if exemption := c.findSecondSetCause(mover, recipient, updates); exemption != "" {
 		c.summary.SecondSets[exemption]++
 	} else {
 		c.reportViolation(&c.summary.Promises.Budget, "%v got %d versions from %v, who made %d bursts of changes", recipient, versionCount, mover, mover.burstCount)
@@ -72,12 +79,12 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 			copyCount = 1
 			continue
 		}
-		c.summary.Counters[CounterRepeatedCopies]++
-		exemption := c.findRepeatCause(mover, recipient, copies)
-		if copyCount++; exemption == "" && len(recipient.lists) > 1 && recipient.hasHadAddresses(copyCount) {
-			exemption = causeMergedByForwarding
+		if copyCount++; copyCount <= recipient.countMergedAddresses(current.mailbox) {
+			c.summary.Counters[CounterMergedCopies]++
+			continue
 		}
-		if exemption != "" {
+		c.summary.Counters[CounterRepeatedCopies]++
+		if exemption := c.findRepeatCause(mover, recipient, copies); exemption != "" {
 			c.summary.Exemptions["repeat_"+exemption]++
 			continue
 		}
@@ -87,56 +94,182 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 	c.summary.Counters[CounterSecondPayloads] += int64(max(len(removeDuplicates(payloads))-1, 0))
 }
 
-// hasHadAddresses reports whether one of the user's lists has at least count addresses.
-func (u *user) hasHadAddresses(count int) bool {
-	return slices.ContainsFunc(u.lists, func(list *ownList) bool { return len(list.mailboxes) >= count })
+// countMergedAddresses returns how many addresses of one list can deliver to mailbox:
+// itself, and those that were removed while or before it was current. Each gets a slice.
+func (u *user) countMergedAddresses(mailbox uint64) (maxCount int) {
+	for index, list := range u.lists {
+		count := 0
+		for _, source := range list.mailboxes {
+			if source == mailbox || slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
+				return slices.Contains(later.mailboxes, mailbox) && !slices.Contains(later.mailboxes, source)
+			}) {
+				count++
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
 }
 
-// findRepeatCause returns the limit that the history shows between the save of the
-// first of updates and the arrival of the last, or "".
-func (c *Checker) findRepeatCause(mover, recipient *user, updates []update) string {
-	period := interval{start: max(mover.findList(updates[0].version).at, 0)}
-	// Only an outage since shortly before the first arrival can have hidden it from a holder.
-	firstArrival := forever
+// surplus describes more copies or versions than a contact is owed.
+type surplus struct {
+	*Checker
+	mover, recipient *user
+	holders          []relay
+	// period lasts from the save of the first update to the arrival of the last, and the
+	// first copy arrived in firstArrival.
+	period, firstArrival interval
+}
+
+func (c *Checker) newSurplus(mover, recipient *user, updates []update) surplus {
+	s := surplus{Checker: c, mover: mover, recipient: recipient, firstArrival: interval{forever, forever}}
+	s.period.start = max(mover.findList(updates[0].version).earliest, 0)
 	for _, current := range updates {
-		firstArrival = min(firstArrival, cmp.Or(current.arrival, period.start))
-		period.end = max(period.end, cmp.Or(current.arrival, current.fetched)+arrivalPrecision)
+		latest := cmp.Or(current.arrival, current.fetched) + arrivalPrecision
+		s.firstArrival = interval{min(s.firstArrival.start, cmp.Or(current.arrival, s.period.start)), min(s.firstArrival.end, latest)}
+		s.period.end = max(s.period.end, latest)
 	}
-	holders := c.listHolders(mover, period)
-	involved := slices.Concat(holders, recipient.relays, mover.recordRelays)
-	if c.faults.hasAnyLoss(involved, period) || c.hasLostRelay(involved) ||
-		slices.ContainsFunc(mover.devices, func(current *device) bool {
-			return slices.ContainsFunc(current.losses, func(loss dataLoss) bool { return period.start < loss.end && loss.end <= period.end })
-		}) {
-		return causeDataLost
+	if len(recipient.lists) > 1 && (c.faults.hasAnyLoss(recipient.relays, interval{s.period.start, forever}) || recipient.hasRetiredMailbox(interval{0, c.end})) {
+		s.firstArrival.start = s.period.start // Only its forwarded copy may have been read.
 	}
-	isLong := func(outages intervals) bool {
-		return slices.ContainsFunc(outages.merge(), func(outage interval) bool {
-			return outage.end-outage.start > toleratedOutage && outage.start <= period.end && max(period.start, firstArrival-toleratedOutage) < outage.end &&
-				(outage.end != forever || outage.start > period.start)
+	s.holders = slices.DeleteFunc(slices.Clone(c.listHolders(mover, s.period)), func(holder relay) bool {
+		return c.faults.get(holder).outages.cover(interval{s.period.start, forever})
+	})
+	return s
+}
+
+// hasLongOutage ignores the outages that ended well before the first arrival, which
+// cannot have hidden it from a holder.
+func (s surplus) hasLongOutage(outages intervals) bool {
+	return slices.ContainsFunc(outages.merge(), func(outage interval) bool {
+		return outage.end-outage.start > toleratedOutage && outage.start <= s.period.end && max(s.period.start, s.firstArrival.start-toleratedOutage) < outage.end
+	})
+}
+
+// hasRollback reports whether one of targets came back without some of its data.
+func (s surplus) hasRollback(targets []relay) bool {
+	return slices.ContainsFunc(targets, func(target relay) bool {
+		return slices.ContainsFunc(s.faults.get(target).losses, func(loss dataLoss) bool {
+			return !loss.isPermanent && s.period.start < loss.end && loss.end <= s.period.end
 		})
+	})
+}
+
+// findLeaseCause returns the limit that lets two holders send to one contact, or "".
+func (s surplus) findLeaseCause() string {
+	switch {
+	case s.hasRollback(s.holders) || s.hasLostRelay(s.holders):
+		return causeHolderLostData
+	case s.hasRollback(s.mover.recordRelays) || s.hasLostRelay(s.mover.recordRelays):
+		return causeRecordRelayLostData
 	}
-	for _, holder := range holders {
-		if c.faults.get(holder).outages.cover(interval{period.start, forever}) {
-			continue
-		}
-		if isLong(c.faults.jumps) || slices.ContainsFunc(recipient.relays, func(target relay) bool { return isLong(c.faults.listLinkOutages(holder, target)) }) {
+	for _, holder := range s.holders {
+		if faults := s.faults.get(holder); s.hasLongOutage(slices.Concat(faults.outages, faults.outboundOutages)) {
 			return causeLongOutage
 		}
-		if slices.ContainsFunc(c.faults.get(holder).clockSteps, intervals{period}.contain) {
-			return causeClockStep
-		}
-		if isLong(c.listRecordOutages(mover, holder)) {
+		if s.hasLongOutage(s.listRecordOutages(s.mover, holder)) {
 			return causeRecordRelaysDown
 		}
 	}
-	for _, list := range mover.lists[1:] {
-		handover := interval{list.at, list.at + toleratedOutage}
-		if list.call.end > handover.end && period.start <= list.at && list.at <= period.end && !c.isConnectedThroughout(list.origin, list.relays, handover) {
-			return causePublishedLate
+	return ""
+}
+
+// findRepeatCause returns the limit under which one mailbox may have copies, or "".
+func (c *Checker) findRepeatCause(mover, recipient *user, copies []update) string {
+	s := c.newSurplus(mover, recipient, copies)
+	if cause := s.findLeaseCause(); cause != "" {
+		return cause
+	}
+	if s.hasRollback(recipient.relays) || c.hasLostRelay(recipient.relays) {
+		return causeContactRelayLostData
+	}
+	for _, holder := range s.holders {
+		for _, target := range recipient.relays {
+			for _, outage := range c.faults.listLinkOutages(holder, target).merge() {
+				switch {
+				case outage.end < s.firstArrival.start-arrivalPrecision:
+				case outage.end == forever && (outage.start < s.period.start || c.hasLeftBeforeShutdown(recipient, target, outage.start)):
+				case min(outage.end, s.period.end)-outage.start >= deathThreshold:
+					return causeContactRelayDead
+				case outage.start <= s.firstArrival.end && min(outage.end, s.period.end)-outage.start > toleratedOutage:
+					return causeReplyLost
+				}
+			}
 		}
 	}
 	return ""
+}
+
+// hasLeftBeforeShutdown reports whether target closed cleanly at closedAt, with time to
+// tell its peers that it had forwarded the mail of owner. That reopens nothing.
+func (c *Checker) hasLeftBeforeShutdown(owner *user, target relay, closedAt time.Duration) bool {
+	return c.faults.get(target).isClosedCleanly && !slices.Contains(owner.findPublishedList(closedAt-deathThreshold).relays, target)
+}
+
+// findSecondSetCause returns the limit under which one burst may cost two of updates, or "".
+func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) string {
+	s := c.newSurplus(mover, recipient, updates)
+	if cause := s.findLeaseCause(); cause != "" {
+		return cause
+	}
+	for _, holder := range s.holders {
+		faults := c.faults.get(holder)
+		if slices.ContainsFunc(recipient.relays, func(target relay) bool { return s.hasLongOutage(faults.partitions[target]) }) {
+			return causeLongOutage
+		}
+		if slices.ContainsFunc(faults.clockSteps, intervals{s.period}.contain) {
+			return causeClockStep
+		}
+	}
+	for _, list := range mover.lists[1:] {
+		handover := interval{list.earliest, list.earliest + toleratedOutage}
+		isInBurst := s.period.start-c.options.BurstWindow <= list.earliest && list.earliest <= s.period.end
+		if list.call.end > handover.end && isInBurst && !c.isConnectedThroughout(list.origin, list.relays, handover) {
+			return causePublishedLate
+		}
+	}
+	// A replaced record relay raises the version, so a repeat of the list can have another one.
+	lists := map[*ownList]bool{}
+	for _, current := range updates {
+		lists[mover.findList(current.version)] = true
+	}
+	if len(lists) <= mover.burstCount {
+		return c.findRepeatCause(mover, recipient, updates)
+	}
+	return ""
+}
+
+// checkChunks requires that each recorded upload has the mover's original contacts in
+// the least number of groups. Later contacts and addresses may have groups of their own.
+func (c *Checker) checkChunks(mover *user) {
+	isSplit := false
+	for _, recipients := range mover.uploads {
+		isSplit = isSplit || slices.ContainsFunc(recipients, func(listed listedRecipient) bool { return listed.chunk > 0 })
+	}
+	if c.summary.Promises.Budget.Checked += int64(len(mover.uploads)); !isSplit {
+		return
+	}
+	contactCount, isOriginal := 0, map[uint64]bool{}
+	for _, contact := range c.plan.ListContacts(mover.index) {
+		eligibility, since := c.plan.GetEligibility(mover.index, contact)
+		if eligibility != Ineligible {
+			contactCount++
+		}
+		for _, initial := range c.plan.GetInitialAddresses(contact) {
+			isOriginal[history.Digest(initial)] = eligibility == Eligible && since <= 0
+		}
+	}
+	for _, recipients := range mover.uploads {
+		chunks := map[uint32]bool{}
+		for _, listed := range recipients {
+			if isOriginal[listed.address] {
+				chunks[listed.chunk] = true
+			}
+		}
+		if len(chunks) > (contactCount+chunkSize-1)/chunkSize {
+			c.reportViolation(&c.summary.Promises.Budget, "an upload of %v has %d messages for %d contacts", mover, len(chunks), contactCount)
+		}
+	}
 }
 
 // listHolders returns the relays that can have had an upload of mover in period: those of
@@ -145,7 +278,7 @@ func (c *Checker) findRepeatCause(mover, recipient *user, updates []update) stri
 func (c *Checker) listHolders(mover *user, period interval) (holders []relay) {
 	period.start -= c.options.Hold
 	for _, list := range mover.lists[1:] {
-		if period.start <= list.at && list.at <= period.end {
+		if period.start <= list.at && list.earliest <= period.end {
 			holders = append(holders, list.relays...)
 		}
 	}

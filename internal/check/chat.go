@@ -138,8 +138,13 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 		if found != nil && found.scheduled != 0 {
 			period.start = found.scheduled
 		}
-		if current.online.cover(interval{period.start, min(stored, c.end)}) && (stored != forever || result.isViolated) &&
-			path.addLatency(&c.summary.ChatLatency, &c.summary.HealthyChat, &c.summary.FaultyChat, period) &&
+		if !current.online.cover(interval{period.start, min(stored, c.end)}) || stored == forever && !result.isViolated {
+			continue
+		}
+		if c.hasLeftDeadRelay(path.sender, period.start) && c.hasLeftDeadRelay(path.recipient, period.start) {
+			c.summary.MoverChat.AddInterval(period.start, period.end)
+		}
+		if path.addLatency(&c.summary.ChatLatency, &c.summary.HealthyChat, &c.summary.FaultyChat, period) &&
 			c.options.PeakStart <= period.start && period.start <= c.options.PeakEnd {
 			c.summary.HealthyPeakChat.AddInterval(period.start, period.end)
 		}
@@ -151,6 +156,12 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 	if c.summary.Promises.Drain.Checked++; total.exemption != "" && !total.isViolated {
 		c.summary.Exemptions["chat_"+total.exemption]++
 	}
+}
+
+// hasLeftDeadRelay reports whether, at the given time, all initial relays of owner are
+// permanently removed and a change is saved.
+func (c *Checker) hasLeftDeadRelay(owner *user, at time.Duration) bool {
+	return len(owner.lists) > 1 && owner.lists[1].at <= at && len(c.listRemaining(owner.lists[0].relays, at)) == 0
 }
 
 // checkStoredChat finds duplicates. A device rightly stores a message again that it lost in a restore.
@@ -173,6 +184,7 @@ func (c *Checker) checkStoredChat(recipient *user) {
 // fetchedMail is encrypted mail, other than an update, in a mailbox of a mover.
 type fetchedMail struct {
 	message, sender, mailbox uint64
+	at                       time.Duration
 	isAudited                bool
 }
 
@@ -189,9 +201,16 @@ func (c *Checker) checkForwarding(owner *user) {
 		return slices.ContainsFunc(owner.lists, func(list *ownList) bool { return slices.Contains(list.mailboxes, entry.sender) })
 	})
 	for _, entry := range owner.updates {
-		mail = append(mail, fetchedMail{message: uint64(entry.mover)<<32 | uint64(entry.version), mailbox: entry.mailbox, isAudited: entry.flags&history.Audited != 0})
+		mail = append(mail, fetchedMail{message: uint64(entry.mover)<<32 | uint64(entry.version), mailbox: entry.mailbox, at: entry.fetched, isAudited: entry.flags&history.Audited != 0})
 	}
 	isForwarded, isFetched := map[uint64]bool{}, map[uint64]bool{}
+	auditEnd := -forever
+	for _, entry := range mail {
+		if entry.isAudited {
+			auditEnd = max(auditEnd, entry.at)
+		}
+	}
+	mail = slices.DeleteFunc(mail, func(entry fetchedMail) bool { return c.options.HasFinalPhase && entry.at > auditEnd })
 	for _, entry := range mail {
 		isForwarded[entry.message] = isForwarded[entry.message] || slices.Contains(final.mailboxes, entry.mailbox)
 		isFetched[entry.message] = isFetched[entry.message] || !entry.isAudited

@@ -32,6 +32,10 @@ const (
 	sessionTimeout = 10 * time.Minute
 	// toleratedOutage is the longest outage of a holder that must cause no repeat.
 	toleratedOutage = 3 * time.Minute
+	// deathThreshold is the outage after which a relay may be taken for dead.
+	deathThreshold = 10 * time.Minute
+	// chunkSize is the number of contacts that share one message of a set.
+	chunkSize = 200
 )
 
 // Eligibility says whether a contact gets the updates of a mover.
@@ -86,6 +90,8 @@ type Options struct {
 	// real time. It is added to the deadline of a delivery if a fault hit one of its
 	// relays, record relays or devices.
 	TimeoutSkew time.Duration
+	// HasFinalPhase says that devices run again after the audit of the mailboxes.
+	HasFinalPhase bool
 	// PeakStart and PeakEnd delimit the messages of Summary.HealthyPeakChat.
 	PeakStart, PeakEnd time.Duration
 	// Origin is subtracted from the times in the descriptions of violations.
@@ -103,7 +109,7 @@ type Checker struct {
 	summary *Summary
 	users   map[uint32]*user
 	faults  faultIndex
-	// end is the time of the first event of the audit.
+	// end is the time of the first event of the last audit.
 	end time.Duration
 	// isUserLost and lostRelays describe the hosts whose events are missing.
 	isUserLost func(user uint32) bool
@@ -126,7 +132,7 @@ func New(plan Plan, options Options) *Checker {
 // Add takes one event of a local user, or of a fault on this host. The events that a
 // running device records must arrive in their order; all others may arrive in any order.
 func (c *Checker) Add(event history.Event) {
-	if event.Kind == history.AccountAudited || event.Flags&history.Audited != 0 {
+	if event.Kind == history.AccountAudited || event.Flags&history.Audited != 0 && !c.options.HasFinalPhase {
 		c.end = min(c.end, event.At)
 	}
 	if event.Kind == history.FaultFired && event.Flags&history.Effective != 0 {
@@ -154,7 +160,7 @@ func (c *Checker) Import(event history.Event) {
 		c.addUpdate(event)
 	case history.MailFetched:
 		owner := c.getUser(event.User)
-		owner.mail = append(owner.mail, fetchedMail{event.Message, event.List, event.Mailbox, event.Flags&history.Audited != 0})
+		owner.mail = append(owner.mail, fetchedMail{event.Message, event.List, event.Mailbox, event.At, event.Flags&history.Audited != 0})
 	case history.ContactUpdated, history.ContactAudited:
 		c.addContact(event)
 	case history.ChatSent, history.ChatSubmitted, history.ChatStored, history.ChatAudited:
@@ -203,6 +209,7 @@ func (c *Checker) Finish() *Summary {
 		c.checkForwarding(current)
 		c.checkOwnLists(current)
 		c.checkStatus(current)
+		c.checkChunks(current)
 		c.checkShuffle(current)
 	}
 	return c.summary

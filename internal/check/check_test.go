@@ -71,6 +71,12 @@ func TestBudgetAndRepeats(t *testing.T) {
 		return append(changeList(at, alice, movedList, movedVersion+1, "alice@m.test"), deliverUpdate(at+12*time.Minute, movedVersion+1, 2))
 	}
 	repeat := deliverUpdate(20*time.Minute, movedVersion, 2)
+	recordRelays := history.Event{Kind: history.RecordRelaysSeen, User: alice, Text: "x.test,y.test,z.test"}
+	releaseNow := events{describeList(history.ChangeRequested, 10*time.Minute, alice, movedVersion+1, "alice@m.test"), {Kind: history.ChangeOmitted, User: alice}}
+	releaseNow[0].Flags = history.Immediate
+	listRecipient := func(address string, chunk uint32) history.Event {
+		return history.Event{Kind: history.RecipientListed, User: alice, List: history.Digest(address), Count: chunk}
+	}
 	runCases(t, append(moveAlice(), deliverUpdate(13*time.Minute, movedVersion, 1)), []testCase{
 		{"two bursts", second(12 * time.Minute), ""},
 		{"two sets in a burst", second(9 * time.Minute), "budget"},
@@ -86,8 +92,40 @@ func TestBudgetAndRepeats(t *testing.T) {
 		{"stored twice", events{repeat}, "no_repeats"},
 		{"stored twice with an unrelated loss", events{repeat, removeRelay("c.test", 15*time.Minute)}, "no_repeats"},
 		{"stored twice with a later loss", events{repeat, removeRelay("n.test", time.Hour)}, "no_repeats"},
-		{"stored twice after a loss", events{repeat, failRelay("n.test", 0, 15*time.Minute, history.LosesData)}, "repeat_" + causeDataLost},
+		{"stored twice after a loss", events{repeat, failRelay("n.test", 0, 15*time.Minute, history.LosesData)}, "repeat_" + causeHolderLostData},
+		{"stored twice after the contact's relay lost data", events{repeat, failRelay("b.test", 14*time.Minute, 15*time.Minute, history.LosesData)}, "repeat_" + causeContactRelayLostData},
+		{"two sets after the contact's relay lost data", append(second(9*time.Minute), failRelay("b.test", 14*time.Minute, 15*time.Minute, history.LosesData)), "budget"},
+		{"two sets after an outage of the contact's relay", append(second(9*time.Minute), failRelay("b.test", 12*time.Minute, 19*time.Minute, history.Outage)), "budget"},
+		{"stored twice after a lost reply", events{repeat, failRelay("b.test", 13*time.Minute, 19*time.Minute, history.Outage)}, "repeat_" + causeReplyLost},
+		{"stored twice after a later outage of the contact's relay", events{repeat, failRelay("b.test", 14*time.Minute, 19*time.Minute, history.Outage)}, "no_repeats"},
+		{"stored twice after its presumed death", events{deliverUpdate(30*time.Minute, movedVersion, 2), failRelay("b.test", 14*time.Minute, 29*time.Minute, history.Outage)}, "repeat_" + causeContactRelayDead},
+		{"stored twice after a clock step", events{repeat, failRelay("n.test", 2*time.Minute, 3*time.Minute, history.StepsClock)}, "no_repeats"},
+		{"stored twice after a restore of the device", events{repeat, {Kind: history.DeviceRestored, At: 15 * time.Minute, User: alice}}, "no_repeats"},
+		{"stored twice with one dead record relay", events{repeat, recordRelays, removeRelay("x.test", 5*time.Minute)}, "no_repeats"},
+		{"stored twice with two", events{repeat, recordRelays, removeRelay("x.test", 0), removeRelay("y.test", 0)}, "repeat_" + causeRecordRelaysDown},
+		{"two sets after a release that changed nothing", append(second(9*time.Minute), releaseNow...), ""},
+		{"one message for one contact", events{listRecipient(initialAddresses[bob], 0), listRecipient("late@c.test", 1)}, ""},
+		{"two messages for one contact", events{listRecipient(initialAddresses[bob], 0), listRecipient(initialAddresses[bob], 1)}, "budget"},
 	})
+}
+
+func TestEachAddressOfAContactGetsOneSlice(t *testing.T) {
+	deliver := func(uid uint32) history.Event {
+		event := deliverUpdate(13*time.Minute, movedVersion, uid)
+		event.Mailbox = history.Digest("bob@d.test")
+		return event
+	}
+	const both = "bob@d.test,bob@b.test"
+	runCases(t, slices.Concat(moveAlice(), changeList(0, bob, initialAddresses[bob], 2, both), events{deliver(1), deliver(2)}), []testCase{
+		{"nothing is forwarded", nil, "no_repeats"},
+		{"one address is forwarded", changeList(5*time.Minute, bob, both, 3, "bob@d.test"), ""},
+		{"a third copy", append(changeList(5*time.Minute, bob, both, 3, "bob@d.test"), deliver(3)), "no_repeats"},
+	})
+}
+
+func TestStatusAboutAContactWhoMoved(t *testing.T) {
+	status := history.Event{Kind: history.StatusReported, At: 5 * time.Minute, User: alice, Version: movedVersion, Count: 1}
+	requireVerdict(t, judgeEvents(slices.Concat(moveAlice(), changeList(0, bob, initialAddresses[bob], 2, "bob@d.test"), events{deliverUpdate(13*time.Minute, movedVersion, 1), status})), "status")
 }
 
 func TestRegressionPrivacyAndStatus(t *testing.T) {

@@ -134,10 +134,12 @@ func (c *Checker) countReachable(reporter *device, report history.Event) (count 
 			applied, _ := current.contacts[owner.index].findApplication(owed.version)
 			arrival = min(arrival, applied)
 		}
-		// The history lacks a copy that a lost disk had, that no device was left to fetch, or that
-		// was forwarded from a mailbox which nobody read.
-		isUnobserved := c.faults.hasAnyLoss(contact.relays, interval{owed.at, forever}) || len(contact.lists) > 1 && arrival != forever ||
-			contact.hasLostAllDevices()
+		// The history lacks a copy that a lost disk had, that no device was left to fetch, or
+		// whose mailbox was retired before anyone read it.
+		isUnobserved := contact.hasLostAllDevices() || arrival != forever && contact.hasRetiredMailbox(interval{-forever, contact.findFirstRead(owner.index, owed.version, arrival)}) ||
+			slices.ContainsFunc(contact.relays, func(own relay) bool {
+				return slices.ContainsFunc(c.faults.get(own).losses, func(loss dataLoss) bool { return loss.start <= report.At && owed.earliest < loss.end })
+			})
 		if eligibility != Ineligible && (arrival <= report.At+arrivalPrecision || !isExact || isUnobserved) {
 			count++
 		}

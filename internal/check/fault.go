@@ -25,6 +25,8 @@ type relayFaults struct {
 	clockSteps               []time.Duration
 	// nodeOutages has the faults of single nodes. Only two at once are an outage.
 	nodeOutages map[uint32]intervals
+	// isClosedCleanly means that the permanent outage is a planned shutdown.
+	isClosedCleanly bool
 }
 
 type faultIndex struct {
@@ -57,6 +59,7 @@ func (c *Checker) addFault(event history.Event) {
 		c.faults.jumps = append(c.faults.jumps, period)
 	case flags&history.Permanent != 0:
 		target := c.faults.edit(event.Mailbox)
+		target.isClosedCleanly = event.Text == "close"
 		target.outages = append(target.outages, interval{event.Reference, forever})
 		target.losses = append(target.losses, dataLoss{interval{-forever, event.Reference}, true})
 	case flags&history.LosesData != 0:

@@ -151,6 +151,11 @@ func (d *delivery) computeArrivalDeadline(horizon time.Duration) deadline {
 	}
 	for _, current := range d.sources {
 		bounds = append(current.device.appendBounds(bounds), current.period.start)
+		if stored := current.device.contacts[d.recipient.index]; stored != nil {
+			for _, list := range stored.applied {
+				bounds = append(bounds, list.at)
+			}
+		}
 	}
 	for _, list := range slices.Concat(d.sender.lists[1:], d.recipient.lists[1:]) {
 		bounds = append(bounds, list.at, list.published, list.at+drainDuration)
@@ -179,7 +184,12 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 			targets = append(targets, target)
 		}
 	}
-	if len(d.listRemaining(current.relays, at)) == 0 {
+	// A crash can hide that a list was published, although the sender has it.
+	knowsNewerDeadList := func(from source) bool {
+		known := d.findKnownList(from.device, at)
+		return known.version > current.version && len(d.listRemaining(known.relays, at)) == 0
+	}
+	if len(d.listRemaining(current.relays, at)) == 0 || slices.ContainsFunc(d.sources, knowsNewerDeadList) {
 		return causeRecipientGone
 	} else if len(targets) == 0 {
 		return causeRecipientDown

@@ -17,7 +17,7 @@ type update struct {
 	// arrival is 0 if unknown, and fetched is the time of the first read.
 	arrival, fetched time.Duration
 	uid              uint32
-	// flags has Audited if no device has read it.
+	// flags has Audited if the audit has read it before any device.
 	flags history.Flags
 }
 
@@ -60,7 +60,11 @@ func (u *user) sortUpdates() {
 			continue
 		}
 		last := &distinct[len(distinct)-1]
-		last.flags = (last.flags|next.flags)&^history.Audited | last.flags&next.flags
+		first := *last
+		if next.fetched < last.fetched {
+			first = next
+		}
+		last.flags = (last.flags|next.flags)&^history.Audited | first.flags&history.Audited
 		last.arrival, last.fetched = max(last.arrival, next.arrival), min(last.fetched, next.fetched)
 	}
 	u.updates = distinct
@@ -138,7 +142,7 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 		if list.published == forever || eligibleSince > list.at {
 			continue
 		}
-		held := holding{requested: list.at, acquired: list.published, known: d.findKnownList(list.origin, list.at)}
+		held := holding{requested: list.at, acquired: list.published, known: d.findKnownList(list.origin, list.earliest)}
 		if list.published == list.call.end {
 			held.acquired = max(list.at, list.published-requestTimeout)
 		}
@@ -204,7 +208,9 @@ func (c *Checker) checkReach(index uint32, recipient *user) {
 	}
 	pair := reachCheck{Checker: c, mover: mover, recipient: recipient, eligibleSince: since}
 	for _, owed := range mover.lists[1:] {
-		pair.checkChange(owed)
+		if since <= owed.at+drainDuration { // A change is not owed to a contact who is added after its drain.
+			pair.checkChange(owed)
+		}
 	}
 	pair.checkFinalLists()
 	switch {

@@ -24,7 +24,10 @@ const (
 	CounterAppliedByDevices = "final_lists_applied_by_devices"
 	// CounterAppliedAtUnknownTime counts changes that only the audit saw applied.
 	CounterAppliedAtUnknownTime = "changes_applied_at_unknown_time"
-	// CounterRepeatedCopies counts further copies of a version in one mailbox.
+	// CounterMergedCopies counts the slices for several addresses of a contact that
+	// drains have forwarded to one mailbox.
+	CounterMergedCopies = "update_copies_merged_by_forwarding"
+	// CounterRepeatedCopies counts all other further copies of a version in one mailbox.
 	CounterRepeatedCopies = "repeated_update_copies"
 	// CounterSecondPayloads counts further payloads of a version in any mailboxes of
 	// a contact. Each was sent by another holder, or uploaded again.
@@ -134,6 +137,8 @@ type Summary struct {
 	HealthyChat          Histogram `json:"healthy_chat"`
 	FaultyChat           Histogram `json:"faulty_chat"`
 	HealthyPeakChat      Histogram `json:"healthy_peak_chat"`
+	// MoverChat covers the messages between two users who had both left a dead relay.
+	MoverChat Histogram `json:"mover_chat"`
 
 	// RecipientOrder and ChunkMembership test uploads against the contacts' activity.
 	RecipientOrder  ChiSquared `json:"recipient_order"`
@@ -173,6 +178,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.HealthyChat.Merge(other.HealthyChat)
 	s.FaultyChat.Merge(other.FaultyChat)
 	s.HealthyPeakChat.Merge(other.HealthyPeakChat)
+	s.MoverChat.Merge(other.MoverChat)
 }
 
 func addCounts(total, counts map[string]int64) {

@@ -48,6 +48,8 @@ type ownList struct {
 	// mailboxes and relays are newest first.
 	mailboxes []uint64
 	relays    []relay
+	// earliest is the time of the request if a crash hid the save, and otherwise at.
+	earliest time.Duration
 	// origin had the list first. flags are those of its request.
 	origin *device
 	flags  history.Flags
@@ -58,7 +60,7 @@ type ownList struct {
 }
 
 func newOwnList(addresses []string) *ownList {
-	list := &ownList{signedList: signedList{at: -forever, digest: history.DigestList(addresses)}, published: -forever}
+	list := &ownList{signedList: signedList{at: -forever, digest: history.DigestList(addresses)}, earliest: -forever, published: -forever}
 	for _, address := range addresses {
 		_, domain, _ := strings.Cut(address, "@")
 		list.mailboxes, list.relays = append(list.mailboxes, history.Digest(address)), append(list.relays, history.Digest(domain))
@@ -247,8 +249,10 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 		}
 		list := newOwnList(strings.Split(event.Text, ","))
 		list.signedList, list.origin, list.call = makeSignedList(event), source, interval{forever, forever}
-		if request.Kind != 0 && event.Version > request.Version {
-			list.flags = request.Flags
+		if list.earliest = event.At; request.Kind != 0 && event.Version > request.Version {
+			if list.flags = request.Flags; event.Kind != history.ChangeSaved {
+				list.earliest = request.At
+			}
 			if event.Kind == history.AccountAudited {
 				list.at = request.At
 			}
@@ -261,7 +265,7 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 	return lists
 }
 
-// countBursts counts a change that is released at once as a burst of its own. A
+// countBursts counts a request to release at once as a burst of its own, even if it changes nothing. A
 // change was saved between its request and its event, so the result is the greater
 // of the counts for those two times. A call that a crash has interrupted counts too.
 func (c *Checker) countBursts(owner *user) (count int) {
@@ -275,7 +279,7 @@ func (c *Checker) countBursts(owner *user) (count int) {
 			next := slices.IndexFunc(later, func(other history.Event) bool {
 				return other.Kind == history.ChangeRequested || other.Kind == history.ChangeSaved || other.Kind == history.ChangeOmitted
 			})
-			if next >= 0 && later[next].Kind == history.ChangeOmitted {
+			if next >= 0 && later[next].Kind == history.ChangeOmitted && event.Flags&history.Immediate == 0 {
 				continue
 			}
 			end := event.At

@@ -2,61 +2,68 @@ package governor
 
 import (
 	"context"
+	"math"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
 
+// The headroom is the garbage that may accumulate between two collections. A collection
+// takes time in proportion to the memory that has pointers, so the sum of the costs of
+// time and of memory is least if the headroom is the square root of that memory times the
+// allocation rate (Kirisame, Shenoy and Panchekha, 2022). See journal/runtime.md.
 const (
 	defaultGCPercent = 100
-	// A heap beyond largeHeapBytes is mostly idle connections, which allocate
-	// little. Collecting it sooner costs little CPU; see journal/imap.md.
-	largeHeapBytes     = 192 << 20
-	largeHeapGCPercent = 40
-	// A heap beyond busyHeapBytes is busy if the process allocates as much as is live
-	// within busyWindow. Collecting that one sooner would take a sixth of the CPU
-	// time; see journal/large-relays.md.
-	busyHeapBytes     = 384 << 20
-	busyHeapGCPercent = 150
-	busyWindow        = 15 * time.Second
+	// headroomSeconds is the factor under the root.
+	headroomSeconds  = 100
+	minHeadroomBytes = 12 << 20
+	// The heap and the stacks exceed preferredHeapBytes only to keep a headroom of half
+	// the memory that has pointers, or of largeHeadroomBytes.
+	preferredHeapBytes, largeHeadroomBytes = 1150 << 20, 256 << 20
+	// Past smallHeadroomBytes, the headroom is at most maxScanRatio times the memory that
+	// has pointers. Collecting then costs little beside allocating.
+	smallHeadroomBytes, maxScanRatio = 128 << 20, 8
+	// rateWindow is the time constant of the average allocation rate.
+	rateWindow = 20 * time.Second
+	// minRuntimeHeapBytes is the least heap size to which the runtime applies a percentage.
+	minRuntimeHeapBytes = 4 << 20
 )
 
 // limitGarbage sets the collector's target after each collection.
 func limitGarbage(ctx context.Context) {
 	defer debug.SetGCPercent(defaultGCPercent)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	state := garbagePolicy{windowStart: time.Now()}
-	for current := defaultGCPercent; waitForSignal(ctx, notifyAfterCollection()); {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	state := garbagePolicy{sampledAt: time.Now()}
+	for current, isRunning := defaultGCPercent, true; isRunning; isRunning = waitForSignal(ctx, notifyAfterCollection()) {
 		metrics.Read(samples)
-		if next := state.chooseGCPercent(time.Now(), samples[0].Value.Uint64(), samples[1].Value.Uint64()); next != current {
+		liveBytes := float64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		// Most of a stack is not in use, and is resident all the same.
+		residentBytes := float64(samples[0].Value.Uint64() + samples[4].Value.Uint64())
+		headroomBytes := state.chooseHeadroom(time.Now(), residentBytes, float64(samples[2].Value.Uint64()), float64(samples[3].Value.Uint64()))
+		// A change stops the world, so a small one is not made.
+		if next := int(math.Ceil(100 * headroomBytes / max(liveBytes, minRuntimeHeapBytes))); next*10 < current*9 || next*10 > current*11 {
 			debug.SetGCPercent(next)
 			current = next
 		}
 	}
 }
 
-// garbagePolicy measures the allocation rate over windows of at least busyWindow.
+// garbagePolicy measures the allocation rate.
 type garbagePolicy struct {
-	windowStart time.Time
-	// windowStartBytes is the total allocation at windowStart.
-	windowStartBytes uint64
-	// busyWindowCount counts consecutive windows. One alone may be a burst of logins.
-	busyWindowCount int
+	sampledAt time.Time
+	// allocatedBytes is the total allocation at sampledAt.
+	allocatedBytes, bytesPerSecond float64
 }
 
-func (p *garbagePolicy) chooseGCPercent(now time.Time, liveBytes, allocatedBytes uint64) int {
-	if elapsed := now.Sub(p.windowStart); elapsed >= busyWindow {
-		bytesPerWindow := float64(allocatedBytes-p.windowStartBytes) * float64(busyWindow) / float64(elapsed)
-		if p.busyWindowCount++; bytesPerWindow < float64(liveBytes) {
-			p.busyWindowCount = 0
-		}
-		p.windowStart, p.windowStartBytes = now, allocatedBytes
+func (p *garbagePolicy) chooseHeadroom(now time.Time, residentBytes, scannedBytes, allocatedBytes float64) float64 {
+	if elapsed := now.Sub(p.sampledAt).Seconds(); elapsed > 0 {
+		p.bytesPerSecond += ((allocatedBytes-p.allocatedBytes)/elapsed - p.bytesPerSecond) * (1 - math.Exp(-elapsed/rateWindow.Seconds()))
+		p.sampledAt, p.allocatedBytes = now, allocatedBytes
 	}
-	switch {
-	case liveBytes > busyHeapBytes && p.busyWindowCount >= 2:
-		return busyHeapGCPercent
-	case liveBytes > largeHeapBytes:
-		return largeHeapGCPercent
-	}
-	return defaultGCPercent
+	limit := max(preferredHeapBytes-residentBytes, scannedBytes/2, largeHeadroomBytes)
+	limit = min(limit, max(maxScanRatio*scannedBytes, smallHeadroomBytes))
+	return min(max(math.Sqrt(scannedBytes*p.bytesPerSecond*headroomSeconds), minHeadroomBytes), limit)
 }

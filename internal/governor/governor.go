@@ -13,24 +13,21 @@ import (
 )
 
 const (
-	ballastBytes   = 8 << 20
 	sampleInterval = 500 * time.Millisecond
 	// Above growthUtilization the processor count is quadrupled, so a burst has
 	// 16 processors after two samples. It is halved after shrinkSamples samples
 	// below shrinkUtilization.
-	growthUtilization = 0.3
-	shrinkUtilization = 0.1
-	shrinkSamples     = 20
+	growthUtilization = 0.5
+	shrinkUtilization = 0.16
+	shrinkSamples     = 10
+	// Below idleCores, a process on one processor is sampled only after a collection.
+	idleCores = 0.03
 )
 
 // Run adjusts process-wide settings until ctx ends, so only a main package may
 // call it. The environment variables GOMAXPROCS and GOGC each turn one off.
 func Run(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
-		// The collector counts the ballast as live, and so lets that much more
-		// garbage accumulate. Its pages are never touched and take no memory.
-		ballast := make([]byte, ballastBytes)
-		defer runtime.KeepAlive(ballast)
 		go limitGarbage(ctx)
 	}
 	previousCPUTime, isSupported := readCPUTime()
@@ -51,7 +48,7 @@ func Run(ctx context.Context) {
 		}
 		// On one processor only load matters, and load causes collections. So an
 		// idle process is never woken.
-		if state.processorCount == 1 && !waitForSignal(ctx, notifyAfterCollection()) {
+		if state.processorCount == 1 && usedCores < idleCores && !waitForSignal(ctx, notifyAfterCollection()) {
 			return
 		}
 		if remaining := sampleInterval - time.Since(previousTime); remaining > 0 && !waitForSignal(ctx, time.After(remaining)) {

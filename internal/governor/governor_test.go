@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,7 @@ import (
 func TestProcessorCountGrowsAtOnceAndShrinksSlowly(t *testing.T) {
 	state := policy{processorCount: 1, maxProcessors: 12}
 	var counts []int
-	for _, usedCores := range slices.Concat([]float64{0.05, 1, 4, 12, 2}, make([]float64, 5*shrinkSamples)) {
+	for _, usedCores := range slices.Concat([]float64{0.05, 1, 4, 12, 3}, make([]float64, 5*shrinkSamples)) {
 		counts = append(counts, state.chooseProcessorCount(usedCores))
 	}
 	if changes, expected := slices.Compact(slices.Clone(counts)), []int{1, 4, 12, 6, 3, 1}; !slices.Equal(changes, expected) {
@@ -33,26 +34,23 @@ func TestSteadyLoadKeepsOneProcessorCount(t *testing.T) {
 	}
 }
 
-func TestOnlySustainedAllocationRaisesTargetOfLargeHeap(t *testing.T) {
-	now, allocatedBytes := time.Unix(0, 0), uint64(0)
-	state := garbagePolicy{windowStart: now}
-	for index, step := range []struct {
-		elapsed               time.Duration
-		liveBytes, addedBytes uint64
-		expected              int
-	}{
-		{busyWindow, 10 << 20, 0, defaultGCPercent},
-		{busyWindow, 1 << 30, 8 << 30, largeHeapGCPercent},
-		{busyWindow, 1 << 30, 1 << 20, largeHeapGCPercent},
-		{busyWindow, 1 << 30, 2 << 30, largeHeapGCPercent},
-		{busyWindow, 1 << 30, 2 << 30, busyHeapGCPercent},
-		{time.Second, 1 << 30, 0, busyHeapGCPercent},
-		{busyWindow, busyHeapBytes, 2 << 30, largeHeapGCPercent},
-		{4 * busyWindow, 1 << 30, 2 << 30, largeHeapGCPercent},
+func TestHeadroomFollowsPointersAndAllocationRate(t *testing.T) {
+	for name, heap := range map[string]struct{ live, scanned, perSecond, expected float64 }{ // in MiB
+		"idle relay":           {10, 5, 0.01, 12},
+		"busy small relay":     {60, 16, 4, 80},
+		"the same with caches": {600, 16, 4, 80},
+		"idle connections":     {900, 400, 0.25, 100},
+		"busy large relay":     {700, 200, 200, 450},
+		"larger caches":        {1100, 200, 200, 256},
+		"mostly pointers":      {2000, 1500, 200, 750},
 	} {
-		now, allocatedBytes = now.Add(step.elapsed), allocatedBytes+step.addedBytes
-		if percent := state.chooseGCPercent(now, step.liveBytes, allocatedBytes); percent != step.expected {
-			t.Errorf("target at step %d is %d%%, expected %d%%", index, percent, step.expected)
+		var state garbagePolicy
+		var headroomBytes float64
+		for second := range 300 {
+			headroomBytes = state.chooseHeadroom(time.Time{}.Add(time.Duration(second)*time.Second), heap.live*(1<<20), heap.scanned*(1<<20), heap.perSecond*float64(second<<20))
+		}
+		if actual := math.Round(headroomBytes / (1 << 20)); actual != heap.expected {
+			t.Errorf("%s: the headroom is %v MiB, expected %v", name, actual, heap.expected)
 		}
 	}
 }

@@ -10,18 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	kernelTimerSlack = 50 * time.Microsecond
-	// Whenever a process wakes, the runtime's monitor thread starts to poll every
-	// 20 µs. On one processor, where no thread sleeps in order to steal work, a
-	// long slack delays little else than that polling.
-	serialTimerSlack = 2 * time.Millisecond
-)
+// Whenever a process wakes, and after each fsync, the runtime's monitor thread starts to
+// poll every 20 µs. On one processor, where no thread sleeps in order to steal work, a
+// long slack delays little else than that polling. The kernel's default is 50 µs.
+const serialTimerSlack, parallelTimerSlack = 2 * time.Millisecond, 500 * time.Microsecond
 
 // setTimerSlack sets how late the kernel may end the sleeps of all threads. In a
 // build with cgo it has an effect only with CAP_SYS_NICE.
 func setTimerSlack(isSerial bool) {
-	slack := kernelTimerSlack
+	slack := parallelTimerSlack
 	if isSerial {
 		slack = serialTimerSlack
 	}

@@ -24,7 +24,7 @@ type zone struct {
 }
 
 func (z *zone) buildNetwork() *Network {
-	return Public(PublicOptions{DNS: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+	return Public(PublicOptions{OwnHost: "own.test", DNS: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		client, server := net.Pipe()
 		go z.serveQuery(server)
 		return client, nil
@@ -78,6 +78,8 @@ func TestOnlyAMissingDomainOrANullMXIsPermanent(t *testing.T) {
 			"MX ordered.test.": {newMX(20, "backup.test."), newMX(10, "Primary.test."), newMX(5, "missing.test.")}, "A ordered.test.": {newA(9)},
 			"A primary.test.": {newA(1), newA(2), newA(3), newA(4), newA(5), newA(6), newA(7), newA(8), newA(9), newA(10)}, "A backup.test.": {newA(20)},
 			"MX null.test.": {newMX(0, ".")}, "MX mixed.test.": {newMX(0, "."), newMX(1, "backup.test.")},
+			"MX backed.test.": {newMX(1, "backup.test."), newMX(2, "primary.test."), newMX(2, "Own.test."), newMX(3, "ordered.test.")},
+			"MX loop.test.":   {newMX(1, "own.test."), newMX(2, "backup.test.")}, "A own.test.": {newA(30)},
 			"MX dangling.test.": {newMX(1, "dangling.test.")}, "TXT no-a.test.": nil, "TXT no-aaaa.test.": nil, "A no-mx.test.": {newA(1)},
 		},
 		failures: map[string]bool{"A no-a.test.": true, "AAAA no-aaaa.test.": true, "MX no-mx.test.": true, "AAAA backup.test.": true},
@@ -87,6 +89,8 @@ func TestOnlyAMissingDomainOrANullMXIsPermanent(t *testing.T) {
 		"backup.test":   "[{192.0.2.20:25 backup.test}]",
 		"mixed.test":    "[{192.0.2.20:25 backup.test}]",
 		"[192.0.2.7]":   "[{192.0.2.7:25 192.0.2.7}]",
+		"backed.test":   "[{192.0.2.20:25 backup.test}]",
+		"loop.test":     "permanent",
 		"null.test":     "permanent",
 		"missing.test":  "permanent",
 		"dangling.test": "temporary", "no-a.test": "temporary", "no-aaaa.test": "temporary", "no-mx.test": "temporary",

@@ -16,8 +16,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/clock"
@@ -26,12 +24,6 @@ import (
 const (
 	connectTimeout   = 10 * time.Second
 	handshakeTimeout = 30 * time.Second
-	// fallbackDelay is the wait for one endpoint before the next is tried in
-	// parallel (RFC 8305, section 5).
-	fallbackDelay = 250 * time.Millisecond
-	// nextHostDelay applies instead before a less preferred mail host (RFC 5321,
-	// section 5.1).
-	nextHostDelay = 5 * time.Second
 )
 
 // ErrUnknownDomain means that a domain does not exist or accepts no mail.
@@ -56,6 +48,9 @@ func Services() []Service { return []Service{SMTP, Submission, IMAP, HTTPS} }
 func (s Service) String() string {
 	return [...]string{SMTP: "smtp", Submission: "submission", IMAP: "imap", HTTPS: "https", SubmissionSTARTTLS: "submission_starttls"}[s]
 }
+
+// HasImplicitTLS reports whether a connection starts with the client's TLS handshake.
+func (s Service) HasImplicitTLS() bool { return s != SMTP && s != SubmissionSTARTTLS }
 
 // StandardPort returns the port of the service on the internet.
 func (s Service) StandardPort() int {
@@ -202,17 +197,27 @@ func (n *Network) Dial(ctx context.Context, domain string, service Service) (net
 // DialEndpoint is Dial, and also returns the endpoint that answered. STARTTLS
 // needs its ServerName, which for SMTP on the internet is the MX host.
 func (n *Network) DialEndpoint(ctx context.Context, domain string, service Service) (net.Conn, Endpoint, error) {
-	return connect(ctx, n, domain, service, func(ctx context.Context, endpoint Endpoint) (net.Conn, net.Conn, error) {
-		socket, err := n.dialTCP(ctx, endpoint)
+	return connect(ctx, n, domain, service, false, func(ctx context.Context, current *attempt) (net.Conn, net.Conn, error) {
+		socket, err := n.dialTCP(ctx, current.Endpoint)
 		return socket, socket, err
 	})
 }
 
 // DialTLS opens a verified TLS connection to a relay's service. A node that
 // accepts the connection but does not finish the handshake counts as down.
+//
+// For HTTPS it looks for the leader of a three-node relay, which spares a follower
+// the forwarding of every request. Any other node serves if that fails.
 func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (net.Conn, error) {
-	return DialWithHandshake(ctx, n, domain, service, func(socket net.Conn, endpoint Endpoint) (net.Conn, error) {
-		secured := tls.Client(socket, n.TLSConfig(endpoint.ServerName))
+	return dialWithHandshake(ctx, n, domain, service, service == HTTPS, func(socket net.Conn, current *attempt) (net.Conn, error) {
+		config := n.TLSConfig(current.ServerName)
+		if current.requiresLeader {
+			if config.NextProtos == nil {
+				config.NextProtos = []string{"http/1.1"}
+			}
+			config.NextProtos = append(slices.Clip(config.NextProtos), LeaderProtocol)
+		}
+		secured := tls.Client(socket, config)
 		if err := secured.Handshake(); err != nil { //nolint:noctx // The socket is closed when ctx ends.
 			return nil, fmt.Errorf("TLS handshake: %w", err)
 		}
@@ -223,15 +228,19 @@ func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (
 // DialWithHandshake returns the result of handshake for the first endpoint of a service at
 // which that succeeds. It closes each other socket, which ends its handshake.
 func DialWithHandshake[T any](ctx context.Context, n *Network, domain string, service Service, handshake func(net.Conn, Endpoint) (T, error)) (T, error) {
-	result, _, err := connect(ctx, n, domain, service, func(ctx context.Context, endpoint Endpoint) (result T, socket net.Conn, err error) {
-		if socket, err = n.dialTCP(ctx, endpoint); err != nil {
+	return dialWithHandshake(ctx, n, domain, service, false, func(socket net.Conn, current *attempt) (T, error) { return handshake(socket, current.Endpoint) })
+}
+
+func dialWithHandshake[T any](ctx context.Context, n *Network, domain string, service Service, prefersLeader bool, handshake func(net.Conn, *attempt) (T, error)) (T, error) {
+	result, _, err := connect(ctx, n, domain, service, prefersLeader, func(ctx context.Context, current *attempt) (result T, socket net.Conn, err error) {
+		if socket, err = n.dialTCP(ctx, current.Endpoint); err != nil {
 			return result, nil, err
 		}
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		stop := context.AfterFunc(ctx, func() { socket.Close() })
-		if result, err = handshake(socket, endpoint); !stop() {
-			err = fmt.Errorf("handshake with %s: %w", endpoint.ServerName, ctx.Err())
+		if result, err = handshake(socket, current); !stop() {
+			err = fmt.Errorf("handshake with %s: %w", current.ServerName, ctx.Err())
 		} else if err != nil {
 			socket.Close()
 		}
@@ -249,7 +258,7 @@ func (n *Network) NewHTTPTransport() *http.Transport {
 			if err != nil {
 				return nil, err
 			}
-			return n.DialTLS(ctx, domain, HTTPS)
+			return n.DialForRequest(ctx, domain, HTTPS)
 		},
 		DialContext: func(_ context.Context, _, hostPort string) (net.Conn, error) {
 			return nil, fmt.Errorf("connect to %s: HTTP without TLS is not allowed", hostPort)
@@ -263,51 +272,4 @@ func (n *Network) dialTCP(ctx context.Context, endpoint Endpoint) (net.Conn, err
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	return n.dial(ctx, "tcp", endpoint.HostPort)
-}
-
-// connect returns the first result of open that has no error, and closes the sockets of
-// later ones. It starts on the next endpoint as soon as one fails, or after a delay.
-func connect[T any](ctx context.Context, n *Network, domain string, service Service, open func(context.Context, Endpoint) (T, net.Conn, error)) (selected T, answered Endpoint, err error) {
-	endpoints, err := n.resolver.resolve(ctx, domain, service)
-	if err != nil {
-		return selected, answered, fmt.Errorf("connect to %s (%s): %w", domain, service, err)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		attempts   sync.WaitGroup
-		isSelected atomic.Bool
-		failures   = make([]error, len(endpoints))
-	)
-	for index, endpoint := range endpoints {
-		finished := make(chan struct{})
-		attempts.Go(func() {
-			defer close(finished)
-			result, socket, err := open(ctx, endpoint)
-			if failures[index] = err; err != nil {
-				return
-			} else if isSelected.Swap(true) {
-				socket.Close()
-				return
-			}
-			selected, answered = result, endpoint
-			cancel()
-		})
-		delay := fallbackDelay
-		if index+1 < len(endpoints) && endpoints[index+1].ServerName != endpoint.ServerName {
-			delay = nextHostDelay
-		}
-		select {
-		case <-finished:
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-		if ctx.Err() != nil {
-			break
-		}
-	}
-	if attempts.Wait(); !isSelected.Load() {
-		err = fmt.Errorf("connect to %s (%s): %w", domain, service, errors.Join(failures...))
-	}
-	return selected, answered, err
 }

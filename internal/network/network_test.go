@@ -154,3 +154,48 @@ func TestPrivateAddressesNeedConfiguration(t *testing.T) {
 		}
 	}
 }
+
+func TestHTTPSPrefersTheLeaderAndFallsBackToAFollower(t *testing.T) {
+	directory := t.TempDir()
+	authority, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), authority.CertificatePEM(), 0o600))
+	certificatePEM, keyPEM, err := authority.Issue("relay1.test")
+	requireNoError(t, err)
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	requireNoError(t, err)
+	file, nodes := File{CAFile: filepath.Join(directory, "ca.pem")}, make([]*httptest.Server, 3)
+	for index := range nodes {
+		node := httptest.NewUnstartedServer(http.NotFoundHandler())
+		node.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if index > 0 && slices.Contains(hello.SupportedProtos, LeaderProtocol) {
+				return nil, hello.Conn.Close()
+			}
+			return nil, nil
+		}}
+		node.Config.ErrorLog = log.New(io.Discard, "", 0)
+		node.StartTLS()
+		defer node.Close()
+		nodes[index], file.Relays = node, append(file.Relays, Node{Domain: "relay1.test", Host: "127.0.0.1", HTTPSPort: node.Listener.Addr().(*net.TCPAddr).Port})
+	}
+	local, err := FromFile(file)
+	requireNoError(t, err)
+	countLeaderConnections := func() (count int) {
+		for range 30 {
+			connection, err := local.DialTLS(t.Context(), "relay1.test", HTTPS)
+			requireNoError(t, err)
+			if connection.Close(); connection.RemoteAddr().String() == nodes[0].Listener.Addr().String() {
+				count++
+			}
+		}
+		return count
+	}
+	// On a busy machine, a slow leader loses some of the races.
+	if count := countLeaderConnections(); count < 22 {
+		t.Errorf("%d of 30 connections went to the leader, expected nearly all", count)
+	}
+	nodes[0].Close()
+	if count := countLeaderConnections(); count != 0 {
+		t.Errorf("%d connections went to the stopped leader", count)
+	}
+}

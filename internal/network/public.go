@@ -30,6 +30,8 @@ type DNS interface {
 type PublicOptions struct {
 	// AllowedPrivate lists the non-public ranges that connections may go to.
 	AllowedPrivate []netip.Prefix
+	// OwnHost is the name by which MX records refer to the caller, if it is a relay.
+	OwnHost string
 	// DNS defaults to net.DefaultResolver.
 	DNS DNS
 }
@@ -134,7 +136,14 @@ func (r *dnsResolver) lookupMX(ctx context.Context, domain string) (hosts []stri
 	if len(records) == 0 && (err == nil || isNotFound(err)) {
 		return []string{domain}, false, nil
 	}
+	// Passing mail to itself, or to a host that prefers it, would be a loop.
+	ownIndex := slices.IndexFunc(records, func(record *net.MX) bool {
+		return r.OwnHost != "" && domain != r.OwnHost && strings.EqualFold(qualifyName(record.Host), qualifyName(r.OwnHost))
+	})
 	for _, record := range records {
+		if ownIndex >= 0 && record.Pref >= records[ownIndex].Pref {
+			break
+		}
 		if host := strings.ToLower(strings.TrimSuffix(record.Host, ".")); host != "" {
 			hosts = append(hosts, host)
 		}
@@ -144,6 +153,8 @@ func (r *dnsResolver) lookupMX(ctx context.Context, domain string) (hosts []stri
 		return hosts, true, nil
 	case err != nil:
 		return nil, true, err
+	case ownIndex >= 0:
+		return nil, true, fmt.Errorf("%w: its best MX record names this relay, which does not serve it", ErrUnknownDomain)
 	}
 	return nil, true, fmt.Errorf("%w: its MX record says that it accepts no mail", ErrUnknownDomain)
 }

@@ -174,7 +174,14 @@ func (d *device) recordChangeRequest(run *deviceRun, step schedule.Line) (finish
 			d.recorder.Record(history.Event{Kind: history.ChangeOmitted})
 		}
 		d.recordOwnList(run)
+		d.mutex.Lock()
+		isOnline := run.isOnline
+		d.mutex.Unlock()
 		if result.State == client.ChangeStateQueued {
+			// The call has also queued the changes of siblings that it has merged.
+			if certificate, err := observe.ReadOwnCertificate(run.client); err == nil && !isOnline {
+				result.Version = certificate.RelayList().Version
+			}
 			d.recorder.Record(history.Event{Kind: history.ChangeQueued, Version: result.Version, Reference: requestedAt})
 		}
 	}

@@ -20,7 +20,7 @@ func Run(m *testing.M, executable *string) {
 	if err == nil {
 		*executable = filepath.Join(directory, "vostok")
 		build := exec.Command("go", "build", "-buildvcs=false", "-o", *executable, "example.org/vostok/cmd/vostok")
-		build.Stderr = os.Stderr
+		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
 		if err = build.Run(); err == nil {
 			m.Run()
 		}

@@ -66,7 +66,7 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 	}
 	profileDirectory := os.Getenv("PROFILE_DIR")
 	if profileDirectory != "" {
-		requireNoError(b, processes.StartCPUProfiles(b.Context()))
+		requireNoError(b, processes.StartCPUProfiles(b.Context(), profileDirectory, "forward"))
 	}
 	start, timedCount := time.Now(), forwardCount
 	if isQueuedFirst {
@@ -79,7 +79,7 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 	}
 	b.ReportMetric(float64(timedCount)/time.Since(start).Seconds(), "forwards/s")
 	if profileDirectory != "" {
-		requireNoError(b, processes.SaveCPUProfiles(b.Context(), profileDirectory))
+		requireNoError(b, processes.SaveCPUProfiles(b.Context()))
 	}
 	usage, err := processes.MeasureUsage()
 	requireNoError(b, err)

@@ -65,7 +65,7 @@ func measureOverload(b *testing.B, layout topology) {
 	run = startLoadRun(b, layout)
 	profileDirectory := os.Getenv("PROFILE_DIR")
 	if profileDirectory != "" {
-		requireNoError(b, run.processes.StartCPUProfiles(b.Context()))
+		requireNoError(b, run.processes.StartCPUProfiles(b.Context(), profileDirectory, "overload"))
 	}
 	throughput := run.measureThroughput("overload", func() error {
 		offered, err := run.offerAtRate(overloadFactor * capacity)
@@ -73,7 +73,7 @@ func measureOverload(b *testing.B, layout topology) {
 		return err
 	})
 	if profileDirectory != "" {
-		requireNoError(b, run.processes.SaveCPUProfiles(b.Context(), profileDirectory))
+		requireNoError(b, run.processes.SaveCPUProfiles(b.Context()))
 	}
 	b.ReportMetric(throughput/capacity, "throughput/capacity")
 	b.ReportMetric(float64(run.retryCount.Load()), "retries")

@@ -327,9 +327,6 @@ func (h *history) findSecondSetCause(user *userHistory) string {
 	if len(user.Changes) > 1 && last.Sub(first) > burstWindow {
 		return "the changes were not queued within 10 minutes"
 	}
-	if user.LacksRecordRelays && slices.ContainsFunc(user.Changes, func(c change) bool { return strings.Contains(c.Command, "--no-forward") }) {
-		return "--no-forward left fewer than two record relays"
-	}
 	failedRecordRelays := map[string]bool{}
 	for _, outage := range h.Faults {
 		isLong := outage.End.After(first) && outage.End.Sub(outage.Start) > toleratedOutage
@@ -351,12 +348,6 @@ func (h *history) findSecondSetCause(user *userHistory) string {
 func checkBudget(h *history, v *verdict) {
 	updateCounts, copyCounts := map[string]int{}, map[[3]string]int{}
 	for key, received := range h.groupUpdates() {
-		last := received[len(received)-1]
-		if len(received) > 1 && !h.ExpiredAt.IsZero() && last.FetchedAt.After(h.ExpiredAt) && last.List.Version == received[len(received)-2].List.Version &&
-			slices.Contains(faultyDomains, getDomain(key[1])) {
-			v.counts["exception: repeat after 30 days, to a relay that had just restarted"]++
-			received = received[:len(received)-1]
-		}
 		updateCounts[key[0]] = max(updateCounts[key[0]], len(received))
 		for _, update := range received {
 			copyCounts[[3]string{key[0], key[1], update.SessionKey}]++

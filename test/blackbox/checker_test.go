@@ -135,19 +135,9 @@ var defects = map[string][]func(*history){
 			h.Devices["a"].Inbox, h.Users["A"].Domains[0], h.Faults = nil, deadDomain, []fault{{"dead", deadDomain, spanSeconds(6, 7)}}
 		},
 	},
-	"budget: a set arrives once": {
-		func(h *history) { addUpdate(h, "one", "key") },
-		func(h *history) { // The exception after 30 days does not cover a fault-free relay.
-			h.Updates[0].Observer, h.ExpiredAt = "one@relay5.test", atSecond(10)
-			addUpdate(h, "one@relay5.test", "key")
-		},
-	},
+	"budget: a set arrives once": {func(h *history) { addUpdate(h, "one", "key") }},
 	"budget: one set": {
 		func(h *history) { addUpdate(h, "one", "another") },
-		func(h *history) { // Enough record relays remain.
-			addUpdate(h, "one", "another")
-			h.Users["A"].Changes[1].Command = "move --no-forward relay6.test"
-		},
 		func(h *history) { // One fault is on another relay, and the other is too short.
 			addUpdate(h, "one", "another")
 			h.Faults = []fault{{"kill", "relay1.test", spanSeconds(1, 9)}, {"kill", "relay6.test", spanSeconds(11, 13)}}

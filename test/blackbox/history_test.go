@@ -39,8 +39,6 @@ type history struct {
 	Updates   []observedUpdate
 	// DrainOrders has the moves that were made while the old relay was down.
 	DrainOrders []drainOrder
-	// ExpiredAt is when the calendar passed the 30 days for which relays keep uploads, or zero.
-	ExpiredAt time.Time
 	// HasReplayed is true once the lists of users without contacts were sent to all others.
 	HasReplayed bool
 }
@@ -140,8 +138,6 @@ type userHistory struct {
 	Domains []string
 	// RecordRelays has every record relay that `status` has named.
 	RecordRelays []string
-	// LacksRecordRelays is true if `status` has named fewer than two.
-	LacksRecordRelays bool
 	// Changes form one burst, if they were fast enough.
 	Changes []change
 	// HasContacts is false for a user whose new list spreads only by replays.

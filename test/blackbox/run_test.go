@@ -388,7 +388,7 @@ func (r *run) writeOnLastDay() error {
 	}); err != nil {
 		return err
 	}
-	r.history.update(func(h *history) { h.Devices[recipient.devices[1].name].IsAsleep, h.ExpiredAt = false, time.Now() })
+	r.history.update(func(h *history) { h.Devices[recipient.devices[1].name].IsAsleep = false })
 	r.startDevices()
 	return nil
 }

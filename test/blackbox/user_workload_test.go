@@ -411,7 +411,6 @@ func (d *device) readFinalState(ctx context.Context) error {
 		record, failedTexts := h.Devices[d.name], map[string]bool{}
 		record.List, record.ChunkCount, record.Inbox = status.relayList, status.ChunkCount, nil
 		owner := h.Users[record.User]
-		owner.LacksRecordRelays = owner.LacksRecordRelays || len(status.RecordRelays) < 2
 		owner.RecordRelays = slices.Compact(slices.Sorted(slices.Values(append(owner.RecordRelays, status.RecordRelays...))))
 		for _, message := range messages {
 			if failedTexts[message.Text] = message.State == "failed"; !message.Outgoing {

@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/server"
 )
+
+// profileVariable names a directory for CPU and heap profiles of the relays.
+const profileVariable = "VOSTOK_TEST_PROFILES"
 
 // flood is one kind of input that once stalled or crashed a relay.
 type flood struct {
@@ -57,35 +59,6 @@ func (f *floodRun) startEach(count int, run func(index int, from source)) {
 	}
 }
 
-// bystander is a pair of users who chat on open connections.
-type bystander struct {
-	sender, recipient api.Credentials
-	submission, inbox *dialog
-	message           string
-	confirmedCount    int
-}
-
-func (h *harness) connectBystander(ctx context.Context) *bystander {
-	b := &bystander{sender: h.createAccount(honestSource, targetDomain), recipient: h.createAccount(honestSource, targetDomain)}
-	b.message, b.submission = buildMail(b.sender.Address, 2000), h.sources[honestSource].logInToSMTP(ctx, b.sender)
-	b.inbox = h.sources[honestSource].logInToIMAP(ctx, b.recipient).exchange("a SELECT INBOX\r\n", "a OK").exchange("a XVOSTOK PUSH 1\r\n", "a OK")
-	return b
-}
-
-// measureChat sends each message once the previous one has arrived, until isDone.
-func (b *bystander) measureChat(isDone func() bool) (perSecond float64, slowest time.Duration, err error) {
-	start, count := time.Now(), 0
-	for ; count == 0 || !isDone(); count++ {
-		sentAt := time.Now()
-		b.submission.submitMail(b.sender.Address, b.recipient.Address, b.message)
-		if b.submission.err != nil || b.inbox.exchange("", "-----END PGP").err != nil {
-			return 0, 0, fmt.Errorf("the bystander's chat: %w", errors.Join(b.submission.err, b.inbox.err))
-		}
-		slowest, b.confirmedCount = max(slowest, time.Since(sentAt)), b.confirmedCount+1
-	}
-	return float64(count) / time.Since(start).Seconds(), slowest, nil
-}
-
 // measureUpdate times the sign-up of a user with a human password, and then an update
 // to that user from another relay.
 func (h *harness) measureUpdate(ctx context.Context) (login, update time.Duration, err error) {
@@ -103,35 +76,39 @@ func (h *harness) measureUpdate(ctx context.Context) (login, update time.Duratio
 	return login, time.Since(start), err
 }
 
-type measurements struct {
-	quietRate, floodedRate     float64
-	slowestChat, login, update time.Duration
-	peakMemoryBytes            int
+// floodOptions vary a flood.
+type floodOptions struct {
+	sourceCount int
+	// duration is how long the measurement goes on once the flood is under way.
+	duration, bystanderPause time.Duration
+	cores                    coreAssignment
 }
 
-// runFlood fails t unless the target serves honest users throughout the flood and for
-// at least duration after its start, and has all their mail after a crash.
-func runFlood(t testing.TB, kind flood, sourceCount int, duration time.Duration) (result measurements) {
-	h := startHarness(t, kind.descriptorLimit, kind.seed)
+type measurements struct {
+	quiet, flooded  chatReport
+	login, update   time.Duration
+	peakMemoryBytes int
+}
+
+// runFlood fails t unless the target serves honest users throughout the flood, and has
+// all their mail after a crash.
+func runFlood(t testing.TB, kind flood, options floodOptions) (result measurements) {
+	h, duration := startHarness(t, kind, options.cores.target), options.duration
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
-	users, quietEnd := h.connectBystander(ctx), time.Now().Add(duration/4)
+	users := h.startBystander(ctx, options.cores.bystander, options.bystanderPause)
+	time.Sleep(duration / 4)
 	var err error
-	result.quietRate, _, err = users.measureChat(func() bool { return time.Now().After(quietEnd) })
+	result.quiet, err = users.requestReport(false)
 	requireNoError(t, err)
 
 	floodContext, endFlood := context.WithCancel(ctx)
-	run := &floodRun{harness: h, ctx: floodContext, sourceCount: sourceCount}
+	run := &floodRun{harness: h, ctx: floodContext, sourceCount: options.sourceCount}
 	defer run.running.Wait()
 	defer endFlood()
-	var isDone atomic.Bool
-	defer isDone.Store(true)
-	chatError := make(chan error, 1)
-	go func() {
-		var err error
-		result.floodedRate, result.slowestChat, err = users.measureChat(isDone.Load)
-		chatError <- err
-	}()
+	if directory := os.Getenv(profileVariable); directory != "" {
+		requireNoError(t, h.processes.StartCPUProfiles(ctx, directory, kind.name))
+	}
 	kind.start(run)
 	end := time.Now().Add(duration)
 	result.login, result.update, err = h.measureUpdate(ctx)
@@ -141,8 +118,9 @@ func runFlood(t testing.TB, kind flood, sourceCount int, duration time.Duration)
 	for _, check := range append(run.checks, h.checkHealth) {
 		err = errors.Join(err, check())
 	}
-	isDone.Store(true)
-	requireNoError(t, errors.Join(err, <-chatError))
+	requireNoError(t, err)
+	result.flooded, err = users.requestReport(true)
+	requireNoError(t, errors.Join(err, h.processes.SaveCPUProfiles(ctx)))
 	endFlood()
 
 	if result.peakMemoryBytes = h.readPeakMemoryBytes(); result.peakMemoryBytes > memoryCapBytes {
@@ -163,22 +141,24 @@ func TestRelayServesOthersDuringEachFlood(t *testing.T) {
 			t.Parallel()
 			parallelFloods <- struct{}{}
 			defer func() { <-parallelFloods }()
-			t.Logf("%+v", runFlood(t, kind, 100, time.Second))
+			t.Logf("%+v", runFlood(t, kind, floodOptions{sourceCount: 100, duration: time.Second}))
 		})
 	}
 }
 
 // BenchmarkFloods needs -benchtime 1x. The targets are a chat-ratio of at least 0.5
-// and an update within 10 s.
+// and an update within 10 s. The pause stands for a bystander's round trip.
 func BenchmarkFloods(b *testing.B) {
+	cores := partitionCores(b)
 	for _, kind := range floods {
-		for _, sourceCount := range []int{1, 100} {
-			b.Run(fmt.Sprintf("%s/addresses=%d", kind.name, sourceCount), func(b *testing.B) {
-				result := runFlood(b, kind, sourceCount, 8*time.Second)
+		for _, options := range []floodOptions{{sourceCount: 1}, {sourceCount: 100}, {sourceCount: 100, bystanderPause: 10 * time.Millisecond}} {
+			options.duration, options.cores = 8*time.Second, cores
+			b.Run(fmt.Sprintf("%s/addresses=%d/pause=%v", kind.name, options.sourceCount, options.bystanderPause), func(b *testing.B) {
+				result := runFlood(b, kind, options)
 				b.ReportMetric(0, "ns/op")
-				b.ReportMetric(result.quietRate, "quiet-chat/s")
-				b.ReportMetric(result.floodedRate/result.quietRate, "chat-ratio")
-				b.ReportMetric(result.slowestChat.Seconds(), "slowest-chat-s")
+				b.ReportMetric(result.quiet.computeRate(), "quiet-chat/s")
+				b.ReportMetric(result.flooded.computeRate()/result.quiet.computeRate(), "chat-ratio")
+				b.ReportMetric(result.flooded.Slowest.Seconds(), "slowest-chat-s")
 				b.ReportMetric(result.login.Seconds(), "login-s")
 				b.ReportMetric(result.update.Seconds(), "update-s")
 				b.ReportMetric(float64(result.peakMemoryBytes>>20), "peak-MiB")

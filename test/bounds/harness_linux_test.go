@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"net"
 	"net/http"
 	"net/netip"
@@ -49,7 +50,13 @@ const (
 
 var executable string
 
-func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+func TestMain(m *testing.M) {
+	if options := os.Getenv(bystanderVariable); options == "" {
+		testbinary.Run(m, &executable)
+	} else if err := runBystander(options); err != nil {
+		log.Fatal(err)
+	}
+}
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -73,27 +80,37 @@ type harness struct {
 }
 
 type source struct {
-	network *network.Network
-	api     *api.Client
+	network   *network.Network
+	transport *http.Transport
+	api       *api.Client
 }
 
-// startHarness limits the descriptors of the relays unless descriptorLimit is 0.
-func startHarness(t testing.TB, descriptorLimit int, seed func(context.Context, server.Config) error) *harness {
-	h, directory := &harness{t: t}, t.TempDir()
+// newSource returns the client at the loopback address with index.
+func newSource(relays *network.Network, index int) source {
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 5, byte(index+1))}}
+	view := relays.WithDialer(dialer.DialContext).WithTLSOptions(func(config *tls.Config) {
+		config.InsecureSkipVerify = true // It leaves more CPU time for the flood.
+	})
+	transport := view.NewHTTPTransport()
+	return source{view, transport, api.NewClient(transport)}
+}
+
+// startHarness pins the target to targetCores, unless that is "".
+func startHarness(t testing.TB, kind flood, targetCores string) *harness {
+	h, directory, cgroup := &harness{t: t}, t.TempDir(), createMemoryCgroup(t)
 	options := localnet.Options{
-		Directory: filepath.Join(directory, "network"), Executable: executable, Domains: []string{targetDomain, otherDomain, silentDomain},
-		Environment: []string{"GOMAXPROCS=4"}, Seed: seed,
+		Directory: filepath.Join(directory, "network"), Executable: filepath.Join(directory, "launcher"),
+		Domains: []string{targetDomain, otherDomain, silentDomain}, Seed: kind.seed,
 	}
-	if descriptorLimit > 0 {
-		options.Executable = filepath.Join(directory, "limited")
-		requireNoError(t, os.WriteFile(options.Executable, fmt.Appendf(nil, "#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", descriptorLimit, executable), 0o700))
-	}
+	writeLauncher(t, options.Executable, kind.descriptorLimit, cgroup, targetCores)
 	monitoring, err := net.Listen("tcp", "127.0.4.1:0")
 	requireNoError(t, err)
 	monitoring.Close()
 	h.healthURL = "http://" + monitoring.Addr().String() + "/health"
 	options.Configure = func(config *server.Config) {
-		config.Limits.MemoryBytes, config.Limits.ExemptNetworks = memoryCapBytes, []netip.Prefix{}
+		if config.Limits.ExemptNetworks = []netip.Prefix{}; cgroup == "" {
+			config.Limits.MemoryBytes = memoryCapBytes
+		}
 		if config.Domain == targetDomain {
 			config.Monitoring.Listen = monitoring.Addr().String()
 		}
@@ -112,13 +129,8 @@ func startHarness(t testing.TB, descriptorLimit int, seed func(context.Context, 
 	h.network, err = network.Load(h.processes.NetworkFile())
 	requireNoError(t, err)
 	for index := range h.sources {
-		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 5, byte(index+1))}}
-		view := h.network.WithDialer(dialer.DialContext).WithTLSOptions(func(config *tls.Config) {
-			config.InsecureSkipVerify = true // It spares the processors that the relay competes for.
-		})
-		transport := view.NewHTTPTransport()
-		t.Cleanup(transport.CloseIdleConnections)
-		h.sources[index] = source{view, api.NewClient(transport)}
+		h.sources[index] = newSource(h.network, index)
+		t.Cleanup(h.sources[index].transport.CloseIdleConnections)
 	}
 	h.groupTemplate = buildGroupTemplate(t)
 	return h
@@ -277,7 +289,7 @@ func (h *harness) buildUpload(recipientCount int, getAddress func(index int) add
 		distinct := append(keyPacket[:len(keyPacket)-8:len(keyPacket)-8], rand.Text()[:8]...)
 		group.Recipients[index] = api.TaggedRecipient{Address: getAddress(index), Tag: release.Tag(index + 1), KeyPacket: distinct}
 	}
-	sealed, err := release.Release{Version: 1}.Seal(signer, [32]byte{})
+	sealed, err := release.Release{Reference: release.Reference{Version: 1}}.Seal(signer, [32]byte{})
 	return api.Upload{
 		Version: 1, ReleaseKey: signer.Key(), Release: sealed, ProgressSeed: []byte(rand.Text() + "padded"), EncryptionKey: make([]byte, 32),
 		Groups: []api.Group{group},

@@ -169,7 +169,7 @@ func TestBackupOfThePreviousReleaseIsRestored(t *testing.T) {
 // removeUnknownOptions leaves in member's configuration what its executable accepts.
 func (n *testNetwork) removeUnknownOptions(member *machine) {
 	template := &machine{directory: n.t.TempDir(), executable: member.executable}
-	n.runCommand(template, "relay", "init", "--domain", peerDomain)
+	n.runCommand(template, "relay", "init", "--domain", peerDomain, "--network", n.networkFile)
 	var configs [2]map[string]any
 	for index, directory := range []string{template.directory, member.directory} {
 		text, err := os.ReadFile(filepath.Join(directory, server.ConfigFileName))

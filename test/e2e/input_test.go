@@ -50,7 +50,7 @@ func TestRelayBackupReplacesOnlyABackup(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	relayDirectory, backupFile := filepath.Join(directory, "relay"), filepath.Join(directory, "backup.tar")
-	requireOutput(t, []string{"relay", "init", "--dir", relayDirectory, "--domain", "relay1.test"}, true, "Wrote")
+	requireOutput(t, []string{"relay", "init", "--dir", relayDirectory, "--domain", "relay1.test", "--known-relay", "none"}, true, "Wrote")
 	backup := []string{"relay", "backup", "--dir", relayDirectory}
 	for range 2 {
 		requireOutput(t, append(backup, backupFile), true, "Backed up")
@@ -72,7 +72,7 @@ func TestRelayInitRefusesUnusableCertificateSettings(t *testing.T) {
 		requireNoError(t, os.WriteFile(filepath.Join(directory, domain+".key"), keyPEM, 0o600))
 	}
 	relayDirectory := filepath.Join(directory, "relay")
-	initRelay := []string{"relay", "init", "--dir", relayDirectory, "--domain", "https://Relay1.test/"}
+	initRelay := []string{"relay", "init", "--dir", relayDirectory, "--domain", "https://Relay1.test/", "--known-relay", "https://Relay2.test/"}
 	initWithFiles := func(certificate, key string) []string {
 		return append(initRelay, "--certificate", filepath.Join(directory, certificate), "--key", filepath.Join(directory, key))
 	}

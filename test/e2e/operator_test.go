@@ -58,9 +58,11 @@ func TestOperatorClosesARelayAndUserFollowsTheSuggestion(t *testing.T) {
 
 func TestRelayInitPrintsRecordsAndCommandsNeedARunningRelay(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "relay")
-	requireOutput(t, []string{"relay", "init", "--dir", directory, "--domain", "Relay1.test"}, true,
+	initRelay := []string{"relay", "init", "--dir", directory, "--domain", "Relay1.test"}
+	requireOutput(t, initRelay, false, "missing flag --known-relay")
+	requireOutput(t, append(initRelay, "--known-relay", "none"), true,
 		"relay1.test. IN MX 10 relay1.test.", "vostok._domainkey.relay1.test. IN TXT", "Let's Encrypt")
-	requireOutput(t, []string{"relay", "init", "--dir", directory, "--domain", "relay1.test"}, false, "already holds a relay")
+	requireOutput(t, append(initRelay, "--known-relay", "relay2.test"), false, "already holds a relay")
 	requireOutput(t, []string{"relay", "dns", "--dir", directory}, true, "_dmarc.relay1.test. IN TXT")
 	requireOutput(t, []string{"relay", "shutdown", "--dir", directory, "--withdraw"}, false, "not running", "vostok relay run")
 }

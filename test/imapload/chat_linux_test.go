@@ -110,14 +110,11 @@ func BenchmarkConnectionStorm(b *testing.B) {
 	}
 	r := startRelay(b, b.N+2, 0)
 	c := r.startChat()
-	var latencies []time.Duration
-	var connections errgroup.Group
-	var finishedCount atomic.Int64
 	b.ResetTimer()
 	r.reportCPU("cpu-µs/op", func() {
+		var connections errgroup.Group
 		for index := range b.N {
 			connections.Go(func() error {
-				defer finishedCount.Add(1)
 				d, err := r.connectDevice(index + 2)
 				if err != nil {
 					return err
@@ -125,14 +122,26 @@ func BenchmarkConnectionStorm(b *testing.B) {
 				return d.fetchAndIdle(0)
 			})
 		}
-		for ; finishedCount.Load() < int64(b.N); time.Sleep(10 * time.Millisecond) {
-			start := time.Now()
-			requireNoError(b, c.sendMessage())
-			latencies = append(latencies, time.Since(start))
-		}
-		requireNoError(b, connections.Wait())
+		var err error
+		c.reportLatencyDuring(b, func() { err = connections.Wait() })
+		requireNoError(b, err)
 	})
 	b.StopTimer()
+}
+
+// reportLatencyDuring sends one message at a time while work runs.
+func (c *chat) reportLatencyDuring(b *testing.B, work func()) {
+	var latencies []time.Duration
+	var isDone atomic.Bool
+	go func() {
+		defer isDone.Store(true)
+		work()
+	}()
+	for ; !isDone.Load() || latencies == nil; time.Sleep(10 * time.Millisecond) {
+		start := time.Now()
+		requireNoError(b, c.sendMessage())
+		latencies = append(latencies, time.Since(start))
+	}
 	slices.Sort(latencies)
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds(), "chat-p99-s")
 }

@@ -40,7 +40,13 @@ const (
 
 var executable string
 
-func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
+func TestMain(m *testing.M) {
+	if settings := os.Getenv(deviceGroupVariable); settings != "" {
+		serveDeviceGroup(settings)
+		return
+	}
+	testbinary.Run(m, &executable)
+}
 
 func requireNoError(b *testing.B, err error) {
 	b.Helper()
@@ -61,10 +67,10 @@ type testRelay struct {
 }
 
 // startRelay starts a relay with accountCount accounts. The first has
-// updateCount updates waiting.
-func startRelay(b *testing.B, accountCount, updateCount int) *testRelay {
+// updateCount updates waiting. replicated is as in localnet.Options.
+func startRelay(b *testing.B, accountCount, updateCount int, replicated ...string) *testRelay {
 	processes, err := localnet.Create(b.Context(), localnet.Options{
-		Directory: b.TempDir(), Executable: executable, Domains: []string{domain},
+		Directory: b.TempDir(), Executable: executable, Domains: []string{domain}, Replicated: replicated,
 		Seed: func(ctx context.Context, config server.Config) error {
 			database, err := store.Open(filepath.Join(config.Directory, "store"), store.Options{})
 			if err != nil {

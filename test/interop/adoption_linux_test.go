@@ -74,18 +74,13 @@ func (o operator) startRelay(networkFile string, ports map[string]*atomic.Int32)
 	configFile := filepath.Join(directory, "relay.toml")
 	config, err := os.ReadFile(configFile)
 	requireNoError(o.t, err)
-	var sockets []net.Listener
 	for key, port := range ports {
-		socket, err := net.Listen("tcp", "127.0.0.1:0")
+		reserved, err := testnet.ReservePort()
 		requireNoError(o.t, err)
-		sockets = append(sockets, socket)
-		port.Store(int32(socket.Addr().(*net.TCPAddr).Port))
-		config = regexp.MustCompile(`(?m)^\s*`+key+` = .*$`).ReplaceAll(config, []byte(key+" = '"+socket.Addr().String()+"'"))
+		port.Store(int32(reserved))
+		config = regexp.MustCompile(`(?m)^\s*`+key+` = .*$`).ReplaceAll(config, []byte(key+" = '127.0.0.1:"+strconv.Itoa(reserved)+"'"))
 	}
 	requireNoError(o.t, os.WriteFile(configFile, config, 0o600))
-	for _, socket := range sockets {
-		requireNoError(o.t, socket.Close())
-	}
 	command := exec.Command(o.binary, "relay", "run", "--dir", directory, "--network", networkFile)
 	command.Dir, command.Stderr = o.t.TempDir(), o.t.Output()
 	requireNoError(o.t, command.Start())

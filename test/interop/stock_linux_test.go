@@ -304,3 +304,22 @@ func TestBatchBeyondTheStockRateLimitIsDeferred(t *testing.T) {
 		t.Errorf("%d mails were accepted, and %d delivered", acceptedCount, deliveredCount)
 	}
 }
+
+func TestMailIsForwardedToAStockRelayAfterItsSignatureHasExpired(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetworkWith(t, stock.Options{SignatureSeconds: 1})
+	carol, bob := newDeltaChatUserOn(t, n.Network, n.stock.Node, "Carol"), newDeltaChatUser(t, n.Network, 0, "Bob")
+	_, chatWithBob := carol.importCard(bob.exportCard())
+	_, chatWithCarol := bob.importCard(carol.exportCard())
+	newLogin := bob.addTransport(n.stock.Node)
+	bob.callMethod(nil, "delete_transport", bob.login.Address)
+	carol.sendText(chatWithBob, "for Bob")
+	n.WaitUntil("the message is stored", func() bool {
+		return slices.ContainsFunc(n.FetchMail(bob.login), func(raw []byte) bool { return bytes.Contains(raw, []byte(carol.login.Address)) })
+	})
+	time.Sleep(3 * time.Second) // The signature expires.
+
+	_, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: bob.login.Address.String(), ForwardTo: []string{newLogin.Address.String()}})
+	requireNoError(t, err)
+	bob.waitForTexts(chatWithCarol, "for Bob")
+}

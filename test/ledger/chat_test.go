@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,6 +115,20 @@ func TestChatBetweenTwoMoversOffADeadRelayArrivesWithin30Seconds(t *testing.T) {
 func TestContactWhoMovesLateIsFoundWithinTheDeadline(t *testing.T) {
 	simulate(t, "user alice one\nuser bob two offline\nknows alice bob", func(r *run) {
 		r.runSteps("destroy two", "send alice bob", "9h", "move bob three", "20m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}
+
+// A move onto a record relay replaces it, but the contact's certificate still names it.
+func TestLookupFindsTheListOnAReplacedRecordRelay(t *testing.T) {
+	simulate(t, "relay seven\nuser alice one\nuser bob one offline\ncontacts alice bob", func(r *run) {
+		var known []string
+		for _, domain := range r.getStatus("bob").RecordRelays {
+			known = append(known, strings.TrimSuffix(domain, ".test"))
+		}
+		remaining := slices.DeleteFunc([]string{"two", "three", "four", "five"}, func(relay string) bool { return slices.Contains(known, relay) })
+		r.runSteps("destroy one", "move bob "+known[0]+" stay=0s", "destroy "+known[1], "destroy "+known[2])
+		r.runSteps("move alice "+remaining[0], "send alice bob", "5m", "sync bob")
 		r.checkReceivedCount("bob", 1)
 	})
 }

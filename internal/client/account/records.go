@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
 
@@ -20,6 +21,27 @@ func (s *State) ListRecordRelays() []string {
 		}
 	}
 	return nil
+}
+
+// maxLocatorHosts bounds the writes of an account whose record relays keep changing.
+const maxLocatorHosts = 9
+
+// ListLocatorHosts returns the record relays, and then the former ones, newest first. A
+// contact who has missed an update still looks there. Those from before a change that
+// hides the list are left out, because it may be hidden from one of them.
+func (s *State) ListLocatorHosts() []string {
+	hosts := slices.Clone(s.ListRecordRelays())
+	for _, change := range slices.Backward(s.Changes) {
+		for _, host := range change.RecordRelays {
+			if len(hosts) < maxLocatorHosts && !slices.Contains(hosts, host) {
+				hosts = append(hosts, host)
+			}
+		}
+		if change.Hides() {
+			break
+		}
+	}
+	return hosts
 }
 
 // HasLease reports whether the account's holders coordinate through records. An account
@@ -60,6 +82,17 @@ func (s *State) LocatorEpoch() string {
 		}
 	}
 	return ""
+}
+
+// IsListHiddenFromWriter reports whether the locator was retired, and someone who writes to
+// recipients shows no knowledge of any address that the account has had since.
+func (s *State) IsListHiddenFromWriter(recipients []address.Address) bool {
+	for _, change := range slices.Backward(s.Changes) {
+		if change.RetiresLocator {
+			return !slices.ContainsFunc(s.ListAddressesSince(change.Time.Time()), func(later address.Address) bool { return slices.Contains(recipients, later) })
+		}
+	}
+	return false
 }
 
 // HasSiblings reports whether a second device was ever linked.

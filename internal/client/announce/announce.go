@@ -18,7 +18,6 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/ledger"
-	"example.org/vostok/internal/clock"
 )
 
 // Default values of Timers.
@@ -40,7 +39,7 @@ const (
 
 // Timers are the durations of the protocol. Zero fields take their defaults.
 type Timers struct {
-	// Hold is the time from the first upload of a burst to the release.
+	// Hold is the time from the first change of a burst to the release.
 	Hold time.Duration
 	// FailoverGrace is how long a holder may be overdue before another gets the upload.
 	FailoverGrace time.Duration
@@ -108,7 +107,7 @@ type Progress struct {
 	// Stage is how far StageVersion has come; see [Account.GetStage].
 	Stage        Stage  `json:"stage,omitempty"`
 	StageVersion uint32 `json:"stage_version,omitempty"`
-	// OwnChange is the last change of the list that was saved on this device.
+	// OwnChange is the last change of the list that this device has begun to save.
 	OwnChange api.ID `json:"own_change,omitempty"`
 	// Copies has an entry for each relay that keeps the account record.
 	Copies map[string]Copy `json:"copies,omitempty"`
@@ -159,17 +158,55 @@ func (a *Account) GetStage() Stage {
 	return a.Progress.Stage
 }
 
-// ComputeEligibilityTime returns the time from which the contacts' ages count:
-// that of the newest change, on which all devices agree whatever their clocks do
-// later. A device whose clock is behind it has dated its contacts by that clock,
-// and uses it instead.
-func (a *Account) ComputeEligibilityTime(deviceTime time.Time) time.Time {
-	return clock.Earliest(a.State.GetLatestListTime(), deviceTime)
+// CorrectContactAges returns contacts with ages that count from the newest change, on
+// which all devices agree whatever their clocks do later. A device whose clock is behind
+// that change has dated the contacts up to deviceTime by that clock.
+func (a *Account) CorrectContactAges(contacts []Contact, deviceTime time.Time) []Contact {
+	lag := a.State.GetLatestListTime().Sub(deviceTime)
+	if lag <= 0 {
+		return contacts
+	}
+	contacts = slices.Clone(contacts)
+	for index := range contacts {
+		if lastSeen := contacts[index].LastSeen; !lastSeen.After(deviceTime) {
+			contacts[index].LastSeen = lastSeen.Add(lag)
+		}
+	}
+	return contacts
 }
 
 // IsInBurst reports whether a change at now may share its release with an earlier one.
 func (a *Account) IsInBurst(timers Timers, now time.Time) bool {
 	return len(a.State.ListChangesSince(now.Add(-timers.withDefaults().burstWindow()))) > 0
+}
+
+// Burst is the changes that share one release.
+type Burst struct {
+	// Version is that of its last change, and 0 for no burst.
+	Version uint32
+	DueAt   time.Time
+}
+
+// ListLastBursts returns the latest burst and the one before. A burst is due one hold after
+// its first change. Devices that know the same changes get the same result.
+func (a *Account) ListLastBursts(timers Timers) (latest, previous Burst) {
+	timers = timers.withDefaults()
+	changes := a.State.ListChangesSince(time.Time{})
+	slices.SortStableFunc(changes, func(first, second account.Change) int { return cmp.Compare(first.Time, second.Time) })
+	var start account.Timestamp
+	for _, change := range changes {
+		changedAt := change.Time.Time()
+		if latest.DueAt.Before(changedAt.Add(timers.uploadTime())) {
+			start, previous.DueAt, latest.DueAt = change.Time, latest.DueAt, changedAt.Add(timers.Hold)
+		}
+		if change.Immediate {
+			latest.DueAt = changedAt
+		}
+	}
+	if latest.Version = a.State.RequiredVersion(); !previous.DueAt.IsZero() {
+		previous.Version = a.State.ComputeRequiredVersionBefore(start)
+	}
+	return latest, previous
 }
 
 // ComputeKeyEpoch identifies the tag secret and the keys of the release records. A

@@ -103,6 +103,14 @@ type holdings struct {
 	// forwardedAt has the closed domains that forwarded all their mail.
 	forwardedAt map[string]time.Time
 	exceptions  map[address.Address]api.UndeliveredRecipient
+	// nextObservationAt is set while a holder fails for this device and for no relay.
+	nextObservationAt time.Time
+}
+
+// addOutage records that a relay had not reached domain for duration at observedAt.
+func (h holdings) addOutage(domain string, observedAt time.Time, duration api.Duration) {
+	h.down[domain] = clock.Earliest(h.down[domain], observedAt.Add(-time.Duration(duration)))
+	h.dead[domain] = h.dead[domain] || time.Duration(duration) >= deathThreshold
 }
 
 // computeFailoverTime returns until when a holder that does not answer is relied on.
@@ -127,8 +135,7 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 			continue // The upload only supersedes older ones.
 		}
 		for domain, outage := range status.Down {
-			all.down[domain] = report.At.Add(-time.Duration(outage))
-			all.dead[domain] = all.dead[domain] || time.Duration(outage) >= deathThreshold
+			all.addOutage(domain, report.At, outage)
 		}
 		for domain, age := range status.Forwarded {
 			all.forwardedAt[domain] = report.At.Add(-time.Duration(age))
@@ -137,10 +144,14 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 			revision, all.skip = status.Revision, status.Skip
 		}
 		if !report.Failure.Since.IsZero() {
-			// No other relay watches what a holder has delivered to its own mailboxes.
-			if _, isKnown := all.down[holder.Domain()]; !isKnown && !status.IsStandby && len(e.Reports) > 1 {
-				all.down[holder.Domain()] = report.Failure.Since
-				all.dead[holder.Domain()] = now.Sub(report.Failure.Since) >= deathThreshold
+			if observed := report.Observation; observed.DownFor != nil {
+				all.addOutage(holder.Domain(), observed.At, *observed.DownFor)
+				// A report without held recipients is younger than the holder's deliveries.
+				if age := observed.ForwardedAllAgo; age != nil && len(status.Held) == 0 && observed.At.Sub(report.At) > time.Duration(*age) {
+					all.forwardedAt[holder.Domain()] = observed.At.Add(-time.Duration(*age))
+				}
+			} else {
+				all.nextObservationAt = now.Add(deathThreshold)
 			}
 			failoverAt := e.computeFailoverTime(report, timers)
 			if view.Problem = report.Failure.Reason; !now.Before(failoverAt) {
@@ -181,9 +192,11 @@ func (h holdings) describeFailure(target Target) (reason string, isRefused bool)
 }
 
 // Assess returns what is owed to each contact of book, which must be tagged for the
-// present state of a. olderHeld has the tags that uploads of older versions hold.
-func (e *Evidence) Assess(a *Account, book *Book, olderHeld release.TagSet, timers Timers, now time.Time) *Assessment {
+// present state of a. answers are those of the current pass, in the order of ListMailboxes.
+func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timers, now time.Time) *Assessment {
 	timers = timers.withDefaults()
+	// A holder that does not answer may still have what an older version has skipped.
+	olderHeld := e.collectOlderTags(answers, func(status api.UploadStatus) release.TagSet { return status.Held.Union(status.Skip) })
 	result := &Assessment{book: book, View: View{Version: e.Version}}
 	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
 	all.skip = all.skip.Subtract(book.unblocked)
@@ -199,13 +212,14 @@ func (e *Evidence) Assess(a *Account, book *Book, olderHeld release.TagSet, time
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded})
 			// The new addresses replace the earlier ones, so that the contact gets one update.
 			for _, former := range contact.former {
-				if all.held.Contains(former.getDeliveryTag()) || olderHeld.Contains(former.Tag) {
+				if tag := former.getDeliveryTag(); e.Offered.Contains(tag) && !e.Delivered.Contains(tag) || olderHeld.Contains(former.Tag) {
 					skip = append(skip, former.Tag)
 				}
 			}
 		}
 		result.Contacts = append(result.Contacts, view)
 	}
+	result.deathAt = all.nextObservationAt
 	for domain, since := range all.down {
 		if deathAt := since.Add(deathThreshold + time.Second); !all.dead[domain] && now.Before(deathAt) {
 			result.deathAt = clock.Earliest(result.deathAt, deathAt)
@@ -213,7 +227,7 @@ func (e *Evidence) Assess(a *Account, book *Book, olderHeld release.TagSet, time
 	}
 	result.skip = release.NewTagSet(skip)
 	result.LeftOutCount, result.ChunkCount = book.contactCount-len(result.Contacts), keyupdate.CountChunks(len(result.Contacts))
-	e.setStage(result, a, timers, now)
+	e.setStage(result, a, answers, timers, now)
 
 	hash := sha256.New()
 	for _, contact := range result.pending {
@@ -265,7 +279,13 @@ func (e *Evidence) assessContact(view *ContactView, contact taggedContact, all h
 		view.State = ContactReached
 		return nil
 	}
-	if e.Announcement != "" || slices.ContainsFunc(contact.former, isOnItsWay) && !slices.ContainsFunc(contact.current, isOnItsWay) {
+	// A relay that does not answer may have stored the update, so only its death or its
+	// own reply lets the new addresses replace a held one.
+	mayArrive := func(target Target) bool {
+		_, hasFailed := all.exceptions[target.Address]
+		return all.held.Contains(target.getDeliveryTag()) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
+	}
+	if e.Announcement != "" || slices.ContainsFunc(contact.former, mayArrive) && !slices.ContainsFunc(contact.current, isOnItsWay) {
 		view.State = ContactHeld
 		return nil
 	}
@@ -304,7 +324,7 @@ func (e *Evidence) assessContact(view *ContactView, contact taggedContact, all h
 	return pending
 }
 
-func (e *Evidence) setStage(result *Assessment, a *Account, timers Timers, now time.Time) {
+func (e *Evidence) setStage(result *Assessment, a *Account, answers []Answer, timers Timers, now time.Time) {
 	hasState := func(state ContactState) bool {
 		return slices.ContainsFunc(result.Contacts, func(contact ContactView) bool { return contact.State == state })
 	}
@@ -313,8 +333,9 @@ func (e *Evidence) setStage(result *Assessment, a *Account, timers Timers, now t
 		result.ReleaseAt = e.HoldEnd
 	}
 	stock, hasStock := e.FindStockMailbox(a)
+	lacksUpload := e.Announcement == "" && hasState(ContactHeld) && len(result.pending) > 0 && e.lacksUpload(a, result, answers, timers, now)
 	switch {
-	case hasState(ContactNotUploaded) || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
+	case hasState(ContactNotUploaded) || lacksUpload || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
 		result.Stage = StageSaved
 	case isHolding:
 		result.Stage = StageQueued

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -22,8 +23,6 @@ type Evidence struct {
 	Version uint32 `json:"version"`
 	// HoldEnd is when the updates are due. It is zero until SetHold has run.
 	HoldEnd time.Time `json:"hold_end,omitzero"`
-	// PreviousHoldEnd is that of the version before, which a burst shares.
-	PreviousHoldEnd time.Time `json:"previous_hold_end,omitzero"`
 	// IsConfirmed means that a holder has had the version.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
 
@@ -70,12 +69,21 @@ type Report struct {
 	At     time.Time         `json:"at,omitzero"`
 	// Failure is set if the last request failed.
 	Failure Failure `json:"failure,omitzero"`
+	// Observation is what another of the account's relays knew of this one during Failure.
+	Observation Observation `json:"observation,omitzero"`
 	// MayHold means that an upload since the last answer may have had its effect.
 	MayHold bool `json:"may_hold,omitempty"`
 	// IsCutOff means that the relay answers, but reaches too few record relays.
 	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsUnsupported means that the relay takes no uploads.
 	IsUnsupported bool `json:"is_unsupported,omitempty"`
+}
+
+// Observation is the state of a holder as another relay saw it. No mark covers a holder's
+// deliveries to its own mailboxes, and a device's failed requests do not show its death.
+type Observation struct {
+	api.Destination
+	At time.Time `json:"at"`
 }
 
 // Answer is the outcome of the requests to one relay in one pass.
@@ -108,7 +116,7 @@ func (a Answer) findUpload(version uint32) *api.UploadStatus {
 // Follow starts afresh if the account requires another version.
 func (e *Evidence) Follow(a *Account) {
 	if required := a.State.RequiredVersion(); e.Version != required {
-		*e = Evidence{Version: required, PreviousHoldEnd: e.HoldEnd}
+		*e = Evidence{Version: required}
 	}
 	mailboxes := a.ListMailboxes()
 	maps.DeleteFunc(e.Reports, func(holder address.Address, _ Report) bool {
@@ -137,6 +145,29 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		report, e.IsConfirmed = Report{Upload: &status, At: now, IsCutOff: answer.IsCutOff}, true
 	}
 	e.Reports[answer.Mailbox.Address] = report
+}
+
+// ListFailingHolders returns the domains of the relays that had the version and do not answer.
+func (e *Evidence) ListFailingHolders() (domains []string) {
+	for _, holder := range slices.Sorted(maps.Keys(e.Reports)) {
+		if report := e.Reports[holder]; report.Upload != nil && !report.Failure.Since.IsZero() {
+			domains = append(domains, holder.Domain())
+		}
+	}
+	return domains
+}
+
+// ApplyObservations records another relay's answer about ListFailingHolders.
+func (e *Evidence) ApplyObservations(destinations map[string]api.Destination, now time.Time) {
+	for holder, report := range e.Reports {
+		if destination, found := destinations[holder.Domain()]; found && !report.Failure.Since.IsZero() {
+			if !destination.IsConnected && destination.DownFor == nil {
+				destination.DownFor = new(api.Duration) // The request has started the relay's probes.
+			}
+			report.Observation = Observation{destination, now}
+			e.Reports[holder] = report
+		}
+	}
 }
 
 // ListRolledBackHolders returns the domains of holders that have lost the record of their
@@ -175,9 +206,10 @@ func (e *Evidence) IsListed(answers []Answer) bool {
 	return slices.ContainsFunc(answers, func(answer Answer) bool { return answer.findUpload(e.Version) != nil })
 }
 
-// SetHold decides when the version is due. All versions of a burst share the hold of
-// its first upload, so that one set serves them.
-func (e *Evidence) SetHold(answers []Answer, isImmediate bool, timers Timers, now time.Time) {
+// SetHold decides when the version is due: one hold after the first change of its burst,
+// so that one set serves the burst, and a late upload does not wait again. A hold that a
+// relay lists takes precedence, because it depends on no clock's offset.
+func (e *Evidence) SetHold(a *Account, answers []Answer, isImmediate bool, timers Timers, now time.Time) {
 	timers = timers.withDefaults()
 	var highest uint32
 	var listedHold time.Duration
@@ -188,19 +220,15 @@ func (e *Evidence) SetHold(answers []Answer, isImmediate bool, timers Timers, no
 			}
 		}
 	}
-	hold := timers.Hold
-	if !e.HoldEnd.IsZero() {
-		hold = min(max(e.HoldEnd.Sub(now), 0), hold)
-	} else if previous := e.PreviousHoldEnd.Sub(now); previous >= timers.uploadTime() {
-		hold = min(previous, hold)
-	}
+	burst, _ := a.ListLastBursts(timers)
+	hold := min(max(cmp.Or(e.HoldEnd, burst.DueAt).Sub(now), 0), timers.Hold)
 	switch {
 	case isImmediate || len(e.Delivered) > 0:
 		hold = 0
 	case highest == e.Version:
 		hold = listedHold
-	case highest != 0 && listedHold >= timers.uploadTime():
-		hold = min(hold, listedHold)
+	case listedHold >= timers.uploadTime() && (e.HoldEnd.IsZero() || listedHold < hold):
+		hold = min(listedHold, timers.Hold)
 	}
 	if hold > 0 || e.HoldEnd.IsZero() || e.HoldEnd.After(now) {
 		e.HoldEnd = now.Add(hold)

@@ -34,8 +34,11 @@ func SkipFirstLocator(a *Account, now time.Time) {
 // to, and when the next of the others is due, or zero.
 func PlanLocatorWrites(a *Account, timers Timers, force bool, now time.Time) (hosts []string, next time.Time) {
 	digest := formatLocatorDigest(a.State.Version())
-	for _, host := range a.State.ListRecordRelays() {
+	for _, host := range a.State.ListLocatorHosts() {
 		known := a.Progress.Locators[host]
+		if known.isDead() && !slices.Contains(a.State.ListRecordRelays(), host) {
+			continue
+		}
 		due := known.computeWriteTime(digest, timers.withDefaults(), now)
 		switch {
 		case now.Before(known.At) || (force && !due.IsZero()):
@@ -65,8 +68,21 @@ func ApplyLocatorWrite(a *Account, host string, version uint32, err error, now t
 	}
 	a.Progress.Locators[host] = known
 	maps.DeleteFunc(a.Progress.Locators, func(host string, _ Copy) bool {
-		return !slices.Contains(a.State.ListRecordRelays(), host)
+		return !slices.Contains(a.State.ListLocatorHosts(), host)
 	})
+}
+
+// DescribeMissingLocator says why no contact can look up the current list, or returns "".
+func (a *Account) DescribeMissingLocator() (problem string) {
+	for _, host := range a.State.ListLocatorHosts() {
+		switch known := a.Progress.Locators[host]; {
+		case known.Digest == formatLocatorDigest(a.State.Version()):
+			return ""
+		case !known.isDead():
+			problem = cmp.Or(problem, "no record relay has your new addresses: "+cmp.Or(known.Failure.Reason, "the request is due"))
+		}
+	}
+	return problem
 }
 
 // SetClockOffset stores a new correction of the clock. A step of a day or more
@@ -79,12 +95,13 @@ func (p *Progress) SetClockOffset(offset time.Duration) {
 	p.ClockOffset = offset
 }
 
-// listLiveRecordRelays leaves out those that refuse writes or have failed for a week.
+// isDead reports whether the relay of the copy refuses writes, or has failed for a week.
+func (c Copy) isDead() bool {
+	return c.IsUnsupported || !c.Failure.Since.IsZero() && c.At.Sub(c.Failure.Since) >= recordRelayCheck
+}
+
 func (a *Account) listLiveRecordRelays() []string {
-	return slices.DeleteFunc(slices.Clone(a.State.ListRecordRelays()), func(host string) bool {
-		known := a.Progress.Locators[host]
-		return known.IsUnsupported || !known.Failure.Since.IsZero() && known.At.Sub(known.Failure.Since) >= recordRelayCheck
-	})
+	return slices.DeleteFunc(slices.Clone(a.State.ListRecordRelays()), func(host string) bool { return a.Progress.Locators[host].isDead() })
 }
 
 // listOwnDomains returns the relays that the user has or had an address on.

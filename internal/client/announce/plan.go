@@ -20,6 +20,20 @@ func (a *Account) ListHolderCandidates() []Mailbox {
 	})
 }
 
+// ListRetiredHolders returns the logins of the burst's addresses whose drains have ended, if
+// their relays may have the only evidence: without a lease there is no progress record.
+func (e *Evidence) ListRetiredHolders(a *Account, timers Timers) (logins []api.Credentials) {
+	if a.State.HasLease() || len(e.Delivered) > 0 {
+		return nil
+	}
+	for _, mailbox := range a.State.ListAddressesSince(a.State.GetLatestListTime().Add(-timers.withDefaults().Hold)) {
+		if login, _ := a.State.FindCredentials(mailbox); a.Progress.Drains[mailbox].Ended {
+			logins = append(logins, login)
+		}
+	}
+	return logins
+}
+
 // HasUpload reports whether the relay of mailbox had the version when it last answered.
 func (e *Evidence) HasUpload(mailbox Mailbox) bool { return e.Reports[mailbox.Address].Upload != nil }
 
@@ -30,15 +44,19 @@ func (e *Evidence) IsUsable(answer Answer, timers Timers) bool {
 }
 
 // ListOlderHeld returns the tags that uploads of older versions hold.
-func (e *Evidence) ListOlderHeld(answers []Answer) (held release.TagSet) {
+func (e *Evidence) ListOlderHeld(answers []Answer) release.TagSet {
+	return e.collectOlderTags(answers, func(status api.UploadStatus) release.TagSet { return status.Held })
+}
+
+func (e *Evidence) collectOlderTags(answers []Answer, getTags func(api.UploadStatus) release.TagSet) (tags release.TagSet) {
 	for _, answer := range answers {
 		for _, status := range answer.Uploads {
 			if status.Version < e.Version {
-				held = held.Union(status.Held)
+				tags = tags.Union(getTags(status))
 			}
 		}
 	}
-	return held
+	return tags
 }
 
 // supersededTag marks a list of skipped addresses that another relay serves. Unlike
@@ -180,6 +198,17 @@ func (e *Evidence) collectPending(a *Account, assessment *Assessment, answers []
 	return release.NewTagSet(tags), sources
 }
 
+// lacksUpload reports whether a device that crashed between its uploads is still needed: for
+// the standby or, without a lease, to supersede an older version on another relay.
+func (e *Evidence) lacksUpload(a *Account, assessment *Assessment, answers []Answer, timers Timers, now time.Time) bool {
+	if slices.ContainsFunc(e.selectHolders(a, answers, timers, now), func(holder Mailbox) bool { return !e.HasUpload(holder) }) {
+		return true
+	}
+	return !a.State.HasLease() && slices.ContainsFunc(answers, func(answer Answer) bool {
+		return !e.HasUpload(answer.Mailbox) && slices.ContainsFunc(e.ListOlderHeld([]Answer{answer}), assessment.ListPendingTags().Contains)
+	})
+}
+
 // selectHolders returns the holder and then the standby, if there is one.
 func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, now time.Time) []Mailbox {
 	recent := a.State.ListAddressesSince(a.State.GetLatestListTime().Add(-timers.Hold))
@@ -200,7 +229,7 @@ func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, no
 				preferred = append(preferred, answer)
 			}
 		}
-	} else if e.isWaitingForHolder(timers, now) {
+	} else if e.isWaitingForHolder(a, timers, now) {
 		return nil
 	} else if index := findFirstHolder(usable); index >= 0 {
 		preferred = usable[index : index+1]
@@ -221,9 +250,11 @@ func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, no
 
 // isWaitingForHolder reports whether a holder that does not answer may still deliver.
 // Without a lease, an upload to another relay would then make a second set.
-func (e *Evidence) isWaitingForHolder(timers Timers, now time.Time) bool {
+func (e *Evidence) isWaitingForHolder(a *Account, timers Timers, now time.Time) bool {
+	// A sibling's version whose hold has ended may have been sent by any relay.
+	isHolderUnknown := !e.IsConfirmed && a.State.GetLastListChange().ID != a.Progress.OwnChange && !now.Before(e.HoldEnd)
 	for _, report := range e.Reports {
-		mayHold := report.MayHold || report.Upload != nil && len(report.Upload.Held) > 0
+		mayHold := report.MayHold || isHolderUnknown && report.At.IsZero() || report.Upload != nil && len(report.Upload.Held) > 0
 		if mayHold && !report.Failure.Since.IsZero() && now.Before(e.computeFailoverTime(report, timers)) {
 			return true
 		}

@@ -18,16 +18,9 @@ import (
 // headerMilliseconds refines Date, which cannot order the messages of one second.
 const headerMilliseconds = "vostok-date-milliseconds"
 
-// MaySend reports whether the outgoing message may still go to recipient: it may not
-// once it is deleted or has expired, or once recipient is blocked or has left its group.
+// FilterRecipients returns those of recipients to whom the outgoing message may still go: none
+// once it is deleted or has expired, and nobody who is blocked or has left its group.
 // A recipient whose key has not arrived may get it.
-func MaySend(tx *store.Tx, message store.Message, recipient profile.Fingerprint, now time.Time) (bool, error) {
-	allowed, err := FilterRecipients(tx, message, []profile.Fingerprint{recipient}, now)
-	return len(allowed) > 0, err
-}
-
-// FilterRecipients returns those of recipients for whom MaySend holds. It reads the group
-// once.
 func FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, now time.Time) (allowed []profile.Fingerprint, err error) {
 	if message.IsDeleted(now) {
 		return nil, nil

@@ -110,7 +110,14 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 	if err != nil {
 		return err
 	}
+	isHidden, err := c.Hooks.IsListHiddenFromSender(tx, received)
+	if err != nil {
+		return err
+	}
 	_, err = c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, func(contact *store.Contact) {
+		if isHidden && contact.LastSeen.IsZero() && contact.DeletedAt.IsZero() {
+			seenAt = time.Time{} // The stranger gets updates once the user writes to them.
+		}
 		if contact.Name == "" && contact.NameRevision == 0 {
 			contact.Name = profile.NormalizeName(received.FromName)
 		}

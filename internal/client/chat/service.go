@@ -29,6 +29,8 @@ type Hooks struct {
 	SubmitOutgoing   func(ctx context.Context) error
 	PlanRepair       func(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error
 	ApplyAccountSync func(tx *store.Tx, incoming *IncomingMail) error
+	// IsListHiddenFromSender reports whether message must not make its sender eligible for updates.
+	IsListHiddenFromSender func(tx *store.Tx, message *pgpmime.Received) (bool, error)
 	// AdoptMessage, if not nil, is called for a new message that another of the
 	// user's devices has sent.
 	AdoptMessage     func(tx *store.Tx, row store.Message, recipients []profile.Fingerprint) error

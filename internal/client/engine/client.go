@@ -67,11 +67,12 @@ func newClient(options profile.Options) *Client {
 		QueueContactChanges: c.Outgoing.QueueContactChanges,
 	}
 	c.Chat.Hooks = chat.Hooks{
-		SubmitOutgoing:   c.submitAfterRefresh,
-		AdoptMessage:     c.Outgoing.AdoptMessage,
-		PlanRepair:       c.Moves.ReopenLateWriter,
-		ApplyAccountSync: c.Moves.ApplyAccountSync,
-		ApplyContactSync: c.Siblings.ApplyMail,
+		SubmitOutgoing:         c.submitAfterRefresh,
+		AdoptMessage:           c.Outgoing.AdoptMessage,
+		IsListHiddenFromSender: move.IsListHiddenFromSender,
+		PlanRepair:             c.Moves.ReopenLateWriter,
+		ApplyAccountSync:       c.Moves.ApplyAccountSync,
+		ApplyContactSync:       c.Siblings.ApplyMail,
 	}
 	c.Moves.Hooks = move.Hooks{
 		ReconcileChange: c.ReconcileChange,

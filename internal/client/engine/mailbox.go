@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -17,8 +18,8 @@ import (
 	"example.org/vostok/internal/crashpoint"
 )
 
-// An acknowledgement lets the relay delete mail. It costs the relay a request
-// and usually a TLS handshake, far more than a delivery, so Run sends few.
+// An acknowledgement lets the relay delete mail. It costs the relay far more than
+// a delivery, so Run sends few.
 const (
 	// acknowledgementInterval is the least time between two acknowledgements,
 	// unless acknowledgementSize bytes were fetched since the first.
@@ -109,16 +110,13 @@ func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 // syncMailbox stores the new mail of mailbox, asks for the progress of the mail that
 // went through it, and acknowledges.
 func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) error {
-	reader, err := open(ctx, mailbox)
-	if err == nil {
-		if _, err = c.fetchNewMail(ctx, reader); err != nil || mailbox.Closing {
-			defer reader.Close()
-		} else {
-			context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
-		}
-	}
+	reader, err := c.fetchMailbox(ctx, mailbox, open)
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
+	} else if mailbox.Closing {
+		defer reader.Close()
+	} else {
+		context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
 	}
 	err = errors.Join(c.checkDrain(ctx, mailbox.Address), c.Outgoing.NewMonitor(mailbox).Survey(ctx))
 	if err == nil {
@@ -129,6 +127,24 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 		err = errors.Join(err, c.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteClosingMailbox(mailbox.Address) }))
 	}
 	return err
+}
+
+// fetchMailbox returns an open reader at the end of mailbox. A relay that finds damage in the
+// middle of a message can only close the connection, so each position gets a second one.
+func (c *Client) fetchMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) (*mailboxReader, error) {
+	for failedAfterUID := int64(-1); ; {
+		reader, err := open(ctx, mailbox)
+		if err != nil {
+			return nil, err
+		}
+		if _, err = c.fetchNewMail(ctx, reader); err == nil {
+			return reader, nil
+		}
+		if reader.Close(); !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, io.EOF) || int64(reader.lastUID) <= failedAfterUID {
+			return nil, err
+		}
+		failedAfterUID = int64(reader.lastUID)
+	}
 }
 
 // checkDrain follows each login, because the relay may have lost the drain while it was away.
@@ -192,16 +208,20 @@ func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, int
 	if err != nil || progress == nil {
 		return time.Time{}, err
 	}
+	// The first acknowledgement links the device, and a due presence report may do so again.
+	now := c.Clock.Now()
+	isDeferrable := interval > 0 && now.Sub(progress.AcknowledgedAt) < presenceInterval
 	if progress.Stored == progress.Acknowledged {
 		interval = presenceInterval
 	}
-	now := c.Clock.Now()
 	// The age is negative if the clock was set back.
 	if age := now.Sub(progress.AcknowledgedAt); age >= 0 && age < interval {
 		return progress.AcknowledgedAt.Add(interval), nil
 	}
 	err = devices.CallDeviceAPI(ctx, func(ctx context.Context) error {
-		return c.API.PutDevice(ctx, profile.GetCredentials(mailbox), c.DeviceID, api.DeviceCursor(progress.Stored), siblings...)
+		return c.API.AcknowledgeMail(ctx, profile.GetCredentials(mailbox), c.DeviceID, api.DeviceRequest{
+			DeviceCursor: api.DeviceCursor(progress.Stored), AccountRequest: api.AccountRequest{Devices: siblings}, IsDeferrable: isDeferrable,
+		})
 	})
 	if err != nil {
 		return time.Time{}, fmt.Errorf("acknowledge mail on %s: %w", mailbox.Address.Domain(), err)

@@ -211,7 +211,7 @@ func TestSyncAcknowledgesOverItsIMAPConnection(t *testing.T) {
 	alice.sendText(bob, "1", chat.MessageStateSubmitted)
 	fallback := bob.Tunnels.Fallback
 	bob.Tunnels.Fallback = transportFunc(func(request *http.Request) (*http.Response, error) {
-		if bob.Tunnels.IsEligible(request) {
+		if bob.Tunnels.SelectRoute(request) != fetch.RouteFallback {
 			t.Errorf("%s %s used HTTPS", request.Method, request.URL.Path)
 		}
 		return fallback.RoundTrip(request)

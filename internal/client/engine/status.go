@@ -162,9 +162,12 @@ func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, 
 		RecordRelays: append([]string{}, a.State.ListRecordRelays()...),
 		Relays:       inspected.relays,
 	}
+	if required := a.State.RequiredVersion(); required != 0 && view.Version != required {
+		view = announce.View{Stage: announce.StageSaved} // A change has overtaken the requests.
+	}
 	status.applyProgress(view)
 	// ChangeStateQueued says that every device may go offline.
-	if problem := drains.DescribeUnstarted(a); problem != "" {
+	if problem := describeWorkOnDevice(a, status.State); problem != "" {
 		if status.State == records.ChangeStateQueued {
 			status.State = records.ChangeStateSaved
 		}
@@ -175,6 +178,15 @@ func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, 
 	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.DeviceID))
 	status.Shutdowns, err = c.ListShutdownNotices()
 	return status, err
+}
+
+// describeWorkOnDevice names a part of a change, other than its updates, that needs a
+// device online, or returns "".
+func describeWorkOnDevice(a *announce.Account, state records.ChangeState) string {
+	if state != records.ChangeStateQueued { // A device with only stock relays writes no locator.
+		return drains.DescribeUnstarted(a)
+	}
+	return cmp.Or(drains.DescribeUnstarted(a), a.DescribeMissingLocator())
 }
 
 func (s *Status) applyProgress(view announce.View) {
@@ -294,11 +306,14 @@ func (c *Client) confirmDrains(ctx context.Context, result move.ChangeResult, ch
 	for isRepeat := false; ; isRepeat = true {
 		a, err := c.Records.ReadAccount()
 		if err == nil {
-			if result.Problem = drains.DescribeUnstarted(a); result.Problem == "" {
+			if result.Problem = describeWorkOnDevice(a, result.State); result.Problem == "" {
 				return result, nil
 			}
 		}
 		if err == nil && !isRepeat {
+			if a.DescribeMissingLocator() != "" {
+				_, _ = c.Records.ReconcileLocator(ctx, true) // The next iteration reports a failure.
+			}
 			if _, err = c.Drains.ReconcileDrains(ctx, true); err == nil {
 				continue
 			}

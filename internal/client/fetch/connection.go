@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"example.org/vostok/internal/client/watchdog"
 )
@@ -21,6 +22,8 @@ type command struct {
 	// onData, unless nil, gets the untagged responses that precede the completion, and reports
 	// whether it has consumed one. It runs on the reader's goroutine.
 	onData func(response) bool
+	// isAsync says that later commands may complete first. Its untagged response names its tag.
+	isAsync bool
 
 	tag string
 	// continued is closed at the server's continuation request, and done after err is set.
@@ -47,6 +50,8 @@ type connection struct {
 	mutex       sync.Mutex
 	outstanding []*command
 	tagCount    int
+	// sentAt is the time of the last command.
+	sentAt time.Time
 }
 
 func newConnection(socket net.Conn, onData func(response) error) *connection {
@@ -76,8 +81,8 @@ func (c *connection) dispatch(next response) error {
 	case index >= 0:
 		subject = c.outstanding[index]
 		c.outstanding = slices.Delete(c.outstanding, index, index+1)
-	case len(c.outstanding) > 0 && next.tag == "*":
-		subject = c.outstanding[0]
+	case next.tag == "*":
+		subject = c.findSubject(next.text)
 	case len(c.outstanding) > 0 && next.tag == "+":
 		// A command that awaits this holds the write token, so it is the last.
 		if last := c.outstanding[len(c.outstanding)-1]; !last.isWaiting && last.continued != nil {
@@ -101,6 +106,17 @@ func (c *connection) dispatch(next response) error {
 		close(subject.done)
 	}
 	return err
+}
+
+// findSubject returns the command that an untagged response belongs to, or nil. It needs the mutex.
+func (c *connection) findSubject(text string) *command {
+	rest, isAsync := strings.CutPrefix(text, asyncPrefix)
+	for _, sent := range c.outstanding {
+		if sent.isAsync == isAsync && (!isAsync || strings.HasPrefix(rest, sent.tag+" ")) {
+			return sent
+		}
+	}
+	return nil
 }
 
 // updateWatchdog needs the mutex.
@@ -132,11 +148,18 @@ func (c *connection) write(ctx context.Context, data []byte) {
 func (c *connection) register(sent *command) (line string, continued <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.tagCount++
+	c.tagCount, c.sentAt = c.tagCount+1, time.Now()
 	sent.tag, sent.continued, sent.done = "t"+strconv.Itoa(c.tagCount), make(chan struct{}), make(chan struct{})
 	c.outstanding = append(c.outstanding, sent)
 	c.updateWatchdog()
 	return sent.tag + " " + sent.text, sent.continued
+}
+
+// getIdleTime returns the time since the last command.
+func (c *connection) getIdleTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Since(c.sentAt)
 }
 
 // run sends commands in one write, and returns the first error once all are complete. A literal

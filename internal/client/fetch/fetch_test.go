@@ -199,7 +199,7 @@ func TestPushedMailAndAPICallsShareTheConnection(t *testing.T) {
 		if err := session.WaitForMail(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		tunnels := &Tunnels{IsEligible: func(*http.Request) bool { return true }}
+		tunnels := &Tunnels{SelectRoute: func(*http.Request) Route { return RouteOrdered }}
 		tunnels.Add(session)
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, "https://relay.test/path", strings.NewReader("{}"))
 		request.SetBasicAuth("user@relay.test", "")

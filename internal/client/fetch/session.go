@@ -24,8 +24,9 @@ import (
 // The durations are in real time.
 const (
 	connectTimeout = 20 * time.Second
-	// keepAliveInterval is the longest silence, which servers and middleboxes tolerate.
-	keepAliveInterval = 10 * time.Minute
+	// keepAliveInterval is the longest silence, which servers and middleboxes tolerate. It
+	// exceeds the interval of a device's surveys and acknowledgements, which then replace NOOP.
+	keepAliveInterval = 11 * time.Minute
 )
 
 var (
@@ -68,7 +69,7 @@ type Session struct {
 func Dial(ctx context.Context, relays *network.Network, owner address.Address, password string) (*Session, error) {
 	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	socket, err := relays.DialTLS(dialContext, owner.Domain(), network.IMAP)
+	socket, err := relays.DialForRequest(dialContext, owner.Domain(), network.IMAP)
 	if err != nil {
 		return nil, err
 	}
@@ -184,9 +185,9 @@ func (s *Session) Close() {
 
 // WaitForMail returns when the mailbox may hold mail that the last Fetch did not yield.
 func (s *Session) WaitForMail(ctx context.Context) (err error) {
-	// waitForNews returns false after keepAliveInterval.
+	// waitForNews returns false keepAliveInterval after the last command.
 	waitForNews := func() bool {
-		timer := time.NewTimer(keepAliveInterval)
+		timer := time.NewTimer(keepAliveInterval - s.connection.getIdleTime())
 		defer timer.Stop()
 		select {
 		case <-s.newMail:
@@ -217,7 +218,9 @@ func (s *Session) WaitForMail(ctx context.Context) (err error) {
 		err = s.connection.run(ctx, &command{text: fmt.Sprint("XVOSTOK PUSH ", max(s.lastUID+1, s.lastUID))})
 	}
 	for err == nil && !waitForNews() {
-		err = s.connection.run(ctx, &command{text: "NOOP"})
+		if s.connection.getIdleTime() >= keepAliveInterval {
+			err = s.connection.run(ctx, &command{text: "NOOP"})
+		}
 	}
 	return err
 }

@@ -18,13 +18,30 @@ import (
 // maxTunneledSize is the greatest size of a tunneled request's body, in bytes.
 const maxTunneledSize = 256 << 10
 
+// The starts of the commands that carry a request, and of their untagged responses.
+const (
+	orderedPrefix = "XVOSTOK API "
+	asyncPrefix   = "XVOSTOK ASYNC "
+)
+
+// Route says how a request travels while a session is open.
+type Route int
+
+const (
+	// RouteFallback leaves the request to Tunnels.Fallback.
+	RouteFallback Route = iota
+	// RouteOrdered is for a request that the relay answers at once. Mail waits meanwhile.
+	RouteOrdered
+	// RouteAsync is for a request that can take seconds.
+	RouteAsync
+)
+
 // Tunnels is an http.RoundTripper that sends an account's short API requests over its open
 // IMAP session, which spares the relay a TLS handshake. It is safe for concurrent use.
 type Tunnels struct {
 	// Fallback gets the other requests, and those whose session fails. All are idempotent.
-	Fallback http.RoundTripper
-	// IsEligible reports whether the relay answers a request at once.
-	IsEligible func(*http.Request) bool
+	Fallback    http.RoundTripper
+	SelectRoute func(*http.Request) Route
 
 	mutex    sync.Mutex
 	sessions []*Session
@@ -45,11 +62,12 @@ func (t *Tunnels) Add(session *Session) {
 	}
 }
 
-func (t *Tunnels) findSession(owner address.Address) *Session {
+// findSession returns a session with the relay at domain, or nil. An empty owner matches any.
+func (t *Tunnels) findSession(domain string, owner address.Address) *Session {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, session := range slices.Backward(t.sessions) {
-		if session.owner == owner && !session.isBusy.Load() {
+		if (session.owner == owner || owner == "") && session.owner.Domain() == domain && !session.isBusy.Load() {
 			return session
 		}
 	}
@@ -65,19 +83,18 @@ func (t *Tunnels) HasSession(domain string) bool {
 
 // Call sends a request over a session of owner, and fails if there is none.
 func (t *Tunnels) Call(ctx context.Context, owner address.Address, method, target string, body []byte) (status int, content []byte, err error) {
-	session := t.findSession(owner)
+	session := t.findSession(owner.Domain(), owner)
 	if session == nil {
 		return 0, nil, errors.New("no IMAP session is open")
 	}
-	return session.callAPI(ctx, method, target, body)
+	return session.callAPI(ctx, RouteOrdered, method, target, body)
 }
 
 // RoundTrip implements http.RoundTripper.
 func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
 	user, _, _ := request.BasicAuth()
-	session := t.findSession(address.Address(user))
-	if session == nil || session.owner.Domain() != request.URL.Host || request.ContentLength > maxTunneledSize || !t.IsEligible(request) ||
-		(request.Body != nil && request.GetBody == nil) {
+	session, route := t.findSession(request.URL.Host, address.Address(user)), t.SelectRoute(request)
+	if session == nil || route == RouteFallback || request.ContentLength > maxTunneledSize || (request.Body != nil && request.GetBody == nil) {
 		return t.Fallback.RoundTrip(request)
 	}
 	body := []byte{}
@@ -94,7 +111,7 @@ func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
 	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil && trace.GetConn != nil {
 		trace.GetConn(request.URL.Host)
 	}
-	status, content, err := session.callAPI(request.Context(), request.Method, request.URL.RequestURI(), body)
+	status, content, err := session.callAPI(request.Context(), route, request.Method, request.URL.RequestURI(), body)
 	if err != nil {
 		return t.Fallback.RoundTrip(request)
 	}
@@ -102,18 +119,23 @@ func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // callAPI is safe for concurrent use with the other methods.
-func (s *Session) callAPI(ctx context.Context, method, target string, body []byte) (int, []byte, error) {
+func (s *Session) callAPI(ctx context.Context, route Route, method, target string, body []byte) (int, []byte, error) {
 	var status int
 	var content []byte
-	err := s.connection.run(ctx, &command{text: "XVOSTOK API " + quote(method) + " " + quote(target), literal: body, onData: func(next response) bool {
-		rest, isReply := strings.CutPrefix(next.text, "XVOSTOK API ")
+	prefix := orderedPrefix
+	if route == RouteAsync {
+		prefix = asyncPrefix
+	}
+	call := &command{text: prefix + quote(method) + " " + quote(target), literal: body, isAsync: route == RouteAsync, onData: func(next response) bool {
+		rest, isReply := strings.CutPrefix(next.text, prefix)
 		if isReply && len(next.literals) == 1 {
-			status, _ = strconv.Atoi(strings.TrimSuffix(rest, " "+literalMark))
+			rest = strings.TrimSuffix(rest, " "+literalMark)
+			status, _ = strconv.Atoi(rest[strings.LastIndexByte(rest, ' ')+1:])
 			content = next.literals[0]
 		}
 		return isReply
-	}})
-	if err != nil {
+	}}
+	if err := s.connection.run(ctx, call); err != nil {
 		return 0, nil, err
 	}
 	if status == 0 {

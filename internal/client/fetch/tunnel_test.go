@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -25,7 +26,7 @@ func (c conflictTransport) RoundTrip(request *http.Request) (*http.Response, err
 
 func TestRecordWriteResentAfterSessionFailureReportsNoConflict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tunnels := &Tunnels{Fallback: conflictTransport{record.Record{Sequence: 2}}, IsEligible: func(*http.Request) bool { return true }}
+		tunnels := &Tunnels{Fallback: conflictTransport{record.Record{Sequence: 2}}, SelectRoute: func(*http.Request) Route { return RouteOrdered }}
 		expectCode := func(expected api.ErrorCode) {
 			t.Helper()
 			operation := api.RecordOperation{Relay: "relay.test", Write: &record.Record{Sequence: 1}}
@@ -37,5 +38,25 @@ func TestRecordWriteResentAfterSessionFailureReportsNoConflict(t *testing.T) {
 		expectCode(api.CodeConflict)
 		tunnels.Add(startScriptedSession(t, "XVOSTOK", 1, exchange{`XVOSTOK API "POST"`, ""}))
 		expectCode(api.CodeUnavailable)
+	})
+}
+
+func TestOrderedRequestOvertakesAnAsyncOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session := startScriptedSession(t, "XVOSTOK", 1, exchange{`XVOSTOK ASYNC "GET" "/slow"`, ""},
+			exchange{`XVOSTOK API "GET" "/fast"`, "* XVOSTOK API 200 {5}\r\n/fast\r\n" + completion + "* XVOSTOK ASYNC t3 200 {5}\r\n/slow\r\nt3 OK done\r\n"})
+		var calls sync.WaitGroup
+		for _, call := range []struct {
+			route  Route
+			target string
+		}{{RouteAsync, "/slow"}, {RouteOrdered, "/fast"}} {
+			calls.Go(func() {
+				if status, content, err := session.callAPI(t.Context(), call.route, http.MethodGet, call.target, nil); status != http.StatusOK || string(content) != call.target {
+					t.Errorf("%s returned %d, %q and error %v", call.target, status, content, err)
+				}
+			})
+			synctest.Wait()
+		}
+		calls.Wait()
 	})
 }

@@ -164,11 +164,12 @@ func loadEvidence(tx *store.Tx) (*announce.Evidence, error) {
 }
 
 func (p *pass) tagContacts() {
-	p.book = announce.NewBook(p.contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.ComputeEligibilityTime(p.Clock.Now()))
+	contacts := p.account.CorrectContactAges(p.contacts, p.Clock.Now())
+	p.book = announce.NewBook(contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.State.GetLatestListTime())
 }
 
 func (p *pass) assess() {
-	p.assessment = p.evidence.Assess(p.account, p.book, p.evidence.ListOlderHeld(p.answers), p.GetTimers(), p.getTime())
+	p.assessment = p.evidence.Assess(p.account, p.book, p.answers, p.GetTimers(), p.getTime())
 }
 
 func (p *pass) isImmediate() bool {

@@ -48,15 +48,24 @@ func (k releaseKeys) deriveSessionKey(id api.KeyID) (key keyupdate.SessionKey) {
 	return key
 }
 
+func (k releaseKeys) newReference(burst announce.Burst) release.Reference {
+	if burst.Version == 0 {
+		return release.Reference{}
+	}
+	return release.Reference{Version: burst.Version, ProgressKey: record.NewSigner(k.deriveProgressSeed(burst.Version)).Key(), DueAt: uint32(burst.DueAt.Unix())}
+}
+
 // newUpload returns the upload of step without its groups and its hold.
-func (k releaseKeys) newUpload(version uint32, step announce.Step) (upload api.Upload, err error) {
+func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api.Upload, err error) {
+	k, version := c.deriveKeys(a), a.State.RequiredVersion()
 	signer := record.NewSigner(k.identity.DeriveSecret("release signing " + k.epoch))
 	progressSeed, encryptionKey := k.deriveProgressSeed(version), k.deriveEncryptionKey()
 	upload = api.Upload{
 		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays,
 		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:],
 	}
-	content := release.Release{Version: version, Revision: step.Revision, ProgressKey: record.NewSigner(progressSeed).Key(), Skip: step.Skip}
+	latest, previous := a.ListLastBursts(c.GetTimers())
+	content := release.Release{Reference: k.newReference(latest), Previous: k.newReference(previous), Revision: step.Revision, Skip: step.Skip}
 	upload.Release, err = content.Seal(signer, encryptionKey)
 	return upload, err
 }
@@ -155,7 +164,7 @@ func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups 
 // buildUpload takes the missing recipients of step from groups, each from the first
 // that has it, and adds the payloads for the relay of step.
 func (p *pass) buildUpload(step announce.Step, groups []api.Group) (api.Upload, error) {
-	upload, err := p.keys.newUpload(p.evidence.Version, step)
+	upload, err := p.newUpload(p.account, step)
 	if err != nil {
 		return upload, err
 	}

@@ -28,14 +28,48 @@ func (p *pass) gatherAnswers(ctx context.Context) {
 		}
 	} else {
 		p.askRelays(ctx, selectMailboxes(p.evidence.HasUpload))
-		if p.applyLosses(); !p.isSettled() {
+		if p.applyLosses(); !p.isSettled() || len(p.evidence.ListFailingHolders()) > 0 {
 			p.askRelays(ctx, mailboxes)
 			p.applyLosses()
+			p.observeFailingHolders(ctx)
+			p.askRetiredHolders(ctx)
 		}
 	}
 	if slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil || answer.IsUnsupported() }) {
 		p.evidence.UseSummary(p.account, p.book)
 	}
+}
+
+// askRetiredHolders reads the deliveries of holders whose drains ended while the device was off.
+func (p *pass) askRetiredHolders(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
+	defer cancel()
+	for _, login := range p.evidence.ListRetiredHolders(p.account, p.GetTimers()) {
+		list, err := p.API.ListUploads(ctx, login, false)
+		p.LogFailure(ctx, "list the uploads of a retired address", err)
+		for _, status := range list.Uploads {
+			if status.Version == p.evidence.Version {
+				p.evidence.Delivered = p.evidence.Delivered.Union(status.Delivered)
+			}
+		}
+	}
+}
+
+// observeFailingHolders asks the first relay that answers, and can connect out, whether it
+// reaches the holders that this device does not.
+func (p *pass) observeFailingHolders(ctx context.Context) {
+	domains, candidates := p.evidence.ListFailingHolders(), p.account.ListHolderCandidates()
+	index := slices.IndexFunc(p.answers, func(answer announce.Answer) bool {
+		return answer.Err == nil && !answer.IsCutOff && slices.Contains(candidates, answer.Mailbox)
+	})
+	if len(domains) == 0 || index < 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
+	defer cancel()
+	report, err := p.API.GetProgress(ctx, p.answers[index].Mailbox.Credentials, api.ProgressRequest{Domains: domains})
+	p.LogFailure(ctx, "ask a relay about the failing holders", err)
+	p.evidence.ApplyObservations(report.Destinations, p.getTime())
 }
 
 // gatherEvidence is gatherAnswers, after which the hold and p.assessment are up to date.
@@ -75,7 +109,7 @@ func (p *pass) isSettled() bool {
 
 func (p *pass) applyHold() {
 	if p.evidence.Announcement == "" {
-		p.evidence.SetHold(p.answers, p.isImmediate(), p.GetTimers(), p.getTime())
+		p.evidence.SetHold(p.account, p.answers, p.isImmediate(), p.GetTimers(), p.getTime())
 	}
 	p.assess()
 }

@@ -175,15 +175,11 @@ func (c *Service) readBeforeChange(ctx context.Context) error {
 // MergeAccountRecord learns what other devices have saved, within a short deadline.
 // It returns an error only if the profile fails.
 func (c *Service) MergeAccountRecord(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.getRecordDeadline())
+	proxy := c.Records.NewRecordProxy()
+	ctx, cancel := context.WithTimeout(ctx, proxy.GetMergeTimeout())
 	defer cancel()
-	_, err := c.Records.NewRecordProxy().MergeAccountRecord(ctx, true)
+	_, err := proxy.MergeAccountRecord(ctx, true)
 	return err
-}
-
-// getRecordDeadline leaves time to try a second way to the account record.
-func (c *Service) getRecordDeadline() time.Duration {
-	return c.Records.GetHedgeDelay() + c.Clock.ShortenTimeout(profile.DirectReadTimeout)
 }
 
 // saveChange creates the new address, if any, and commits the change.
@@ -222,9 +218,11 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 		// The address must exist before any contact can learn it.
 		login := profile.GenerateCredentials(edit.addedDomain)
 		signUp := func(ctx context.Context) (api.Info, error) {
+			start := time.Now()
 			info, isStock, err := c.EnsureAccount(ctx, login, edit.invitation, a.State.ListLinkedDevices()...)
 			signUpTime, signUpMark = info.Time, c.Clock.Mark()
 			if err == nil && !isStock {
+				p.proxy.NoteSignUp(time.Since(start))
 				p.created, candidates.Suggested, candidates.Own = login.Address, info.RecordRelays, []string{edit.addedDomain}
 			}
 			return info, err
@@ -264,6 +262,13 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	if !isInBurst || slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool { return slices.Contains(candidates.Hidden, host) }) {
 		change.RecordRelays = announce.SelectRecordRelays(a, candidates, isInBurst)
 	}
+	// Another process, or this one after a crash, can find the change in the account record first.
+	if err := c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+		a.Progress.OwnChange = change.ID
+		return nil
+	}); err != nil {
+		return ChangeResult{}, fmt.Errorf("save change: %w", err)
+	}
 	saved, err := p.commitChange(ctx, change, offset, measured)
 	if err != nil {
 		return ChangeResult{}, fmt.Errorf("save change: %w", err)
@@ -295,7 +300,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	if err != nil {
 		return saved, err
 	}
-	publishCtx, cancel := context.WithTimeout(ctx, c.getRecordDeadline())
+	publishCtx, cancel := context.WithTimeout(ctx, p.proxy.GetMergeTimeout())
 	defer cancel()
 	copies, err := p.proxy.MergeCopies(publishCtx, changed, changed.ListRecordHosts())
 	if err != nil {
@@ -306,7 +311,6 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	return saved, c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		// The clock can also be set while the transaction waits for its lock.
 		a.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
-		a.Progress.OwnChange = change.ID
 		a.State.Merge(changed.State)
 		now := c.Records.GetCorrectedTime(a)
 		announce.ApplyCopies(a, copies, now)
@@ -326,15 +330,14 @@ func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) (lo
 	if err != nil {
 		return locatorKey, err
 	}
-	if p.proxy.AttachWrite(relays, locatorKey, sealed); !changed.State.HasLease() {
+	if p.proxy.AttachWrite(changed.State.ListLocatorHosts(), locatorKey, sealed); !changed.State.HasLease() {
 		return locatorKey, nil
 	}
 	contacts, err := p.readContacts(ctx)
 	if err != nil {
 		return locatorKey, err
 	}
-	keys := p.deriveKeys(changed)
-	upload, err := keys.newUpload(changed.State.RequiredVersion(), announce.PlanFirstRelease(contacts, keys.newTagger()))
+	upload, err := p.newUpload(changed, announce.PlanFirstRelease(contacts, p.deriveKeys(changed).newTagger()))
 	if err == nil {
 		p.proxy.AttachWrite(relays, upload.ReleaseKey, upload.Release)
 		p.attachedSequence = upload.Release.Sequence

@@ -72,15 +72,28 @@ func (c *Service) reopen(tx *store.Tx, a *records.StoredAccount, incident releas
 	return c.Records.SaveAccount(tx, a)
 }
 
+func hasCurrentRecipient(tx *store.Tx, message *pgpmime.Received) (bool, error) {
+	mailboxes, err := tx.ListMailboxes()
+	return slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool {
+		return !mailbox.Draining && slices.Contains(message.To, mailbox.Address)
+	}), err
+}
+
+// IsListHiddenFromSender reports whether message names only addresses from before the
+// locator was retired. Such a message must not make its sender eligible for updates.
+func IsListHiddenFromSender(tx *store.Tx, message *pgpmime.Received) (bool, error) {
+	if isCurrent, err := hasCurrentRecipient(tx, message); err != nil || isCurrent {
+		return false, err
+	}
+	a, err := records.LoadAccount(tx)
+	return err == nil && a.State.IsListHiddenFromWriter(message.To), err
+}
+
 // ReopenLateWriter reopens the addresses of a contact who still writes only to removed
 // addresses after a stock relay would have deleted their update. That happens once per version.
 // contact is the row from before the message.
 func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error {
-	mailboxes, err := tx.ListMailboxes()
-	isCurrent := func(mailbox store.Mailbox) bool {
-		return !mailbox.Draining && slices.Contains(message.To, mailbox.Address)
-	}
-	if err != nil || slices.ContainsFunc(mailboxes, isCurrent) {
+	if isCurrent, err := hasCurrentRecipient(tx, message); err != nil || isCurrent {
 		return err
 	}
 	a, err := records.LoadAccount(tx)

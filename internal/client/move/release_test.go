@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,8 +39,16 @@ const (
 func runStrictly(t *testing.T, schedule string, options simtest.Options, allowed ...string) simtest.Result {
 	t.Helper()
 	result := simtest.RunText(t, schedule, options)
+	if requireNoExemption(t, result, allowed...); result.Summary != nil && result.Summary.Promises.Reach.Checked == 0 {
+		t.Error("the run checked no update")
+	}
+	return result
+}
+
+func requireNoExemption(t *testing.T, result simtest.Result, allowed ...string) {
+	t.Helper()
 	if result.Summary == nil {
-		return result
+		return
 	}
 	counts := maps.Clone(result.Summary.Exemptions)
 	if counts == nil {
@@ -52,10 +61,6 @@ func runStrictly(t *testing.T, schedule string, options simtest.Options, allowed
 			t.Errorf("the run has %d cases of %s, expected none", count, cause)
 		}
 	}
-	if result.Summary.Promises.Reach.Checked == 0 {
-		t.Error("the run checked no update")
-	}
-	return result
 }
 
 // Holder and standby are due a minute apart, so each fault meets the handover.
@@ -86,6 +91,49 @@ func TestUnansweredBatchKeepsTheClaim(t *testing.T) {
 	const schedule = network + "user alice old offline\ncontacts alice bob\n0s add alice new\n" +
 		"11m crash new relay.queue.after-send for=50s\n12m45s partition new from=other for=5m"
 	runStrictly(t, schedule, simtest.Options{})
+}
+
+// A contact's old relay forwards whatever it gets, so a copy to the new address is a repeat.
+func TestContactWhoHasMovedGetsOneCopy(t *testing.T) {
+	const onHolder = onlineMover + "user dave new offline\ncontacts alice dave\n0s add alice new\n20m move dave second now\n"
+	for name, schedule := range map[string]string{
+		"old relay is down briefly with a batch in flight": onlineMover +
+			"0s move alice new\n1m move carol second now\n11m59s partition far from=new for=2m one_way",
+		"only the device cannot reach the holder that is the old relay": onHolder + "25m partition new from=alice for=2h\n+1s sync alice",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
+	}
+}
+
+func TestChangeIsSavedUntilTheStandbyHasIt(t *testing.T) {
+	runStrictly(t, offlineMover, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "crash alice client.announce.after-upload for=1s")
+		_ = w.Do("add alice new stay=0s") // The crash fails it.
+		time.Sleep(time.Minute)
+		if status := getStatus(t, w, "alice"); status.State != client.ChangeStateSaved {
+			t.Errorf("the state with one of two uploads is %q, expected saved", status.State)
+		}
+		runSteps(t, w, "sync alice")
+		if status := getStatus(t, w, "alice"); status.State != client.ChangeStateQueued {
+			t.Errorf("the state after a sync is %q, expected queued", status.State)
+		}
+		runSteps(t, w, "destroy alice", "destroy new")
+	}})
+}
+
+func TestChangeWithoutALeaseIsSavedUntilItSupersedesTheOlderUpload(t *testing.T) {
+	const threeRelays = "relay old\nrelay new\nrelay other\nuser alice old offline\nuser bob other\ncontacts alice bob\n"
+	runStrictly(t, threeRelays, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "move alice new no_forward", "crash alice client.announce.after-upload for=1s")
+		_ = w.Do("move alice other no_forward stay=0s") // The crash fails it.
+		time.Sleep(time.Minute)
+		for _, expected := range []client.ChangeState{client.ChangeStateSaved, client.ChangeStateQueued} {
+			if status := getStatus(t, w, "alice"); status.State != expected {
+				t.Errorf("the state is %q, expected %q", status.State, expected)
+			}
+			runSteps(t, w, "sync alice")
+		}
+	}})
 }
 
 func TestChangeOfLeaderRepeatsNothing(t *testing.T) {
@@ -123,6 +171,8 @@ func TestChangeReachesEveryContactInTime(t *testing.T) {
 		"blocked during the hold":                        withStandby + "5m block alice carol\n+1s sync alice",
 		"two record relays are down":                     offlineMover + "0s move alice new\n5m kill second\n5m kill spare\n5m kill old",
 		"three changes on two devices":                   twoDevices + "0s add alice.0 new\n4m move alice.1 second\n9m move alice.0 spare",
+		"a new burst starts just before each release":    twoDevices + "0s move alice.0 new\n29s add alice.1 old\n77s move alice.0 second\n11m47s add alice.1 far\n23m44s move alice.0 second",
+		"sibling uploads late":                           twoDevices + "0s crash alice.0 client.move.after-save\n1s move alice.0 new\n1m destroy alice.0\n20m online alice.1",
 		"sibling has not fetched a contact's move":       twoDevices + "0s move carol second now\n4m add alice.0 new\n30m online alice.1",
 		"concurrent changes":                             twoDevices + "0s add alice.0 new\n0s add alice.1 second",
 		"only a sibling knows a contact":                 twoDevices + "user dave other offline\nknows dave alice\n0s import alice.0 dave\n0s add alice.0 new\n2m add alice.1 second",
@@ -131,6 +181,45 @@ func TestChangeReachesEveryContactInTime(t *testing.T) {
 		"sibling returns after the evidence has expired": twoDevices + "0s move alice.0 new\n2h sync alice.0\n3h jump 40d\n+1h sync alice.1",
 	} {
 		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
+	}
+}
+
+func TestOlderVersionOfABurstIsNotSent(t *testing.T) {
+	for name, schedule := range map[string]string{
+		"the third version is published and never uploaded": offlineMover +
+			"0s move alice new\n4m add alice second\n5m crash alice client.move.after-publish\n+1s add alice spare\n6m destroy alice",
+		"the standby misses a contact's move until the next burst": offlineMover +
+			"0s move carol second\n9m add alice new\n20m move alice spare\n21m40s partition old for=2m\n23m add alice other",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
+	}
+}
+
+func TestNeitherClocksNorFurtherChangesPostponeTheRelease(t *testing.T) {
+	const lookup = onlineMover + "0s destroy far\n1m move alice new\n40m move carol second\n"
+	for name, schedule := range map[string]string{
+		"holder's clock is set back":            offlineMover + "0s move alice new\n5m wrong_clock new -50h",
+		"device's clock is years ahead":         onlineMover + "0s move alice new\n1m wrong_clock alice 40000h\n5m erase new",
+		"device's clock was ahead at a lookup":  lookup + "15m wrong_clock alice 8760h for=10m",
+		"device's clock was behind at a lookup": lookup + "15m wrong_clock alice -72h for=10m",
+		"a move every 5 minutes":                offlineMover + "0s move alice new" + strings.Repeat("\n+5m move alice second\n+5m move alice new", 6),
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}, "update_late_recipient_without_relay") })
+	}
+}
+
+func TestOnlyASiblingsChangeIsReportedAsFromAnotherDevice(t *testing.T) {
+	var reported sync.Map
+	const schedule = twoDevices + "0s online alice.0\n1s crash alice.0 client.move.after-publish for=1s\n2s move alice.0 new"
+	runStrictly(t, schedule, simtest.Options{OnEvent: func(device string, event client.Event) {
+		if changed, isChange := event.(client.AnnouncementChanged); isChange && changed.IsFromOtherDevice {
+			reported.Store(device, true)
+		}
+	}})
+	for device, expected := range map[string]bool{"alice.0": false, "alice.1": true} {
+		if _, actual := reported.Load(device); actual != expected {
+			t.Errorf("IsFromOtherDevice on %s is %t, expected %t", device, actual, expected)
+		}
 	}
 }
 

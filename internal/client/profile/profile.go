@@ -91,7 +91,7 @@ func New(options Options) *Profile {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	c.HTTPTransport = c.Network.NewHTTPTransport()
-	c.Tunnels = &fetch.Tunnels{Fallback: c.HTTPTransport, IsEligible: isTunneled}
+	c.Tunnels = &fetch.Tunnels{Fallback: c.HTTPTransport, SelectRoute: selectRoute}
 	var transport http.RoundTripper = c.Tunnels
 	if options.WrapHTTPTransport != nil {
 		transport = options.WrapHTTPTransport(transport)
@@ -102,19 +102,18 @@ func New(options Options) *Profile {
 	return c
 }
 
-// isTunneled selects the frequent requests, none of which is a long poll.
-func isTunneled(request *http.Request) bool {
-	switch request.URL.Path {
-	case api.PathUploads:
-		return request.Method == http.MethodGet
-	case api.PathRecordExchange:
-		// It can take seconds, in which the connection carries no mail. That is acceptable
-		// during a command, but not for the lookups of Run.
-		return GetSkipList(request.Context()) != nil
+// selectRoute tunnels the frequent requests, none of which is a long poll.
+func selectRoute(request *http.Request) fetch.Route {
+	path := request.URL.Path
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(path, prefix) }
+	switch {
+	case path == api.PathRecordExchange:
+		return fetch.RouteAsync
+	case path == api.PathUploads && request.Method == http.MethodGet,
+		slices.ContainsFunc([]string{api.PathInfo, api.PathProgress, api.PathDevices, api.PathDrain}, hasPrefix):
+		return fetch.RouteOrdered
 	}
-	return slices.ContainsFunc([]string{"/progress", "/devices/", "/drain"}, func(route string) bool {
-		return strings.HasPrefix(request.URL.Path, api.PathPrefix+route)
-	})
+	return fetch.RouteFallback
 }
 
 // Close releases the profile and the connections. Calls in progress, Run among

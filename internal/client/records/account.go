@@ -33,6 +33,7 @@ type StoredAccount struct {
 	mailboxes                     []announce.Mailbox
 	stage                         announce.Stage
 	devices                       []account.Device
+	changes                       []account.Change
 }
 
 // LoadAccount reads the stored account state.
@@ -53,7 +54,7 @@ func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
 	}
 	stored.version, stored.mailboxes = stored.State.Version(), stored.ListMailboxes()
 	stored.stage = stored.GetStage()
-	stored.devices = slices.Clone(stored.State.Devices)
+	stored.devices, stored.changes = slices.Clone(stored.State.Devices), slices.Clone(stored.State.Changes)
 	return &stored, nil
 }
 
@@ -82,9 +83,17 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 	}
 	if stage := stored.GetStage(); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
 		tx.NotifyWatcher()
-		c.EmitOnCommit(tx, AnnouncementChanged{Version: version, State: ChangeState(stage)})
+		c.EmitOnCommit(tx, AnnouncementChanged{Version: version, State: ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses()})
 	}
 	return nil
+}
+
+// hasAdoptedAddresses reports whether another device's change has altered the list since LoadAccount.
+func (s *StoredAccount) hasAdoptedAddresses() bool {
+	loaded := account.State{Changes: s.changes}
+	return !slices.Equal(loaded.ListAddresses(), s.State.ListAddresses()) && slices.ContainsFunc(s.State.Changes, func(change account.Change) bool {
+		return change.ID != s.Progress.OwnChange && !slices.ContainsFunc(s.changes, func(known account.Change) bool { return known.ID == change.ID })
+	})
 }
 
 func putChangedState(tx *store.Tx, name string, previous, value []byte) error {

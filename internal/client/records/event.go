@@ -9,6 +9,9 @@ import (
 type AnnouncementChanged struct {
 	Version uint32
 	State   ChangeState
+	// IsFromOtherDevice means that the profile has just adopted other addresses, from a
+	// change that no process has saved in this profile.
+	IsFromOtherDevice bool
 }
 
 // IsEvent marks the type as an Event.

@@ -23,6 +23,8 @@ const (
 	// relay is asked too. minHedgeDelay is its lower bound in real time.
 	hedgeDelay    = 2 * time.Second
 	minHedgeDelay = 100 * time.Millisecond
+	// hedgeLatencyFactor is how many times as long as a sign-up an exchange may take.
+	hedgeLatencyFactor = 4
 )
 
 // GetHedgeDelay returns hedgeDelay in real time. A hedge abandons no request, so
@@ -47,6 +49,26 @@ type RecordProxy struct {
 	reached map[profile.Address][]string
 	// attached travel with the next requests about the account record.
 	attached attachedWrites
+	// hasSignedUp and signUpLatency are set by NoteSignUp.
+	hasSignedUp   bool
+	signUpLatency time.Duration
+}
+
+// NoteSignUp tells the proxy that the first relay has just created the address, in latency of
+// real time. A slow answer then suggests load, which further requests would only increase.
+func (p *RecordProxy) NoteSignUp(latency time.Duration) {
+	p.hasSignedUp, p.signUpLatency = true, latency
+}
+
+// GetHedgeDelay returns the delay of the Service, extended for a relay that is known to be slow.
+func (p *RecordProxy) GetHedgeDelay() time.Duration {
+	delay := p.client.GetHedgeDelay()
+	return delay + hedgeLatencyFactor*min(p.signUpLatency, delay)
+}
+
+// GetMergeTimeout leaves time to try a second way to the account record.
+func (p *RecordProxy) GetMergeTimeout() time.Duration {
+	return p.GetHedgeDelay() + p.client.Clock.ShortenTimeout(profile.DirectReadTimeout)
 }
 
 // NewRecordProxy returns a proxy for record requests through the user's relays.

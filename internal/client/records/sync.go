@@ -71,17 +71,17 @@ func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, host
 		s.startMerge(ctx, waiting[0].Credentials, hosts)
 		waiting = append(waiting[1:], waiting[0])
 	}
-	delay := p.client.GetHedgeDelay()
+	delay := p.GetHedgeDelay()
 	hedge := time.NewTicker(delay)
 	defer hedge.Stop()
 	var stragglerTimeout <-chan time.Time
 	for isHedgeDue, hasReadDirectly := false, false; len(s.listUnresolved()) > 0; {
 		if isHedgeDue || s.runningCount == 0 {
 			waiting = s.startNextRelay(ctx, waiting)
-			if !hasReadDirectly {
+			if !hasReadDirectly && (s.runningCount == 0 || !p.hasSignedUp) {
 				s.startDirectReads(ctx)
+				hasReadDirectly = true
 			}
-			hasReadDirectly = true
 		}
 		if s.runningCount == 0 {
 			return s.listResults(false), nil
@@ -215,6 +215,8 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 		operation := api.RecordOperation{Relay: host, Key: s.keys.signer.Key()}
 		if known := s.account.Progress.Copies[host]; known.Digest != digest && s.account.NeedsAccountRecord() {
 			operation.IfSequence = &known.Sequence
+		} else if known.Digest == digest {
+			operation.KnownSequence = known.Sequence
 		}
 		operations = append(operations, operation)
 	}
@@ -239,6 +241,8 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 				outcome.Err = fmt.Errorf("relay %s: %w", operation.Relay, result.Error)
 			case result.Error == nil && operation.Write != nil:
 				outcome.State, outcome.Sequence = written, operation.Write.Sequence
+			case result.Unchanged && operation.KnownSequence != 0:
+				outcome.State, outcome.Sequence = written, operation.KnownSequence
 			default:
 				if outcome = s.keys.open(operation.Relay, result.Record); outcome.Err == nil && s.lacksState(outcome.State, written) {
 					// What was read stays useful if the write fails or is slow.

@@ -17,22 +17,43 @@ import (
 const (
 	formatVersion = 1
 	// headerSize covers the format version and the length of the tags.
-	headerSize = 1 + 4
+	headerSize    = 1 + 4
+	referenceSize = 4 + len(record.Key{}) + 4
 	// minPaddedSize is the smallest size of a record's padded content.
 	minPaddedSize = 256
 
 	// MaxTags is the number of tags that fit into either record.
-	MaxTags = (record.MaxPlaintextSize - 1 - headerSize - len(record.Key{})) / TagSize
+	MaxTags = (record.MaxPlaintextSize - 1 - headerSize - 2*referenceSize) / TagSize
 )
+
+// Reference names one version to the holders of older ones.
+type Reference struct {
+	Version uint32
+	// ProgressKey names the version's progress record.
+	ProgressKey record.Key
+	// DueAt is the end of the version's hold in Unix seconds, on the clock that dates the
+	// account's changes. Only the difference between two versions has a meaning for a relay.
+	DueAt uint32
+}
+
+func (r Reference) appendTo(data []byte) []byte {
+	data = append(binary.BigEndian.AppendUint32(data, r.Version), r.ProgressKey[:]...)
+	return binary.BigEndian.AppendUint32(data, r.DueAt)
+}
+
+func parseReference(data []byte) Reference {
+	return Reference{binary.BigEndian.Uint32(data), record.Key(data[4:]), binary.BigEndian.Uint32(data[referenceSize-4:])}
+}
 
 // Release is the content of an account's release record.
 type Release struct {
-	// Version is the newest version of the relay list that has an upload.
-	Version uint32
+	// Reference is the newest version of the relay list that has an upload.
+	Reference
+	// Previous is the last version of the burst before, or zero. The holders of that
+	// burst may not have read it before this record replaced it.
+	Previous Reference
 	// Revision counts the changes of Skip within Version.
 	Revision uint32
-	// ProgressKey names the progress record of Version.
-	ProgressKey record.Key
 	// Skip has the addresses that must get neither Version nor an older one.
 	Skip TagSet
 }
@@ -43,16 +64,20 @@ func (r Release) GetSequence() uint64 { return uint64(r.Version)<<32 | uint64(r.
 
 // Seal returns the signed record.
 func (r Release) Seal(signer record.Signer, encryptionKey [32]byte) (record.Record, error) {
-	return signer.Seal(encryptionKey, r.GetSequence(), encodeContent(r.ProgressKey[:], r.Skip))
+	return signer.Seal(encryptionKey, r.GetSequence(), encodeContent(r.Previous.appendTo(r.Reference.appendTo(nil)), r.Skip))
 }
 
 // OpenRelease verifies and decrypts a release record.
 func OpenRelease(sealed record.Record, key record.Key, encryptionKey [32]byte) (Release, error) {
-	field, tags, err := openContent(sealed, key, encryptionKey, len(record.Key{}))
+	field, tags, err := openContent(sealed, key, encryptionKey, 2*referenceSize)
 	if err != nil {
 		return Release{}, fmt.Errorf("release record: %w", err)
 	}
-	return Release{Version: uint32(sealed.Sequence >> 32), Revision: uint32(sealed.Sequence), ProgressKey: record.Key(field), Skip: tags}, nil
+	opened := Release{Reference: parseReference(field), Previous: parseReference(field[referenceSize:]), Revision: uint32(sealed.Sequence), Skip: tags}
+	if opened.GetSequence() != sealed.Sequence {
+		return Release{}, fmt.Errorf("release record: version %d does not match sequence %d", opened.Version, sealed.Sequence)
+	}
+	return opened, nil
 }
 
 // Progress is the content of one version's progress record.

@@ -53,9 +53,10 @@ func TestTagSetMatchesNaiveModel(t *testing.T) {
 func TestRecordsRoundTripAndArePaddedToPowersOfTwo(t *testing.T) {
 	random, signer, encryptionKey := rand.New(rand.NewPCG(3, 4)), record.NewSigner([32]byte{1}), [32]byte{2}
 	const sealingOverhead = 1 + 24 + 16
-	for _, count := range []int{0, 43, 44, 48, 49, 400, MaxTags} {
+	for _, count := range []int{0, 34, 35, 48, 49, 400, MaxTags} {
 		tags := drawTagSet(random, count, 1<<40)
-		release, progress := Release{Version: 7, Revision: 2, ProgressKey: record.Key{9}, Skip: tags}, Progress{Claimant: 5, Delivered: tags}
+		release := Release{Reference: Reference{7, record.Key{9}, 720}, Previous: Reference{3, record.Key{8}, 10}, Revision: 2, Skip: tags}
+		progress := Progress{Claimant: 5, Delivered: tags}
 		sealedRelease, releaseErr := release.Seal(signer, encryptionKey)
 		sealedProgress, progressErr := progress.Seal(signer, encryptionKey, 1)
 		if releaseErr != nil || progressErr != nil {

@@ -159,8 +159,22 @@ func (s *Service) signUp(ctx context.Context, owner address.Address, password st
 		} else if loss != "" {
 			return fmt.Errorf("this relay accepts no new accounts until its operator has checked its storage; %w", ErrLimited)
 		}
-		return s.insertAccount(tx, account)
+		err := s.insertAccount(tx, account)
+		if hook, found := ctx.Value(signUpHookKey{}).(SignUpHook); found && err == nil {
+			err = hook(tx, owner)
+		}
+		return err
 	})
+}
+
+// SignUpHook runs in the transaction that has created the account of owner.
+type SignUpHook func(tx *store.Tx, owner address.Address) error
+
+type signUpHookKey struct{}
+
+// WithSignUpHook returns a context with which Login calls hook if it creates the account.
+func WithSignUpHook(ctx context.Context, hook SignUpHook) context.Context {
+	return context.WithValue(ctx, signUpHookKey{}, hook)
 }
 
 // clientLocks has two locks per client, for fast and for slow hashes, so that the

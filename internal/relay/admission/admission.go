@@ -60,6 +60,8 @@ type Gate struct {
 	handshakes    *budget.Budget
 	computations  *budget.Budget
 	work          *ratelimit.Limiter[budget.Owner]
+	freeWork      *ratelimit.Limiter[budget.Owner]
+	sharedWork    *ratelimit.Limiter[struct{}]
 	connections   connectionTable
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
@@ -76,6 +78,8 @@ func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, 
 	gate := &Gate{
 		limits: limits, store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), handshakes: newProcessorBudget(),
 		computations: newProcessorBudget(), work: ratelimit.New[budget.Owner](timeSource, workBurst, workPeriod),
+		freeWork:      ratelimit.New[budget.Owner](timeSource, freeWorkBurst, workPeriod),
+		sharedWork:    ratelimit.New[struct{}](timeSource, processorCount*sharedWorkRate, time.Second),
 		recipients:    ratelimit.New[address.Address](timeSource, limits.RecipientsPerHour, time.Hour),
 		newRecipients: ratelimit.New[budget.Owner](timeSource, limits.NewRecipientsPerHour, time.Hour),
 		signUps:       ratelimit.New[budget.Owner](timeSource, limits.SignUpsPerHour, time.Hour),
@@ -142,6 +146,7 @@ func (g *Gate) AdmitRecipients(ctx context.Context, sender address.Address, reci
 			g.recipients.Take(sender, -min(recipientCount, g.limits.RecipientsPerHour))
 			return newLimitError(delay, "the new accounts of your IP address have exceeded %d recipients per hour", g.limits.NewRecipientsPerHour)
 		}
+		g.borrowSharedWork(from.client, recipientCount/recipientsPerWorkUnit)
 	}
 	return nil
 }

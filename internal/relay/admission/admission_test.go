@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -108,11 +109,33 @@ func TestThrottleDelaysOnlyTheOwnerThatIsOverItsRate(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if gate.Throttle(gate.ChargeConnection(t.Context(), newConnection(gate, "192.0.2.2")), workBurst); time.Since(start) != 0 {
+		if gate.Throttle(gate.ChargeConnection(t.Context(), newConnection(gate, "192.0.2.2")), freeWorkBurst); time.Since(start) != 0 {
 			t.Errorf("another client waited for %v", time.Since(start))
 		}
 		if connections.Wait(); time.Since(start).Round(time.Second) != 2*workPeriod {
 			t.Errorf("three bursts took %v, expected %v", time.Since(start), 2*workPeriod)
+		}
+	})
+}
+
+func TestStrangersShareOneRateThatSparesLightAndEstablishedOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, start := New(nil, clock.System(), nil, Limits{}), time.Now()
+		connect := func(client string) context.Context {
+			return gate.ChargeConnection(t.Context(), newConnection(gate, client))
+		}
+		var strangers sync.WaitGroup
+		for index := range 11 * processorCount * sharedWorkRate / workBurst {
+			strangers.Go(func() { gate.Throttle(connect(fmt.Sprintf("198.18.%d.%d", index/256, index%256)), workBurst) })
+		}
+		synctest.Wait()
+		gate.Throttle(connect("192.0.2.1"), freeWorkBurst)
+		established := account.Account{Address: "user@relay.test", LastLogin: start.Add(establishedAge), ActiveSince: start}
+		if gate.Throttle(gate.ChargeAccount(connect("192.0.2.1"), established), workBurst); time.Since(start) != 0 {
+			t.Errorf("a light stranger and an established account waited for %v", time.Since(start))
+		}
+		if strangers.Wait(); time.Since(start).Round(time.Second) != 10*time.Second {
+			t.Errorf("11 seconds of the shared rate took %v, expected 10s after the burst", time.Since(start))
 		}
 	})
 }

@@ -58,9 +58,6 @@ func IdentifyPeer(domain string) Owner { return Owner{Peer, domain} }
 // IdentifyAccount returns the owner for an established account.
 func IdentifyAccount(account address.Address) Owner { return Owner{Established, account.String()} }
 
-// IdentifyTask returns the owner for background work, such as "outbox".
-func IdentifyTask(name string) Owner { return Owner{Internal, name} }
-
 type ownerKey struct{}
 
 // WithOwner returns a context whose work is charged to owner.

@@ -162,7 +162,7 @@ func (s *Service) forwardBacklog(tx *store.Tx, current *state, prefetched prefet
 // forwardStored sends message to those of targets that lack it, tracked unless
 // trackedBytes is zero. It skips a message that no relay would take.
 func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target, message mailbox.Message, trackedBytes int64, prefetched prefetchedMail) (err error) {
-	targets = slices.DeleteFunc(slices.Clone(targets), func(entry *target) bool { return !entry.isInBacklog(message.UID) })
+	targets = slices.DeleteFunc(slices.Clone(targets), func(entry *target) bool { return !entry.needsFromBacklog(message.UID, message.IsSlice()) })
 	if len(targets) == 0 || !message.IsForwardable() {
 		return nil
 	}

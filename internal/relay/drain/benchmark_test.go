@@ -37,7 +37,7 @@ const (
 // mass move, without the network. One iteration is one mover and one account;
 // run it with -benchtime 100000x.
 func BenchmarkLargeRelay(b *testing.B) {
-	b.Run("closing", func(b *testing.B) {
+	runUnlessTrial(b, "closing", func(b *testing.B) {
 		relay := openLargeRelay(b)
 		deliveryCount := b.N * recipientsPerMover
 		relay.measurePhase("event", b.N, deliveryCount, relay.moveAway)
@@ -48,7 +48,7 @@ func BenchmarkLargeRelay(b *testing.B) {
 	})
 	// The closing relay restarts when 70% have moved. The next 3% are measured,
 	// which is a minute of the event.
-	b.Run("restart", func(b *testing.B) {
+	runUnlessTrial(b, "restart", func(b *testing.B) {
 		relay := openLargeRelay(b)
 		earlierCount, moverCount := b.N*70/100, max(b.N*3/100, 1)
 		relay.measurePhase("event", earlierCount, max(earlierCount, 1)*recipientsPerMover, relay.moveAway)
@@ -56,7 +56,7 @@ func BenchmarkLargeRelay(b *testing.B) {
 		relay.start()
 		relay.measurePhase("restart", moverCount, moverCount*recipientsPerMover, func(mover int) error { return relay.moveAway(earlierCount + mover) })
 	})
-	b.Run("destination", func(b *testing.B) {
+	runUnlessTrial(b, "destination", func(b *testing.B) {
 		relay := openLargeRelay(b)
 		deliveryCount := b.N * (recipientsPerMover + forwardsPerMover)
 		relay.measurePhase("event", b.N, deliveryCount, func(mover int) error {
@@ -69,6 +69,15 @@ func BenchmarkLargeRelay(b *testing.B) {
 			return relay.deliverUpdates(updates...)
 		})
 		relay.fetchAllMail(deliveryCount)
+	})
+}
+
+// runUnlessTrial skips the harness's first run, whose one account would be every recipient.
+func runUnlessTrial(b *testing.B, name string, run func(*testing.B)) {
+	b.Run(name, func(b *testing.B) {
+		if b.N > 1 {
+			run(b)
+		}
 	})
 }
 
@@ -113,6 +122,7 @@ func (r *largeRelay) start() {
 	r.requireNoError(err)
 	r.accounts = account.New(account.Dependencies{Store: r.store, Clock: timeSource, Domain: mailboxtest.Domain})
 	r.mailboxes = mailbox.New(mailbox.Dependencies{Store: r.store, Accounts: r.accounts, Clock: timeSource})
+	r.requireNoError(r.mailboxes.Load(ctx))
 	r.queue, err = queue.New(ctx, queue.Options{Domain: mailboxtest.Domain, Store: r.store, Mailboxes: r.mailboxes, Transport: r, Clock: timeSource})
 	r.requireNoError(err)
 	r.drains = drain.New(drain.Options{

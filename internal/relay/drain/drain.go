@@ -10,6 +10,7 @@
 package drain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/keytable"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/schedule"
@@ -60,28 +62,35 @@ type Options struct {
 	// AdmitRecipients, unless nil, limits the rate of the copies that a drain makes
 	// beyond the first of each message. Those over the limit wait.
 	AdmitRecipients func(owner address.Address, recipientCount int) error
+	// MemoryBytes, unless zero, lowers the limit on the memory for the targets of all
+	// drains. Beyond it, a forward reads the row of its drain.
+	MemoryBytes int64
 }
 
 // Service runs all drains of a relay. Its methods are safe for concurrent use.
 // They return an [*api.Error] for a request that they refuse, and return only
 // after their effect is durable.
 type Service struct {
-	options Options
-	timers  *schedule.Schedule
-	// states is by local part.
-	states        *store.Cache[*state]
+	options       Options
+	timers        *schedule.Schedule
 	retiresFrom   time.Time
 	prefetches    sync.Map // address.Address -> prefetchedMail
 	censusLock    chan struct{}
 	census        Census
 	censusExpires time.Time
+
+	// The remaining fields belong to the transaction that is running.
+	routes       *keytable.Cache[route] // by local part
+	loadedTx     *store.Tx
+	loadedStates map[address.Address]*state
+	idleBatch    *sliceBatch
 }
 
 // New returns the service, and registers it for the new mail of
 // options.Mailboxes. Call it before the first delivery.
 func New(options Options) *Service {
 	s := &Service{
-		options: options, states: store.NewCache[*state](stateCacheBytes, typicalStateBytes),
+		options: options, routes: keytable.NewCache[route](int(min(cmp.Or(options.MemoryBytes, maxMemoryBytes), maxMemoryBytes))),
 		retiresFrom: options.Clock.Now().Add(options.Duration / startGraceDivisor), censusLock: make(chan struct{}, 1),
 	}
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
@@ -101,7 +110,7 @@ func (s *Service) Run(ctx context.Context) error {
 	ctx = store.WithOwner(ctx, "task:drains")
 	var preloader sync.WaitGroup
 	defer preloader.Wait()
-	preloader.Go(func() { s.preloadStates(ctx) })
+	preloader.Go(func() { s.preloadRoutes(ctx) })
 	return s.timers.Run(ctx)
 }
 

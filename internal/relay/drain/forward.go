@@ -29,61 +29,141 @@ func (t *target) isWindowFull() bool {
 	return t.pendingCount >= maxPendingCount || t.pendingBytes >= maxPendingBytes
 }
 
+// takesNewMail reports whether entry can get a message in the transaction that stores
+// it. A chain of local drains must not run inside one transaction.
+func (s *state) takesNewMail(entry *target) bool {
+	return !entry.isWindowFull() && entry.address.Domain() != s.owner.Domain()
+}
+
+// sliceBatch collects the forwards of one delivery. The next delivery reuses it.
+type sliceBatch struct {
+	// packedTargets has the address for each of keyPackets, which ends at targetEnds.
+	packedTargets []byte
+	targetEnds    []int
+	keyPackets    [][]byte
+	// updateEnds has the length of keyPackets after each message.
+	updateEnds []int
+	targets    []address.Address
+	updates    []envelope.Envelope
+}
+
+func addForward[Text ~string | ~[]byte](b *sliceBatch, target Text, keyPacket []byte) {
+	b.packedTargets, b.keyPackets = append(b.packedTargets, target...), append(b.keyPackets, keyPacket)
+	b.targetEnds = append(b.targetEnds, len(b.packedTargets))
+}
+
+// buildUpdates returns an envelope for each of messages that has forwards. All their
+// addresses share one string.
+func (b *sliceBatch) buildUpdates(messages []mailbox.Drained) []envelope.Envelope {
+	packed, start := address.Address(b.packedTargets), 0
+	for _, end := range b.targetEnds {
+		b.targets, start = append(b.targets, packed[start:end]), end
+	}
+	start = 0
+	for index, end := range b.updateEnds {
+		if end > start {
+			update := prepareSlices(messages[index].Envelope, false)
+			update.Recipients, update.KeyPackets = b.targets[start:end:end], b.keyPackets[start:end:end]
+			b.updates, start = append(b.updates, update), end
+		}
+	}
+	return b.updates
+}
+
+func (b *sliceBatch) reset() *sliceBatch {
+	clear(b.keyPackets)
+	clear(b.targets)
+	clear(b.updates)
+	*b = sliceBatch{b.packedTargets[:0], b.targetEnds[:0], b.keyPackets[:0], b.updateEnds[:0], b.targets[:0], b.updates[:0]}
+	return b
+}
+
 // ForwardNewMail implements mailbox.Forwarder. The slices of all draining recipients
 // are forwarded together, so each new relay gets a payload once.
-func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) error {
-	for _, message := range messages {
-		var sliceIndexes []int
-		var sliceTargets []address.Address
+func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err error) {
+	batch := s.idleBatch
+	if s.idleBatch = nil; batch == nil { // The queue may start a delivery within this one.
+		batch = &sliceBatch{}
+	}
+	defer func() { s.idleBatch = batch.reset() }()
+	for messageIndex := range messages {
+		message := &messages[messageIndex]
 		for index, owner := range message.Recipients {
-			current, err := s.loadState(tx, owner)
-			if err != nil {
-				return err
-			}
-			direct, isChanged := s.selectDirectTargets(tx, current, message.UIDs[index])
-			if message.IsSliced() {
-				for _, entry := range direct {
-					sliceIndexes, sliceTargets = append(sliceIndexes, index), append(sliceTargets, entry.address)
-				}
-			} else if isChanged = isChanged || len(direct) > 0; len(direct) > 0 {
-				err = s.appendTracked(tx, current, direct, message.Envelope, message.UIDs[index], message.GetSize())
-				if errors.Is(err, queue.ErrLimited) {
-					for _, entry := range direct {
-						entry.postponeFrom(message.UIDs[index])
-					}
-					err = nil
-					s.scheduleRetry(tx, current)
-				}
-			}
-			if err == nil && isChanged {
-				err = s.saveState(tx, current)
+			if message.KeyPackets != nil {
+				err = s.forwardNewSlice(tx, batch, owner, message.UIDs[index], message.KeyPackets[index])
+			} else {
+				err = s.forwardNewMessage(tx, message.Envelope, owner, message.UIDs[index])
 			}
 			if err != nil {
 				return err
 			}
 		}
-		if len(sliceTargets) > 0 {
-			forwarded := prepareSlices(message.SelectRecipients(sliceIndexes...), false)
-			forwarded.Recipients = sliceTargets
-			if err := s.appendForward(tx, forwarded, queue.Terms{}); err != nil {
-				return err
-			}
+		batch.updateEnds = append(batch.updateEnds, len(batch.keyPackets))
+	}
+	for _, update := range batch.buildUpdates(messages) {
+		if err := s.appendForward(tx, update, queue.Terms{}); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address.Address, uid uint32, keyPacket []byte) error {
+	known, err := s.loadRoute(tx, owner)
+	if err != nil {
+		return err
+	}
+	if known.targetCount > 0 && s.admitCopies(owner, int(known.targetCount)-1) {
+		packed := known.packedTargets[:]
+		for range known.targetCount {
+			addForward(batch, packed[1:1+packed[0]], keyPacket)
+			packed = packed[1+packed[0]:]
+		}
+		return nil
+	}
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	direct, isChanged := s.selectDirectTargets(tx, current, uid, known.targetCount == 0 && s.admitCopies(owner, len(current.targets)-1))
+	for _, entry := range direct {
+		addForward(batch, entry.address, keyPacket)
+	}
+	if !isChanged {
+		return nil
+	}
+	return s.saveState(tx, current)
+}
+
+func (s *Service) forwardNewMessage(tx *store.Tx, message envelope.Envelope, owner address.Address, uid uint32) error {
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	direct, isChanged := s.selectDirectTargets(tx, current, uid, s.admitCopies(owner, len(current.targets)-1))
+	if len(direct) > 0 {
+		err = s.appendTracked(tx, current, direct, message, uid, message.GetSize())
+	}
+	if errors.Is(err, queue.ErrLimited) {
+		for _, entry := range direct {
+			entry.postponeFrom(uid)
+		}
+		s.scheduleRetry(tx, current)
+	} else if err != nil || !isChanged && len(direct) == 0 {
+		return err
+	}
+	return s.saveState(tx, current)
+}
+
 // selectDirectTargets returns the targets that get the new message uid now. It leaves
 // the others to the backlog, and reports whether that has changed current.
-func (s *Service) selectDirectTargets(tx *store.Tx, current *state, uid uint32) (direct []*target, isChanged bool) {
-	isAdmitted := s.admitCopies(current.owner, len(current.targets)-1)
+func (s *Service) selectDirectTargets(tx *store.Tx, current *state, uid uint32, isAdmitted bool) (direct []*target, isChanged bool) {
 	for index := range current.targets {
 		entry := &current.targets[index]
 		if entry.isInBacklog(uid) {
 			continue
 		}
-		// A chain of local drains must not run inside one transaction.
-		if isAdmitted && !entry.isWindowFull() && entry.address.Domain() != current.owner.Domain() {
+		if isAdmitted && current.takesNewMail(entry) {
 			direct = append(direct, entry)
 			continue
 		}
@@ -142,7 +222,7 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 		}
 		entry.pendingCount, entry.pendingBytes = entry.pendingCount+1, entry.pendingBytes+byteCount
 	}
-	reference := store.NewEncoder(1).PutString(current.owner.String()).PutUint(uint64(current.generation)).PutInt(byteCount).Bytes()
+	reference := store.NewEncoder(1).PutString(current.owner.String()).PutUint(uint64(current.generation)).PutInt(byteCount).PutBool(message.IsSliced()).Bytes()
 	terms := queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}
 	err := s.appendForward(tx, addressTo(message, current.owner, targets), terms)
 	if err != nil {
@@ -158,7 +238,7 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 // and the operator see it in the drain's status.
 func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queue.Outcome) error {
 	row := store.NewDecoder(reference, 1)
-	owner, generation, byteCount := address.Address(row.ReadString()), uint32(row.ReadUint()), row.ReadInt()
+	owner, generation, byteCount, isSlice := address.Address(row.ReadString()), uint32(row.ReadUint()), row.ReadInt(), row.ReadBool()
 	if err := row.Finish(); err != nil {
 		return fmt.Errorf("read the reference of a forward: %w", err)
 	}
@@ -169,6 +249,7 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 				continue
 			}
 			entry := &current.targets[index]
+			entry.hasRefusedSlice = entry.hasRefusedSlice || isSlice && outcome.Result.Status == envelope.Refused
 			wasWindowFull := entry.isWindowFull()
 			if entry.applyResult(outcome.Result, byteCount); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
 				s.scheduleBacklog(tx, current)

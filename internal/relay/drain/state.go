@@ -1,14 +1,11 @@
 package drain
 
 import (
-	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -25,9 +22,6 @@ const (
 
 // A row of version 2 ends after the cursors of the targets.
 const rowVersion, untrackedRowVersion = 3, 2
-
-// The cache holds the states of at least 350,000 drains.
-const stateCacheBytes, typicalStateBytes = 256 << 20, 272
 
 // defaultDuration is the length of a drain in a row that lacks its start.
 const defaultDuration = 30 * 24 * time.Hour
@@ -73,6 +67,10 @@ type target struct {
 	confirmedUID uint32
 	// hasRefused is true if it lacks a message, because it has refused that.
 	hasRefused bool
+	// hasRefusedSlice is true if such a message is a slice.
+	hasRefusedSlice bool
+	// firstSliceUID is where the backlog's slices start. Earlier ones were enqueued before.
+	firstSliceUID uint32
 	// problem is its latest reply, unless that was a success.
 	problem string
 }
@@ -80,6 +78,23 @@ type target struct {
 func (t *target) hasBacklog() bool { return t.backlogNext < t.backlogEnd }
 
 func (t *target) isInBacklog(uid uint32) bool { return t.backlogNext <= uid && uid < t.backlogEnd }
+
+// needsFromBacklog reports whether the message uid is still to be enqueued for the target.
+func (t *target) needsFromBacklog(uid uint32, isSlice bool) bool {
+	return t.isInBacklog(uid) && (!isSlice || uid >= t.firstSliceUID)
+}
+
+// findFirstMissingSlice returns the UID from which a replay has to include slices. Refused
+// chat says nothing about them: a relay defers the slices of an account that it has lost.
+func (t *target) findFirstMissingSlice(nextUID uint32) uint32 {
+	switch {
+	case t.hasRefusedSlice:
+		return 0
+	case t.hasBacklog():
+		return max(t.backlogNext, t.firstSliceUID)
+	}
+	return nextUID
+}
 
 // postponeFrom leaves the message uid, and all later ones, to the backlog.
 func (t *target) postponeFrom(uid uint32) {
@@ -126,7 +141,7 @@ func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) (isRepla
 			added = previous[index]
 		} else {
 			if index >= 0 {
-				added.problem = previous[index].problem
+				added.problem, added.firstSliceUID = previous[index].problem, previous[index].findFirstMissingSlice(nextUID)
 			}
 			s.generation++
 			added.generation, isReplay = s.generation, hasForwarded
@@ -149,46 +164,25 @@ func buildKey(owner address.Address) store.Key {
 	return store.NewKey(tableStates).AppendString(owner.Local())
 }
 
-// loadState returns the current state. In a transaction that is the cached object,
-// so a caller that modifies it must save it.
+// loadState returns the current state. A transaction gets the same object at each call,
+// since a forward to a local target can reach the same drain again. A caller that
+// modifies it must save it.
 func (s *Service) loadState(reader store.Reader, owner address.Address) (*state, error) {
 	tx, isTransaction := reader.(*store.Tx)
-	if isTransaction {
-		if cached, found := s.states.Get(tx, owner.Local()); found {
-			return cached, nil
-		}
-		reader = tx.BypassCache()
+	if isTransaction && s.loadedTx != tx {
+		s.loadedTx, s.loadedStates = tx, map[address.Address]*state{}
+	} else if isTransaction && s.loadedStates[owner] != nil {
+		return s.loadedStates[owner], nil
 	}
 	value, _, err := reader.Get(buildKey(owner))
 	if err != nil {
 		return nil, err
 	}
-	current, err := decodeState(address.Address(strings.Clone(string(owner))), value)
+	current, err := decodeState(owner, value)
 	if err == nil && isTransaction {
-		s.states.Put(tx, current.owner.Local(), current)
+		s.loadedStates[owner] = current
 	}
 	return current, err
-}
-
-// preloadStates fills the cache once it has missed often.
-func (s *Service) preloadStates(ctx context.Context) {
-	lower, upper := store.NewKey(tableStates), store.NewKey(tableStates).End()
-	err := s.states.Preload(ctx, s.options.Store, func(reader store.Reader) (page []store.CacheEntry[*state], hasMore bool, err error) {
-		err = reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
-			if hasMore = len(page) == store.PreloadPageSize; hasMore {
-				lower = bytes.Clone(key)
-				return false, nil
-			}
-			local := store.NewKeyDecoder(key).ReadString()
-			current, err := decodeState(address.Address(local+"@"+s.options.Accounts.Domain()), value)
-			page = append(page, store.CacheEntry[*state]{Key: local, Value: current})
-			return true, err
-		})
-		return page, hasMore, err
-	})
-	if err != nil {
-		s.options.Logger.Warn("cannot preload the drain states", "error", err)
-	}
 }
 
 // decodeState takes an empty value for a missing row.
@@ -221,6 +215,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 		entry := &result.targets[index]
 		entry.generation, entry.isReplay, entry.pendingCount, entry.pendingBytes = uint32(row.ReadUint()), row.ReadBool(), uint32(row.ReadUint()), row.ReadInt()
 		entry.confirmedUID, entry.hasRefused, entry.problem = uint32(row.ReadUint()), row.ReadBool(), row.ReadString()
+		entry.hasRefusedSlice, entry.firstSliceUID = row.ReadBool(), uint32(row.ReadUint())
 	}
 	return result, row.Finish()
 }
@@ -240,10 +235,11 @@ func (s *Service) saveState(tx *store.Tx, current *state) error {
 		PutBool(current.isLocalMove).PutUint(uint64(current.forwardedUID))
 	for _, entry := range current.targets {
 		row.PutUint(uint64(entry.generation)).PutBool(entry.isReplay).PutUint(uint64(entry.pendingCount)).PutInt(entry.pendingBytes).
-			PutUint(uint64(entry.confirmedUID)).PutBool(entry.hasRefused).PutString(entry.problem)
+			PutUint(uint64(entry.confirmedUID)).PutBool(entry.hasRefused).PutString(entry.problem).
+			PutBool(entry.hasRefusedSlice).PutUint(uint64(entry.firstSliceUID))
 	}
 	tx.Set(buildKey(current.owner), row.Bytes())
-	s.states.Put(tx, current.owner.Local(), current) // It may have been evicted.
+	s.routes.Put(tx, current.owner.Local(), current.buildRoute())
 	return err
 }
 

@@ -52,21 +52,6 @@ func (r *bodyReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// sendEach passes the messages that have no result yet to send, one at a time. With an
-// error, send may still return results.
-func (o *outgoing) sendEach(send func(queue.Message) ([]envelope.Result, error)) error {
-	for start := time.Now(); len(o.results) < len(o.Messages) && time.Since(start) < maxUnmarkedDuration; {
-		results, err := send(o.Messages[len(o.results)])
-		if results != nil {
-			o.results = append(o.results, results)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // sendInParts passes message to send with up to partSize recipients at a time. After an
 // error it returns no results if there are none, and otherwise defers those who have none.
 func sendInParts(message envelope.Envelope, partSize int, send func(envelope.Envelope) ([]envelope.Result, error)) (results []envelope.Result, err error) {
@@ -90,7 +75,8 @@ func sendInParts(message envelope.Envelope, partSize int, send func(envelope.Env
 type signedMessage struct {
 	from       address.Address
 	recipients []address.Address
-	signature  string
+	// signature has the whole header if that was replaced.
+	signature string
 	// data is the rest, unless it is in body.
 	data []byte
 	body *io.SectionReader
@@ -115,12 +101,13 @@ type messageBuilder struct {
 	domain     string
 	signer     *mailauth.Signer
 	signatures signatureCache
+	lookupTXT  mailauth.LookupTXT
 }
 
 // buildSignedMessage signs part, which is queued for some of its recipients. A sliced
 // update becomes one message with the key packets of all of them, because each message
-// costs a signature.
-func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoing, queued queue.Message, part envelope.Envelope) (signedMessage, error) {
+// costs a signature. enforcesExpiry says that the destination refuses an expired signature.
+func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoing, queued queue.Message, part envelope.Envelope, enforcesExpiry bool) (signedMessage, error) {
 	// Signing fails only for a malformed header. The message then goes unsigned, and the
 	// destination refuses it.
 	message := signedMessage{from: part.From, recipients: part.Recipients, data: part.Data}
@@ -145,6 +132,9 @@ func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoi
 		}
 		return signature, request.body.err
 	})
+	if err == nil && message.signature == "" {
+		return b.renewSignature(ctx, message, enforcesExpiry)
+	}
 	return message, err
 }
 
@@ -157,6 +147,37 @@ func assembleSlices(from address.Address, date time.Time, message envelope.Envel
 	return keyupdate.Assemble(from, fmt.Sprintf("%x@localhost", digest[:16]), date, keyPackets, message.Data)
 }
 
+// renewSignature returns a forwarded message as the destination accepts it. If the author's
+// signature has expired or its key is withdrawn, a reserved address of this relay becomes the
+// outer author. Chat programs take the author from the encrypted part. This signs nothing
+// forged, because a drain forwards only mail whose author was verified on arrival.
+func (b *messageBuilder) renewSignature(ctx context.Context, message signedMessage, enforcesExpiry bool) (signedMessage, error) {
+	const maxClockError, keyLookupTimeout = time.Hour, 2 * time.Second
+	content := message.body
+	if content == nil {
+		content = io.NewSectionReader(bytes.NewReader(message.data), 0, int64(len(message.data)))
+	}
+	header, err := mailauth.ReadHeader(content)
+	if errors.Is(err, mailauth.ErrUnreadable) {
+		return message, err
+	} else if err != nil {
+		return message, nil // The destination refuses it.
+	}
+	var arrivalTime time.Time
+	if enforcesExpiry {
+		arrivalTime = time.Now().Add(maxClockError)
+	}
+	ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
+	defer cancel()
+	err = header.VerifyAt(ctx, header.From.Domain(), b.lookupTXT, arrivalTime)
+	if err == nil || errors.Is(err, mailauth.ErrKeyUnavailable) || errors.Is(err, mailauth.ErrUnsigned) {
+		return message, nil
+	}
+	replaced, section, body := header.ReplaceAuthor(address.Address("noreply@" + b.domain))
+	signature, err := b.signer.SignParsed(replaced)
+	return signedMessage{from: message.from, recipients: message.recipients, signature: signature + section, body: body}, err
+}
+
 // sendSigned passes each message of request to send as one or more signed messages.
 func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, send func(signedMessage) ([]envelope.Result, error)) error {
 	return request.sendEach(func(queued queue.Message) ([]envelope.Result, error) {
@@ -165,7 +186,7 @@ func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, send
 			partSize = maxJoinedSlices
 		}
 		return sendInParts(queued.Unpack(request.Domain), partSize, func(part envelope.Envelope) ([]envelope.Result, error) {
-			message, err := b.buildSignedMessage(ctx, request, queued, part)
+			message, err := b.buildSignedMessage(ctx, request, queued, part, true)
 			if err != nil {
 				return nil, err
 			}

@@ -50,7 +50,7 @@ func (t *Transport) callPeer(ctx context.Context, host string, kind peer.Kind, p
 func (t *Transport) deliverWithMark(ctx context.Context, host string, request *outgoing) (queue.Reply, error) {
 	messages, wholeCount, byteCount := request.Messages, 0, 0
 	for index, message := range messages {
-		size := len(message.Envelope.Data) + len(message.PackedRecipients) + len(message.Envelope.From) + 32
+		size := len(message.Envelope.Data) + len(message.PackedRecipients) + len(message.Envelope.From) + len(message.Envelope.DeduplicationKey) + 32
 		if !message.IsSliced || message.SendsWhole {
 			const signedOverheadBytes = 2 << 10
 			if wholeCount, size = wholeCount+1, size+signedOverheadBytes; message.SendsWhole {
@@ -111,7 +111,7 @@ func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, he
 			continue
 		}
 		// A whole message is signed here too, so that it can be forwarded.
-		message, err := t.selectLinkBuilder(ctx).buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain))
+		message, err := t.selectLinkBuilder(ctx).buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain), false)
 		if err != nil {
 			return 0, peer.Payload{}, err
 		}
@@ -128,5 +128,5 @@ func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, he
 		}
 		fields.PutBytes(slices.Concat([]byte(message.signature), message.data))
 	}
-	return peer.KindStream, peer.Payload{Head: fields.Bytes(), Memory: request.Memory}, nil
+	return peer.KindStream, peer.Payload{Head: fields.Bytes(), ReleasesHead: true, Memory: request.Memory}, nil
 }

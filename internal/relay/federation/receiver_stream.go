@@ -64,7 +64,14 @@ func (r *Receiver) handleStream(ctx context.Context, request peer.Request) ([]by
 	if err != nil {
 		return nil, wrapMalformed(err)
 	}
-	return r.receiveBatch(ctx, request.Sender, received)
+	reply, err := r.receiveBatch(ctx, request.Sender, received)
+	// The store may keep the data of a message that becomes a blob of its own.
+	if err == nil && !slices.ContainsFunc(received.messages, func(message envelope.Envelope) bool {
+		return !message.IsSliced() || len(message.Data) > queue.SmallBytes
+	}) {
+		peer.ReleaseBuffer(body)
+	}
+	return reply, err
 }
 
 // handleLargeMessage serves a batch of one message whose data follows the batch.
@@ -149,10 +156,13 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 
 // deliverMessages delivers each message that has no refusals.
 func (r *Receiver) deliverMessages(tx *store.Tx, received *streamBatch, refusals [][]envelope.Result) (exceptions []queue.Exception, err error) {
-	accepted := make([]envelope.Envelope, 0, len(refusals))
-	for index, refusal := range refusals {
-		if refusal == nil {
-			accepted = append(accepted, received.messages[index])
+	accepted := received.messages
+	if slices.ContainsFunc(refusals, func(refusal []envelope.Result) bool { return refusal != nil }) {
+		accepted = nil
+		for index, refusal := range refusals {
+			if refusal == nil {
+				accepted = append(accepted, received.messages[index])
+			}
 		}
 	}
 	delivered, err := r.options.Mailboxes.DeliverBatch(tx, accepted)

@@ -68,8 +68,8 @@ type Options struct {
 	Incarnation uint64
 }
 
-// Transport implements queue.Transport. It is safe for concurrent use, and opens
-// at most as many connections to a domain as it has concurrent calls for it.
+// Transport implements queue.Transport. It is safe for concurrent use. One call
+// opens at most maxUpdateConnections.
 type Transport struct {
 	options         Options
 	messages        *messageBuilder
@@ -86,14 +86,14 @@ const dnsPropagationDelay = 10 * time.Minute
 
 // New returns a transport without open connections.
 func New(options Options) *Transport {
-	messages := &messageBuilder{domain: options.Domain, signer: options.Signer}
+	messages := &messageBuilder{domain: options.Domain, signer: options.Signer, lookupTXT: options.Network.LookupTXT}
 	keys := &mailauth.KeySelector{Signer: options.Signer, LookupTXT: options.Network.LookupTXT}
 	if !options.Network.IsLocal() {
 		keys.PropagationDelay = dnsPropagationDelay
 	}
 	return &Transport{
 		options: options, messages: messages, keys: keys, routes: map[string]route{},
-		ed25519Messages: &messageBuilder{domain: options.Domain, signer: options.Signer.GetEd25519Signer()},
+		ed25519Messages: &messageBuilder{domain: options.Domain, signer: options.Signer.GetEd25519Signer(), lookupTXT: messages.lookupTXT},
 		smtp:            newSMTPTransport(options.Domain, options.Network.WithSelfSignedRelays(), messages),
 	}
 }

@@ -10,7 +10,17 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// The native protocol without marks, which relays of store format 2 speak; see docs/delivery.md.
+// The native protocol without marks, which relays of store format 2 speak. Its fields are
+// encoded as in docs/delivery.md, and a response has one result for each recipient, in order.
+//
+//	request  = 0x02, domain, has_backlog, is_retry, read_at, list of message
+//	message  = 0 (whole), from, data, list of (local_part)
+//	         | 1 (sliced), is_forwarded, deduplication_key, from, payload, list of (local_part, key_packet)
+//	response = 0x02, list of (run_length, smtp_code, reason)
+//
+// A batch that was not read after all that recentBatches has forgotten may come from a replaced
+// leader, and is unavailable. With is_retry it clears the stored times, so a sender whose clock
+// was set back succeeds at its third attempt.
 const (
 	batchVersion = 2
 	// maxVersion2Recipients also limits the messages of a request.

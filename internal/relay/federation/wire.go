@@ -1,7 +1,6 @@
 package federation
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +8,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -40,7 +40,7 @@ type streamHeader struct {
 }
 
 func (h streamHeader) encode(sizeHint int) *store.Encoder {
-	return store.NewEncoder(streamVersion).Grow(sizeHint + len(h.domain) + 64).PutString(h.domain).PutUint(uint64(h.stream)).
+	return store.NewEncoder(streamVersion).MoveTo(peer.TakeBuffer(sizeHint + len(h.domain) + 64)).PutString(h.domain).PutUint(uint64(h.stream)).
 		PutBool(h.hasBacklog).PutBool(h.isPing).PutUint(h.incarnation).
 		PutUint(h.previous.Epoch).PutUint(h.previous.Sequence).PutUint(h.epoch).PutUint(h.settleVersion).PutUint(uint64(h.messageCount))
 }
@@ -113,9 +113,9 @@ func decodeStreamBatch(body []byte) (*streamBatch, error) {
 			message.KeyPackets, keyPackets = keyPackets[:list.count:list.count], keyPackets[list.count:]
 		}
 		for position := range list.count {
-			local, isValid := cutField(&packed)
+			local, isValid := queue.CutField(&packed)
 			if list.isSliced && isValid {
-				message.KeyPackets[position], isValid = cutField(&packed)
+				message.KeyPackets[position], isValid = queue.CutField(&packed)
 			}
 			if !isValid || len(local) > address.MaxLength || position == list.count-1 && len(packed) > 0 {
 				return nil, fmt.Errorf("message %d of the batch has malformed recipients", index)
@@ -128,17 +128,6 @@ func decodeStreamBatch(body []byte) (*streamBatch, error) {
 		}
 	}
 	return b, nil
-}
-
-// cutField removes a field that has its length in front.
-func cutField(packed *[]byte) (field []byte, isValid bool) {
-	length, width := binary.Uvarint(*packed)
-	if width <= 0 || length > uint64(len(*packed)-width) {
-		return nil, false
-	}
-	end := width + int(length)
-	field, *packed = (*packed)[width:end:end], (*packed)[end:]
-	return field, true
 }
 
 // encodeReply returns the body of a response. A reason is written only where it differs

@@ -6,13 +6,16 @@ import (
 	"iter"
 	"slices"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
 // maxGroupRecipients bounds a stored group, and with it the memory and the time of the
 // transaction that sends it.
-const maxGroupRecipients = 1536
+const maxGroupRecipients = queue.MaxMessageRecipients
 
 // preparedGroup is a group of a request, encoded and indexed outside the transaction.
 type preparedGroup struct {
@@ -35,7 +38,7 @@ func (g group) listDomains() []string {
 func (s *Service) prepareGroups(ctx context.Context, groups []api.Group) (prepared []preparedGroup, err error) {
 	inlineBytes := 0
 	for entry := range splitGroups(groups) {
-		next := preparedGroup{group: newGroup(0, entry), encoded: api.AppendGroup(nil, entry)}
+		next := packGroup(entry)
 		if inlineBytes+len(next.encoded) <= maxInlineBytes {
 			inlineBytes += len(next.encoded)
 		} else if next.body, err = s.options.Store.WriteBody(ctx, bytes.NewReader(next.encoded)); err == nil {
@@ -46,6 +49,45 @@ func (s *Service) prepareGroups(ctx context.Context, groups []api.Group) (prepar
 		prepared = append(prepared, next)
 	}
 	return prepared, nil
+}
+
+// packGroup encodes the blob of a group.
+func packGroup(source api.Group) preparedGroup {
+	const typicalIndexBytes, typicalDestinationBytes = 10, 24
+	packed := preparedGroup{group: newGroup(0, source)}
+	message := envelope.Envelope{Data: source.Payload, Recipients: make([]address.Address, len(source.Recipients)), KeyPackets: make([][]byte, len(source.Recipients))}
+	for index, entry := range source.Recipients {
+		message.Recipients[index], message.KeyPackets[index] = entry.Address, entry.KeyPacket
+	}
+	blob := queue.PackUpdate(message, 64+typicalIndexBytes*packed.recipientCount+typicalDestinationBytes*len(packed.destinations))
+	packed.indexOffset = len(blob.Bytes())
+	packed.encoded = packed.encodeIndex(blob.PutBytes(source.KeyID[:]).PutUint(uint64(source.SEIPDVersion))).Bytes()
+	packed.indexLength = len(packed.encoded) - packed.indexOffset
+	return packed
+}
+
+// loadHeldGroup returns the held recipients of entry as they were uploaded.
+func loadHeldGroup(reader store.Reader, entry group) (held api.Group, err error) {
+	contents, err := reader.GetBlob(entry.blob)
+	if err != nil {
+		return held, err
+	}
+	message, err := queue.StoredUpdate{Contents: contents, Selected: entry.selectHeld()}.Unpack()
+	if err != nil {
+		return held, err
+	}
+	index := store.NewFieldDecoder(contents[entry.indexOffset:])
+	copy(held.KeyID[:], index.ReadSharedBytes())
+	held.SEIPDVersion, held.Payload = int(index.ReadUint()), message.Data
+	for _, target := range entry.destinations {
+		for _, each := range target.recipients {
+			position := len(held.Recipients)
+			held.Recipients = append(held.Recipients, api.TaggedRecipient{
+				Address: message.Recipients[position], Tag: each.tag, Counter: each.counter, KeyPacket: message.KeyPackets[position],
+			})
+		}
+	}
+	return held, nil
 }
 
 // splitGroups yields groups of at most maxGroupRecipients.

@@ -29,6 +29,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -50,11 +51,13 @@ var (
 
 // Queue is the part of [queue.Queue] that the holder uses.
 type Queue interface {
-	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
+	WaitForRoom(ctx context.Context) error
+	AppendStored(tx *store.Tx, message envelope.Envelope, stored queue.StoredUpdate, terms queue.Terms) (queue.Ticket, error)
 	GetProgress(reader store.Reader, owner address.Address, ticket queue.Ticket) (queue.Progress, error)
 	GetDestination(domain string) queue.Destination
 	Probe(domains ...string)
 	WatchAll(notify func(owner address.Address, ticket queue.Ticket))
+	WatchRecoveries(notify func(domain string))
 }
 
 // Records runs record operations on any relays. It returns one result for each,
@@ -74,6 +77,8 @@ type Options struct {
 	// Clock times holds and leases. ExpiryClock ends the Lifetime.
 	Clock, ExpiryClock *clock.Clock
 	Logger             *slog.Logger
+	// IsReplicated says that other nodes can repair a damaged upload.
+	IsReplicated bool
 }
 
 // Service is the holder of one relay. Its methods are safe for concurrent use. They
@@ -83,16 +88,19 @@ type Service struct {
 	timers    timers
 	expiry    *schedule.Schedule
 	scheduler *scheduler
+	// blobMemory bounds the blobs that are on their way to the queue.
+	blobMemory *semaphore.Weighted
 	// phase separates the releases of different relays, so that their receivers see no peak.
 	phase time.Duration
 }
 
 // New returns the holder in options.Store.
 func New(ctx context.Context, options Options) (*Service, error) {
-	s := &Service{options: options, timers: newTimers(options.Clock), scheduler: newScheduler()}
+	s := &Service{options: options, timers: newTimers(options.Clock), scheduler: newScheduler(), blobMemory: semaphore.NewWeighted(maxLoadedBytes)}
 	s.expiry = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableExpiry, s.expireUpload)
-	s.phase = time.Duration(crc32.ChecksumIEEE([]byte(options.Domain))%uint32(RoundInterval/time.Second)) * time.Second
+	s.phase = time.Duration(crc32.ChecksumIEEE([]byte(options.Domain))%uint32(RoundInterval/batchInterval)) * batchInterval
 	options.Queue.WatchAll(func(owner address.Address, _ queue.Ticket) { s.scheduler.wakeSending(owner, options.Clock.Now()) })
+	options.Queue.WatchRecoveries(func(domain string) { s.scheduler.wakeBlocked(domain, options.Clock.Now()) })
 	now := options.Clock.Now()
 	err := options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		table := store.NewKey(tableActive)
@@ -136,7 +144,7 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 	var uploads []*upload
 	isFirst := false
 	err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
-		if uploads, err = listUploads(tx, owner, 0); err != nil {
+		if uploads, err = listUploads(tx, owner, 0, s.readIndexes(tx)); err != nil {
 			return err
 		}
 		isFirst = len(uploads) == 0
@@ -149,6 +157,14 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 			return err
 		}
 		s.activateUpload(tx, stored, request, store.GetOwner(ctx))
+		for index, u := range uploads {
+			if hasNewer := index < len(uploads)-1; u == stored || u.hasNewer != hasNewer {
+				u.hasNewer = hasNewer
+				if _, err := saveUpload(tx, u, nil); err != nil {
+					return err
+				}
+			}
+		}
 		uploads, err = evictUpload(tx, uploads, stored)
 		return err
 	})
@@ -203,7 +219,7 @@ func newUpload(id identifier, request api.Upload) *upload {
 	}
 }
 
-// mergeUpload adds request to u, which is new if its expiry time is zero, and stores it.
+// mergeUpload adds request to u, which is new if its expiry time is zero.
 func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, content release.Release, groups []preparedGroup) error {
 	now, isNew := s.options.Clock.Now(), u.expiresAt.IsZero()
 	if u.releaseKey != request.ReleaseKey || u.progressSeed != [32]byte(request.ProgressSeed) || u.encryptionKey != [32]byte(request.EncryptionKey) {
@@ -227,7 +243,7 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	if isNew {
 		s.expiry.Add(tx, u.expiresAt, u.buildKey(tableUploads))
 	}
-	return saveUpload(tx, u)
+	return nil
 }
 
 // Publish writes the release record of a stored upload at once, unless the device has.
@@ -243,13 +259,13 @@ func (s *Service) Publish(ctx context.Context, request api.Upload) {
 
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
 func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
-	id, row := u.identifier, activeRow{u.getDueTime(), request.Release.Sequence}
-	runAt := s.scheduler.alignRelease(row.dueAt, s.options.Clock.Now(), s.phase)
-	if u.isLeased() && !request.IsPublished {
-		row.publishedSequence, runAt = 0, clock.Earliest(row.dueAt, roundUp(s.options.Clock.Now().Add(batchInterval), batchInterval))
+	id, dueAt := u.identifier, u.getDueTime()
+	runAt := s.scheduler.alignRelease(dueAt, s.options.Clock.Now(), s.phase)
+	if u.publishedSequence = request.Release.Sequence; u.isLeased() && !request.IsPublished {
+		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(s.options.Clock.Now().Add(batchInterval), batchInterval))
 	}
-	tx.Set(id.buildKey(tableActive), row.encode())
-	tx.OnCommit(func() { s.scheduler.add(id, chargedTo, row.dueAt, runAt) })
+	saveActiveRow(tx, u)
+	tx.OnCommit(func() { s.scheduler.add(id, chargedTo, dueAt, runAt) })
 }
 
 // evictUpload deletes the oldest finished upload other than kept if the account has too many.
@@ -271,20 +287,32 @@ func evictUpload(tx *store.Tx, uploads []*upload, kept *upload) ([]*upload, erro
 	return slices.Delete(uploads, index, index+1), err
 }
 
-// expireUpload handles the one timer of an upload.
+// expireUpload handles the one timer of an upload. The newest of an account loses its
+// recipients and keeps its delivered tags, so that a device that returns late repeats nothing.
 func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
 	id, err := parseKey(reference)
 	if err != nil {
 		return err
 	}
-	u, err := loadUpload(tx, id)
-	if err != nil || u == nil {
+	row, found, err := tx.BypassCache().Get(reference)
+	if err != nil || !found {
 		return err
 	}
-	if s.options.ExpiryClock.Now().Before(u.expiresAt) {
+	u, err := decodeUpload(id, row, skipIndexes)
+	if err != nil {
+		return err
+	}
+	now := s.options.ExpiryClock.Now()
+	if now.Before(u.expiresAt) {
 		s.expiry.Add(tx, u.expiresAt, reference)
 		return nil
 	}
 	tx.OnCommit(func() { s.scheduler.wake(id, s.options.Clock.Now()) })
-	return deleteUpload(tx, u)
+	if err := deleteUpload(tx, u); err != nil || u.hasNewer || len(u.delivered) == 0 || now.Sub(u.expiresAt) > evidenceLifetime {
+		return err
+	}
+	u.groups, u.attempts, u.exceptions, u.needsReport = nil, nil, nil, false
+	s.expiry.Add(tx, now.Add(Lifetime), reference)
+	_, err = saveUpload(tx, u, nil)
+	return err
 }

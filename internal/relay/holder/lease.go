@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
 )
@@ -15,25 +16,39 @@ const majority = api.LeaseQuorum
 
 // memory is the volatile state of one upload. Losing it costs time and no safety.
 type memory struct {
-	// newer has the progress key of every newer version that the holder has seen.
-	newer map[uint32]record.Key
+	// newer has every newer version that the holder has seen.
+	newer map[uint32]newerVersion
 	// seen has the last progress record of each record relay, by domain.
-	seen                     map[string]seenProgress
-	readyCount, failureCount int
-	// readySince and failingSince are the times of the first of those rounds. A round
-	// that waits for a dead record relay is long, so counts alone would bound no delay.
-	readySince, failingSince time.Time
+	seen map[string]seenProgress
+	// isFailing means that the previous round had a ready recipient and no majority.
+	isFailing bool
 	// wroteAt is when the holder last wrote a claim or a report.
 	wroteAt time.Time
 	// failedAt is when a lease last could not be used, because the store refused the write.
 	failedAt time.Time
 	// hasUnusedClaim means that no report has ended that lease.
 	hasUnusedClaim bool
-	// progressKey is zero until a round has derived it.
-	progressKey record.Key
-	// quorum has the two record relays of the fast path. needsFullRound ends that path.
+	// signer is nil until a round has derived it.
+	signer *record.Signer
+	// quorum has the two record relays of the fast path. needsFullRound suspends that
+	// path until the holder's next report.
 	quorum         []string
 	needsFullRound bool
+}
+
+// waitTimes are the starts of an upload's two waits, which run concurrently. They are
+// durable, so that neither a restart nor a flapping destination extends them.
+type waitTimes struct {
+	// readySince is when a recipient was first ready and not sent to.
+	readySince time.Time
+	// failingSince is when a recipient was first ready since a majority last answered.
+	failingSince time.Time
+}
+
+type newerVersion struct {
+	progressKey record.Key
+	// holdEnd is on this relay's clock.
+	holdEnd time.Time
 }
 
 type seenProgress struct {
@@ -54,6 +69,8 @@ type round struct {
 	known evidence
 	// hasLearned means that known has changed the upload.
 	hasLearned bool
+	// hasNewWaits means that upload.waits has changed, and isFirstAttempt that this round has set readySince.
+	hasNewWaits, isFirstAttempt bool
 	// answered has the record relays whose progress record this round has read.
 	answered []string
 	// reportCount counts those among them that need no report from this holder.
@@ -87,17 +104,24 @@ type openedRecord struct {
 
 // applyNewerUpload merges an upload of a newer version on this relay.
 func (r *round) applyNewerUpload(newer *upload) {
-	if _, isKnown := r.memory.newer[newer.version]; !isKnown {
-		r.addNewerVersion(newer.version, record.NewSigner(newer.progressSeed).Key())
+	known, isKnown := r.memory.newer[newer.version]
+	if !isKnown {
+		known.progressKey = record.NewSigner(newer.progressSeed).Key()
 	}
+	r.addNewerVersion(newer.version, newerVersion{known.progressKey, newer.holdEnd})
 	r.known.newerSkip, r.known.newerDelivered = r.known.newerSkip.Union(newer.skip), r.known.newerDelivered.Union(newer.delivered)
+	if newer.holdEnd.Sub(r.upload.holdEnd) <= StandbyDelay {
+		// It is on the same disk and due as soon. Both would send once their deferrals to a third version end.
+		r.known.newerSkip = r.known.newerSkip.Union(newer.listHeldTags())
+	}
 }
 
-func (r *round) addNewerVersion(version uint32, progressKey record.Key) {
+func (r *round) addNewerVersion(version uint32, newer newerVersion) {
 	if r.memory.newer == nil {
-		r.memory.newer = map[uint32]record.Key{}
+		r.memory.newer = map[uint32]newerVersion{}
 	}
-	r.memory.newer[version] = progressKey
+	newer.holdEnd = clock.Earliest(newer.holdEnd, r.memory.newer[version].holdEnd)
+	r.memory.newer[version] = newer
 	// Only a dishonest owner has more, and harms only their own updates.
 	if len(r.memory.newer) > maxUploadsPerAccount {
 		delete(r.memory.newer, slices.Min(slices.Collect(maps.Keys(r.memory.newer))))
@@ -108,12 +132,14 @@ func (r *round) addNewerVersion(version uint32, progressKey record.Key) {
 // it made in the lost history, or that its original still makes, for its own.
 func (r *round) getNonce() uint64 { return r.upload.nonce ^ r.epoch | 1 }
 
-func (r *round) getProgressKey() record.Key {
-	if r.memory.progressKey == (record.Key{}) {
-		r.memory.progressKey = record.NewSigner(r.upload.progressSeed).Key()
+func (r *round) getSigner() record.Signer {
+	if r.memory.signer == nil {
+		r.memory.signer = new(record.NewSigner(r.upload.progressSeed))
 	}
-	return r.memory.progressKey
+	return *r.memory.signer
 }
+
+func (r *round) getProgressKey() record.Key { return r.getSigner().Key() }
 
 func (r *round) appendOperations(operations []api.RecordOperation, key record.Key, write *record.Record) []api.RecordOperation {
 	for _, domain := range r.upload.recordRelays {
@@ -136,7 +162,7 @@ func (r *round) planFastRound(now time.Time) ([]api.RecordOperation, error) {
 	r.answered = state.quorum
 	operations, err := r.planWrite(now)
 	for index := 0; r.isClaiming && index < majority; index++ {
-		operations = append(operations, api.RecordOperation{Relay: state.quorum[index], Key: u.releaseKey})
+		operations = append(operations, api.RecordOperation{Relay: state.quorum[index], Key: u.releaseKey, KnownSequence: u.sealedRelease.Sequence})
 	}
 	return operations, err
 }
@@ -162,7 +188,6 @@ func (r *round) applyFastRound(operations []api.RecordOperation, results []api.R
 			r.applyWrite(operations[:majority], results[:majority], now)
 			return true
 		}
-		r.memory.readyCount = 0
 	}
 	r.answered, r.isClaiming, r.memory.needsFullRound = nil, false, true
 	return false
@@ -176,6 +201,9 @@ func (r *round) planRead(needsPublication, needsRead bool) (operations []api.Rec
 		operations = r.appendOperations(nil, r.upload.releaseKey, new(r.upload.sealedRelease))
 	case needsRead:
 		operations = r.appendOperations(nil, r.upload.releaseKey, nil)
+		for index := range operations {
+			operations[index].KnownSequence = r.upload.sealedRelease.Sequence
+		}
 	}
 	if needsRead {
 		operations = r.appendOperations(operations, r.getProgressKey(), nil)
@@ -186,7 +214,7 @@ func (r *round) planRead(needsPublication, needsRead bool) (operations []api.Rec
 // planNewerRead returns the reads of the newer versions' progress.
 func (r *round) planNewerRead() (operations []api.RecordOperation) {
 	for _, version := range slices.Sorted(maps.Keys(r.memory.newer)) {
-		operations = r.appendOperations(operations, r.memory.newer[version], nil)
+		operations = r.appendOperations(operations, r.memory.newer[version].progressKey, nil)
 	}
 	return operations
 }
@@ -254,7 +282,12 @@ func (r *round) applyRelease(sealed *record.Record) bool {
 	switch {
 	case !isValid:
 	case opened.release.Version > r.upload.version:
-		r.addNewerVersion(opened.release.Version, opened.release.ProgressKey)
+		own, _ := r.openRecord(r.upload.releaseKey, new(r.upload.sealedRelease))
+		for _, newer := range []release.Reference{opened.release.Previous, opened.release.Reference} {
+			if distance := time.Duration(int64(newer.DueAt)-int64(own.release.DueAt)) * time.Second; newer.Version > r.upload.version {
+				r.addNewerVersion(newer.Version, newerVersion{newer.ProgressKey, r.upload.holdEnd.Add(distance)})
+			}
+		}
 		r.known.newerSkip = r.known.newerSkip.Union(opened.release.Skip)
 	case sealed.Sequence > r.known.sealedRelease.Sequence:
 		r.known.sealedRelease, r.known.skip = *sealed, opened.release.Skip
@@ -286,26 +319,69 @@ func (r *round) isClaimedByOther(domain string, now time.Time) bool {
 	return seen.claimant != 0 && seen.claimant != r.getNonce() && now.Sub(seen.since) < r.timers.takeover
 }
 
+// notePause records that no recipient is ready. That ends the wait for a newer version only
+// if some have left the upload: a destination that is down briefly must not restart it.
+func (r *round) notePause() {
+	r.memory.isFailing = false
+	if waits := &r.upload.waits; r.upload.progressAt.After(waits.readySince) || r.isFirstAttempt {
+		r.endWait(&waits.readySince)
+	}
+}
+
+// startWait returns the duration of a wait, which restarts if the clock was set back.
+func (r *round) startWait(since *time.Time, now time.Time) time.Duration {
+	if since.IsZero() || since.After(now) {
+		*since, r.hasNewWaits = now, true
+	}
+	return now.Sub(*since)
+}
+
+func (r *round) endWait(since *time.Time) {
+	*since, r.hasNewWaits = time.Time{}, r.hasNewWaits || !since.IsZero()
+}
+
+// noteFailure records a ready round without a majority, and reports whether the release is
+// forced. One failed round never suffices, because its requests may have spanned a pause.
+func (r *round) noteFailure(now time.Time) (isForced bool) {
+	isForced = r.startWait(&r.upload.waits.failingSince, now) >= r.timers.forcedRelease && r.memory.isFailing
+	r.memory.isFailing = true
+	return isForced
+}
+
+func (r *round) noteMajority() {
+	r.memory.isFailing = false
+	r.endWait(&r.upload.waits.failingSince)
+}
+
+// isDeferring reports whether the ready recipients wait for a newer version: one of the
+// same burst, or one that is due anyway. A version of a later burst delays nothing.
+func (r *round) isDeferring(now time.Time) bool {
+	readySince := &r.upload.waits.readySince
+	if r.isFirstAttempt = r.isFirstAttempt || readySince.IsZero(); r.startWait(readySince, now) >= r.timers.deferral {
+		return false
+	}
+	for _, newer := range r.memory.newer {
+		if newer.holdEnd.Sub(*readySince) <= burstDuration {
+			return true
+		}
+	}
+	return false
+}
+
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
 func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	state := r.memory
-	if state.readyCount++; state.readyCount == 1 {
-		state.readySince = now
-	}
-	if state.failureCount == 0 {
-		state.failingSince = now
-	}
 	switch {
 	case !r.upload.hasReady(r.isOpen, now):
-		state.readyCount, state.failureCount = 0, 0
+		r.notePause()
 	case now.Sub(state.failedAt).Abs() < r.timers.lease:
 		// Another holder gets its turn.
-	case len(state.newer) > 0 && state.readyCount <= maxDeferredRounds && now.Sub(state.readySince) < (maxDeferredRounds-2)*r.timers.round:
-		if r.upload.isLeased() && len(r.answered) < majority {
-			state.failureCount++
-		}
-	default:
+	case !r.isDeferring(now):
 		r.isClaiming, r.leaseEnd = true, now.Add(r.timers.lease)
+	case r.upload.isLeased() && len(r.answered) < majority:
+		r.noteFailure(now)
+	default:
+		r.noteMajority()
 	}
 	r.written = release.Progress{Delivered: r.upload.delivered}
 	switch {
@@ -330,7 +406,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	if len(operations) == 0 || r.written.Claimant != 0 && len(operations) < majority {
 		return nil, nil
 	}
-	sealed, err := r.written.Seal(record.NewSigner(r.upload.progressSeed), r.upload.encryptionKey, sequence)
+	sealed, err := r.written.Seal(r.getSigner(), r.upload.encryptionKey, sequence)
 	for index := range operations {
 		operations[index].Write = &sealed
 	}
@@ -340,29 +416,37 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 
 // applyWrite takes the results of planWrite, and sets the outcome.
 func (r *round) applyWrite(operations []api.RecordOperation, results []api.RecordResult, now time.Time) {
-	acceptCount, replacesClaim := 0, false
+	var accepted []string
+	replacesClaim := false
 	for index, operation := range operations {
 		switch result := results[index]; {
 		case result.Error == nil:
 			claimant := r.memory.seen[operation.Relay].claimant
-			acceptCount, replacesClaim = acceptCount+1, replacesClaim || claimant != 0 && claimant != r.getNonce()
+			accepted, replacesClaim = append(accepted, operation.Relay), replacesClaim || claimant != 0 && claimant != r.getNonce()
 			r.updateSeen(operation.Relay, operation.Write.Sequence, r.written.Claimant, now)
 		case result.Error.Code == api.CodeConflict:
 			r.applyProgress(operation.Relay, result.Record, now)
 		}
 	}
+	isAccepted := len(accepted) >= majority || !r.upload.isLeased()
 	isBlocked := len(r.answered) >= majority && slices.ContainsFunc(r.answered, func(domain string) bool { return r.isClaimedByOther(domain, now) })
+	if isAccepted || isBlocked {
+		r.noteMajority()
+	}
 	switch {
 	case !r.isClaiming:
-		if r.written.Claimant == 0 && acceptCount >= majority {
+		if r.written.Claimant == 0 && len(accepted) >= majority {
 			r.outcome.isReported, r.outcome.reported = true, r.written.Delivered
+			// What this round has learned is not durable yet, and the fast path would not read it again.
+			r.memory.quorum, r.memory.needsFullRound = accepted[:majority], r.hasLearned
 		}
-	case acceptCount >= majority || !r.upload.isLeased():
-		r.memory.failureCount, r.outcome.maySend, r.outcome.isTakeover = 0, true, replacesClaim
+	case isAccepted:
+		r.outcome.maySend, r.outcome.isTakeover = true, replacesClaim
 	case !isBlocked:
-		r.memory.failureCount++
-		r.outcome.isForced = r.memory.failureCount > maxFailedRounds ||
-			r.memory.failureCount > 1 && now.Sub(r.memory.failingSince) > maxFailedRounds*r.timers.round
+		r.outcome.isForced = r.noteFailure(now)
 		r.outcome.maySend = r.outcome.isForced
+	}
+	if r.outcome.maySend && r.isFirstAttempt {
+		r.endWait(&r.upload.waits.readySince)
 	}
 }

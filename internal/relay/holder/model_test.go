@@ -3,13 +3,13 @@ package holder
 import (
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/queue"
@@ -18,11 +18,16 @@ import (
 // The model runs the real decisions of several holders against record relays in memory.
 // It interleaves them request by request, and loses requests and replies.
 
-const modelRecipientCount = 4
+const (
+	modelRecipientCount = 4
+	modelHold           = 12 * time.Minute
+)
 
 var (
 	modelRelays = []string{"a.test", "b.test", "c.test"}
-	modelTimers = timers{RoundInterval, LeaseDuration, TakeoverTimeout}
+	modelTimers = newTimers(clock.System())
+	// modelStart is the time of the first change.
+	modelStart  = time.Unix(1_800_000_000, 0)
 	modelSigner = record.NewSigner([32]byte{1})
 )
 
@@ -34,6 +39,9 @@ type model struct {
 	records map[string]map[record.Key]record.Record
 	// lossRate is the probability of losing a request, and again of losing its reply.
 	lossRate float64
+	// deadRelays answer nothing, and while isDestinationDown no recipient is ready.
+	deadRelays        []string
+	isDestinationDown bool
 	// received has the versions that each recipient has got.
 	received map[release.Tag][]uint32
 }
@@ -53,13 +61,22 @@ type modelHolder struct {
 	nextRoundAt   time.Time
 }
 
-func newModelUpload(t *testing.T, version uint32, nonce uint64) *upload {
+func newModel(t *testing.T, seed uint64) *model {
+	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: modelStart, records: map[string]map[record.Key]record.Record{}, received: map[release.Tag][]uint32{}}
+	for _, domain := range modelRelays {
+		m.records[domain] = map[record.Key]record.Record{}
+	}
+	return m
+}
+
+func newModelUpload(t *testing.T, version uint32, nonce uint64, holdEnd time.Time) *upload {
 	u := &upload{
-		identifier: identifier{"owner@own.test", version}, nonce: nonce, recordRelays: modelRelays,
+		identifier: identifier{"owner@own.test", version}, nonce: nonce, recordRelays: modelRelays, holdEnd: holdEnd,
 		releaseKey: modelSigner.Key(), progressSeed: [32]byte{2, byte(version)}, recipientCount: modelRecipientCount,
 	}
 	var err error
-	if u.sealedRelease, err = (release.Release{Version: version, ProgressKey: record.NewSigner(u.progressSeed).Key()}).Seal(modelSigner, u.encryptionKey); err != nil {
+	content := release.Release{Reference: release.Reference{Version: version, ProgressKey: record.NewSigner(u.progressSeed).Key(), DueAt: uint32(holdEnd.Unix())}}
+	if u.sealedRelease, err = content.Seal(modelSigner, u.encryptionKey); err != nil {
 		t.Fatal(err)
 	}
 	var stored api.Group
@@ -72,7 +89,7 @@ func newModelUpload(t *testing.T, version uint32, nonce uint64) *upload {
 
 func (m *model) applyOperation(operation api.RecordOperation) (result api.RecordResult) {
 	unavailable := api.RecordResult{Error: api.Errorf(api.CodeUnavailable, "lost")}
-	if m.random.Float64() < m.lossRate {
+	if m.random.Float64() < m.lossRate || slices.Contains(m.deadRelays, operation.Relay) {
 		return unavailable
 	}
 	stored, found := m.records[operation.Relay][operation.Key]
@@ -116,8 +133,8 @@ func (m *model) listRecorded(u *upload) (recorded release.TagSet) {
 // advanceHolder runs one record operation of h, or the decision that follows the last.
 func (m *model) advanceHolder(h *modelHolder) {
 	if h.round == nil {
-		if !m.now.Before(h.nextRoundAt) {
-			h.round = &round{upload: h.upload, memory: &h.memory, timers: modelTimers, isOpen: func(string) bool { return true }}
+		if !m.now.Before(h.nextRoundAt) && !m.now.Before(h.upload.getDueTime()) {
+			h.round = &round{upload: h.upload, memory: &h.memory, timers: modelTimers, isOpen: func(string) bool { return !m.isDestinationDown }}
 			operations, err := h.round.planFastRound(m.now)
 			if h.step, h.operations, h.results, h.recorded = -1, operations, nil, m.listRecorded(h.upload); err != nil {
 				m.t.Fatal(err)
@@ -230,13 +247,9 @@ func (m *model) runSteps(count int, hasFaults bool) {
 
 func TestHoldersKeepTheInvariantsAndFinish(t *testing.T) {
 	for seed := range uint64(150) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		m := &model{t: t, random: random, now: time.Unix(1_800_000_000, 0), records: map[string]map[record.Key]record.Record{}, received: map[release.Tag][]uint32{}}
-		for _, domain := range modelRelays {
-			m.records[domain] = map[record.Key]record.Record{}
-		}
+		m := newModel(t, seed)
 		for index := range 3 {
-			m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1+uint32(random.IntN(5)/3), uint64(2*index+2))})
+			m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1+uint32(m.random.IntN(5)/3), uint64(2*index+2), m.now)})
 		}
 		m.lossRate = []float64{0, 0.1, 0.3}[seed%3]
 		m.runSteps(800, true)
@@ -249,17 +262,83 @@ func TestHoldersKeepTheInvariantsAndFinish(t *testing.T) {
 	}
 }
 
-func TestUploadRowRoundTrips(t *testing.T) {
-	u, now := newModelUpload(t, 7, 9), time.UnixMicro(1_800_000_000_000_000)
-	u.holdEnd, u.isStandby, u.skip, u.delivered, u.leaseCount = now, true, release.TagSet{5}, release.TagSet{6, 8}, 2
-	u.groups[0].destinations[1].ticket, u.groups[0].destinations[2].retryAt = queue.Ticket{Epoch: 3, Sequence: 4}, now
-	u.attempts = []attempt{{queue.Ticket{Epoch: 3, Sequence: 4}, []string{"d1.test"}}}
-	u.exceptions = map[release.Tag]api.UndeliveredRecipient{3: {Address: "user@d2.test", Refused: true, Reason: "no"}}
-	decoded, err := decodeUpload(u.identifier, encodeUpload(u))
-	if err != nil || !decoded.holdEnd.Equal(now) || !decoded.groups[0].destinations[2].retryAt.Equal(now) {
-		t.Fatalf("the row decodes to %+v, %v", decoded, err)
+// addVersion publishes a version. Without isHeld, its holder has died.
+func (m *model) addVersion(version uint32, holdEnd time.Time, isHeld bool) {
+	u := newModelUpload(m.t, version, 2*uint64(version), holdEnd)
+	for _, domain := range modelRelays {
+		m.records[domain][u.releaseKey] = u.sealedRelease
 	}
-	if decoded.holdEnd, decoded.groups[0].destinations[2].retryAt = now, now; !reflect.DeepEqual(decoded, u) {
-		t.Errorf("the row decodes to %+v, expected %+v", decoded, u)
+	if isHeld {
+		m.holders = append(m.holders, &modelHolder{upload: u})
+	}
+}
+
+// runInterval runs the holders for batchInterval, in which each finishes a round that it starts.
+func (m *model) runInterval() {
+	for _, h := range m.holders {
+		for m.advanceHolder(h); h.round != nil; {
+			m.advanceHolder(h)
+		}
+		m.advanceQueue(h)
+	}
+	m.checkInvariants()
+	m.now = m.now.Add(batchInterval)
+}
+
+// The first version is due at 12 minutes. Whatever the restarts and brief outages of the
+// destination, it arrives within a few rounds of the expected time, and not before.
+func TestWaitsOfAHolderDoNotAddUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		deadCount int
+		// changedAt and dueAt describe the second version, if any.
+		changedAt, dueAt time.Duration
+		isSecondHeld     bool
+		expectedAt       time.Duration
+		expectedVersion  uint32
+	}{
+		"one dead record relay":                    {1, 0, 0, false, modelHold, 1},
+		"no majority":                              {2, 0, 0, false, modelHold + forcedReleaseTimeout, 1},
+		"no record relay":                          {3, 0, 0, false, modelHold + forcedReleaseTimeout, 1},
+		"later burst":                              {0, 11*time.Minute + 45*time.Second, 23*time.Minute + 45*time.Second, true, modelHold, 1},
+		"later burst, no majority":                 {2, 17 * time.Minute, 29 * time.Minute, true, modelHold + forcedReleaseTimeout, 1},
+		"same burst with its own hold":             {0, 9 * time.Minute, 21 * time.Minute, true, 21 * time.Minute, 2},
+		"same burst, its holder dead":              {0, 9 * time.Minute, modelHold, false, modelHold + deferralTimeout, 1},
+		"same burst, its holder dead, no majority": {2, 9 * time.Minute, modelHold, false, modelHold + deferralTimeout, 1},
+	} {
+		for seed := range uint64(4) {
+			m := newModel(t, seed)
+			m.deadRelays = modelRelays[:test.deadCount]
+			for m.addVersion(1, modelStart.Add(modelHold), true); len(m.received) == 0 && m.now.Sub(modelStart) < time.Hour; m.runInterval() {
+				elapsed := m.now.Sub(modelStart)
+				if test.changedAt != 0 && elapsed == test.changedAt {
+					m.addVersion(2, modelStart.Add(test.dueAt), test.isSecondHeld)
+				}
+				// The faults have periods of 4 and 5 minutes, and a phase for each seed.
+				phase := elapsed + time.Duration(seed)*time.Minute
+				if m.isDestinationDown = phase%(5*time.Minute) < time.Minute; phase%(4*time.Minute) == 0 {
+					m.holders[0].memory = memory{}
+				}
+			}
+			if delay := m.now.Sub(modelStart) - test.expectedAt; delay < 0 || delay > 6*RoundInterval || !slices.Equal(m.received[1], []uint32{test.expectedVersion}) {
+				t.Errorf("%s, seed %d: versions %v arrived at %v, expected %d at %v", name, seed, m.received[1], m.now.Sub(modelStart), test.expectedVersion, test.expectedAt)
+			}
+		}
+	}
+}
+
+// Two versions wait for a destination that is down for a day. Only the newer one is sent.
+func TestReturningDestinationGetsOnlyTheNewestVersion(t *testing.T) {
+	for _, distance := range []time.Duration{0, time.Hour} {
+		m := newModel(t, 0)
+		m.addVersion(1, modelStart, true)
+		m.addVersion(2, modelStart.Add(distance), true)
+		for m.now = modelStart.Add(24 * time.Hour); m.now.Sub(modelStart) < 25*time.Hour; {
+			m.runInterval()
+		}
+		for tag := release.Tag(1); tag <= modelRecipientCount; tag++ {
+			if !slices.Equal(m.received[tag], []uint32{2}) {
+				t.Errorf("holds %v apart: tag %d got the versions %v, expected only 2", distance, tag, m.received[tag])
+			}
+		}
 	}
 }

@@ -1,9 +1,9 @@
 package holder
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -45,15 +45,14 @@ func parseKey(key []byte) (identifier, error) {
 	return identifier{address.Address(decoder.ReadString()), decoder.ReadUint32()}, decoder.Err()
 }
 
-// activeRow is the value in tableActive.
+// activeRow is the value in tableActive. It repeats what a starting relay needs of the upload.
 type activeRow struct {
-	dueAt time.Time
-	// publishedSequence is the greatest release record that two record relays have confirmed.
+	dueAt             time.Time
 	publishedSequence uint64
 }
 
-func (a activeRow) encode() []byte {
-	return store.NewEncoder(rowVersion).PutTime(a.dueAt).PutUint(a.publishedSequence).Bytes()
+func saveActiveRow(tx *store.Tx, u *upload) {
+	tx.Set(u.buildKey(tableActive), store.NewEncoder(rowVersion).PutTime(u.getDueTime()).PutUint(u.publishedSequence).Bytes())
 }
 
 func decodeActiveRow(value []byte) (activeRow, error) {
@@ -61,40 +60,53 @@ func decodeActiveRow(value []byte) (activeRow, error) {
 	return activeRow{decoder.ReadTime(), decoder.ReadUint()}, decoder.Finish()
 }
 
-// loadUpload returns nil if the upload does not exist.
-func loadUpload(reader store.Reader, id identifier) (*upload, error) {
-	value, found, err := reader.Get(id.buildKey(tableUploads))
-	if err != nil || !found {
-		return nil, err
+// indexReader returns the index of a group, or nil to leave the group without recipients.
+type indexReader func(group) ([]byte, error)
+
+// skipIndexes is the indexReader for an upload that is not saved afterwards.
+func skipIndexes(group) ([]byte, error) { return nil, nil }
+
+// readIndexes gives up the recipients of a damaged index unless another node can repair it.
+// Devices then find them neither held nor delivered, and upload them again.
+func (s *Service) readIndexes(reader store.Reader) indexReader {
+	return func(entry group) ([]byte, error) {
+		index, err := reader.GetBlobRange(entry.blob, int64(entry.indexOffset), int64(entry.indexLength))
+		if errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrCorrupt) && !s.options.IsReplicated {
+			s.options.Logger.Error("recipients of an upload are damaged on disk", "error", err)
+			return nil, nil
+		}
+		return index, err
 	}
-	return decodeUpload(id, value)
 }
 
 // listUploads returns the uploads of owner from firstVersion on, in ascending order.
-func listUploads(reader store.Reader, owner address.Address, firstVersion uint32) (uploads []*upload, err error) {
+func listUploads(reader store.Reader, owner address.Address, firstVersion uint32, readIndex indexReader) (uploads []*upload, err error) {
 	prefix := buildOwnerKey(tableUploads, owner)
 	err = reader.Scan(prefix.AppendUint32(firstVersion), prefix.End(), func(key, value []byte) (bool, error) {
 		id, err := parseKey(key)
 		if err != nil {
 			return false, err
 		}
-		decoded, err := decodeUpload(id, value)
+		decoded, err := decodeUpload(id, value, readIndex)
 		uploads = append(uploads, decoded)
 		return true, err
 	})
 	return uploads, err
 }
 
-// saveUpload also releases the blobs of the groups without recipients.
-func saveUpload(tx *store.Tx, u *upload) (err error) {
+// saveUpload also releases the blobs of the groups without recipients. It returns the row, and
+// writes it unless it equals stored.
+func saveUpload(tx *store.Tx, u *upload, stored []byte) (row []byte, err error) {
 	u.groups = slices.DeleteFunc(u.groups, func(entry group) bool {
 		if len(entry.destinations) == 0 {
 			err = errors.Join(err, tx.ReleaseBlob(entry.blob, 1))
 		}
 		return len(entry.destinations) == 0
 	})
-	tx.Set(u.buildKey(tableUploads), encodeUpload(u))
-	return err
+	if row = encodeUpload(u); !bytes.Equal(row, stored) {
+		tx.Set(u.buildKey(tableUploads), row)
+	}
+	return row, err
 }
 
 func deleteUpload(tx *store.Tx, u *upload) (err error) {
@@ -106,24 +118,8 @@ func deleteUpload(tx *store.Tx, u *upload) (err error) {
 	return err
 }
 
-func loadGroup(reader store.Reader, blob store.BlobID) (api.Group, error) {
-	encoded, err := reader.GetBlob(blob)
-	if err != nil {
-		return api.Group{}, err
-	}
-	stored, _, err := api.ReadGroup(encoded)
-	return stored, err
-}
-
-// selectRecipients returns the entries of stored that target still holds.
-func selectRecipients(selected []api.TaggedRecipient, stored api.Group, target *destination) ([]api.TaggedRecipient, error) {
-	for _, held := range target.recipients {
-		if int(held.index) >= len(stored.Recipients) {
-			return nil, fmt.Errorf("upload refers to recipient %d of a group with %d", held.index, len(stored.Recipients))
-		}
-		selected = append(selected, stored.Recipients[held.index])
-	}
-	return selected, nil
+func readTicket(row *store.Decoder) queue.Ticket {
+	return queue.Ticket{Epoch: row.ReadUint(), Sequence: row.ReadUint()}
 }
 
 func putStrings(encoder *store.Encoder, values []string) {
@@ -141,15 +137,15 @@ func readStrings(decoder *store.Decoder) (values []string) {
 }
 
 func encodeUpload(u *upload) []byte {
-	const typicalRowBytes = 8 << 10
-	row := store.NewEncoder(rowVersion).Grow(typicalRowBytes).
+	const typicalRowBytes = 640
+	row := store.NewEncoder(rowVersion).Grow(typicalRowBytes + release.TagSize*(len(u.skip)+len(u.delivered))).
 		PutUint(u.nonce).PutTime(u.uploadedAt).PutTime(u.holdEnd).PutBool(u.isStandby).PutTime(u.expiresAt).
 		PutBytes(u.releaseKey[:]).PutBytes(u.progressSeed[:]).PutBytes(u.encryptionKey[:]).
 		PutUint(u.sealedRelease.Sequence).PutBytes(u.sealedRelease.Ciphertext).PutBytes(u.sealedRelease.Signature).
 		PutBytes(u.skip.Append(nil)).PutBytes(u.delivered.Append(nil)).
-		PutBool(u.needsReport).PutTime(u.sentAt).PutTime(u.leaseEnd).PutTime(u.progressAt).
+		PutBool(u.needsReport).PutTime(u.sentAt).PutTime(u.leaseEnd).PutTime(u.progressAt).PutTime(u.waits.readySince).PutTime(u.waits.failingSince).
 		PutInt(int64(u.recipientCount)).PutInt(int64(u.leaseCount)).PutInt(int64(u.forcedCount)).PutInt(int64(u.takeoverCount))
-	putStrings(row, u.recordRelays)
+	putStrings(row.PutUint(u.publishedSequence).PutBool(u.hasNewer), u.recordRelays)
 	row.PutUint(uint64(len(u.attempts)))
 	for _, entry := range u.attempts {
 		putStrings(row.PutUint(entry.ticket.Epoch).PutUint(entry.ticket.Sequence), entry.resentDomains)
@@ -161,21 +157,13 @@ func encodeUpload(u *upload) []byte {
 	}
 	row.PutUint(uint64(len(u.groups)))
 	for _, entry := range u.groups {
-		row.PutUint(uint64(entry.blob)).PutUint(uint64(len(entry.destinations)))
-		for _, target := range entry.destinations {
-			row.PutString(target.domain).PutUint(target.ticket.Epoch).PutUint(target.ticket.Sequence).PutTime(target.retryAt)
-			row.PutUint(uint64(len(target.recipients)))
-			for _, held := range target.recipients {
-				row.PutUint(uint64(held.tag)).PutUint(uint64(held.counter)).PutUint(uint64(held.index)).PutUint(uint64(held.addressHash))
-			}
-		}
+		entry.encodeState(row)
 	}
 	return row.Bytes()
 }
 
-func decodeUpload(id identifier, value []byte) (*upload, error) {
+func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, error) {
 	row := store.NewDecoder(value, rowVersion)
-	readTicket := func() queue.Ticket { return queue.Ticket{Epoch: row.ReadUint(), Sequence: row.ReadUint()} }
 	u := &upload{identifier: id, nonce: row.ReadUint(), uploadedAt: row.ReadTime(), holdEnd: row.ReadTime(), isStandby: row.ReadBool(), expiresAt: row.ReadTime()}
 	copy(u.releaseKey[:], row.ReadSharedBytes())
 	copy(u.progressSeed[:], row.ReadSharedBytes())
@@ -185,10 +173,11 @@ func decodeUpload(id identifier, value []byte) (*upload, error) {
 	u.skip, skipErr = release.ParseTagSet(row.ReadSharedBytes())
 	u.delivered, deliveredErr = release.ParseTagSet(row.ReadSharedBytes())
 	u.needsReport, u.sentAt, u.leaseEnd, u.progressAt = row.ReadBool(), row.ReadTime(), row.ReadTime(), row.ReadTime()
+	u.waits = waitTimes{row.ReadTime(), row.ReadTime()}
 	u.recipientCount, u.leaseCount, u.forcedCount, u.takeoverCount = int(row.ReadInt()), int(row.ReadInt()), int(row.ReadInt()), int(row.ReadInt())
-	u.recordRelays = readStrings(row)
+	u.publishedSequence, u.hasNewer, u.recordRelays = row.ReadUint(), row.ReadBool(), readStrings(row)
 	for range row.ReadCount() {
-		u.attempts = append(u.attempts, attempt{readTicket(), readStrings(row)})
+		u.attempts = append(u.attempts, attempt{readTicket(row), readStrings(row)})
 	}
 	if count := row.ReadCount(); count > 0 {
 		u.exceptions = make(map[release.Tag]api.UndeliveredRecipient, count)
@@ -197,21 +186,10 @@ func decodeUpload(id identifier, value []byte) (*upload, error) {
 			u.exceptions[tag] = api.UndeliveredRecipient{Address: address.Address(row.ReadString()), Refused: row.ReadBool(), Reason: row.ReadString()}
 		}
 	}
-	// The destinations share one array, each with a capacity that ends at the next.
-	var recipients []recipient
 	for range row.ReadCount() {
-		entry := group{blob: store.BlobID(row.ReadUint()), destinations: make([]destination, row.ReadCount())}
-		for index := range entry.destinations {
-			target := destination{domain: row.ReadString(), ticket: readTicket(), retryAt: row.ReadTime()}
-			count := row.ReadCount()
-			if cap(recipients) < count {
-				recipients = make([]recipient, 0, max(count, min(u.recipientCount, len(value))))
-			}
-			for range count {
-				recipients = append(recipients, recipient{release.Tag(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint())})
-			}
-			target.recipients, recipients = recipients[:count:count], recipients[count:]
-			entry.destinations[index] = target
+		entry, err := decodeGroup(row, readIndex)
+		if err != nil {
+			return nil, err
 		}
 		u.groups = append(u.groups, entry)
 	}

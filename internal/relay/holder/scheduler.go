@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	manyUploads    = 3000
-	minAlignedHold = 10 * RoundInterval
+	manyUploads = 3000
+	// minAlignedHold is below what the last change of a burst has left of the hold.
+	minAlignedHold = 3 * RoundInterval
 )
 
 // entry is an upload with work left. It waits for a time, for domains, or for both.
@@ -78,9 +80,7 @@ func (s *scheduler) wake(id identifier, runAt time.Time) {
 func (s *scheduler) wakeSending(owner address.Address, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if found := s.sending[owner]; found != nil && len(s.entries) < manyUploads {
-		s.advanceEntry(found, roundUp(now, reportInterval))
-	} else if found != nil {
+	if found := s.sending[owner]; found != nil {
 		s.advanceEntry(found, roundUp(now, batchInterval))
 	}
 }
@@ -106,12 +106,12 @@ func (s *scheduler) wakeAll(now time.Time) {
 	}
 }
 
-// wakeBlocked makes the entries that wait for domain run at now.
+// wakeBlocked makes the entries that wait for domain run soon.
 func (s *scheduler) wakeBlocked(domain string, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for found := range s.blocked[domain] {
-		s.advanceEntry(found, now)
+		s.advanceEntry(found, roundUp(now, batchInterval))
 	}
 }
 
@@ -180,7 +180,10 @@ func (s *scheduler) release(taken *entry, next wait) {
 		return
 	}
 	taken.blockedBy = next.domains
-	for _, domain := range next.domains {
+	for index, domain := range next.domains {
+		// The name is a part of a group's index, which it must not keep alive.
+		domain = unique.Make(domain).Value()
+		next.domains[index] = domain
 		if s.blocked[domain] == nil {
 			s.blocked[domain] = map[*entry]struct{}{}
 			s.signalChange()

@@ -16,7 +16,7 @@ import (
 // List returns the uploads of owner that hold recipients, and the newest one.
 func (s *Service) List(ctx context.Context, owner address.Address, includesGroups bool) (list api.UploadList, err error) {
 	err = s.options.Store.View(ctx, func(reader store.Reader) error {
-		uploads, err := listUploads(reader, owner, 0)
+		uploads, err := listUploads(reader, owner, 0, s.readIndexes(reader))
 		if err == nil {
 			list, err = s.describeUploads(reader, uploads, includesGroups)
 		}
@@ -105,16 +105,14 @@ func (s *Service) getProgress(reader store.Reader, owner address.Address, ticket
 
 func encodeHeldGroups(reader store.Reader, u *upload) (encoded [][]byte, err error) {
 	for _, entry := range u.groups {
-		stored, err := loadGroup(reader, entry.blob)
-		var held []api.TaggedRecipient
-		for index := 0; index < len(entry.destinations) && err == nil; index++ {
-			held, err = selectRecipients(held, stored, &entry.destinations[index])
+		if len(entry.destinations) == 0 {
+			continue
 		}
+		held, err := loadHeldGroup(reader, entry)
 		if err != nil {
 			return nil, err
 		}
-		stored.Recipients = held
-		encoded = append(encoded, api.AppendGroup(nil, stored))
+		encoded = append(encoded, api.AppendGroup(nil, held))
 	}
 	return encoded, nil
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/records"
 )
 
 // The tuning values of the holder; docs/protocol.md has the reasons.
@@ -18,12 +19,16 @@ const (
 	StandbyDelay = time.Minute
 	// Lifetime is how long an upload is kept after recipients were last added.
 	Lifetime = 30 * 24 * time.Hour
+	// evidenceLifetime is how much longer the delivered tags are kept: as long as a progress record.
+	evidenceLifetime = records.Lifetime
 
-	// maxFailedRounds is the number of rounds without a majority that precede a
-	// forced release.
-	maxFailedRounds = 12
-	// maxDeferredRounds is the number of rounds that an upload waits for a newer version.
-	maxDeferredRounds = 32
+	// forcedReleaseTimeout is how long no majority of record relays may answer before a
+	// holder sends without a lease.
+	forcedReleaseTimeout = 6 * time.Minute
+	// burstDuration is how much later than its own a newer version's hold may end for a
+	// holder to wait for that version, which it does for at most deferralTimeout.
+	burstDuration   = 10 * time.Minute
+	deferralTimeout = 15 * time.Minute
 	// maxRetryDelay bounds the backoff for refused recipients and for reports.
 	maxRetryDelay = 6 * time.Hour
 	// batchInterval aligns the work that nobody waits for, so that the uploads of a
@@ -33,12 +38,18 @@ const (
 
 // timers are the durations that need a minimum in real time on a clock that runs
 // fast, because sockets and disks do not. On the system clock they are the constants.
-type timers struct{ round, lease, takeover time.Duration }
+type timers struct{ round, lease, takeover, forcedRelease, deferral time.Duration }
 
 func newTimers(timeSource *clock.Clock) timers {
 	realSecond := time.Duration(float64(time.Second) * timeSource.Scale())
-	lease := max(LeaseDuration, realSecond)
-	return timers{round: max(RoundInterval, realSecond/20), lease: lease, takeover: max(TakeoverTimeout, 2*lease)}
+	round, lease := max(RoundInterval, realSecond/20), max(LeaseDuration, realSecond)
+	scaleTimeout := func(timeout time.Duration) time.Duration {
+		return time.Duration(float64(timeout) / float64(RoundInterval) * float64(round))
+	}
+	return timers{
+		round: round, lease: lease, takeover: max(TakeoverTimeout, 2*lease),
+		forcedRelease: scaleTimeout(forcedReleaseTimeout), deferral: scaleTimeout(deferralTimeout),
+	}
 }
 
 // computeRetryDelay backs off in proportion to the time without progress. On the first

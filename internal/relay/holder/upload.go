@@ -29,7 +29,7 @@ type identifier struct {
 }
 
 // upload is the durable state of one version, apart from the payloads, addresses
-// and key packets, which are in one blob per group. Its methods do no I/O.
+// and key packets, which stay in the blobs of its groups. Its methods do no I/O.
 //
 // A recipient leaves an upload only in applyEvidence: when it is skipped, or has
 // this or a newer version.
@@ -49,6 +49,10 @@ type upload struct {
 	// sealedRelease is the greatest known release record of the version, and skip its content.
 	sealedRelease record.Record
 	skip          release.TagSet
+	// publishedSequence is the greatest release record that two record relays have confirmed.
+	publishedSequence uint64
+	// hasNewer means that this relay has had an upload of a newer version.
+	hasNewer bool
 
 	groups         []group
 	recipientCount int
@@ -62,15 +66,18 @@ type upload struct {
 	needsReport bool
 	// sentAt and leaseEnd describe the last time that the upload was appended to the queue.
 	sentAt, leaseEnd time.Time
-	// progressAt is the time of the last new recipient or delivery.
+	waits            waitTimes
+	// progressAt is when a recipient was last added, delivered or discarded.
 	progressAt                             time.Time
 	leaseCount, forcedCount, takeoverCount int
 }
 
-// group indexes the recipients of one stored api.Group that are still held.
+// group has the recipients of one stored api.Group that are still held.
 type group struct {
-	blob         store.BlobID
-	destinations []destination
+	// blob has recipientCount recipients as a queue.StoredUpdate, and then their index.
+	blob                                     store.BlobID
+	recipientCount, indexOffset, indexLength int
+	destinations                             []destination
 }
 
 // destination is the held recipients of one group in one domain. They are sent together.
@@ -106,7 +113,7 @@ type attempt struct {
 
 // newGroup indexes stored, whose recipients are sorted by domain.
 func newGroup(blob store.BlobID, stored api.Group) group {
-	indexed := group{blob: blob}
+	indexed := group{blob: blob, recipientCount: len(stored.Recipients)}
 	recipients := make([]recipient, len(stored.Recipients))
 	for start, end := 0, 0; start < len(recipients); start = end {
 		domain := stored.Recipients[start].Address.Domain()
@@ -208,11 +215,15 @@ func (u *upload) applyEvidence(known evidence, now time.Time) (hasChanged bool) 
 	if !hasChanged && len(known.newerDelivered) == 0 && len(known.newerSkip) == 0 {
 		return false
 	}
-	return u.deleteRecipients(func(held recipient) bool {
+	hasDeleted := u.deleteRecipients(func(held recipient) bool {
 		// Each version has its own counters, which start at 0.
 		return u.skip.Contains(held.tag) || known.newerSkip.Contains(held.tag) ||
 			u.delivered.Contains(held.getDeliveryTag()) || known.newerDelivered.Contains(held.tag)
-	}) || hasChanged
+	})
+	if hasDeleted {
+		u.progressAt = now
+	}
+	return hasDeleted || hasChanged
 }
 
 // listOpenTickets returns the tickets whose outcome is open for a held recipient.
@@ -232,7 +243,7 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 	var exceptions map[exceptionKey]api.UndeliveredRecipient
 	var retryAt time.Time
 	for target := range u.iterateDestinations {
-		if target.ticket != ticket || progress != nil && slices.Contains(progress.Pending, target.domain) {
+		if target.ticket != ticket || progress != nil && progress.IsPending(target.domain) {
 			continue
 		}
 		target.ticket, hasChanged = queue.Ticket{}, true
@@ -252,7 +263,12 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 		for _, held := range target.recipients {
 			failure, hasFailed := exceptions[exceptionKey{target.domain, held.addressHash}]
 			if !hasFailed {
+				if delivered == nil {
+					delivered = make([]release.Tag, 0, min(u.recipientCount, maxGroupRecipients))
+				}
 				delivered = append(delivered, held.getDeliveryTag())
+				continue
+			} else if failure.Reason == queue.ReasonLeaseEnded { // No destination has answered that.
 				continue
 			}
 			if u.exceptions == nil {

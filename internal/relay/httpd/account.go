@@ -1,12 +1,21 @@
 package httpd
 
 import (
+	"context"
 	"net/http"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
+)
+
+// Limits on the acknowledgements that have been answered and not yet committed.
+const (
+	maxDeferredUpdates = 1024
+	maxUpdateDelay     = 30 * time.Second
 )
 
 func (h *Handler) getInfo(request *http.Request, _ address.Address) (any, error) {
@@ -21,7 +30,8 @@ func (h *Handler) buildInfo(request *http.Request) (api.Info, error) {
 	}, err
 }
 
-func (h *Handler) putAccount(request *http.Request, owner address.Address) (any, error) {
+// putAccount authenticates by itself, so that one transaction creates an account and links its devices.
+func (h *Handler) putAccount(request *http.Request, _ address.Address) (any, error) {
 	body, err := decodeBody[api.AccountRequest](request, maxSmallBodySize)
 	if err != nil {
 		return nil, err
@@ -30,12 +40,18 @@ func (h *Handler) putAccount(request *http.Request, owner address.Address) (any,
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
 	var status mailbox.Status
-	err = h.options.Accounts.UpdateForMove(request.Context(), func(tx *store.Tx) (err error) {
+	isLinked := false
+	link := func(tx *store.Tx, owner address.Address) (err error) {
 		if err = h.linkDevices(tx, owner, body.Devices); err == nil {
 			status, err = h.options.Mailboxes.GetStatus(tx, owner)
 		}
+		isLinked = err == nil
 		return err
-	})
+	}
+	ctx, owner, err := h.authenticate(request.WithContext(account.WithSignUpHook(request.Context(), link)), AccessActive)
+	if err == nil && !isLinked {
+		err = h.options.Accounts.UpdateForMove(ctx, func(tx *store.Tx) error { return link(tx, owner) })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -61,12 +77,38 @@ func (h *Handler) putDevice(request *http.Request, owner address.Address) (any, 
 	if err := body.Validate(); err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
-	return nil, h.options.Store.Update(request.Context(), func(tx *store.Tx) error {
+	acknowledge := func(tx *store.Tx) error {
 		if err := h.linkDevices(tx, owner, body.Devices); err != nil {
 			return err
 		}
 		return h.options.Mailboxes.SetDeviceCursor(tx, owner, string(id), body.UIDValidity, body.UID)
-	})
+	}
+	if body.IsDeferrable && h.deferUpdate(request.Context(), acknowledge) {
+		return nil, nil
+	}
+	return nil, h.options.Store.Update(request.Context(), acknowledge)
+}
+
+// deferUpdate runs function in a commit that happens anyway, and ignores its result. It
+// returns false, without running it, if maxDeferredUpdates are waiting.
+func (h *Handler) deferUpdate(ctx context.Context, function func(*store.Tx) error) bool {
+	if h.deferredCount.Add(1) > maxDeferredUpdates {
+		h.deferredCount.Add(-1)
+		return false
+	}
+	go func() {
+		defer h.deferredCount.Add(-1)
+		_ = h.options.Store.UpdateWithin(context.WithoutCancel(ctx), h.options.Clock.ToRealDuration(maxUpdateDelay), function)
+	}()
+	return true
+}
+
+// CommitDeferredUpdates follows the last request, so that they do not delay the closing of the store.
+func (h *Handler) CommitDeferredUpdates() {
+	// An update can reach the store's queue after a commit, and its goroutine must get to run.
+	for err := error(nil); err == nil && h.deferredCount.Load() > 0; time.Sleep(time.Millisecond) {
+		err = h.options.Store.Update(context.Background(), func(*store.Tx) error { return nil })
+	}
 }
 
 func (h *Handler) deleteDevice(request *http.Request, owner address.Address) (any, error) {

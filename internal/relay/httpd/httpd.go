@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -59,6 +60,8 @@ type Options struct {
 type Handler struct {
 	options Options
 	mux     *http.ServeMux
+	// deferredCount counts the calls of deferUpdate in progress.
+	deferredCount atomic.Int32
 }
 
 // Route is one endpoint of the API.
@@ -89,7 +92,7 @@ func New(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
 	for _, route := range append([]Route{
 		{"GET " + api.PathInfo, AccessPublic, h.getInfo},
-		{"PUT " + api.PathAccount, AccessActive, h.putAccount},
+		{"PUT " + api.PathAccount, AccessPublic, h.putAccount},
 		{"PUT " + api.PathDevices + "{id}", AccessAny, h.putDevice},
 		{"DELETE " + api.PathDevices + "{id}", AccessAny, h.deleteDevice},
 		{"/", AccessPublic, rejectUnknownPath},

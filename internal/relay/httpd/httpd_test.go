@@ -2,6 +2,7 @@ package httpd_test
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -94,6 +95,21 @@ func TestMailIsDeletedOnceEveryLinkedDeviceHasIt(t *testing.T) {
 	requireMessageCount(relays.SubmitMail(owner, relaytest.NewMail(t, owner.Address), owner.Address), 1)
 	requireMessageCount(relays.API().PutDevice(t.Context(), owner, "device-1", relays.GetLastCursor(owner)), 1)
 	requireMessageCount(relays.API().DeleteDevice(t.Context(), owner, "device-2"), 0)
+}
+
+func TestDeferrableAcknowledgementSharesALaterCommit(t *testing.T) {
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	owner := relays.CreateAccount(0)
+	err := errors.Join(relays.API().PutDevice(t.Context(), owner, "device-1", api.DeviceCursor{}), relays.SubmitMail(owner, relaytest.NewMail(t, owner.Address), owner.Address))
+	request := api.DeviceRequest{DeviceCursor: relays.GetLastCursor(owner), IsDeferrable: true}
+	if err := errors.Join(err, relays.API().AcknowledgeMail(t.Context(), owner, "device-1", request)); err != nil {
+		t.Fatal(err)
+	}
+	// A stop neither waits for the delay nor drops the acknowledgement.
+	relays.Restart(0)
+	if count := len(relays.FetchMail(owner)); count != 0 {
+		t.Errorf("mailbox has %d messages, expected the acknowledged one to be deleted", count)
+	}
 }
 
 func FuzzRequestBody(f *testing.F) {

@@ -42,11 +42,13 @@ func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) 
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
 	report := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress), Destinations: h.describeDestinations(query.Domains)}
-	err = h.Store.View(request.Context(), func(reader store.Reader) (err error) {
+	hasUnknownTicket := false
+	readReport := func(reader store.Reader) (err error) {
 		for _, ticket := range query.Tickets {
 			if report.Messages[ticket], err = h.describeMessage(reader, owner, ticket); err != nil {
 				return err
 			}
+			hasUnknownTicket = hasUnknownTicket || report.Messages[ticket].IsUnknown
 		}
 		if query.IncludesMailbox {
 			status, err := h.Mailboxes.GetStatus(reader, owner)
@@ -57,7 +59,12 @@ func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) 
 		}
 		report.Incidents, report.Losses, err = h.listLosses(reader, owner)
 		return err
-	})
+	}
+	// What a deposed leader knows was true a moment ago, and the device asks again. Only
+	// an unknown ticket, which makes it send again, needs a confirmed leadership.
+	if err = h.Store.ViewLocal(request.Context(), readReport); err == nil && hasUnknownTicket {
+		err = h.Store.View(request.Context(), readReport)
+	}
 	if report.Incidents == query.KnownIncidents {
 		report.Losses = nil
 	}

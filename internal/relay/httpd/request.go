@@ -3,6 +3,7 @@ package httpd
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -86,7 +87,10 @@ func readBody(request *http.Request, limit int64) (data []byte, err error) {
 			return nil, err
 		}
 		buffer.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
-		if _, err := buffer.ReadFrom(io.LimitReader(memory.reservation.Reader(request.Body, func() { abortConnection(ctx) }), limit+1)); err != nil {
+		_, err := buffer.ReadFrom(io.LimitReader(memory.reservation.Reader(request.Body, func() { interruptBody(request) }), limit+1))
+		if errors.Is(err, budget.ErrStalled) {
+			return nil, NewBusyRefusal("the request body is too slow for the relay's load; try again later")
+		} else if err != nil {
 			return nil, api.Errorf(api.CodeUnavailable, "request body is incomplete")
 		}
 	}

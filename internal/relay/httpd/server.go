@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/relay/admission"
@@ -22,6 +24,8 @@ const (
 	writeStepBytes = 16 << 10
 	// requestCost is the work of a small request, in the units of Gate.Throttle.
 	requestCost = 5
+	// net/http discards a rest of a body below minDiscardedBytes itself.
+	minDiscardedBytes, maxDiscardedBytes = 256 << 10, 64 << 20
 )
 
 var requestCount = counter.New("https_requests", "Requests on the HTTPS port, without those on links.")
@@ -38,10 +42,11 @@ func NewServer(logger *slog.Logger, gate *admission.Gate, handler http.Handler) 
 			gate.Throttle(request.Context(), requestCost)
 			progress := &progressWriter{writer, http.NewResponseController(writer)}
 			if request.Body != http.NoBody {
-				body := &progressReader{request.Body, progress.controller}
+				body := &progressReader{ReadCloser: request.Body, controller: progress.controller, unreadBytes: request.ContentLength}
 				body.extendDeadline() // This also covers a body that the handler leaves unread.
 				request = request.WithContext(request.Context())
 				request.Body = body
+				defer discardRefusedBody(gate, request, body)
 			}
 			defer progress.extendDeadline()
 			handler.ServeHTTP(progress, request)
@@ -73,9 +78,31 @@ func abortConnection(ctx context.Context) {
 	}
 }
 
+// discardRefusedBody sends the response, and then reads the rest of body. Closing the
+// connection would fail the write of a client that reads only afterwards.
+func discardRefusedBody(gate *admission.Gate, request *http.Request, body *progressReader) {
+	if body.unreadBytes < minDiscardedBytes || body.unreadBytes > maxDiscardedBytes || body.controller.Flush() != nil {
+		return
+	}
+	body.isInterrupted.Store(false)
+	_, _ = io.Copy(gate.NewDiscarder(context.WithoutCancel(request.Context())), body) // The connection ends in any case.
+}
+
+// interruptBody makes the reads of the body of request fail, and keeps the connection
+// open for the response.
+func interruptBody(request *http.Request) {
+	if body, isFromNetwork := request.Body.(*progressReader); isFromNetwork {
+		body.isInterrupted.Store(true)
+		_ = body.controller.SetReadDeadline(time.Now()) // It fails only if the read does.
+	}
+}
+
 type progressReader struct {
 	io.ReadCloser
 	controller *http.ResponseController
+	// unreadBytes is negative for a body without a length.
+	unreadBytes   int64
+	isInterrupted atomic.Bool
 }
 
 func (r *progressReader) extendDeadline() {
@@ -83,8 +110,12 @@ func (r *progressReader) extendDeadline() {
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
-	r.extendDeadline()
-	return r.ReadCloser.Read(buffer)
+	if r.extendDeadline(); r.isInterrupted.Load() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	count, err := r.ReadCloser.Read(buffer)
+	r.unreadBytes -= int64(count)
+	return count, err
 }
 
 type progressWriter struct {

@@ -9,10 +9,15 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 )
 
-// updateWakeInterval is the least time between two wake-ups of one device for
-// updates. Each costs far more than the fetch of one more update.
-// Chat always wakes it at once.
-const updateWakeInterval = time.Second
+// A wake-up costs the relay and the device far more than the fetch of one more update.
+// The least interval between two wake-ups for updates therefore quadruples with each one, and
+// is reset after updateResetInterval without any. Chat and commands report updates at once.
+const (
+	minUpdateInterval   = 2 * time.Second
+	maxUpdateInterval   = 32 * time.Second
+	updateResetInterval = 2 * time.Minute
+	wakeUpResolution    = time.Second
+)
 
 // changeTracker is the part of a session that the store's goroutine uses.
 type changeTracker struct {
@@ -21,7 +26,12 @@ type changeTracker struct {
 	isStale bool
 	// isListening mirrors session.isListening.
 	isListening bool
-	lastWakeAt  time.Time
+	// hasUpdate is set while an update remains to be reported.
+	hasUpdate bool
+	// updatedAt is the last report of an update, on the relay's clock. No update wakes
+	// the device within updateInterval of it.
+	updatedAt      time.Time
+	updateInterval time.Duration
 }
 
 // isListening reports whether the client reads responses without having asked.
@@ -44,8 +54,12 @@ func (s *session) handleChange(change mailbox.Change) {
 		return
 	}
 	wakeAt := time.Now()
-	if next := s.changes.lastWakeAt.Add(s.Clock.ToRealDuration(updateWakeInterval)); change == mailbox.ChangeUpdate && next.After(wakeAt) {
-		wakeAt = next
+	if change == mailbox.ChangeUpdate {
+		s.changes.hasUpdate = true
+		if delay := min(s.changes.updateInterval-s.Clock.Now().Sub(s.changes.updatedAt), s.changes.updateInterval); delay > 0 {
+			// The delayed wake-ups of all sessions share the process's wake-ups.
+			wakeAt = wakeAt.Add(s.Clock.ToRealDuration(delay)).Round(s.Clock.ToRealDuration(wakeUpResolution))
+		}
 	}
 	s.conn.Wake(wakeAt)
 }
@@ -54,6 +68,14 @@ func (s *session) takeChanges() (wasStale bool) {
 	s.changes.mutex.Lock()
 	defer s.changes.mutex.Unlock()
 	s.conn.CancelWake()
+	if changes := &s.changes; changes.hasUpdate {
+		now := s.Clock.Now()
+		if now.Sub(changes.updatedAt) >= updateResetInterval {
+			changes.updateInterval = 0
+		}
+		changes.hasUpdate, changes.updatedAt = false, now
+		changes.updateInterval = min(max(4*changes.updateInterval, minUpdateInterval), maxUpdateInterval)
+	}
 	wasStale, s.changes.isStale = s.changes.isStale, false
 	return wasStale
 }
@@ -63,9 +85,6 @@ func (s *session) handleWakeUp() {
 		return
 	}
 	wakeUpCount.Add(1)
-	s.changes.mutex.Lock()
-	s.changes.lastWakeAt = time.Now()
-	s.changes.mutex.Unlock()
 	s.reportChanges(true)
 }
 
@@ -102,7 +121,7 @@ func (s *session) runIdle(c *command) error {
 	if err := c.readEnd(); err != nil {
 		return err
 	}
-	s.idleTag = c.tag
+	s.idleTag, c.isPending = c.tag, true
 	s.updateListening()
 	s.conn.Print("+ idling\r\n")
 	return nil

@@ -53,6 +53,20 @@ func TestPushSendsEachMessageOnceWithoutIdle(t *testing.T) {
 	c.expectUntagged("NOOP")
 }
 
+func TestAsyncRequestsDelayNeitherMailNorCommands(t *testing.T) {
+	s := startServer(t, 0)
+	c := s.connect(loginCommand, "SELECT INBOX", "XVOSTOK PUSH 1")
+	fmt.Fprint(c.conn, strings.Repeat("slow XVOSTOK ASYNC GET /slow \"\"\r\n", 4))
+	c.expectReply(`XVOSTOK ASYNC GET /slow ""`, "tag NO [LIMIT]")
+	s.deliverMessage(1)
+	c.readThrough(")")
+	s.slowResponses <- struct{}{}
+	if reply := c.readThrough("slow OK"); !strings.HasPrefix(reply, "* XVOSTOK ASYNC slow 201 {27}\r\nalice@relay.test GET /slow \r\nslow OK") {
+		t.Errorf("reply is %q, expected the response and the completion", reply)
+	}
+	c.expectReply("XVOSTOK ASYNC PUT /large {20000+}\r\n"+strings.Repeat("x", 20000), "* XVOSTOK ASYNC tag 201 {20028}", "tag OK")
+}
+
 func TestRefusedLiteralIsNeverTakenForCommands(t *testing.T) {
 	c := startServer(t, 1).connect(loginCommand, "SELECT INBOX")
 	const payload = "x LOGOUT\r\n"

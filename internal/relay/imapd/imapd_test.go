@@ -35,6 +35,8 @@ type testServer struct {
 	t        *testing.T
 	endpoint string
 	tokens   chan string
+	// slowResponses lets one request for /slow finish.
+	slowResponses chan struct{}
 }
 
 // failingWriter fails the test if the server logs an error.
@@ -52,7 +54,7 @@ func startServer(t *testing.T, messageCount int) *testServer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result := &testServer{f, t, listener.Addr().String(), make(chan string, 100)}
+	result := &testServer{f, t, listener.Addr().String(), make(chan string, 100), make(chan struct{})}
 	server := imapd.New(imapd.Dependencies{
 		Store: f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, MaxMessageBytes: 1 << 20, QuotaBytes: 1 << 20,
 		Gate: admission.New(f.Store, f.Clock, memory, admission.Limits{}), Memory: memory,
@@ -68,6 +70,12 @@ func startServer(t *testing.T, messageCount int) *testServer {
 		},
 		ServeAPI: func(request *http.Request, holder account.Account) (int, []byte) {
 			body, _ := io.ReadAll(request.Body)
+			if request.URL.Path == "/slow" {
+				select {
+				case <-result.slowResponses:
+				case <-request.Context().Done():
+				}
+			}
 			return http.StatusCreated, fmt.Appendf(nil, "%s %s %s %s", holder.Address, request.Method, request.URL, body)
 		},
 	})

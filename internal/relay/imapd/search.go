@@ -36,6 +36,8 @@ func (s *session) runSearch(c *command) error {
 	s.conn.Print("* SEARCH")
 	defer s.conn.Print("\r\n")
 	return s.visitPages([]span{{0, s.selection.uids.length}}, 4*maxPageMessages, func(page []entry) error {
+		const comparisonsPerWorkUnit = 500
+		s.Gate.Throttle(s.ctx, len(page)*parser.keyCount/comparisonsPerWorkUnit)
 		for _, message := range page {
 			if parser.comparesSize && message.IsSlice() {
 				content, found, err := s.openMessage(message)

@@ -204,7 +204,9 @@ func (s *session) visitPages(spans []span, pageLength int, visit func(page []ent
 	spans = slices.Clone(spans)
 	var page []entry
 	for scannedCount := 0; len(spans) > 0; scannedCount += len(page) {
-		page = page[:0]
+		if page = page[:0]; scannedCount >= maxScanRows {
+			s.Gate.Throttle(s.ctx, 1)
+		}
 		err := s.scan(scannedCount >= maxScanRows, func(reader store.Reader) error {
 			if scannedCount == 0 {
 				if err := s.Accounts.CheckAccess(reader, s.owner); err != nil {

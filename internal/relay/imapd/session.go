@@ -61,8 +61,9 @@ type session struct {
 	// rowCount counts the messages that were scanned since the last command.
 	rowCount int
 	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
-	selection *selection
-	changes   changeTracker
+	selection     *selection
+	changes       changeTracker
+	asyncRequests []*asyncRequest
 }
 
 // command is one command while it runs.
@@ -73,6 +74,8 @@ type command struct {
 	isUID bool
 	// code, unless empty, is the response code of a successful completion.
 	code string
+	// isPending is set by a command that is completed later.
+	isPending bool
 }
 
 // handler describes a command. run reads the arguments through c.readEnd before
@@ -165,6 +168,7 @@ func (s *session) Resume() (isOpen bool) {
 		if s.state == stateLogout {
 			return false
 		}
+		s.completeAsyncRequests()
 		if s.isListening() && !s.conn.HasBufferedInput() {
 			s.conn.Flush()
 			return true
@@ -173,7 +177,10 @@ func (s *session) Resume() (isOpen bool) {
 }
 
 // Close implements wire.Session.
-func (s *session) Close() { s.dropSelection() }
+func (s *session) Close() {
+	s.cancelAsyncRequests()
+	s.dropSelection()
+}
 
 // logOut ends the session after the current command.
 func (s *session) logOut(code, text string) {
@@ -214,7 +221,7 @@ func (s *session) runCommand() {
 			return // An OK would say that the client is current.
 		}
 	}
-	if s.idleTag == "" {
+	if !c.isPending {
 		s.completeCommand(c.tag, c.code, err)
 	}
 }

@@ -55,11 +55,6 @@ func ReadMessage(ctx context.Context, database *store.Store, source io.Reader) (
 	return message, err
 }
 
-// Check is CheckBody for data in memory.
-func Check(from address.Address, data []byte) (envelope.Envelope, mailauth.Header, *envelope.Result) {
-	return CheckBody(context.Background(), nil, envelope.Envelope{From: from, Data: data})
-}
-
 // CheckInbound is CheckInboundBody for data in memory.
 func CheckInbound(ctx context.Context, received envelope.Envelope, lookupTXT mailauth.LookupTXT) (envelope.Envelope, *envelope.Result) {
 	return CheckInboundBody(ctx, nil, received, lookupTXT)

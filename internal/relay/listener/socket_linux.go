@@ -11,13 +11,19 @@ import (
 // flight is not counted, so the throughput of a long path does not suffer.
 const maxUnsentBytes = 32 << 10
 
-// limitUnsentBytes sets an option of socket that its connections inherit. Without it
-// they work too, so errors are ignored.
-func limitUnsentBytes(socket net.Listener) {
+// acceptDelaySeconds is how long the kernel keeps a connection whose client has not yet spoken.
+const acceptDelaySeconds = 1
+
+// setSocketOptions applies to the connections of socket. They work without the options
+// too, so errors are ignored. With waitsForInput, one wake-up serves the accept and the first read.
+func setSocketOptions(socket net.Listener, waitsForInput bool) {
 	if withDescriptor, isSocket := socket.(syscall.Conn); isSocket {
 		if raw, err := withDescriptor.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) {
 				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+				if waitsForInput {
+					_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, acceptDelaySeconds)
+				}
 			})
 		}
 	}

@@ -4,4 +4,4 @@ package listener
 
 import "net"
 
-func limitUnsentBytes(net.Listener) {}
+func setSocketOptions(net.Listener, bool) {}

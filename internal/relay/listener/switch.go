@@ -2,10 +2,12 @@
 package listener
 
 import (
+	"context"
 	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.org/vostok/internal/network"
@@ -14,6 +16,16 @@ import (
 // acceptRetryDelay is the pause after a failed Accept, which usually means that
 // the process has no free file descriptor.
 const acceptRetryDelay = 50 * time.Millisecond
+
+// Listen binds a public port. Its connections send no TCP keep-alives, whose default
+// would wake each idle phone every 15 s: every protocol has its own idle timeout.
+func Listen(address string, service network.Service) (net.Listener, error) {
+	socket, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	if err == nil {
+		setSocketOptions(socket, service.HasImplicitTLS())
+	}
+	return socket, err
+}
 
 // Switch owns a listening socket and passes its connections to the listener
 // that was attached last. While none is open, it closes them. A Switch is safe
@@ -30,7 +42,6 @@ type Switch struct {
 // NewSwitch takes ownership of socket. Connections wait in the socket's backlog
 // until the first Attach.
 func NewSwitch(socket net.Listener) *Switch {
-	limitUnsentBytes(socket)
 	return &Switch{socket: socket, stopped: make(chan struct{})}
 }
 
@@ -84,7 +95,7 @@ func (s *Switch) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if _, hasDescriptor := connection.(*net.TCPConn); hasDescriptor {
+		if _, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
 			connection = countSocket(network.UseRawSystemCalls(connection))
 		}
 		current := s.getAttached()

@@ -98,6 +98,19 @@ func ParseHeader(message []byte) (Header, error) {
 	return Header{from, fields.Get("Message-Id"), section, io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))}, nil
 }
 
+// ReplaceAuthor returns the header with from as its author, and without the signatures that
+// this breaks. It also returns the new header section, and the body.
+func (h Header) ReplaceAuthor(from address.Address) (replaced Header, section string, body *io.SectionReader) {
+	text := fmt.Appendf(nil, "From: <%s>\r\n", from)
+	for _, kept := range splitFields(string(h.section)) {
+		if kept.name != "from" && kept.name != "dkim-signature" {
+			text = append(text, kept.raw...)
+		}
+	}
+	h.From, h.section = from, append(text, "\r\n"...)
+	return h, string(h.section), h.body
+}
+
 // ComputeDeduplicationKey identifies the message across retries and forwards.
 // It ignores the fields that a relay adds or regenerates, such as signatures,
 // and covers the body, so that reusing a Message-ID suppresses nothing.

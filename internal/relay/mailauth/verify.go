@@ -13,7 +13,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 const (
@@ -26,6 +28,9 @@ const (
 // ErrKeyUnavailable reports that the lookup of a signing key failed in a way
 // that a retry may resolve.
 var ErrKeyUnavailable = errors.New("DKIM key lookup failed temporarily")
+
+// ErrUnsigned reports that a message has no signature by the domain, valid or not.
+var ErrUnsigned = errors.New("no DKIM signature")
 
 // LookupTXT resolves DNS TXT records. It reports a name that does not exist
 // with a *net.DNSError whose IsNotFound is true; other errors are temporary.
@@ -47,8 +52,13 @@ func Verify(ctx context.Context, message []byte, domain string, lookupTXT Lookup
 // weeks after a stock relay has signed it for five days. The library that signs
 // cannot be told to, so the steps are written out here.
 func (h Header) Verify(ctx context.Context, domain string, lookupTXT LookupTXT) error {
+	return h.VerifyAt(ctx, domain, lookupTXT, time.Time{})
+}
+
+// VerifyAt is like Verify, but a signature that expires before now is invalid.
+func (h Header) VerifyAt(ctx context.Context, domain string, lookupTXT LookupTXT, now time.Time) error {
 	fields, checkedCount := splitFields(string(h.section)), 0
-	failure := fmt.Errorf("no DKIM signature by %s", domain)
+	failure := fmt.Errorf("%w by %s", ErrUnsigned, domain)
 	for _, signature := range fields {
 		if signature.name != "dkim-signature" {
 			continue
@@ -57,7 +67,12 @@ func (h Header) Verify(ctx context.Context, domain string, lookupTXT LookupTXT) 
 		if err != nil || !strings.EqualFold(tags["d"], domain) {
 			continue
 		}
-		switch err := h.verifySignature(ctx, fields, signature, tags, lookupTXT); {
+		if expiry, parseErr := strconv.ParseInt(tags["x"], 10, 64); parseErr == nil && expiry < now.Unix() {
+			err = errors.New("it has expired")
+		} else {
+			err = h.verifySignature(ctx, fields, signature, tags, lookupTXT)
+		}
+		switch {
 		case err == nil || errors.Is(err, ErrUnreadable):
 			return err
 		case errors.Is(err, ErrKeyUnavailable):

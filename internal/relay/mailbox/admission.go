@@ -62,7 +62,7 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 // The first half of the update quota is unmetered. Beyond it, a sending relay
 // may hold a fixed share of what is still free, so junk from one relay always
 // leaves room for the others.
-func (s *Service) checkQuota(reader store.Reader, current *state, entry *Message, sourceDomain string) (envelope.Result, error) {
+func (s *Service) checkQuota(reader store.Reader, current handle, entry *Message, sourceDomain string) (envelope.Result, error) {
 	used, quota := current.chatBytes, s.limits.ChatQuotaBytes
 	if entry.chargedSource = ""; entry.Class == envelope.Update {
 		used, quota = current.updateBytes, s.limits.UpdateQuotaBytes
@@ -87,27 +87,29 @@ func (s *Service) checkQuota(reader store.Reader, current *state, entry *Message
 }
 
 // handleFullMailbox makes room for entry in a draining mailbox, by deleting the
-// oldest messages before firstKeptUID that a new address or every device has. Otherwise
+// oldest messages of earlier batches that a new address or every device has. Otherwise
 // it records that the mailbox is full, for its owner and the operator.
-func (s *Service) handleFullMailbox(tx *store.Tx, current *state, entry *Message, sourceDomain string, firstKeptUID uint32) (result envelope.Result, err error) {
-	messageCount := current.messageCount
+func (s *Service) handleFullMailbox(tx *store.Tx, current handle, entry *Message, sourceDomain string) (result envelope.Result, err error) {
 	if current.isDraining {
-		if err := s.evictCopies(tx, current, entry, firstKeptUID); err != nil {
+		if err := s.evictCopies(tx, current.owner, entry, current.firstNewUID); err != nil {
 			return result, err
 		}
 	}
 	if result, err = s.checkQuota(tx, current, entry, sourceDomain); err != nil {
 		return result, err
 	}
-	isFull := result.Code == codeMailboxFull && entry.chargedSource == ""
-	if current.messageCount == messageCount && (current.isFull || !isFull) {
+	if current.isFull || result.Code != codeMailboxFull || entry.chargedSource != "" {
 		return result, nil
 	}
-	current.isFull = isFull
-	return result, s.saveState(tx, current)
+	current.isFull = true
+	return result, s.saveAndNotify(tx, current)
 }
 
-func (s *Service) evictCopies(tx *store.Tx, current *state, entry *Message, firstKeptUID uint32) (err error) {
+func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Message, firstKeptUID uint32) error {
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return err
+	}
 	var lastUID uint32
 	if s.forwarder != nil {
 		if lastUID, err = s.forwarder.GetForwardedUID(tx, current.owner); err != nil {
@@ -119,7 +121,7 @@ func (s *Service) evictCopies(tx *store.Tx, current *state, entry *Message, firs
 	}
 	lastUID = min(lastUID, firstKeptUID-1)
 	for hasMore := true; hasMore && err == nil; {
-		hasMore, err = s.deleteOldest(tx, current, func(oldest *Message) bool {
+		hasMore, err = s.deleteOldest(tx, current.handle, func(oldest *Message) bool {
 			if entry.Class == envelope.Update {
 				return oldest.UID <= lastUID && current.updateBytes+entry.Size > s.limits.UpdateQuotaBytes/2
 			}
@@ -136,7 +138,7 @@ func (s *Service) isDormant(owner address.Address, lastLogin, now time.Time) boo
 
 // isHandoverUncertain reports whether a closing relay may be switched off before
 // anybody fetches or forwards the chat that it stored in current at storedAt.
-func (s *Service) isHandoverUncertain(tx *store.Tx, current *state, storedAt, now time.Time) (bool, error) {
+func (s *Service) isHandoverUncertain(tx *store.Tx, current handle, storedAt, now time.Time) (bool, error) {
 	lastLogin := time.Unix(current.lastLogin, 0)
 	if s.getClosingDate == nil || current.isDraining || lastLogin.After(storedAt) {
 		return false, nil

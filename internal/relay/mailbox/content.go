@@ -96,32 +96,21 @@ func (c checkedBody) ReadAt(buffer []byte, offset int64) (int, error) {
 // readBody returns the data, or the payload of a slice. It also sets the From and the
 // keyPacket of a packed slice, which must not be stored again afterwards.
 func (s *Service) readBody(reader store.Reader, message *Message) (data []byte, err error) {
-	if message.isPacked {
+	if message.isPacked() {
 		data, err = readPackedSlice(reader, message)
-	} else {
+	}
+	if _, isTransaction := reader.(*store.Tx); !isTransaction && errors.Is(err, store.ErrBlobNotFound) {
+		// Since reader's state, the pack may have been rewritten and its old file removed.
+		// The caller would take the slice for deleted, and a client would skip it.
+		err = s.store.ViewLocal(context.Background(), func(current store.Reader) (err error) {
+			data, err = readPackedSlice(current, message)
+			return err
+		})
+	}
+	if err == nil && message.blob != 0 {
 		data, err = reader.GetBlob(message.blob)
 	}
 	return data, s.judgeRead(message.getBodyKey(), err)
-}
-
-func readPackedSlice(reader store.Reader, message *Message) (payload []byte, err error) {
-	const maxReadGapBytes = 4 << 10
-	location, end := message.pack, message.getBlobEnd()
-	start, keyPacketLength := int64(location.offset), int64(location.keyPacketLength)
-	length := int64(location.senderLength) + message.getBodySize()
-	var data, keyPacket []byte
-	if location.gapLength > maxReadGapBytes {
-		if data, err = reader.GetBlobRange(message.blob, start, length); err == nil {
-			keyPacket, err = reader.GetBlobRange(message.blob, end-keyPacketLength, keyPacketLength)
-		}
-	} else if data, err = reader.GetBlobRange(message.blob, start, end-start); err == nil {
-		keyPacket = data[end-start-keyPacketLength:]
-	}
-	if err != nil {
-		return nil, err
-	}
-	message.From, message.keyPacket = address.Address(data[:location.senderLength]), keyPacket
-	return data[location.senderLength:length:length], nil
 }
 
 // judgeRead takes the result of reading a whole body, and turns damage that has
@@ -139,11 +128,13 @@ func (s *Service) judgeRead(key bodyKey, err error) error {
 }
 
 type bodyKey struct {
-	blob              store.BlobID
+	blob, pack        store.BlobID
 	offset, gapLength uint32
 }
 
-func (m *Message) getBodyKey() bodyKey { return bodyKey{m.blob, m.pack.offset, m.pack.gapLength} }
+func (m *Message) getBodyKey() bodyKey {
+	return bodyKey{m.blob, m.pack.id, m.pack.offset, m.pack.gapLength}
+}
 
 // damageLog has the time at which each damaged body was first found.
 type damageLog struct {

@@ -123,28 +123,28 @@ func (r *deliveryRecord) save(tx *store.Tx, now time.Time) {
 type sliceComparisons struct {
 	tx *store.Tx
 	// knownSlices has the slices of each mailbox by the tag of their key packet.
-	knownSlices  map[*state]map[uint16][]Message
+	knownSlices  map[*header]map[uint16][]Message
 	scannedCount int
 }
 
 // containsSlice reports whether the mailbox has the current payload with keyPacket.
 // A slice's first forward leaves no delivery record, so only the mailbox can show
 // that a later one repeats it.
-func (d *delivery) containsSlice(current *state, keyPacket []byte) (bool, error) {
+func (d *delivery) containsSlice(current handle, keyPacket []byte) (bool, error) {
 	if d.comparisons.tx != d.tx {
-		d.comparisons = sliceComparisons{tx: d.tx, knownSlices: map[*state]map[uint16][]Message{}}
+		d.comparisons = sliceComparisons{tx: d.tx, knownSlices: map[*header]map[uint16][]Message{}}
 	}
-	known, isScanned := d.comparisons.knownSlices[current]
+	known, isScanned := d.comparisons.knownSlices[current.header]
 	if !isScanned && d.comparisons.scannedCount < maxComparedEntries {
 		known, d.comparisons.scannedCount = map[uint16][]Message{}, d.comparisons.scannedCount+minComparisonCost
-		d.comparisons.knownSlices[current] = known
-		err := d.scanMessages(d.tx, current, current.nextUID-min(current.nextUID, maxComparedUIDs), func(stored Message, _ bool) (bool, error) {
+		d.comparisons.knownSlices[current.header] = known
+		err := d.scanMessages(d.tx, current, current.nextUID-min(current.nextUID, maxComparedUIDs), func(stored *Message) (bool, error) {
 			tag := stored.pack.keyPacketTag
-			if !stored.isPacked {
+			if !stored.isPacked() {
 				tag = computeTag(stored.keyPacket)
 			}
 			if d.comparisons.scannedCount++; stored.IsSlice() && len(known[tag]) < maxSlicesPerRecipient {
-				known[tag] = append(known[tag], stored)
+				known[tag] = append(known[tag], *stored)
 			}
 			return true, nil
 		})
@@ -153,7 +153,10 @@ func (d *delivery) containsSlice(current *state, keyPacket []byte) (bool, error)
 		}
 	}
 	return slices.ContainsFunc(known[computeTag(keyPacket)], func(stored Message) bool {
+		if stored.Size != d.entry.Size {
+			return false
+		}
 		payload, err := d.readBody(d.tx, &stored) // A copy that is damaged or evicted does not count.
-		return err == nil && bytes.Equal(stored.keyPacket, keyPacket) && bytes.Equal(payload, d.messages[d.index].Data)
+		return err == nil && bytes.Equal(stored.keyPacket, keyPacket) && bytes.Equal(payload, d.message.Data)
 	}), nil
 }

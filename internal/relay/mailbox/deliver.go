@@ -2,10 +2,10 @@ package mailbox
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// maxPackBytes bounds the updates that share a blob, whose space is freed with the
-	// last of its slices.
-	maxPackBytes = 16 << 10
 	// maxSlicesPerRecipient bounds the keys that can share an address in one update.
 	maxSlicesPerRecipient = 16
 	// hookPrefixBytes is the part of a large message that a ChatHook gets.
@@ -39,13 +36,16 @@ func (s *Service) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.R
 	if err != nil {
 		return nil, err
 	}
-	return results[0], nil
+	return slices.Clone(results[0]), nil
 }
 
 // DeliverBatch is Deliver for each of messages, in order. All their slices together
-// cost one row, and their payloads share blobs. It keeps no reference to messages.
+// cost one row and one blob. It keeps no reference to the slices of messages. The caller
+// must not modify the results.
 func (s *Service) DeliverBatch(tx *store.Tx, messages []envelope.Envelope) ([][]envelope.Result, error) {
-	return s.newDelivery(tx, messages).run()
+	current := s.newDelivery(tx, messages)
+	defer current.release()
+	return current.run()
 }
 
 // Append stores a message that owner has uploaded, and returns its UID, or 0 for a
@@ -61,6 +61,7 @@ func (s *Service) Append(tx *store.Tx, owner address.Address, message envelope.E
 	header, headerErr := mailauth.ParseHeader(prefix)
 	message.From, message.Recipients, message.Class = owner, []address.Address{owner}, envelope.Chat
 	current := s.newDelivery(tx, []envelope.Envelope{message})
+	defer current.release()
 	current.isUpload, current.isLocalOnly = true, headerErr != nil || header.From != owner
 	results, err := current.run()
 	if err != nil {
@@ -75,40 +76,39 @@ type delivery struct {
 	tx                    *store.Tx
 	messages              []envelope.Envelope
 	isUpload, isLocalOnly bool
-	// isJournalFull makes slices go to runs at once.
-	isJournalFull bool
-	hasOverrides  bool
-	now           time.Time // on the expiry clock
+	hasOverrides          bool
+	now                   time.Time // on the expiry clock
+	// firstEnvelope is the envelopeCount of the first message.
+	firstEnvelope uint64
 
 	// The fields for the current message. entry lacks what differs by recipient.
-	index   int
+	message *envelope.Envelope
 	entry   Message
 	record  deliveryRecord
+	// results is nil while all recipients have the message.
 	results []envelope.Result
-	// The first skippedCount key packets of the message have skippedBytes.
-	skippedCount, skippedBytes int
 	// repeats has the earlier indexes of the recipients that occur several times.
-	repeats map[*state][]int
-
-	// blob holds the bodies of the messages before blobEnd, at blobOffsets if it is a
-	// pack. It has unusedReferences for the recipients that have not been admitted.
-	blob             store.BlobID
-	blobEnd          int
-	blobOffsets      []uint32
+	repeats map[*header][]int
+	// hasAppended is true once entry has its blob, if it gets one. That has
+	// unusedReferences for the recipients that have not been admitted.
+	hasAppended      bool
 	unusedReferences int
 
-	journalRow []byte
-	// journaled has the slot of the mailbox for each entry of journalRow.
-	journaled []*journalSlot
-	// firstDrainedUIDs has the first UID of each draining mailbox that the Forwarder
-	// has not been told of.
-	firstDrainedUIDs map[*state]uint32
-
+	deliveryBuffers
 	// appended has the recipients of the messages of each class.
-	appended     [2][]address.Address
+	appended     *[2][]address.Address
 	chats        []appendedChat
-	drained      []Drained
 	arrivalCount int
+}
+
+// deliveryBuffers are reused by the next delivery.
+type deliveryBuffers struct {
+	staging
+	// The envelopes of drained are parts of the slices that follow it.
+	drained           []Drained
+	drainedRecipients []address.Address
+	drainedKeyPackets [][]byte
+	drainedUIDs       []uint32
 }
 
 type appendedChat struct {
@@ -116,18 +116,39 @@ type appendedChat struct {
 	prefix     []byte
 }
 
+// appendedLists holds the values of delivery.appended, which outlive their transaction.
+var appendedLists = sync.Pool{New: func() any { return new([2][]address.Address) }}
+
+// deliveredResults is shared by the messages that all their recipients have.
+var deliveredResults = slices.Repeat([]envelope.Result{newDeliveredResult()}, 1024)
+
 func (s *Service) newDelivery(tx *store.Tx, messages []envelope.Envelope) *delivery {
-	byteCount, _ := s.journal.measure()
-	return &delivery{
-		Service: s, tx: tx, messages: messages, isJournalFull: byteCount > 2*s.indexingBytes,
-		now: s.expiryClock.Now(), entry: Message{Received: s.clock.Now()},
+	d := s.idleDelivery
+	if s.idleDelivery = nil; d == nil { // The hooks may start a delivery within another.
+		d = &delivery{}
 	}
+	d.Service, d.tx, d.messages, d.now, d.entry.Received = s, tx, messages, s.expiryClock.Now(), s.clock.Now()
+	d.firstEnvelope, d.appended = s.envelopeCount+1, appendedLists.Get().(*[2][]address.Address)
+	return d
+}
+
+func (d *delivery) release() {
+	d.Service.idleDelivery = d
+	*d = delivery{deliveryBuffers: deliveryBuffers{
+		staging: d.staging.reset(), drained: resetSlice(d.drained), drainedRecipients: resetSlice(d.drainedRecipients),
+		drainedKeyPackets: resetSlice(d.drainedKeyPackets), drainedUIDs: d.drainedUIDs[:0],
+	}}
+}
+
+// resetSlice empties a buffer, so that it keeps nothing alive.
+func resetSlice[T any](buffer []T) []T {
+	clear(buffer)
+	return buffer[:0]
 }
 
 func (d *delivery) run() (_ [][]envelope.Result, err error) {
-	recipientCount := 0
-	for _, message := range d.messages {
-		if recipientCount += len(message.Recipients); message.IsSliced() &&
+	for index := range d.messages {
+		if message := &d.messages[index]; message.KeyPackets != nil &&
 			(len(message.KeyPackets) != len(message.Recipients) || slices.ContainsFunc(message.KeyPackets, isEmpty)) {
 			return nil, errors.New("sliced envelope lacks a key packet for some recipient")
 		}
@@ -137,16 +158,16 @@ func (d *delivery) run() (_ [][]envelope.Result, err error) {
 			return nil, err
 		}
 	}
-	if len(d.messages) > 0 && d.messages[0].IsSliced() {
-		d.appended[envelope.Update], d.journaled = make([]address.Address, 0, recipientCount), make([]*journalSlot, 0, recipientCount)
-	}
-	results, unassigned := make([][]envelope.Result, len(d.messages)), make([]envelope.Result, recipientCount)
-	d.journalRow, d.journalBuffer = d.journalBuffer[:0], nil // The hooks may start another delivery.
-	for d.index = range d.messages {
-		count := len(d.messages[d.index].Recipients)
-		results[d.index], unassigned = unassigned[:count:count], unassigned[count:]
-		if err := d.deliverMessage(results[d.index]); err != nil {
+	results := make([][]envelope.Result, len(d.messages))
+	for index := range d.messages {
+		d.message = &d.messages[index]
+		if err := d.deliverMessage(); err != nil {
 			return nil, err
+		}
+		if count := len(d.message.Recipients); d.results == nil && count <= len(deliveredResults) {
+			results[index] = deliveredResults[:count:count]
+		} else {
+			results[index] = d.getResults()
 		}
 	}
 	return results, d.finish()
@@ -154,94 +175,106 @@ func (d *delivery) run() (_ [][]envelope.Result, err error) {
 
 func isEmpty(data []byte) bool { return len(data) == 0 }
 
-func (d *delivery) deliverMessage(results []envelope.Result) (err error) {
-	message := &d.messages[d.index]
+func (d *delivery) getResults() []envelope.Result {
+	if d.results == nil {
+		d.results = slices.Repeat(deliveredResults[:1], len(d.message.Recipients))
+	}
+	return d.results
+}
+
+func (d *delivery) isSliced() bool { return d.message.KeyPackets != nil }
+
+func (d *delivery) deliverMessage() (err error) {
+	message := d.message
 	if d.record, err = loadDeliveryRecord(d.tx, message, d.isUpload); err != nil {
 		return err
 	}
 	d.envelopeCount++
-	d.results, d.repeats, d.skippedCount, d.skippedBytes = results, nil, 0, 0
-	d.entry = Message{From: message.From, Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded, isLocalOnly: d.isLocalOnly}
-	if !message.IsSliced() {
-		d.entry.sourceDomain, d.entry.deduplicationKey = message.SourceDomain, message.DeduplicationKey
-		if drainorder.HasField(message.Data) {
-			d.entry.From = "" // It concerns this address alone, so nobody waits for it or forwards it.
+	d.results, d.repeats, d.hasAppended, d.unusedReferences = nil, nil, false, 0
+	d.entry = Message{Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded, isLocalOnly: d.isLocalOnly}
+	if !d.isSliced() {
+		d.entry.sourceDomain, d.entry.deduplicationKey, d.entry.Size = message.SourceDomain, message.DeduplicationKey, message.GetSize()
+		// An order concerns its address alone, so nobody waits for it or forwards it.
+		if !drainorder.HasField(message.Data) {
+			d.entry.From = message.From
 		}
 	}
+	isForwardable := d.isSliced() || d.entry.IsForwardable()
 	appended := &d.appended[message.Class]
-	firstAppended := len(*appended)
-	var drainedIndexes []int
-	var drainedUIDs []uint32
-	for index := range message.Recipients {
-		var current *state
-		if current, results[index], err = d.deliverToRecipient(index); err != nil {
+	firstAppended, firstDrained, firstKeyPacket := len(*appended), len(d.drainedUIDs), len(d.drainedKeyPackets)
+	for index, recipient := range message.Recipients {
+		current, result, err := d.deliverToRecipient(index)
+		if err != nil {
 			return err
+		}
+		if result.Status != envelope.Delivered {
+			d.getResults()[index] = result
 		}
 		if current == nil {
 			continue
 		}
-		if *appended = append(*appended, current.owner); current.isDraining && d.entry.IsForwardable() {
-			drainedIndexes, drainedUIDs = append(drainedIndexes, index), append(drainedUIDs, d.entry.UID)
-			if d.firstDrainedUIDs == nil {
-				d.firstDrainedUIDs = map[*state]uint32{}
+		if *appended = append(*appended, recipient); current.isDraining && isForwardable {
+			if d.drainedRecipients, d.drainedUIDs = append(d.drainedRecipients, recipient), append(d.drainedUIDs, d.entry.UID); d.isSliced() {
+				d.drainedKeyPackets = append(d.drainedKeyPackets, message.KeyPackets[index])
 			}
-			d.firstDrainedUIDs[current] = cmp.Or(d.firstDrainedUIDs[current], d.entry.UID)
 		}
 	}
-	if len(*appended) == firstAppended {
+	if !d.hasAppended {
 		return nil
 	}
+	d.endUpdate()
 	d.record.save(d.tx, d.now)
-	if len(drainedIndexes) > 0 {
-		drained := Drained{message.SelectRecipients(drainedIndexes...), drainedUIDs}
-		if !message.IsSliced() {
-			drained.Data, drained.Body = nil, store.Body{ID: d.blob, Size: d.entry.Size}
+	if len(d.drainedUIDs) > firstDrained {
+		drained := Drained{*message, slices.Clip(d.drainedUIDs[firstDrained:])}
+		if drained.Recipients = slices.Clip(d.drainedRecipients[firstDrained:]); d.isSliced() {
+			drained.KeyPackets = slices.Clip(d.drainedKeyPackets[firstKeyPacket:])
+		} else {
+			drained.Data, drained.Body = nil, store.Body{ID: d.entry.blob, Size: d.entry.Size}
 		}
 		d.drained = append(d.drained, drained)
 	}
 	if message.Class == envelope.Chat && len(d.chatHooks) > 0 {
-		chat := appendedChat{slices.Clip((*appended)[firstAppended:]), message.Data}
+		chat := appendedChat{slices.Clone((*appended)[firstAppended:]), message.Data}
 		if message.Data == nil {
 			// The hooks need no body, so damage must not stop the delivery.
-			chat.prefix, _ = d.tx.GetBlobRange(d.blob, 0, min(d.entry.Size, hookPrefixBytes))
+			chat.prefix, _ = d.tx.GetBlobRange(d.entry.blob, 0, min(d.entry.Size, hookPrefixBytes))
 		}
 		d.chats = append(d.chats, chat)
 	}
-	return nil
+	return d.tx.ReleaseBlob(d.entry.blob, d.unusedReferences)
 }
 
-// deliverToRecipient returns the mailbox only if it has appended to it.
-func (d *delivery) deliverToRecipient(index int) (_ *state, result envelope.Result, err error) {
-	message := &d.messages[d.index]
+// deliverToRecipient returns the mailbox's header only if it has appended to it.
+func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Result, err error) {
+	message := d.message
 	isRetry, err := d.record.contains(d.tx, message, index)
 	if err != nil {
 		return nil, result, err
 	}
 	current, result, err := d.loadRecipient(message.Recipients[index], isRetry)
-	if current == nil {
+	if current.header == nil || err != nil {
 		return nil, result, err
 	}
 	if isRetry {
 		result, err = d.confirmDelivery(current, d.record.updated)
 		return nil, result, err
 	}
-	if message.IsSliced() {
-		if current.isDraining && d.hasOverrides && !message.IsForwarded && message.SourceDomain != d.accounts.Domain() {
-			if needsSignature, err := d.forwarder.NeedsSignedUpdates(d.tx, current.owner); err != nil || needsSignature {
-				return nil, envelope.NewResult(envelope.CodeSendWhole, "4.6.0 mailbox takes updates only as signed messages"), err
-			}
-		}
-		if result, err = d.checkRepeatedSlice(current, index); err != nil || result.Code != 0 {
+	isRepeated := current.lastEnvelope == d.envelopeCount
+	if current.lastEnvelope < d.firstEnvelope {
+		current.firstNewUID = current.nextUID
+	}
+	if !isRepeated {
+		current.lastEnvelope, current.lastRecipientIndex = d.envelopeCount, uint32(index)
+	}
+	if d.isSliced() {
+		if result, err = d.checkSlice(current, index, isRepeated); err != nil || result.Code != 0 {
 			return nil, result, err
 		}
-		d.entry.Size = message.GetSize() + int64(len(message.KeyPackets[index]))
-	} else {
-		d.entry.Size = message.GetSize()
 	}
 	result, err = d.checkQuota(d.tx, current, &d.entry, message.SourceDomain)
 	if err == nil && result.Code == codeMailboxFull {
-		if err = d.writeJournalRow(); err == nil {
-			result, err = d.handleFullMailbox(d.tx, current, &d.entry, message.SourceDomain, cmp.Or(d.firstDrainedUIDs[current], current.nextUID))
+		if err = d.unstageMailbox(current); err == nil {
+			result, err = d.handleFullMailbox(d.tx, current, &d.entry, message.SourceDomain)
 		}
 	}
 	if err != nil || result.Status != envelope.Delivered {
@@ -255,7 +288,7 @@ func (d *delivery) deliverToRecipient(index int) (_ *state, result envelope.Resu
 		d.arrivalCount++
 	}
 	result, err = d.confirmDelivery(current, d.now)
-	return current, result, err
+	return current.header, result, err
 }
 
 // isAwaited reports whether the sender of the current message is a person who
@@ -268,7 +301,7 @@ func (d *delivery) isAwaited() bool {
 // relay confirms no chat that it may never hand over. The sender keeps it and
 // retries, so it reaches a later address or is reported as undelivered, and an owner
 // who returns in time finds it without delay.
-func (d *delivery) confirmDelivery(current *state, storedAt time.Time) (envelope.Result, error) {
+func (d *delivery) confirmDelivery(current handle, storedAt time.Time) (envelope.Result, error) {
 	if d.isAwaited() && d.record.key != nil {
 		if isUncertain, err := d.isHandoverUncertain(d.tx, current, storedAt, d.now); err != nil || isUncertain {
 			return envelope.NewResult(450, "4.2.1 this relay is shutting down, and the recipient has neither fetched the message nor moved"), err
@@ -277,55 +310,60 @@ func (d *delivery) confirmDelivery(current *state, storedAt time.Time) (envelope
 	return newDeliveredResult(), nil
 }
 
-// loadRecipient returns the state of recipient's mailbox, or nil and the result.
-func (d *delivery) loadRecipient(recipient address.Address, isRetry bool) (*state, envelope.Result, error) {
-	if cached, found := d.states.Get(d.tx, recipient.Local()); found && cached.isKnownActive && cached.owner == recipient {
-		return cached, envelope.Result{}, nil
+// loadRecipient returns recipient's mailbox, or no header and the result.
+func (d *delivery) loadRecipient(recipient address.Address, isRetry bool) (current handle, result envelope.Result, err error) {
+	if local, isLocal := strings.CutSuffix(string(recipient), d.addressSuffix); isLocal {
+		if cached := d.headers.Get(d.tx, local); cached != nil && cached.isKnownActive {
+			if current = (handle{cached, recipient}); !cached.isComplete {
+				current, err = d.openMailbox(d.tx, recipient)
+			}
+			return current, result, err
+		}
 	}
-	holder, result, err := d.checkAccount(d.tx, recipient, d.messages[d.index].IsSliced())
+	holder, result, err := d.checkAccount(d.tx, recipient, d.isSliced())
 	if err != nil || result.Status != envelope.Delivered {
 		if isRetry {
-			return nil, newDeliveredResult(), err
+			return current, newDeliveredResult(), err
 		}
 		if holder.State == account.Retired && d.isAwaited() {
 			d.arrivalCount++
 		}
-		return nil, result, err
+		return current, result, err
 	}
-	// The states with entries in journalRow are cached: one batch is far smaller than
-	// the half of the cache that has to fill up before a used entry is evicted.
-	current, err := d.loadState(d.tx, recipient)
-	if err != nil {
-		return nil, result, err
+	if current, err = d.openMailbox(d.tx, recipient); err == nil {
+		current.recordAccount(&holder)
 	}
-	current.isKnownActive, current.lastLogin = true, holder.LastLogin.Unix()
-	return current, result, nil
+	return current, result, err
 }
 
-// checkRepeatedSlice returns a result if the mailbox must not get the slice at index.
-func (d *delivery) checkRepeatedSlice(current *state, index int) (envelope.Result, error) {
-	message := &d.messages[d.index]
-	if current.lastEnvelope != d.envelopeCount {
-		current.lastEnvelope, current.lastRecipientIndex = d.envelopeCount, index
-	} else {
-		if d.repeats == nil {
-			d.repeats = map[*state][]int{}
+// checkSlice returns a result if the mailbox must not get the slice at index, and sets the
+// size of d.entry. isRepeated means that the update has named the mailbox before.
+func (d *delivery) checkSlice(current handle, index int, isRepeated bool) (envelope.Result, error) {
+	message := d.message
+	if current.isDraining && d.hasOverrides && !message.IsForwarded && message.SourceDomain != d.accounts.Domain() {
+		if needsSignature, err := d.forwarder.NeedsSignedUpdates(d.tx, current.owner); err != nil || needsSignature {
+			return envelope.NewResult(envelope.CodeSendWhole, "4.6.0 mailbox takes updates only as signed messages"), err
 		}
-		earlier := d.repeats[current]
+	}
+	if isRepeated {
+		if d.repeats == nil {
+			d.repeats = map[*header][]int{}
+		}
+		earlier := d.repeats[current.header]
 		if earlier == nil {
-			earlier = []int{current.lastRecipientIndex}
+			earlier = []int{int(current.lastRecipientIndex)}
 		}
 		for _, earlierIndex := range earlier {
 			if bytes.Equal(message.KeyPackets[earlierIndex], message.KeyPackets[index]) {
-				return d.results[earlierIndex], nil
+				return d.getResults()[earlierIndex], nil
 			}
 		}
 		if len(earlier) == maxSlicesPerRecipient {
 			return envelope.NewResult(550, "5.5.3 the update has too many key packets for one mailbox"), nil
 		}
-		d.repeats[current] = append(earlier, index)
+		d.repeats[current.header] = append(earlier, index)
 	}
-	if d.record.key == nil {
+	if d.entry.Size = message.GetSize() + int64(len(message.KeyPackets[index])); d.record.key == nil {
 		return envelope.Result{}, nil
 	}
 	if isStored, err := d.containsSlice(current, message.KeyPackets[index]); err != nil || !isStored {
@@ -334,131 +372,52 @@ func (d *delivery) checkRepeatedSlice(current *state, index int) (envelope.Resul
 	return newDeliveredResult(), nil
 }
 
-// appendEntry stores d.entry in the mailbox.
-func (d *delivery) appendEntry(current *state, index int) error {
-	if err := d.takeBodyReference(index); err != nil {
+// appendEntry stores d.entry in the mailbox, for the recipient at index.
+func (d *delivery) appendEntry(current handle, index int) (err error) {
+	if !d.hasAppended && (!d.isSliced() || d.needsPayloadBlob()) {
+		d.unusedReferences = len(d.message.Recipients) - index
+		if d.entry.blob, err = d.message.StoreData(d.tx, d.unusedReferences); err != nil {
+			return err
+		}
+	}
+	if d.hasAppended = true; d.entry.blob != 0 {
+		d.unusedReferences--
+	}
+	if !d.isSliced() {
+		err = d.unstageMailbox(current)
+	} else if len(d.pack) >= maxPackBytes {
+		err = d.writeStagedSlices()
+	}
+	if err == nil && current.hasUnsavedSkip {
+		err = d.saveHeader(d.tx, current)
+	}
+	if err != nil {
 		return err
 	}
-	isJournaled := d.entry.IsSlice() && !d.isJournalFull
-	if !isJournaled || current.hasUnsavedSkip {
-		if err := d.writeJournalRow(); err != nil {
-			return err
-		}
+	d.entry.UID, current.nextUID = current.nextUID, current.nextUID+1
+	if err := current.addUsage(d.tx, &d.entry, 1); err != nil {
+		return err
 	}
-	if current.hasUnsavedSkip {
-		if err := d.writeCheckpoint(d.tx, current); err != nil {
-			return err
-		}
-	}
-	if d.entry.UID = current.nextUID; !isJournaled {
+	if !d.isSliced() {
 		return d.appendRun(d.tx, current, d.entry)
 	}
-	if len(d.journalRow) == 0 {
-		d.journalRow = append(d.journalRow, journalVersion)
-	}
-	d.entryBuffer = d.entry.appendEntry(d.entryBuffer[:0])
-	d.journalRow = append(binary.AppendUvarint(appendField(d.journalRow, current.owner.Local()), uint64(len(d.entryBuffer))), d.entryBuffer...)
-	current.nextUID, current.tailLength, d.journaled = current.nextUID+1, current.tailLength+1, append(d.journaled, &current.slot)
-	return current.addUsage(d.tx, &d.entry, 1)
-}
-
-// takeBodyReference points d.entry to the body of the current message, for the
-// recipient at index. It stores the body at the first call.
-func (d *delivery) takeBodyReference(index int) (err error) {
-	if d.index >= d.blobEnd {
-		if err := d.tx.ReleaseBlob(d.blob, d.unusedReferences); err != nil {
-			return err
-		}
-		if err := d.storeBodies(); err != nil {
-			return err
-		}
-	}
-	message := &d.messages[d.index]
-	d.unusedReferences--
-	if d.entry.blob, d.entry.isPacked = d.blob, len(d.blobOffsets) > 0; d.entry.isPacked {
-		for ; d.skippedCount < index; d.skippedCount++ {
-			d.skippedBytes += len(message.KeyPackets[d.skippedCount])
-		}
-		d.entry.pack = packLocation{
-			offset: d.blobOffsets[len(d.blobOffsets)-(d.blobEnd-d.index)], senderLength: uint32(len(message.From)),
-			gapLength: uint32(d.skippedBytes), keyPacketLength: uint32(len(message.KeyPackets[index])), keyPacketTag: computeTag(message.KeyPackets[index]),
-		}
-	} else if message.IsSliced() {
-		d.entry.keyPacket = message.KeyPackets[index]
-	}
+	d.stageSlice(current, d.message.KeyPackets[index])
 	return nil
-}
-
-// measurePacked returns the bytes that message takes in a pack, or 0 if it is stored
-// alone. A forwarded payload is, since other drains bring the same one. So is an update
-// for more than one chunk, which would let one slice keep many refused key packets.
-func measurePacked(message *envelope.Envelope) int {
-	if !message.IsSliced() || message.IsForwarded || message.HasBody() {
-		return 0
-	}
-	byteCount := len(message.From) + len(message.Data)
-	for _, keyPacket := range message.KeyPackets {
-		byteCount += len(keyPacket)
-	}
-	if byteCount > 2*maxPackBytes {
-		return 0
-	}
-	return byteCount
-}
-
-// storeBodies stores the current body, in one pack with the updates that follow it.
-func (d *delivery) storeBodies() (err error) {
-	d.blobEnd, d.blobOffsets, d.packBuffer, d.unusedReferences = d.index, d.blobOffsets[:0], d.packBuffer[:0], 0
-	for ; d.blobEnd < len(d.messages); d.blobEnd++ {
-		next := &d.messages[d.blobEnd]
-		if byteCount := measurePacked(next); byteCount == 0 || d.blobEnd > d.index && len(d.packBuffer)+byteCount > maxPackBytes {
-			break
-		}
-		d.blobOffsets, d.unusedReferences = append(d.blobOffsets, uint32(len(d.packBuffer))), d.unusedReferences+len(next.Recipients)
-		d.packBuffer = append(append(d.packBuffer, next.From...), next.Data...)
-		for _, keyPacket := range next.KeyPackets {
-			d.packBuffer = append(d.packBuffer, keyPacket...)
-		}
-	}
-	if len(d.blobOffsets) > 0 {
-		d.blob, err = d.tx.PutBlob(d.packBuffer, d.unusedReferences)
-		return err
-	}
-	d.blobEnd, d.unusedReferences = d.index+1, len(d.messages[d.index].Recipients)
-	d.blob, err = d.messages[d.index].StoreData(d.tx, d.unusedReferences)
-	return err
-}
-
-// writeJournalRow stores the entries so far. It precedes anything that reads a tail.
-func (d *delivery) writeJournalRow() error {
-	if len(d.journalRow) == 0 {
-		return nil
-	}
-	byteCount, _ := d.journal.measure()
-	if byteCount == 0 || byteCount+len(d.journalRow) >= d.indexingBytes {
-		grown := d.journalGrown
-		d.tx.OnCommit(func() { signal(grown) })
-	}
-	journalRowCount.Add(1)
-	err := d.journal.appendRow(d.tx, bytes.Clone(d.journalRow), d.journaled)
-	d.journalRow, d.journaled = d.journalRow[:0], d.journaled[:0]
-	return err
 }
 
 // finish runs the hooks last, because they may deliver to the same mailboxes.
 func (d *delivery) finish() error {
-	if err := errors.Join(d.writeJournalRow(), d.tx.ReleaseBlob(d.blob, d.unusedReferences), d.addArrivals(d.tx, d.arrivalCount)); err != nil {
+	if err := errors.Join(d.writeStagedSlices(), d.addArrivals(d.tx, d.arrivalCount)); err != nil {
 		return err
 	}
-	d.journalBuffer = d.journalRow
-	watchers, chats, updates := &d.watchers, d.appended[envelope.Chat], d.appended[envelope.Update]
-	if len(chats)+len(updates) == 0 {
-		return nil
-	}
+	watchers, appended := &d.watchers, d.appended
 	d.tx.OnCommit(func() {
+		chats, updates := appended[envelope.Chat], appended[envelope.Update]
 		storedMessageCount.Add(len(chats) + len(updates))
 		watchers.notify(ChangeChat, chats...)
 		watchers.notify(ChangeUpdate, updates...)
+		appended[envelope.Chat], appended[envelope.Update] = resetSlice(chats), resetSlice(updates)
+		appendedLists.Put(appended)
 	})
 	if len(d.drained) > 0 && d.forwarder != nil {
 		if err := d.forwarder.ForwardNewMail(d.tx, d.drained); err != nil {

@@ -3,7 +3,9 @@ package mailbox
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
@@ -18,6 +20,68 @@ const (
 // ErrInvalidDevice matches the errors of SetDeviceCursor that the request
 // caused. Their text is safe to show to the peer.
 var ErrInvalidDevice = errors.New("invalid device")
+
+const devicesVersion = 3
+
+// Device is a linked device's position in a mailbox.
+type Device struct {
+	ID string
+	// Cursor is the UID up to which the device has stored every message.
+	Cursor uint32
+	// LastSeen is the time of the latest link or acknowledgement, on the expiry clock.
+	LastSeen time.Time
+}
+
+// state is a mailbox's complete header, and its row of devices.
+type state struct {
+	handle
+	devices []Device
+	// unlinkedDevices are the latest MaxDevices that were removed or idle.
+	unlinkedDevices []string
+}
+
+func (s *Service) loadState(reader store.Reader, owner address.Address) (*state, error) {
+	opened, err := s.openMailbox(reader, owner)
+	if err != nil {
+		return nil, err
+	}
+	current := &state{handle: opened}
+	value, found, err := reader.Get(buildOwnerKey(tableDevices, owner))
+	if err != nil || !found {
+		return current, err
+	}
+	return current, current.readDevices(store.NewDecoder(value, devicesVersion))
+}
+
+// readDevices reads the rest of row.
+func (current *state) readDevices(row *store.Decoder) error {
+	for range row.ReadCount() {
+		current.devices = append(current.devices, Device{ID: row.ReadString(), Cursor: uint32(row.ReadUint()), LastSeen: row.ReadTime()})
+	}
+	for range row.ReadCount() {
+		current.unlinkedDevices = append(current.unlinkedDevices, row.ReadString())
+	}
+	if err := row.Finish(); err != nil {
+		return fmt.Errorf("read the devices of a mailbox: %w", err)
+	}
+	return nil
+}
+
+func (current *state) putDevices(tx *store.Tx) {
+	if len(current.devices)+len(current.unlinkedDevices) == 0 {
+		tx.Delete(buildOwnerKey(tableDevices, current.owner))
+		return
+	}
+	row := store.NewEncoder(devicesVersion).PutUint(uint64(len(current.devices)))
+	for _, device := range current.devices {
+		row.PutString(device.ID).PutUint(uint64(device.Cursor)).PutTime(device.LastSeen)
+	}
+	row.PutUint(uint64(len(current.unlinkedDevices)))
+	for _, deviceID := range current.unlinkedDevices {
+		row.PutString(deviceID)
+	}
+	tx.Set(buildOwnerKey(tableDevices, current.owner), row.Bytes())
+}
 
 // SetDeviceCursor links the device if it is new, records that it has stored
 // every message up to and including uid, and deletes the mail that all linked
@@ -94,12 +158,13 @@ func (s *Service) ListDevices(reader store.Reader, owner address.Address) ([]Dev
 	if err != nil {
 		return nil, err
 	}
-	return slices.Clone(current.devices), nil
+	return current.devices, nil
 }
 
 // saveDevices deletes the mail that every linked device has, and saves current.
 func (s *Service) saveDevices(tx *store.Tx, current *state) error {
-	_, err := s.deleteThrough(tx, current, current.getAcknowledgedUID())
+	current.putDevices(tx)
+	_, err := s.deleteThrough(tx, current.handle, current.getAcknowledgedUID())
 	return err
 }
 
@@ -109,4 +174,20 @@ func (current *state) getAcknowledgedUID() uint32 {
 		return 0
 	}
 	return current.getLowestCursor()
+}
+
+// getLowestCursor returns the UID above which mail must be kept.
+func (current *state) getLowestCursor() uint32 {
+	if current.isDraining {
+		return 0
+	}
+	return current.getLowestDeviceCursor()
+}
+
+func (current *state) getLowestDeviceCursor() uint32 {
+	lowest := uint32(math.MaxUint32)
+	for _, device := range current.devices {
+		lowest = min(lowest, device.Cursor)
+	}
+	return lowest
 }

@@ -3,7 +3,8 @@ package mailbox
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
+	"math/bits"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -15,16 +16,17 @@ import (
 // none above the UID in its key. A row of version 1 is a single message.
 const (
 	singleMessageVersion = 1
-	runVersion           = 2
-	maxRunLength         = 64
+	runVersion           = 3
+	maxRunLength         = 128
 )
 
 // The bits of an entry beside the flags.
 const (
 	bitUpdate = 1 << (5 + iota)
 	bitForwarded
-	bitPacked
 	bitLocalOnly
+	// bitHasText means that the entry's numbers are followed by its strings.
+	bitHasText
 	flagsMask = bitUpdate - 1
 )
 
@@ -60,11 +62,10 @@ type Message struct {
 	isLocalOnly bool
 	// storedAt is Received on the expiry clock, to the second.
 	storedAt time.Time
-	blob     store.BlobID
-	// isPacked is true for a slice whose sender, payload and key packet are in blob.
-	isPacked bool
-	pack     packLocation
-	// keyPacket is nil unless the message is a slice that is not packed.
+	// blob has the message or, unless it is zero, the payload of a slice.
+	blob store.BlobID
+	pack packLocation
+	// keyPacket is that of a slice from store format 2.
 	keyPacket []byte
 	// chargedSource is the sending relay whose share of the update quota holds
 	// the message, or empty for the unmetered part.
@@ -75,98 +76,140 @@ type Message struct {
 	deduplicationKey []byte
 }
 
-// packLocation is where a slice is in its pack. A pack has, for each update, the sender,
-// the payload and all key packets, with nothing in between.
-type packLocation struct {
-	offset, senderLength uint32
-	// gapLength bytes separate the payload from the key packet.
-	gapLength, keyPacketLength uint32
-	// keyPacketTag is computeTag of the key packet.
-	keyPacketTag uint16
-}
-
-func computeTag(keyPacket []byte) uint16 { return uint16(crc32.Checksum(keyPacket, tagTable)) }
-
-var tagTable = crc32.MakeTable(crc32.Castagnoli)
-
 // IsSlice reports whether the message is assembled from a shared payload.
-func (m Message) IsSlice() bool { return m.isPacked || m.keyPacket != nil }
+func (m Message) IsSlice() bool { return m.isPacked() || m.keyPacket != nil }
+
+func (m *Message) isPacked() bool { return m.pack.id != 0 }
 
 // IsForwardable reports whether a drain passes the message on. It does not for the
 // relay's own notifications, which are not encrypted, nor for a copy that a device has
 // uploaded or that was imported. Devices fetch those from this mailbox.
-func (m Message) IsForwardable() bool { return m.isPacked || m.From != "" && !m.isLocalOnly }
+func (m Message) IsForwardable() bool { return m.isPacked() || m.From != "" && !m.isLocalOnly }
 
 // getBodySize returns the length of the message without its key packet.
 func (m *Message) getBodySize() int64 {
 	return m.Size - int64(len(m.keyPacket)) - int64(m.pack.keyPacketLength)
 }
 
-// getBlobEnd returns the offset in blob at which the message ends.
-func (m *Message) getBlobEnd() int64 {
-	return m.Size - int64(len(m.keyPacket)) + int64(m.pack.offset) + int64(m.pack.senderLength) + int64(m.pack.gapLength)
-}
+// The numbers of an entry. Those that differ most often come first.
+const (
+	fieldUID = iota
+	fieldGapLength
+	fieldKeyPacketTag
+	fieldSize
+	fieldOffset
+	fieldKeyPacketsLength
+	fieldSenderLength
+	fieldBits
+	// fieldReceived is in seconds since 1970 for a packed slice, and otherwise in microseconds.
+	fieldReceived
+	fieldPack
+	fieldKeyPacketLength
+	fieldBlob
+	// fieldClockOffset is the seconds from Received to storedAt.
+	fieldClockOffset
+	fieldCount
+)
 
-func buildRunKey(owner address.Address, lastUID uint32) store.Key {
-	return buildOwnerKey(tableMessages, owner).AppendUint32(lastUID)
-}
+// entryNumbers is an entry without its strings, which a slice usually lacks.
+type entryNumbers [fieldCount]int64
 
-func appendField[Text ~string | ~[]byte](buffer []byte, field Text) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
-}
-
-func packBit(isSet bool, bit uint64) uint64 {
+func packBit(isSet bool, bit int64) int64 {
 	if isSet {
 		return bit
 	}
 	return 0
 }
 
-// appendEntry appends the fields of m as a [store.Encoder] would, without allocating.
-func (m *Message) appendEntry(buffer []byte) []byte {
-	bits := uint64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) | packBit(m.isPacked, bitPacked) |
-		packBit(m.isLocalOnly, bitLocalOnly)
+func (m *Message) getNumbers() entryNumbers {
 	receivedAt := m.Received.UnixMicro()
-	if m.isPacked {
+	if m.pack.keyPacketLength > 0 {
 		receivedAt = m.Received.Unix()
 	}
-	for _, number := range [...]uint64{uint64(m.UID), bits, uint64(m.Size), uint64(max(receivedAt, 0)), uint64(m.blob)} {
-		buffer = binary.AppendUvarint(buffer, number)
+	hasText := len(m.chargedSource)+len(m.From)+len(m.keyPacket)+len(m.sourceDomain)+len(m.deduplicationKey) > 0
+	return entryNumbers{
+		fieldUID: int64(m.UID), fieldSize: m.Size, fieldReceived: max(receivedAt, 0), fieldClockOffset: m.storedAt.Unix() - max(m.Received.Unix(), 0),
+		fieldBits: int64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) |
+			packBit(m.isLocalOnly, bitLocalOnly) | packBit(hasText, bitHasText),
+		fieldBlob: int64(m.blob), fieldPack: int64(m.pack.id), fieldOffset: int64(m.pack.offset), fieldSenderLength: int64(m.pack.senderLength),
+		fieldKeyPacketsLength: int64(m.pack.keyPacketsLength), fieldGapLength: int64(m.pack.gapLength),
+		fieldKeyPacketLength: int64(m.pack.keyPacketLength), fieldKeyPacketTag: int64(m.pack.keyPacketTag),
 	}
-	buffer = appendField(binary.AppendVarint(buffer, m.storedAt.Unix()-m.Received.Unix()), m.chargedSource)
-	if m.isPacked {
-		for _, number := range [...]uint32{m.pack.offset, m.pack.senderLength, m.pack.gapLength, m.pack.keyPacketLength, uint32(m.pack.keyPacketTag)} {
-			buffer = binary.AppendUvarint(buffer, uint64(number))
-		}
+}
+
+func (n *entryNumbers) buildMessage(owner address.Address) Message {
+	m := Message{
+		UID: uint32(n[fieldUID]), Size: n[fieldSize], Flags: Flags(n[fieldBits] & flagsMask), IsForwarded: n[fieldBits]&bitForwarded != 0,
+		isLocalOnly: n[fieldBits]&bitLocalOnly != 0, owner: owner, blob: store.BlobID(n[fieldBlob]),
+		pack: packLocation{
+			id: store.BlobID(n[fieldPack]), offset: uint32(n[fieldOffset]), senderLength: uint32(n[fieldSenderLength]),
+			keyPacketsLength: uint32(n[fieldKeyPacketsLength]), gapLength: uint32(n[fieldGapLength]),
+			keyPacketLength: uint32(n[fieldKeyPacketLength]), keyPacketTag: uint16(n[fieldKeyPacketTag]),
+		},
+	}
+	if n[fieldBits]&bitUpdate != 0 {
+		m.Class = envelope.Update
+	}
+	if m.isPacked() {
+		m.Received = time.Unix(n[fieldReceived], 0).UTC()
+	} else if n[fieldReceived] > 0 {
+		m.Received = time.UnixMicro(n[fieldReceived]).UTC()
+	}
+	m.storedAt = time.Unix(max(m.Received.Unix(), 0)+n[fieldClockOffset], 0)
+	return m
+}
+
+// entryCodec stores each entry of a row as its difference from the previous one, with
+// the next UID: a bit for each number that differs, and then those differences.
+type entryCodec struct{ previous entryNumbers }
+
+func (c *entryCodec) appendNumbers(buffer []byte, numbers *entryNumbers) []byte {
+	c.previous[fieldUID]++
+	var changed uint64
+	for field, number := range numbers {
+		changed |= uint64(packBit(number != c.previous[field], 1)) << field
+	}
+	for buffer = binary.AppendUvarint(buffer, changed); changed != 0; changed &= changed - 1 {
+		field := bits.TrailingZeros64(changed)
+		buffer, c.previous[field] = binary.AppendVarint(buffer, numbers[field]-c.previous[field]), numbers[field]
+	}
+	return buffer
+}
+
+// readNumbers returns numbers that are valid until the next call.
+func (c *entryCodec) readNumbers(row *store.Decoder) *entryNumbers {
+	c.previous[fieldUID]++
+	for changed := row.ReadUint() % (1 << fieldCount); changed != 0; changed &= changed - 1 {
+		c.previous[bits.TrailingZeros64(changed)] += row.ReadInt()
+	}
+	return &c.previous
+}
+
+func appendField[Text ~string | ~[]byte](buffer []byte, field Text) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+}
+
+func (c *entryCodec) appendMessage(buffer []byte, m *Message) []byte {
+	numbers := m.getNumbers()
+	if buffer = c.appendNumbers(buffer, &numbers); numbers[fieldBits]&bitHasText == 0 {
 		return buffer
 	}
-	if buffer = appendField(appendField(buffer, m.From), m.keyPacket); m.IsSlice() {
-		return buffer
-	}
+	buffer = appendField(appendField(appendField(buffer, m.chargedSource), m.From), m.keyPacket)
 	return appendField(appendField(buffer, m.sourceDomain), m.deduplicationKey)
 }
 
-func readEntry(row *store.Decoder, owner address.Address) Message {
-	uid, bits := uint32(row.ReadUint()), row.ReadUint()
-	m := Message{
-		UID: uid, Flags: Flags(bits & flagsMask), IsForwarded: bits&bitForwarded != 0, isPacked: bits&bitPacked != 0, isLocalOnly: bits&bitLocalOnly != 0,
-		owner: owner, Size: int64(row.ReadUint()),
-	}
-	if bits&bitUpdate != 0 {
-		m.Class = envelope.Update
-	}
-	if m.isPacked {
-		m.Received = time.Unix(int64(row.ReadUint()), 0).UTC()
-	} else {
-		m.Received = row.ReadTime()
-	}
-	m.blob, m.storedAt, m.chargedSource = store.BlobID(row.ReadUint()), time.Unix(m.Received.Unix()+row.ReadInt(), 0), row.ReadString()
-	if m.isPacked {
-		m.pack = packLocation{uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint()), uint16(row.ReadUint())}
-	} else if m.From, m.keyPacket = address.Address(row.ReadString()), row.ReadBytes(); !m.IsSlice() {
+func (c *entryCodec) readMessage(row *store.Decoder, owner address.Address) Message {
+	numbers := c.readNumbers(row)
+	m := numbers.buildMessage(owner)
+	if numbers[fieldBits]&bitHasText != 0 {
+		m.chargedSource, m.From, m.keyPacket = row.ReadString(), address.Address(row.ReadString()), row.ReadBytes()
 		m.sourceDomain, m.deduplicationKey = row.ReadString(), row.ReadBytes()
 	}
 	return m
+}
+
+func buildRunKey(owner address.Address, lastUID uint32) store.Key {
+	return buildOwnerKey(tableMessages, owner).AppendUint32(lastUID)
 }
 
 func startRun(buffer []byte, length int) []byte {
@@ -179,17 +222,21 @@ func putRun(tx *store.Tx, owner address.Address, lastUID uint32, messages []Mess
 		tx.Delete(buildRunKey(owner, lastUID))
 		return
 	}
-	const typicalEntryBytes = 64
-	value := startRun(make([]byte, 0, typicalEntryBytes*len(messages)), len(messages))
+	const firstEntryBytes, typicalEntryBytes = 128, 24
+	var codec entryCodec
+	value := startRun(make([]byte, 0, firstEntryBytes+typicalEntryBytes*len(messages)), len(messages))
 	for index := range messages {
-		value = messages[index].appendEntry(value)
+		value = codec.appendMessage(value, &messages[index])
 	}
 	tx.Set(buildRunKey(owner, lastUID), value)
 }
 
 // decodeRun appends the messages of a row to messages.
 func decodeRun(messages []Message, owner address.Address, lastUID uint32, value []byte) ([]Message, error) {
-	version := store.SelectVersion(value, singleMessageVersion, runVersion)
+	version := byte(runVersion)
+	if len(value) > 0 && value[0] == singleMessageVersion {
+		version = singleMessageVersion
+	}
 	row := store.NewDecoder(value, version)
 	if version == singleMessageVersion {
 		m := Message{
@@ -200,8 +247,9 @@ func decodeRun(messages []Message, owner address.Address, lastUID uint32, value 
 		m.storedAt = m.Received
 		messages = append(messages, m)
 	} else {
+		var codec entryCodec
 		for range min(row.ReadCount(), maxRunLength) {
-			messages = append(messages, readEntry(row, owner))
+			messages = append(messages, codec.readMessage(row, owner))
 		}
 	}
 	if err := row.Finish(); err != nil {
@@ -210,34 +258,21 @@ func decodeRun(messages []Message, owner address.Address, lastUID uint32, value 
 	return messages, nil
 }
 
+var runBuffers = sync.Pool{New: func() any { return new([]Message) }}
+
 // scanRuns visits the runs of owner that can have a UID of at least firstUID. The
 // slice is valid only during the call.
 func scanRuns(reader store.Reader, owner address.Address, firstUID uint32, visit func(lastUID uint32, run []Message) (bool, error)) error {
-	prefix := buildOwnerKey(tableMessages, owner)
-	var run []Message
+	prefix, run := buildOwnerKey(tableMessages, owner), runBuffers.Get().(*[]Message)
+	defer runBuffers.Put(run)
 	return reader.Scan(prefix.AppendUint32(firstUID), prefix.End(), func(key, value []byte) (_ bool, err error) {
 		if len(key) != len(prefix)+4 {
 			return false, fmt.Errorf("read message row: key has %d bytes, expected %d", len(key), len(prefix)+4)
 		}
 		lastUID := binary.BigEndian.Uint32(key[len(prefix):])
-		if run, err = decodeRun(run[:0], owner, lastUID, value); err != nil {
+		if *run, err = decodeRun((*run)[:0], owner, lastUID, value); err != nil {
 			return false, err
 		}
-		return visit(lastUID, run)
+		return visit(lastUID, *run)
 	})
-}
-
-func readEntryUID(entry []byte) uint32 {
-	uid, _ := binary.Uvarint(entry)
-	return uint32(uid)
-}
-
-// decodeEntry decodes an entry of the journal.
-func decodeEntry(entry []byte, owner address.Address) (Message, error) {
-	row := store.NewFieldDecoder(entry)
-	message := readEntry(row, owner)
-	if err := row.Finish(); err != nil {
-		return Message{}, fmt.Errorf("read journal entry: %w", err)
-	}
-	return message, nil
 }

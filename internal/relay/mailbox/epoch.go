@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/relay/account"
@@ -89,26 +90,39 @@ func BeginEpoch(tx *store.Tx) error {
 	return nil
 }
 
-// Load reads what the service keeps in memory, and starts the first epoch of a new
-// store. A relay calls it before it serves.
+// Load reads what the service keeps in memory. It first converts the mailboxes of store
+// format 2, and starts the first epoch of a new store. A relay calls it before it serves,
+// while no transaction uses the service.
 func (s *Service) Load(ctx context.Context) error {
 	var current epoch
+	var isConverted bool
 	err := s.store.View(ctx, func(reader store.Reader) (err error) {
 		if current, err = loadEpoch(reader); err == nil {
-			_, err = s.journal.synchronize(reader)
+			_, isConverted, err = reader.Get(store.NewKey(tableConversion))
 		}
 		return err
 	})
-	if err == nil && current.id == 0 {
-		err = s.store.Update(ctx, func(tx *store.Tx) error {
-			current.saveWithNewID(tx)
-			return nil
-		})
+	if err == nil && !isConverted {
+		if err = s.convertMailboxes(ctx); err == nil {
+			err = s.store.Update(ctx, func(tx *store.Tx) error {
+				if tx.SetUint(store.NewKey(tableConversion), 1); current.id == 0 {
+					current.saveWithNewID(tx)
+				}
+				return nil
+			})
+		}
 	}
-	if err == nil {
-		s.epoch.Store(&current)
+	if err != nil {
+		return err
 	}
-	return err
+	s.epoch.Store(&current)
+	return s.store.ViewLocal(ctx, func(reader store.Reader) error {
+		var preloader sync.WaitGroup
+		defer preloader.Wait()
+		preloader.Go(func() { s.preloadHeaders(ctx, reader) })
+		_, err := s.journal.synchronize(reader)
+		return err
+	})
 }
 
 func (s *Service) getEpoch(reader store.Reader) (epoch, error) {
@@ -136,12 +150,15 @@ func (s *Service) isRecovering(current epoch) bool {
 // mailbox starts at UID 1, and so needs a UIDVALIDITY that its address never had.
 func (s *Service) initializeMailbox(tx *store.Tx, holder *account.Account) error {
 	current, err := s.getEpoch(tx)
-	if current.uidSkip > 0 && !s.isRecovering(current) {
-		initial := newState(holder.Address)
-		initial.uidSkip = current.uidSkip
-		tx.Set(buildOwnerKey(tableStates, holder.Address), initial.encode())
+	if err != nil {
+		return err
+	}
+	created := handle{s.headers.Put(tx, holder.Address.Local(), newHeader()), holder.Address}
+	if created.recordAccount(holder); current.uidSkip > 0 && !s.isRecovering(current) {
+		created.uidSkip = current.uidSkip
+		return s.saveHeader(tx, created)
 	} else if current.id != 0 {
 		holder.Nonce = current.nonce
 	}
-	return err
+	return nil
 }

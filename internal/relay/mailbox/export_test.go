@@ -11,6 +11,5 @@ func (s *Service) IsJournalEmpty() bool {
 
 // MeasureJournal returns the memory that the journal takes.
 func (s *Service) MeasureJournal() int {
-	byteCount, _ := s.journal.measure()
-	return byteCount
+	return s.journal.measure()
 }

@@ -25,10 +25,7 @@ type Imported struct {
 // account, and returns how many it has stored. No drain forwards them: other mail
 // servers remove the signature that would prove their author.
 func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Imported) (storedCount int, err error) {
-	current, err := s.loadState(tx, owner)
-	if err == nil && current.hasUnsavedSkip {
-		err = s.writeCheckpoint(tx, current)
-	}
+	current, err := s.openMailbox(tx, owner)
 	if err != nil {
 		return 0, err
 	}
@@ -57,6 +54,10 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 		entries, nextUID = append(entries, entry), entry.UID+1
 	}
 	for run := range slices.Chunk(entries, maxRunLength) {
+		for index := range run {
+			current.addTotals(&run[index], 1)
+		}
+		current.nextUID = run[len(run)-1].UID + 1
 		if err := s.appendRun(tx, current, run...); err != nil {
 			return 0, err
 		}
@@ -67,20 +68,23 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 // AdoptUIDs makes owner's mailbox continue another one. It sets the UIDVALIDITY unless
 // uidValidity is zero, and assigns no UID below nextUID from then on.
 func (s *Service) AdoptUIDs(tx *store.Tx, owner address.Address, uidValidity, nextUID uint32) error {
-	current, err := s.loadState(tx, owner)
+	current, err := s.openMailbox(tx, owner)
 	if err != nil {
 		return err
 	}
-	if current.checkpointUID == 1 && current.messageCount == 0 {
+	if err := s.writeTail(tx, current); err != nil {
+		return err
+	}
+	if current.tailUID == 1 && current.messageCount == 0 {
 		current.nextUID = 1 // The mailbox has no history here, so it needs no skip.
 	}
 	current.uidValidity, current.nextUID = cmp.Or(uidValidity, current.uidValidity), max(current.nextUID, nextUID)
-	return s.saveState(tx, current)
+	return s.saveAndNotify(tx, current)
 }
 
 // Delete deletes the given messages of owner, whatever their flags.
 func (s *Service) Delete(tx *store.Tx, owner address.Address, uids []uint32) error {
-	current, err := s.loadState(tx, owner)
+	current, err := s.openMailbox(tx, owner)
 	if err != nil {
 		return err
 	}

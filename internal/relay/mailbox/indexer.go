@@ -1,11 +1,10 @@
 package mailbox
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -14,52 +13,64 @@ import (
 )
 
 const (
-	// The journal is indexed at either limit. Longer runs cost less per delivery,
-	// and a longer journal costs memory, and time after a restart.
-	defaultIndexingBytes = 64 << 20
-	maxJournalAge        = 2 * time.Minute
+	// The journal is indexed when it is full, or when it has grown by less than one part
+	// in growthDivisor during growthInterval. A burst is thus indexed once, soon after
+	// its end. Longer runs cost less per delivery, and a longer journal costs memory,
+	// and time after a restart.
+	growthInterval = 20 * time.Second
+	growthDivisor  = 24
+	// maxTailLength bounds the cost of reading a tail. A delivery indexes a longer one.
+	maxTailLength = 1024
 	// One transaction of indexing ends at either limit.
-	maxIndexedEntries   = 4096
-	maxIndexedMailboxes = 512
+	maxIndexedEntries   = 16 << 10
+	maxIndexedMailboxes = 2048
 	// readerGracePeriod keeps indexed rows in memory for the readers of an earlier state.
-	readerGracePeriod = time.Second
+	readerGracePeriod = 2 * time.Second
 
 	backgroundOwner store.Owner = "task:mailboxes"
 )
 
 var (
 	journalRowCount = counter.New("mailbox_journal_rows", "Batches of slices that were stored as one row.")
-	runCount        = counter.New("mailbox_runs", "Rows that were added to the mailbox index.")
+	runCount        = counter.New("mailbox_runs", "Runs that were added to the mailbox index.")
 )
 
 // runIndexer keeps the journal within its limits until ctx is done.
 func (s *Service) runIndexer(ctx context.Context) {
-	for ctx.Err() == nil {
-		byteCount, startedAt := s.journal.measure()
-		var due <-chan time.Time
-		if !startedAt.IsZero() {
-			remaining := time.Until(startedAt.Add(maxJournalAge))
-			if remaining > 0 && byteCount < s.indexingBytes {
-				due = time.After(remaining)
-			} else if err := s.IndexJournal(ctx); err == nil {
-				select {
-				case <-time.After(readerGracePeriod):
-				case <-ctx.Done():
-				}
-				s.journal.dropIndexed()
-				continue
-			} else {
-				s.logError(ctx, "cannot index the journal", err)
-				_ = s.clock.Sleep(ctx, retryInterval) // The loop condition checks ctx.
-				continue
-			}
+	for s.waitUntilIndexingIsDue(ctx) {
+		if err := s.IndexJournal(ctx); err != nil {
+			s.logError(ctx, "cannot index the journal", err)
+			_ = s.clock.Sleep(ctx, retryInterval) // The loop condition checks ctx.
+			continue
 		}
 		select {
-		case <-due:
+		case <-time.After(readerGracePeriod):
+		case <-ctx.Done():
+		}
+		s.journal.dropIndexed()
+	}
+}
+
+// waitUntilIndexingIsDue returns false if ctx ends.
+func (s *Service) waitUntilIndexingIsDue(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		var elapsed <-chan time.Time
+		byteCount := s.journal.measure()
+		if byteCount >= s.indexingBytes {
+			return true
+		} else if byteCount > 0 {
+			elapsed = time.After(growthInterval)
+		}
+		select {
+		case <-elapsed:
+			if grownBytes := s.journal.measure(); grownBytes-byteCount < grownBytes/growthDivisor {
+				return true
+			}
 		case <-s.journalGrown:
 		case <-ctx.Done():
 		}
 	}
+	return false
 }
 
 // IndexJournal moves all slices so far from the journal to runs. Run calls it when
@@ -73,24 +84,27 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 		sealed = s.journal.seal()
 		return err
 	})
-	var locals []string
 	for _, cached := range sealed {
-		locals = slices.AppendSeq(locals, maps.Keys(cached.mailboxes))
-	}
-	// In the order of the keys, each transaction writes one narrow range.
-	slices.SortFunc(locals, func(first, second string) int {
-		return cmp.Or(cmp.Compare(len(first), len(second)), strings.Compare(first, second))
-	})
-	for locals = slices.Compact(locals); err == nil && len(locals) > 0; {
-		err = s.store.Update(ctx, func(tx *store.Tx) (err error) {
-			locals, err = s.indexMailboxes(tx, locals)
-			return err
+		// In the order of the keys, each transaction writes one narrow range.
+		mailboxes := make([]uint32, cached.heads.Len())
+		for index := range mailboxes {
+			mailboxes[index] = uint32(index)
+		}
+		slices.SortFunc(mailboxes, func(first, second uint32) int {
+			firstKey, secondKey := cached.heads.GetKey(first), cached.heads.GetKey(second)
+			return cmp.Or(cmp.Compare(len(firstKey), len(secondKey)), bytes.Compare(firstKey, secondKey))
 		})
+		for err == nil && len(mailboxes) > 0 {
+			err = s.store.Update(ctx, func(tx *store.Tx) (err error) {
+				mailboxes, err = s.indexMailboxes(tx, cached, mailboxes)
+				return err
+			})
+		}
 	}
 	for err == nil && bounds.first < bounds.next {
 		err = s.store.Update(ctx, func(tx *store.Tx) error {
 			current, err := loadJournalBounds(tx)
-			for end := min(current.first+maxIndexedEntries, bounds.next); current.first < end; current.first++ {
+			for end := min(current.first+2*maxIndexedMailboxes, bounds.next); current.first < end; current.first++ {
 				tx.Delete(buildJournalKey(current.first))
 			}
 			current.save(tx)
@@ -104,23 +118,17 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 	return err
 }
 
-// indexMailboxes returns the local parts that did not fit in the transaction.
-func (s *Service) indexMailboxes(tx *store.Tx, locals []string) (remaining []string, err error) {
+// indexMailboxes returns the mailboxes of sealed that did not fit in the transaction.
+func (s *Service) indexMailboxes(tx *store.Tx, sealed *generation, mailboxes []uint32) (remaining []uint32, err error) {
 	entryCount := 0
-	for index, local := range locals {
+	for index, mailbox := range mailboxes {
 		if index == maxIndexedMailboxes || entryCount >= maxIndexedEntries {
-			return locals[index:], nil
+			return mailboxes[index:], nil
 		}
-		current, err := s.loadState(tx, address.Address(local+"@"+s.accounts.Domain()))
-		if err != nil {
-			return nil, err
-		}
-		writtenCount, err := s.writeTail(tx, current, maxIndexedEntries)
-		if err == nil && writtenCount == maxIndexedEntries && !current.isRowExact {
-			return locals[index:], nil
-		}
-		if entryCount += writtenCount; err == nil {
-			err = s.checkpointIfDue(tx, current)
+		current, err := s.openMailbox(tx, address.Address(string(sealed.heads.GetKey(mailbox))+s.addressSuffix))
+		if err == nil && current.tailLength > 0 {
+			entryCount += int(current.tailLength)
+			err = s.indexTail(tx, current)
 		}
 		if err != nil {
 			return nil, err
@@ -129,26 +137,40 @@ func (s *Service) indexMailboxes(tx *store.Tx, locals []string) (remaining []str
 	return nil, nil
 }
 
-// writeTail moves up to limit entries of the tail to runs.
-func (s *Service) writeTail(tx *store.Tx, current *state, limit int) (writtenCount int, err error) {
+// indexTail moves the tail to runs, and saves the header.
+func (s *Service) indexTail(tx *store.Tx, current handle) error {
+	if err := s.writeTail(tx, current); err != nil {
+		return err
+	}
+	return s.saveHeader(tx, current)
+}
+
+// writeTail moves the tail to runs. The caller saves the header.
+func (s *Service) writeTail(tx *store.Tx, current handle) (err error) {
 	if current.tailLength == 0 {
-		return 0, nil
+		return nil
 	}
-	entries, err := s.journal.listEntries(tx, current.owner, current.tailUID)
-	if err != nil {
-		return 0, err
+	if s.tailBuffer, err = s.journal.listEntries(tx, current.owner, current.tailUID, s.tailBuffer); err != nil {
+		return err
 	}
-	entries = entries[:min(len(entries), limit)]
-	for run := range slices.Chunk(entries, maxRunLength) {
-		s.runBuffer = startRun(s.runBuffer[:0], len(run))
+	for run := range slices.Chunk(s.tailBuffer, maxRunLength) {
+		var codec entryCodec
+		s.rowBuffer = startRun(s.rowBuffer[:0], len(run))
 		for _, entry := range run {
-			s.runBuffer = append(s.runBuffer, entry...)
+			numbers := entry.getNumbers()
+			s.rowBuffer = codec.appendNumbers(s.rowBuffer, &numbers)
 		}
-		lastUID := readEntryUID(run[len(run)-1])
-		tx.Set(buildRunKey(current.owner, lastUID), s.runBuffer)
-		current.tailUID, current.uncheckpointedRuns = lastUID+1, current.uncheckpointedRuns+1
+		tx.Set(buildRunKey(current.owner, run[len(run)-1].uid), s.rowBuffer)
 		runCount.Add(1)
 	}
-	current.tailLength -= len(entries)
-	return len(entries), nil
+	current.tailUID, current.tailLength, current.tailBytes = current.nextUID, 0, 0
+	return nil
+}
+
+// appendRun writes messages, whose UIDs ascend and follow the tail, as one run. The header
+// must count them already.
+func (s *Service) appendRun(tx *store.Tx, current handle, messages ...Message) error {
+	putRun(tx, current.owner, messages[len(messages)-1].UID, messages)
+	runCount.Add(1)
+	return s.indexTail(tx, current)
 }

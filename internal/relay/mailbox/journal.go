@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,13 +11,13 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// The slices of one batch are stored as one row of the journal, with their UIDs.
-// They form the tails of their mailboxes, until [Service.IndexJournal] or another
-// change of a mailbox moves them to runs. An entry of the journal is obsolete once
-// the state row or a run of its mailbox has passed its UID.
+// The slices of one pack are stored as one row of the journal, with their UIDs. They
+// form the tails of their mailboxes, until [Service.IndexJournal] or another change of
+// a mailbox moves them to runs. An entry of the journal is obsolete once the header row
+// of its mailbox has passed its UID.
 //
-// A row is the version, followed by pairs of a local part and an entry.
-const journalVersion = 1
+// A row is the version and a count, followed by pairs of a local part and an entry.
+const journalVersion = 2
 
 // journalBounds are the sequence numbers [first, next) of the journal's rows.
 type journalBounds struct{ first, next uint64 }
@@ -42,120 +41,8 @@ func buildJournalKey(sequence uint64) store.Key {
 
 func scanJournal(reader store.Reader, bounds journalBounds, visit func(sequence uint64, row []byte) error) error {
 	return reader.Scan(buildJournalKey(bounds.first), buildJournalKey(bounds.next), func(key, value []byte) (bool, error) {
-		return true, visit(store.NewKeyDecoder(key).ReadUint64(), slices.Clone(value))
+		return true, visit(store.NewKeyDecoder(key).ReadUint64(), value)
 	})
-}
-
-// cutField splits data after a field that appendField has written.
-func cutField(data []byte) (field, rest []byte, isValid bool) {
-	length, prefixLength := binary.Uvarint(data)
-	if prefixLength <= 0 || length > uint64(len(data)-prefixLength) {
-		return nil, nil, false
-	}
-	return data[prefixLength:][:length], data[prefixLength:][length:], true
-}
-
-// tailEntry locates one entry in a generation. It has no pointer, so the garbage
-// collector does not scan the entries.
-type tailEntry struct {
-	// previous is the index of the mailbox's preceding entry, plus 1, or 0.
-	previous      uint32
-	mailbox       uint32
-	uid           uint32
-	row           uint32
-	start, length uint32
-}
-
-// journalSlot remembers a mailbox's index in one generation, which spares its later
-// entries a lookup that misses the CPU's caches.
-type journalSlot struct{ generationID, mailbox uint32 }
-
-// generation is consecutive rows of the journal, with their entries by mailbox.
-type generation struct {
-	// id is not zero, and differs among the generations of a journalCache.
-	id            uint32
-	firstSequence uint64
-	startedAt     time.Time
-	isSealed      bool
-	rows          [][]byte
-	entries       []tailEntry
-	// mailboxes maps a local part to its index in heads, which has the index of
-	// the mailbox's latest entry, plus 1.
-	mailboxes map[string]uint32
-	heads     []uint32
-	byteCount int
-}
-
-func newGeneration(id uint32, firstSequence uint64) *generation {
-	return &generation{id: id, firstSequence: firstSequence, startedAt: time.Now(), mailboxes: map[string]uint32{}}
-}
-
-func (g *generation) getNextSequence() uint64 { return g.firstSequence + uint64(len(g.rows)) }
-
-// addRow keeps row. slots is nil, or has an element for each entry.
-func (g *generation) addRow(row []byte, slots []*journalSlot) error {
-	const entryBytes = 24
-	if len(row) == 0 || row[0] != journalVersion {
-		return fmt.Errorf("journal row %d does not have version %d", g.getNextSequence(), journalVersion)
-	}
-	g.rows, g.byteCount = append(g.rows, row), g.byteCount+cap(row)
-	for rest := row[1:]; len(rest) > 0; {
-		local, afterLocal, _ := cutField(rest)
-		entry, afterEntry, isValid := cutField(afterLocal)
-		if !isValid {
-			g.removeLastRow()
-			return fmt.Errorf("journal row %d is truncated", g.getNextSequence())
-		}
-		var mailbox uint32
-		if rest = afterEntry; slots == nil {
-			mailbox = g.findOrAddMailbox(local)
-		} else {
-			if slots[0].generationID != g.id {
-				*slots[0] = journalSlot{g.id, g.findOrAddMailbox(local)}
-			}
-			mailbox, slots = slots[0].mailbox, slots[1:]
-		}
-		g.entries = append(g.entries, tailEntry{
-			g.heads[mailbox], mailbox, readEntryUID(entry), uint32(len(g.rows) - 1), uint32(len(row) - len(rest) - len(entry)), uint32(len(entry)),
-		})
-		g.heads[mailbox], g.byteCount = uint32(len(g.entries)), g.byteCount+entryBytes
-	}
-	return nil
-}
-
-func (g *generation) findOrAddMailbox(local []byte) uint32 {
-	const mailboxBytes = 64
-	mailbox, found := g.mailboxes[string(local)]
-	if !found {
-		mailbox, g.heads, g.byteCount = uint32(len(g.heads)), append(g.heads, 0), g.byteCount+mailboxBytes
-		g.mailboxes[string(local)] = mailbox
-	}
-	return mailbox
-}
-
-func (g *generation) removeLastRow() {
-	g.rows = g.rows[:len(g.rows)-1]
-	for len(g.entries) > 0 && int(g.entries[len(g.entries)-1].row) == len(g.rows) {
-		last := g.entries[len(g.entries)-1]
-		g.heads[last.mailbox], g.entries = last.previous, g.entries[:len(g.entries)-1]
-	}
-}
-
-// collectEntries appends, newest first, the entries of a mailbox that have a UID of
-// at least firstUID and are within bounds.
-func (g *generation) collectEntries(entries [][]byte, local string, firstUID uint32, bounds journalBounds) [][]byte {
-	mailbox, found := g.mailboxes[local]
-	if !found {
-		return entries
-	}
-	for next := g.heads[mailbox]; next != 0 && g.entries[next-1].uid >= firstUID; {
-		entry := g.entries[next-1]
-		if sequence := g.firstSequence + uint64(entry.row); bounds.first <= sequence && sequence < bounds.next {
-			entries = append(entries, g.rows[entry.row][entry.start:][:entry.length])
-		}
-		next = entry.previous
-	}
-	return entries
 }
 
 // journalCache holds the rows of the journal in memory. It is only a cache: each
@@ -209,7 +96,7 @@ func (c *journalCache) addRow(bounds journalBounds, sequence uint64, row []byte,
 	}
 	if len(c.generations) == 0 || c.generations[len(c.generations)-1].isSealed {
 		c.generationCount++
-		c.generations = append(c.generations, newGeneration(c.generationCount, sequence))
+		c.generations = append(c.generations, &generation{id: c.generationCount, firstSequence: sequence})
 	}
 	err := c.generations[len(c.generations)-1].addRow(row, slots)
 	if err == nil {
@@ -223,17 +110,17 @@ func (c *journalCache) truncate(nextSequence uint64) {
 	defer c.mutex.Unlock()
 	for c.bounds.next > nextSequence && len(c.generations) > 0 {
 		last := c.generations[len(c.generations)-1]
-		if len(last.rows) > 0 {
+		if len(last.rowEnds) > 0 {
 			last.removeLastRow()
 			c.bounds.next--
 		}
-		if len(last.rows) == 0 {
+		if len(last.rowEnds) == 0 {
 			c.generations = c.generations[:len(c.generations)-1]
 		}
 	}
 }
 
-// appendRow writes row to the journal, and keeps it.
+// appendRow writes row to the journal. slots has an element for each of its entries.
 func (c *journalCache) appendRow(tx *store.Tx, row []byte, slots []*journalSlot) error {
 	bounds, err := c.synchronize(tx)
 	if err != nil {
@@ -244,12 +131,13 @@ func (c *journalCache) appendRow(tx *store.Tx, row []byte, slots []*journalSlot)
 	return c.addRow(bounds, bounds.next, row, slots)
 }
 
-// listEntries returns the encoded entries of owner with a UID of at least firstUID,
-// in ascending order. The caller must not modify them.
-func (c *journalCache) listEntries(reader store.Reader, owner address.Address, firstUID uint32) (entries [][]byte, err error) {
+// listEntries returns the entries of owner with a UID of at least firstUID, in
+// ascending order. It reuses buffer.
+func (c *journalCache) listEntries(reader store.Reader, owner address.Address, firstUID uint32, buffer []tailEntry) ([]tailEntry, error) {
+	entries := buffer[:0]
 	bounds, err := c.synchronize(reader)
 	if err != nil || bounds.first == bounds.next {
-		return nil, err
+		return entries, err
 	}
 	c.mutex.RLock()
 	for _, cached := range slices.Backward(c.generations) {
@@ -275,7 +163,7 @@ func (c *journalCache) reviveRows(reader store.Reader, bounds journalBounds) (*g
 	if old := c.revived.Load(); old != nil && old.firstSequence <= bounds.first && bounds.next <= old.getNextSequence() {
 		return old, nil
 	}
-	old := newGeneration(0, bounds.first)
+	old := &generation{firstSequence: bounds.first}
 	if err := scanJournal(reader, bounds, func(_ uint64, row []byte) error { return old.addRow(row, nil) }); err != nil {
 		return nil, err
 	}
@@ -284,14 +172,14 @@ func (c *journalCache) reviveRows(reader store.Reader, bounds journalBounds) (*g
 	return old, nil
 }
 
-// measure returns the size of the cache, and the start of its oldest generation.
-func (c *journalCache) measure() (byteCount int, startedAt time.Time) {
+// measure returns the bytes that the cache takes.
+func (c *journalCache) measure() (byteCount int) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	for _, cached := range slices.Backward(c.generations) {
-		byteCount, startedAt = byteCount+cached.byteCount, cached.startedAt
+	for _, cached := range c.generations {
+		byteCount += cached.measure()
 	}
-	return byteCount, startedAt
+	return byteCount
 }
 
 // seal makes later rows start a new generation, and returns those so far.

@@ -7,8 +7,9 @@
 // ([Service.Run]); never while a linked device lacks it, unless a drain has
 // forwarded it and needs the room.
 //
-// A mailbox is a state row (state.go), runs of entries (entry.go), and a tail of
-// slices that are still in the journal (journal.go). docs/mailboxes.md has the rules.
+// A mailbox is a header (header.go), its devices (device.go), runs of entries (entry.go),
+// and a tail of slices that are still in the journal (journal.go). The bytes of slices
+// are in packs (pack.go). docs/mailboxes.md has the rules.
 package mailbox
 
 import (
@@ -22,11 +23,12 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/keytable"
 	"example.org/vostok/internal/relay/store"
 )
 
 const (
-	tableStates        = store.TableMailbox + iota // local part -> state
+	tableDevices       = store.TableMailbox + iota // local part -> devices
 	tableMessages      = store.TableMessages       // local part, last UID -> run
 	tableSourceUsage   = store.TableMailbox + iota // local part, sending relay -> bytes
 	tableDeduplication                             // digest -> deliveryRecord
@@ -35,8 +37,15 @@ const (
 	tableEpoch                                     // -> epoch
 	tableArrivals                                  // -> arrivalLog
 	tableJournalBounds                             // -> journalBounds
-	tableJournal                                   // sequence number -> entries of one batch
+	tableJournal                                   // sequence number -> entries of one pack
+	tableHeaders                                   // local part -> header
+	tableDeletedSlices                             // sequence number -> entries whose bytes are still in their packs
+	tableRelocations                               // pack -> relocation
+	tableConversion                                // -> 1 once every mailbox has its header row
 )
+
+// maxMemoryBytes holds the headers of 800,000 mailboxes, and up to 12 million slices.
+const maxMemoryBytes = 320 << 20
 
 const day = 24 * time.Hour
 
@@ -90,9 +99,9 @@ type Dependencies struct {
 	ExpiryClock *clock.Clock
 	Logger      *slog.Logger
 	Limits      Limits
-	// JournalBytes, unless zero, lowers the limit on the journal's memory. At the limit,
-	// deliveries write runs themselves.
-	JournalBytes int64
+	// MemoryBytes, unless zero, lowers the limit on the memory of the journal and of the
+	// headers. Beyond it, deliveries read and write rows of their mailboxes.
+	MemoryBytes int64
 	// RepairTimeout is how long other nodes get to repair a damaged body.
 	RepairTimeout time.Duration
 	// GetClosingDate returns the date of an announced shutdown, or zero.
@@ -109,8 +118,8 @@ type Drained struct {
 
 // Forwarder passes on the mail of draining mailboxes.
 type Forwarder interface {
-	// ForwardNewMail runs in the transaction that stored messages. It may call
-	// Deliver. An error aborts the transaction.
+	// ForwardNewMail runs in the transaction that stored messages, and must keep no
+	// reference to them. It may call Deliver. An error aborts the transaction.
 	ForwardNewMail(tx *store.Tx, messages []Drained) error
 	// GetForwardedUID returns the UID up to which a new address has owner's mail.
 	GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, error)
@@ -123,18 +132,21 @@ type Forwarder interface {
 
 // Service manages all mailboxes of a relay. It is safe for concurrent use.
 type Service struct {
-	store          *store.Store
-	accounts       *account.Service
-	clock          *clock.Clock
-	expiryClock    *clock.Clock
-	logger         *slog.Logger
-	limits         Limits
-	indexingBytes  int
-	repairTimeout  time.Duration
-	getClosingDate func(store.Reader) (time.Time, error)
-	serviceAddress address.Address
-	forwarder      Forwarder
-	chatHooks      []ChatHook
+	store       *store.Store
+	accounts    *account.Service
+	clock       *clock.Clock
+	expiryClock *clock.Clock
+	logger      *slog.Logger
+	limits      Limits
+	// addressSuffix follows the local part of each owner.
+	addressSuffix string
+	// The journal is indexed at indexingBytes, and takes no more at maxJournalBytes.
+	indexingBytes, maxJournalBytes, headerCacheBytes int
+	repairTimeout                                    time.Duration
+	getClosingDate                                   func(store.Reader) (time.Time, error)
+	serviceAddress                                   address.Address
+	forwarder                                        Forwarder
+	chatHooks                                        []ChatHook
 
 	epoch    atomic.Pointer[epoch] // nil before Load
 	journal  journalCache
@@ -143,46 +155,55 @@ type Service struct {
 	// cleanups has the mailboxes whose deletion did not fit in its transaction.
 	cleanups ownerSet
 	// refusedArrivalCount is what CheckRecipient has counted and runCleanups has not saved.
-	refusedArrivalCount         atomic.Int64
-	journalGrown, cleanupNeeded chan struct{}
+	refusedArrivalCount atomic.Int64
+	// deletedBytes estimates what CollectPacks would free.
+	deletedBytes                               atomic.Int64
+	journalGrown, cleanupNeeded, slicesDeleted chan struct{}
 
 	// The remaining fields belong to the transaction that is running.
-	states                                            *store.Cache[*state] // by local part
-	envelopeCount                                     uint64
-	comparisons                                       sliceComparisons
-	entryBuffer, runBuffer, packBuffer, journalBuffer []byte
+	headers           *keytable.Cache[header] // by local part
+	envelopeCount     uint64
+	comparisons       sliceComparisons
+	forwardedPayloads payloadFilter
+	idleDelivery      *delivery
+	rowBuffer         []byte
+	tailBuffer        []tailEntry
 }
 
 // New returns a Service. Mail expires only while Run is running.
 func New(dependencies Dependencies) *Service {
+	memoryBytes := int(min(cmp.Or(dependencies.MemoryBytes, maxMemoryBytes), maxMemoryBytes))
 	s := &Service{
-		store:          dependencies.Store,
-		accounts:       dependencies.Accounts,
-		clock:          dependencies.Clock,
-		expiryClock:    cmp.Or(dependencies.ExpiryClock, dependencies.Clock),
-		logger:         cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler)),
-		limits:         dependencies.Limits.applyDefaults(),
-		indexingBytes:  int(min(cmp.Or(dependencies.JournalBytes/2, defaultIndexingBytes), defaultIndexingBytes)),
-		repairTimeout:  dependencies.RepairTimeout,
-		getClosingDate: dependencies.GetClosingDate,
-		states:         store.NewCache[*state](stateCacheBytes, stateBytes),
-		journalGrown:   make(chan struct{}, 1),
-		cleanupNeeded:  make(chan struct{}, 1),
+		store:            dependencies.Store,
+		accounts:         dependencies.Accounts,
+		clock:            dependencies.Clock,
+		expiryClock:      cmp.Or(dependencies.ExpiryClock, dependencies.Clock),
+		logger:           cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler)),
+		limits:           dependencies.Limits.applyDefaults(),
+		addressSuffix:    "@" + dependencies.Accounts.Domain(),
+		indexingBytes:    memoryBytes * 2 / 5,
+		maxJournalBytes:  memoryBytes * 3 / 5,
+		headerCacheBytes: memoryBytes * 2 / 5,
+		repairTimeout:    dependencies.RepairTimeout,
+		getClosingDate:   dependencies.GetClosingDate,
+		slicesDeleted:    make(chan struct{}, 1),
+		journalGrown:     make(chan struct{}, 1),
+		cleanupNeeded:    make(chan struct{}, 1),
 	}
+	s.headers = keytable.NewCache[header](s.headerCacheBytes)
 	s.accounts.OnCreate(s.initializeMailbox)
 	s.accounts.OnStateChange(func(tx *store.Tx, owner address.Address) {
-		s.forgetAccount(tx, owner)
+		if cached := s.headers.Get(tx, owner.Local()); cached != nil {
+			cached.isKnownActive = false // The next delivery reads the account.
+		}
 		tx.OnCommit(func() { s.watchers.notify(ChangeRemoval, owner) })
 	})
-	s.accounts.OnLogin(func(tx *store.Tx, holder account.Account) { s.forgetAccount(tx, holder.Address) })
+	s.accounts.OnLogin(func(tx *store.Tx, holder account.Account) {
+		if cached := s.headers.Get(tx, holder.Address.Local()); cached != nil {
+			cached.recordAccount(&holder)
+		}
+	})
 	return s
-}
-
-// forgetAccount makes the next delivery read the account again.
-func (s *Service) forgetAccount(tx *store.Tx, owner address.Address) {
-	if cached, found := s.states.Get(tx, owner.Local()); found {
-		cached.isKnownActive = false
-	}
 }
 
 // GetLimits returns the limits, with their defaults.
@@ -202,12 +223,19 @@ func (s *Service) OnChat(hook ChatHook) { s.chatHooks = append(s.chatHooks, hook
 // delivery to the Forwarder and deletes nothing. Only when it is full does it delete
 // the oldest mail that a new address or every linked device has.
 func (s *Service) SetDraining(tx *store.Tx, owner address.Address, isDraining bool) error {
-	current, err := s.loadState(tx, owner)
+	current, err := s.openMailbox(tx, owner)
 	if err != nil {
 		return err
 	}
 	current.isDraining = isDraining
-	return s.saveDevices(tx, current)
+	if err := s.saveHeader(tx, current); err != nil || isDraining {
+		return err
+	}
+	withDevices, err := s.loadState(tx, owner)
+	if err == nil {
+		_, err = s.deleteThrough(tx, current, withDevices.getAcknowledgedUID())
+	}
+	return err
 }
 
 // Status summarizes a mailbox.
@@ -239,7 +267,7 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 	if err != nil {
 		return Status{}, err
 	}
-	current, err := s.loadState(reader, owner)
+	current, err := s.openMailbox(reader, owner)
 	if err != nil {
 		return Status{}, err
 	}
@@ -247,7 +275,7 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 		UIDValidity:  cmp.Or(current.uidValidity, uint32((uint64(holder.Nonce)+currentEpoch.validityOffset)%uidValidityCount)+1),
 		Epoch:        currentEpoch.formatID(),
 		NextUID:      current.nextUID,
-		MessageCount: current.messageCount,
+		MessageCount: int(current.messageCount),
 		ChatBytes:    current.chatBytes,
 		UpdateBytes:  current.updateBytes,
 		IsFull:       current.isFull,

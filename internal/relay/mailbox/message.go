@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"math"
 	"slices"
 
 	"example.org/vostok/internal/address"
@@ -16,11 +15,11 @@ const maxDeletions = 1024
 // ascending order, until visit returns false or an error. visit must not change
 // the mailbox.
 func (s *Service) Scan(reader store.Reader, owner address.Address, firstUID uint32, visit func(Message) (more bool, err error)) error {
-	current, err := loadCheckpoint(reader, owner)
+	current, err := s.openHeader(reader, owner)
 	if err != nil {
 		return err
 	}
-	return s.scanMessages(reader, current, firstUID, func(message Message, _ bool) (bool, error) { return visit(message) })
+	return s.scanMessages(reader, current, firstUID, func(message *Message) (bool, error) { return visit(*message) })
 }
 
 // Listing is the part of a mailbox's UIDs that ListUIDs returns.
@@ -31,14 +30,25 @@ type Listing struct {
 	MessageCount int
 }
 
-// ListUIDs returns the ascending UIDs of at least firstUID. It takes one scan.
+// ListUIDs returns the ascending UIDs of at least firstUID. It needs a scan only if the
+// mailbox's UIDs have a gap.
 func (s *Service) ListUIDs(reader store.Reader, owner address.Address, firstUID uint32) (listing Listing, err error) {
-	current, err := s.rebuildState(reader, owner, firstUID, func(uid uint32) { listing.UIDs = append(listing.UIDs, uid) })
+	current, err := s.openMailbox(reader, owner)
 	if err != nil {
-		return Listing{}, err
+		return listing, err
 	}
-	listing.NextUID, listing.MessageCount = current.nextUID, current.messageCount
-	return listing, nil
+	listing.NextUID, listing.MessageCount = current.nextUID, int(current.messageCount)
+	if current.nextUID-current.firstUID == current.messageCount {
+		for uid := max(firstUID, current.firstUID); uid < current.nextUID; uid++ {
+			listing.UIDs = append(listing.UIDs, uid)
+		}
+		return listing, nil
+	}
+	err = s.scanMessages(reader, current, firstUID, func(message *Message) (bool, error) {
+		listing.UIDs = append(listing.UIDs, message.UID)
+		return true, nil
+	})
+	return listing, err
 }
 
 // GetMessage returns the message of owner with the given UID.
@@ -61,19 +71,18 @@ func (s *Service) UpdateFlags(tx *store.Tx, owner address.Address, uid uint32, c
 // UpdateFlagsOfAll is UpdateFlags for many messages, at a fraction of the cost. It
 // passes the result for each one that exists to report, in ascending order.
 func (s *Service) UpdateFlagsOfAll(tx *store.Tx, owner address.Address, uids []uint32, cleared, set Flags, report func(uid uint32, flags Flags)) error {
-	current, err := s.loadState(tx, owner)
+	current, err := s.openMailbox(tx, owner)
+	if err == nil && current.tailLength > 0 {
+		err = s.indexTail(tx, current)
+	}
 	if err != nil {
 		return err
 	}
-	err = s.editMessages(tx, current, uids, func(message *Message) (isKept bool) {
+	return editMessages(tx, current, uids, func(message *Message) (isKept bool, err error) {
 		message.Flags = message.Flags&^cleared | set&flagsMask
 		report(message.UID, message.Flags)
-		return true
+		return true, nil
 	})
-	if err != nil {
-		return err
-	}
-	return s.checkpointIfDue(tx, current)
 }
 
 // Expunge deletes those of the given messages that have FlagDeleted and that no
@@ -83,40 +92,50 @@ func (s *Service) Expunge(tx *store.Tx, owner address.Address, uids []uint32) er
 	if err != nil {
 		return err
 	}
-	return s.deleteMessages(tx, current, uids, func(message *Message) bool {
+	return s.deleteMessages(tx, current.handle, uids, func(message *Message) bool {
 		return message.Flags&FlagDeleted != 0 && message.UID <= current.getLowestCursor()
 	})
 }
 
-// deleteMessages deletes those of uids that isDeleted selects, and saves the state.
-func (s *Service) deleteMessages(tx *store.Tx, current *state, uids []uint32, isDeleted func(*Message) bool) error {
-	if err := s.editMessages(tx, current, uids, func(message *Message) bool { return !isDeleted(message) }); err != nil {
+// deleteMessages deletes those of uids that isDeleted selects, and saves the header.
+func (s *Service) deleteMessages(tx *store.Tx, current handle, uids []uint32, isDeleted func(*Message) bool) error {
+	if err := s.writeTail(tx, current); err != nil {
 		return err
 	}
-	if len(uids) > 0 && current.messageCount > 0 {
+	var deleted deletion
+	err := editMessages(tx, current, uids, func(message *Message) (isKept bool, err error) {
+		if !isDeleted(message) {
+			return true, nil
+		}
+		return false, deleted.add(tx, current, message)
+	})
+	if err == nil && deleted.messageCount > 0 {
 		// Otherwise each later scan would step over all tombstones so far.
-		err := s.scanMessages(tx, current, 0, func(first Message, _ bool) (bool, error) {
+		err = s.scanMessages(tx, current, 0, func(first *Message) (bool, error) {
 			current.firstUID = first.UID
 			return false, nil
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return s.saveState(tx, current)
+	if err != nil {
+		return err
+	}
+	return s.saveDeletion(tx, current, &deleted)
 }
 
-// editMessages lets edit change the flags of each of uids that exists, or delete
-// it. After a deletion the caller saves the state.
-func (s *Service) editMessages(tx *store.Tx, current *state, uids []uint32, edit func(*Message) (isKept bool)) error {
-	_, err := s.writeTail(tx, current, math.MaxInt)
+// editFunc may change the flags of a message, or delete it.
+type editFunc func(*Message) (isKept bool, err error)
+
+// editMessages edits each of uids that is in a run.
+func editMessages(tx *store.Tx, current handle, uids []uint32, edit editFunc) (err error) {
 	uids = slices.Sorted(slices.Values(uids))
 	for isSeeking := true; err == nil && isSeeking && len(uids) > 0; {
 		isSeeking = false
 		err = scanRuns(tx, current.owner, uids[0], func(lastUID uint32, run []Message) (bool, error) {
-			err := current.editRun(tx, lastUID, run, func(message *Message) bool {
-				_, isSelected := slices.BinarySearch(uids, message.UID)
-				return !isSelected || edit(message)
+			err := editRun(tx, current.owner, lastUID, run, func(message *Message) (bool, error) {
+				if _, isSelected := slices.BinarySearch(uids, message.UID); !isSelected {
+					return true, nil
+				}
+				return edit(message)
 			})
 			for len(uids) > 0 && uids[0] <= lastUID {
 				uids = uids[1:]
@@ -129,65 +148,61 @@ func (s *Service) editMessages(tx *store.Tx, current *state, uids []uint32, edit
 }
 
 // editRun rewrites a run if edit changes or deletes any of its messages.
-func (current *state) editRun(tx *store.Tx, lastUID uint32, run []Message, edit func(*Message) (isKept bool)) error {
+func editRun(tx *store.Tx, owner address.Address, lastUID uint32, run []Message, edit editFunc) error {
 	kept, isChanged := run[:0], false
 	for index := range run {
 		message := &run[index]
-		if flags := message.Flags; edit(message) {
-			kept, isChanged = append(kept, *message), isChanged || message.Flags != flags
-			continue
-		}
-		if err := current.releaseMessage(tx, message); err != nil {
+		flags := message.Flags
+		isKept, err := edit(message)
+		if err != nil {
 			return err
 		}
-		isChanged = true
+		if isChanged = isChanged || !isKept || message.Flags != flags; isKept {
+			kept = append(kept, *message)
+		}
 	}
 	if isChanged {
-		putRun(tx, current.owner, lastUID, kept)
+		putRun(tx, owner, lastUID, kept)
 	}
 	return nil
 }
 
-// releaseMessage frees the quota and the body of a message that is being deleted.
-func (current *state) releaseMessage(tx *store.Tx, message *Message) error {
-	if err := current.addUsage(tx, message, -1); err != nil {
-		return err
-	}
-	current.isFull = false
-	return tx.ReleaseBlob(message.blob, 1)
-}
-
 // deleteOldest deletes messages from the oldest on, while isDeleted selects them,
-// and at most maxDeletions. The caller saves the state.
-func (s *Service) deleteOldest(tx *store.Tx, current *state, isDeleted func(*Message) bool) (hasMore bool, err error) {
-	deletedCount, isDone := 0, false
-	takeMessage := func(message *Message) bool {
-		if isDone = isDone || !isDeleted(message); !isDone && deletedCount == maxDeletions {
+// and at most maxDeletions. It saves the header if it has deleted any.
+func (s *Service) deleteOldest(tx *store.Tx, current handle, isDeleted func(*Message) bool) (hasMore bool, err error) {
+	var deleted deletion
+	isDone := false
+	deleteNext := func(message *Message) (isKept bool, err error) {
+		if !isDone {
+			current.firstUID, isDone = message.UID, !isDeleted(message)
+		}
+		if !isDone && deleted.messageCount == maxDeletions {
 			isDone, hasMore = true, true
 		}
-		if !isDone {
-			deletedCount, current.firstUID = deletedCount+1, message.UID+1
+		if isDone {
+			return true, nil
 		}
-		return !isDone
+		return false, deleted.add(tx, current, message)
 	}
 	if current.messageCount > current.tailLength {
 		err = scanRuns(tx, current.owner, current.firstUID, func(lastUID uint32, run []Message) (bool, error) {
-			err := current.editRun(tx, lastUID, run, func(message *Message) bool { return !takeMessage(message) })
-			return !isDone, err
+			err := editRun(tx, current.owner, lastUID, run, deleteNext)
+			return !isDone && current.messageCount > current.tailLength, err
 		})
 	}
-	if err != nil || isDone || current.tailLength == 0 {
-		return hasMore, err
-	}
-	// Slices that a device acknowledges in time never reach a run.
-	entries, err := s.journal.listEntries(tx, current.owner, current.tailUID)
-	for index := 0; index < len(entries) && err == nil; index++ {
-		var message Message
-		if message, err = decodeEntry(entries[index], current.owner); err != nil || !takeMessage(&message) {
-			break
+	if err == nil && !isDone && current.tailLength > 0 {
+		// Slices that a device acknowledges in time never reach a run.
+		s.tailBuffer, err = s.journal.listEntries(tx, current.owner, current.tailUID, s.tailBuffer)
+		for index := 0; index < len(s.tailBuffer) && err == nil && !isDone; index++ {
+			numbers := s.tailBuffer[index].getNumbers()
+			message := numbers.buildMessage(current.owner)
+			if _, err = deleteNext(&message); !isDone {
+				current.tailUID, current.tailLength, current.tailBytes = message.UID+1, current.tailLength-1, current.tailBytes-message.Size
+			}
 		}
-		current.tailUID, current.tailLength = message.UID+1, current.tailLength-1
-		err = current.releaseMessage(tx, &message)
 	}
-	return hasMore, err
+	if err != nil || deleted.messageCount == 0 {
+		return false, err
+	}
+	return hasMore, s.saveDeletion(tx, current, &deleted)
 }

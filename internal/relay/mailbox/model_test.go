@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -19,15 +21,16 @@ import (
 
 // mailboxModel is a naive mailbox. A message is its data, followed by its key packet.
 type mailboxModel struct {
-	nextUID  uint32
-	messages map[uint32]string
-	flags    map[uint32]mailbox.Flags
-	cursors  map[string]uint32
-	seenKeys map[string]bool
+	nextUID    uint32
+	messages   map[uint32]string
+	flags      map[uint32]mailbox.Flags
+	cursors    map[string]uint32
+	seenKeys   map[string]bool
+	isDraining bool
 }
 
 func (m *mailboxModel) isLacked(uid uint32) bool {
-	return len(m.cursors) > 0 && uid > slices.Min(slices.Collect(maps.Values(m.cursors)))
+	return m.isDraining || len(m.cursors) > 0 && uid > slices.Min(slices.Collect(maps.Values(m.cursors)))
 }
 
 func (m *mailboxModel) deleteAcknowledged() {
@@ -38,6 +41,8 @@ func (m *mailboxModel) deleteAcknowledged() {
 type modelCheck struct {
 	*mailboxtest.Fixture
 	models map[address.Address]*mailboxModel
+	// packetCount makes each key packet unique.
+	packetCount *atomic.Int64
 }
 
 var (
@@ -45,15 +50,15 @@ var (
 	deviceGenerator = rapid.SampledFrom([]string{"phone", "laptop"})
 )
 
-func drawBatch(t *rapid.T) (batch []envelope.Envelope) {
+func (c modelCheck) drawBatch(t *rapid.T) (batch []envelope.Envelope) {
 	for range rapid.IntRange(1, 24).Draw(t, "batch size") {
-		message := newChat(fmt.Sprintf("body %d", rapid.IntRange(0, 100).Draw(t, "key")), rapid.SliceOfN(ownerGenerator, 1, 3).Draw(t, "recipients")...)
+		message := newChat(fmt.Sprintf("body %d.", rapid.IntRange(0, 100).Draw(t, "key")), rapid.SliceOfN(ownerGenerator, 1, 3).Draw(t, "recipients")...)
 		if kind := rapid.IntRange(0, 20).Draw(t, "kind"); kind >= 19 {
 			message.Class, message.DeduplicationKey = envelope.Class(kind-19), message.Data
 		} else {
-			message.Class, message.IsForwarded = envelope.Update, kind == 18
-			for index := range message.Recipients {
-				message.KeyPackets = append(message.KeyPackets, fmt.Append(nil, "packet ", index))
+			message.Class, message.IsForwarded = envelope.Update, kind >= 15
+			for range message.Recipients {
+				message.KeyPackets = append(message.KeyPackets, fmt.Appendf(nil, "packet %d.", c.packetCount.Add(1)))
 			}
 		}
 		batch = append(batch, message)
@@ -62,7 +67,7 @@ func drawBatch(t *rapid.T) (batch []envelope.Envelope) {
 }
 
 func (c modelCheck) deliverBatch(t *rapid.T) {
-	batch := drawBatch(t)
+	batch := c.drawBatch(t)
 	c.Update(func(tx *store.Tx) error {
 		_, err := c.Mailboxes.DeliverBatch(tx, batch)
 		return err
@@ -82,7 +87,7 @@ func (c modelCheck) deliverBatch(t *rapid.T) {
 }
 
 func (c modelCheck) rollBackBatch(t *rapid.T) {
-	batch, errAbort := drawBatch(t), errors.New("abort")
+	batch, errAbort := c.drawBatch(t), errors.New("abort")
 	err := c.Store.Update(context.Background(), func(tx *store.Tx) error {
 		_, err := c.Mailboxes.DeliverBatch(tx, batch)
 		return errors.Join(err, c.Mailboxes.RemoveDevice(tx, alice, "phone"), errAbort)
@@ -140,6 +145,68 @@ func (c modelCheck) indexJournal(t *rapid.T) {
 	})
 }
 
+// interruptedContext ends after it has been asked a number of times, and so between two
+// steps of the work that uses it.
+type interruptedContext struct {
+	context.Context
+	remainingCount *atomic.Int64
+}
+
+func (c interruptedContext) Err() error {
+	if c.remainingCount.Add(-1) < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+// crashDuringBackgroundWork loses power between two steps of indexing or collecting, and
+// restarts with a memory that may hold neither the headers nor the journal.
+func (c modelCheck) crashDuringBackgroundWork(t *rapid.T) {
+	ctx := interruptedContext{context.Background(), new(atomic.Int64)}
+	ctx.remainingCount.Store(rapid.Int64Range(0, 8).Draw(t, "steps"))
+	work := c.Mailboxes.IndexJournal
+	if rapid.Bool().Draw(t, "collect") {
+		work = c.Mailboxes.CollectPacks
+	}
+	if err := work(ctx); err != nil && !errors.Is(err, context.Canceled) {
+		t.Fatalf("the interrupted work returned %v", err)
+	}
+	c.MemoryBytes = rapid.SampledFrom([]int64{0, 0, 1, 300, 5000}).Draw(t, "memory")
+	c.SimulatePowerLoss()
+}
+
+var storedTextPattern = regexp.MustCompile(`(body|packet) \d+\.`)
+
+// collectPacks expects the blobs to have exactly the payloads and key packets of the
+// messages that exist.
+func (c modelCheck) collectPacks(t *rapid.T) {
+	requireElements(t, []error{c.Mailboxes.CollectPacks(context.Background())}, nil)
+	var expected, actual []string
+	for _, model := range c.models {
+		for _, text := range model.messages {
+			expected = append(expected, storedTextPattern.FindAllString(text, -1)...)
+		}
+	}
+	c.View(func(reader store.Reader) error {
+		return store.ScanBlobs(reader, func(id store.BlobID) error {
+			data, err := reader.GetBlob(id)
+			actual = append(actual, storedTextPattern.FindAllString(string(data), -1)...)
+			return err
+		})
+	})
+	slices.Sort(expected)
+	slices.Sort(actual)
+	requireElements(t, slices.Compact(actual), slices.Compact(expected)...)
+}
+
+func (c modelCheck) setDraining(t *rapid.T) {
+	owner := ownerGenerator.Draw(t, "owner")
+	model := c.models[owner]
+	model.isDraining = rapid.IntRange(0, 2).Draw(t, "draining") == 0
+	c.Update(func(tx *store.Tx) error { return c.Mailboxes.SetDraining(tx, owner, model.isDraining) })
+	model.deleteAcknowledged()
+}
+
 func (c modelCheck) beginEpoch(t *rapid.T) {
 	c.Update(mailbox.BeginEpoch)
 	c.SimulatePowerLoss()
@@ -184,14 +251,15 @@ func (c modelCheck) checkMailboxes(t *rapid.T, reader store.Reader) {
 
 func TestMailboxesMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := modelCheck{mailboxtest.New(t, mailbox.Limits{}, alice, bob), map[address.Address]*mailboxModel{}}
+		c := modelCheck{mailboxtest.New(t, mailbox.Limits{}, alice, bob), map[address.Address]*mailboxModel{}, new(atomic.Int64)}
 		for _, owner := range []address.Address{alice, bob} {
-			c.models[owner] = &mailboxModel{1, map[uint32]string{}, map[uint32]mailbox.Flags{}, map[string]uint32{}, map[string]bool{}}
+			c.models[owner] = &mailboxModel{1, map[uint32]string{}, map[uint32]mailbox.Flags{}, map[string]uint32{}, map[string]bool{}, false}
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"deliver": c.deliverBatch, "deliver again": c.deliverBatch, "roll back": c.rollBackBatch, "acknowledge": c.acknowledge, "unlink": c.unlink,
 			"connect": func(t *rapid.T) { c.Mailboxes.Watch(ownerGenerator.Draw(t, "owner"), func(mailbox.Change) {}) },
 			"expunge": c.expunge, "index": c.indexJournal, "new epoch": c.beginEpoch, "power loss": func(*rapid.T) { c.SimulatePowerLoss() },
+			"collect": c.collectPacks, "crash": c.crashDuringBackgroundWork, "drain": c.setDraining,
 			"": func(t *rapid.T) {
 				c.View(func(reader store.Reader) error {
 					c.checkMailboxes(t, reader)
@@ -204,5 +272,7 @@ func TestMailboxesMatchModel(t *testing.T) {
 			return errors.Join(c.Mailboxes.DeleteAccount(tx, alice), c.Mailboxes.DeleteAccount(tx, bob))
 		})
 		requireElements(t, []error{c.Mailboxes.Sweep(context.Background(), c.Clock.Now()), c.Store.Verify(context.Background())}, nil, nil)
+		clear(c.models)
+		c.collectPacks(t)
 	})
 }

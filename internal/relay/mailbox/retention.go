@@ -25,12 +25,12 @@ const (
 )
 
 // Run does the service's background work: indexing, long deletions, the daily
-// retention rules, and preloading. It returns nil when ctx ends.
+// retention rules, and the collection of packs. It returns nil when ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	ctx = store.WithOwner(ctx, backgroundOwner)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.preloadStates(ctx) })
+	tasks.Go(func() { s.runCollector(ctx) })
 	tasks.Go(func() { s.runIndexer(ctx) })
 	tasks.Go(func() { s.runCleanups(ctx) })
 	for {
@@ -220,7 +220,7 @@ func (s *Service) planSweep(reader store.Reader, holder account.Account, now tim
 func (s *Service) listIdleDevices(reader store.Reader, current *state, now time.Time) (idle []Device, err error) {
 	for _, device := range current.devices {
 		if err == nil && now.Sub(device.LastSeen) > s.limits.DeviceIdleLimit {
-			err = s.scanMessages(reader, current, device.Cursor+1, func(oldestLacked Message, _ bool) (bool, error) {
+			err = s.scanMessages(reader, current.handle, device.Cursor+1, func(oldestLacked *Message) (bool, error) {
 				if now.Sub(oldestLacked.storedAt) > s.limits.DeviceIdleLimit {
 					idle = append(idle, device)
 				}
@@ -236,7 +236,7 @@ func (s *Service) listExpiredUIDs(reader store.Reader, current *state, holder ac
 	// Chat expires only after the account has been logging in for the whole
 	// retention period, so a user who returns after years still finds it.
 	expiresChat := holder.LastLogin.Sub(holder.ActiveSince) > s.limits.ChatRetention
-	err = s.scanMessages(reader, current, firstUID, func(message Message, _ bool) (bool, error) {
+	err = s.scanMessages(reader, current.handle, firstUID, func(message *Message) (bool, error) {
 		isExpiredChat := expiresChat && message.Class == envelope.Chat && holder.LastLogin.Sub(message.storedAt) > s.limits.ChatRetention
 		age := now.Sub(message.storedAt)
 		if isExpiredChat || age > s.limits.MaxRetention {
@@ -306,7 +306,8 @@ func (s *Service) applySweepPlan(tx *store.Tx, plan sweepPlan, now time.Time) (h
 			current.recordUnlink(idle.ID)
 		}
 	}
-	return len(current.devices) > 0, s.deleteMessages(tx, current, plan.expiredUIDs, func(*Message) bool {
+	current.putDevices(tx)
+	return len(current.devices) > 0, s.deleteMessages(tx, current.handle, plan.expiredUIDs, func(*Message) bool {
 		return len(current.devices) == 0 && !current.isDraining
 	})
 }
@@ -316,34 +317,26 @@ func (s *Service) DeleteAccount(tx *store.Tx, owner address.Address) error {
 	if err := s.accounts.Delete(tx, owner); err != nil {
 		return err
 	}
-	current, err := s.loadState(tx, owner)
-	if err != nil {
+	tx.Delete(buildOwnerKey(tableDevices, owner))
+	if err := s.SetDraining(tx, owner, false); err != nil {
 		return err
 	}
-	current.devices, current.unlinkedDevices, current.isDraining = nil, nil, false
-	_, err = s.deleteThrough(tx, current, math.MaxUint32)
-	return err
+	return s.DeleteThrough(tx, owner, math.MaxUint32)
 }
 
-// deleteThrough deletes the messages up to and including lastUID, and saves the
-// state. It leaves all but the first maxDeletions to runCleanups, or to the next
-// sweep after a restart.
-func (s *Service) deleteThrough(tx *store.Tx, current *state, lastUID uint32) (hasMore bool, err error) {
-	if lastUID >= current.firstUID {
-		if hasMore, err = s.deleteOldest(tx, current, func(message *Message) bool { return message.UID <= lastUID }); err != nil {
-			return false, err
-		}
-		if !hasMore && lastUID < current.nextUID {
-			current.firstUID = max(current.firstUID, lastUID+1)
-		}
+// deleteThrough deletes the messages up to and including lastUID. It leaves all but
+// the first maxDeletions to runCleanups, or to the next sweep after a restart.
+func (s *Service) deleteThrough(tx *store.Tx, current handle, lastUID uint32) (hasMore bool, err error) {
+	if lastUID < current.firstUID {
+		return false, nil
 	}
-	if hasMore {
+	if hasMore, err = s.deleteOldest(tx, current, func(message *Message) bool { return message.UID <= lastUID }); hasMore {
 		tx.OnCommit(func() {
 			s.cleanups.add(current.owner)
 			signal(s.cleanupNeeded)
 		})
 	}
-	return hasMore, s.saveState(tx, current)
+	return hasMore, err
 }
 
 // deleteLeftovers deletes the mail of a deleted account, or that every device has.
@@ -356,9 +349,9 @@ func (s *Service) deleteLeftovers(ctx context.Context, owner address.Address) (e
 			}
 			current, err := s.loadState(tx, owner)
 			if err == nil && holder.State == account.Deleted {
-				hasMore, err = s.deleteThrough(tx, current, math.MaxUint32)
+				hasMore, err = s.deleteThrough(tx, current.handle, math.MaxUint32)
 			} else if err == nil {
-				hasMore, err = s.deleteThrough(tx, current, current.getAcknowledgedUID())
+				hasMore, err = s.deleteThrough(tx, current.handle, current.getAcknowledgedUID())
 			}
 			return err
 		})

@@ -185,3 +185,27 @@ func TestLongDeletionsAndIndexingFinishInTheBackground(t *testing.T) {
 		requireElements(t, []int{f.GetStatus(alice).MessageCount, f.GetStatus(bob).MessageCount}, 1, 0)
 	})
 }
+
+func TestDeletedSliceLeavesItsPackWithinHours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
+		own := newSlices(alice)
+		own.Data = []byte("own payload")
+		f.Update(func(tx *store.Tx) error {
+			_, err := f.Mailboxes.DeliverBatch(tx, []envelope.Envelope{own, newSlices(alice, bob)})
+			return err
+		})
+		expected := f.ReadMessages(bob)
+		f.Acknowledge(alice, "phone", 2)
+		f.SimulatePowerLoss()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go f.Mailboxes.Run(ctx) //nolint:errcheck // It returns nil.
+		time.Sleep(3*time.Hour + time.Minute)
+		requireElements(t, []int{countRowsContaining(f, "own payload"), countRowsContaining(f, "key packet 0"), countRowsContaining(f, "key packet 1")}, 0, 0, 1)
+		requireElements(t, f.ReadMessages(bob), expected...)
+		f.Acknowledge(bob, "phone", 1)
+		time.Sleep(3*time.Hour + time.Minute)
+		requireElements(t, []int{countRowsContaining(f, "shared payload")}, 0)
+	})
+}

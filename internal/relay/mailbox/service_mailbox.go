@@ -15,7 +15,7 @@ func (s *Service) OpenServiceMailbox(owner address.Address, notify func(Change))
 
 // DeleteThrough deletes owner's messages up to and including lastUID, and at most 1,024.
 func (s *Service) DeleteThrough(tx *store.Tx, owner address.Address, lastUID uint32) error {
-	current, err := s.loadState(tx, owner)
+	current, err := s.openMailbox(tx, owner)
 	if err == nil {
 		_, err = s.deleteThrough(tx, current, lastUID)
 	}

@@ -1,7 +1,9 @@
 package mailbox_test
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"net/mail"
 	"reflect"
 	"slices"
@@ -46,6 +48,7 @@ func TestEachSliceHasOneKeyPacketAndItsOwnStableMessageID(t *testing.T) {
 	requireElements(t, f.ReadMessages(bob), fetched[2])
 	f.Acknowledge(alice, "phone", 2)
 	f.Acknowledge(bob, "phone", 1)
+	requireElements(t, []error{f.Mailboxes.CollectPacks(t.Context())}, nil)
 	requireElements(t, []int{countRowsContaining(f, "shared payload")}, 0)
 }
 
@@ -123,7 +126,7 @@ func TestSlicesOfALargeChunkKeepTheirKeyPackets(t *testing.T) {
 
 func TestFullJournalMakesDeliveriesWriteRuns(t *testing.T) {
 	f := mailboxtest.New(t, mailbox.Limits{}, alice)
-	f.Mailboxes = mailbox.New(mailbox.Dependencies{Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, JournalBytes: 1000})
+	f.Mailboxes = mailbox.New(mailbox.Dependencies{Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, MemoryBytes: 1600})
 	for range 100 {
 		f.Deliver(newSlices(alice))
 	}
@@ -148,4 +151,54 @@ func TestRetryReachesNoneOfManyRecipientsTwice(t *testing.T) {
 	for _, owner := range owners {
 		requireElements(t, f.ReadMessages(owner), "text")
 	}
+}
+
+func TestBatchOfSeveralPacksSurvivesPartialDeletion(t *testing.T) {
+	const recipientCount, keyPacketBytes = 600, 2000
+	var owners []address.Address
+	for index := range recipientCount {
+		owners = append(owners, address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain)))
+	}
+	f := mailboxtest.New(t, mailbox.Limits{}, owners...)
+	f.Update(mailbox.BeginEpoch)
+	f.SimulatePowerLoss()
+	message := newSlices(owners...)
+	for index := range owners {
+		message.KeyPackets[index] = fmt.Appendf(nil, "%0*d", keyPacketBytes, index)
+	}
+	f.Deliver(message)
+	for _, deletedStep := range []int{3, 2} {
+		f.Update(func(tx *store.Tx) (err error) {
+			for index := 0; index < recipientCount; index += deletedStep {
+				err = errors.Join(err, f.Mailboxes.DeleteThrough(tx, owners[index], math.MaxUint32))
+			}
+			return err
+		})
+		requireElements(t, []error{f.Mailboxes.CollectPacks(t.Context())}, nil)
+	}
+	var keptIndexes []int
+	f.View(func(reader store.Reader) (err error) {
+		for index, owner := range owners {
+			err = errors.Join(err, f.Mailboxes.Scan(reader, owner, 0, func(stored mailbox.Message) (bool, error) {
+				read, err := f.Mailboxes.ReadEnvelope(reader, stored)
+				if keptIndexes = append(keptIndexes, index); !reflect.DeepEqual(read, message.SelectRecipients(index)) {
+					t.Fatalf("%s has another slice, with error %v", owner, err)
+				}
+				return true, err
+			}))
+		}
+		return err
+	})
+	requireElements(t, []int{len(keptIndexes)}, recipientCount/3)
+}
+
+// The backlogs of many drains bring one payload, each with a single key packet.
+func TestPayloadOfRepeatedForwardsIsStoredAtMostTwice(t *testing.T) {
+	f := mailboxtest.New(t, mailbox.Limits{}, alice)
+	for index := range 20 {
+		forward := newSlices(alice)
+		forward.IsForwarded, forward.KeyPackets[0] = true, fmt.Append(nil, "key packet ", index)
+		f.Deliver(forward)
+	}
+	requireElements(t, []int{countRowsContaining(f, "shared payload"), len(f.ReadMessages(alice))}, 2, 20)
 }

@@ -29,7 +29,7 @@ func (s *Service) Summarize(reader store.Reader, holder account.Account, forward
 		return Summary{}, err
 	}
 	summary := Summary{
-		MessageCount: current.messageCount, ByteCount: current.chatBytes + current.updateBytes, DeviceCount: len(current.devices),
+		MessageCount: int(current.messageCount), ByteCount: current.chatBytes + current.updateBytes, DeviceCount: len(current.devices),
 		IsFull: current.isFull, IsConnected: s.watchers.contains(holder.Address), LastLogin: s.ConvertToWallTime(holder.LastLogin),
 		IsDormant: s.isDormant(holder.Address, holder.LastLogin, s.expiryClock.Now()),
 	}
@@ -58,13 +58,13 @@ func (s *Service) visitUnfetched(reader store.Reader, current *state, holder acc
 	if current.chatBytes == 0 || fetchedUID >= current.nextUID-1 || !hasDevice && s.watchers.contains(holder.Address) {
 		return nil
 	}
-	return s.scanMessages(reader, current, fetchedUID+1, func(message Message, _ bool) (bool, error) {
+	return s.scanMessages(reader, current.handle, fetchedUID+1, func(message *Message) (bool, error) {
 		// A client that links no device fetches everything when it logs in.
 		isFetched := !hasDevice && (message.Flags&(FlagSeen|FlagDeleted) != 0 || message.storedAt.Unix() < holder.LastLogin.Unix())
 		isFromOthers := message.Class == envelope.Chat && message.From != "" && message.From != holder.Address
 		if !isFromOthers || isFetched || message.UID <= forwardedUID && message.IsForwardable() {
 			return true, nil
 		}
-		return true, visit(message)
+		return true, visit(*message)
 	})
 }

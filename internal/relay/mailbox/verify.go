@@ -18,18 +18,17 @@ type Totals struct {
 // agrees with its messages.
 func (s *Service) Verify(reader store.Reader) (totals Totals, err error) {
 	err = s.accounts.Scan(reader, "", func(holder account.Account) (bool, error) {
-		expected, err := s.loadState(reader, holder.Address)
+		expected, err := s.openMailbox(reader, holder.Address)
 		if err != nil {
 			return false, err
 		}
-		actual := state{owner: holder.Address, tailUID: expected.tailUID}
-		err = s.scanMessages(reader, &actual, 0, func(message Message, _ bool) (bool, error) {
-			actual.addTotals(&message, 1)
-			size, err := reader.GetBlobSize(message.blob)
-			if end := message.getBlobEnd(); err == nil && (size < end || size > end && !message.isPacked) {
-				err = fmt.Errorf("the blob of message %d has %d bytes, expected %d", message.UID, size, end)
+		// The scan must find the messages that the header does not count, too.
+		var actual header
+		err = s.scanMessages(reader, handle{&header{tailUID: expected.tailUID, messageCount: 1}, holder.Address}, 0, func(message *Message) (bool, error) {
+			if actual.addTotals(message, 1); message.UID < expected.firstUID || message.UID >= expected.nextUID {
+				return false, fmt.Errorf("message %d is outside the UIDs from %d to before %d", message.UID, expected.firstUID, expected.nextUID)
 			}
-			return true, err
+			return true, verifyBody(reader, message)
 		})
 		if err == nil && (actual.messageCount != expected.messageCount || actual.chatBytes != expected.chatBytes || actual.updateBytes != expected.updateBytes) {
 			err = fmt.Errorf("found %d messages of %d bytes, expected %d of %d", actual.messageCount, actual.chatBytes+actual.updateBytes,
@@ -41,8 +40,29 @@ func (s *Service) Verify(reader store.Reader) (totals Totals, err error) {
 		if holder.State != account.Deleted {
 			totals.Accounts++
 		}
-		totals.Messages += actual.messageCount
+		totals.Messages += int(actual.messageCount)
 		return true, nil
 	})
 	return totals, err
+}
+
+func verifyBody(reader store.Reader, message *Message) error {
+	if message.isPacked() {
+		blob, _, keyPacket, err := locateSlice(reader, message)
+		if err != nil {
+			return fmt.Errorf("message %d: %w", message.UID, err)
+		}
+		if size, err := reader.GetBlobSize(blob); err != nil {
+			return err
+		} else if size < int64(keyPacket.end) {
+			return fmt.Errorf("the pack of message %d has %d bytes, expected at least %d", message.UID, size, keyPacket.end)
+		} else if message.blob == 0 {
+			return nil
+		}
+	}
+	size, err := reader.GetBlobSize(message.blob)
+	if err == nil && size != message.getBodySize() {
+		err = fmt.Errorf("the blob of message %d has %d bytes, expected %d", message.UID, size, message.getBodySize())
+	}
+	return err
 }

@@ -6,10 +6,8 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
-	"sync"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -68,7 +66,9 @@ func (s *Service) Send(ctx context.Context, host string, kind Kind, payload Payl
 			s.idleLinks.Put(host, chosen)
 		}
 		if err == nil {
-			response.IsRepeat = isRepeat
+			if response.IsRepeat = isRepeat; payload.ReleasesHead && response.followsRequest && !isRepeat {
+				ReleaseBuffer(payload.Head)
+			}
 			return response, nil
 		}
 		if !isReused || isRepeat || ctx.Err() != nil {
@@ -142,9 +142,9 @@ func (s *Service) openLink(ctx context.Context, host string, isShared bool) (*li
 		return nil, err
 	}
 	stream := connection.(*tls.Conn)
-	cork, state := stream.NetConn().(*corkedConnection), stream.ConnectionState()
+	cork, state := stream.NetConn().(*linkSocket), stream.ConnectionState()
 	if state.NegotiatedProtocol != Protocol {
-		cork.endBuffering()
+		cork.EndBuffering()
 		return nil, s.probeServer(ctx, host, stream)
 	}
 	handshakeCount.Add(1)
@@ -153,7 +153,7 @@ func (s *Service) openLink(ctx context.Context, host string, isShared bool) (*li
 		cork.Close()
 		return nil, err
 	}
-	cork.endBuffering()
+	cork.EndBuffering()
 	opened := s.newLink(stream, host, state.PeerCertificates[0].NotAfter)
 	opened.needsReader = true
 	s.addLink(opened, s.opened, isShared)
@@ -173,62 +173,4 @@ func (s *Service) probeServer(ctx context.Context, host string, stream *tls.Conn
 		return fmt.Errorf("connect to %s: %w", host, ErrOverloaded)
 	}
 	return &NoLinkError{response.StatusCode}
-}
-
-// corkedConnection holds back what is written until the next Read, or the first
-// Write after endBuffering. The last flight of a handshake, the greeting and the
-// first request thus take one system call, and wake the other relay once.
-type corkedConnection struct {
-	net.Conn
-
-	mutex       sync.Mutex
-	buffer      []byte
-	isBuffering bool
-}
-
-func newCorkedConnection(connection net.Conn) net.Conn {
-	return &corkedConnection{Conn: network.UseRawSystemCalls(connection), isBuffering: true}
-}
-
-func (c *corkedConnection) endBuffering() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isBuffering = false
-}
-
-func (c *corkedConnection) Read(data []byte) (int, error) {
-	if buffered := c.takeBuffer(); buffered != nil {
-		if _, err := c.Conn.Write(buffered); err != nil {
-			return 0, err
-		}
-	}
-	return c.Conn.Read(data)
-}
-
-func (c *corkedConnection) takeBuffer() (buffered []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isBuffering {
-		buffered, c.buffer = c.buffer, nil
-	}
-	return buffered
-}
-
-func (c *corkedConnection) Write(data []byte) (int, error) {
-	c.mutex.Lock()
-	buffered := c.buffer
-	if c.isBuffering {
-		defer c.mutex.Unlock()
-		c.buffer = append(buffered, data...)
-		return len(data), nil
-	}
-	c.buffer = nil
-	c.mutex.Unlock()
-	if buffered == nil {
-		return c.Conn.Write(data)
-	}
-	if _, err := c.Conn.Write(append(buffered, data...)); err != nil {
-		return 0, err
-	}
-	return len(data), nil
 }

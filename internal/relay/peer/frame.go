@@ -49,7 +49,7 @@ func readHeader(reader io.Reader, buffer *[headerBytes]byte) (header, error) {
 }
 
 func readBody(reader io.Reader, length int) ([]byte, error) {
-	body := make([]byte, length)
+	body := TakeBuffer(length)[:length]
 	_, err := io.ReadFull(reader, body)
 	return body, err
 }

@@ -238,6 +238,9 @@ func (l *link) call(ctx context.Context, kind Kind, payload Payload) (Response, 
 		}
 		select {
 		case response := <-call.responses:
+			l.mutex.Lock()
+			response.followsRequest = !call.deadline.IsZero()
+			l.mutex.Unlock()
 			return response, nil
 		case <-l.ctx.Done():
 		case <-ctx.Done():

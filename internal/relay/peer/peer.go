@@ -106,6 +106,8 @@ type Payload struct {
 	Head []byte
 	Body *io.SectionReader
 	Tail []byte
+	// ReleasesHead lets Send pass Head to ReleaseBuffer.
+	ReleasesHead bool
 	// Memory, unless nil, is the reservation that a stalled receiver loses.
 	Memory *budget.Reservation
 }
@@ -126,6 +128,9 @@ type Response struct {
 	Body   []byte
 	// IsRepeat is set by Call if an earlier attempt may have been served too.
 	IsRepeat bool
+
+	// followsRequest is false if the link may still be writing the request.
+	followsRequest bool
 }
 
 // Handler serves requests concurrently. ctx ends when the link is closed.
@@ -177,7 +182,7 @@ func New(options Options) *Service {
 		opened: map[string]*link{}, accepted: map[string]*link{}, dials: map[string]*dial{}, links: map[*link]bool{},
 	}
 	s.options.Network = options.Network.WithSelfSignedRelays()
-	s.linkNetwork = s.options.Network.WithTLSOptions(s.configureClient).WithConnectionWrapper(newCorkedConnection)
+	s.linkNetwork = s.options.Network.WithTLSOptions(s.configureClient).WithConnectionWrapper(newLinkSocket)
 	return s
 }
 

@@ -333,11 +333,27 @@ func FuzzLink(f *testing.F) {
 }
 
 // BenchmarkRequest measures both ends of an empty request; run it with -cpu 1.
+func TestRequestsAroundRecordBoundariesArriveWhole(t *testing.T) {
+	f := newFixture(t)
+	for recordCount := 1; recordCount <= 10; recordCount++ {
+		for _, offset := range []int{-1, 0, 1, 40, 100} {
+			f.checkEcho(first, second, bytes.Repeat([]byte("1234567"), 2*recordBytes)[:recordCount*recordBytes-headerBytes+offset])
+		}
+	}
+}
+
 func BenchmarkRequest(b *testing.B) {
 	f := newFixture(b)
 	b.Run("open link", func(b *testing.B) {
 		for b.Loop() {
 			f.checkEcho(first, second, nil)
+		}
+	})
+	b.Run("256 KiB", func(b *testing.B) {
+		body := make([]byte, 256<<10)
+		for b.Loop() {
+			_, err := f.services[first].Call(b.Context(), second, KindUpdate, body)
+			requireNoError(b, err)
 		}
 	})
 	for _, isPostQuantum := range []bool{false, true} {

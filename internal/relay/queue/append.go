@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
@@ -68,60 +67,114 @@ func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) 
 // is sliced. Up to MaxMessageRecipients local recipients are delivered in tx, so the
 // handler of the origin may run before Append returns.
 func (q *Queue) Append(tx *store.Tx, message envelope.Envelope, terms Terms) (Ticket, error) {
-	if terms.IsTracked && terms.Owner == "" {
-		return Ticket{}, errors.New("a tracked message needs an owner")
-	}
 	groups := groupByDomain(message)
 	var local domainGroup
 	if index := slices.IndexFunc(groups, func(g domainGroup) bool { return g.domain == q.options.Domain }); index >= 0 && groups[index].countSections() == 1 {
 		local = groups[index]
 		groups = slices.Delete(groups, index, index+1)
 	}
-	now := q.options.ExpiryClock.Now()
-	template := entry{header: header{
-		Content: Content{Envelope: message, Date: q.options.Clock.Now(), IsSliced: message.IsSliced()},
-		terms:   terms, createdAt: now, queuedAt: now,
-	}}
-	if template.Envelope.Recipients, template.Envelope.KeyPackets = nil, nil; !message.HasBody() {
-		template.Envelope.Body = store.Body{}
-	}
-	entryCount := 0
+	// Each entry has the next MaxMessageRecipients of each group. All sections share one buffer.
+	var sectionLists [][]section
+	var domains []byte
+	buffer := make([]byte, 0, message.CountBytes()-int(message.GetSize())+4*len(message.Recipients))
 	for _, group := range groups {
-		entryCount = max(entryCount, group.countSections())
+		for entryIndex := range group.countSections() {
+			if entryIndex == len(sectionLists) {
+				sectionLists = append(sectionLists, make([]section, 0, len(groups)))
+			}
+			indexes := group.indexes[entryIndex*MaxMessageRecipients:]
+			indexes = indexes[:min(len(indexes), MaxMessageRecipients)]
+			start, middle := len(buffer), len(buffer)+len(group.domain)
+			buffer = PackRecipients(append(buffer, group.domain...), message, indexes)
+			sectionLists[entryIndex] = append(sectionLists[entryIndex], section{domain: buffer[start:middle], count: len(indexes), packed: buffer[middle:]})
+			if terms.IsTracked {
+				domains = append(append(domains, group.domain...), ' ')
+			}
+		}
 	}
-	if entryCount > 0 {
-		if err := q.admit(tx, template.getAccount(), groups); err != nil {
+	template := q.newEntry(message, terms)
+	if len(sectionLists) > 0 {
+		template.sections = sectionLists[0]
+	}
+	if err := q.assignTicket(tx, template, len(sectionLists), domains); err != nil {
+		return Ticket{}, err
+	}
+	if len(sectionLists) > 0 {
+		if err := template.storeData(tx, len(sectionLists)); err != nil {
 			return Ticket{}, err
 		}
 	}
-	ticket, err := q.allocateTickets(tx, max(entryCount, 1))
-	if err != nil {
-		return Ticket{}, err
+	for entryIndex, sections := range sectionLists {
+		e := *template
+		e.Ticket.Sequence += uint64(entryIndex)
+		e.sections = sections
+		e.setCharge(len(sectionLists))
+		if err := q.appendToLog(tx, &e); err != nil {
+			return Ticket{}, err
+		}
 	}
-	template.Ticket, template.FirstTicket, template.isSplit = ticket, ticket, entryCount > 1
-	if terms.IsTracked {
-		saveReceipt(tx, &template, groups)
+	if len(local.indexes) == 0 {
+		return template.Ticket, nil
 	}
-	if err := q.appendEntries(tx, &template, message, groups, entryCount); err != nil || len(local.indexes) == 0 {
-		return ticket, err
-	}
-	// This comes last, because a drain appends from within Deliver, and entries must
-	// reach their windows in the order of their tickets.
 	if message.Body = template.Envelope.Body; template.Envelope.HasBody() && !message.IsSliced() {
 		message.Data = nil // The mailboxes share the blob.
 	}
-	message = message.SelectRecipients(local.indexes...)
+	return template.Ticket, q.deliverAtOnce(tx, template, message.SelectRecipients(local.indexes...))
+}
+
+func (q *Queue) newEntry(message envelope.Envelope, terms Terms) *entry {
+	now := q.options.ExpiryClock.Now()
+	e := &entry{header: header{
+		Content: Content{Envelope: message, Date: q.options.Clock.Now(), IsSliced: message.IsSliced()},
+		terms:   terms, createdAt: now, queuedAt: now,
+	}}
+	if e.Envelope.Recipients, e.Envelope.KeyPackets = nil, nil; !message.HasBody() {
+		e.Envelope.Body = store.Body{}
+	}
+	return e
+}
+
+// setCharge charges for the sections, and for a share of the data among entryCount entries.
+func (e *entry) setCharge(entryCount int) {
+	e.charge = e.Envelope.GetSize() / int64(entryCount)
+	for index := range e.sections {
+		e.charge += int64(len(e.sections[index].domain) + len(e.sections[index].packed) + sectionOverheadBytes)
+	}
+}
+
+// assignTicket admits a message of entryCount entries, of which first is the first. domains is
+// as in its receipt.
+func (q *Queue) assignTicket(tx *store.Tx, first *entry, entryCount int, domains []byte) error {
+	if first.terms.IsTracked && first.terms.Owner == "" {
+		return errors.New("a tracked message needs an owner")
+	}
+	if entryCount > 0 {
+		if err := q.admit(tx, first.getAccount(), first.sections); err != nil {
+			return err
+		}
+	}
+	ticket, err := q.allocateTickets(tx, max(entryCount, 1))
+	if first.Ticket, first.FirstTicket, first.isSplit = ticket, ticket, entryCount > 1; err == nil && first.terms.IsTracked {
+		stored := receipt{epoch: ticket.Epoch, createdAt: first.createdAt, leaseEnd: first.getLeaseEnd(), kind: first.getStream(), domains: domains}
+		tx.Set(buildReceiptKey(first.terms.Owner, ticket.Sequence), stored.encode())
+	}
+	return err
+}
+
+// deliverAtOnce delivers the local recipients of e. It must follow the entries, because a drain
+// appends from within Deliver, and entries must reach their windows in the order of their tickets.
+func (q *Queue) deliverAtOnce(tx *store.Tx, e *entry, message envelope.Envelope) error {
 	results, err := q.options.Mailboxes.Deliver(tx, message)
 	if err != nil {
-		return Ticket{}, err
+		return err
 	}
-	return ticket, q.recordResults(tx, &template, message, results, now)
+	return q.recordResults(tx, e, message, results, e.createdAt)
 }
 
 // admit refuses mail while the log is far ahead of its checkpoints, and mail of an
 // owner who is over quota. Such an owner can still write, up to twice the quota, to
 // destinations that keep nothing waiting, so one dead relay does not silence them.
-func (q *Queue) admit(tx *store.Tx, charged account, groups []domainGroup) error {
+func (q *Queue) admit(tx *store.Tx, charged account, sections []section) error {
 	if err := tx.CheckSpace(); err != nil {
 		return err
 	}
@@ -140,42 +193,11 @@ func (q *Queue) admit(tx *store.Tx, charged account, groups []domainGroup) error
 		return fmt.Errorf("%w: the relay is overloaded", ErrLimited)
 	case usage <= limits.ownerBytes:
 		return nil
-	case usage > 2*limits.ownerBytes || slices.ContainsFunc(groups, func(group domainGroup) bool {
-		d := q.destinations[group.domain]
+	case usage > 2*limits.ownerBytes || slices.ContainsFunc(sections, func(each section) bool {
+		d := q.destinations[string(each.domain)]
 		return d != nil && (!d.downAt.IsZero() || d.streams[charged.kind].rows.backlog.recipients > 0)
 	}):
 		return fmt.Errorf("%w: this account has over %d MiB", ErrLimited, limits.ownerBytes>>20)
-	}
-	return nil
-}
-
-// appendEntries writes entryCount entries. Each has the next MaxMessageRecipients of
-// each group. It moves the data of template to a blob unless it is small.
-func (q *Queue) appendEntries(tx *store.Tx, template *entry, message envelope.Envelope, groups []domainGroup, entryCount int) error {
-	if entryCount == 0 {
-		return nil
-	}
-	if err := template.storeData(tx, entryCount); err != nil {
-		return err
-	}
-	// The domains and the recipients of all sections share one buffer.
-	buffer := make([]byte, 0, message.CountBytes()-int(message.GetSize())+4*len(message.Recipients))
-	for entryIndex := range entryCount {
-		e := *template
-		e.Ticket.Sequence += uint64(entryIndex)
-		e.charge, e.sections = e.Envelope.GetSize()/int64(entryCount), make([]section, 0, len(groups))
-		for _, group := range groups {
-			if indexes := group.indexes[min(entryIndex*MaxMessageRecipients, len(group.indexes)):]; len(indexes) > 0 {
-				indexes = indexes[:min(len(indexes), MaxMessageRecipients)]
-				start, middle := len(buffer), len(buffer)+len(group.domain)
-				buffer = PackRecipients(append(buffer, group.domain...), message, indexes)
-				e.sections = append(e.sections, section{domain: buffer[start:middle], count: len(indexes), packed: buffer[middle:]})
-				e.charge += int64(len(buffer) - start + sectionOverheadBytes)
-			}
-		}
-		if err := q.appendToLog(tx, &e); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -190,73 +212,4 @@ func (e *entry) storeData(tx *store.Tx, referenceCount int) error {
 	id, err := message.StoreData(tx, referenceCount)
 	message.Body, message.Data = store.Body{ID: id, Size: message.GetSize()}, nil
 	return err
-}
-
-// appendToLog stores e, which must have the newest ticket that has no entry yet.
-func (q *Queue) appendToLog(tx *store.Tx, e *entry) error {
-	value := e.encode()
-	// The decoded entry refers to nothing of the caller's.
-	stored, err := decodeEntry(value)
-	if err == nil {
-		err = writeLogRow(tx, stored, value)
-	}
-	if err != nil {
-		return err
-	}
-	tx.OnCommit(func() {
-		now := q.options.ExpiryClock.Now()
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.epochEnds[q.epoch], q.lastSequence = stored.Ticket.Sequence, stored.Ticket.Sequence
-		q.addToWindow(stored, now)
-	})
-	return nil
-}
-
-// window is the entries of one kind of stream that are in tableLog, oldest first.
-type window struct {
-	entries []*entry
-	// Past maxBytes the oldest entries move to rows, and past twice as much Append refuses.
-	byteCount, maxBytes int64
-}
-
-// addToWindow hands the sections of e to their streams. The caller holds q.mutex.
-func (q *Queue) addToWindow(e *entry, now time.Time) {
-	kind := e.getStream()
-	w := &q.windows[kind]
-	if w.entries, w.byteCount = append(w.entries, e), w.byteCount+e.memoryBytes; len(w.entries) == 1 {
-		signalWake(q.wakeCheckpoint)
-	}
-	if q.isWindowCrowded(kind) {
-		signalWake(q.hastenCheckpoint)
-	}
-	if e.terms.Owner != "" {
-		q.windowUsage[e.getAccount()] += e.charge
-	}
-	for index := range e.sections {
-		added := &e.sections[index]
-		d := q.destinations[string(added.domain)]
-		if d == nil {
-			d = q.ensureDestination(string(added.domain))
-		}
-		s := &d.streams[kind]
-		added.stream = s
-		if s.windowCount++; e.Ticket.Sequence <= s.cursor {
-			continue
-		}
-		wasEmpty, wasFull := !s.hasPending(), s.hasFullBatch()
-		s.sections, s.sectionBytes = append(s.sections, added), s.sectionBytes+added.countBytes()
-		s.inWindow.addSection(added, 1)
-		if e.pendingCount++; wasEmpty {
-			s.cursor, s.sendAt = e.Ticket.Sequence-1, time.Time{}
-		}
-		if !s.isRunning && (wasEmpty || wasFull != s.hasFullBatch()) { // Any other section changes no decision.
-			q.schedule(d, now)
-		}
-	}
-}
-
-// isWindowCrowded reports whether a window is half full. The caller holds q.mutex.
-func (q *Queue) isWindowCrowded(kind Stream) bool {
-	return q.windows[kind].byteCount > q.windows[kind].maxBytes/2
 }

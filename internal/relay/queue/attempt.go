@@ -95,7 +95,8 @@ func (a *attempt) run(ctx context.Context) error {
 	a.isKnownDomain = !d.getDeliveredAt().IsZero() && (d.downAt.IsZero() || a.startedAt.Sub(d.downAt) < dnsOutageLimit)
 	a.isPing = s.needsPing && !s.needsProbe && !s.hasPending()
 	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe || a.isPing, q.isBlockedLocked(a.domain), s.refuseThrough
-	isPurged := s.isBeingPurged()
+	// Mail that is sent into a known outage would have an unknown outcome.
+	isPurged, needsProbe := s.isBeingPurged(), needsProbe || !d.isConnected && !d.downAt.IsZero()
 	s.needsProbe, s.needsPing, d.isConnected = s.needsProbe && isPurged, false, d.isConnected || isBlocked
 	q.mutex.Unlock()
 	switch {
@@ -201,6 +202,9 @@ func (a *attempt) takeSections(ctx context.Context, sequence uint64) (err error)
 			return err
 		}
 	}
+	q.mutex.Lock()
+	s.takenThrough = max(s.takenThrough, getLastSequence(a.sections))
+	q.mutex.Unlock()
 	if s.kind == StreamLarge {
 		byteCount = store.ChunkBytes
 	}
@@ -373,7 +377,7 @@ func (a *attempt) advanceStream() []*entry {
 	if s.failureCount, s.mismatchCount, s.singleFailureCount = 0, 0, 0; !a.hasBacklog {
 		s.sendAt = time.Time{}
 	}
-	return s.dropSections(s.cursor, nil)
+	return a.queue.dropSections(s, s.cursor, nil)
 }
 
 // resolveMismatch handles a mark that is neither the expected one nor that of the batch.

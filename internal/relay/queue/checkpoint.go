@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/relay/counter"
@@ -13,8 +14,6 @@ const (
 	// A checkpoint follows checkpointInterval after there is something to save, and then
 	// waits up to checkpointDelay for a commit that happens anyway.
 	checkpointInterval, checkpointDelay = 2 * time.Second, 25 * time.Second
-	// maxWindowAge is how long a slow destination can keep an entry in the log.
-	maxWindowAge = 30 * time.Second
 	// One checkpoint ends at any of these limits.
 	maxCheckpointEntries, maxCheckpointRows, maxCheckpointBytes = 4096, 1024, 4 << 20
 	// maxCopiedBytes bounds the copies of an entry's data in its rows. Past it they share a blob.
@@ -23,8 +22,8 @@ const (
 
 var backlogRowCount = counter.New("queue_rows", "Rows that the queue has written for lagging destinations and deferred recipients.")
 
-// checkpoint saves cursors, and removes the oldest entries from the log. The sections of
-// those that are still pending move to tableBacklog.
+// checkpoint saves cursors, and removes the finished and the oldest entries from the log. The
+// sections of those that are still pending move to tableBacklog.
 type checkpoint struct {
 	streams map[*stream]*savedStream
 	entries []truncatedEntry
@@ -41,7 +40,7 @@ type savedStream struct {
 }
 
 type truncatedEntry struct {
-	entry   *entry
+	item    *logItem
 	pending []*section
 }
 
@@ -51,7 +50,7 @@ func (q *Queue) runCheckpoints(ctx context.Context) {
 		q.mutex.Lock()
 		isIdle := len(q.dirtyStreams) == 0
 		for kind := range q.windows {
-			isIdle = isIdle && len(q.windows[kind].entries) == 0
+			isIdle = isIdle && len(q.windows[kind].items) == 0
 		}
 		q.mutex.Unlock()
 		if isIdle && timeSource.WaitUntil(ctx, time.Time{}, q.wakeCheckpoint) != nil {
@@ -61,11 +60,12 @@ func (q *Queue) runCheckpoints(ctx context.Context) {
 		if timeSource.WaitUntil(ctx, deadline, q.hastenCheckpoint) != nil {
 			return
 		}
+		isCrowded := q.classifyLagging()
 		if !q.hasCheckpointWork() {
 			continue
 		}
 		var err error
-		if timeSource.Now().Before(deadline) {
+		if isCrowded || timeSource.Now().Before(deadline) {
 			err = q.options.Store.UpdateWithin(ctx, q.options.Slots.getRecordDelay(), q.writeCheckpoint)
 		} else {
 			err = q.commitLazily(ctx)
@@ -100,30 +100,16 @@ func (q *Queue) commitLazily(ctx context.Context) error {
 	return <-finished
 }
 
-// canTruncate reports whether e, the first entry of the window, leaves the log. The caller
-// holds q.mutex.
-func (w window) canTruncate(e *entry, now time.Time) bool {
-	if e.pendingCount == 0 || now.Sub(e.queuedAt) >= maxWindowAge || w.byteCount > w.maxBytes {
-		return true
-	}
-	for index := range e.sections {
-		if s := e.sections[index].stream; e.Ticket.Sequence > s.cursor && s.failureCount == 0 && s.destination.downAt.IsZero() {
-			return false
-		}
-	}
-	return true
-}
-
 func (q *Queue) hasCheckpointWork() bool {
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, w := range q.windows {
-		if len(w.entries) > 0 && w.canTruncate(w.entries[0], now) {
-			return true
-		}
+	hasWork := len(q.dirtyStreams) > 0
+	for kind := 0; kind < len(q.windows) && !hasWork; kind++ {
+		w := &q.windows[kind]
+		hasWork = w.countEvicted(now) > 0 || slices.ContainsFunc(w.items, func(item *logItem) bool { return item.entry == nil })
 	}
-	return len(q.dirtyStreams) > 0
+	return hasWork
 }
 
 func (q *Queue) planCheckpoint() *checkpoint {
@@ -139,24 +125,23 @@ func (q *Queue) planCheckpoint() *checkpoint {
 	for s := range q.dirtyStreams {
 		addStream(s)
 	}
-	for _, w := range q.windows {
-		var rowCount, rowBytes int
-		for index, e := range w.entries {
-			if !w.canTruncate(e, now) {
-				break
-			} else if index == maxCheckpointEntries || rowCount >= maxCheckpointRows || rowBytes >= maxCheckpointBytes/int(StreamCount) {
+	for kind := range q.windows {
+		w := &q.windows[kind]
+		evictedCount, entryCount, rowCount, rowBytes := w.countEvicted(now), 0, 0, 0
+		for index, item := range w.items {
+			if item.entry != nil && index >= evictedCount {
+				continue
+			} else if entryCount++; entryCount > maxCheckpointEntries || rowCount >= maxCheckpointRows || rowBytes >= maxCheckpointBytes/int(StreamCount) {
 				plan.hasMore = true
 				break
 			}
-			truncated := truncatedEntry{entry: e}
-			for index := 0; len(truncated.pending) < e.pendingCount; index++ {
-				if each := &e.sections[index]; e.Ticket.Sequence > each.stream.cursor {
-					truncated.pending = append(truncated.pending, each)
-					rowCount, rowBytes = rowCount+1, rowBytes+len(each.packed)+len(e.Envelope.Data)
-					addStream(each.stream)
-				}
+			truncated := truncatedEntry{item: item}
+			for each := range item.iteratePending {
+				truncated.pending = append(truncated.pending, each)
+				rowCount, rowBytes = rowCount+1, rowBytes+len(each.packed)+len(each.entry.Envelope.Data)
+				addStream(each.stream)
 			}
-			plan.entries, w.byteCount = append(plan.entries, truncated), w.byteCount-e.memoryBytes
+			plan.entries = append(plan.entries, truncated)
 		}
 	}
 	return plan
@@ -198,7 +183,10 @@ func (q *Queue) writeCheckpoint(tx *store.Tx) error {
 }
 
 func (plan *checkpoint) truncateEntry(tx *store.Tx, truncated truncatedEntry) error {
-	message, sharerCount := truncated.entry.Envelope, len(truncated.pending)
+	if len(truncated.pending) == 0 {
+		return deleteLogRow(tx, truncated.item)
+	}
+	message, sharerCount := truncated.pending[0].entry.Envelope, len(truncated.pending)
 	var err error
 	switch {
 	case message.HasBody():
@@ -214,27 +202,13 @@ func (plan *checkpoint) truncateEntry(tx *store.Tx, truncated truncatedEntry) er
 		err = errors.Join(err, addUsage(tx, row.getAccount(), row.charge))
 	}
 	backlogRowCount.Add(sharerCount)
-	return errors.Join(err, deleteLogRow(tx, truncated.entry), truncated.entry.releaseBody(tx))
+	return errors.Join(err, deleteLogRow(tx, truncated.item))
 }
 
 func (q *Queue) applyCheckpoint(plan *checkpoint) {
 	now := q.options.ExpiryClock.Now()
 	var settled []*entry
 	q.mutex.Lock()
-	for _, truncated := range plan.entries {
-		e := truncated.entry
-		w := &q.windows[e.getStream()]
-		w.entries[0] = nil
-		w.entries, w.byteCount = w.entries[1:], w.byteCount-e.memoryBytes
-		for index := range e.sections {
-			e.sections[index].stream.windowCount--
-		}
-		if charged := e.getAccount(); charged.owner != "" {
-			if q.windowUsage[charged] -= e.charge; q.windowUsage[charged] == 0 {
-				delete(q.windowUsage, charged)
-			}
-		}
-	}
 	for s, saved := range plan.streams {
 		if s.changeCount == saved.changeCount && s.settleVersion == saved.position.settleVersion {
 			delete(q.dirtyStreams, s)
@@ -246,10 +220,11 @@ func (q *Queue) applyCheckpoint(plan *checkpoint) {
 			s.unreported = nil
 		}
 		if s.rows = saved.rows; len(saved.added) > 0 {
-			settled = s.dropSections(saved.rows.lastSequence, settled)
+			settled = q.dropSections(s, saved.rows.lastSequence, settled)
 			q.schedule(s.destination, now)
 		}
 	}
+	q.removeItems(plan.entries)
 	q.mutex.Unlock()
 	if plan.hasMore {
 		signalWake(q.hastenCheckpoint)

@@ -24,6 +24,8 @@ type destination struct {
 
 	// isConnected is true if the latest attempt got an answer, and hasAnswered if any has.
 	isConnected, hasAnswered bool
+	// wasReportedClosed is true from when GetDestination has shown an outage or a backlog until its end.
+	wasReportedClosed bool
 	// forwardedAt is the latest one of streams.
 	forwardedAt time.Time
 	incarnation uint64
@@ -60,8 +62,11 @@ type stream struct {
 	sections     []*section
 	sectionBytes int
 	inWindow     tally
-	// windowCount counts the sections in a window, pending or not.
-	windowCount int
+	// droppedCount counts the sections that have left sections.
+	droppedCount uint64
+	// appendedThrough is the last sequence that has had a section for the stream, and takenThrough
+	// the last that an attempt has taken, both since the queue was created.
+	appendedThrough, takenThrough uint64
 	// unreported are delivered sections whose origin is told when the cursor is saved.
 	unreported []*section
 
@@ -114,25 +119,9 @@ func (s *stream) getOldestQueuedAt() time.Time {
 	return time.Time{}
 }
 
-// dropSections removes the sections through sequence. It adds to settled the tracked
-// entries that have no other pending section in a window.
-func (s *stream) dropSections(sequence uint64, settled []*entry) []*entry {
-	count := 0
-	for ; count < len(s.sections) && s.sections[count].getSequence() <= sequence; count++ {
-		dropped := s.sections[count]
-		s.sections[count], s.sectionBytes = nil, s.sectionBytes-dropped.countBytes()
-		s.inWindow.addSection(dropped, -1)
-		if dropped.entry.pendingCount--; dropped.entry.pendingCount == 0 && dropped.entry.terms.IsTracked {
-			settled = append(settled, dropped.entry)
-		}
-	}
-	const maxKeptCapacity = 64
-	if count == len(s.sections) && cap(s.sections) <= maxKeptCapacity {
-		s.sections = s.sections[:0]
-	} else if s.sections = s.sections[count:]; len(s.sections) == 0 {
-		s.sections = nil
-	}
-	return settled
+func (d *destination) hasBacklog(now time.Time) bool {
+	oldest := d.streams[StreamUpdate].getOldestQueuedAt()
+	return !oldest.IsZero() && now.Sub(oldest) > BacklogAge
 }
 
 // getDeliveredAt returns when the destination last confirmed mail, or zero.
@@ -158,10 +147,11 @@ func (d *destination) isMonitored(now time.Time) bool {
 	return now.Before(d.watchedUntil) || now.Sub(d.getDeliveredAt()) < Lifetime
 }
 
-// isIdle reports whether nothing in memory or in another table refers to the destination.
-func (d *destination) isIdle() bool {
+// isIdle reports whether nothing in memory or in another table refers to d. The caller holds q.mutex.
+func (q *Queue) isIdle(d *destination) bool {
 	for kind := range d.streams {
-		if s := &d.streams[kind]; s.isRunning || s.hasRows() || s.windowCount > 0 || s.rows.deferred.recipients > 0 || len(s.unreported) > 0 {
+		s, items := &d.streams[kind], q.windows[kind].items
+		if s.isRunning || s.hasRows() || len(items) > 0 && s.appendedThrough >= items[0].sequence || s.rows.deferred.recipients > 0 || len(s.unreported) > 0 {
 			return false
 		}
 	}
@@ -199,9 +189,9 @@ func (q *Queue) GetDestination(domain string) Destination {
 	if d == nil {
 		return state
 	}
-	oldest := d.streams[StreamUpdate].getOldestQueuedAt()
 	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected, d.downSince, d.forwardedAt
-	state.HasBacklog = !oldest.IsZero() && q.options.ExpiryClock.Now().Sub(oldest) > BacklogAge
+	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
+	d.wasReportedClosed = d.wasReportedClosed || state.HasBacklog || !d.downAt.IsZero()
 	return state
 }
 
@@ -240,7 +230,10 @@ func (q *Queue) NoteRequest(domain string, incarnation uint64) {
 	if d == nil || !d.downAt.IsZero() {
 		return // Only an answer ends an outage, which may be one-way.
 	}
-	d.isConnected, d.pingAt = true, now.Add(pingInterval+pingInterval/8)
+	// Only the reply to a ping renews forwardedAt, which must follow the moves of a closing relay's users.
+	if d.isConnected = true; d.forwardedAt.IsZero() {
+		d.pingAt = now.Add(pingInterval + pingInterval/8)
+	}
 	if incarnation != d.incarnation {
 		d.setIncarnation(incarnation)
 		q.schedule(d, now)

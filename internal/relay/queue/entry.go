@@ -23,11 +23,10 @@ type entry struct {
 	header
 	sections []section
 
-	// The rest is not stored, and applies to an entry in a window.
-	// blob, unless zero, holds the encoded entry.
-	blob         store.BlobID
-	memoryBytes  int64
-	pendingCount int
+	// memoryBytes is what the decoded entry keeps alive.
+	memoryBytes int64
+	// item is set if the entry is from a window.
+	item *logItem
 }
 
 // header is the part of an entry that does not change while it is in a window.
@@ -55,8 +54,10 @@ type section struct {
 	domain []byte
 	count  int
 	packed []byte
-	// stream is set while the entry is in a window.
-	stream *stream
+	// stream is set if the entry is from a window. position, unless zero, counts the sections
+	// that the stream has had up to this one.
+	stream   *stream
+	position uint64
 }
 
 // deferral is the worst news that the origin has had of an entry's recipients.
@@ -83,8 +84,15 @@ func (e *entry) isRetry() bool { return e.sectionSequence != 0 }
 
 // hasLeaseEnded also counts the time that has passed, in case the wall clock was set back.
 func (e *entry) hasLeaseEnded(wallNow, now time.Time) bool {
-	notAfter := e.terms.NotAfter
-	return !notAfter.IsZero() && (wallNow.After(notAfter) || now.Sub(e.createdAt) > notAfter.Sub(e.Date))
+	return !e.terms.NotAfter.IsZero() && (wallNow.After(e.terms.NotAfter) || now.After(e.getLeaseEnd()))
+}
+
+// getLeaseEnd returns Terms.NotAfter on the expiry clock.
+func (e *entry) getLeaseEnd() time.Time {
+	if e.terms.NotAfter.IsZero() {
+		return time.Time{}
+	}
+	return e.createdAt.Add(e.terms.NotAfter.Sub(e.Date))
 }
 
 func (s *section) getSequence() uint64 { return s.entry.Ticket.Sequence }
@@ -102,7 +110,7 @@ func (s *section) countBytes() int {
 func (s *section) buildRow(message envelope.Envelope, sharerCount int) *entry {
 	row := entry{header: s.entry.header}
 	row.Envelope = message
-	row.sections = []section{{&row, s.domain, s.count, s.packed, nil}}
+	row.sections = []section{{entry: &row, domain: s.domain, count: s.count, packed: s.packed}}
 	if row.charge = row.Envelope.GetSize(); row.Envelope.HasBody() {
 		row.charge /= int64(sharerCount)
 	}
@@ -110,37 +118,50 @@ func (s *section) buildRow(message envelope.Envelope, sharerCount int) *entry {
 	return &row
 }
 
-func (e *entry) encode() []byte {
+// encodeHeader starts a row. Unless blob is zero, that has the contents.
+func (e *entry) encodeHeader(blob store.BlobID, sizeHint int) *store.Encoder {
 	message := &e.Envelope
-	byteCount := len(message.Data) + len(e.terms.Origin.Reference) + 384
-	for index := range e.sections {
-		byteCount += len(e.sections[index].domain) + len(e.sections[index].packed) + 6
-	}
-	row := store.NewEncoder(rowVersion).Grow(byteCount).
+	return store.NewEncoder(rowVersion).Grow(sizeHint + len(e.terms.Origin.Reference) + 256).
 		PutString(message.From.String()).PutUint(uint64(message.Class)).PutBool(message.IsForwarded).
-		PutString(message.SourceDomain).PutBytes(message.DeduplicationKey).
-		PutBytes(message.Data).PutUint(uint64(message.Body.ID)).PutInt(message.Body.Size).
+		PutString(message.SourceDomain).PutBytes(message.DeduplicationKey).PutUint(uint64(message.Body.ID)).PutInt(message.Body.Size).
 		PutUint(e.Ticket.Epoch).PutUint(e.Ticket.Sequence).PutUint(e.FirstTicket.Epoch).PutUint(e.FirstTicket.Sequence).
 		PutTime(e.Date).PutBool(e.IsSliced).PutBool(e.SendsWhole).
 		PutString(e.terms.Owner.String()).PutBool(e.terms.IsTracked).PutTime(e.terms.NotAfter).
 		PutUint(uint64(e.terms.Origin.Kind)).PutBytes(e.terms.Origin.Reference).
 		PutUint(e.sectionSequence).PutBool(e.isSplit).PutTime(e.createdAt).PutTime(e.queuedAt).
-		PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).PutInt(e.charge).PutUint(uint64(len(e.sections)))
+		PutUint(uint64(e.retryCount)).PutUint(uint64(e.reported)).PutInt(e.charge).PutUint(uint64(blob))
+}
+
+// countContentBytes bounds what encodeContents appends.
+func (e *entry) countContentBytes() int {
+	byteCount := len(e.Envelope.Data) + 8
+	for index := range e.sections {
+		byteCount += len(e.sections[index].domain) + len(e.sections[index].packed) + 8
+	}
+	return byteCount
+}
+
+// encodeContents appends the data and the sections.
+func (e *entry) encodeContents(row *store.Encoder) *store.Encoder {
+	row.PutBytes(e.Envelope.Data).PutUint(uint64(len(e.sections)))
 	for index := range e.sections {
 		row.PutBytes(e.sections[index].domain).PutUint(uint64(e.sections[index].count)).PutBytes(e.sections[index].packed)
 	}
-	return row.Bytes()
+	return row
 }
 
-// decodeEntry returns an entry that refers to value.
-func decodeEntry(value []byte) (*entry, error) {
-	row := store.NewDecoder(value, rowVersion)
-	e := &entry{header: header{
+func (e *entry) encode() []byte {
+	return e.encodeContents(e.encodeHeader(0, e.countContentBytes())).Bytes()
+}
+
+// decodeHeader returns an entry that refers to the row, and has no contents yet.
+func decodeHeader(row *store.Decoder) (*entry, store.BlobID) {
+	return &entry{header: header{
 		Content: Content{
 			Envelope: envelope.Envelope{
 				From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), IsForwarded: row.ReadBool(),
 				SourceDomain: row.ReadString(), DeduplicationKey: row.ReadSharedBytes(),
-				Data: row.ReadSharedBytes(), Body: store.Body{ID: store.BlobID(row.ReadUint()), Size: row.ReadInt()},
+				Body: store.Body{ID: store.BlobID(row.ReadUint()), Size: row.ReadInt()},
 			},
 			Ticket: Ticket{row.ReadUint(), row.ReadUint()}, FirstTicket: Ticket{row.ReadUint(), row.ReadUint()}, Date: row.ReadTime(),
 			IsSliced: row.ReadBool(), SendsWhole: row.ReadBool(),
@@ -151,22 +172,36 @@ func decodeEntry(value []byte) (*entry, error) {
 		},
 		sectionSequence: row.ReadUint(), isSplit: row.ReadBool(), createdAt: row.ReadTime(), queuedAt: row.ReadTime(),
 		retryCount: int(row.ReadUint()), reported: deferral(row.ReadUint()), charge: row.ReadInt(),
-	}, sections: make([]section, row.ReadCount())}
+	}}, store.BlobID(row.ReadUint())
+}
+
+// decodeContents sets the data and the sections, which refer to the row of rowBytes. It ignores
+// what follows them.
+func (e *entry) decodeContents(row *store.Decoder, rowBytes int) error {
+	if e.Envelope.Data = row.ReadSharedBytes(); e.Envelope.Body.ID != 0 {
+		e.Envelope.Data = nil
+	}
+	e.sections = make([]section, row.ReadCount())
 	isValid := len(e.sections) > 0
 	for index := range e.sections {
 		e.sections[index] = section{entry: e, domain: row.ReadSharedBytes(), count: row.ReadCount(), packed: row.ReadSharedBytes()}
 		isValid = isValid && e.sections[index].count > 0
 	}
+	row.ReadRemainingBytes()
 	if err := row.Finish(); err != nil {
-		return nil, fmt.Errorf("decode queue entry: %w", err)
+		return fmt.Errorf("decode queue entry: %w", err)
 	} else if !isValid {
-		return nil, fmt.Errorf("queue entry %d has no recipients", e.Ticket.Sequence)
+		return fmt.Errorf("queue entry %d has no recipients", e.Ticket.Sequence)
 	}
-	if e.Envelope.Body.ID != 0 {
-		e.Envelope.Data = nil
-	}
-	e.memoryBytes = int64(cap(value) + entryOverheadBytes + sectionOverheadBytes*len(e.sections))
-	return e, nil
+	e.memoryBytes = int64(rowBytes + entryOverheadBytes + sectionOverheadBytes*len(e.sections))
+	return nil
+}
+
+// decodeEntry reverses encode. The entry refers to value.
+func decodeEntry(value []byte) (*entry, error) {
+	row := store.NewDecoder(value, rowVersion)
+	e, _ := decodeHeader(row)
+	return e, e.decodeContents(row, cap(value))
 }
 
 // scanRows visits the rows in [lower, upper) until visit returns false or an error.
@@ -181,10 +216,20 @@ func scanRows(reader store.Reader, lower, upper store.Key, visit func(key []byte
 	})
 }
 
-// releaseBody does nothing for an entry with inline data.
-func (e *entry) releaseBody(tx *store.Tx) error {
-	if !e.Envelope.HasBody() {
+// releaseBlob does nothing for the ID 0.
+func releaseBlob(tx *store.Tx, id store.BlobID) error {
+	if id == 0 {
 		return nil
 	}
-	return tx.ReleaseBlob(e.Envelope.Body.ID, 1)
+	return tx.ReleaseBlob(id, 1)
 }
+
+// getBodyID returns 0 for an entry with inline data.
+func (e *entry) getBodyID() store.BlobID {
+	if !e.Envelope.HasBody() {
+		return 0
+	}
+	return e.Envelope.Body.ID
+}
+
+func (e *entry) releaseBody(tx *store.Tx) error { return releaseBlob(tx, e.getBodyID()) }

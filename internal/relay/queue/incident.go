@@ -151,7 +151,7 @@ func (q *Queue) evictDestinations(ctx context.Context) error {
 	var idle []*destination
 	q.mutex.Lock()
 	for _, d := range q.destinations {
-		if q.updateTrouble(d, now); d.isIdle() {
+		if q.updateTrouble(d, now); q.isIdle(d) {
 			idle = append(idle, d)
 		}
 	}
@@ -177,7 +177,7 @@ func (q *Queue) evictDestinations(ctx context.Context) error {
 // evictDestination does nothing if d is in use again.
 func (q *Queue) evictDestination(tx *store.Tx, d *destination) error {
 	q.mutex.Lock()
-	isIdle := d.isIdle()
+	isIdle := q.isIdle(d)
 	q.mutex.Unlock()
 	for kind := range StreamCount {
 		row, err := loadStreamRow(tx, d.domain, kind)
@@ -191,7 +191,7 @@ func (q *Queue) evictDestination(tx *store.Tx, d *destination) error {
 	tx.OnCommit(func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		isIdle := d.isIdle()
+		isIdle := q.isIdle(d)
 		for kind := range d.streams {
 			if delete(q.dirtyStreams, &d.streams[kind]); !isIdle {
 				q.markDirty(&d.streams[kind])

@@ -5,64 +5,87 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
 )
 
-const (
-	// maxInlineEntryBytes is the size of the largest entry that is a row of tableLog. A
-	// larger one is a blob, which the store writes once and never copies.
-	maxInlineEntryBytes = 8 << 10
-	// referenceVersion starts a row that names such a blob.
-	referenceVersion = 0x81
-)
+// maxInlineEntryBytes is the size of the largest contents in a row of tableLog. Larger ones are
+// a blob, which the store writes once and never copies. If the blob is a StoredUpdate, the row
+// ends with its Selection.
+const maxInlineEntryBytes = 8 << 10
 
-func buildLogKey(e *entry) store.Key { return store.NewKey(tableLog).AppendUint64(e.Ticket.Sequence) }
+func buildLogKey(sequence uint64) store.Key { return store.NewKey(tableLog).AppendUint64(sequence) }
 
-// writeLogRow stores value, from which e was decoded.
-func writeLogRow(tx *store.Tx, e *entry, value []byte) (err error) {
-	if len(value) > maxInlineEntryBytes && tx.CheckSpace() == nil {
-		e.blob, err = tx.PutBlob(value, 1)
-		value = store.NewEncoder(referenceVersion).PutUint(uint64(e.blob)).PutUint(uint64(e.Envelope.Body.ID)).
-			PutString(e.terms.Owner.String()).PutUint(e.FirstTicket.Sequence).Bytes()
+// appendToLog stores a copy of e, which must have the newest ticket that has no entry yet.
+func (q *Queue) appendToLog(tx *store.Tx, e *entry) (err error) {
+	var blob store.BlobID
+	var value, contents []byte
+	if byteCount := e.countContentBytes(); byteCount <= maxInlineEntryBytes || tx.CheckSpace() != nil {
+		value = e.encode()
+	} else {
+		contents = e.encodeContents(store.NewEncoder(rowVersion).Grow(byteCount)).Bytes()
+		if blob, err = tx.PutBlob(contents, 1); err != nil {
+			return err
+		}
+		value = e.encodeHeader(blob, 0).Bytes()
 	}
-	tx.Set(buildLogKey(e), value)
+	stored, _, err := q.decodeLogRow(value, func(store.BlobID) ([]byte, error) { return contents, nil })
+	if err == nil {
+		q.writeLogRow(tx, stored, blob, value)
+	}
 	return err
 }
 
-func deleteLogRow(tx *store.Tx, e *entry) error {
-	if tx.Delete(buildLogKey(e)); e.blob == 0 {
-		return nil
-	}
-	return tx.ReleaseBlob(e.blob, 1)
+// writeLogRow stores value, and adds e to its window after the commit.
+func (q *Queue) writeLogRow(tx *store.Tx, e *entry, blob store.BlobID, value []byte) {
+	tx.Set(buildLogKey(e.Ticket.Sequence), value)
+	tx.OnCommit(func() {
+		now := q.options.ExpiryClock.Now()
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.epochEnds[q.epoch], q.lastSequence = e.Ticket.Sequence, e.Ticket.Sequence
+		q.addToWindow(e, blob, now)
+	})
 }
 
-// scanLog passes each entry to visit, or what its row says about a damaged one to visitDamaged.
-func scanLog(reader store.Reader, visit, visitDamaged func(*entry)) error {
-	return scanTable(reader, tableLog, func(key *store.KeyDecoder, value []byte) (err error) {
-		var reference entry
-		if value = slices.Clone(value); len(value) > 0 && value[0] == referenceVersion {
-			row := store.NewDecoder(value, referenceVersion)
-			reference.blob, reference.Envelope.Body.ID = store.BlobID(row.ReadUint()), store.BlobID(row.ReadUint())
-			reference.terms.Owner, reference.FirstTicket.Sequence, reference.Ticket.Sequence = address.Address(row.ReadString()), row.ReadUint(), key.ReadUint64()
-			if err := row.Finish(); err != nil {
-				return fmt.Errorf("decode log row: %w", err)
-			}
-			if value, err = reader.GetBlob(reference.blob); isDamage(err) {
-				visitDamaged(&reference)
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
-		e, err := decodeEntry(value)
-		if err == nil {
-			e.blob = reference.blob
-			visit(e)
+// decodeLogRow returns an entry that refers to value. If getBlob fails, it has only its header.
+func (q *Queue) decodeLogRow(value []byte, getBlob func(store.BlobID) ([]byte, error)) (*entry, store.BlobID, error) {
+	row := store.NewDecoder(value, rowVersion)
+	e, blob := decodeHeader(row)
+	if blob == 0 {
+		return e, 0, e.decodeContents(row, cap(value))
+	}
+	stored := StoredUpdate{Selected: row.ReadRemainingBytes()}
+	var err error
+	if stored.Contents, err = getBlob(blob); err != nil {
+		return e, blob, err
+	} else if len(stored.Selected) == 0 {
+		return e, blob, e.decodeContents(store.NewDecoder(stored.Contents, rowVersion), cap(stored.Contents))
+	}
+	err = e.selectContents(stored)
+	e.takeLocalRecipients(q.options.Domain) // AppendStored has delivered them.
+	return e, blob, err
+}
+
+func deleteLogRow(tx *store.Tx, item *logItem) error {
+	tx.Delete(buildLogKey(item.sequence))
+	return errors.Join(releaseBlob(tx, item.blob), releaseBlob(tx, item.body))
+}
+
+// loadLog fills the windows. It returns the entries whose contents are damaged.
+func (q *Queue) loadLog(reader store.Reader, now time.Time) (damaged []*entry, err error) {
+	err = scanTable(reader, tableLog, func(_ *store.KeyDecoder, value []byte) error {
+		e, blob, err := q.decodeLogRow(slices.Clone(value), reader.GetBlob)
+		if isDamage(err) {
+			e.item, damaged = newLogItem(e, blob), append(damaged, e)
+			return nil
+		} else if err == nil {
+			q.addToWindow(e, blob, now)
 		}
 		return err
 	})
+	return damaged, err
 }
 
 func isDamage(err error) bool {
@@ -79,7 +102,7 @@ func (q *Queue) dropDamaged(ctx context.Context, entries []*entry) error {
 	return q.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
 		for _, e := range entries {
 			tx.Delete(buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence))
-			err = errors.Join(err, deleteLogRow(tx, e), e.releaseBody(tx))
+			err = errors.Join(err, deleteLogRow(tx, e.item))
 		}
 		return err
 	})

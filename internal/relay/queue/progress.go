@@ -19,41 +19,48 @@ const maxReasonBytes = 200
 // receipt is what the queue keeps of a tracked message: its remote domains, and no
 // address that has it.
 type receipt struct {
-	epoch     uint64
-	createdAt time.Time
-	kind      Stream
+	epoch uint64
+	// leaseEnd is zero without a lease. Both times are on the expiry clock.
+	createdAt, leaseEnd time.Time
+	kind                Stream
+	// hasExceptions is true if rows follow the receipt. Without them, reading it needs no scan.
+	hasExceptions bool
 	// domains has each domain once per section, separated by spaces.
-	domains string
+	domains []byte
 }
 
 func buildReceiptKey(owner address.Address, sequence uint64) store.Key {
 	return store.NewKey(tableReceipts).AppendString(owner.String()).AppendUint64(sequence)
 }
 
-func saveReceipt(tx *store.Tx, e *entry, groups []domainGroup) {
-	var domains []byte
-	for _, group := range groups {
-		for range group.countSections() {
-			domains = append(append(domains, group.domain...), ' ')
-		}
-	}
-	row := store.NewEncoder(rowVersion).PutUint(e.Ticket.Epoch).PutTime(e.createdAt).PutUint(uint64(e.getStream())).PutBytes(domains)
-	tx.Set(buildReceiptKey(e.terms.Owner, e.Ticket.Sequence), row.Bytes())
+func (r receipt) encode() []byte {
+	return store.NewEncoder(rowVersion).Grow(len(r.domains) + 40).PutUint(r.epoch).PutTime(r.createdAt).PutTime(r.leaseEnd).
+		PutUint(uint64(r.kind)).PutBool(r.hasExceptions).PutBytes(r.domains).Bytes()
 }
 
+// decodeReceipt returns a receipt that refers to value.
 func decodeReceipt(value []byte) (receipt, error) {
 	row := store.NewDecoder(value, rowVersion)
-	decoded := receipt{row.ReadUint(), row.ReadTime(), Stream(row.ReadUint()) % StreamCount, row.ReadString()}
+	decoded := receipt{row.ReadUint(), row.ReadTime(), row.ReadTime(), Stream(row.ReadUint()) % StreamCount, row.ReadBool(), row.ReadSharedBytes()}
 	if err := row.Finish(); err != nil {
 		return receipt{}, fmt.Errorf("decode receipt: %w", err)
 	}
 	return decoded, nil
 }
 
+// loadReceipt returns one with the epoch 0 if there is none.
+func loadReceipt(reader store.Reader, key store.Key) (receipt, error) {
+	value, found, err := reader.Get(key)
+	if err != nil || !found {
+		return receipt{}, err
+	}
+	return decodeReceipt(value)
+}
+
 // visitDomains passes each domain with the sequence of its last section.
 func (r receipt) visitDomains(firstSequence uint64, visit func(domain string, lastSequence uint64)) {
 	current, lastSequence := "", firstSequence
-	for domain := range strings.SplitSeq(r.domains, " ") { // The last one is empty.
+	for domain := range strings.SplitSeq(string(r.domains), " ") { // The last one is empty.
 		if domain == current {
 			lastSequence++
 			continue
@@ -75,6 +82,18 @@ type exceptionRow struct {
 
 func buildExceptionKey(e *entry, domain string) store.Key {
 	return buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence).AppendString(domain).AppendUint64(cmp.Or(e.sectionSequence, e.Ticket.Sequence))
+}
+
+// saveExceptionRow stores row under key, which is from buildExceptionKey.
+func saveExceptionRow(tx *store.Tx, e *entry, key store.Key, row exceptionRow) error {
+	tx.Set(key, row.encode())
+	key = buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence)
+	stored, err := loadReceipt(tx, key)
+	if stored.epoch != 0 && !stored.hasExceptions {
+		stored.hasExceptions = true
+		tx.Set(key, stored.encode())
+	}
+	return err
 }
 
 // encode stores a result only where it differs from the previous one.
@@ -139,7 +158,7 @@ func saveExceptions(tx *store.Tx, e *entry, recipients []address.Address, result
 		}
 	}
 	if hasChanged {
-		tx.Set(key, row.encode())
+		return saveExceptionRow(tx, e, key, row)
 	}
 	return nil
 }
@@ -149,10 +168,10 @@ func saveExceptions(tx *store.Tx, e *entry, recipients []address.Address, result
 func (q *Queue) recordSkip(tx *store.Tx, skipped *section) error {
 	e, domain := skipped.entry, string(skipped.domain)
 	if e.isSplit || e.isRetry() {
-		results := slices.Repeat([]envelope.Result{envelope.NewResult(451, "4.4.7 the lease ended before the message was sent")}, skipped.count)
+		results := slices.Repeat([]envelope.Result{envelope.NewResult(451, ReasonLeaseEnded)}, skipped.count)
 		return saveExceptions(tx, e, skipped.toMessage().Unpack(domain).Recipients, results)
 	} else if e.terms.IsTracked {
-		tx.Set(buildExceptionKey(e, domain), exceptionRow{isSkipped: true}.encode())
+		return saveExceptionRow(tx, e, buildExceptionKey(e, domain), exceptionRow{isSkipped: true})
 	}
 	return nil
 }
@@ -184,7 +203,7 @@ func scanReceipts(reader store.Reader, lower, upper store.Key, visit func(*track
 			current = &trackedMessage{key: buildReceiptKey(owner, sequence), owner: owner, sequence: sequence}
 		}
 		if len(key) == len(current.key) {
-			current.receipt, err = decodeReceipt(value)
+			current.receipt, err = decodeReceipt(slices.Clone(value))
 			return true, err
 		}
 		if current.exceptions == nil {
@@ -217,12 +236,14 @@ func (p *position) hasLost(first, last uint64) bool {
 
 // GetProgress returns the state of a tracked message of owner, or ErrUnknownTicket.
 func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (progress Progress, err error) {
-	var message *trackedMessage
 	key := buildReceiptKey(owner, ticket.Sequence)
-	if err := scanReceipts(reader, key, key.End(), func(found *trackedMessage) bool { message = found; return false }); err != nil {
-		return progress, err
+	message := &trackedMessage{}
+	if message.receipt, err = loadReceipt(reader, key); message.hasExceptions {
+		err = scanReceipts(reader, key, key.End(), func(found *trackedMessage) bool { message = found; return false })
 	}
-	if message == nil || message.epoch != ticket.Epoch || ticket.Epoch == 0 {
+	if err != nil {
+		return progress, err
+	} else if message.epoch != ticket.Epoch || ticket.Epoch == 0 {
 		return progress, ErrUnknownTicket
 	}
 	readerVersion, err := store.GetUint(reader, store.NewKey(tableSettleVersion))
@@ -232,24 +253,28 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 	skipped, resending := message.listExceptions(&progress)
 	// unseen has the domains whose cursor in memory has passed exceptions that reader lacks.
 	unseen := map[string]uint64{}
+	// An attempt checks the lease after it has set takenThrough, so this must be read before the lock.
+	hasLeaseEnded := !message.leaseEnd.IsZero() && q.options.ExpiryClock.Now().After(message.leaseEnd.Add(time.Millisecond))
 	q.mutex.Lock()
 	message.visitDomains(ticket.Sequence, func(domain string, lastSequence uint64) {
-		isPending := lastSequence > q.lastSequence || resending[domain]
+		isPending, isSkipped := lastSequence > q.lastSequence || resending[domain], skipped[domain]
 		if d := q.destinations[domain]; d != nil {
 			s := &d.streams[message.kind]
-			if isPending = isPending || s.hasPending() && lastSequence > s.cursor; !isPending && !skipped[domain] && s.settleVersion > readerVersion &&
+			// What no attempt has taken within its lease is never sent, although a destination that is down keeps it queued.
+			isSkipped = isSkipped || hasLeaseEnded && s.hasPending() && ticket.Sequence > max(s.cursor, s.takenThrough, q.loadedSequence)
+			if isPending = isPending || s.hasPending() && lastSequence > s.cursor; !isPending && !isSkipped && s.settleVersion > readerVersion &&
 				(s.previousSettleVersion > readerVersion || lastSequence > s.settledCursor) {
 				unseen[domain] = lastSequence
 			}
 			lastSequence = message.getLastSequence(domain, lastSequence)
-			if !skipped[domain] && s.hasLost(ticket.Sequence, lastSequence) {
+			if !isSkipped && s.hasLost(ticket.Sequence, lastSequence) {
 				progress.Lost = append(progress.Lost, domain)
-			} else if !isPending && !skipped[domain] && lastSequence <= s.forwardedThrough {
+			} else if !isPending && !isSkipped && lastSequence <= s.forwardedThrough {
 				setTime(&progress.Forwarded, domain, s.forwardedAt)
 			}
 			setTime(&progress.Down, domain, d.downSince)
 		}
-		if skipped[domain] {
+		if isSkipped {
 			progress.Skipped = append(progress.Skipped, domain)
 		} else if isPending {
 			progress.Pending = append(progress.Pending, domain)

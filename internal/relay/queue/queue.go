@@ -9,7 +9,7 @@
 // A Vostok relay commits the sender's position in a stream, its mark, with the mail.
 // The sender therefore saves its cursors lazily and recovers them from the marks,
 // and a mark that goes back reveals lost mail. See docs/delivery.md for the
-// invariants and the tables, which are on-disk format.
+// invariants. The tables in tables.go are on-disk format.
 package queue
 
 import (
@@ -128,9 +128,10 @@ type Queue struct {
 	// mutex guards the fields below, and every destination, stream and entry.
 	mutex sync.Mutex
 	// epochEnds has the last committed sequence of each epoch.
-	epochEnds    map[uint64]uint64
-	lastSequence uint64
-	windows      [StreamCount]window
+	epochEnds map[uint64]uint64
+	// loadedSequence is what lastSequence was when the queue was created.
+	lastSequence, loadedSequence uint64
+	windows                      [StreamCount]window
 	// windowUsage is what the entries in windows are charged.
 	windowUsage  map[account]int64
 	destinations map[string]*destination
@@ -195,7 +196,7 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	q.epochEnds[head.Epoch], q.lastSequence = head.Sequence, head.Sequence
+	q.epochEnds[head.Epoch], q.lastSequence, q.loadedSequence = head.Sequence, head.Sequence, head.Sequence
 	err = errors.Join(
 		scanTable(reader, tableEpochs, func(key *store.KeyDecoder, _ []byte) error {
 			epoch := key.ReadUint64()
@@ -220,8 +221,10 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 			d.pingAt = now.Add(rand.N(time.Minute))
 			q.updateTrouble(d, now)
 			return nil
-		}),
-		scanLog(reader, func(e *entry) { q.addToWindow(e, now) }, func(e *entry) { damaged = append(damaged, e) }))
+		}))
+	if err == nil {
+		damaged, err = q.loadLog(reader, now)
+	}
 	for _, d := range q.destinations {
 		for kind := range d.streams {
 			// The destination may have more than the saved cursor says.

@@ -300,7 +300,7 @@ func TestDamagedLogEntryBecomesAnUnknownTicket(t *testing.T) {
 		f.stop()
 		damaged, intact := f.enqueueLeased("damaged", buildRecipients(999, "user%d@"+one)...), f.enqueueLeased("intact", buildRecipients(999, "user%d@"+one)...)
 		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
-			removeBlobData(tx, f.queue.windows[StreamUpdate].entries[0].blob)
+			removeBlobData(tx, f.queue.windows[StreamUpdate].items[0].blob)
 			return nil
 		}))
 		f.startQueue()

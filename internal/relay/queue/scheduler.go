@@ -84,8 +84,8 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 
 // getSendTime lets a short batch of updates wait for the slot of its destination.
 func (q *Queue) getSendTime(s *stream, now time.Time) time.Time {
-	if s.kind != StreamUpdate || s.needsProbe || s.recovered != nil || s.hasFullBatch() || q.isWindowCrowded(s.kind) ||
-		s.destination.domain == q.options.Domain {
+	if s.kind != StreamUpdate || s.needsProbe || s.recovered != nil || s.hasFullBatch() || s.destination.domain == q.options.Domain ||
+		len(s.sections) > 0 && s.sections[0].getSequence() <= q.windows[s.kind].flushedThrough {
 		return now
 	}
 	if s.sendAt.IsZero() {
@@ -137,6 +137,12 @@ func (q *Queue) endAttempt(s *stream, hasFailed bool, now time.Time) {
 		s.resumeAt = now.Add(clock.Backoff{Initial: time.Second, Max: limit}.Delay(s.failureCount))
 		s.needsProbe = true
 		s.failureCount++
+	}
+	if d.wasReportedClosed && d.downAt.IsZero() && !d.hasBacklog(now) {
+		d.wasReportedClosed = false
+		for _, notify := range q.watchers.forRecoveries {
+			go notify(d.domain)
+		}
 	}
 	if s.isStrangerAttempt {
 		q.strangerAttemptCount--

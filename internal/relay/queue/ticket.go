@@ -3,6 +3,7 @@ package queue
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -74,7 +75,7 @@ type Terms struct {
 // Progress is the state of one message. A recipient has it durably if their domain
 // is in none of Pending, Skipped and Lost, and they are not in Exceptions.
 type Progress struct {
-	// Pending domains have not confirmed the message yet.
+	// Pending domains have not confirmed the message yet. They are sorted.
 	Pending []string
 	// Skipped domains were not sent the message before its lease ended.
 	Skipped []string
@@ -87,6 +88,12 @@ type Progress struct {
 	Forwarded map[string]time.Time
 	// Exceptions has the deferred and the refused recipients.
 	Exceptions map[address.Address]envelope.Result
+}
+
+// IsPending reports whether domain is in Pending.
+func (p Progress) IsPending(domain string) bool {
+	_, found := slices.BinarySearch(p.Pending, domain)
+	return found
 }
 
 // IsSettled reports whether no domain is pending.

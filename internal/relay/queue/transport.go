@@ -41,8 +41,11 @@ const (
 	MaxBatchBytes        = 2 << 20
 )
 
-// ReasonDamaged defers a message whose data cannot be read.
-const ReasonDamaged = "4.3.0 the message is damaged on the sending relay"
+// The reasons of deferrals that no destination has answered.
+const (
+	ReasonDamaged    = "4.3.0 the message is damaged on the sending relay"
+	ReasonLeaseEnded = "4.4.7 the lease ended before the message was sent"
+)
 
 // streamLimits has the limits of each Stream.
 var streamLimits = [StreamCount]struct {
@@ -52,7 +55,7 @@ var streamLimits = [StreamCount]struct {
 	windowBytes, ownerBytes int64
 }{
 	StreamChat:   {64, 256 << 10, 16 << 20, 64 << 20},
-	StreamUpdate: {MaxBatchRecipients, MaxBatchBytes, 64 << 20, 64 << 20},
+	StreamUpdate: {MaxBatchRecipients, MaxBatchBytes, 256 << 20, 64 << 20},
 	StreamMedium: {16, MaxBatchBytes, 4 << 20, 128 << 20},
 	StreamLarge:  {1, 0, 4 << 20, 256 << 20},
 }
@@ -114,24 +117,27 @@ func PackRecipients(buffer []byte, message envelope.Envelope, indexes []int) []b
 	return buffer
 }
 
+// CutField removes a field that has its length in front, as in PackedRecipients.
+func CutField(packed *[]byte) (field []byte, isValid bool) {
+	length, width := binary.Uvarint(*packed)
+	if width <= 0 || length > uint64(len(*packed)-width) {
+		return nil, false
+	}
+	end := width + int(length)
+	field, *packed = (*packed)[width:end:end], (*packed)[end:]
+	return field, true
+}
+
 // Unpack returns the envelope with its recipients, who are in domain.
 func (m Message) Unpack(domain string) envelope.Envelope {
 	message, packed := m.Envelope, m.PackedRecipients
-	cutField := func() (field []byte) {
-		length, width := binary.Uvarint(packed)
-		if width <= 0 || length > uint64(len(packed)-width) {
-			return nil
-		}
-		end := width + int(length)
-		field, packed = packed[width:end:end], packed[end:]
-		return field
-	}
 	if message.Recipients = make([]address.Address, m.RecipientCount); m.IsSliced {
 		message.KeyPackets = make([][]byte, m.RecipientCount)
 	}
 	for index := range message.Recipients {
-		if message.Recipients[index] = address.Address(string(cutField()) + "@" + domain); m.IsSliced {
-			message.KeyPackets[index] = cutField()
+		local, _ := CutField(&packed)
+		if message.Recipients[index] = address.Address(string(local) + "@" + domain); m.IsSliced {
+			message.KeyPackets[index], _ = CutField(&packed)
 		}
 	}
 	return message

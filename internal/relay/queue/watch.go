@@ -10,9 +10,10 @@ import (
 
 // watchers has the callbacks of Queue.Watch, by owner.
 type watchers struct {
-	mutex     sync.Mutex
-	callbacks map[address.Address]map[*func()]bool
-	forAll    []func(address.Address, Ticket)
+	mutex         sync.Mutex
+	callbacks     map[address.Address]map[*func()]bool
+	forAll        []func(address.Address, Ticket)
+	forRecoveries []func(string)
 }
 
 // Watch calls notify, which must not block, when a tracked message of owner
@@ -44,6 +45,12 @@ func (q *Queue) WatchAll(notify func(owner address.Address, ticket Ticket)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.forAll = append(w.forAll, notify)
+}
+
+// WatchRecoveries calls notify when a domain is neither down nor has a backlog, after
+// GetDestination has reported either. Call it before Run.
+func (q *Queue) WatchRecoveries(notify func(domain string)) {
+	q.watchers.forRecoveries = append(q.watchers.forRecoveries, notify)
 }
 
 // notifyEntries reports a change of those entries that are tracked.

@@ -44,7 +44,8 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 		return s.lookUp(ctx, owner, operations)
 	}
 	refund := s.chargeWrites(ctx, owner, operations)
-	results := s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt))
+	usesSlots := writtenBytes > 0 && s.accountLoad.addRequest(time.Now(), owner.String(), s.slots.interval)
+	results := s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt), usesSlots)
 	refund(results)
 	return results, nil
 }
@@ -52,7 +53,7 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 // ExchangeBatch is Exchange for any number of the relay's own operations, which must be
 // independent of each other. Those for one relay share requests and commits.
 func (s *Service) ExchangeBatch(ctx context.Context, operations []api.RecordOperation) []api.RecordResult {
-	return s.runRequests(ctx, operations, splitOperations(operations, peer.MaxSmallBytes))
+	return s.runRequests(ctx, operations, splitOperations(operations, peer.MaxSmallBytes), false)
 }
 
 // splitOperations returns the indexes of the operations of each request. A request
@@ -81,26 +82,42 @@ func estimateEncodedBytes(operation api.RecordOperation) int {
 	return fieldBytes + len(operation.Relay) + base64.StdEncoding.EncodedLen(len(operation.Write.Ciphertext))
 }
 
-// runRequests sends the requests of splitOperations in parallel.
-func (s *Service) runRequests(ctx context.Context, operations []api.RecordOperation, requests [][]int) []api.RecordResult {
+// runRequests sends the requests of splitOperations in parallel. With usesSlots, those for
+// other relays join the batches for their slots.
+func (s *Service) runRequests(ctx context.Context, operations []api.RecordOperation, requests [][]int, usesSlots bool) []api.RecordResult {
 	results := make([]api.RecordResult, len(operations))
-	var group sync.WaitGroup
+	var calls, waits []func()
 	for _, indexes := range requests {
-		group.Go(func() {
-			stack.Grow()
-			part := make([]api.RecordOperation, len(indexes))
-			for partIndex, index := range indexes {
-				part[partIndex] = operations[index]
-			}
-			partResults, err := s.applyOnRelay(ctx, part[0].Relay, part)
+		domain, part := operations[indexes[0]].Relay, make([]api.RecordOperation, len(indexes))
+		for partIndex, index := range indexes {
+			part[partIndex] = operations[index]
+		}
+		setResults := func(partResults []api.RecordResult, err error) {
 			for partIndex, index := range indexes {
 				if err != nil {
-					results[index].Error = describeFailure(part[0].Relay, err)
+					results[index].Error = describeFailure(domain, err)
 				} else {
 					results[index] = partResults[partIndex]
 				}
 			}
-		})
+		}
+		if usesSlots && domain != s.options.Domain {
+			waitForResults := s.batcher.add(domain, part, s.slots.computeSendDelay(time.Now(), domain), s.applyOnRelay)
+			waits = append(waits, func() { setResults(waitForResults(ctx)) })
+		} else {
+			calls = append(calls, func() { setResults(s.applyOnRelay(ctx, domain, part)) })
+		}
+	}
+	var group sync.WaitGroup
+	for index, call := range calls {
+		if index < len(calls)-1 {
+			group.Go(call)
+		} else {
+			call()
+		}
+	}
+	for _, wait := range waits {
+		wait()
 	}
 	group.Wait()
 	return results
@@ -116,7 +133,7 @@ func describeFailure(domain string, err error) *api.Error {
 }
 
 func (s *Service) applyOnRelay(ctx context.Context, domain string, operations []api.RecordOperation) ([]api.RecordResult, error) {
-	if domain == s.options.Domain {
+	if stack.Grow(); domain == s.options.Domain {
 		return s.Apply(ctx, domain, operations)
 	}
 	if s.shouldWait(domain) {

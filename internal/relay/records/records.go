@@ -36,8 +36,6 @@ const (
 	// Lifetime is how long a record is kept after its last write.
 	Lifetime = 1096 * 24 * time.Hour
 
-	commitInterval = 200 * time.Millisecond
-
 	// overheadBytes is charged for each record on top of its ciphertext.
 	overheadBytes = 256
 	// An account can look up 5,000 contacts on four relays three times an hour,
@@ -48,7 +46,7 @@ const (
 
 var (
 	operationCount      = counter.New("record_operations", "Reads and writes of this relay's records.")
-	signatureCheckCount = counter.New("record_signature_checks", "Signatures of written records that were verified.")
+	signatureCheckCount = counter.New("record_signature_checks", "Signatures of records that were verified.")
 )
 
 // Options are the dependencies and settings of a Service. All are required.
@@ -69,14 +67,19 @@ type Options struct {
 
 // Service is the record store of one relay. It is safe for concurrent use.
 type Service struct {
-	mixer             mixer
-	options           Options
-	timers            *schedule.Schedule
-	accountOperations *ratelimit.Limiter[address.Address]
-	accountBytes      *ratelimit.Limiter[address.Address]
-	voucherBytes      *ratelimit.Limiter[string]
-	accountGrowth     *ratelimit.Limiter[address.Address]
-	clientGrowth      *ratelimit.Limiter[string]
+	mixer      mixer
+	signatures signatureCache
+	batcher    batcher
+	slots      slots
+	// accountLoad counts the writes of accounts, and voucherLoad those to this store.
+	accountLoad, voucherLoad loadMeter
+	options                  Options
+	timers                   *schedule.Schedule
+	accountOperations        *ratelimit.Limiter[address.Address]
+	accountBytes             *ratelimit.Limiter[address.Address]
+	voucherBytes             *ratelimit.Limiter[string]
+	accountGrowth            *ratelimit.Limiter[address.Address]
+	clientGrowth             *ratelimit.Limiter[string]
 	// directory is nil until OpenDirectory.
 	directory *Directory
 
@@ -86,14 +89,13 @@ type Service struct {
 	silentUntil map[string]time.Time
 	// jsonUntil has the relays of releases that lack the binary encoding.
 	jsonUntil map[string]time.Time
-	// commitAt is the deadline of the latest write, in real time.
-	commitAt time.Time
 }
 
 // New returns the record store in options.Store.
 func New(options Options) *Service {
 	s := &Service{
 		options:           options,
+		slots:             slots{max(options.Clock.ToRealDuration(slotInterval), 1)},
 		accountOperations: ratelimit.New[address.Address](options.Clock, accountOperationsPerHour, time.Hour),
 		accountBytes:      ratelimit.New[address.Address](options.Clock, accountBytesPerDay, 24*time.Hour),
 		voucherBytes:      ratelimit.New[string](options.Clock, int(options.VoucherQuotaBytes), time.Hour),
@@ -126,14 +128,12 @@ type row struct {
 	// voucher is charged for the record. It is the one of the last write.
 	voucher   string
 	writtenAt time.Time
+	// isVerified is false for the first record under a key; see signature.go.
+	isVerified bool
 }
 
-func (r row) getRecord() *record.Record {
-	if r.Sequence == 0 {
-		return nil
-	}
-	return &r.Record
-}
+// The version of a row says whether its signature was verified.
+const verifiedRowVersion, unverifiedRowVersion = 1, 2
 
 func countChargedBytes(stored record.Record) int { return len(stored.Ciphertext) + overheadBytes }
 
@@ -146,10 +146,11 @@ func loadRow(reader store.Reader, key record.Key) (row, error) {
 	if err != nil || !found {
 		return row{}, err
 	}
-	decoder := store.NewDecoder(value, 1)
+	version := store.SelectVersion(value, verifiedRowVersion, unverifiedRowVersion)
+	decoder := store.NewDecoder(value, version)
 	stored := row{
-		Record:  record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadBytes(), Signature: decoder.ReadBytes()},
-		voucher: decoder.ReadString(), writtenAt: decoder.ReadTime(),
+		Record:  record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadSharedBytes(), Signature: decoder.ReadSharedBytes()},
+		voucher: decoder.ReadString(), writtenAt: decoder.ReadTime(), isVerified: version == verifiedRowVersion,
 	}
 	return stored, decoder.Finish()
 }
@@ -161,7 +162,7 @@ func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, erro
 		stored, err = loadRow(reader, key)
 		return err
 	})
-	return stored.getRecord(), err
+	return s.getValidRecord(key, stored), err
 }
 
 // Apply runs validated operations on this relay's store, in order and in one
@@ -183,8 +184,10 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 			stored, err := loadRow(reader, operation.Key)
 			if err == nil && operation.Write != nil {
 				results[index], err = s.writeRecord(tx, voucher, operation, stored)
+			} else if stored.Sequence > operation.KnownSequence {
+				results[index].Record = s.getValidRecord(operation.Key, stored)
 			} else {
-				results[index].Record = stored.getRecord()
+				results[index].Unchanged = stored.Sequence != 0 && stored.Sequence == operation.KnownSequence
 			}
 			if err != nil {
 				return err
@@ -195,23 +198,17 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	if !hasWrites {
 		return results, s.options.Store.View(ctx, func(reader store.Reader) error { return applyOperations(reader, nil) })
 	}
-	err := s.options.Store.UpdateWithin(ctx, s.computeCommitDelay(), func(tx *store.Tx) error { return applyOperations(tx, tx) })
+	err := s.options.Store.UpdateWithin(ctx, s.computeCommitDelay(voucher), func(tx *store.Tx) error { return applyOperations(tx, tx) })
 	crashpoint.Reach("relay.records.after-write")
 	return results, err
 }
 
-// computeCommitDelay lets records cause at most one fsync per commitInterval. A quiet
-// relay commits at once.
-func (s *Service) computeCommitDelay() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now, interval := time.Now(), time.Duration(float64(commitInterval)/s.options.Clock.Scale())
-	if !now.Before(s.commitAt) {
-		if s.commitAt = s.commitAt.Add(interval); s.commitAt.Before(now) {
-			s.commitAt = now
-		}
+// computeCommitDelay returns 0 unless several vouchers keep the store busy.
+func (s *Service) computeCommitDelay(voucher string) time.Duration {
+	if now := time.Now(); s.voucherLoad.addRequest(now, voucher, s.slots.interval) {
+		return s.slots.computeCommitDelay(now, s.options.Domain)
 	}
-	return s.commitAt.Sub(now)
+	return 0
 }
 
 // checkOperation does the checks that need no transaction.
@@ -224,18 +221,30 @@ func (s *Service) checkOperation(voucher string, operation api.RecordOperation) 
 	case voucher != s.options.Domain && !s.voucherBytes.Allow(address.GetRegisteredDomain(voucher), countChargedBytes(*operation.Write)):
 		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", voucher, s.options.VoucherQuotaBytes)
 	}
-	signatureCheckCount.Add(1)
-	if err := operation.Write.Verify(operation.Key); err != nil {
-		return api.Errorf(api.CodeInvalidRequest, "%v", err)
-	}
 	return nil
 }
 
+// isSuccessor reports whether the write of operation may replace a record with storedSequence.
+func isSuccessor(operation api.RecordOperation, storedSequence uint64) bool {
+	return operation.Write.Sequence > storedSequence && (operation.IfSequence == nil || *operation.IfSequence == storedSequence)
+}
+
 func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row) (api.RecordResult, error) {
-	written, now := *operation.Write, s.options.ExpiryClock.Now()
-	isExpected := operation.IfSequence == nil || *operation.IfSequence == stored.Sequence
-	if !written.Equal(stored.Record) && (!isExpected || written.Sequence <= stored.Sequence) {
-		return api.RecordResult{Record: stored.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", stored.Sequence)}, nil
+	written, now, isVerified := *operation.Write, s.options.ExpiryClock.Now(), false
+	switch {
+	case written.Equal(stored.Record):
+		isVerified = stored.isVerified
+	case !isSuccessor(operation, stored.Sequence):
+		if valid := s.getValidRecord(operation.Key, stored); valid != nil {
+			return api.RecordResult{Record: valid, Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", valid.Sequence)}, nil
+		} else if !isSuccessor(operation, 0) {
+			return api.RecordResult{Error: api.Errorf(api.CodeConflict, "the stored sequence is 0")}, nil
+		}
+	case stored.Sequence != 0:
+		if err := verifyRecord(operation.Key, written); err != nil {
+			return api.RecordResult{Error: api.Errorf(api.CodeInvalidRequest, "%v", err)}, nil
+		}
+		isVerified = true
 	}
 	isExempt := voucher == s.options.Domain
 	voucher = address.GetRegisteredDomain(voucher)
@@ -254,7 +263,11 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	if stored.Sequence == 0 {
 		s.timers.Add(tx, now.Add(Lifetime), operation.Key[:])
 	}
-	tx.Set(buildKey(operation.Key), store.NewEncoder(1).
+	version := byte(unverifiedRowVersion)
+	if isVerified {
+		version = verifiedRowVersion
+	}
+	tx.Set(buildKey(operation.Key), store.NewEncoder(version).Grow(countChargedBytes(written)).
 		PutUint(written.Sequence).PutBytes(written.Ciphertext).PutBytes(written.Signature).PutString(voucher).PutTime(now).Bytes())
 	tx.OnCommit(func() { s.notifyWatchers(operation.Key) })
 	var result api.RecordResult

@@ -3,6 +3,7 @@ package records_test
 import (
 	"cmp"
 	"encoding/json"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -81,6 +82,38 @@ func TestCompareAndSwapOnOwnAndOtherRelay(t *testing.T) {
 		f.requireResult(forged, api.CodeInvalidRequest, 0)
 		f.requireResult(read, "", 9)
 	}
+}
+
+func TestForgedFirstRecordCountsAsAbsent(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	buildForgery := func(sequence uint64) api.RecordOperation {
+		forged := f.buildWrite(recordRelay, sequence, nil)
+		forged.Write.Signature[0] ^= 1
+		return forged
+	}
+	for index, ifSequence := range []*uint64{nil, new(uint64(0))} {
+		for _, forgedSequence := range []uint64{1, 5, math.MaxUint64} {
+			f.signer = record.NewSigner([32]byte{byte(index), byte(forgedSequence)})
+			read := api.RecordOperation{Relay: recordRelay, Key: f.signer.Key()}
+			f.requireResult(buildForgery(forgedSequence), "", 0)
+			f.requireResult(read, "", 0)
+			if stored, err := f.API().GetRecord(t.Context(), recordRelay, read.Key); stored != nil || err != nil {
+				t.Fatalf("GetRecord returned %v, %v; expected no record", stored, err)
+			}
+			f.requireResult(f.buildWrite(recordRelay, 5, new(uint64(4))), api.CodeConflict, 0)
+			f.requireResult(f.buildWrite(recordRelay, 5, ifSequence), "", 0)
+			f.requireResult(buildForgery(6), api.CodeInvalidRequest, 0)
+			f.requireResult(buildForgery(5), api.CodeConflict, 5)
+			f.requireResult(read, "", 5)
+		}
+	}
+}
+
+func TestReadOmitsKnownRecord(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	f.requireResult(f.buildWrite(recordRelay, 5, nil), "", 0)
+	f.requireResult(api.RecordOperation{Relay: recordRelay, Key: f.signer.Key(), KnownSequence: 5}, "", 0)
+	f.requireResult(api.RecordOperation{Relay: recordRelay, Key: f.signer.Key(), KnownSequence: 4}, "", 5)
 }
 
 func TestExactlyOneConcurrentSwapSucceeds(t *testing.T) {
@@ -175,5 +208,25 @@ func TestInfoSuggestsOtherRelays(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
 	if info, err := f.API().GetInfo(t.Context(), ownRelay); err != nil || !slices.Equal(info.RecordRelays, []string{recordRelay}) {
 		t.Fatalf("record relays are %v, %v; expected %s", info.RecordRelays, err, recordRelay)
+	}
+}
+
+func TestReadWithKnownSequenceDistinguishesUnchangedFromLost(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	read := func(knownSequence uint64) api.RecordResult {
+		results, err := f.API().ExchangeRecords(t.Context(), f.login, []api.RecordOperation{{Relay: recordRelay, Key: f.signer.Key(), KnownSequence: knownSequence}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return results[0]
+	}
+	if result := read(5); result != (api.RecordResult{}) {
+		t.Fatalf("result for an absent record is %+v, expected the zero value", result)
+	}
+	f.requireResult(f.buildWrite(recordRelay, 5, nil), "", 0)
+	for _, knownSequence := range []uint64{4, 5, 6} {
+		if result := read(knownSequence); result.Unchanged != (knownSequence == 5) || (result.Record != nil) != (knownSequence == 4) {
+			t.Errorf("result for stored sequence 5 and known sequence %d is %+v", knownSequence, result)
+		}
 	}
 }

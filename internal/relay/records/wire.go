@@ -19,6 +19,8 @@ const (
 	flagMustNotGrow
 	flagNewAccount
 	flagError
+	flagKnownSequence
+	flagUnchanged
 )
 
 func selectFlag(isSet bool, flag uint64) uint64 {
@@ -47,10 +49,14 @@ func encodeOperations(operations []api.RecordOperation) []byte {
 	encoder := store.NewEncoder(binaryVersion).PutUint(uint64(len(operations)))
 	for _, operation := range operations {
 		encoder.PutUint(selectFlag(operation.Write != nil, flagRecord) | selectFlag(operation.IfSequence != nil, flagIfSequence) |
-			selectFlag(operation.MustNotGrow, flagMustNotGrow) | selectFlag(operation.IsFromNewAccount, flagNewAccount))
+			selectFlag(operation.MustNotGrow, flagMustNotGrow) | selectFlag(operation.IsFromNewAccount, flagNewAccount) |
+			selectFlag(operation.KnownSequence != 0, flagKnownSequence))
 		putRecord(encoder.PutBytes(operation.Key[:]), operation.Write)
 		if operation.IfSequence != nil {
 			encoder.PutUint(*operation.IfSequence)
+		}
+		if operation.KnownSequence != 0 {
+			encoder.PutUint(operation.KnownSequence)
 		}
 	}
 	return encoder.Bytes()
@@ -75,6 +81,9 @@ func decodeOperations(body []byte, relay string) ([]api.RecordOperation, error) 
 		if flags&flagIfSequence != 0 {
 			operations[index].IfSequence = new(decoder.ReadUint())
 		}
+		if flags&flagKnownSequence != 0 {
+			operations[index].KnownSequence = decoder.ReadUint()
+		}
 	}
 	return operations, decoder.Finish()
 }
@@ -82,7 +91,8 @@ func decodeOperations(body []byte, relay string) ([]api.RecordOperation, error) 
 func encodeResults(results []api.RecordResult) []byte {
 	encoder := store.NewEncoder(binaryVersion).PutUint(uint64(len(results)))
 	for _, result := range results {
-		encoder.PutUint(selectFlag(result.Record != nil, flagRecord) | selectFlag(result.Error != nil, flagError)).PutUint(uint64(result.ReplacedBytes))
+		encoder.PutUint(selectFlag(result.Record != nil, flagRecord) | selectFlag(result.Error != nil, flagError) | selectFlag(result.Unchanged, flagUnchanged))
+		encoder.PutUint(uint64(result.ReplacedBytes))
 		if putRecord(encoder, result.Record); result.Error != nil {
 			encoder.PutString(string(result.Error.Code)).PutString(result.Error.Message)
 		}
@@ -95,7 +105,7 @@ func decodeResults(body []byte) ([]api.RecordResult, error) {
 	results := make([]api.RecordResult, min(decoder.ReadCount(), api.MaxRecordOperations))
 	for index := range results {
 		flags, replacedBytes := decoder.ReadUint(), min(decoder.ReadUint(), record.MaxCiphertextSize+overheadBytes)
-		if results[index] = (api.RecordResult{ReplacedBytes: int(replacedBytes), Record: readRecord(decoder, flags)}); flags&flagError != 0 {
+		if results[index] = (api.RecordResult{ReplacedBytes: int(replacedBytes), Record: readRecord(decoder, flags), Unchanged: flags&flagUnchanged != 0}); flags&flagError != 0 {
 			results[index].Error = &api.Error{Code: api.ErrorCode(decoder.ReadString()), Message: decoder.ReadString()}
 		}
 	}

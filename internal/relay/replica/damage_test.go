@@ -75,7 +75,11 @@ func (c *cluster) waitUntilIntact(confirmed map[store.BlobID][]byte) {
 // fillCluster gives each node tables, flushed segments and an unflushed log.
 func fillCluster(c *cluster) map[store.BlobID][]byte {
 	confirmed := map[store.BlobID][]byte{}
-	c.putBlobs(confirmed, 25, testSegmentBytes/4)
+	for range 25 {
+		// Without a batch of several entries, all nodes end their segments at the same blobs.
+		c.putBlobs(confirmed, 1, testSegmentBytes/4)
+		c.waitUntilRedundant()
+	}
 	c.waitUntilIntact(confirmed)
 	return confirmed
 }

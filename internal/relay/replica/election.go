@@ -29,6 +29,9 @@ func (l *loop) step(message *raftpb.Message) {
 		l.node.logger.Debug("Raft refused a message", "type", message.GetType(), "error", err)
 	}
 	after := l.raft.BasicStatus()
+	if after.GetCommit() > before.GetCommit() || message.GetType() == raftpb.MsgHeartbeatResp {
+		l.lastResponder = message.GetFrom()
+	}
 	if after.GetTerm() != before.GetTerm() {
 		l.ticksUntilCampaign = 0 // Another election is in progress.
 	}
@@ -40,6 +43,11 @@ func (l *loop) step(message *raftpb.Message) {
 	case mayCampaign && after.Lead == raft.None && message.GetType() == raftpb.MsgAppResp:
 		// A follower is in a later term, as after it has lost entries.
 		_ = l.raft.Campaign() // It returns no error for a voter.
+	case message.GetType() == raftpb.MsgPreVote && after.Lead == raft.None && l.ticksUntilCampaign > 0 && !l.abstains() &&
+		after.RaftState == raft.StateFollower && (entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(l.log.getLastID()):
+		// The node whose turn came first cannot win.
+		l.ticksUntilCampaign = 0
+		_ = l.raft.Campaign()
 	}
 }
 

@@ -57,6 +57,12 @@ func TestFollowerCampaignsEarlyOnlyWithEvidence(t *testing.T) {
 		"peer connects while there is none": {RoleLeader, func(l *loop, leader uint64) error {
 			return errors.Join(l.raft.ForgetLeader(), l.recordPeerLog(leader, l.peerLogs[leader]))
 		}, raft.StatePreCandidate},
+		"candidate has a shorter log": {RoleLeader, func(l *loop, leader uint64) error {
+			err := l.raft.ForgetLeader()
+			l.ticksUntilCampaign = 2 * electionTicks
+			l.step(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &leader, To: &l.node.id, Term: new(l.raft.BasicStatus().GetTerm() + 1), LogTerm: &l.floor.last.Term, Index: &l.floor.last.Index})
+			return err
+		}, raft.StatePreCandidate},
 		"peer connects before an election": {RoleLeader, func(l *loop, leader uint64) error {
 			err := l.recordPeerLog(leader, l.peerLogs[leader])
 			l.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &leader, To: &l.node.id, Term: new(l.raft.BasicStatus().GetTerm() + 1)})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -28,6 +29,9 @@ const (
 	forwardBufferBytes = 8 << 10
 	// leaderWaitTimeouts is how many election timeouts a connection waits for a leader.
 	leaderWaitTimeouts = 3
+	// A ClientHello follows the connection at once. Until it does, the leader's limits do not apply.
+	clientHelloTimeout = 250 * time.Millisecond
+	clientHelloBytes   = 2 << 10
 )
 
 // tunnelHeader asks for a tunnel, whose streams have the headers of their users.
@@ -66,7 +70,7 @@ func (r *Router) Route(service network.Service, connection net.Conn) {
 		ctx, cancel := context.WithTimeout(n.ctx, leaderWaitTimeouts*n.getElectionTimeout())
 		defer cancel()
 		header := encodeForwardHeader(service, connection.RemoteAddr())
-		for {
+		for isInspected := service != network.HTTPS; ; isInspected = true {
 			state, err := n.waitForState(ctx, func(state *publishedState) bool { return state.Leader != 0 })
 			if err != nil {
 				connection.Close()
@@ -75,6 +79,13 @@ func (r *Router) Route(service network.Service, connection net.Conn) {
 			if state.Leader == n.id {
 				n.options.Serve(service, connection)
 				return
+			}
+			if !isInspected {
+				var requiresLeader bool
+				if connection, requiresLeader = inspectClientHello(connection); requiresLeader {
+					connection.Close()
+					return
+				}
 			}
 			if shared := r.getTunnel(state); shared != nil {
 				if shared.Forward(header, connection) {
@@ -87,6 +98,33 @@ func (r *Router) Route(service network.Service, connection net.Conn) {
 			sleep(state.leaderContext, n.options.TickInterval)
 		}
 	}()
+}
+
+// inspectClientHello reports whether the first bytes of connection offer network.LeaderProtocol.
+// It returns a connection that still has them. A miss only means that it is forwarded.
+func inspectClientHello(connection net.Conn) (_ net.Conn, requiresLeader bool) {
+	start := make([]byte, clientHelloBytes)
+	count, _ := (&timeoutConn{Conn: connection, readTimeout: clientHelloTimeout}).Read(start) // The next read repeats any other error.
+	_ = connection.SetReadDeadline(time.Time{})
+	offer := append([]byte{byte(len(network.LeaderProtocol))}, network.LeaderProtocol...)
+	return &replayConn{connection, start[:count]}, bytes.Contains(start[:count], offer)
+}
+
+// replayConn yields start before the connection's further input.
+type replayConn struct {
+	net.Conn
+	start []byte
+}
+
+func (c *replayConn) Read(buffer []byte) (int, error) {
+	if len(c.start) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	count := copy(buffer, c.start)
+	if c.start = c.start[count:]; len(c.start) == 0 {
+		c.start = nil
+	}
+	return count, nil
 }
 
 // getTunnel returns nil if the leader has not accepted one. Callers that waited

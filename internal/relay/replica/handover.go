@@ -105,6 +105,7 @@ func (l *loop) transferLeadership() error {
 		successor = l.selectSuccessor(func(*Report, tracker.Progress) bool { return true })
 	}
 	if successor != raft.None {
+		l.stopBatching()
 		l.raft.TransferLeader(successor)
 	}
 	return nil
@@ -125,6 +126,7 @@ func (l *loop) tickLeadership() {
 		})
 		if successor != raft.None {
 			l.node.logger.Warn("handing the leadership over", "reason", l.unfit, "successor", successor)
+			l.stopBatching()
 			l.raft.TransferLeader(successor)
 		}
 	}

@@ -31,6 +31,7 @@ type leadership struct {
 	// database is nil until the services have started.
 	database *store.Store
 	speed    commitSpeed
+	batch    appendBatch
 	// pendingWrites are finished, in order, as their entries are applied.
 	pendingWrites []pendingWrite
 	// pendingReads wait for the heartbeat round with number readRound.
@@ -65,7 +66,7 @@ const (
 
 func newLeadership(ctx context.Context, term uint64) *leadership {
 	l := &leadership{term: term, proposals: make(chan proposal), reads: make(chan chan<- struct{}, maxReadsPerRound)}
-	l.readTimer = time.NewTimer(0)
+	l.readTimer, l.batch.hedgeTimer = time.NewTimer(0), time.NewTimer(0)
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
 }

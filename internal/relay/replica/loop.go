@@ -51,6 +51,8 @@ type loop struct {
 	silentTicks int
 	// ticksUntilCampaign is 0 unless an early campaign is scheduled.
 	ticksUntilCampaign int
+	// lastResponder is the peer that last committed an entry or answered a heartbeat.
+	lastResponder uint64
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
 	fitness
@@ -100,8 +102,9 @@ func (l *loop) run() (err error) {
 	for err == nil {
 		var proposals <-chan proposal
 		var reads <-chan chan<- struct{}
-		var readsDue <-chan time.Time
+		var readsDue, hedgeDue <-chan time.Time
 		if current := l.leadership; current != nil {
+			hedgeDue = current.scheduleHedge(l.node.options.TickInterval)
 			switch proposals = current.proposals; {
 			case len(current.pendingReads) > 0:
 			case len(current.waitingReads) > 0:
@@ -120,7 +123,14 @@ func (l *loop) run() (err error) {
 		case <-ticker.C:
 			stallTimer.Reset(stallDelay)
 			l.node.tickCount.Add(1)
-			err = l.tick()
+			if err = l.tick(); err == nil {
+				err = l.processReady()
+			}
+			if l.leadership != nil {
+				l.tickBatch()
+			}
+		case <-hedgeDue:
+			l.stopBatching()
 		case next := <-proposals:
 			l.propose(next)
 		case first := <-reads:
@@ -268,6 +278,7 @@ func (l *loop) compactLog() error {
 	return l.log.compact(lastIndex, limit, firstSegment)
 }
 
+// propose keeps no reference to next.changes, because Raft copies them.
 func (l *loop) propose(next proposal) {
 	if err := l.raft.Propose(next.changes); err != nil {
 		// Raft drops proposals only while it hands the leadership over.
@@ -365,8 +376,8 @@ func (l *loop) sendMessages(ready *raft.Ready) {
 		remote := l.node.peers[message.GetTo()]
 		if message.GetType() == raftpb.MsgSnap {
 			l.node.startSnapshotTransfer(remote, message)
-		} else if isNotice := len(ready.CommittedEntries) > 0 && remote.isCommitNotice(message); !isNotice && !remote.offer(message) {
-			l.raft.ReportUnreachable(remote.id)
+		} else if len(ready.CommittedEntries) == 0 || !remote.isCommitNotice(message) {
+			l.sendMessage(remote, message)
 		}
 	}
 }
@@ -376,6 +387,7 @@ func (l *loop) finishReads(states []raft.ReadState) {
 		if current := l.leadership; current != nil && slices.Equal(state.RequestCtx, current.encodeReadRound()) {
 			closeAll(current.pendingReads)
 			current.pendingReads = nil
+			l.finishRound()
 		}
 	}
 }
@@ -408,6 +420,7 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 		close(current.pendingWrites[0].applied)
 		closeAll(current.pendingWrites[0].reads)
 		current.pendingWrites = current.pendingWrites[1:]
+		l.finishRound()
 	}
 	return nil
 }

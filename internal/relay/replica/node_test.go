@@ -252,6 +252,28 @@ func TestFollowerForwardsConnectionWithUserAddress(t *testing.T) {
 	})
 }
 
+func TestFollowerClosesAConnectionThatRequiresTheLeader(t *testing.T) {
+	c := startCluster(t, func(c *cluster) {
+		c.serve = func(_ uint64, _ network.Service, connection net.Conn) {
+			defer connection.Close()
+			_, _ = io.CopyN(connection, connection, 20) // The user notices a failure.
+		}
+	})
+	c.waitUntil("only the follower declines, and only the offer", func() bool {
+		leader, follower, _ := c.waitUntilRedundant()
+		isEchoed := func(node uint64, protocol string) bool {
+			user, accepted := net.Pipe()
+			defer user.Close()
+			c.getNode(node).NewRouter().Route(network.HTTPS, accepted)
+			hello := fmt.Sprintf("%-20s", fmt.Sprintf("%c%s", len(protocol), protocol))
+			fmt.Fprint(user, hello)
+			reply, _ := io.ReadAll(user)
+			return string(reply) == hello
+		}
+		return isEchoed(leader, network.LeaderProtocol) && isEchoed(follower, "http/1.1") && !isEchoed(follower, network.LeaderProtocol)
+	})
+}
+
 func TestDetachKeepsEntriesThatWereNotApplied(t *testing.T) {
 	c := startCluster(t, nil)
 	c.put("key", "value")

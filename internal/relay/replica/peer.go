@@ -19,7 +19,7 @@ import (
 const (
 	sendQueueCapacity = 1024
 	// A node repeats its report after idleReportInterval, which is well below
-	// peerTimeout, and sends its progress after reportInterval.
+	// peerTimeout, and sends a change after reportInterval.
 	reportInterval, idleReportInterval = 250 * time.Millisecond, time.Second
 )
 
@@ -40,7 +40,7 @@ type peer struct {
 	id uint64
 	// sendQueue holds appends, and controlQueue all other messages.
 	sendQueue, controlQueue chan *raftpb.Message
-	// lastAppend is the latest message in sendQueue. It belongs to the Raft loop.
+	// lastAppend is the latest in sendQueue or in an appendBatch. It belongs to the Raft loop.
 	lastAppend   appendRange
 	latestStream atomic.Pointer[inboundStream]
 	// isLegacy is set while the outbound stream leads to the previous release.
@@ -63,11 +63,25 @@ type appendRange struct {
 	entryCount  int
 }
 
+func identifyAppend(message *raftpb.Message) appendRange {
+	return appendRange{message.GetTerm(), message.GetIndex(), len(message.GetEntries())}
+}
+
+// continuesAppends reports whether message is an append that starts where lastAppend ends.
+func (p *peer) continuesAppends(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && message.GetTerm() == p.lastAppend.term && message.GetIndex() == p.lastAppend.index+uint64(p.lastAppend.entryCount)
+}
+
+// isQueuedRepeat reports whether a slow link still holds the same append. Each answer to
+// a heartbeat repeats a probe.
+func (p *peer) isQueuedRepeat(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && identifyAppend(message) == p.lastAppend && len(p.sendQueue) > 0
+}
+
 // isCommitNotice reports whether message, which a new commit index has caused, tells
 // the peer nothing else. Nobody waits for that, and the next append or heartbeat has it.
 func (p *peer) isCommitNotice(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
-		message.GetTerm() == p.lastAppend.term && message.GetIndex() == p.lastAppend.index+uint64(p.lastAppend.entryCount)
+	return len(message.GetEntries()) == 0 && p.continuesAppends(message)
 }
 
 // offer queues message, unless it cannot be sent soon. Raft repeats what is lost.
@@ -77,12 +91,7 @@ func (p *peer) offer(message *raftpb.Message) bool {
 	}
 	queue := p.controlQueue
 	if message.GetType() == raftpb.MsgApp {
-		// Each answer to a heartbeat repeats a probe that a slow link still holds.
-		next := appendRange{message.GetTerm(), message.GetIndex(), len(message.GetEntries())}
-		if next == p.lastAppend && len(p.sendQueue) > 0 {
-			return true
-		}
-		queue, p.lastAppend = p.sendQueue, next
+		queue, p.lastAppend = p.sendQueue, identifyAppend(message)
 	}
 	select {
 	case queue <- message:
@@ -342,7 +351,7 @@ func (n *Node) sendReports(ctx context.Context, stream *channel) error {
 		select {
 		case <-state.superseded:
 			sleep(state.leaderContext, min(reportInterval, 3*n.options.TickInterval))
-		case <-time.After(idleReportInterval):
+		case <-time.After(min(idleReportInterval, n.getElectionTimeout())):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -41,6 +41,12 @@ type Report struct {
 	Damage string `json:"damage,omitempty"`
 }
 
+// roundProgress returns r without the detail that is not worth waking a peer for.
+func (r Report) roundProgress() Report {
+	r.AppliedIndex, r.LogBytes = r.AppliedIndex/(maxRedundantLagEntries/4), 0
+	return r
+}
+
 // NodeStatus describes one node.
 type NodeStatus struct {
 	Node uint64 `json:"node"`
@@ -93,7 +99,7 @@ type publishedState struct {
 	// leaderContext ends when Leader changes.
 	leaderContext context.Context
 	cancelLeader  context.CancelFunc
-	// superseded is closed when there is a later state.
+	// superseded is closed when a later state differs in more than a little progress.
 	superseded chan struct{}
 }
 
@@ -104,7 +110,12 @@ func (n *Node) publishState(report Report) {
 	if previous != nil && previous.Report == report {
 		return
 	}
-	next := &publishedState{Report: report, superseded: make(chan struct{})}
+	next := &publishedState{Report: report}
+	if previous != nil && previous.roundProgress() == report.roundProgress() {
+		next.superseded = previous.superseded
+	} else {
+		next.superseded = make(chan struct{})
+	}
 	if previous != nil && previous.Leader == report.Leader {
 		next.leaderContext, next.cancelLeader = previous.leaderContext, previous.cancelLeader
 	} else {
@@ -113,7 +124,7 @@ func (n *Node) publishState(report Report) {
 			defer previous.cancelLeader()
 		}
 	}
-	if n.state.Store(next); previous != nil {
+	if n.state.Store(next); previous != nil && previous.superseded != next.superseded {
 		close(previous.superseded)
 	}
 	if previous == nil || previous.Role != report.Role || previous.Leader != report.Leader {

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -47,6 +49,7 @@ const (
 	maxFrameBytes         = 1 << 30
 	maxRetainedFrameBytes = 2 << 20
 	bufferBytes           = 64 << 10
+	socketBufferBytes     = 240 << 10
 )
 
 // dialPeer opens a connection of the given kind to node id.
@@ -76,8 +79,65 @@ type channel struct {
 
 func newChannel(connection net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *channel {
 	socket := &timeoutConn{Conn: network.UseRawSystemCalls(connection), readTimeout: peerTimeout, writeTimeout: peerTimeout}
-	secured := secure(socket, config)
-	return &channel{reader: bufio.NewReaderSize(secured, bufferBytes), writer: bufio.NewWriterSize(secured, bufferBytes), socket: socket}
+	batched := &batchingConn{Conn: socket, reader: bufio.NewReaderSize(socket, socketBufferBytes)}
+	secured := secure(batched, config)
+	return &channel{reader: bufio.NewReaderSize(secured, bufferBytes), writer: bufio.NewWriterSize(batchWriter{secured, batched}, bufferBytes), socket: socket}
+}
+
+// batchingConn lies below TLS, which would make a system call for each record of 16 KiB.
+type batchingConn struct {
+	net.Conn
+	reader *bufio.Reader
+
+	mutex sync.Mutex
+	// isBatching makes Write append to batch.
+	isBatching bool
+	batch      []byte
+}
+
+func (c *batchingConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (c *batchingConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	if !c.isBatching {
+		c.mutex.Unlock()
+		return c.Conn.Write(data)
+	}
+	defer c.mutex.Unlock()
+	c.batch = append(c.batch, data...)
+	return len(data), nil
+}
+
+// setBatching returns the batch so far, and starts the next.
+func (c *batchingConn) setBatching(isBatching bool) (batch []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	batch, c.batch, c.isBatching = c.batch, c.batch[:0], isBatching
+	return batch
+}
+
+// batchWriter sends the records of up to socketBufferBytes with one write.
+type batchWriter struct {
+	secured *tls.Conn
+	socket  *batchingConn
+}
+
+func (w batchWriter) Write(data []byte) (writtenCount int, err error) {
+	if err := w.secured.Handshake(); err != nil {
+		return 0, err
+	}
+	for part := range slices.Chunk(data, socketBufferBytes) {
+		w.socket.setBatching(true)
+		_, err := w.secured.Write(part)
+		if batch := w.socket.setBatching(false); err == nil {
+			_, err = w.socket.Conn.Write(batch)
+		}
+		if err != nil {
+			return writtenCount, err
+		}
+		writtenCount += len(part)
+	}
+	return writtenCount, nil
 }
 
 // sendJSON writes value as one line.
@@ -126,7 +186,7 @@ func (c *channel) receiveMessage() (*raftpb.Message, error) {
 	return message, proto.Unmarshal(frame, message)
 }
 
-// timeoutConn limits each single read and write. A timeout of 0 means none.
+// timeoutConn limits the time for which a read or a write makes no progress. A timeout of 0 means none.
 type timeoutConn struct {
 	net.Conn
 	readTimeout, writeTimeout time.Duration
@@ -146,11 +206,16 @@ func (c *timeoutConn) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func (c *timeoutConn) Write(buffer []byte) (int, error) {
-	if err := c.SetWriteDeadline(computeDeadline(c.writeTimeout)); err != nil {
-		return 0, err
+func (c *timeoutConn) Write(buffer []byte) (writtenCount int, err error) {
+	for {
+		if err := c.SetWriteDeadline(computeDeadline(c.writeTimeout)); err != nil {
+			return writtenCount, err
+		}
+		count, err := c.Conn.Write(buffer[writtenCount:])
+		if writtenCount += count; count == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return writtenCount, err
+		}
 	}
-	return c.Conn.Write(buffer)
 }
 
 // closeWhenDone closes connection when ctx ends, or at once when the result is called.

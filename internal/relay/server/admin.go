@@ -39,7 +39,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 		writeAdminResponse(writer, status, err)
 	})
 	mux.HandleFunc("POST "+adminBackupPath, s.serveBackup)
-	handleCPUProfile(mux)
+	handleProfiles(mux)
 	s.addClusterRoutes(mux)
 	s.handleShutdown(mux)
 	s.handleSignUp(mux)

@@ -8,7 +8,7 @@ import (
 	"sync"
 )
 
-const adminCPUProfilePath = "/v1/cpu-profile"
+const adminCPUProfilePath, adminHeapProfilePath = "/v1/cpu-profile", "/v1/heap-profile"
 
 // StartCPUProfile starts to profile the relay process that runs in directory.
 func StartCPUProfile(ctx context.Context, directory string) error {
@@ -23,7 +23,20 @@ func StopCPUProfile(ctx context.Context, directory string) ([]byte, error) {
 	return profile, err
 }
 
-func handleCPUProfile(mux *http.ServeMux) {
+// GetHeapProfile returns the allocations of the relay process that runs in directory, and
+// the memory that was live at its last collection, in the format of `go tool pprof`.
+func GetHeapProfile(ctx context.Context, directory string) ([]byte, error) {
+	var profile []byte
+	err := callAdmin(ctx, directory, http.MethodGet, adminHeapProfilePath, &profile)
+	return profile, err
+}
+
+func handleProfiles(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+adminHeapProfilePath, func(writer http.ResponseWriter, _ *http.Request) {
+		var profile bytes.Buffer
+		err := pprof.WriteHeapProfile(&profile)
+		writeAdminResponse(writer, profile.Bytes(), err)
+	})
 	var mutex sync.Mutex
 	var profile bytes.Buffer
 	mux.HandleFunc("POST "+adminCPUProfilePath, func(writer http.ResponseWriter, _ *http.Request) {

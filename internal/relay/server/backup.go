@@ -200,6 +200,9 @@ func prepareRestoredStore(ctx context.Context, directory string) (totals mailbox
 	}
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: config.Domain})
 	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
+	if err := mailboxes.Load(ctx); err != nil {
+		return totals, err
+	}
 	err = database.View(ctx, func(reader store.Reader) (err error) {
 		totals, err = mailboxes.Verify(reader)
 		return err

@@ -130,7 +130,7 @@ func (l LimitsConfig) getAdmissionLimits() admission.Limits {
 // Write errors are ignored: the connection is closed next in any case.
 func buildRefusal(service network.Service, tlsConfig *tls.Config) admission.RefuseFunc {
 	return func(connection net.Conn, reason string) {
-		if service != network.SMTP && service != network.SubmissionSTARTTLS {
+		if service.HasImplicitTLS() {
 			connection = tls.Server(connection, tlsConfig)
 		}
 		switch service {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/pgpmime"
@@ -33,19 +34,24 @@ func flipStoredByte(t *testing.T, directory string, marker []byte) {
 	t.Fatalf("no file has %q", marker)
 }
 
-func TestDamagedBodiesBlockNeitherTheirMailboxNorItsDrain(t *testing.T) {
-	t.Parallel()
-	relays := relaytest.Start(t, 2, relaytest.Options{})
-	sender, owner, target := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(1)
+// submitDamagedMail stores a small and a large message on the first relay, and damages both.
+func submitDamagedMail(t *testing.T, relays *relaytest.Network, sender api.Credentials, recipient address.Address) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, size := range []int{1000, 600_000} {
 		payload := make([]byte, size)
 		_, _ = random.Read(payload) // It never fails.
 		payload = append(binary.BigEndian.AppendUint32([]byte{0xd2, 0xff}, uint32(size)), payload...)
 		raw := pgpmime.Envelope{From: sender.Address, MessageID: pgpmime.NewMessageID(), KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: payload}.Encode()
-		requireNoError(t, relays.SubmitMail(sender, raw, owner.Address))
+		requireNoError(t, relays.SubmitMail(sender, raw, recipient))
 		flipStoredByte(t, relays.Config(0).Directory, raw[len(raw)-400:][:16])
 	}
+}
+
+func TestDamagedBodiesBlockNeitherTheirMailboxNorItsDrain(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	sender, owner, target := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(1)
+	submitDamagedMail(t, relays, sender, owner.Address)
 	intact := relaytest.NewMail(t, sender.Address)
 	requireNoError(t, relays.SubmitMail(sender, intact, owner.Address))
 
@@ -63,4 +69,28 @@ func TestDamagedBodiesBlockNeitherTheirMailboxNorItsDrain(t *testing.T) {
 		relays.Clock().Jump(time.Second)
 		return len(relays.FetchMail(target)) == 1
 	})
+}
+
+func TestOneSyncFetchesTheMailBehindDamagedBodies(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	createDevice := func() *client.Client {
+		device, err := client.Create(t.Context(), filepath.Join(t.TempDir(), "profile"), relays.Domain(0), client.Options{Network: relays.Network()})
+		requireNoError(t, err)
+		t.Cleanup(func() { requireNoError(t, device.Close()) })
+		return device
+	}
+	sender, recipient := createDevice(), createDevice()
+	card, err := recipient.ExportContact()
+	requireNoError(t, err)
+	imported, err := sender.ImportContacts(bytes.NewReader(card))
+	requireNoError(t, err)
+	submitDamagedMail(t, relays, relays.CreateAccount(0), imported.Contacts[0].Addresses[0])
+	_, err = sender.Send(t.Context(), imported.Contacts[0].Fingerprint, "intact")
+	requireNoError(t, err)
+
+	requireNoError(t, recipient.Sync(t.Context()))
+	if messages, err := recipient.ListMessages(client.MessageQuery{}); err != nil || len(messages) != 1 || messages[0].Text != "intact" {
+		t.Fatalf("the device has %+v and the error %v, expected the intact message", messages, err)
+	}
 }

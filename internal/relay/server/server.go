@@ -47,7 +47,7 @@ type Options struct {
 
 func (o Options) applyDefaults(config Config) Options {
 	if o.Network == nil {
-		o.Network = network.Public(network.PublicOptions{AllowedPrivate: config.Outbound.PrivateNetworks})
+		o.Network = network.Public(network.PublicOptions{AllowedPrivate: config.Outbound.PrivateNetworks, OwnHost: config.Domain})
 	}
 	o.Clock = cmp.Or(o.Clock, o.Network.Clock())
 	o.Logger = slog.New(interruptionFilter{cmp.Or(o.Logger, slog.New(slog.DiscardHandler)).Handler()})
@@ -174,7 +174,7 @@ func (s *Server) bindSockets() error {
 		if s.sockets[service] != nil {
 			continue
 		}
-		socket, err := net.Listen("tcp", s.config.Listen.getAddress(service))
+		socket, err := listener.Listen(s.config.Listen.getAddress(service), service)
 		if err != nil {
 			return fmt.Errorf("listen.%s: %w", service, err)
 		}

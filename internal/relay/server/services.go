@@ -51,6 +51,7 @@ type services struct {
 
 	// routes are the API endpoints. Each service adds its own when it is built.
 	routes []httpd.Route
+	api    *httpd.Handler
 
 	cancel     context.CancelFunc
 	sockets    []net.Listener
@@ -169,6 +170,7 @@ func (set *services) stop() error {
 	for _, server := range set.servers {
 		errs = append(errs, server.Close())
 	}
+	set.api.CommitDeferredUpdates()
 	set.transport.Close()
 	set.peers.Close()
 	return errors.Join(errs...)

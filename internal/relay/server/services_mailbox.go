@@ -19,8 +19,9 @@ import (
 // bodyRepairTimeout is how long the other nodes get to repair a damaged message.
 const bodyRepairTimeout = 30 * time.Second
 
-// journalMemoryDivisor sets the share of the memory for slices that are not indexed yet.
-const journalMemoryDivisor = 24
+// mailboxMemoryDivisor sets the share of the memory for the mailboxes' headers and journal,
+// and drainMemoryDivisor that for the targets of drains.
+const mailboxMemoryDivisor, drainMemoryDivisor = 12, 48
 
 func (s *Server) buildMailboxServices(ctx context.Context, set *services) error {
 	set.accounts = account.New(account.Dependencies{
@@ -28,7 +29,7 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 	})
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
-		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate, JournalBytes: s.config.Limits.GetMemoryBytes() / journalMemoryDivisor,
+		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate, MemoryBytes: s.config.Limits.GetMemoryBytes() / mailboxMemoryDivisor,
 	}
 	if s.node.Load() != nil {
 		dependencies.RepairTimeout = bodyRepairTimeout
@@ -42,6 +43,7 @@ func (s *Server) buildDrainServices(set *services) {
 	set.drains = drain.New(drain.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: set.expiryClock, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitCopies, GetClosingDate: shutdown.GetClosingDate,
+		MemoryBytes: s.config.Limits.GetMemoryBytes() / drainMemoryDivisor,
 	})
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
 	set.shutdown = shutdown.New(shutdown.Options{

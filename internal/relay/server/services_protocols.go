@@ -33,17 +33,17 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 	}
 	submissionServer := smtpd.NewSubmission(smtpOptions)
 	set.routes = append(set.routes, httpd.MessagesAPI{Submit: submissionServer.SubmitMessage}.ListRoutes()...)
-	apiHandler := s.buildAPIHandler(set)
+	set.api = s.buildAPIHandler(set)
 	imapDependencies := imapd.Dependencies{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
 		MaxMessageBytes: limits.MessageBytes, QuotaBytes: limits.ChatQuotaBytes, ServerMetadata: s.buildServerMetadata(),
-		ServeAPI: apiHandler.ServeTunneled,
+		ServeAPI: set.api.ServeTunneled,
 	}
 	if set.push = s.buildPushService(set); set.push != nil {
 		imapDependencies.AddDeviceToken = set.push.AddToken
 	}
 	imapServer := imapd.New(imapDependencies)
-	httpsServer := httpd.NewServer(logger, set.gate, s.buildHTTPHandler(set, apiHandler))
+	httpsServer := httpd.NewServer(logger, set.gate, s.buildHTTPHandler(set, set.api))
 	httpsServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		peer.Protocol: func(_ *http.Server, stream *tls.Conn, _ http.Handler) {
 			admission.StopMetering(stream)

@@ -130,5 +130,17 @@ func TestTimeoutsMeasureProgressOnEachPort(t *testing.T) {
 		body := `{"operations":[]}` + strings.Repeat(" ", 16_000_000)
 		exchange(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: relay1.test\r\nAuthorization: Basic %s\r\nContent-Length: %d\r\n\r\n%s", api.PathRecordExchange,
 			base64.StdEncoding.EncodeToString([]byte(login.Address.String()+":"+login.Password)), len(body), body), "HTTP/1.1 200")
+
+		// A client that fails at a write error gets each refusal.
+		for status, credentials := range map[string]string{"401": "none", "429": login.Address.String() + ":" + login.Password} {
+			connect(network.HTTPS)
+			exchange(fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: relay1.test\r\nAuthorization: Basic %s\r\nContent-Length: 1000000\r\n\r\n",
+				api.PathUploads, base64.StdEncoding.EncodeToString([]byte(credentials))), "HTTP/1.1 "+status)
+			go func(unread io.Reader) { _, _ = io.Copy(io.Discard, unread) }(reader)
+			if _, err := io.WriteString(connection, body[:1_000_000]); err != nil {
+				t.Errorf("the body of a request that was refused with %s: %v", status, err)
+			}
+		}
+		time.Sleep(time.Second) // net/http lingers before it closes a connection.
 	})
 }

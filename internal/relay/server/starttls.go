@@ -29,7 +29,7 @@ func (s *Server) bindSTARTTLSSocket() error {
 		host, _, _ := net.SplitHostPort(s.config.Listen.Submission) // It has been validated.
 		listenAddress = net.JoinHostPort(host, strconv.Itoa(service.StandardPort()))
 	}
-	switch socket, err := net.Listen("tcp", listenAddress); {
+	switch socket, err := listener.Listen(listenAddress, service); {
 	case err == nil:
 		s.sockets[service] = listener.NewSwitch(socket)
 	case configured != "":

@@ -24,7 +24,7 @@ const (
 func buildStoreOptions(config Config, options Options) store.Options {
 	return store.Options{
 		FS: options.FS, Logger: options.Logger, Clock: options.Clock,
-		MemoryBytes: min(config.Limits.GetMemoryBytes()/5, store.DefaultMemoryBytes),
+		MemoryBytes: min(config.Limits.GetMemoryBytes()/12, store.DefaultMemoryBytes),
 		// This is half of what computeConnectionLimit leaves.
 		MaxOpenFiles: min(listener.GetDescriptorLimit()/4, 256+listener.GetDescriptorLimit()/100),
 	}.ApplyDefaults()

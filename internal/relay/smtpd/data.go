@@ -54,7 +54,7 @@ func (s *session) runChunk(arguments string) (err error) {
 // discardData skips the rest of a refused message, or ends the session if that is
 // longer than any valid one.
 func (s *session) discardData(source io.Reader, cause error) {
-	if _, err := io.CopyN(io.Discard, source, s.MaxMessageBytes+1); err == nil {
+	if _, err := io.CopyN(s.Gate.NewDiscarder(s.ctx), source, s.MaxMessageBytes+1); err == nil {
 		s.closeWith(s.convertError(cause))
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // copyMemoryBytes is the memory of a checkpoint while it is verified.
-const copyMemoryBytes = 48 << 20
+const copyMemoryBytes = 20 << 20
 
 // Checkpoint writes a consistent, durable copy with an empty log to directory,
 // which must not exist. It holds every completed Update and Apply. On the same file

@@ -19,9 +19,14 @@ const (
 	// collectInterval is the least time between two collections. It grows with
 	// the number of blobs, so that counting them takes about 0.1% of a core.
 	collectInterval, collectIntervalPerBlob = 10 * time.Second, 100 * time.Microsecond
+	// While there is room, each collection that frees nothing doubles the interval, up
+	// to this factor.
+	maxCollectBackoff = 8
 	// purgeInterval is the time after which deleted data is removed at any cost. It
 	// leaves a large store some hours of a day for that.
 	purgeInterval = 20 * time.Hour
+	// defaultLivePercent is how full a file may be and be collected while there is room.
+	defaultLivePercent = 33
 	// maxMovedBlobs bounds the memory of one collection.
 	maxMovedBlobs = 1 << 18
 	// smallFileDivisor defines the archives that a purge merges.
@@ -46,6 +51,8 @@ type collector struct {
 	purgeBefore uint64
 	// blobCount is that of the last collection.
 	blobCount int
+	// A collection follows backoff rounds after the last. waitedCount have passed.
+	backoff, waitedCount int
 }
 
 // runCollector sleeps while nothing is written and no purge is due.
@@ -74,8 +81,21 @@ func (c *collector) runRound() (err error) {
 	if start, _ := c.GetLogStart(); c.purgeBefore != 0 && start.Segment >= c.purgeBefore {
 		return c.finishPurge()
 	}
+	if c.waitedCount++; c.waitedCount < c.backoff && c.CheckSpace() == nil {
+		c.written.notify() // The collection is still owed.
+		return nil
+	}
 	maxLivePercent := c.chooseLivePercent()
-	c.blobCount, err = c.collectFiles(func(file fileUsage) bool { return file.liveBytes*100 <= file.size*maxLivePercent })
+	if c.waitedCount, c.backoff = 0, min(max(2*c.backoff, 1), maxCollectBackoff); maxLivePercent > defaultLivePercent {
+		c.backoff = 0
+	}
+	c.blobCount, err = c.collectFiles(func(file fileUsage) bool {
+		isSelected := file.liveBytes*100 <= file.size*maxLivePercent
+		if isSelected {
+			c.backoff = 0
+		}
+		return isSelected
+	})
 	return err
 }
 
@@ -103,7 +123,7 @@ func (d *Disk) chooseLivePercent() int64 {
 	case usage.AvailBytes < d.GetStats().DiskBytes:
 		return 66
 	}
-	return 33
+	return defaultLivePercent
 }
 
 // startPurge ends the current segment if a purge is due.
@@ -181,7 +201,7 @@ func (d *Disk) compactRows() error {
 	if err = cmp.Or(err, d.flush()); err != nil {
 		return err
 	}
-	return d.compactRange([]byte{0}, []byte{0xff}, true)
+	return d.compactRange([]byte{0}, []byte{0xff})
 }
 
 func (c *collector) recordPurge() error {
@@ -360,7 +380,7 @@ func (d *Disk) moveLegacyBlobs() error {
 			d.hasLegacyBlobs.Store(false)
 			return nil
 		}
-		if err := cmp.Or(d.flush(), d.compactRange(table, lastKey.End(), false)); err != nil {
+		if err := cmp.Or(d.flush(), d.compactRange(table, lastKey.End())); err != nil {
 			return err
 		}
 		lower = lastKey.End()

@@ -11,14 +11,14 @@ import (
 	"example.org/vostok/internal/relay/counter"
 )
 
-// A group ends at any of these limits, which bounds the latency of its first member.
-// Urgent transactions may fill it to twice the bytes and the time.
+// A group takes no more transactions of a class, urgent or ordinary, once those have
+// reached any of these limits. That bounds the latency of its first member.
 const (
 	maxGroupRequests = 1024
 	maxGroupBytes    = 512 << 10
 	maxGroupTime     = 20 * time.Millisecond
-	// urgentGroupTime is the execution time after which a group with an urgent
-	// member takes no other transaction. It is about that of an fsync.
+	// urgentGroupTime is the execution time that ordinary transactions get in a group with
+	// urgent ones, unless those take longer. It is about that of an fsync.
 	urgentGroupTime = 2 * time.Millisecond
 )
 
@@ -61,8 +61,8 @@ func (s *Store) UpdateWithin(ctx context.Context, maxDelay time.Duration, functi
 	return s.submitRequest(&request{ctx: ctx, maxDelay: maxDelay, function: function})
 }
 
-// UpdateUrgently is like Update, but overtakes the waiting transactions, unless its
-// owner has used up its share, and shortens its group. It is for chat.
+// UpdateUrgently is like Update, but overtakes the ordinary transactions, and shortens
+// its group. It is for chat.
 func (s *Store) UpdateUrgently(ctx context.Context, function func(*Tx) error) error {
 	return s.submitRequest(&request{ctx: ctx, isUrgent: true, function: function})
 }
@@ -91,89 +91,75 @@ func (s *Store) submitRequest(pending *request) error {
 
 // group is the transactions that share one commit.
 type group struct {
-	members   []*request
-	hasUrgent bool
-	// elapsed is the execution time of members.
-	elapsed time.Duration
+	members          []*request
+	urgent, ordinary groupUsage
 }
 
-// isOpen reports whether the group takes any transaction, and not only urgent ones.
-func (g *group) isOpen(byteCount int) bool {
-	return byteCount < maxGroupBytes && g.elapsed < maxGroupTime && (!g.hasUrgent || g.elapsed < urgentGroupTime)
+// groupUsage is what the members of one class have taken.
+type groupUsage struct {
+	requestCount, byteCount int
+	elapsed                 time.Duration
 }
 
-// runCommitLoop commits each group itself, which costs no wake-up. Only when requests
-// are left waiting does it execute the next group during the commit.
+func (u groupUsage) isOpen() bool {
+	return u.requestCount < maxGroupRequests && u.byteCount < maxGroupBytes && u.elapsed < maxGroupTime
+}
+
+func (g *group) allowsOrdinary() bool {
+	return g.ordinary.isOpen() && (g.urgent.requestCount == 0 || g.ordinary.elapsed < max(urgentGroupTime, g.urgent.elapsed))
+}
+
+// runCommitLoop commits each group itself, which costs no wake-up.
 func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
-	var current group
 	var pace pacer
 	var buffer []byte
-	for s.committing != nil || s.requests.waitUntilDue() {
-		if s.executeRequests(&current); s.committing != nil {
-			s.finishCommit(<-s.commitResult)
-			s.executeRequests(&current)
-		}
+	for s.requests.waitUntilDue() {
+		current := s.executeRequests()
 		if len(current.members) == 0 {
 			continue
 		}
 		now := time.Now()
 		s.requests.delayUntil(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)))
 		changes, err := s.overlay.sealChanges(buffer)
-		// A localLog keeps nothing, and its commit has ended before the next group is sealed.
-		if _, isLocal := s.log.(localLog); isLocal && changes != nil && cap(changes) <= 4*maxGroupBytes {
+		if changes != nil && cap(changes) <= 4*maxGroupBytes {
 			buffer = changes
 		}
-		s.committing, s.failure, current = current.members, cmp.Or(s.failure, err), group{}
-		switch {
+		switch s.failure = cmp.Or(s.failure, err); {
 		case s.failure != nil:
-			s.finishCommit(s.failure)
+			err = s.failure
 		case changes == nil:
 			// The members' results may depend on what another leader has written.
-			finishRequests(s.committing, s.log.Confirm(context.Background()))
-			s.overlay.sealed.reset()
-			s.committing = nil
-		case s.requests.isDue():
-			commitCount.Add(1)
-			go func() { s.commitResult <- s.log.Commit(changes) }()
+			err = s.log.Confirm(context.Background())
 		default:
 			commitCount.Add(1)
-			s.finishCommit(s.log.Commit(changes))
+			err = s.log.Commit(changes)
+			s.failure = err
 		}
+		s.requests.finishGroup(current.members, current.ordinary.elapsed+time.Since(now))
+		// The result of a failed or read-only transaction may depend on an earlier write of the group.
+		for _, pending := range current.members {
+			pending.finish(err)
+		}
+		transactionCount.Add(len(current.members))
 	}
 }
 
-// finishCommit also ends the failed and read-only transactions of the group, whose
-// result may depend on an earlier write of it.
-func (s *Store) finishCommit(err error) {
-	s.failure = err
-	s.overlay.sealed.reset()
-	finishRequests(s.committing, err)
-	s.committing = nil
-}
-
-func finishRequests(requests []*request, commitErr error) {
-	for _, pending := range requests {
-		pending.finish(commitErr)
-	}
-	transactionCount.Add(len(requests))
-}
-
-// executeRequests runs waiting requests against the overlay, and adds them to current.
-func (s *Store) executeRequests(current *group) {
-	for len(current.members) < maxGroupRequests && s.overlay.byteCount < 2*maxGroupBytes && current.elapsed < 2*maxGroupTime {
-		if len(s.commitResult) > 0 {
-			s.finishCommit(<-s.commitResult)
-		}
-		pending := s.requests.pop(current.isOpen(s.overlay.byteCount))
-		if pending == nil {
-			return
-		}
+// executeRequests runs the waiting requests that fit into one group against the overlay.
+func (s *Store) executeRequests() (current group) {
+	for {
 		previousBytes, start := s.overlay.byteCount, time.Now()
+		pending := s.requests.pop(start, current.urgent.isOpen(), current.allowsOrdinary())
+		if pending == nil {
+			return current
+		}
 		s.executeRequest(pending)
-		elapsed := time.Since(start)
-		current.members, current.hasUrgent, current.elapsed = append(current.members, pending), current.hasUrgent || pending.isUrgent, current.elapsed+elapsed
-		s.requests.charge(pending, costPerTransaction+elapsed+time.Duration(s.overlay.byteCount-previousBytes)*costPerByte)
+		usage, byteCount, elapsed := &current.ordinary, s.overlay.byteCount-previousBytes, time.Since(start)
+		if current.members = append(current.members, pending); pending.isUrgent {
+			usage = &current.urgent
+		}
+		*usage = groupUsage{usage.requestCount + 1, usage.byteCount + byteCount, usage.elapsed + elapsed}
+		s.requests.charge(pending, costPerTransaction+elapsed+time.Duration(byteCount)*costPerByte)
 	}
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,18 +21,41 @@ func findSpanEnd(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err 
 	return policy, nil, nil
 }
 
-// compactRange compacts a key range, and returns early once intactRows ends. Pebble
-// panics if it is offered a grant for a manual compaction that was cancelled after it
-// was picked, so the cancellation waits for the offers that began before that end.
-func (d *Disk) compactRange(lower, upper []byte, isSplit bool) error {
+// compactionStepBytes bounds the tables that start in one step of compactRange, and so
+// the disk space that it needs.
+const compactionStepBytes = 64 << 20
+
+// compactRange compacts a key range, and returns early once intactRows ends.
+//
+// Pebble panics if it is offered a grant for a manual compaction that was withdrawn
+// after it was picked. A failure withdraws the other parts of a split compaction, so
+// only one is ever requested. A cancellation follows the scheduler's last offer.
+func (d *Disk) compactRange(lower, upper []byte) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer context.AfterFunc(d.intactRows, func() {
-		d.offerMutex.Lock()
-		defer d.offerMutex.Unlock()
+		d.scheduler.Unregister()
 		cancel()
 	})()
-	return d.db.Compact(ctx, lower, upper, isSplit)
+	tables, err := d.listTables()
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	var stepBytes uint64
+	for _, table := range tables {
+		key := table.Smallest.UserKey
+		if bytes.Compare(key, lower) <= 0 || bytes.Compare(key, upper) >= 0 {
+			continue
+		}
+		if stepBytes += table.Size; stepBytes > compactionStepBytes {
+			if err := d.db.Compact(ctx, lower, key, false); err != nil {
+				return err
+			}
+			lower, stepBytes = key, table.Size
+		}
+	}
+	return d.db.Compact(ctx, lower, upper, false)
 }
 
 // serialScheduler is a pebble.CompactionScheduler that runs one compaction at a
@@ -41,8 +66,6 @@ type serialScheduler struct {
 	// isStopped returns true once a table is damaged, which Pebble would try to
 	// compact again and again.
 	isStopped func() bool
-	// offerMutex orders each offer before or after a cancellation by compactRange.
-	offerMutex *sync.RWMutex
 
 	mutex          sync.Mutex
 	isUnregistered bool
@@ -55,6 +78,7 @@ type serialScheduler struct {
 
 func (s *serialScheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
 
+// Unregister returns after the last offer. It may be called repeatedly.
 func (s *serialScheduler) Unregister() {
 	s.mutex.Lock()
 	s.isUnregistered = true
@@ -77,10 +101,8 @@ func (s *serialScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 // TrySchedule, so a refusal during an offer causes another offer.
 func (s *serialScheduler) Done() {
 	for isFirst := true; s.beginOffer(isFirst); isFirst = false {
-		s.offerMutex.RLock()
 		isWaiting, _ := s.db.GetWaitingCompaction()
-		isAccepted := isWaiting && !s.isStopped() && s.db.Schedule(s)
-		s.offerMutex.RUnlock()
+		isAccepted := isWaiting && s.db.Schedule(s)
 		if s.offers.Done(); isAccepted {
 			return
 		}

@@ -42,6 +42,7 @@ type Disk struct {
 	space         *spaceMonitor
 	lock          *pebble.Lock
 	pebbleOptions *pebble.Options
+	scheduler     *serialScheduler
 	db            *pebble.DB
 	files         *segment.Files
 	rowCache      *rowCache
@@ -51,14 +52,14 @@ type Disk struct {
 	ctx, intactRows          context.Context
 	cancel, cancelIntactRows context.CancelFunc
 	goroutines               sync.WaitGroup
-	// offerMutex is held for reading while a serialScheduler offers its grant.
-	offerMutex sync.RWMutex
 	// written wakes the collector.
 	written               signal
 	damage                damageList
 	backgroundDamageCount atomic.Int32
 	// hasLegacyBlobs is set while tableBlobs may have rows.
 	hasLegacyBlobs atomic.Bool
+	// storeCount is the number of open Stores, which is 0 on a follower.
+	storeCount atomic.Int32
 	// releaseBefore is the segment before which the log should be given up.
 	releaseBefore atomic.Uint64
 
@@ -95,7 +96,7 @@ func OpenDisk(directory string, options Options) (*Disk, error) {
 func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 	options = options.ApplyDefaults()
 	d := &Disk{
-		directory: directory, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options),
+		directory: directory, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options, mode),
 		written: newSignal(), fileMutex: newDiskMutex(), writeMutex: newDiskMutex(),
 		damage: damageList{blobs: map[BlobID]bool{}, found: newSignal(), rescan: newSignal()},
 	}
@@ -136,6 +137,7 @@ func (d *Disk) openRows() (err error) {
 		return err
 	}
 	d.hasLegacyBlobs.Store(true)
+	d.scheduler = &serialScheduler{isStopped: func() bool { return d.intactRows.Err() != nil }}
 	d.pebbleOptions = d.buildPebbleOptions()
 	// Pebble would otherwise start empty without its manifest, and delete the tables.
 	d.pebbleOptions.ErrorIfNotExists = d.options.MustExist || slices.ContainsFunc(names, func(name string) bool {

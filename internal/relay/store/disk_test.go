@@ -239,16 +239,6 @@ func TestScrubberFindsDamageThatNobodyReads(t *testing.T) {
 	})
 }
 
-func TestCachesShareOneBudget(t *testing.T) {
-	const memoryBytes = 24 << 20
-	s := must(Open("store", Options{FS: vfs.NewMem(), MemoryBytes: memoryBytes}))
-	first, second := NewCache[int](3<<30, 8), NewCache[int](1<<30, 8)
-	requireNoError(t, errors.Join(s.Update(t.Context(), func(tx *Tx) error { first.Put(tx, "", 0); second.Put(tx, "", 0); return nil }), s.Close()))
-	if first.entries.maxBytes != 9<<20 || second.entries.maxBytes != 3<<20 {
-		t.Fatalf("the caches may take %d and %d bytes, expected half of %d as 3 to 1", first.entries.maxBytes, second.entries.maxBytes, memoryBytes)
-	}
-}
-
 func FuzzDecodeChanges(f *testing.F) {
 	var seed blobChanges
 	seed.add(2, []byte("blob"))

@@ -2,6 +2,12 @@ package store
 
 import "example.org/vostok/internal/address"
 
+// MoveTo continues the row in buffer, which must be empty.
+func (e *Encoder) MoveTo(buffer []byte) *Encoder {
+	e.buffer = append(buffer, e.buffer...)
+	return e
+}
+
 // PutAddresses appends a list of addresses.
 func (e *Encoder) PutAddresses(addresses []address.Address) *Encoder {
 	e.PutUint(uint64(len(addresses)))

@@ -46,8 +46,8 @@ type storeFS struct {
 	setFailure context.CancelCauseFunc
 }
 
-func newStoreFS(directory string, options Options) *storeFS {
-	s := &storeFS{FS: options.FS, logger: options.Logger, directory: directory, spares: make(chan vfs.File, spareCount)}
+func newStoreFS(directory string, options Options, mode diskMode) *storeFS {
+	s := &storeFS{FS: useRawSystemCalls(options.FS, mode == modeAlone), logger: options.Logger, directory: directory, spares: make(chan vfs.File, spareCount)}
 	s.failure, s.setFailure = context.WithCancelCause(context.Background())
 	return s
 }
@@ -166,6 +166,12 @@ func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
 	})
 	writtenByteCount.Add(writtenCount)
 	return writtenCount, f.checkResult(err)
+}
+
+func (f *storeFile) WriteAt(data []byte, offset int64) (int, error) {
+	writtenCount, err := f.File.WriteAt(data, offset)
+	writtenByteCount.Add(writtenCount)
+	return writtenCount, err
 }
 
 func (f *storeFile) Sync() error {

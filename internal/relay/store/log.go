@@ -15,6 +15,9 @@ import (
 // maxUnflushedSegments bounds the log that a start replays.
 const maxUnflushedSegments = 4
 
+// evictionStepBytes is less than the free blocks that a virtual machine returns to its host.
+const evictionStepBytes = 2 << 20
+
 // LogStart is where the part of the log begins that Raft still needs.
 type LogStart struct {
 	segment.Position
@@ -211,7 +214,15 @@ func (d *Disk) RecordLoss(cause error) error {
 // AppendRecords makes records durable with one write and one fsync, and sets their
 // Start.
 func (d *Disk) AppendRecords(records []segment.Record) error {
-	return d.write(func() error { return d.log.Append(records) })
+	previous := d.log.GetEnd()
+	err := d.write(func() error { return d.log.Append(records) })
+	// A follower reads no blob. Its next writes reuse these pages, which in a virtual
+	// machine costs a tenth of using new ones.
+	end := d.log.GetEnd()
+	if hasCrossedStep := end.Segment != previous.Segment || end.Offset/evictionStepBytes != previous.Offset/evictionStepBytes; hasCrossedStep && d.storeCount.Load() == 0 {
+		d.files.EvictPages(segment.IdentifySegment(previous.Segment))
+	}
+	return err
 }
 
 // ReadRecord returns the record at start, which must not be before the log's start.

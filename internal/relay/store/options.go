@@ -16,7 +16,7 @@ import (
 
 const (
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.
-	DefaultMemoryBytes = 768 << 20
+	DefaultMemoryBytes = 320 << 20
 	// DefaultMaxOpenFiles is the default of Options.MaxOpenFiles.
 	DefaultMaxOpenFiles = 1024
 	minOpenFiles        = 128
@@ -55,17 +55,17 @@ func (o Options) ApplyDefaults() Options {
 
 // memoryPlan divides Options.MemoryBytes. Every part grows only on demand.
 type memoryPlan struct {
-	memTableBytes, blockBytes, rowBytes, referenceBytes, derivedBytes, blobBytes int
+	memTableBytes, blockBytes, rowBytes, referenceBytes, blobBytes int
 }
 
 func planMemory(options Options) memoryPlan {
-	share := int(options.MemoryBytes / 24)
+	share := int(options.MemoryBytes / 10)
 	return memoryPlan{
 		// A busy store has three memtables: one mutable, one being flushed and one
 		// kept for reuse.
 		memTableBytes: cmp.Or(int(options.MemTableBytes), share),
 		blockBytes:    cmp.Or(int(options.CacheBytes), 3*share),
-		rowBytes:      2 * share, referenceBytes: share, derivedBytes: 12 * share, blobBytes: 3 * share,
+		rowBytes:      2 * share, referenceBytes: share, blobBytes: share,
 	}
 }
 
@@ -106,7 +106,7 @@ func (d *Disk) buildPebbleOptions() *pebble.Options {
 	result.Experimental.ReadSamplingMultiplier = -1
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].BlockSize = 16 << 10
-	result.Experimental.CompactionScheduler = &serialScheduler{offerMutex: &d.offerMutex, isStopped: func() bool { return d.intactRows.Err() != nil }}
+	result.Experimental.CompactionScheduler = d.scheduler
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Most stored bytes are ciphertext, which does not compress.
 	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

@@ -22,34 +22,18 @@ type keyedRow struct {
 	row
 }
 
-// layer holds the writes of one group. Repeated writes of a key become one, and Pebble
-// receives them sorted, which is the order in which its memtable inserts fastest.
-type layer struct {
+// overlay holds the writes of one group on top of the database. Repeated writes of a key
+// become one, and Pebble receives them sorted, which is the order in which its memtable
+// inserts fastest.
+type overlay struct {
 	rows  *btreemap.BTreeMap[[]byte, row]
 	blobs blobChanges
 	// arena holds the keys and values of rows. Later groups reuse it.
 	arena     []byte
 	byteCount int // of all writes, also replaced ones
-}
 
-func newLayer() layer { return layer{rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare)} }
-
-func (l *layer) reset() {
-	l.rows.Clear(true)
-	if l.blobs = (blobChanges{l.blobs.added[:0], l.blobs.deleted[:0], l.blobs.payload[:0]}); cap(l.blobs.payload) > 4*maxGroupBytes {
-		l.blobs.payload = nil
-	}
-	l.arena, l.byteCount = l.arena[:0], 0
-}
-
-// overlay holds the uncommitted writes on top of the database.
-type overlay struct {
-	// layer is that of the group that is being executed, and sealed that of the
-	// group that is being committed.
-	layer
-	sealed layer
-	disk   *Disk
-	batch  pebble.Batch // reused by sealChanges
+	disk  *Disk
+	batch pebble.Batch // reused by sealChanges
 	// keptBlobs has the lengths of the slices of blobs as of the last endTransaction.
 	keptBlobs struct{ addedCount, deletedCount, payloadBytes int }
 	// bodiesExpiredAt is the time of the last complete expireBodies.
@@ -58,9 +42,6 @@ type overlay struct {
 	// referenceCounts holds those of the blobs that transactions have changed.
 	referenceCounts    map[BlobID]uint64
 	maxReferenceCounts int
-	// derivedCaches share derivedBytes.
-	derivedCaches []cacheShare
-	derivedBytes  int
 
 	// undoLog and rollbacks undo the current transaction.
 	undoLog   []undoRecord
@@ -77,17 +58,15 @@ func newOverlay(disk *Disk) *overlay {
 	memory := disk.memory
 	const referenceCountBytes = 32
 	return &overlay{
-		disk: disk, layer: newLayer(), sealed: newLayer(), derivedBytes: memory.derivedBytes,
+		disk: disk, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare),
 		referenceCounts: map[BlobID]uint64{}, maxReferenceCounts: memory.referenceBytes / referenceCountBytes,
 	}
 }
 
 // getRow returns a row whose value the caller owns.
 func (o *overlay) getRow(key []byte, shouldCache bool) (row, error) {
-	for _, rows := range [...]*btreemap.BTreeMap[[]byte, row]{o.rows, o.sealed.rows} {
-		if _, written, found := rows.Get(key); found {
-			return written.clone(), nil
-		}
+	if _, written, found := o.rows.Get(key); found {
+		return written.clone(), nil
 	}
 	return o.disk.getLatestRows().getRow(key, shouldCache)
 }
@@ -146,13 +125,6 @@ type visitFunc = func(key, value []byte) (more bool, err error)
 
 // scanRows merges the overlay, as it is now, into a scan of the database.
 func (o *overlay) scanRows(lower, upper []byte, visit visitFunc) error {
-	return o.mergeScan(lower, upper, visit, func(visit visitFunc) error {
-		return o.sealed.mergeScan(lower, upper, visit, func(visit visitFunc) error { return o.disk.getRows().Scan(lower, upper, visit) })
-	})
-}
-
-// mergeScan merges the layer into scanBelow.
-func (l *layer) mergeScan(lower, upper []byte, visit visitFunc, scanBelow func(visitFunc) error) error {
 	stop := btreemap.Max[[]byte]()
 	if upper != nil {
 		if bytes.Compare(lower, upper) >= 0 {
@@ -161,11 +133,11 @@ func (l *layer) mergeScan(lower, upper []byte, visit visitFunc, scanBelow func(v
 		stop = btreemap.LT(upper)
 	}
 	var written []keyedRow
-	for key, value := range l.rows.Ascend(btreemap.GE(lower), stop) {
+	for key, value := range o.rows.Ascend(btreemap.GE(lower), stop) {
 		written = append(written, keyedRow{key, value})
 	}
 	if len(written) == 0 {
-		return scanBelow(visit)
+		return o.disk.getRows().Scan(lower, upper, visit)
 	}
 	more := true
 	visitFirstWritten := func() (err error) {
@@ -175,7 +147,7 @@ func (l *layer) mergeScan(lower, upper []byte, visit visitFunc, scanBelow func(v
 		}
 		return err
 	}
-	err := scanBelow(func(key, value []byte) (_ bool, err error) {
+	err := o.disk.getRows().Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
 		for len(written) > 0 && bytes.Compare(written[0].key, key) <= 0 {
 			replacesKey := bytes.Equal(written[0].key, key)
 			if err := visitFirstWritten(); err != nil || !more || replacesKey {
@@ -191,8 +163,8 @@ func (l *layer) mergeScan(lower, upper []byte, visit visitFunc, scanBelow func(v
 	return err
 }
 
-// sealChanges returns the group's change set, or nil if it wrote nothing, and starts the
-// next group. The previous sealed group must have been committed, and sealed reset.
+// sealChanges returns the group's change set, or nil if it wrote nothing, and empties the
+// overlay. No transaction may run until the change set has been committed.
 func (o *overlay) sealChanges(buffer []byte) (changes []byte, err error) {
 	for key, written := range o.rows.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
 		if written.exists {
@@ -209,7 +181,11 @@ func (o *overlay) sealChanges(buffer []byte) (changes []byte, err error) {
 		changes = o.blobs.encode(buffer, o.batch.Repr())
 	}
 	o.batch.Reset()
-	o.layer, o.sealed = o.sealed, o.layer
+	o.rows.Clear(true)
+	if o.blobs = (blobChanges{o.blobs.added[:0], o.blobs.deleted[:0], o.blobs.payload[:0]}); cap(o.blobs.payload) > 4*maxGroupBytes {
+		o.blobs.payload = nil
+	}
+	o.arena, o.byteCount = o.arena[:0], 0
 	o.endTransaction(true)
 	return changes, err
 }
@@ -219,10 +195,6 @@ func (o *overlay) findBlob(id BlobID) (blocks []byte, size int64, found bool) {
 	if o == nil {
 		return nil, 0, false
 	}
-	for _, blobs := range [...]*blobChanges{&o.blobs, &o.sealed.blobs} {
-		if blob, found := blobs.find(id); found {
-			return blobs.payload[blob.offset:], blob.size, true
-		}
-	}
-	return nil, 0, false
+	blob, found := o.blobs.find(id)
+	return o.blobs.payload[blob.offset:], blob.size, found
 }

@@ -16,7 +16,6 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := openTestStore(t, vfs.NewMem())
 		committed, indexes := map[int]uint64{}, rapid.IntRange(0, 12)
-		var sealedChanges []byte
 		for range 5 {
 			// The test goroutine stands in for the commit loop, which is idle.
 			tx, model := &Tx{overlay: s.overlay}, maps.Clone(committed)
@@ -33,12 +32,9 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 				committed = model
 			}
 			if rapid.Bool().Draw(t, "endsGroup") {
-				// The previous group is committed only now, as when groups overlap.
-				if sealedChanges != nil {
-					requireNoError(t, s.log.Commit(sealedChanges))
+				if changes := must(s.overlay.sealChanges(nil)); changes != nil {
+					requireNoError(t, s.log.Commit(changes))
 				}
-				s.overlay.sealed.reset()
-				sealedChanges = must(s.overlay.sealChanges(nil))
 			}
 		}
 	})
@@ -60,32 +56,6 @@ func checkReads(t *rapid.T, tx *Tx, model map[int]uint64, lower, upper, limit in
 	}))
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("scan returned %q, expected %q", actual, expected)
-	}
-}
-
-func TestCacheIsBoundedAndDropsWhatFailedTransactionTouched(t *testing.T) {
-	s := openTestStore(t, vfs.NewMem())
-	cache := NewCache[int](100*cacheEntryOverhead, 0)
-	var foundKeys []string
-	updateAsOneGroup(t, s, []func(*Tx) error{
-		func(tx *Tx) error {
-			for index := range 1000 {
-				cache.Put(tx, fmt.Sprint(index), index)
-			}
-			return nil
-		},
-		func(tx *Tx) error { cache.Get(tx, "998"); cache.Put(tx, "new", 0); return errAborted },
-		func(tx *Tx) error {
-			for _, key := range []string{"0", "998", "999", "new"} {
-				if _, found := cache.Get(tx, key); found {
-					foundKeys = append(foundKeys, key)
-				}
-			}
-			return nil
-		},
-	})
-	if !slices.Equal(foundKeys, []string{"999"}) {
-		t.Fatalf("the cache has %q, expected only 999", foundKeys)
 	}
 }
 

@@ -1,16 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
 )
 
-const (
-	rowCacheShardCount  = 16
-	maxCachedValueBytes = 4 << 10
-)
+const rowCacheShardCount = 16
 
 // version counts the batches that a Disk has written. It names a state of the rows.
 type version uint64
@@ -33,7 +29,7 @@ type rowCache struct {
 	tables            [256]tableCache
 	shards            [rowCacheShardCount]struct {
 		mutex sync.Mutex
-		rows  boundedMap[cachedRow]
+		rows  rowArena
 	}
 }
 
@@ -47,7 +43,7 @@ type tableCache struct {
 func newRowCache(maxBytes int) *rowCache {
 	c := &rowCache{seed: maphash.MakeSeed()}
 	for index := range c.shards {
-		c.shards[index].rows = boundedMap[cachedRow]{maxBytes: maxBytes / rowCacheShardCount, measure: func(cached cachedRow) int { return cap(cached.value) }}
+		c.shards[index].rows = rowArena{seed: c.seed, maxBytes: maxBytes / rowCacheShardCount, index: map[uint64]uint64{}}
 	}
 	return c
 }
@@ -72,10 +68,10 @@ func (c *rowCache) recordWrite(key []byte, written row) {
 	shard := &c.shards[hash%rowCacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if written.exists && len(written.value) <= maxCachedValueBytes {
-		shard.rows.put(string(key), cachedRow{written.clone(), version(c.started.Load())})
+	if written.exists {
+		shard.rows.put(hash, key, cachedRow{written, version(c.started.Load())})
 	} else {
-		shard.rows.remove(string(key))
+		delete(shard.rows.index, hash)
 	}
 }
 
@@ -91,26 +87,24 @@ func (c *rowCache) find(key []byte, at version) (result row, found bool) {
 	}
 	shard := &c.shards[hash%rowCacheShardCount]
 	shard.mutex.Lock()
-	cached, found := shard.rows.get(string(key))
+	cached, found := shard.rows.get(hash, key)
 	shard.mutex.Unlock()
 	if !found || cached.since > at {
 		return row{}, false
 	}
-	return cached.clone(), true
+	return cached.row, true
 }
 
 // recordRead notes what Pebble has returned for key in version at or a later one.
 func (c *rowCache) recordRead(key []byte, result row, at version) {
 	c.tables[key[0]].isCached.Store(true)
-	if len(result.value) > maxCachedValueBytes {
-		return
-	}
-	shard := &c.shards[maphash.Bytes(c.seed, key)%rowCacheShardCount]
+	hash := maphash.Bytes(c.seed, key)
+	shard := &c.shards[hash%rowCacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	// A write that starts after this check replaces the entry.
 	if version(c.started.Load()) == at {
-		shard.rows.put(string(key), cachedRow{row{bytes.Clone(result.value), result.exists}, at})
+		shard.rows.put(hash, key, cachedRow{result, at})
 	}
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"hash/maphash"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -9,6 +11,30 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// Eviction may lose a row, and must never bring back an earlier value.
+func TestRowArenaMatchesModelWithinItsBound(t *testing.T) {
+	const maxBytes = 8 * arenaChunkBytes
+	arena, model := rowArena{seed: maphash.MakeSeed(), maxBytes: maxBytes, index: map[uint64]uint64{}}, map[string]cachedRow{}
+	hotKey, random := buildTestKey(0), rand.New(rand.NewPCG(0, 1))
+	arena.put(maphash.Bytes(arena.seed, hotKey), hotKey, cachedRow{})
+	for step := range 50_000 {
+		key := buildTestKey(1 + random.IntN(1+random.IntN(2000)))
+		hash, expected := maphash.Bytes(arena.seed, key), model[string(key)]
+		if actual, found := arena.get(hash, key); found && (actual.exists != expected.exists || actual.since != expected.since || !bytes.Equal(actual.value, expected.value)) {
+			t.Fatalf("at step %d, key %x has %v, expected %v", step, key, actual, expected)
+		}
+		next := cachedRow{since: version(step)}
+		if length := []int{-1, 0, 8, 8, 8, 300, maxCachedRowBytes}[random.IntN(7)]; length >= 0 {
+			next.row = row{bytes.Repeat([]byte{byte(step)}, length), true}
+		}
+		arena.put(hash, key, next)
+		model[string(key)] = next
+		if _, found := arena.get(maphash.Bytes(arena.seed, hotKey), hotKey); !found || len(arena.chunks)*arenaChunkBytes > maxBytes {
+			t.Fatalf("at step %d there are %d chunks, and the hot key is cached: %t", step, len(arena.chunks), found)
+		}
+	}
+}
 
 // Each transaction moves a token to another key. Views of any age must find it exactly
 // where their counter says, while the cache evicts and filters are built.

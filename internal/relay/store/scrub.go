@@ -70,11 +70,13 @@ func (d *Disk) waitForNextScrub(openedAt time.Time, byteCount int64) bool {
 		case <-d.ctx.Done():
 			return false
 		}
-		bytesPerSecond := int64(scrubBytesPerSecond)
-		if end := d.log.GetEnd(); hasGrown(scrubbedEnd, end) && !hasGrown(previousEnd, end) {
+		end, bytesPerSecond := d.log.GetEnd(), int64(scrubBytesPerSecond)
+		if hasGrown(scrubbedEnd, end) && !hasGrown(previousEnd, end) {
 			bytesPerSecond = quietScrubBytesPerSecond
 		}
-		if time.Since(start) >= min(time.Duration(byteCount/bytesPerSecond)*time.Second, maxScrubInterval) {
+		// The pass will also read what has been written since the last.
+		addedBytes := int64(end.Segment-scrubbedEnd.Segment)*d.options.SegmentBytes + end.Offset - scrubbedEnd.Offset
+		if time.Since(start) >= min(time.Duration((byteCount+addedBytes)/bytesPerSecond)*time.Second, maxScrubInterval) {
 			return true
 		}
 	}
@@ -142,9 +144,16 @@ func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
 	for _, id := range d.ListDamagedBlobs() {
 		suspects[id] = true
 	}
+	verifier := d.files.NewVerifier()
 	err := d.scanLocations(func(page []locatedBlob) error {
-		for _, blob := range page {
-			_, err := d.readLocatedBlob(blob, 0, blob.Size)
+		slices.SortFunc(page, func(a, b locatedBlob) int {
+			return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
+		})
+		for index, blob := range page {
+			var err error
+			if !verifier.IsIntact(uint64(blob.id), blob.Location, findAdjacentEnd(page[index:])) {
+				_, err = d.readLocatedBlob(blob, 0, blob.Size) // This tells damage from a move.
+			}
 			if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrBlobLost) {
 				delete(suspects, blob.id)
 			} else if err != nil && !errors.Is(err, ErrBlobLost) && !errors.Is(err, ErrBlobNotFound) {
@@ -167,6 +176,19 @@ func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
 	}
 	table := NewKey(tableBlobs)
 	return d.getRows().Scan(table, table.End(), func(_, value []byte) (bool, error) { return true, progress(int64(len(value))) })
+}
+
+// findAdjacentEnd returns the offset up to which reading ahead of sorted[0] finds more of sorted.
+func findAdjacentEnd(sorted []locatedBlob) int64 {
+	const maxBlobCount, maxGapBytes = 32, 16 << 10
+	end := sorted[0].Offset
+	for _, blob := range sorted[:min(len(sorted), maxBlobCount)] {
+		if blob.File != sorted[0].File || blob.Offset > end+maxGapBytes {
+			break
+		}
+		end = blob.Offset + segment.GetStoredSize(blob.Size)
+	}
+	return end
 }
 
 // scrubLog makes the store independent of a damaged log, whose changes it still has

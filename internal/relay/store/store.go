@@ -24,8 +24,8 @@ var ErrClosed = errors.New("store is closed")
 
 // Log makes a Store's writes durable.
 type Log interface {
-	// Commit is called for one group of transactions at a time, and owns
-	// changes. It returns nil once they are durable and applied to the Disk.
+	// Commit is called for one group of transactions at a time. It returns nil once
+	// changes are durable and applied to the Disk, and their buffer is then reused.
 	// After an error their outcome is unknown, and every later Update fails.
 	Commit(changes []byte) error
 	// Confirm returns nil if, at some time after the call began, the Disk had
@@ -50,9 +50,6 @@ type Store struct {
 
 	overlay *overlay
 	failure error // first error of log.Commit
-	// committing holds the members of the sealed group, or is nil.
-	committing   []*request
-	commitResult chan error
 }
 
 // Open opens the store of a one-node relay in directory, and creates it if it does
@@ -74,8 +71,9 @@ func Open(directory string, options Options) (*Store, error) {
 func (d *Disk) NewStore(log Log) *Store {
 	s := &Store{
 		disk: d, log: log, logger: d.logger, blobs: newBlobCache(d.memory.blobBytes),
-		requests: newRequestQueue(), commitResult: make(chan error, 1), stopped: make(chan struct{}), overlay: newOverlay(d),
+		requests: newRequestQueue(), stopped: make(chan struct{}), overlay: newOverlay(d),
 	}
+	d.storeCount.Add(1)
 	go s.runCommitLoop()
 	return s
 }
@@ -89,6 +87,7 @@ func (s *Store) Close() error {
 	if !s.gate.close() {
 		return nil
 	}
+	s.disk.storeCount.Add(-1)
 	return s.disk.waitUnlessFailed(func() error {
 		s.gate.operations.Wait()
 		s.requests.close()

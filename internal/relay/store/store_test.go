@@ -233,7 +233,7 @@ func TestUrgentUpdateOvertakesWaitingOnes(t *testing.T) {
 func countWaitingRequests(s *Store) int {
 	s.requests.mutex.Lock()
 	defer s.requests.mutex.Unlock()
-	return s.requests.count
+	return s.requests.urgent.count + s.requests.ordinary.count
 }
 
 func TestOwnerWithManyLargeTransactionsDelaysNoOther(t *testing.T) {

@@ -44,11 +44,17 @@ func (tx *Tx) Delete(key []byte) { tx.overlay.putRow(key, row{}) }
 
 // OnCommit registers callback to run once the transaction is durable, before
 // Update returns. Callbacks run in commit order on the store's goroutine, so
-// they must not block or call Update. Later transactions may
+// they must not block or call Update. Later transactions of the same group may
 // have already run by then: a transaction must read what it depends on from
 // the store, not from memory that callbacks maintain.
 func (tx *Tx) OnCommit(callback func()) {
 	tx.callbacks = append(tx.callbacks, callback)
+}
+
+// OnRollback registers callback to run if the transaction fails, before the next one
+// starts. It is for memory that transactions modify in place.
+func (tx *Tx) OnRollback(callback func()) {
+	tx.overlay.rollbacks = append(tx.overlay.rollbacks, callback)
 }
 
 // NextID returns the next value of a durable counter, starting at 1. Each table

@@ -156,6 +156,18 @@ func (c *Conn) CancelWake() {
 // HasBufferedInput reports whether a read would return without using the network.
 func (c *Conn) HasBufferedInput() bool { return c.input.Buffered() > 0 }
 
+// pollInput buffers the input that TLS has already taken from the network, and reports
+// whether there is any. It makes no system call.
+func (c *Conn) pollInput() bool {
+	if !c.HasTLS() || c.stream.SetReadDeadline(time.Unix(1, 0)) != nil {
+		return false
+	}
+	c.isWaiting = true     // No session exists yet, so nothing calls Wake.
+	_, _ = c.input.Peek(1) // The next read repeats any error but the timeout.
+	c.isWaiting = false
+	return c.HasBufferedInput()
+}
+
 // WaitForInput returns true once a byte can be read, and false at the time given
 // to Wake. At deadline it returns os.ErrDeadlineExceeded, and the connection can
 // still be written to.
@@ -304,8 +316,8 @@ func (c *Conn) Flush() {
 func (c *Conn) Abort() { c.socket.Close() }
 
 func (c *Conn) close() {
-	if c.Flush(); c.err != nil {
-		c.Abort() // A TLS closure alert could block.
+	if c.Flush(); c.Err() != nil {
+		c.Abort() // A TLS closure alert could block, and is of no use to a peer that has closed.
 		return
 	}
 	c.stream.Close()

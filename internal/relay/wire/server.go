@@ -107,7 +107,10 @@ func (s *Server) runSession(conn *Conn, session Session, done chan struct{}) {
 		isOpen = session.Resume()
 	} else if conn.completeHandshake(s.ctx) == nil {
 		admission.StopMetering(conn.socket)
-		session, isOpen = s.newSession(s.ctx, conn), true
+		// The greeting shares a write with the replies to commands that came with the handshake.
+		hasInput := conn.pollInput()
+		session = s.newSession(s.ctx, conn)
+		isOpen = !hasInput || session.Resume()
 	}
 }
 

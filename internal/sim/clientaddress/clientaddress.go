@@ -14,6 +14,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.org/vostok/internal/network"
+	relaylistener "example.org/vostok/internal/relay/listener"
 )
 
 const (
@@ -53,8 +56,8 @@ func (c *prefixedConnection) Write(data []byte) (int, error) {
 
 // Listen returns a listener whose connections have the address of their prefix, if
 // they have one, as RemoteAddr. It is for protocols in which the client speaks first.
-func Listen(address string) (net.Listener, error) {
-	socket, err := net.Listen("tcp", address)
+func Listen(address string, service network.Service) (net.Listener, error) {
+	socket, err := relaylistener.Listen(address, service)
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,12 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"example.org/vostok/internal/network"
 )
 
 func TestOnlyAPrefixChangesTheRemoteAddress(t *testing.T) {
-	socket, err := Listen("127.0.0.1:0")
+	socket, err := Listen("127.0.0.1:0", network.IMAP)
 	if err != nil {
 		t.Fatal(err)
 	}

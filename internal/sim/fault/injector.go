@@ -139,6 +139,11 @@ func (i *Injector) StartClientProcess(executable string, settings host.Settings)
 	return started, err
 }
 
+// SkipPastFaults drops the faults that start before elapsed, except the permanent ones.
+func (i *Injector) SkipPastFaults(elapsed time.Duration) {
+	i.schedule = slices.DeleteFunc(i.schedule, func(fault instance) bool { return fault.start < elapsed && !fault.Kind.IsPermanent() })
+}
+
 // Run returns when the last fault has been undone. start is the origin of the
 // schedule on the runner's clock, and users records the events. It returns an
 // error if a fault could not be applied, or if a process crashed by itself.
@@ -165,6 +170,8 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 	event := history.Event{Kind: history.FaultFired, Text: string(fault.Kind), Reference: fault.start, Flags: i.classifyFault(fault)}
 	var isEffective bool
 	switch {
+	case fault.Kind.TargetsClient() && len(i.clients) == 0:
+		return nil
 	case fault.Kind.TargetsClient():
 		chosen := i.selectClient(fault)
 		event.Peer, event.Flags = uint32(chosen.index), event.Flags|history.OnClient

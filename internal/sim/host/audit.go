@@ -41,16 +41,7 @@ const (
 // further users as fit into audit.apply_time.
 func (h *Host) auditUsers(ctx context.Context, start time.Time) error {
 	started := time.Now()
-	h.start = start
-	if jump := h.settings.Scenario.SumCalendarJumps(); jump > 0 {
-		h.network.Clock().Jump(jump)
-	}
-	var users []int
-	for user := range h.settings.Partition.ScanUsers(h.users) {
-		if user/h.settings.Partition.Count%h.settings.ProcessCount == h.settings.ProcessIndex {
-			users = append(users, user)
-		}
-	}
+	users := h.startAudit(start)
 	// In order of index, all hosts would load the same relay at the same time.
 	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
 	var failureCount atomic.Int64
@@ -74,6 +65,25 @@ func (h *Host) auditUsers(ctx context.Context, start time.Time) error {
 	return fmt.Errorf("the audit failed for %d users, first for %w", failureCount.Load(), firstFailure)
 }
 
+// startAudit sets the clock of a new process, and returns its share of the users.
+func (h *Host) startAudit(start time.Time) (users []int) {
+	h.start = start
+	if jump := h.settings.Scenario.SumCalendarJumps(); jump > 0 {
+		h.network.Clock().Jump(jump)
+	}
+	for user := range h.settings.Partition.ScanUsers(h.users) {
+		if user/h.settings.Partition.Count%h.settings.ProcessCount == h.settings.ProcessIndex {
+			users = append(users, user)
+		}
+	}
+	return users
+}
+
+// hasUsedLostRelay reports whether the devices of user would wait for a relay on a lost host.
+func (h *Host) hasUsedLostRelay(user int) bool {
+	return slices.ContainsFunc(h.users.ListUsedDomains(user), func(domain string) bool { return slices.Contains(h.settings.LostRelays, domain) })
+}
+
 // selectAuditedDevices returns the devices of user that run a real client: all
 // if the check needs them, and otherwise one if hasTime is true.
 func (h *Host) selectAuditedDevices(user int, hasTime bool) (devices []DeviceID) {
@@ -92,8 +102,8 @@ func (h *Host) selectAuditedDevices(user int, hasTime bool) (devices []DeviceID)
 
 func (h *Host) auditUser(ctx context.Context, user int, devices []DeviceID) (err error) {
 	defer func() { err = errors.Join(err, h.archiveProfiles(user)) }()
-	if slices.ContainsFunc(h.users.ListUsedDomains(user), func(domain string) bool { return slices.Contains(h.settings.LostRelays, domain) }) {
-		devices = nil // Each would wait for the lost relay.
+	if h.hasUsedLostRelay(user) || h.settings.Scenario.Audit.FinalPhase.Duration > 0 {
+		devices = nil
 	}
 	if !h.users.IsOnline(user) {
 		// This comes first, because relays delete what every device has acknowledged.

@@ -8,6 +8,7 @@ import (
 
 // Partition selects the users whose index is Index modulo Count. Interleaving
 // gives every partition the same mix of relays.
+// Index is -1 on a host without users.
 type Partition struct{ Index, Count int }
 
 // Contains reports whether the user belongs to the partition.
@@ -16,7 +17,7 @@ func (p Partition) Contains(user int) bool { return user%p.Count == p.Index }
 // ScanUsers yields the users of the partition.
 func (p Partition) ScanUsers(users *population.Population) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for user := p.Index; user < users.GetUserCount() && yield(user); {
+		for user := p.Index; user >= 0 && user < users.GetUserCount() && yield(user); {
 			user += p.Count
 		}
 	}

@@ -18,7 +18,7 @@ import (
 const ProcessCommand = "clients"
 
 // Process is the parent's handle of one client process, across its restarts.
-// Call Seed, RunSchedule and Finish in that order, or only Audit, and always
+// Call Seed, RunSchedule and Finish in that order, or only Audit or RunFinalPhase, and always
 // Stop. The other methods may be called meanwhile.
 type Process struct {
 	executable string
@@ -160,6 +160,11 @@ func (p *Process) Finish(ctx context.Context) error {
 // kind of client process may run. start is the origin of the schedule.
 func (p *Process) Audit(ctx context.Context, start time.Time) error {
 	return p.call(ctx, request{Operation: operationAudit, Start: start})
+}
+
+// RunFinalPhase is like Audit, but runs all surviving devices before it records their state.
+func (p *Process) RunFinalPhase(ctx context.Context, start time.Time) error {
+	return p.call(ctx, request{Operation: operationFinal, Start: start})
 }
 
 // GetCounts returns the counts that the process reported last.

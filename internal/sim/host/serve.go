@@ -22,6 +22,7 @@ const (
 	operationRun    operation = "run"
 	operationFinish operation = "finish"
 	operationAudit  operation = "audit"
+	operationFinal  operation = "final"
 )
 
 // request and reply are JSON lines between two processes of one executable.
@@ -126,6 +127,8 @@ func (h *Host) execute(ctx context.Context, received request) error {
 		return errors.Join(h.waitForSchedule(ctx, h.settings.ResumedStart), h.finishDevices(ctx), h.Close())
 	case operationAudit:
 		return errors.Join(lowerPriority(h.settings), h.auditUsers(ctx, received.Start), h.Close())
+	case operationFinal:
+		return errors.Join(h.runFinalPhase(ctx, received.Start), h.Close())
 	}
 	return fmt.Errorf("unknown operation %q", received.Operation)
 }

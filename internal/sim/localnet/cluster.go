@@ -11,7 +11,7 @@ import (
 )
 
 // Cluster spreads a network over several hosts. Each host calls Create with the
-// same Domains, and runs relay i if i modulo the host count is its own index.
+// same Domains, and runs the nodes that chooseHosts gives it.
 type Cluster struct {
 	// Hosts are the same on every host. A host's relays use the ports after its Port.
 	Hosts []peer.Address
@@ -23,36 +23,75 @@ type Cluster struct {
 
 // placeNodes adds the nodes of all relays, each with its ports.
 func (n *Network) placeNodes() error {
+	replicaCounts := make([]int, len(n.options.Domains))
+	for index, domain := range n.options.Domains {
+		if replicaCounts[index] = 1; slices.Contains(n.options.Replicated, domain) {
+			replicaCounts[index] = server.NodeCount
+		}
+	}
 	hosts := n.options.Cluster.Hosts
-	var reserved []portBlock
 	if len(hosts) == 0 {
-		var err error
-		if reserved, err = reservePorts(len(n.options.Domains) + (server.NodeCount-1)*len(n.options.Replicated)); err != nil {
+		reserved, err := reservePorts(len(n.options.Domains) + (server.NodeCount-1)*len(n.options.Replicated))
+		if err != nil {
 			return err
 		}
+		for index, domain := range n.options.Domains {
+			for replica := range replicaCounts[index] {
+				n.addNode(reserved[0].describeNode(domain), replica+1, reserved[0])
+				reserved = reserved[1:]
+			}
+		}
+		return nil
+	}
+	placement, err := chooseHosts(hosts, replicaCounts)
+	if err != nil {
+		return err
 	}
 	nodeCounts := make([]int, len(hosts))
 	for index, domain := range n.options.Domains {
-		for replica := 0; replica == 0 || replica < server.NodeCount && slices.Contains(n.options.Replicated, domain); replica++ {
-			var block portBlock
-			if len(hosts) == 0 {
-				block, reserved = reserved[0], reserved[1:]
-			} else {
-				// The nodes of one relay are a third of the hosts apart.
-				hostIndex := (index + replica*max(1, len(hosts)/server.NodeCount)) % len(hosts)
-				host := hosts[hostIndex]
-				block = portBlock{
-					base: host.Port + 1 + nodeCounts[hostIndex]*blockSize,
-					host: host.Host, listenHost: host.GetListenHost(), hostIndex: hostIndex, isRemote: hostIndex != n.options.Cluster.Index,
-				}
-				if nodeCounts[hostIndex]++; block.base+blockSize > math.MaxUint16 {
-					return fmt.Errorf("the ports after %s do not suffice for its relays", host)
-				}
+		for replica, hostIndex := range placement[index] {
+			host := hosts[hostIndex]
+			block := portBlock{
+				base: host.Port + 1 + nodeCounts[hostIndex]*blockSize,
+				host: host.Host, listenHost: host.GetListenHost(), hostIndex: hostIndex, isRemote: hostIndex != n.options.Cluster.Index,
+			}
+			if nodeCounts[hostIndex]++; block.base+blockSize > math.MaxUint16 {
+				return fmt.Errorf("the ports after %s do not suffice for its relays", host)
 			}
 			n.addNode(block.describeNode(domain), replica+1, block)
 		}
 	}
 	return nil
+}
+
+// chooseHosts returns the index of each node's host, by relay. Relays without hosts
+// of their own take turns on the shared ones, with their nodes a third of those apart.
+func chooseHosts(hosts []peer.Address, replicaCounts []int) ([][]int, error) {
+	placement := make([][]int, len(replicaCounts))
+	var shared []int
+	for index, host := range hosts {
+		switch {
+		case host.Relay > len(placement):
+			return nil, fmt.Errorf("host %s has relay=%d, expected at most %d", host, host.Relay, len(placement))
+		case host.Relay > 0:
+			placement[host.Relay-1] = append(placement[host.Relay-1], index)
+		case host.Role != peer.RoleUsers:
+			shared = append(shared, index)
+		}
+	}
+	turn := 0
+	for index, replicaCount := range replicaCounts {
+		if count := len(placement[index]); count == replicaCount {
+			continue
+		} else if count > 0 || len(shared) == 0 {
+			return nil, fmt.Errorf("%d hosts have relay=%d, expected %d, or none and a host for any relays", count, index+1, replicaCount)
+		}
+		for replica := range replicaCount {
+			placement[index] = append(placement[index], shared[(turn+replica*max(1, len(shared)/server.NodeCount))%len(shared)])
+		}
+		turn++
+	}
+	return placement, nil
 }
 
 // HasRelay reports whether this host runs a node of the relay at domain.

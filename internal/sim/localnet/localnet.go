@@ -66,6 +66,9 @@ type Options struct {
 	Seed func(context.Context, server.Config) error
 	// Cluster, if it has hosts, makes this network one host's part of a larger one.
 	Cluster Cluster
+	// IsResumed means that Directory holds the relays of an earlier Create with the
+	// same options, which keep their configuration and data.
+	IsResumed bool
 	// Authority and DKIMKeyPEM default to new ones. A cluster must share them.
 	Authority  *testnet.Authority
 	DKIMKeyPEM []byte
@@ -92,6 +95,8 @@ type Network struct {
 	viewCount int
 	// sharedProxyCount is the number of leading proxies that carry several relays.
 	sharedProxyCount int
+	// cpuProfileTarget is set between StartCPUProfiles and SaveCPUProfiles.
+	cpuProfileTarget atomic.Pointer[cpuProfileTarget]
 	// coreLimit is the argument of LimitCores.
 	coreLimit   atomic.Int64
 	hasLostHost atomic.Bool
@@ -110,7 +115,7 @@ func Create(ctx context.Context, options Options) (*Network, error) {
 		return nil, err
 	}
 	switch _, err := os.Stat(n.NetworkFile()); {
-	case err == nil:
+	case err == nil && !options.IsResumed:
 		return nil, fmt.Errorf("%s already holds a network", options.Directory)
 	case len(options.Domains) < 1 || len(options.Domains) > MaxRelayCount:
 		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", len(options.Domains), MaxRelayCount)
@@ -190,6 +195,9 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 		n.file.TXTRecords[name] = value
 		name, value = signer.GetEd25519Signer().GetRecord()
 		n.file.TXTRecords[name] = value
+	}
+	if n.options.IsResumed {
+		return nil
 	}
 	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if current.number > 1 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -58,6 +59,8 @@ type process struct {
 	peakMemoryBytes atomic.Int64
 	// operations holds the counters of its last status.
 	operations atomic.Pointer[map[string]uint64]
+	// cpuProfileTarget is set while the process is profiled.
+	cpuProfileTarget atomic.Pointer[cpuProfileTarget]
 }
 
 func (p *process) hasExited() bool {
@@ -85,7 +88,7 @@ func (n *Node) Start(ctx context.Context, environment ...string) error {
 	if err := n.network.startNode(ctx, n, environment); err != nil {
 		return fmt.Errorf("relay %s: %w", n.name, err)
 	}
-	return n.network.writeNetworkFiles()
+	return errors.Join(n.network.writeNetworkFiles(), n.startCPUProfile(ctx))
 }
 
 // Signal sends a signal, such as SIGSTOP, to the process.
@@ -101,6 +104,9 @@ func (n *Node) Kill() error {
 	if latest == nil {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), killProfileTimeout)
+	defer cancel()
+	_ = n.saveCPUProfile(ctx) // A paused process does not answer, and loses its profile.
 	n.sampleOperations(context.Background(), killSampleTimeout)
 	latest.signal(os.Kill)
 	<-latest.exited

@@ -80,7 +80,7 @@ func Join(options Options) (*Group, error) {
 		return g, nil
 	}
 	own := options.Hosts[options.Index]
-	listener, err := net.Listen("tcp", Address{own.GetListenHost(), own.Port}.String())
+	listener, err := net.Listen("tcp", Address{Host: own.GetListenHost(), Port: own.Port}.String())
 	if err != nil {
 		return nil, fmt.Errorf("listen for the other hosts: %w", err)
 	}
@@ -90,6 +90,24 @@ func Join(options Options) (*Group, error) {
 	g.client = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: pollTimeout}).DialContext, ResponseHeaderTimeout: 2 * pollTimeout}}
 	go g.server.Serve(listener) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return g, nil
+}
+
+// Rejoin makes the next call of ComputeMaximum part of the round that the first host is
+// waiting in. It is for a host that has restarted, and must precede every other call.
+func (g *Group) Rejoin(ctx context.Context) error {
+	if g.options.Index == 0 {
+		return errors.New("host 0 collects the rounds, and cannot rejoin: list a host of users first")
+	}
+	content, err := g.read(ctx, 0, "position", 0)
+	if err != nil {
+		return fmt.Errorf("ask host 0 (%s) for its round: %w", g.options.Hosts[0], err)
+	}
+	var finishedCount uint32
+	if err := json.Unmarshal(content, &finishedCount); err != nil {
+		return fmt.Errorf("read the round of host 0: %w", err)
+	}
+	g.update(func() { g.rounds = make([]round, finishedCount) })
+	return nil
 }
 
 // ComputeMaximum returns the greatest of the values that the hosts pass to their
@@ -207,6 +225,15 @@ func (g *Group) Close(ctx context.Context) error {
 	return g.server.Close()
 }
 
+func (g *Group) countFinishedRounds() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if count := len(g.rounds); count > 0 && !g.rounds[count-1].IsFinal {
+		return count - 1
+	}
+	return len(g.rounds)
+}
+
 func (g *Group) update(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -244,6 +271,10 @@ func (g *Group) serveResource(writer http.ResponseWriter, request *http.Request)
 	var selected round
 	var getEvents func(int) [][]byte
 	resource := request.PathValue("resource")
+	if resource == "position" {
+		_ = json.NewEncoder(writer).Encode(g.countFinishedRounds())
+		return
+	}
 	switch isReady := g.waitUntil(ctx, func() bool {
 		if getEvents = g.getEvents; resource == "events" || number >= len(g.rounds) {
 			return resource == "events" && getEvents != nil

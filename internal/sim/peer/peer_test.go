@@ -21,7 +21,7 @@ func reserveAddresses(t *testing.T, count int) (hosts []Address) {
 			t.Fatal(err)
 		}
 		defer listener.Close()
-		hosts = append(hosts, Address{"127.0.0.1", listener.Addr().(*net.TCPAddr).Port})
+		hosts = append(hosts, Address{Host: "127.0.0.1", Port: listener.Addr().(*net.TCPAddr).Port})
 	}
 	return hosts
 }
@@ -109,15 +109,18 @@ func TestHostOfAnotherRunIsAnError(t *testing.T) {
 }
 
 func TestParseHosts(t *testing.T) {
-	actual, err := ParseHosts("\ufeff# hosts\r\nAlpha.example\r\n\r\n  192.0.2.1:8000  # large\n[::1]:9000")
-	if expected := []Address{{"alpha.example", DefaultPort}, {"192.0.2.1", 8000}, {"::1", 9000}}; err != nil || !slices.Equal(actual, expected) {
+	actual, err := ParseHosts("\ufeff# hosts\r\nAlpha.example\r\n\r\n  192.0.2.1:8000\tRelay=2  # large\n[::1]:9000 users")
+	if expected := []Address{{"alpha.example", DefaultPort, "", 0}, {"192.0.2.1", 8000, RoleRelays, 2}, {"::1", 9000, RoleUsers, 0}}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("parsed %v with error %v, expected %v", actual, err, expected)
 	}
 	for text, expected := range map[string]string{
 		"# none\n":  "is empty",
 		"a\na:7000": "line 2: a:7000 is listed twice",
 		"a:http":    `port is "http"`,
-		"a b":       "invalid host name",
+		"a/b":       "invalid host name",
+		"a b":       `role is "b"`,
+		"a relay=0": `role is "relay=0"`,
+		"a relays":  "no host of the list runs users",
 		"::1":       "too many colons",
 	} {
 		if _, err := ParseHosts(text); err == nil || !strings.Contains(err.Error(), expected) {
@@ -131,7 +134,7 @@ func FuzzParseHosts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		hosts, _ := ParseHosts(text)
 		for _, host := range hosts {
-			if again, err := ParseHosts(host.String()); err != nil || !slices.Equal(again, []Address{host}) {
+			if again, err := ParseHosts(host.String()); err != nil || !slices.Equal(again, []Address{{Host: host.Host, Port: host.Port}}) {
 				t.Fatalf("%v parses as %v with error %v", host, again, err)
 			}
 		}

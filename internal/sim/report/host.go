@@ -30,10 +30,12 @@ const (
 
 // Run identifies a run. It must be the same on every host.
 type Run struct {
-	Scenario  string  `json:"scenario"`
-	Seed      uint64  `json:"seed"`
-	HostCount int     `json:"host_count"`
-	TimeScale float64 `json:"time_scale"`
+	Scenario  string `json:"scenario"`
+	Seed      uint64 `json:"seed"`
+	HostCount int    `json:"host_count"`
+	// RelayHostCount is the number of hosts without users.
+	RelayHostCount int     `json:"relay_host_count,omitempty"`
+	TimeScale      float64 `json:"time_scale"`
 	// Notes state everything that was shortened, sampled or skipped.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -135,11 +137,14 @@ func (u *Usage) merge(other Usage) {
 // Host is the result of one host.
 type Host struct {
 	// Version is set by WriteHost.
-	Version int            `json:"version"`
-	Run     Run            `json:"run"`
-	Index   int            `json:"index"`
-	Check   *check.Summary `json:"check"`
-	Usage   Usage          `json:"usage"`
+	Version       int            `json:"version"`
+	Run           Run            `json:"run"`
+	Index         int            `json:"index"`
+	Check         *check.Summary `json:"check"`
+	Usage         Usage          `json:"usage"`
+	HasOnlyRelays bool           `json:"has_only_relays,omitempty"`
+	// IsResumed means that Usage starts at the host's last restart.
+	IsResumed bool `json:"is_resumed,omitempty"`
 	// LostHosts stopped answering during the run.
 	LostHosts []int `json:"lost_hosts,omitempty"`
 	// Timeline may be nil.

@@ -92,6 +92,7 @@ func (r *Report) buildMainTables() []table {
 	addLatency("chat", r.ChatLatency)
 	addLatency("chat, quiet", r.QuietChatLatency)
 	addLatency("chat, at peak", r.PeakChatLatency)
+	addLatency("chat, both left a dead relay", r.MoverChatLatency)
 	if r.FaultySaveToApplied.Count+r.FaultyChatLatency.Count > 0 {
 		addLatency("save to applied, healthy path", r.HealthySaveToApplied)
 		addLatency("save to applied, faulty path", r.FaultySaveToApplied)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.org/vostok/internal/atomicfile"
@@ -30,6 +31,8 @@ type Report struct {
 	// and a contact with a verdict; it assumes that the lost hosts had as many as the others.
 	LostHosts   []int   `json:"lost_hosts,omitempty"`
 	JudgedShare float64 `json:"judged_share"`
+	// ResumedHosts lost power and restarted their relays. Usage lacks what these had consumed before.
+	ResumedHosts []int `json:"resumed_hosts,omitempty"`
 
 	Promises    check.Promises   `json:"promises"`
 	FaultsFired map[string]int64 `json:"faults_fired"`
@@ -61,6 +64,8 @@ type Report struct {
 	HealthyChatLatency     Latency `json:"healthy_chat_latency_seconds"`
 	FaultyChatLatency      Latency `json:"faulty_chat_latency_seconds"`
 	HealthyPeakChatLatency Latency `json:"healthy_peak_chat_latency_seconds"`
+	// MoverChatLatency is between two users who had both left a dead relay.
+	MoverChatLatency Latency `json:"mover_chat_latency_seconds"`
 
 	Timeline timeline.Timeline `json:"timeline"`
 
@@ -131,7 +136,7 @@ func (s Seconds) String() string {
 // an error for unreadable or inconsistent files; see Report.Err for the verdict.
 func Merge(directories ...string) (*Report, error) {
 	report := &Report{Version: formatVersion, MissingHosts: []int{}}
-	total := check.NewSummary()
+	total, userHostCount := check.NewSummary(), 0
 	seen, isLost := map[int]bool{}, map[int]bool{}
 	for _, directory := range directories {
 		err := visitHosts(directory, func(host Host) error {
@@ -145,6 +150,12 @@ func Merge(directories ...string) (*Report, error) {
 				return fmt.Errorf("host %d appears twice", host.Index)
 			}
 			seen[host.Index] = true
+			if !host.HasOnlyRelays {
+				userHostCount++
+			}
+			if host.IsResumed {
+				report.ResumedHosts = append(report.ResumedHosts, host.Index)
+			}
 			total.Merge(host.Check)
 			for _, index := range host.LostHosts {
 				isLost[index] = true
@@ -173,7 +184,10 @@ func Merge(directories ...string) (*Report, error) {
 		}
 	}
 	total.Settle()
-	report.setResults(total)
+	if slices.Sort(report.ResumedHosts); len(report.ResumedHosts) > 0 {
+		report.Notes = append(report.Notes, fmt.Sprintf("%d hosts lost power and resumed. The CPU time, operations and bytes of their relays count only from then.", len(report.ResumedHosts)))
+	}
+	report.setResults(total, float64(userHostCount)/float64(max(report.HostCount-report.RelayHostCount, 1)))
 	return report, nil
 }
 
@@ -181,7 +195,8 @@ func (r Run) describe() string {
 	return fmt.Sprintf("%q (seed %d, host count %d, time scale %g)", r.Scenario, r.Seed, r.HostCount, r.TimeScale)
 }
 
-func (r *Report) setResults(total *check.Summary) {
+// setResults takes the summary of the hosts that reported, which have reportedShare of the users.
+func (r *Report) setResults(total *check.Summary, reportedShare float64) {
 	r.Promises, r.FaultsFired, r.ContactDeliveries = total.Promises, total.FaultsFired, total.ContactDeliveries
 	r.SecondSets, r.Exemptions, r.Counters, r.Maxima = total.SecondSets, total.Exemptions, total.Counters, total.Maxima
 	r.RecipientOrder, r.ChunkMembership = summarizeShuffle(total.RecipientOrder), summarizeShuffle(total.ChunkMembership)
@@ -196,12 +211,12 @@ func (r *Report) setResults(total *check.Summary) {
 	r.FederationBytesPerDelivery = computeRatio(float64(r.FederationBytes), deliveries)
 	r.StoredBytesPerDelivery = computeRatio(float64(r.RelayStoredBytes), deliveries)
 	if judged := float64(r.Promises.Reach.Checked); judged > 0 {
-		reportedShare := 1 - float64(len(r.LostHosts)+len(r.MissingHosts))/float64(max(r.HostCount, 1))
 		r.JudgedShare = reportedShare * judged / max(judged+float64(r.Counters[check.CounterPairsNotJudged]), 1)
 	}
 	r.HealthySaveToApplied, r.FaultySaveToApplied = summarizeLatency(&total.HealthySaveToApplied), summarizeLatency(&total.FaultySaveToApplied)
 	r.HealthyChatLatency, r.FaultyChatLatency = summarizeLatency(&total.HealthyChat), summarizeLatency(&total.FaultyChat)
 	r.HealthyPeakChatLatency = summarizeLatency(&total.HealthyPeakChat)
+	r.MoverChatLatency = summarizeLatency(&total.MoverChat)
 	r.Passed = r.Err() == nil
 }
 

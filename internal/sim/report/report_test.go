@@ -140,7 +140,7 @@ func FuzzParseHost(f *testing.F) {
 		total.Merge(host.Check)
 		total.Settle()
 		var report Report
-		report.setResults(total)
+		report.setResults(total, 1)
 		if _, err := report.renderHTML(); err != nil {
 			t.Fatal(err)
 		}

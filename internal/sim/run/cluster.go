@@ -45,7 +45,7 @@ func (r *runner) joinPeers() (*peer.Group, error) {
 	}
 	return peer.Join(peer.Options{
 		Hosts: r.options.Hosts, Index: r.options.HostIndex, SilenceTimeout: cmp.Or(r.options.SilenceTimeout, hostSilenceTimeout),
-		RunID: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(encoded, r.options.Hosts))),
+		RunID: fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(encoded, "%#v", r.options.Hosts))),
 	})
 }
 

@@ -41,7 +41,7 @@ func (r *runner) startPhaseReadings(ctx context.Context) (stop func() []reading)
 			if r.clock.WaitUntil(ctx, r.start.Add(boundary.at), nil) != nil {
 				return
 			}
-			if next, err := r.takeReading(context.WithoutCancel(ctx), boundary.phase); err == nil { // After a failure, the previous phase continues.
+			if next, err := r.startPhase(context.WithoutCancel(ctx), boundary.phase); err == nil { // After a failure, the previous phase continues.
 				readings = append(readings, next)
 			}
 		}
@@ -50,6 +50,15 @@ func (r *runner) startPhaseReadings(ctx context.Context) (stop func() []reading)
 		cancel()
 		return <-result
 	}
+}
+
+// startPhase takes the first reading of phase, and starts its CPU profiles if they are requested.
+func (r *runner) startPhase(ctx context.Context, phase string) (reading, error) {
+	first, err := r.takeReading(ctx, phase)
+	if err != nil || r.options.CPUProfileDirectory == "" {
+		return first, err
+	}
+	return first, r.relays.StartCPUProfiles(ctx, r.options.CPUProfileDirectory, phase)
 }
 
 // getArrivalEnd returns when the last mover makes a first change.

@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/internal/sim/peer"
 	"example.org/vostok/internal/sim/population"
 )
 
@@ -17,22 +18,30 @@ const realTimeout = 5 * time.Second
 
 // checkHistory judges this host's users, with the events that the other hosts export.
 func (r *runner) checkHistory(ctx context.Context) error {
-	periods, hostCount := r.getPeriods(), r.settings.Partition.Count
+	periods, userHosts := r.getPeriods(), peer.ListUserHosts(r.options.Hosts)
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
 	checker := check.New(plan{r.users, r.settings}, check.Options{
 		Hold: r.getHold(), BurstWindow: r.getHold() * 10 / 12, PeakStart: periods.PeakStart, PeakEnd: periods.PeakEnd,
-		TimeoutSkew: time.Duration((r.settings.Scenario.TimeScale - 1) * float64(realTimeout)),
+		HasFinalPhase: r.settings.Scenario.Audit.FinalPhase.Duration > 0,
+		TimeoutSkew:   time.Duration((r.settings.Scenario.TimeScale - 1) * float64(realTimeout)),
 	})
-	findHost := func(user uint32) int { return int(user) % hostCount }
+	findHost := func(user uint32) int { return userHosts[int(user)%len(userHosts)] }
 	exporter := check.NewExporter(checker, findHost)
 	add := exporter.Add
-	if hostCount == 1 {
+	if r.result.Run.HostCount == 1 {
 		add = checker.Add
 	}
 	if err := history.ReadDirectory(r.settings.GetHistoryDirectory(), add); err != nil {
 		return err
 	}
-	if err := r.peers.Exchange(ctx, exporter.Finish(), func(events []byte) error { return history.Decode(events, checker.Import) }); err != nil {
+	getEvents := exporter.Finish()
+	getNeededEvents := func(index int) [][]byte {
+		if !slices.Contains(userHosts, index) {
+			return nil
+		}
+		return getEvents(index)
+	}
+	if err := r.peers.Exchange(ctx, getNeededEvents, func(events []byte) error { return history.Decode(events, checker.Import) }); err != nil {
 		return err
 	}
 	lost := r.peers.ListLost()
@@ -87,9 +96,9 @@ func (p plan) GetEligibility(mover, contact uint32) (check.Eligibility, time.Dur
 	return check.Ineligible, 0
 }
 
-func (p plan) HasContact(user, peer uint32) bool { return p.users.AreContacts(int(user), int(peer)) }
+func (p plan) HasContact(user, other uint32) bool { return p.users.AreContacts(int(user), int(other)) }
 
-func (p plan) IsBlocked(user, peer uint32) bool { return p.users.IsBlocked(int(user), int(peer)) }
+func (p plan) IsBlocked(user, other uint32) bool { return p.users.IsBlocked(int(user), int(other)) }
 
 func (p plan) FindProcess(user, device uint32) uint32 {
 	return uint32(p.settings.FindProcess(p.users, host.DeviceID{User: int(user), Device: int(device)}))

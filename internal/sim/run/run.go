@@ -61,6 +61,9 @@ type Options struct {
 	// SilenceTimeout is how long another host may be silent before it counts as lost.
 	// The default is 3 minutes.
 	SilenceTimeout time.Duration
+	// IsResumed continues the run in WorkDirectory after a power loss. It is for a host
+	// without users, before SilenceTimeout has passed and while the scenario's chat lasts.
+	IsResumed bool
 	// StartAt, if set, is the earliest real time at which the schedule starts.
 	// It never starts before every host is ready.
 	StartAt time.Time
@@ -126,7 +129,7 @@ func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Opti
 	if err := os.MkdirAll(options.ReportDirectory, 0o755); err != nil {
 		return result, err
 	}
-	directory, err := createWorkDirectory(options.WorkDirectory)
+	directory, err := createWorkDirectory(options.WorkDirectory, options.IsResumed)
 	if err != nil {
 		return result, err
 	}
@@ -151,7 +154,10 @@ func (r *runner) hasFailed() bool {
 		slices.ContainsFunc(r.result.Check.Promises.List(), func(result check.NamedResult) bool { return result.Violations > 0 })
 }
 
-func createWorkDirectory(path string) (string, error) {
+func createWorkDirectory(path string, isResumed bool) (string, error) {
+	if isResumed {
+		return filepath.Abs(path)
+	}
 	if path == "" {
 		return os.MkdirTemp("", "vostok-sim-")
 	}
@@ -165,16 +171,18 @@ func createWorkDirectory(path string) (string, error) {
 }
 
 func newRunner(settings *scenario.Scenario, directory string, options Options) *runner {
-	partition := host.Partition{Index: options.HostIndex, Count: max(len(options.Hosts), 1)}
+	userHosts := peer.ListUserHosts(options.Hosts)
+	partition := host.Partition{Index: slices.Index(userHosts, options.HostIndex), Count: len(userHosts)}
 	r := &runner{
 		settings: host.Settings{Scenario: settings, Partition: partition, Directory: directory, CPUProfileDirectory: options.CPUProfileDirectory},
 		options:  options,
 		users:    population.New(settings),
 		progress: &progressTracker{onProgress: options.OnProgress, started: time.Now()},
 	}
-	r.result.Index = partition.Index
+	r.result.Index, r.result.HasOnlyRelays = options.HostIndex, partition.Index < 0
 	r.result.Run = report.Run{
-		Scenario: settings.Name, Seed: settings.Seed, HostCount: partition.Count, TimeScale: settings.TimeScale, Notes: listNotes(settings),
+		Scenario: settings.Name, Seed: settings.Seed, TimeScale: settings.TimeScale, Notes: listNotes(settings),
+		HostCount: max(len(options.Hosts), 1), RelayHostCount: max(len(options.Hosts), 1) - len(userHosts),
 	}
 	return r
 }
@@ -201,10 +209,16 @@ func (r *runner) execute(ctx context.Context) (err error) {
 
 // simulate runs the phases that need the relays.
 func (r *runner) simulate(ctx context.Context) (err error) {
-	seed, err := r.agreeOnNetworkSeed(ctx)
+	var saved checkpoint
+	if r.options.IsResumed {
+		saved, err = r.readCheckpoint()
+	} else {
+		saved.Seed, err = r.agreeOnNetworkSeed(ctx)
+	}
 	if err != nil {
 		return err
 	}
+	seed := saved.Seed
 	if err := r.createRelays(ctx, seed); err != nil {
 		return err
 	}
@@ -228,10 +242,16 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	if err := r.callProcesses(ctx, (*host.Process).Seed); err != nil {
 		return err
 	}
-	if err := r.chooseStart(ctx); err != nil {
+	if r.options.IsResumed {
+		err = r.rejoinRun(ctx, saved)
+	} else {
+		err = r.chooseStart(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	if err := r.runWindow(ctx); err != nil {
+	stopCheckpoints := r.startCheckpoints(ctx, seed)
+	if err := errors.Join(r.runWindow(ctx), stopCheckpoints()); err != nil {
 		return err
 	}
 	r.stopProcesses()
@@ -242,7 +262,12 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	r.progress.enterPhase(PhaseAudit)
 	// The relays run until the other hosts have audited their mailboxes here.
 	before, beforeErr := r.takeReading(ctx, report.PhaseAudit)
-	err = r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx)) })
+	err = r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx, (*host.Process).Audit)) })
+	if err == nil && r.settings.Scenario.Audit.FinalPhase.Duration > 0 {
+		err = r.runBesidePeers(ctx, func() error {
+			return r.recordFailure(ctx, "run the final phase", r.audit(ctx, (*host.Process).RunFinalPhase))
+		})
+	}
 	after, afterErr := r.takeReading(ctx, "")
 	r.result.Usage.Phases = append(r.result.Usage.Phases, describePhase(before, after))
 	return errors.Join(err, r.tolerateFailure(ctx, "measure the audit", errors.Join(beforeErr, afterErr)))
@@ -268,6 +293,7 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 		Directory:  filepath.Join(r.settings.Directory, "network"),
 		Executable: r.options.Executable,
 		Cluster:    localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex, ShareJoinFiles: r.shareJoinFiles},
+		IsResumed:  r.options.IsResumed,
 		Authority:  authority,
 		DKIMKeyPEM: seed.DKIMKeyPEM,
 		Configure: func(config *server.Config) {
@@ -318,6 +344,9 @@ func (r *runner) startProcesses() error {
 	}
 	r.clock = localNetwork.Clock()
 	r.settings.SeedTime = r.clock.Now()
+	if r.result.HasOnlyRelays {
+		return os.MkdirAll(r.settings.GetHistoryDirectory(), 0o700)
+	}
 	onlineCount, stayingCount := r.countDevices()
 	loadCount := max(1+(onlineCount+stayingCount)/host.MaxRunningDevices, countUsefulProcesses(r.progress.expected.Profiles))
 	if r.settings.Scenario.Hosts.OfflineNiceness > 0 {
@@ -375,18 +404,24 @@ func (r *runner) recordFailure(ctx context.Context, operation string, err error)
 // tolerateFailure is recordFailure on one of several hosts. A host that runs
 // alone gets err back, and stops at once.
 func (r *runner) tolerateFailure(ctx context.Context, operation string, err error) error {
-	if err == nil || r.settings.Partition.Count == 1 {
+	if err == nil || r.result.Run.HostCount == 1 {
 		return err
 	}
 	return r.recordFailure(ctx, operation, err)
 }
 
 // audit replaces the client processes, which have stopped, with new ones that no
-// fault has touched.
-func (r *runner) audit(ctx context.Context) error {
+// fault has touched, and calls each.
+func (r *runner) audit(ctx context.Context, call func(*host.Process, context.Context, time.Time) error) error {
+	if r.result.HasOnlyRelays {
+		return nil
+	}
 	settings := r.settings
 	settings.NetworkFile, settings.LostRelays = r.relays.NetworkFile(), r.getLostRelays()
 	settings.ProcessCount = max(1, countUsefulProcesses(r.progress.expected.AuditedUsers))
+	if settings.Scenario.Audit.FinalPhase.Duration > 0 {
+		settings.ProcessCount = max(settings.ProcessCount, 1+r.progress.expected.AuditedUsers*len(settings.Scenario.Accounts.DeviceWeights)/host.MaxRunningDevices)
+	}
 	r.processes = nil
 	defer r.stopProcesses()
 	for settings.ProcessIndex = range settings.ProcessCount {
@@ -396,5 +431,5 @@ func (r *runner) audit(ctx context.Context) error {
 		}
 		r.addProcess(process)
 	}
-	return r.callProcesses(ctx, func(process *host.Process, ctx context.Context) error { return process.Audit(ctx, r.start) })
+	return r.callProcesses(ctx, func(process *host.Process, ctx context.Context) error { return call(process, ctx, r.start) })
 }

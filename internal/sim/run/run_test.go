@@ -81,7 +81,11 @@ func TestSmokeScenario(t *testing.T) {
 	if result.Counters[check.CounterChatViaOldAddress] == 0 {
 		t.Error("no chat message went to an old address")
 	}
-	for name, expected := range map[string]string{"report.json": `"contacts_reached"`, "report.html": "<polyline", "relay1.test.pprof": "\x1f\x8b"} {
+	profiles, _ := filepath.Glob(filepath.Join(directory, "relay1.test.release.*.pprof"))
+	if len(profiles) != 1 {
+		t.Fatalf("CPU profiles of relay1.test in the release phase = %q, expected one", profiles)
+	}
+	for name, expected := range map[string]string{"report.json": `"contacts_reached"`, "report.html": "<polyline", filepath.Base(profiles[0]): "\x1f\x8b"} {
 		if content, err := os.ReadFile(filepath.Join(directory, name)); err != nil || !strings.Contains(string(content), expected) {
 			t.Errorf("%s lacks %q, error %v", name, expected, err)
 		}

@@ -150,14 +150,18 @@ func (r *runner) publishNotice(ctx context.Context, wave scenario.Wave) error {
 
 // recordShutdown tells the checker that a relay has stopped permanently.
 func (r *runner) recordShutdown(domain string, at time.Duration) error {
+	return r.recordEvents(history.Event{
+		Kind: history.FaultFired, Text: "relay_shutdown", Mailbox: history.Digest(domain), Reference: at, At: at,
+		Flags: history.Outage | history.LosesData | history.Permanent,
+	})
+}
+
+func (r *runner) recordEvents(events ...history.Event) error {
 	writer, err := history.Create(r.settings.GetHistoryDirectory())
 	if err != nil {
 		return err
 	}
-	writer.Append(history.Event{
-		Kind: history.FaultFired, Text: "relay_shutdown", Mailbox: history.Digest(domain), Reference: at, At: at,
-		Flags: history.Outage | history.LosesData | history.Permanent,
-	})
+	writer.Append(events...)
 	return writer.Close()
 }
 
@@ -165,10 +169,7 @@ func (r *runner) openWindow(ctx context.Context) (measured reading, err error) {
 	if err := r.relays.LimitCores(r.settings.Scenario.Hosts.RelayCores); err != nil {
 		return measured, err
 	}
-	if measured, err = r.takeReading(ctx, report.PhaseArrival); err != nil || r.options.CPUProfileDirectory == "" {
-		return measured, err
-	}
-	return measured, r.relays.StartCPUProfiles(ctx)
+	return r.startPhase(ctx, report.PhaseArrival)
 }
 
 func (r *runner) closeWindow(ctx context.Context, readings []reading) error {
@@ -189,10 +190,7 @@ func (r *runner) closeWindow(ctx context.Context, readings []reading) error {
 	for index, next := range append(readings[1:], last) {
 		r.result.Usage.Phases = append(r.result.Usage.Phases, describePhase(readings[index], next))
 	}
-	if err := r.relays.LimitCores(0); err != nil || r.options.CPUProfileDirectory == "" {
-		return err
-	}
-	return r.relays.SaveCPUProfiles(ctx, r.options.CPUProfileDirectory)
+	return errors.Join(r.relays.LimitCores(0), r.relays.SaveCPUProfiles(ctx))
 }
 
 // sampleNodes describes the nodes of relays 1 to 4, 8, 16 and so on.

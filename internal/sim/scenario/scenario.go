@@ -243,6 +243,8 @@ type Audit struct {
 	// ApplyTime is the real time that the audit may take. One device of as many
 	// further users as fit into it runs a real client.
 	ApplyTime Duration `toml:"apply_time"`
+	// FinalPhase, if positive, replaces both: every surviving device runs for this long.
+	FinalPhase Duration `toml:"final_phase"`
 }
 
 // Hosts describes how the processes of a run share a machine.

@@ -93,6 +93,7 @@ func (s *Scenario) validate() error {
 	v.requireDuration("timers.max_hold", s.Timers.MaxHold)
 	v.requireShare("audit.apply_share", s.Audit.ApplyShare)
 	v.requireDuration("audit.apply_time", s.Audit.ApplyTime)
+	v.requireDuration("audit.final_phase", s.Audit.FinalPhase)
 	requireRange(v, "hosts.relay_cores", s.Hosts.RelayCores, 0, maxCoreCount)
 	requireRange(v, "hosts.offline_niceness", s.Hosts.OfflineNiceness, 0, maxNiceness)
 	v.requireDuration("hosts.seed_horizon", s.Hosts.SeedHorizon)

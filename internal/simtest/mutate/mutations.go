@@ -5,7 +5,7 @@ const (
 	readyCondition    = "d.ticket.IsZero() && (!now.Before(d.retryAt)"
 	eligibleCondition = "!candidate.LastSeen.Before(oldest)"
 	mergeCall         = "merged, changed, err := cert.Merge(stored, incoming)"
-	forwardLoop       = "var sliceIndexes []int"
+	forwardLoop       = "for index, owner := range message.Recipients {"
 	holdDefault       = "func (t Timers) withDefaults() Timers {"
 )
 
@@ -38,7 +38,7 @@ var mutations = []mutation{
 		{"relay/store/filesystem.go", "func (f *storeFile) SyncData() error {", "OLD\nif MUTANT { return nil }"},
 	}},
 	{"updates-not-forwarded", "reach", "mutation-forwarding", []edit{
-		{"relay/drain/forward.go", forwardLoop, "if MUTANT && message.IsSliced() { continue }\nOLD"},
+		{"relay/drain/forward.go", forwardLoop, "OLD\nif MUTANT && message.KeyPackets != nil { continue }"},
 	}},
 
 	{"older-list-wins", "no_regression", "mutation-reordered-list", []edit{
@@ -52,7 +52,7 @@ var mutations = []mutation{
 	}},
 
 	{"chat-not-forwarded", "drain", "mutation-forwarding", []edit{
-		{"relay/drain/forward.go", forwardLoop, "if MUTANT && !message.IsSliced() { continue }\nOLD"},
+		{"relay/drain/forward.go", forwardLoop, "OLD\nif MUTANT && message.KeyPackets == nil { continue }"},
 	}},
 	{"backlog-not-forwarded", "drain", "mutation-forwarding", []edit{
 		{"relay/drain/backlog.go", "!message.IsForwardable()", "OLD || MUTANT"},
@@ -74,7 +74,7 @@ var mutations = []mutation{
 		{"client/announce/announce.go", holdDefault, "OLD\nif MUTANT { t.Hold = 4 * time.Minute }"},
 	}},
 	{"newer-version-ignored", "budget", "mutation-burst", []edit{
-		{"relay/holder/lease.go", "func (r *round) addNewerVersion(version uint32, progressKey record.Key) {", "OLD\nif MUTANT { return }"},
+		{"relay/holder/lease.go", "func (r *round) addNewerVersion(version uint32, newer newerVersion) {", "OLD\nif MUTANT { return }"},
 	}},
 	{"standby-ignores-progress", "no_repeats", "mutation-two-addresses", []edit{
 		{"relay/holder/lease.go", "r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)", "if !MUTANT { OLD }"},

@@ -9,6 +9,9 @@ import (
 // result is valid and stillFails is true for it.
 func Shrink(failing Schedule, stillFails func(Schedule) bool) Schedule {
 	tryCandidate := func(candidate Schedule) {
+		if candidate.hasStep("close") && candidate.hasStep("notice") != failing.hasStep("notice") {
+			return // Without its notice, the closure is a death that the checker does not know of.
+		}
 		if _, err := Parse(candidate.String()); err == nil && stillFails(candidate) {
 			failing = candidate
 		}
@@ -45,4 +48,8 @@ func removeOption(lines []Line, index int, name string) []Line {
 	lines[index].Options = maps.Clone(lines[index].Options)
 	delete(lines[index].Options, name)
 	return lines
+}
+
+func (s Schedule) hasStep(verb string) bool {
+	return slices.ContainsFunc(s.Steps, func(step Line) bool { return step.Verb == verb })
 }

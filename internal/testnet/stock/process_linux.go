@@ -24,27 +24,6 @@ const (
 
 func formatLoopback(port int) string { return net.JoinHostPort(loopbackHost, strconv.Itoa(port)) }
 
-// reservePort returns a free port, and leaves a connection to it in TIME_WAIT.
-// For a minute the kernel then assigns the port to nobody, while a server that
-// sets SO_REUSEADDR can bind it.
-func reservePort() (int, error) {
-	listener, err := net.Listen("tcp", formatLoopback(0))
-	if err != nil {
-		return 0, err
-	}
-	defer listener.Close()
-	outgoing, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		return 0, err
-	}
-	defer outgoing.Close()
-	incoming, err := listener.Accept()
-	if err != nil {
-		return 0, err
-	}
-	return listener.Addr().(*net.TCPAddr).Port, incoming.Close()
-}
-
 // process is a server that leads its own session and process group.
 type process struct {
 	command *exec.Cmd

@@ -65,6 +65,8 @@ type Options struct {
 	IsReceiverOnly bool
 	// IsUnfiltered leaves out the rate limit and the encryption check of submission.
 	IsUnfiltered bool
+	// SignatureSeconds is the validity of its DKIM signatures. 0 means no expiry.
+	SignatureSeconds int
 	// MaxLifetime, unless 0, ends Postfix even if Close is never called. The other
 	// servers end with this process; Postfix loses that setting when it changes
 	// its user ID.
@@ -115,7 +117,7 @@ func Start(ctx context.Context, options Options) (*Relay, error) {
 func (r *Relay) startServers(ctx context.Context, options Options) (err error) {
 	data := templateData{Options: options, Directory: r.directory, Selector: dkimSelector}
 	for _, port := range []*int{&r.Node.SMTPPort, &r.Node.SubmissionPort, &r.Node.IMAPPort, &data.MilterPort, &data.ReinjectPort} {
-		if *port, err = reservePort(); err != nil {
+		if *port, err = testnet.ReservePort(); err != nil {
 			return err
 		}
 	}

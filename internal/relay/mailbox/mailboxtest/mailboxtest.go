@@ -34,6 +34,8 @@ type Fixture struct {
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
 	Clock     *clock.Clock
+	// MemoryBytes is that of the Mailboxes after the next SimulatePowerLoss.
+	MemoryBytes int64
 
 	t          T
 	limits     mailbox.Limits
@@ -58,7 +60,9 @@ func (f *Fixture) openStore() {
 	f.checkError(err)
 	expiryClock := f.Clock.NewSteady(f.Clock.Now())
 	f.Accounts = account.New(account.Dependencies{Store: f.Store, Clock: expiryClock, Domain: Domain})
-	f.Mailboxes = mailbox.New(mailbox.Dependencies{Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, ExpiryClock: expiryClock, Limits: f.limits})
+	f.Mailboxes = mailbox.New(mailbox.Dependencies{
+		Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, ExpiryClock: expiryClock, Limits: f.limits, MemoryBytes: f.MemoryBytes,
+	})
 	f.checkError(f.Mailboxes.Load(context.Background()))
 }
 

@@ -59,11 +59,10 @@ func ReadBlocks(id uint64, size, offset, length int64, read func(buffer []byte, 
 	}
 	data := stored[:0]
 	for block := range slices.Chunk(stored, blockBytes) {
-		content := block[:len(block)-checksumBytes]
-		if computeChecksum(id, uint64(index), content) != binary.LittleEndian.Uint32(block[len(content):]) {
+		if !isBlockIntact(id, uint64(index), block) {
 			return nil, fmt.Errorf("%w: block %d fails its checksum", ErrCorrupt, index)
 		}
-		data = append(data, content...)
+		data = append(data, block[:len(block)-checksumBytes]...)
 		index++
 	}
 	return slices.Clip(data[offset%blockDataBytes:][:length]), nil
@@ -86,6 +85,45 @@ func (f *Files) ReadBlob(id uint64, location Location, offset, length int64) ([]
 		return nil, fmt.Errorf("blob %d in %s: %w", id, location.File, err)
 	}
 	return data, nil
+}
+
+// Verifier checks blobs through one buffer, which stays in the processor's cache.
+type Verifier struct {
+	files *Files
+	// window has the bytes at offset of file.
+	window []byte
+	file   FileID
+	offset int64
+}
+
+// NewVerifier returns a Verifier, which is not safe for concurrent use.
+func (f *Files) NewVerifier() *Verifier {
+	return &Verifier{files: f, window: make([]byte, 0, 32*blockBytes)}
+}
+
+// IsIntact reports whether blob id can be read at location. It may read ahead to
+// readEnd, which is not before the blob's end.
+func (v *Verifier) IsIntact(id uint64, location Location, readEnd int64) bool {
+	end := location.Offset + GetStoredSize(location.Size)
+	for index, offset := uint64(0), location.Offset; offset < end; index, offset = index+1, offset+blockBytes {
+		length := min(blockBytes, end-offset)
+		if v.file != location.File || offset < v.offset || offset+length > v.offset+int64(len(v.window)) {
+			v.file, v.offset, v.window = location.File, offset, v.window[:min(readEnd-offset, int64(cap(v.window)))]
+			if v.files.ReadAt(v.file, v.window, offset) != nil {
+				v.window = v.window[:0]
+				return false
+			}
+		}
+		if !isBlockIntact(id, index, v.window[offset-v.offset:][:length]) {
+			return false
+		}
+	}
+	return true
+}
+
+func isBlockIntact(id, index uint64, block []byte) bool {
+	length := len(block) - checksumBytes
+	return computeChecksum(id, index, block[:length]) == binary.LittleEndian.Uint32(block[length:])
 }
 
 const archiveBufferBytes = 256 << 10

@@ -190,6 +190,14 @@ func (f *Files) acquireHandle(id FileID) (*handle, error) {
 	return opened, nil
 }
 
+// EvictPages asks the system to drop a file from its page cache.
+func (f *Files) EvictPages(id FileID) {
+	if file, err := f.acquireHandle(id); err == nil { // Otherwise it has no pages.
+		adviseEviction(file)
+		file.release()
+	}
+}
+
 // CloseHandles makes later reads open their files again, and so notice a file
 // that was removed.
 func (f *Files) CloseHandles() {

@@ -14,10 +14,10 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// A state that was preloaded too early would reuse a UID, or accept mail for a
-// retired account.
-func TestDeliveriesDuringPreloadAreNeitherLostNorMisaccepted(t *testing.T) {
-	const accountCount, roundCount, recipientCount = store.PreloadPageSize + 2000, 150, 400
+// An outdated header would reuse a UID, or accept mail for a retired account. After the
+// restart, the memory holds a tenth of the headers, and the journal is often full.
+func TestDeliveriesBeyondTheMemoryAreNeitherLostNorMisaccepted(t *testing.T) {
+	const accountCount, roundCount, recipientCount = 6000, 150, 400
 	f, random := mailboxtest.New(t, mailbox.Limits{}), rand.New(rand.NewPCG(1, 2))
 	owners := make([]address.Address, accountCount)
 	f.Update(func(tx *store.Tx) (err error) {
@@ -51,6 +51,7 @@ func TestDeliveriesDuringPreloadAreNeitherLostNorMisaccepted(t *testing.T) {
 		}
 	}
 	runRounds()
+	f.MemoryBytes = 200_000
 	f.SimulatePowerLoss()
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error)

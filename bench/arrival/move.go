@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/network"
+)
+
+// The sizes are those of a typical real move.
+const recipientCount, accountRecordBytes, locatorBytes = 400, 400, 700
+
+func generateBytes(length int) []byte {
+	data := make([]byte, length)
+	_, _ = cryptorand.Read(data) // It never fails.
+	return data
+}
+
+func buildPacket(tag, version byte, length int) []byte {
+	return append(append(binary.BigEndian.AppendUint32([]byte{0xC0 | tag, 255}, uint32(length)), version), generateBytes(length-1)...)
+}
+
+func buildGroup(domains []string) api.Group {
+	group := api.Group{SEIPDVersion: 2, Payload: buildPacket(18, 2, 1100)}
+	for range recipientCount {
+		group.Recipients = append(group.Recipients, api.TaggedRecipient{
+			Address: profile.GenerateCredentials(domains[rand.IntN(len(domains))]).Address,
+			Tag:     release.DecodeTag(generateBytes(release.TagSize)), KeyPacket: buildPacket(1, 6, 83),
+		})
+	}
+	slices.SortFunc(group.Recipients, func(a, b api.TaggedRecipient) int { return strings.Compare(a.Address.Domain(), b.Address.Domain()) })
+	return group
+}
+
+// sendMove makes the requests of `vostok move` on the only device of oldLogin.
+func sendMove(ctx context.Context, relays *network.Network, oldLogin api.Credentials, group api.Group) error {
+	ctx, cancel := context.WithTimeout(profile.WithSkipList(ctx, &profile.SkipList{}), time.Minute)
+	defer cancel()
+	client, domains := profile.New(profile.Options{Network: relays}), relays.Domains()
+	defer client.HTTPTransport.CloseIdleConnections()
+	var recordRelays []string
+	for _, index := range rand.Perm(len(domains) - 2)[:api.LeaseRelayCount] {
+		recordRelays = append(recordRelays, domains[2+index])
+	}
+	secret := [32]byte(generateBytes(32))
+	signer, accountKey := record.NewSigner(secret), record.Key(generateBytes(32))
+	sealed, err := release.Release{Reference: release.Reference{Version: 1}}.Seal(signer, secret)
+	if err != nil {
+		return err
+	}
+	// No relay verifies the first record under a key.
+	buildRecord := func(length int) *record.Record {
+		return &record.Record{Sequence: 1, Ciphertext: generateBytes(length), Signature: sealed.Signature}
+	}
+	var writes []api.RecordOperation
+	addWrites := func(hosts []string, operation api.RecordOperation) {
+		for _, operation.Relay = range hosts {
+			writes = append(writes, operation)
+		}
+	}
+	addWrites(slices.Concat(domains[:2], recordRelays), api.RecordOperation{Key: accountKey, Write: buildRecord(accountRecordBytes), IfSequence: new(uint64)})
+	addWrites(recordRelays, api.RecordOperation{Key: record.Key(generateBytes(32)), Write: buildRecord(locatorBytes)})
+	addWrites(recordRelays, api.RecordOperation{Key: signer.Key(), Write: &sealed})
+
+	session, err := fetch.Dial(ctx, relays, oldLogin.Address, oldLogin.Password)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	client.Tunnels.Add(session)
+	if err := session.Fetch(ctx, 0, func([]fetch.Message) error { return nil }); err != nil {
+		return err
+	}
+	if err := exchangeRecords(ctx, client.API, oldLogin, api.RecordOperation{Relay: domains[0], Key: accountKey}); err != nil {
+		return err
+	}
+	login := profile.GenerateCredentials(domains[1])
+	if _, err := client.API.CreateAccount(ctx, login, profile.GenerateDeviceID()); err != nil {
+		return err
+	}
+	if err := exchangeRecords(ctx, client.API, login, writes...); err != nil {
+		return err
+	}
+	drained := make(chan error, 1)
+	go func() {
+		_, err := client.API.PutDrain(ctx, oldLogin, api.DrainRequest{Version: 1, ForwardTo: []address.Address{login.Address}})
+		drained <- err
+	}()
+	_, err = client.API.PutUpload(ctx, login, api.Upload{
+		Version: 1, Hold: api.Duration(time.Hour), RecordRelays: recordRelays, ReleaseKey: signer.Key(), Release: sealed,
+		IsPublished: true, ProgressSeed: secret[:], EncryptionKey: secret[:], Groups: []api.Group{group},
+	})
+	return errors.Join(err, <-drained)
+}
+
+func exchangeRecords(ctx context.Context, client *api.Client, login api.Credentials, operations ...api.RecordOperation) error {
+	results, err := client.ExchangeRecords(ctx, login, operations)
+	for index, result := range results {
+		if result.Error != nil {
+			return fmt.Errorf("record operation %d: %w", index, result.Error)
+		}
+	}
+	return err
+}

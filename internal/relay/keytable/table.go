@@ -1,0 +1,109 @@
+// Package keytable holds hundreds of thousands of small values in a few large
+// allocations. If the values have no pointers, the garbage collector scans none of it.
+package keytable
+
+import (
+	"hash/maphash"
+	"math"
+)
+
+const (
+	pageLength   = 1 << 10
+	minSlotCount = 16
+)
+
+// Array is a list that grows without moving its elements. The zero value is empty.
+type Array[T any] struct {
+	pages  []*[pageLength]T
+	length int
+}
+
+// Len returns the number of elements.
+func (a *Array[T]) Len() int { return a.length }
+
+// At returns the element at index, which must be less than Len.
+func (a *Array[T]) At(index uint32) *T { return &a.pages[index/pageLength][index%pageLength] }
+
+// Append adds element, and returns its index.
+func (a *Array[T]) Append(element T) uint32 {
+	if a.length == len(a.pages)*pageLength {
+		a.pages = append(a.pages, new([pageLength]T))
+	}
+	index := uint32(a.length)
+	*a.At(index), a.length = element, a.length+1
+	return index
+}
+
+// Truncate keeps the first length elements.
+func (a *Array[T]) Truncate(length int) { a.length = min(a.length, length) }
+
+// Table maps strings to values, and numbers them in the order of their insertion. No
+// key is ever removed. The zero value is empty.
+type Table[V any] struct {
+	seed maphash.Seed
+	// A slot is zero, or has the hash of a key above the index of its entry, plus 1.
+	slots   []uint64
+	entries Array[tableEntry[V]]
+	keys    []byte
+}
+
+type tableEntry[V any] struct {
+	keyStart, keyEnd uint32
+	value            V
+}
+
+// Len returns the number of keys.
+func (t *Table[V]) Len() int { return t.entries.Len() }
+
+// At returns the value at index. Its address never changes.
+func (t *Table[V]) At(index uint32) *V { return &t.entries.At(index).value }
+
+// GetKey returns the key at index. The caller must not modify it.
+func (t *Table[V]) GetKey(index uint32) []byte {
+	entry := t.entries.At(index)
+	return t.keys[entry.keyStart:entry.keyEnd]
+}
+
+// Find returns the index of key.
+func (t *Table[V]) Find(key string) (index uint32, found bool) {
+	if len(t.slots) == 0 {
+		return 0, false
+	}
+	hash, mask := maphash.String(t.seed, key)>>32, uint64(len(t.slots)-1)
+	for position := hash & mask; t.slots[position] != 0; position = (position + 1) & mask {
+		if slot := t.slots[position]; slot>>32 == hash && string(t.GetKey(uint32(slot)-1)) == key {
+			return uint32(slot) - 1, true
+		}
+	}
+	return 0, false
+}
+
+// FindOrAdd returns the index of key. A new key gets the zero value.
+func (t *Table[V]) FindOrAdd(key string) uint32 {
+	if index, found := t.Find(key); found {
+		return index
+	}
+	if previous := t.slots; len(previous) == 0 {
+		t.seed, t.slots = maphash.MakeSeed(), make([]uint64, minSlotCount)
+	} else if 4*t.Len() >= 3*len(previous) {
+		t.slots = make([]uint64, 2*len(previous))
+		for _, slot := range previous {
+			if slot != 0 {
+				t.insertSlot(slot)
+			}
+		}
+	}
+	t.keys = append(t.keys, key...)
+	index := t.entries.Append(tableEntry[V]{keyStart: uint32(len(t.keys) - len(key)), keyEnd: uint32(len(t.keys))})
+	t.insertSlot(maphash.String(t.seed, key)&^math.MaxUint32 | uint64(index+1))
+	return index
+}
+
+func (t *Table[V]) insertSlot(slot uint64) {
+	mask := uint64(len(t.slots) - 1)
+	position := slot >> 32 & mask
+	for t.slots[position] != 0 {
+		position = (position + 1) & mask
+	}
+	t.slots[position] = slot
+}

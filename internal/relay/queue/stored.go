@@ -1,0 +1,151 @@
+package queue
+
+import (
+	"math/bits"
+	"slices"
+
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
+)
+
+// Selection is a set of recipients, with one bit for each index.
+type Selection []byte
+
+// NewSelection returns an empty set for indexes below count.
+func NewSelection(count int) Selection { return make(Selection, (count+7)/8) }
+
+// Add adds index.
+func (s Selection) Add(index int) { s[index/8] |= 1 << (index % 8) }
+
+// Contains reports whether index is in the set.
+func (s Selection) Contains(index int) bool {
+	return index/8 < len(s) && s[index/8]&(1<<(index%8)) != 0
+}
+
+// Count returns the size of the set.
+func (s Selection) Count() (count int) {
+	for _, each := range s {
+		count += bits.OnesCount8(each)
+	}
+	return count
+}
+
+// StoredUpdate is a sliced update in a blob of its producer, from which the queue sends.
+type StoredUpdate struct {
+	Blob store.BlobID
+	// Contents are those of Blob, and must not be modified. They start with the result of
+	// PackUpdate.
+	Contents []byte
+	// Selected has the indexes of the recipients to send to.
+	Selected Selection
+}
+
+// PackUpdate encodes the Data, Recipients and KeyPackets of message, with room for spareBytes
+// more. The recipients must be sorted by domain, and at most MaxMessageRecipients.
+func PackUpdate(message envelope.Envelope, spareBytes int) *store.Encoder {
+	// The sections end where the domain changes.
+	var ends []int
+	for index, recipient := range message.Recipients {
+		if index+1 == len(message.Recipients) || message.Recipients[index+1].Domain() != recipient.Domain() {
+			ends = append(ends, index+1)
+		}
+	}
+	row := store.NewEncoder(rowVersion).Grow(message.CountBytes() + 8*len(ends) + 2*len(message.Recipients) + spareBytes).
+		PutBytes(message.Data).PutUint(uint64(len(ends)))
+	var packed []byte
+	start := 0
+	for _, end := range ends {
+		packed = PackRecipients(packed[:0], envelope.Envelope{Recipients: message.Recipients[start:end], KeyPackets: message.KeyPackets[start:end]}, nil)
+		row.PutString(message.Recipients[start].Domain()).PutUint(uint64(end - start)).PutBytes(packed)
+		start = end
+	}
+	return row
+}
+
+// Unpack returns the Data of the update, and the selected Recipients with their KeyPackets.
+func (u StoredUpdate) Unpack() (envelope.Envelope, error) {
+	e := &entry{header: header{Content: Content{IsSliced: true}}}
+	if err := e.selectContents(u); err != nil {
+		return envelope.Envelope{}, err
+	}
+	message := e.Envelope
+	for index := range e.sections {
+		part := e.sections[index].toMessage().Unpack(string(e.sections[index].domain))
+		message.Recipients, message.KeyPackets = append(message.Recipients, part.Recipients...), append(message.KeyPackets, part.KeyPackets...)
+	}
+	return message, nil
+}
+
+// selectContents gives e the data and the selected recipients of stored. Only a section
+// that is selected in part is copied.
+func (e *entry) selectContents(stored StoredUpdate) error {
+	err := e.decodeContents(store.NewDecoder(stored.Contents, rowVersion), cap(stored.Contents))
+	if err != nil {
+		return err
+	}
+	firstIndex, kept := 0, e.sections[:0]
+	for _, each := range e.sections {
+		selectedCount := 0
+		for index := range each.count {
+			if stored.Selected.Contains(firstIndex + index) {
+				selectedCount++
+			}
+		}
+		if selectedCount > 0 && selectedCount < each.count {
+			var packed []byte
+			for index, remaining := 0, each.packed; index < each.count; index++ {
+				fields := remaining
+				CutField(&remaining)
+				if CutField(&remaining); stored.Selected.Contains(firstIndex + index) {
+					packed = append(packed, fields[:len(fields)-len(remaining)]...)
+				}
+			}
+			each.packed, e.memoryBytes = packed, e.memoryBytes+int64(cap(packed))
+		}
+		if firstIndex += each.count; selectedCount > 0 {
+			each.count = selectedCount
+			kept = append(kept, each)
+		}
+	}
+	e.sections = kept
+	return nil
+}
+
+// takeLocalRecipients removes the section of domain, if there is one, and returns its envelope.
+func (e *entry) takeLocalRecipients(domain string) (local envelope.Envelope) {
+	if index := slices.IndexFunc(e.sections, func(each section) bool { return string(each.domain) == domain }); index >= 0 {
+		local = e.sections[index].toMessage().Unpack(domain)
+		e.sections = slices.Delete(e.sections, index, index+1)
+	}
+	return local
+}
+
+// AppendStored is Append for the recipients that stored selects, and the other fields of message.
+// It copies no recipient: the log keeps a reference to the blob.
+func (q *Queue) AppendStored(tx *store.Tx, message envelope.Envelope, stored StoredUpdate, terms Terms) (Ticket, error) {
+	e := q.newEntry(message, terms)
+	e.IsSliced = true
+	if err := e.selectContents(stored); err != nil {
+		return Ticket{}, err
+	}
+	local := e.takeLocalRecipients(q.options.Domain)
+	domains := make([]byte, 0, 16*len(e.sections))
+	for index := range e.sections {
+		domains = append(append(domains, e.sections[index].domain...), ' ')
+	}
+	entryCount := min(len(e.sections), 1)
+	if err := q.assignTicket(tx, e, entryCount, domains); err != nil {
+		return Ticket{}, err
+	}
+	if entryCount > 0 {
+		if err := tx.RetainBlob(stored.Blob, 1); err != nil {
+			return Ticket{}, err
+		}
+		e.setCharge(1)
+		q.writeLogRow(tx, e, stored.Blob, append(e.encodeHeader(stored.Blob, len(stored.Selected)).Bytes(), stored.Selected...))
+	}
+	if len(local.Recipients) == 0 {
+		return e.Ticket, nil
+	}
+	return e.Ticket, q.deliverAtOnce(tx, e, local)
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Pebble panics if a manual compaction is withdrawn between its selection and its start.
+// A failure used to withdraw the other parts of a purge, in a race with the scheduler.
+func TestFailedCompactionOfAPurgeDoesNotPanic(t *testing.T) {
+	var isFailing atomic.Bool
+	s := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") && isFailing.Load() {
+			return syscall.ENOMEM
+		}
+		return nil
+	})))
+	failureCount := 0
+	for round := range uint64(200) {
+		// findSpanEnd gives each of these tables a file, and so a compaction, of its own.
+		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+			for _, table := range []Table{TableAccount, TableMessages, TableMessages + 1, TableQueue, TableFederation} {
+				tx.SetUint(NewKey(table), round+1)
+			}
+			return nil
+		}))
+		requireNoError(t, s.disk.flush())
+		isFailing.Store(round > 0)
+		err := s.disk.compactRange([]byte{0}, []byte{0xff})
+		if isFailing.Store(false); errors.Is(err, syscall.ENOMEM) {
+			failureCount++
+		}
+		requireNoError(t, s.disk.compactRange([]byte{0}, []byte{0xff}))
+	}
+	if failureCount == 0 {
+		t.Fatal("no compaction has failed")
+	}
+}
