@@ -45,14 +45,14 @@ type Destination struct {
 // which forgets it.
 func (d *Destination) Apply(report api.Destination, now time.Time) {
 	switch {
-	case report.IsConnected:
-		d.DownSince, d.IsDead = time.Time{}, false
-	case report.DownFor != nil:
+	case report.DownFor != nil: // Earlier releases also set IsConnected for a domain that has left DNS.
 		downFor := time.Duration(*report.DownFor)
 		if d.DownSince.IsZero() || d.DownSince.After(now) {
 			d.DownSince = now.Add(-downFor)
 		}
 		d.IsDead = d.IsDead || max(downFor, now.Sub(d.DownSince)) >= DeathThreshold
+	case report.IsConnected:
+		d.DownSince, d.IsDead = time.Time{}, false
 	}
 	if report.ForwardedAllAgo != nil {
 		// The margin keeps the latency of a request from counting as a change.

@@ -36,6 +36,8 @@ type outgoing struct {
 	body *bodyReader
 	// results has, without marks, those of the messages that have been sent.
 	results [][]envelope.Result
+	// isForeign is as in queue.Reply.
+	isForeign bool
 }
 
 // bodyReader keeps its first error, which the protocols would report as their own.

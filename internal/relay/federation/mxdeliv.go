@@ -30,10 +30,16 @@ func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, request *
 	ctx = peer.WithMemory(ctx, request.Memory)
 	if len(request.Messages) == 0 {
 		status, _, err := t.sendHTTPRequest(ctx, host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
-		if err == nil && status >= http.StatusInternalServerError {
-			err = fmt.Errorf("GET %s: HTTP status %d", PathMXDeliv, status)
+		switch {
+		case err != nil:
+			return err
+		case status >= http.StatusInternalServerError:
+			return fmt.Errorf("GET %s: HTTP status %d", PathMXDeliv, status)
+		case status == http.StatusMethodNotAllowed || !request.isForeign:
+			return nil
 		}
-		return err
+		// Any web site answers with the other statuses, so they do not show that the domain takes mail.
+		return t.smtp.deliver(ctx, request)
 	}
 	return t.messages.sendSigned(ctx, request, func(message signedMessage) ([]envelope.Result, error) {
 		return sendInParts(envelope.Envelope{Recipients: message.recipients}, maxMXDelivRecipients, func(part envelope.Envelope) ([]envelope.Result, error) {

@@ -77,6 +77,7 @@ func (s *smtpTransport) useConnection(ctx context.Context, request *outgoing, us
 		}
 		stop := context.AfterFunc(ctx, connection.close)
 		connection.setMemory(request.Memory)
+		request.isForeign = !connection.isVostok
 		err = use(connection)
 		if connection.setMemory(nil); stop() && err == nil {
 			s.idle.Put(request.Domain, connection)

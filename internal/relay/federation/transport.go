@@ -46,6 +46,8 @@ type route struct {
 	host      string
 	protocol  protocol
 	expiresAt time.Time
+	// isForeign is true if the server on the HTTPS port has no links.
+	isForeign bool
 }
 
 // Sender sends requests that are authenticated as this relay; see peer.Service.Send.
@@ -135,7 +137,7 @@ func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue
 	for index, results := range request.results {
 		reply.Exceptions = queue.AppendExceptions(reply.Exceptions, batch.Messages[index].Ticket.Sequence, results)
 	}
-	reply.MessageCount = len(request.results)
+	reply.MessageCount, reply.IsForeign = len(request.results), request.isForeign && !reply.IsUnknownDomain
 	return reply, err
 }
 
@@ -167,6 +169,7 @@ func (t *Transport) deliverByRoute(ctx context.Context, request *outgoing) (repl
 	case protocolVersion2:
 		err = t.deliverByVersion2(ctx, current.host, request)
 	case protocolMXDeliv:
+		request.isForeign = current.isForeign
 		if err = t.deliverByMXDeliv(ctx, current.host, request); err != nil && ctx.Err() == nil && (request.body == nil || request.body.err == nil) {
 			current.protocol = protocolSMTP
 		}
@@ -205,7 +208,7 @@ func (t *Transport) discoverProtocol(ctx context.Context, current *route, reques
 			next, err = protocolVersion2, t.deliverByVersion2(ctx, current.host, trial)
 		}
 		foreign, isForeign := errors.AsType[*peer.NoLinkError](err)
-		switch {
+		switch current.isForeign = isForeign; {
 		case err == nil || errors.Is(err, errNativeRefusal) || len(trial.results) > 0:
 			current.protocol = next
 			return reply, trial == request, err

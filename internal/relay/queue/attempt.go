@@ -97,13 +97,15 @@ func (a *attempt) run(ctx context.Context) error {
 	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe || a.isPing, q.isBlockedLocked(a.domain), s.refuseThrough
 	// Mail that is sent into a known outage would have an unknown outcome.
 	isPurged, needsProbe := s.isBeingPurged(), needsProbe || !d.isConnected && !d.downAt.IsZero()
-	s.needsProbe, s.needsPing, d.isConnected = s.needsProbe && isPurged, false, d.isConnected || isBlocked
+	if s.needsProbe, s.needsPing = s.needsProbe && isPurged, false; isBlocked {
+		q.markDownWithResults(d, reasonBlocked, a.startedAt)
+	}
 	q.mutex.Unlock()
 	switch {
 	case recovered != nil:
 		return a.applyMark(ctx, recovered)
 	case isBlocked:
-		return a.refuseThrough(ctx, math.MaxUint64, envelope.NewResult(550, "5.7.1 the operator of the sending relay has blocked this domain"))
+		return a.refuseThrough(ctx, math.MaxUint64, envelope.NewResult(550, "5.7.1 "+reasonBlocked))
 	case isPurged:
 		return a.refuseThrough(ctx, refuseThrough, envelope.NewResult(554, reasonPurged))
 	case needsProbe && a.domain != q.options.Domain:
@@ -256,8 +258,8 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	}
 	if err != nil {
 		err = destinationError{err}
-	} else {
-		a.noteAnswer(reply, len(messages) == 0)
+	} else if a.noteAnswer(reply, len(messages) == 0); reply.IsForeign {
+		err = a.dropMark(ctx)
 	}
 	s.adaptBatchLimit(len(messages), err)
 	if reply.MessageCount > 0 {
@@ -317,12 +319,7 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if d.isConnected, d.hasAnswered = true, !reply.IsUnknownDomain; reply.IsUnknownDomain && !d.getDeliveredAt().IsZero() {
-		q.markDown(d, "the domain does not exist or accepts no mail", now)
-	} else {
-		q.markUp(d, now)
-	}
-	d.pingAt = now.Add(pingInterval)
+	q.updateOutage(d, reply, now)
 	if s.isMarkConfirmed = s.isMarkConfirmed || reply.HasMark && !a.isPing && reply.Mark == s.mark; isProbe && !s.hasPending() {
 		s.failureCount = 0
 	}
@@ -406,23 +403,13 @@ func (a *attempt) resolveMismatch(ctx context.Context, reply *Reply) error {
 		return nil
 	}
 	// The commit also stops a leader that has been replaced.
-	lost := loss{through: a.start.markSequence, detectedAt: a.startedAt}
-	if isOwn {
-		lost.after = mark.Sequence
+	switch {
+	case !isBehind:
+		return a.settle(ctx, settlement{change: func(p *position) { p.mark = mark }})
+	case isOwn:
+		return a.recordLoss(ctx, mark, mark.Sequence)
 	}
-	err := a.settle(ctx, settlement{change: func(p *position) {
-		if p.mark = mark; isBehind {
-			p.markSequence, p.losses = lost.after, addLoss(p.losses, lost)
-		}
-	}})
-	if err == nil && isBehind {
-		lossCount.Add(1)
-		q.options.Logger.Warn("another relay has lost mail that it had confirmed", "domain", a.domain)
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.reportIncident(s.destination, a.startedAt)
-	}
-	return err
+	return a.recordLoss(ctx, mark, 0)
 }
 
 func addLoss(losses []loss, added loss) []loss {

@@ -22,7 +22,8 @@ type destination struct {
 	domain  string
 	streams [StreamCount]stream
 
-	// isConnected is true if the latest attempt got an answer, and hasAnswered if any has.
+	// isConnected is true if the latest attempt got a result, which it can during an outage; see
+	// markDownWithResults. hasAnswered is true if a server has answered any.
 	isConnected, hasAnswered bool
 	// wasReportedClosed is true from when GetDestination has shown an outage or a backlog until its end.
 	wasReportedClosed bool
@@ -189,7 +190,7 @@ func (q *Queue) GetDestination(domain string) Destination {
 	if d == nil {
 		return state
 	}
-	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected, d.downSince, d.forwardedAt
+	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince, d.forwardedAt
 	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
 	d.wasReportedClosed = d.wasReportedClosed || state.HasBacklog || !d.downAt.IsZero()
 	return state

@@ -50,6 +50,7 @@ type remote struct {
 	remoteDisk
 	incarnation                                                   uint64
 	isDead, isSilent, losesReplies, lacksMarks, isUnknown, isDone bool
+	isForeign                                                     bool
 	batchCount, probeCount                                        int
 }
 
@@ -201,6 +202,7 @@ func (f *fixture) Deliver(ctx context.Context, batch Batch) (reply Reply, err er
 		} else if reply = f.receiveBatch(r, batch, texts); r.losesReplies {
 			reply, err = Reply{}, io.ErrUnexpectedEOF
 		}
+		reply.IsForeign = r.isForeign
 	})
 	if isSilent {
 		select {

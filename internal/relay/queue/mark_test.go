@@ -48,7 +48,7 @@ func TestLeasedRecipientIsNotRetriedExceptAsAWholeMessage(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.modify(func() { clear(f.replyCodes) })
 		f.requireEmpty()
-		f.requireProgress(ticket, "exceptions[alice@one.test:452 carol@two.test:550]")
+		f.requireProgress(ticket, "down[two.test]exceptions[alice@one.test:452 carol@two.test:550]")
 		f.requireCopies("text", 1, bob)
 	})
 }
@@ -61,9 +61,10 @@ func TestMailWaitsADayForADomainThatDoesNotExist(t *testing.T) {
 		f.useRemote(two, func(r *remote) { r.isUnknown = true })
 		ticket := f.enqueue(envelope.Chat, "second", alice, carol)
 		time.Sleep(dnsOutageLimit - time.Minute)
-		f.requireProgress(ticket, "pending[one.test]down[one.test]exceptions[carol@two.test:450]")
+		f.requireProgress(ticket, "pending[one.test]down[one.test two.test]exceptions[carol@two.test:450]")
+		f.queue.Probe(two) // Prevents the eviction of the idle destination.
 		time.Sleep(15 * time.Minute)
-		f.requireProgress(ticket, "down[one.test]exceptions[alice@one.test:550 carol@two.test:550]")
+		f.requireProgress(ticket, "down[one.test two.test]exceptions[alice@one.test:550 carol@two.test:550]")
 	})
 }
 

@@ -61,10 +61,8 @@ func (q *Queue) SetBlocked(ctx context.Context, domain string, isBlocked bool) e
 				q.blocked[domain] = true
 			}
 			for _, d := range q.destinations {
-				if q.isBlockedLocked(d.domain) {
-					// It is not probed any more, and answers each message with a refusal.
-					d.isConnected = true
-					q.markUp(d, now)
+				if d.domain == domain || strings.HasSuffix(d.domain, "."+domain) {
+					d.pingAt = now // The next attempt starts or ends the outage.
 					q.resumeStreams(d, now)
 				}
 			}

@@ -372,8 +372,8 @@ func TestPurgeAndBlockRefuseWhatIsQueued(t *testing.T) {
 		f.requireNoError(f.queue.SetBlocked(t.Context(), "test", true))
 		f.restart()
 		f.requireEmpty()
-		f.requireProgress(deferred, "exceptions[alice@one.test:554]")
-		f.requireProgress(waiting, "exceptions[bob@one.test:554 carol@two.test:550]")
+		f.requireProgress(deferred, "down[one.test]exceptions[alice@one.test:554]")
+		f.requireProgress(waiting, "down[one.test two.test]exceptions[bob@one.test:554 carol@two.test:550]")
 		if outcomes := f.formatOutcomes("deferred", alice); outcomes != "[deferred refused]" || f.queue.IsBlocked(localDomain) {
 			t.Errorf("the purged message has the outcomes %s, or the relay has blocked itself", outcomes)
 		}

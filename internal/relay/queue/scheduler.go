@@ -130,11 +130,7 @@ func (q *Queue) watchForStall(s *stream) {
 func (q *Queue) endAttempt(s *stream, hasFailed bool, now time.Time) {
 	d := s.destination
 	if s.isRunning, s.stallAt = false, (time.Time{}); hasFailed {
-		limit := minBackoffLimit
-		if !d.downAt.IsZero() {
-			limit = min(max(limit, now.Sub(d.downAt)/outageBackoffDivisor), maxBackoffLimit)
-		}
-		s.resumeAt = now.Add(clock.Backoff{Initial: time.Second, Max: limit}.Delay(s.failureCount))
+		s.resumeAt = now.Add(clock.Backoff{Initial: time.Second, Max: d.computeBackoffLimit(now)}.Delay(s.failureCount))
 		s.needsProbe = true
 		s.failureCount++
 	}

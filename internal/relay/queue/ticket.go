@@ -101,7 +101,8 @@ func (p Progress) IsSettled() bool { return len(p.Pending) == 0 }
 
 // Destination is the state of the way to one domain.
 type Destination struct {
-	// IsConnected is true if the latest attempt got an answer.
+	// IsConnected is true if its mail server has answered the latest attempt. A domain that
+	// does not exist, is blocked or serves no mail is down.
 	IsConnected bool
 	// HasBacklog is true if the oldest unsent update is older than BacklogAge.
 	HasBacklog bool

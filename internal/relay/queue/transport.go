@@ -195,6 +195,8 @@ type Reply struct {
 	MessageCount int
 	// IsUnknownDomain says that the domain does not exist, or accepts no mail.
 	IsUnknownDomain bool
+	// IsForeign says that a mail server other than a Vostok relay has answered.
+	IsForeign bool
 
 	// HasMark is true if the destination keeps marks. Mark is then the last ticket
 	// that it has, and SettleVersion that of the batch with that ticket.

@@ -1,0 +1,83 @@
+package queue
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const reasonBlocked = "the operator of the sending relay has blocked this domain"
+
+// markDownWithResults starts or continues an outage in which mail still gets a result, although not
+// from the relay that confirmed earlier mail. The caller holds q.mutex.
+func (q *Queue) markDownWithResults(d *destination, reason string, now time.Time) {
+	q.markDown(d, reason, now)
+	d.isConnected, d.pingAt = true, now.Add(d.computeBackoffLimit(now))
+}
+
+// computeBackoffLimit returns the longest pause before the next attempt after a failure.
+func (d *destination) computeBackoffLimit(now time.Time) time.Duration {
+	if d.downAt.IsZero() {
+		return minBackoffLimit
+	}
+	return min(max(minBackoffLimit, now.Sub(d.downAt)/outageBackoffDivisor), maxBackoffLimit)
+}
+
+// updateOutage applies an answer. It ends an outage only if it comes from the server that has
+// the confirmed mail. The caller holds q.mutex.
+func (q *Queue) updateOutage(d *destination, reply Reply, now time.Time) {
+	switch d.hasAnswered = !reply.IsUnknownDomain; {
+	case q.isBlockedLocked(d.domain):
+		q.markDownWithResults(d, reasonBlocked, now)
+	case reply.IsUnknownDomain:
+		q.markDownWithResults(d, "the domain does not exist or accepts no mail", now)
+	case reply.IsForeign && slices.ContainsFunc(d.listStreams(), (*stream).hasMark):
+		// It may be a backup MX host, so the marks count as lost only after OutageThreshold.
+		q.markDownWithResults(d, "another mail server answers instead of the relay", now)
+		for _, s := range d.listStreams() {
+			s.needsProbe = s.needsProbe || d.isOutageLong && s.hasMark()
+		}
+	default:
+		q.markUp(d, now)
+		d.isConnected, d.pingAt = true, now.Add(pingInterval)
+	}
+}
+
+func (d *destination) listStreams() []*stream {
+	streams := make([]*stream, StreamCount)
+	for kind := range streams {
+		streams[kind] = &d.streams[kind]
+	}
+	return streams
+}
+
+func (s *stream) hasMark() bool { return s.markSequence > 0 }
+
+// dropMark records the loss of all mail that the stream's mark has confirmed, once a foreign
+// server has replaced the relay. The next answer of that server then ends the outage.
+func (a *attempt) dropMark(ctx context.Context) error {
+	a.queue.mutex.Lock()
+	isReplaced := a.stream.hasMark() && a.stream.destination.isOutageLong
+	a.queue.mutex.Unlock()
+	if !isReplaced {
+		return nil
+	}
+	return a.recordLoss(ctx, Ticket{}, 0)
+}
+
+// recordLoss records that the destination shows mark, and has lost the confirmed
+// sequences above keptSequence.
+func (a *attempt) recordLoss(ctx context.Context, mark Ticket, keptSequence uint64) error {
+	q, lost := a.queue, loss{after: keptSequence, through: a.start.markSequence, detectedAt: a.startedAt}
+	if err := a.settle(ctx, settlement{change: func(p *position) {
+		p.mark, p.markSequence, p.losses = mark, keptSequence, addLoss(p.losses, lost)
+	}}); err != nil {
+		return err
+	}
+	lossCount.Add(1)
+	q.options.Logger.Warn("another relay has lost mail that it had confirmed", "domain", a.domain)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.reportIncident(a.stream.destination, a.startedAt)
+	return nil
+}

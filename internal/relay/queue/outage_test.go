@@ -1,0 +1,90 @@
+package queue
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/envelope"
+)
+
+const outageRecipient address.Address = "user@" + one
+
+func (f *fixture) requireOutage(domain string, isExpected bool) {
+	f.t.Helper()
+	if state := f.queue.GetDestination(domain); state.IsConnected == isExpected || state.DownSince.IsZero() == isExpected {
+		f.t.Fatalf("the state of %s is %+v, expected an outage: %t", domain, state, isExpected)
+	}
+}
+
+func TestDomainThatHasLeftDNSStaysDown(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.enqueue(envelope.Chat, "text", outageRecipient)
+		time.Sleep(time.Minute)
+		f.useRemote(one, func(r *remote) { r.isUnknown = true })
+		time.Sleep(dnsOutageLimit + time.Hour)
+		f.requireOutage(one, true)
+	})
+}
+
+func TestUnknownDomainWithoutDeliveriesIsDownUntilItAnswers(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.useRemote(one, func(r *remote) { r.isUnknown = true })
+		f.queue.Probe(one)
+		time.Sleep(time.Minute)
+		f.requireOutage(one, true)
+		f.useRemote(one, func(r *remote) { r.isUnknown = false })
+		time.Sleep(maxBackoffLimit)
+		f.requireOutage(one, false)
+	})
+}
+
+func TestBlockedDomainIsDownUntilItIsUnblockedAndAnswers(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.enqueue(envelope.Chat, "text", outageRecipient)
+		time.Sleep(time.Minute)
+		f.requireNoError(f.queue.SetBlocked(t.Context(), one, true))
+		time.Sleep(time.Second)
+		f.requireOutage(one, true)
+		f.restart()
+		time.Sleep(2 * time.Minute)
+		f.requireOutage(one, true)
+		f.requireNoError(f.queue.SetBlocked(t.Context(), one, false))
+		time.Sleep(time.Second)
+		f.requireOutage(one, false)
+	})
+}
+
+func TestForeignServerCausesOneLossUnlessTheRelayReturnsSoon(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		setForeign := func(isForeign bool) {
+			f.useRemote(one, func(r *remote) { r.lacksMarks, r.isForeign = isForeign, isForeign })
+		}
+		chat, update := f.enqueue(envelope.Chat, "chat", outageRecipient), f.enqueue(envelope.Update, "update", outageRecipient)
+		time.Sleep(time.Minute)
+		setForeign(true)
+		time.Sleep(OutageThreshold - 2*time.Minute)
+		setForeign(false)
+		time.Sleep(time.Hour)
+		f.requireProgress(chat, "")
+
+		setForeign(true)
+		time.Sleep(2 * OutageThreshold)
+		later := f.enqueue(envelope.Chat, "later", outageRecipient)
+		time.Sleep(time.Minute)
+		f.requireProgress(chat, "lost["+one+"]")
+		f.requireProgress(update, "lost["+one+"]")
+		f.requireProgress(later, "")
+		f.requireOutage(one, false)
+	})
+}
+
+func TestRelayThatAnswersWithoutMarksHasLostNothing(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		ticket := f.enqueue(envelope.Chat, "text", outageRecipient)
+		time.Sleep(time.Minute)
+		f.useRemote(one, func(r *remote) { r.lacksMarks = true })
+		time.Sleep(time.Hour)
+		f.requireProgress(ticket, "")
+	})
+}
