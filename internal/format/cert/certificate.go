@@ -52,10 +52,17 @@ type Certificate struct {
 	fingerprint Fingerprint
 }
 
+// newCertificate drops the largest subkeys of parts until Parse would accept the result. Only
+// merging can exceed MaxSize.
 func newCertificate(parts components) *Certificate {
+	encoded := parts.encode(true)
+	for len(encoded) > MaxSize && len(parts.subkeys) > 0 {
+		parts.dropLargestSubkey()
+		encoded = parts.encode(true)
+	}
 	return &Certificate{
 		components:  parts,
-		encoded:     parts.encode(true),
+		encoded:     encoded,
 		fingerprint: NewFingerprint(parts.primary.Fingerprint),
 	}
 }
@@ -136,8 +143,7 @@ func (c *components) encode(includeUserID bool) []byte {
 		output = c.certification.appendTo(pgppacket.Append(output, pgppacket.TagUserID, c.userID))
 	}
 	for _, entry := range c.subkeys {
-		output = pgppacket.Append(output, pgppacket.TagPublicSubkey, entry.body)
-		output = entry.binding.appendTo(entry.revocation.appendTo(output))
+		output = entry.appendTo(output)
 	}
 	return output[:len(output):len(output)]
 }

@@ -123,3 +123,13 @@ func (c *components) addSubkey(candidate subkey) {
 		return counts[class] > maxSubkeys[class]
 	})
 }
+
+func (s subkey) appendTo(output []byte) []byte {
+	return s.binding.appendTo(s.revocation.appendTo(pgppacket.Append(output, pgppacket.TagPublicSubkey, s.body)))
+}
+
+// dropLargestSubkey replaces c.subkeys, as addSubkey does.
+func (c *components) dropLargestSubkey() {
+	largest := slices.MaxFunc(c.subkeys, func(left, right subkey) int { return cmp.Compare(len(left.appendTo(nil)), len(right.appendTo(nil))) })
+	c.subkeys = slices.DeleteFunc(slices.Clone(c.subkeys), func(entry subkey) bool { return entry.key == largest.key })
+}

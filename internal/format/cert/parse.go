@@ -17,6 +17,9 @@ const (
 	maxSelfSignatures = 100
 	// maxKeySize is in bytes, and admits RSA-16384 and the post-quantum algorithms.
 	maxKeySize = 4096
+	// maxPacketSize bounds a signature and a User ID, in bytes, so that those of the
+	// primary key always fit MaxSize.
+	maxPacketSize = 32 << 10
 )
 
 // Parse reads one binary certificate and verifies its self-signatures. Packets
@@ -146,9 +149,12 @@ func (p *parser) setSubject(next pgppacket.Packet) {
 	}
 }
 
-// readSignature ignores signatures that are malformed, invalid, by another key
+// readSignature ignores signatures that are malformed, invalid, oversized, by another key
 // or of a type that does not fit the subject. It fails only at a limit.
 func (p *parser) readSignature(encoded pgppacket.Packet) error {
+	if p.verify && max(len(encoded.Body), len(p.subject.Body)) > maxPacketSize {
+		return nil
+	}
 	decoded, err := encoded.Decode()
 	parsed, isSignature := decoded.(*packet.Signature)
 	if err != nil || !isSignature || !parsed.CheckKeyIdOrFingerprint(p.parts.primary) {

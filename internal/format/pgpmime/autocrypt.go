@@ -1,9 +1,11 @@
 package pgpmime
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.org/vostok/internal/address"
@@ -25,6 +27,22 @@ func AppendAutocryptHeader(output []byte, from address.Address, certificate []by
 
 func appendKeyHeader(output []byte, name string, owner address.Address, certificate []byte) []byte {
 	return appendBase64Lines(fmt.Appendf(output, "%s: addr=%s; keydata=\r\n", name, owner), certificate, " ")
+}
+
+// encodeGossip returns at most maxCount Autocrypt-Gossip fields of at most maxSize bytes in
+// total, preferring small certificates.
+func encodeGossip(gossip []Gossip, maxSize, maxCount int) (fields []byte) {
+	sorted := slices.SortedStableFunc(slices.Values(gossip), func(first, second Gossip) int {
+		return cmp.Compare(len(first.Certificate.Bytes()), len(second.Certificate.Bytes()))
+	})
+	for _, entry := range sorted[:min(len(sorted), maxCount)] {
+		extended := appendKeyHeader(fields, "Autocrypt-Gossip", entry.Address, entry.Certificate.Bytes())
+		if len(extended) > maxSize {
+			break
+		}
+		fields = extended
+	}
+	return fields
 }
 
 // parseKeyHeader reads an Autocrypt or Autocrypt-Gossip header. The address is

@@ -31,6 +31,9 @@ const (
 var (
 	// ErrNoKeyPacket means that the message is not encrypted to the identity.
 	ErrNoKeyPacket = errors.New("message has no key packet for this identity")
+	// ErrUnreadableContent means that a message was decrypted, and that its content is
+	// malformed or past a limit.
+	ErrUnreadableContent = errors.New("decrypted message")
 	// ErrTooLarge means that the content decompresses to more than the limit.
 	ErrTooLarge = errors.New("decompressed size exceeds the limit")
 )
@@ -145,7 +148,7 @@ func DecryptWithOptions(identity *cert.Identity, raw []byte, options DecryptOpti
 		budget:        new(min(cert.CertificateBudget+cert.Budget(len(raw)/bytesPerBudgetUnit), maxBudget)),
 	}
 	if received, err = readPlaintext(packets, envelope.header, search); err != nil {
-		return nil, fmt.Errorf("decrypted message: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrUnreadableContent, err)
 	}
 	received.KeyPacketCount = len(envelope.keyPackets)
 	return received, nil

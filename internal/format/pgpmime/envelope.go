@@ -43,6 +43,8 @@ const (
 // PGP/MIME encrypted message, such as a delivery status notification.
 var ErrNotEncrypted = errors.New("message is not PGP/MIME encrypted")
 
+var errUnterminatedHeader = errors.New("no empty line ends the header")
+
 // Envelope is the cleartext structure of an encrypted message.
 type Envelope struct {
 	From address.Address
@@ -77,12 +79,12 @@ func (e Envelope) Encode() []byte {
 }
 
 func sanitizeMessageID(messageID string) string {
-	return strings.Map(func(character rune) rune {
+	return limitMessageID(strings.Map(func(character rune) rune {
 		if character <= ' ' || character > '~' || character == '<' || character == '>' {
 			return -1
 		}
 		return character
-	}, messageID)
+	}, messageID))
 }
 
 // CheckEncrypted returns nil if raw consists of the two parts of RFC 3156,
@@ -219,7 +221,7 @@ func cutHeader(entity []byte, maxSize int) (textproto.Header, []byte, error) {
 			return header, entity[size:], err
 		}
 	}
-	return textproto.Header{}, nil, errors.New("no empty line ends the header")
+	return textproto.Header{}, nil, errUnterminatedHeader
 }
 
 func splitEntity(entity []byte, expectedType string) (header textproto.Header, parameters map[string]string, body []byte, err error) {
@@ -233,14 +235,15 @@ func splitEntity(entity []byte, expectedType string) (header textproto.Header, p
 	return header, parameters, body, nil
 }
 
-// splitTwoParts splits a multipart body (RFC 2046, section 5.1.1) without
-// copying it.
-func splitTwoParts(body []byte, boundary string) (parts [2][]byte, err error) {
+// splitParts returns the first maxCount parts of a multipart body (RFC 2046, section 5.1.1)
+// without copying them. Each includes the line end before the next delimiter. isComplete means
+// that the closing delimiter follows them.
+func splitParts(body []byte, boundary string, maxCount int) (parts [][]byte, isComplete bool) {
 	if boundary == "" {
-		return parts, errors.New("has no boundary")
+		return nil, false
 	}
 	delimiter := []byte("--" + boundary)
-	partIndex, partStart, offset := -1, 0, 0
+	partStart, offset := -1, 0
 	for line := range bytes.Lines(body) {
 		lineStart := offset
 		offset += len(line)
@@ -253,16 +256,26 @@ func splitTwoParts(body []byte, boundary string) (parts [2][]byte, err error) {
 		if len(suffix) > 0 && !isLast {
 			continue
 		}
-		if partIndex >= 0 {
-			parts[partIndex] = body[partStart:lineStart]
+		if partStart >= 0 {
+			parts = append(parts, body[partStart:lineStart])
 		}
-		partIndex, partStart = partIndex+1, offset
-		if isLast && partIndex == len(parts) {
-			return parts, nil
-		}
-		if isLast || partIndex == len(parts) {
-			break
+		if partStart = offset; isLast || len(parts) == maxCount {
+			return parts, isLast
 		}
 	}
-	return parts, errors.New("does not have exactly two complete parts")
+	if partStart >= 0 && partStart < len(body) {
+		parts = append(parts, body[partStart:])
+	}
+	return parts, false
+}
+
+func splitTwoParts(body []byte, boundary string) ([2][]byte, error) {
+	if boundary == "" {
+		return [2][]byte{}, errors.New("has no boundary")
+	}
+	parts, isComplete := splitParts(body, boundary, 2)
+	if !isComplete || len(parts) != 2 {
+		return [2][]byte{}, errors.New("does not have exactly two complete parts")
+	}
+	return [2][]byte(parts), nil
 }

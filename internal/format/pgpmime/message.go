@@ -15,7 +15,6 @@ import (
 	"time"
 
 	gomessage "github.com/emersion/go-message"
-	_ "github.com/emersion/go-message/charset" // Decodes text in character sets other than UTF-8.
 	gomail "github.com/emersion/go-message/mail"
 
 	"example.org/vostok/internal/address"
@@ -58,7 +57,8 @@ type Message struct {
 	// Headers holds the fields whose names start with "Chat-", "Vostok-" or
 	// "Secure-Join", except Chat-Version. Decrypt returns the names in lower case.
 	Headers map[string]string
-	// Gossip holds the certificates of third parties.
+	// Gossip holds the certificates of third parties. Encrypt omits the largest if the
+	// header cannot hold all.
 	Gossip      []Gossip
 	Attachments []Attachment
 }
@@ -86,9 +86,13 @@ func NewMessageID() string {
 // SplitMessageIDs returns the Message-IDs of a header value, without angle
 // brackets. Delta Chat encloses a whole list in one pair.
 func SplitMessageIDs(value string) []string {
-	return strings.FieldsFunc(value, func(character rune) bool {
+	messageIDs := strings.FieldsFunc(value, func(character rune) bool {
 		return character <= ' ' || character > '~' || character == '<' || character == '>'
 	})
+	for index, messageID := range messageIDs {
+		messageIDs[index] = limitMessageID(messageID)
+	}
+	return messageIDs
 }
 
 func isExtensionHeader(lowerCaseName string) bool {
@@ -96,21 +100,29 @@ func isExtensionHeader(lowerCaseName string) bool {
 		func(prefix string) bool { return strings.HasPrefix(lowerCaseName, prefix) })
 }
 
-// encode returns the MIME entity that is signed and encrypted.
+// encode returns the MIME entity that is signed and encrypted. It fails if Decrypt would refuse
+// the entity.
 func (m Message) encode(certificate *cert.Certificate) ([]byte, error) {
 	header, err := m.buildHeader()
 	if err != nil {
 		return nil, err
 	}
-	keyHeaders := AppendAutocryptHeader(nil, m.From, certificate.Bytes())
-	for _, gossip := range m.Gossip {
-		keyHeaders = appendKeyHeader(keyHeaders, "Autocrypt-Gossip", gossip.Address, gossip.Certificate.Bytes())
+	if len(m.Attachments) > MaxAttachments {
+		return nil, fmt.Errorf("message has %d attachments, the limit is %d", len(m.Attachments), MaxAttachments)
 	}
-	output := bytes.NewBuffer(keyHeaders)
+	output := bytes.NewBuffer(AppendAutocryptHeader(nil, m.From, certificate.Bytes()))
+	gossipOffset := output.Len()
 	if err := m.writeEntity(output, header); err != nil {
 		return nil, fmt.Errorf("encode message: %w", err)
 	}
-	return output.Bytes(), nil
+	written, body, err := cutHeader(output.Bytes(), maxInnerHeaderSize)
+	if err != nil {
+		return nil, fmt.Errorf("encode message: %w", err)
+	}
+	headerSize := output.Len() - len(body)
+	// cutHeader counts the empty line as a field.
+	gossip := encodeGossip(m.Gossip, maxInnerHeaderSize-headerSize, min(maxGossipCount, maxFieldCount-written.Len()-1))
+	return slices.Insert(output.Bytes(), gossipOffset, gossip...), nil
 }
 
 func (m Message) buildHeader() (gomessage.Header, error) {
@@ -203,13 +215,9 @@ func (m *Message) readHeader(header gomail.Header) {
 		m.From, _ = address.Parse(senders[0].Address)
 		m.FromName = senders[0].Name
 	}
-	recipients, _ := header.AddressList("To")
-	for _, recipient := range recipients {
-		parsed, _ := address.Parse(recipient.Address)
-		m.To = append(m.To, parsed)
-	}
+	m.To = readRecipients(header)
 	m.MessageID = sanitizeMessageID(header.Get("Message-Id"))
-	m.Date, _ = header.Date()
+	m.Date = readDate(header)
 	if ids := SplitMessageIDs(header.Get("In-Reply-To")); len(ids) > 0 {
 		m.InReplyTo = ids[0]
 	}
