@@ -105,10 +105,7 @@ func (c *Service) decodeAlone(first IncomingMail) (incoming IncomingMail, err er
 
 func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptions) IncomingMail {
 	incoming := IncomingMail{Message: message}
-	if message.Raw == nil {
-		if incoming.Err = message.Err; message.Err == nil {
-			incoming.Received = &pgpmime.Received{Kind: pgpmime.KindUpdate} // Another mailbox had it.
-		}
+	if incoming.Err = message.Err; incoming.Err != nil {
 		return incoming
 	}
 	const maxHeaderSize = 256 << 10

@@ -54,9 +54,6 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 	if isOwn && received.Headers[HeaderAccountSync] != "" {
 		return c.Hooks.ApplyAccountSync(tx, incoming)
 	}
-	if err := recordDownload(tx, incoming); err != nil {
-		return err
-	}
 	for _, gossip := range received.Gossip {
 		if _, err := c.Contacts.MergeCertificate(tx, gossip.Certificate, contacts.SourceGossip, nil); err != nil {
 			return err

@@ -18,7 +18,6 @@ type Service struct {
 	Hooks    Hooks
 
 	certificates certificateCache
-	downloads    downloadClaims
 	// hasErased is set while the write-ahead log may hold deleted text.
 	hasErased atomic.Bool
 	cursor    messageCursor

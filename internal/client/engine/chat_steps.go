@@ -30,8 +30,11 @@ func (c *Client) retryUnverifiedMail(ctx context.Context) (time.Time, error) {
 			return time.Time{}, err
 		}
 		err = c.Chat.DecodeBatch([]fetch.Message{{Raw: kept.Raw, ArrivedAt: kept.ArrivedAt}}, func(mails []chat.IncomingMail) error {
-			return c.Store.Update(ctx, func(tx *store.Tx) error {
-				return c.Chat.ReportForeignMessages(tx, func() error { return errors.Join(tx.DeleteUnverifiedMail(kept.ID), c.applyMail(tx, "", &mails[0])) })
+			return c.commitMails(ctx, mails, func(tx *store.Tx, mails []chat.IncomingMail) error {
+				if err := tx.DeleteUnverifiedMail(kept.ID); err != nil {
+					return err
+				}
+				return c.applyMail(tx, "", &mails[0])
 			})
 		})
 		if err != nil {

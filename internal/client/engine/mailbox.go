@@ -59,7 +59,6 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if err != nil {
 		return nil, err
 	}
-	session.Claim = c.Chat.ClaimDownload
 	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
 	if err := c.detectRestore(ctx, reader, progress); err != nil {

@@ -21,11 +21,11 @@ func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidV
 	return c.Chat.DecodeBatch(batch, func(mails []chat.IncomingMail) error { return c.storeMails(ctx, mailbox, uidValidity, mails) })
 }
 
-// storeMails stores the effects of mails and the new cursor in one transaction.
+// storeMails stores the effects of each mail in one transaction with the new cursor.
 func (c *Client) storeMails(ctx context.Context, mailbox profile.Address, uidValidity uint32, mails []chat.IncomingMail) error {
 	crashpoint.Reach("client.fetch.before-store")
-	err := c.Store.Update(ctx, func(tx *store.Tx) error {
-		return c.Chat.ReportForeignMessages(tx, func() error { return c.applyMails(tx, mailbox, uidValidity, mails) })
+	err := c.commitMails(ctx, mails, func(tx *store.Tx, mails []chat.IncomingMail) error {
+		return c.applyMails(tx, mailbox, uidValidity, mails)
 	})
 	if err != nil {
 		return err
@@ -56,7 +56,9 @@ func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity u
 			return err
 		}
 		if incoming.Err != nil {
-			c.Logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.Err)
+			tx.OnCommit(func() {
+				c.Logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.Err)
+			})
 		} else if needsCopies && incoming.Raw != nil && incoming.Report == nil && !incoming.IsNotice {
 			if err := tx.QueueMailCopy(incoming.Raw); err != nil {
 				return err
@@ -69,9 +71,8 @@ func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity u
 	return nil
 }
 
-// applyMail stores the effects of one mail. It returns an error only if the
-// profile fails; what is wrong with the mail goes into incoming.err.
-func (c *Client) applyMail(tx *store.Tx, mailbox profile.Address, incoming *chat.IncomingMail) error {
+// applyContent is applyMail without its handling of failures.
+func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *chat.IncomingMail) error {
 	if errors.Is(incoming.Err, pgpmime.ErrNotEncrypted) {
 		isNotice, err := c.applyNotice(tx, mailbox, incoming.Raw)
 		if isNotice {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -21,15 +20,15 @@ const (
 	// A batch ends at whichever of these limits it reaches first.
 	maxBatchMessages = 512
 	maxBatchSize     = 4 << 20
-	// maxSmallSize is the greatest size of a message that is downloaded without a Claim.
+	// maxSmallSize is the greatest size of a message that shares its batch with others.
 	maxSmallSize = 256 << 10
 	// maxListedCount bounds the messages that await their download.
 	maxListedCount = 1 << 21
+	// pageSize is the number of UIDs that one command lists in a mailbox with more messages.
+	pageSize = 1 << 16
 
 	// digestPrefixSize covers the Message-ID or the DKIM signature of a message.
 	digestPrefixSize = 1024
-	// tailSize covers the signature and the authentication tag of an encrypted message.
-	tailSize = 2048
 )
 
 var (
@@ -40,34 +39,27 @@ var (
 // Message is one message of the mailbox.
 type Message struct {
 	UID uint32
-	// Raw is nil if Err is set, and for a message that Session.Claim knew.
+	// Raw is nil if Err is set.
 	Raw []byte
 	// ArrivedAt is when the mailbox got the message, by the relay's clock.
 	ArrivedAt time.Time
 	// Err says why the message can never be downloaded.
 	Err error
+	// prefix is the start of a message whose Err is set, if the relay can read that.
+	prefix []byte
 }
 
-func computeDigest(data []byte) string {
-	digest := sha256.Sum256(data)
-	return hex.EncodeToString(digest[:16])
-}
-
-// ComputeDigest identifies a message by its first bytes. The result is empty if Raw is nil.
+// ComputeDigest identifies a message by its first bytes and its arrival, since a relay that has
+// lost a message can receive it again. The result is empty if the first bytes are unreadable.
 func (m Message) ComputeDigest() string {
-	if m.Raw == nil {
+	if m.Raw != nil {
+		m.prefix = m.Raw
+	}
+	if m.prefix == nil {
 		return ""
 	}
-	return computeDigest(m.Raw[:min(len(m.Raw), digestPrefixSize)])
-}
-
-// ComputeTailDigest returns the digest that Session.Claim gets for the message in any mailbox,
-// since relays change only its header. The result is empty for a small message.
-func (m Message) ComputeTailDigest() string {
-	if len(m.Raw) <= maxSmallSize {
-		return ""
-	}
-	return computeDigest(m.Raw[len(m.Raw)-tailSize:])
+	digest := sha256.Sum256(m.prefix[:min(len(m.prefix), digestPrefixSize)])
+	return fmt.Sprintf("%x@%d", digest[:16], m.ArrivedAt.Unix())
 }
 
 // listing holds the messages that the server has named and Fetch has not yet yielded. It keeps
@@ -90,14 +82,14 @@ func (l *listing) add(data fetchData) error {
 	return nil
 }
 
-// download returns the section of each of uids that still exists.
-func (s *Session) download(ctx context.Context, uids []uint32, section string) (map[uint32]fetchData, error) {
+// download returns the items, one of which is a body, of each of uids that still exists.
+func (s *Session) download(ctx context.Context, uids []uint32, items string) (map[uint32]fetchData, error) {
 	texts, found := make([]string, len(uids)), make(map[uint32]fetchData)
 	for index, uid := range uids {
 		texts[index] = strconv.FormatUint(uint64(uid), 10)
 	}
 	allowance := 2 * MaxMessageSize
-	request := &command{text: "UID FETCH " + strings.Join(texts, ",") + " (UID BODY.PEEK[]" + section + ")", onData: func(next response) bool {
+	request := &command{text: "UID FETCH " + strings.Join(texts, ",") + " (UID " + items + ")", onData: func(next response) bool {
 		_, rest := cutValue(next.text)
 		keyword, list := cutValue(rest)
 		if !strings.EqualFold(keyword, "FETCH") {
@@ -122,28 +114,35 @@ func (s *Session) download(ctx context.Context, uids []uint32, section string) (
 	return found, nil
 }
 
+// downloadPrefix returns what ComputeDigest needs of the message with the given UID.
+func (s *Session) downloadPrefix(ctx context.Context, uid uint32) (message Message, exists bool, err error) {
+	found, err := s.download(ctx, []uint32{uid}, fmt.Sprintf("INTERNALDATE BODY.PEEK[]<0.%d>", digestPrefixSize))
+	if hasCode(err, "CORRUPTION") {
+		return Message{}, true, nil
+	}
+	data, exists := found[uid]
+	return Message{ArrivedAt: data.ArrivedAt, prefix: data.Raw}, exists, err
+}
+
 // CheckCursor reports whether the mailbox continues the history in which the message with the
 // given UID had the given digest. It does not if UIDVALIDITY has changed, or if the server has
-// come back with an old disk and assigns that UID again. An empty digest matches any message.
+// come back with an old disk and assigns that UID again.
 func (s *Session) CheckCursor(ctx context.Context, uidValidity, uid uint32, digest string) (isValid bool, err error) {
 	if uidNext := readLocked(s, &s.uidNext); uidValidity != s.UIDValidity() || (uidNext != 0 && uid >= uidNext) {
 		return false, nil
 	}
-	if digest == "" {
-		return true, nil
-	}
-	found, err := s.download(ctx, []uint32{uid}, fmt.Sprintf("<0.%d>", digestPrefixSize))
-	if hasCode(err, "CORRUPTION") {
-		return true, nil
-	}
+	message, exists, err := s.downloadPrefix(ctx, uid)
+	actual := message.ComputeDigest()
+	// Earlier releases stored the digest without the arrival.
+	withoutArrival, _, _ := strings.Cut(actual, "@")
 	// The message is missing if it was acknowledged and deleted. One that has taken its UID
 	// cannot have been.
-	data, exists := found[uid]
-	return !exists || data.ComputeDigest() == digest, err
+	return !exists || digest == actual || digest == withoutArrival, err
 }
 
-// listNewMessages returns the messages above afterUID in order, some with their content.
-func (s *Session) listNewMessages(ctx context.Context, afterUID uint32) ([]fetchData, error) {
+// listNewMessages returns the messages above afterUID and up to lastUID in order, some with
+// their content.
+func (s *Session) listNewMessages(ctx context.Context, afterUID, lastUID uint32) ([]fetchData, error) {
 	isAnnounced, uidNext := len(s.newMail) > 0, readLocked(s, &s.uidNext)
 	s.clearNewMail()
 	// Just after SELECT, UIDNEXT says how much there can be.
@@ -151,12 +150,12 @@ func (s *Session) listNewMessages(ctx context.Context, afterUID uint32) ([]fetch
 	s.hasFetched = true
 	if !s.isPushed && afterUID != math.MaxUint32 && (!isCounted || uidNext > afterUID+1) {
 		items := "UID INTERNALDATE RFC822.SIZE"
-		if !isCounted || uidNext-afterUID <= maxBatchMessages {
+		if lastUID == math.MaxUint32 && (!isCounted || uidNext-afterUID <= maxBatchMessages) {
 			items += fmt.Sprintf(" BODY.PEEK[]<0.%d>", maxSmallSize+1)
 		}
 		// With "*" as the upper bound, the server would send its last message again whenever
 		// there is no new one (RFC 9051, section 6.4.9).
-		request := fmt.Sprintf("UID FETCH %d:%d (%%s)", afterUID+1, uint32(math.MaxUint32))
+		request := fmt.Sprintf("UID FETCH %d:%d (%%s)", afterUID+1, lastUID)
 		err := s.connection.run(ctx, &command{text: fmt.Sprintf(request, items)})
 		if hasCode(err, "CORRUPTION") {
 			err = s.connection.run(ctx, &command{text: fmt.Sprintf(request, "UID INTERNALDATE RFC822.SIZE")})
@@ -178,7 +177,20 @@ func (s *Session) listNewMessages(ctx context.Context, afterUID uint32) ([]fetch
 // order of UID. It stops at the first error of consume. afterUID must not decrease between calls.
 func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Message) error) error {
 	s.lastUID = max(s.lastUID, afterUID)
-	entries, err := s.listNewMessages(ctx, afterUID)
+	if backlogEnd := s.GetLastAssignedUID(); !s.hasFetched && s.selectedCount > pageSize {
+		for afterUID < backlogEnd {
+			pageEnd := afterUID + min(backlogEnd-afterUID, pageSize)
+			if err := s.fetchRange(ctx, afterUID, pageEnd, consume); err != nil {
+				return err
+			}
+			afterUID = pageEnd
+		}
+	}
+	return s.fetchRange(ctx, afterUID, math.MaxUint32, consume)
+}
+
+func (s *Session) fetchRange(ctx context.Context, afterUID, lastUID uint32, consume func([]Message) error) error {
+	entries, err := s.listNewMessages(ctx, afterUID, lastUID)
 	for len(entries) > 0 && err == nil {
 		// A large message is a batch of its own.
 		length, size := 1, entries[0].size
@@ -194,27 +206,22 @@ func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Mes
 	return err
 }
 
-func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume func([]Message) error) error {
-	switch first := entries[0]; {
-	case first.size > MaxMessageSize:
-		return consume([]Message{{UID: first.UID, ArrivedAt: first.ArrivedAt, Err: errTooLarge}})
-	case first.size > maxSmallSize && first.Raw == nil && s.Claim != nil:
-		tails, err := s.download(ctx, []uint32{first.UID}, fmt.Sprintf("<%d.%d>", first.size-tailSize, tailSize))
-		if err != nil && !hasCode(err, "CORRUPTION") {
-			return err
-		}
-		isKnown, release, err := s.Claim(ctx, computeDigest(tails[first.UID].Raw), first.size)
-		if err != nil {
-			return err
-		}
-		if isKnown {
-			return consume([]Message{first.Message})
-		}
-		defer release()
-	}
-	batch, err := s.completeBatch(ctx, entries)
-	if err != nil || len(batch) == 0 {
+func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume func([]Message) error) (err error) {
+	var batch []Message
+	if first := entries[0]; first.size > MaxMessageSize {
+		batch = []Message{{UID: first.UID, ArrivedAt: first.ArrivedAt, Err: errTooLarge}}
+	} else if batch, err = s.completeBatch(ctx, entries); err != nil || len(batch) == 0 {
 		return err
+	}
+	// The cursor needs a digest at every message.
+	for index, message := range batch {
+		if message.Err != nil {
+			start, _, err := s.downloadPrefix(ctx, message.UID)
+			if err != nil {
+				return err
+			}
+			batch[index].prefix = start.prefix
+		}
 	}
 	return consume(batch)
 }
@@ -231,7 +238,7 @@ func (s *Session) completeBatch(ctx context.Context, entries []fetchData) (batch
 	if len(missing) > 0 {
 		s.isBusy.Store(true)
 		defer s.isBusy.Store(false)
-		found, err = s.download(ctx, missing, "")
+		found, err = s.download(ctx, missing, "BODY.PEEK[]")
 	}
 	isDamaged := hasCode(err, "CORRUPTION")
 	if err != nil && !isDamaged {

@@ -31,7 +31,7 @@ func startScriptedSession(t *testing.T, capability string, uidNext int, script .
 	clientSide, serverSide := net.Pipe()
 	script = append([]exchange{
 		{`LOGIN "user@relay.test" "pass\"word"`, "TAG OK [CAPABILITY IMAP4rev1 " + capability + "] {done}\r\n"},
-		{"SELECT INBOX", fmt.Sprintf("* 0 EXISTS\r\n* OK [UIDVALIDITY 7] ok\r\n* OK [UIDNEXT %d] ok\r\n", uidNext) + completion},
+		{"SELECT INBOX", fmt.Sprintf("* %d EXISTS\r\n* OK [UIDVALIDITY 7] ok\r\n* OK [UIDNEXT %d] ok\r\n", uidNext-1, uidNext) + completion},
 	}, script...)
 	lines, done := make(chan string, 100), make(chan struct{})
 	go func() {
@@ -127,24 +127,21 @@ func TestUnusableMessagesBlockNoOther(t *testing.T) {
 			exchange{"UID FETCH 1:", formatListed(1, "", "one") + formatListed(2, "", "two") + formatListed(3, "", "three") + oversized + formatListed(5, "", "five") + completion},
 			exchange{"UID FETCH 2,3 ", damaged}, exchange{"UID FETCH 2 ", damaged},
 			exchange{"UID FETCH 3 ", formatFetch(3, "", "BODY[]", "three") + completion},
+			exchange{"UID FETCH 2 (UID INTERNALDATE BODY.PEEK[]<0.1024>)", damaged},
+			exchange{"UID FETCH 4 (UID INTERNALDATE BODY.PEEK[]<0.1024>)", formatFetch(4, "", "BODY[]<0>", "x") + completion},
 			exchange{"UID FETCH 5 ", formatFetch(5, "", "BODY[]", "five") + completion},
 		), 0, "1:3 2:0 unusable 3:5 |4:0 unusable |5:4 |")
 	})
 }
 
-func TestLargeMessageArrivesSlowlyAndOnlyOnce(t *testing.T) {
+func TestLargeMessagesArriveSlowlyAndWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		large := strings.Repeat("0123456789", 4_600_000)
-		tail := exchange{"UID FETCH ", formatFetch(1, "", "BODY[]<45997952>", large[len(large)-tailSize:]) + completion}
 		session := startScriptedSession(t, "IDLE", 4,
 			exchange{"UID FETCH 1:", formatListed(1, "BODY[]<0>", large) + formatListed(2, "BODY[]<0>", large) + formatListed(3, "BODY[]<0>", "small") + completion},
-			tail, exchange{"UID FETCH 1 (UID BODY.PEEK[])", formatFetch(1, "", "BODY[]", large) + completion},
-			exchange{"UID FETCH 2 (UID BODY.PEEK[]<45997952.2048>)", strings.Replace(tail.response, "UID 1", "UID 2", 1)})
-		var storedDigest string
-		session.Claim = func(_ context.Context, tailDigest string, _ int64) (bool, func(), error) {
-			return tailDigest == storedDigest, func() { storedDigest = Message{Raw: []byte(large)}.ComputeTailDigest() }, nil
-		}
-		expectBatches(t, session, 0, "1:46000000 |2:0 |3:5 |")
+			exchange{"UID FETCH 1 (UID BODY.PEEK[])", formatFetch(1, "", "BODY[]", large) + completion},
+			exchange{"UID FETCH 2 (UID BODY.PEEK[])", formatFetch(2, "", "BODY[]", large) + completion})
+		expectBatches(t, session, 0, "1:46000000 |2:46000000 |3:5 |")
 	})
 }
 

@@ -39,11 +39,6 @@ var (
 // Session is a connection with the INBOX selected. Its methods must not be called
 // concurrently. After an error, only Close is valid.
 type Session struct {
-	// Claim, unless nil, is called before the download of a large message, with the digest of
-	// its end and its size. If it returns isKnown, the message is yielded without content.
-	// Otherwise release is called once the message is consumed or has failed.
-	Claim func(ctx context.Context, tailDigest string, size int64) (isKnown bool, release func(), err error)
-
 	connection *connection
 	owner      address.Address
 	// onClose is set by Tunnels.
@@ -55,6 +50,8 @@ type Session struct {
 	// lastUID is the greatest UID that Fetch has yielded or was told to skip.
 	lastUID              uint32
 	hasFetched, isPushed bool
+	// selectedCount is the number of messages at SELECT.
+	selectedCount int
 
 	// mutex guards what the reader writes.
 	mutex        sync.Mutex
@@ -86,7 +83,13 @@ func newSession(ctx context.Context, socket net.Conn, owner address.Address, pas
 	s.connection = newConnection(socket, s.applyResponse)
 	go s.connection.readResponses()
 	// The message count of SELECT announces nothing new.
-	isCount := func(next response) bool { return strings.HasSuffix(strings.ToUpper(next.text), " EXISTS") }
+	isCount := func(next response) bool {
+		count, found := strings.CutSuffix(strings.ToUpper(next.text), " EXISTS")
+		if found {
+			s.selectedCount, _ = strconv.Atoi(count)
+		}
+		return found
+	}
 	err := s.connection.run(ctx, &command{text: "LOGIN " + quote(owner.String()) + " " + quote(password)}, &command{text: "SELECT INBOX", onData: isCount})
 	if err == nil && s.UIDValidity() == 0 {
 		err = errors.New("server reported no UIDVALIDITY")

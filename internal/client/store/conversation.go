@@ -107,18 +107,6 @@ func (tx *Tx) GetLastMessageID() (int64, error) {
 	return id, err
 }
 
-// PutDownload records that the large mail with digest has been applied.
-func (tx *Tx) PutDownload(digest string) error {
-	_, err := tx.execute("INSERT OR IGNORE INTO downloads (digest) VALUES (?)", digest)
-	return err
-}
-
-// HasDownload reports whether PutDownload was called with digest.
-func (tx *Tx) HasDownload(digest string) (bool, error) {
-	_, found, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM downloads WHERE digest = ?", digest)
-	return found, err
-}
-
 // TruncateLog empties the write-ahead log, which holds earlier versions of pages until they are
 // overwritten by chance.
 func (s *Store) TruncateLog(ctx context.Context) error {

@@ -24,7 +24,8 @@ const (
 	maxUnverifiedSize  = 64 << 20
 )
 
-// UnverifiedMail is a mail whose signing key was unknown or had expired.
+// UnverifiedMail is a mail whose signing key was unknown or had expired. With KeyID 0, it is a
+// mail whose content this program could not read or store. Each kind has its own bounds.
 type UnverifiedMail struct {
 	ID        int64
 	KeyID     uint64
@@ -40,7 +41,7 @@ func (tx *Tx) PutUnverifiedMail(mail UnverifiedMail) error {
 	}
 	_, err = tx.execute(`DELETE FROM unverified_mail WHERE id IN (SELECT id FROM (
 		SELECT id, count(*) OVER newer AS mail_count, sum(size) OVER newer AS total_size
-		FROM (SELECT id, length(raw) AS size FROM unverified_mail) WINDOW newer AS (ORDER BY id DESC)
+		FROM (SELECT id, key_id, length(raw) AS size FROM unverified_mail) WINDOW newer AS (PARTITION BY key_id = 0 ORDER BY id DESC)
 	) WHERE mail_count > ? OR total_size > ?)`, maxUnverifiedCount, maxUnverifiedSize)
 	return err
 }

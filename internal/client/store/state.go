@@ -25,10 +25,10 @@ func (tx *Tx) RequireState(name string, format int) ([]byte, error) {
 	case err != nil:
 		return nil, err
 	case !found:
-		return nil, fmt.Errorf("profile in %s is damaged: state %q is missing", tx.store.directory, name)
+		return nil, fmt.Errorf("%w in %s is damaged: state %q is missing", ErrDatabase, tx.store.directory, name)
 	case state.Format != format:
-		return nil, fmt.Errorf("state %q of the profile in %s has format %d, but this program supports %d",
-			name, tx.store.directory, state.Format, format)
+		return nil, fmt.Errorf("state %q of the %w in %s has format %d, but this program supports %d",
+			name, ErrDatabase, tx.store.directory, state.Format, format)
 	}
 	return state.Value, nil
 }

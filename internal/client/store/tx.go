@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"modernc.org/sqlite"
+	sqlite3 "modernc.org/sqlite/lib"
+
 	"example.org/vostok/internal/address"
 )
 
@@ -32,11 +35,21 @@ type rowScanner interface {
 	Scan(destinations ...any) error
 }
 
+// ErrDatabase is wrapped by every failure of the profile itself, as opposed to a value that
+// it refuses.
+var ErrDatabase = errors.New("profile database")
+
 func wrapDatabaseError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("profile database: %w", err)
+	if failure, isSQLite := errors.AsType[*sqlite.Error](err); isSQLite {
+		switch primaryCode := failure.Code() & 0xff; primaryCode {
+		case sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_TOOBIG, sqlite3.SQLITE_MISMATCH:
+			return fmt.Errorf("profile database refuses a value: %w", err)
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrDatabase, err)
 }
 
 // prepare returns the cached statement for query, which must hold no data.
@@ -122,11 +135,18 @@ func encodeTime(value time.Time) int64 {
 	return value.UnixMilli()
 }
 
+// The range of times that JSON can represent in every time zone, in Unix milliseconds.
+var (
+	minTime = time.Date(2, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	maxTime = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+)
+
+// decodeTime clamps milliseconds, because earlier releases stored any date that a sender claimed.
 func decodeTime(milliseconds int64) time.Time {
 	if milliseconds == 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(milliseconds).UTC()
+	return time.UnixMilli(min(max(milliseconds, minTime), maxTime)).UTC()
 }
 
 // encodeAddresses joins addresses with spaces, which no address contains.
