@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
@@ -16,6 +17,8 @@ const (
 	// maxInboxPage bounds the messages whose effects share a transaction.
 	maxInboxPage  = 16
 	retryInterval = time.Minute
+	// maxAnswersPerDay bounds the requests of one author that are answered. A subscription takes two.
+	maxAnswersPerDay = 32
 )
 
 // effect is what a message to the postmaster changes. Nil means nothing.
@@ -56,6 +59,13 @@ func (s *Service) readMail(key *senderKey, login address.Address, raw []byte) ef
 		return func(tx *store.Tx) error { return s.addSubscriber(tx, owner, received.Certificate) }
 	}
 	return func(tx *store.Tx) error { return s.followSubscriber(tx, received.Certificate) }
+}
+
+// admitAnswer reports whether the postmaster may answer author. Its answer to a key
+// request is a valid key request, so it never answers a postmaster. The rate ends an
+// exchange with any other program that answers mail.
+func (s *Service) admitAnswer(author address.Address) bool {
+	return author != notice.Sender(author.Domain()) && s.answers.Allow(author, 1)
 }
 
 // readInbox handles the postmaster's mailbox until ctx is done. One message is

@@ -22,6 +22,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
 )
@@ -68,11 +69,13 @@ type Service struct {
 	timers       *schedule.Schedule
 	senderKey    atomic.Pointer[senderKey]
 	inboxChanged chan struct{}
+	answers      *ratelimit.Limiter[address.Address]
 }
 
 // New returns the service. Call it before the first transaction.
 func New(options Options) *Service {
 	s := &Service{options: options, inboxChanged: make(chan struct{}, 1)}
+	s.answers = ratelimit.New[address.Address](options.Clock, maxAnswersPerDay, 24*time.Hour)
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.mailNextPage)
 	options.Accounts.OnStateChange(func(tx *store.Tx, owner address.Address) {
 		if holder, _, _ := options.Accounts.Get(tx, owner); holder.State == account.Deleted { // The caller has just read the row.

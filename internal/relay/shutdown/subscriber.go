@@ -93,6 +93,9 @@ func IndexSubscribers(tx *store.Tx, cursor []byte) (next []byte, err error) {
 // answerKeyRequest answers the first step of the handshake. The answer is public, so
 // the request needs no decryption.
 func (s *Service) answerKeyRequest(key *senderKey, from address.Address) effect {
+	if !s.admitAnswer(from) {
+		return nil
+	}
 	password := "securejoin/" + key.formatFingerprint() + "/" + invitationToken
 	reply, err := pgpmime.EncryptWithPassword(key.identity, key.certificate, []byte(password), s.buildStep(from, "vc-pubkey"))
 	if err != nil {
@@ -104,6 +107,9 @@ func (s *Service) answerKeyRequest(key *senderKey, from address.Address) effect 
 // answerSubscription confirms the contact. It subscribes login, or challenges the
 // first address on this relay that certificate lists.
 func (s *Service) answerSubscription(key *senderKey, login, from address.Address, certificate *cert.Certificate) effect {
+	if !s.admitAnswer(from) {
+		return nil
+	}
 	confirmation := s.buildStep(from, "vc-contact-confirm")
 	confirmation.Gossip = []pgpmime.Gossip{{Address: from, Certificate: certificate}}
 	reply, err := key.encrypt(certificate, confirmation)
