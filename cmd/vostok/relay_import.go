@@ -61,6 +61,9 @@ func printImportSummary(w io.Writer, summary server.ImportSummary) {
 	}
 	fmt.Fprintf(w, "Accounts: %d, of which %d are new. Messages: %d added (%s), %d deleted. Push tokens: %d.\n",
 		summary.Accounts, summary.NewAccounts, summary.Messages, bytesize.Format(summary.Bytes), summary.DeletedMessages, summary.PushTokens)
+	if summary.DeletedAccounts > 0 {
+		fmt.Fprintf(w, "Deleted accounts that the source no longer has: %d.\n", summary.DeletedAccounts)
+	}
 	if summary.DKIMSelector == "" {
 		fmt.Fprintln(w, "No DKIM key was imported. Name it with --dkim-key, or publish the record from 'vostok relay dns'.")
 	} else {

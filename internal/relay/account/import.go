@@ -46,13 +46,17 @@ func matchCryptHash(encoded []byte, password string) (bool, error) {
 }
 
 // Import creates an account of another mail server, or updates one that it has created
-// earlier. idleTime has passed since its last login. A password that has been used on
-// this relay stays.
+// earlier, even a deleted one. idleTime has passed since its last login. A password that
+// has been used on this relay stays.
 func (s *Service) Import(tx *store.Tx, owner address.Address, hash ForeignHash, idleTime time.Duration) error {
 	if owner.Domain() != s.domain || IsReserved(owner.Local()) {
 		return s.CheckNewAddress(owner)
 	}
-	_, found, err := s.Get(tx.BypassCache(), owner)
+	existing, found, err := s.Get(tx.BypassCache(), owner)
+	if found && existing.State == Deleted {
+		tx.Delete(buildKey(owner))
+		found, err = false, tx.AddUint(buildCountKey(Deleted), -1)
+	}
 	if err != nil {
 		return err
 	}
@@ -64,7 +68,7 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, hash ForeignHash, 
 		})
 	}
 	return s.modifyAccount(tx, owner, func(stored *Account) {
-		if stored.verifier.scheme == schemeCrypt && hash.encoded != "" {
+		if stored.verifier.scheme == schemeCrypt {
 			stored.verifier = imported
 		}
 		if lastLogin.After(stored.LastLogin) {

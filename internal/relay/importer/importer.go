@@ -14,11 +14,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
@@ -29,6 +27,7 @@ import (
 const (
 	tableUnfinished = store.TableAccount + 8 + iota // -> present while an import is unfinished
 	tableCursors                                    // local part -> cursor
+	tableFiles                                      // local part, fileID -> UID on this relay
 )
 
 const (
@@ -63,7 +62,8 @@ type Summary struct {
 	// Messages and Bytes count what this run has added.
 	Messages int   `json:"messages"`
 	Bytes    int64 `json:"bytes"`
-	// DeletedMessages counts the imported messages that the source no longer has.
+	// DeletedAccounts and DeletedMessages count what was imported, and the source no longer has.
+	DeletedAccounts int `json:"deleted_accounts"`
 	DeletedMessages int `json:"deleted_messages"`
 	PushTokens      int `json:"push_tokens"`
 	// ProblemCount includes those beyond the first 1,000, which Problems has.
@@ -81,7 +81,7 @@ type Problem struct {
 func (s *Summary) add(other Summary) {
 	s.Accounts, s.NewAccounts, s.PushTokens = s.Accounts+other.Accounts, s.NewAccounts+other.NewAccounts, s.PushTokens+other.PushTokens
 	s.Messages, s.Bytes, s.DeletedMessages = s.Messages+other.Messages, s.Bytes+other.Bytes, s.DeletedMessages+other.DeletedMessages
-	s.ProblemCount += other.ProblemCount
+	s.DeletedAccounts, s.ProblemCount = s.DeletedAccounts+other.DeletedAccounts, s.ProblemCount+other.ProblemCount
 	s.Problems = append(s.Problems, other.Problems[:min(len(other.Problems), maxReportedProblems-len(s.Problems))]...)
 }
 
@@ -109,6 +109,9 @@ func Run(ctx context.Context, options Options) (Summary, error) {
 	if err == nil && totalCount == 0 {
 		err = fmt.Errorf("%s has no directory named like user@%s; on a stock relay they are in /home/vmail/mail/%[2]s", options.Directory, domain)
 	}
+	if err == nil {
+		options.Directory, err = filepath.Abs(options.Directory)
+	}
 	if err != nil {
 		return summary, err
 	}
@@ -127,7 +130,7 @@ func Run(ctx context.Context, options Options) (Summary, error) {
 	workers.SetLimit(workerCount)
 	err = visitNames(options.Directory, func(name string) error {
 		workers.Go(func() error {
-			job := mailboxImport{Options: &options, ctx: workerContext, name: name, directory: filepath.Join(options.Directory, name), lastRun: lastRun.SavedAt}
+			job := newMailboxImport(workerContext, &options, name, lastRun.SavedAt)
 			err := job.run()
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -141,6 +144,9 @@ func Run(ctx context.Context, options Options) (Summary, error) {
 	})
 	if workerErr := workers.Wait(); workerErr != nil || err != nil {
 		return summary, cmp.Or(workerErr, err)
+	}
+	if err := removeMissingAccounts(ctx, &options, lastRun.SavedAt, &summary); err != nil {
+		return summary, err
 	}
 	return summary, options.Store.Update(ctx, func(tx *store.Tx) error {
 		tx.Delete(store.NewKey(tableUnfinished))
@@ -169,35 +175,4 @@ func visitNames(directory string, visit func(name string) error) error {
 			return err
 		}
 	}
-}
-
-// cursor is how far a mailbox has been imported. It commits with the messages.
-type cursor struct {
-	// The source's messages below nextUID have been imported.
-	uidValidity, nextUID uint32
-	// isMirror is true while each of them has kept its UID.
-	isMirror bool
-	// hasUnlisted is true once a message without a UID has been imported.
-	hasUnlisted bool
-	// lastRun is when the relay had last run at the first import.
-	lastRun time.Time
-}
-
-func buildCursorKey(owner address.Address) store.Key {
-	return store.NewKey(tableCursors).AppendString(owner.Local())
-}
-
-func loadCursor(reader store.Reader, owner address.Address) (_ cursor, found bool, err error) {
-	value, found, err := reader.Get(buildCursorKey(owner))
-	if err != nil || !found {
-		return cursor{}, false, err
-	}
-	row := store.NewDecoder(value, 1)
-	loaded := cursor{uint32(row.ReadUint()), uint32(row.ReadUint()), row.ReadBool(), row.ReadBool(), row.ReadTime()}
-	return loaded, true, row.Finish()
-}
-
-func (c cursor) save(tx *store.Tx, owner address.Address) {
-	tx.Set(buildCursorKey(owner), store.NewEncoder(1).PutUint(uint64(c.uidValidity)).PutUint(uint64(c.nextUID)).
-		PutBool(c.isMirror).PutBool(c.hasUnlisted).PutTime(c.lastRun).Bytes())
 }

@@ -21,7 +21,6 @@ import (
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/push"
 	"example.org/vostok/internal/relay/store"
-	"example.org/vostok/internal/relay/uptime"
 )
 
 const (
@@ -141,14 +140,7 @@ func TestLaterRunsMirrorTheSourceUntilTheRelayHasServed(t *testing.T) {
 	f.runImport()
 	f.requireMail(alice, "2 1 b", "3 0 c")
 
-	ctx, cancel := context.WithCancel(t.Context())
-	stopped := make(chan error)
-	go func() { stopped <- uptime.Run(ctx, f.Store, f.Clock, nil) }()
-	for reading := (uptime.Reading{}); reading.Time.IsZero(); time.Sleep(time.Millisecond) {
-		f.View(func(reader store.Reader) (err error) { reading, err = uptime.Load(reader); return err })
-	}
-	cancel()
-	requireNoError(t, <-stopped)
+	f.recordRelayRun()
 	f.Deliver(envelope.Envelope{Recipients: []address.Address{alice}, Data: []byte("after the switch")})
 	writeFiles(t, f.directory, alice, map[string]string{"password": passwordHash, "dovecot-uidlist": "3 V7 N6\n6 :d\n", "new/d": "d"})
 	f.runImport()
@@ -177,7 +169,7 @@ func TestBadMailboxesAreReportedAndKeptFromStrangers(t *testing.T) {
 	aliceFiles["new/b"] = "b"
 	writeFiles(t, f.directory, alice, aliceFiles)
 	f.runImport(lasting...)
-	f.requireMail(alice, "1 0 a", "3 0 c", "4 0 b")
+	f.requireMail(alice, "1 0 a", "2 0 b", "3 0 c")
 }
 
 func TestInterruptedImportBlocksTheRelayAndResumes(t *testing.T) {

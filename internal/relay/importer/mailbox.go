@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -41,14 +42,22 @@ type mailboxImport struct {
 
 	owner  address.Address
 	cursor cursor
-	// An app may have passed every UID below sourceNextUID. requiredUID equals it once
-	// all messages with such a UID are in the batch.
-	sourceNextUID, requiredUID uint32
-	// steps and batch go into the next transaction.
+	// files has the UID on this relay of each file that was imported.
+	files map[fileID]uint32
+	// The next transaction runs steps, stores batch, and runs finalStep unless that is nil.
 	steps      []func(*store.Tx) error
 	batch      []mailbox.Imported
+	batchFiles []fileID
 	batchBytes int
+	finalStep  func(*store.Tx) error
 }
+
+func newMailboxImport(ctx context.Context, options *Options, name string, lastRun time.Time) *mailboxImport {
+	return &mailboxImport{Options: options, ctx: ctx, name: name, directory: filepath.Join(options.Directory, name), lastRun: lastRun, files: map[fileID]uint32{}}
+}
+
+// isUnused reports whether the relay has not run since the mailbox's first import.
+func (m *mailboxImport) isUnused() bool { return m.cursor.lastRun.Equal(m.lastRun) }
 
 func (m *mailboxImport) recordProblem(format string, arguments ...any) {
 	if m.summary.ProblemCount++; len(m.summary.Problems) < maxReportedProblems {
@@ -71,19 +80,20 @@ func (m *mailboxImport) run() error {
 	err = m.Store.View(m.ctx, func(reader store.Reader) (err error) {
 		if holder, exists, err = m.Accounts.Get(reader, owner); err == nil && exists {
 			m.cursor, isImported, err = loadCursor(reader, owner)
+			err = errors.Join(err, m.loadFiles(reader))
 		}
 		return err
 	})
 	switch {
-	case err != nil || holder.State == account.Deleted:
+	case err != nil || holder.State == account.Deleted && !m.cursor.isRemoved:
 		return err
 	case exists && !isImported:
 		m.recordProblem("somebody has signed up with this address on the new relay, and does not get the mail")
 		return nil
 	case !exists:
-		m.cursor, m.summary.NewAccounts = cursor{isMirror: true, lastRun: m.lastRun}, 1
+		m.cursor, m.summary.NewAccounts = cursor{lastRun: m.lastRun}, 1
 	}
-	m.summary.Accounts = 1
+	m.summary.Accounts, m.cursor.directory, m.cursor.isRemoved = 1, m.Directory, false
 	m.planAccount()
 	if source, err := maildir.Read(m.directory); err != nil {
 		m.recordProblem("its mail is missing: %v", err)
@@ -131,38 +141,26 @@ func (m *mailboxImport) copyMail(source maildir.Mailbox) error {
 	if len(source.OtherFolders) > 0 {
 		m.recordProblem("the mail in the folders %q is missing: this relay has only INBOX", source.OtherFolders)
 	}
-	// Until the relay has run, the source is authoritative, and nobody has seen a UID here.
-	isUnused := m.cursor.lastRun.Equal(m.lastRun)
 	if m.cursor.uidValidity != source.UIDValidity && source.UIDValidity != 0 {
-		m.cursor.isMirror = m.cursor.isMirror && m.cursor.nextUID == 0
-		if m.cursor.uidValidity, m.cursor.nextUID = source.UIDValidity, 0; isUnused {
+		if m.cursor.uidValidity, m.cursor.skippedUID = source.UIDValidity, 0; m.isUnused() {
 			m.steps = append(m.steps, func(tx *store.Tx) error { return m.Mailboxes.AdoptUIDs(tx, m.owner, source.UIDValidity, 0) })
 		}
-	} else if isUnused && m.cursor.isMirror && m.cursor.nextUID > 0 {
+	}
+	if m.isUnused() && m.summary.NewAccounts == 0 {
 		if err := m.mirrorChanges(source); err != nil {
 			return err
 		}
 	}
-	// The cursor stops at a message that cannot be read, so that the next run tries it
-	// again. The messages behind it are then recognized by their content.
-	isComplete := true
-	m.sourceNextUID = source.NextUID
 	for _, message := range source.Messages {
-		if message.UID != 0 && message.UID < m.cursor.nextUID {
+		if m.files[computeFileID(message)] != 0 || message.UID != 0 && message.UID < m.cursor.skippedUID {
 			continue
 		}
-		if message.UID == 0 || !isComplete {
-			m.cursor.hasUnlisted, m.cursor.isMirror = true, false
-		}
+		message.UID = cmp.Or(message.UID, source.NextUID) // An app may have passed every lower UID.
 		err := message.UseContent(func(content io.Reader, receivedAt time.Time) error { return m.addMessage(message, content, receivedAt) })
 		if storeErr, isFatal := errors.AsType[storeError](err); isFatal {
 			return storeErr.error
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			m.recordProblem("%v", err)
-			isComplete = false
-		}
-		if isComplete && message.UID != 0 {
-			m.cursor.nextUID = message.UID + 1
 		}
 		if len(m.batch) >= maxBatchMessages || m.batchBytes >= maxBatchBytes {
 			if err := m.commit(); err != nil {
@@ -170,46 +168,13 @@ func (m *mailboxImport) copyMail(source maildir.Mailbox) error {
 			}
 		}
 	}
-	if isComplete {
-		m.cursor.nextUID = max(m.cursor.nextUID, source.NextUID)
-	}
-	m.requiredUID = source.NextUID
-	return nil
-}
-
-// mirrorChanges applies the deletions and the flags of the source to what is imported.
-func (m *mailboxImport) mirrorChanges(source maildir.Mailbox) error {
-	flagsByUID := make(map[uint32]mailbox.Flags, len(source.Messages))
-	for _, message := range source.Messages {
-		flagsByUID[message.UID] = parseFlags(message.Flags)
-	}
-	var deleted []uint32
-	changed := map[mailbox.Flags][]uint32{}
-	err := m.Store.View(m.ctx, func(reader store.Reader) error {
-		return m.Mailboxes.Scan(reader, m.owner, 0, func(stored mailbox.Message) (bool, error) {
-			if flags, exists := flagsByUID[stored.UID]; !exists && stored.UID < m.cursor.nextUID {
-				deleted = append(deleted, stored.UID)
-			} else if exists && flags != stored.Flags {
-				changed[flags] = append(changed[flags], stored.UID)
-			}
-			return true, nil
-		})
-	})
-	updateInPages := func(uids []uint32, apply func(*store.Tx, []uint32) error) {
-		for page := range slices.Chunk(uids, maxBatchMessages) {
-			if err == nil {
-				err = m.Store.Update(m.ctx, func(tx *store.Tx) error { return apply(tx, page) })
-			}
+	m.finalStep = func(tx *store.Tx) error {
+		if m.isUnused() && m.cursor.uidValidity == source.UIDValidity {
+			return m.mirrorUIDs(tx, source)
 		}
+		return m.Mailboxes.AdoptUIDs(tx, m.owner, 0, source.NextUID)
 	}
-	updateInPages(deleted, func(tx *store.Tx, page []uint32) error { return m.Mailboxes.Delete(tx, m.owner, page) })
-	for flags, uids := range changed {
-		updateInPages(uids, func(tx *store.Tx, page []uint32) error {
-			return m.Mailboxes.UpdateFlagsOfAll(tx, m.owner, page, ^mailbox.Flags(0), flags, func(uint32, mailbox.Flags) {})
-		})
-	}
-	m.summary.DeletedMessages = len(deleted)
-	return err
+	return nil
 }
 
 func parseFlags(letters string) (flags mailbox.Flags) {
@@ -264,11 +229,11 @@ func (m *mailboxImport) addMessage(file maildir.Message, content io.Reader, rece
 	if header, err := mailauth.ParseHeader(prefix.Bytes()); err == nil {
 		message.From, message.Class = header.From, envelope.ClassifySender(header.From)
 	}
-	if m.cursor.hasUnlisted {
+	if m.cursor.comparesContent {
 		message.DeduplicationKey = digest.Sum(nil)
 	}
-	m.batch = append(m.batch, mailbox.Imported{Envelope: message, UID: cmp.Or(file.UID, m.sourceNextUID), Received: receivedAt, Flags: parseFlags(file.Flags)})
-	m.batchBytes += int(message.GetSize())
+	m.batch = append(m.batch, mailbox.Imported{Envelope: message, UID: file.UID, Received: receivedAt, Flags: parseFlags(file.Flags)})
+	m.batchFiles, m.batchBytes = append(m.batchFiles, computeFileID(file)), m.batchBytes+int(message.GetSize())
 	return nil
 }
 
@@ -282,19 +247,17 @@ func (m *mailboxImport) commit() error {
 				return err
 			}
 		}
-		before, beforeErr := m.Mailboxes.GetStatus(tx, m.owner)
-		if len(m.batch) > 0 && m.batch[0].UID < before.NextUID {
-			m.cursor.isMirror = false
+		uids, err := m.Mailboxes.Import(tx, m.owner, m.batch)
+		for index, uid := range uids {
+			if uid != 0 {
+				m.recordFile(tx, m.batchFiles[index], uid)
+				storedCount, storedBytes = storedCount+1, storedBytes+m.batch[index].GetSize()
+			}
 		}
-		var importErr error
-		storedCount, importErr = m.Mailboxes.Import(tx, m.owner, m.batch)
-		after, afterErr := m.Mailboxes.GetStatus(tx, m.owner)
-		storedBytes = after.ChatBytes + after.UpdateBytes - before.ChatBytes - before.UpdateBytes
-		m.cursor.save(tx, m.owner)
-		if err := errors.Join(beforeErr, importErr, afterErr); err != nil || after.NextUID >= m.requiredUID {
+		if m.cursor.save(tx, m.owner); err != nil || m.finalStep == nil {
 			return err
 		}
-		return m.Mailboxes.AdoptUIDs(tx, m.owner, 0, m.requiredUID)
+		return m.finalStep(tx)
 	})
 	for _, message := range m.batch {
 		if message.HasBody() {
@@ -302,6 +265,6 @@ func (m *mailboxImport) commit() error {
 		}
 	}
 	m.summary.Messages, m.summary.Bytes = m.summary.Messages+storedCount, m.summary.Bytes+storedBytes
-	m.steps, m.batch, m.batchBytes = nil, nil, 0
+	m.steps, m.batch, m.batchFiles, m.batchBytes = nil, nil, nil, 0
 	return err
 }

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -22,23 +23,24 @@ type Imported struct {
 }
 
 // Import appends messages, whose UIDs ascend, whatever the quota and the state of the
-// account, and returns how many it has stored. No drain forwards them: other mail
-// servers remove the signature that would prove their author.
-func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Imported) (storedCount int, err error) {
+// account, and returns the UID of each, or 0 if it has not stored it. No drain forwards
+// them: other mail servers remove the signature that would prove their author.
+func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Imported) (uids []uint32, err error) {
 	current, err := s.openMailbox(tx, owner)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	var entries []Message
 	now, nextUID := s.expiryClock.Now(), current.nextUID
-	for _, message := range messages {
+	uids = make([]uint32, len(messages))
+	for index, message := range messages {
 		message.Recipients = []address.Address{owner}
 		record, err := loadDeliveryRecord(tx, &message.Envelope, false)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if isRepeat, err := record.contains(tx, &message.Envelope, 0); err != nil {
-			return 0, err
+			return nil, err
 		} else if isRepeat || max(message.UID, nextUID) == math.MaxUint32 {
 			continue
 		}
@@ -49,9 +51,9 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 			Flags: message.Flags & flagsMask, storedAt: now.Add(-max(s.clock.Now().Sub(message.Received), 0)), isLocalOnly: true,
 		}
 		if entry.blob, err = message.StoreData(tx, 1); err != nil {
-			return 0, err
+			return nil, err
 		}
-		entries, nextUID = append(entries, entry), entry.UID+1
+		entries, uids[index], nextUID = append(entries, entry), entry.UID, entry.UID+1
 	}
 	for run := range slices.Chunk(entries, maxRunLength) {
 		for index := range run {
@@ -59,10 +61,10 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 		}
 		current.nextUID = run[len(run)-1].UID + 1
 		if err := s.appendRun(tx, current, run...); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	return len(entries), nil
+	return uids, nil
 }
 
 // AdoptUIDs makes owner's mailbox continue another one. It sets the UIDVALIDITY unless
@@ -79,6 +81,48 @@ func (s *Service) AdoptUIDs(tx *store.Tx, owner address.Address, uidValidity, ne
 		current.nextUID = 1 // The mailbox has no history here, so it needs no skip.
 	}
 	current.uidValidity, current.nextUID = cmp.Or(uidValidity, current.uidValidity), max(current.nextUID, nextUID)
+	return s.saveAndNotify(tx, current)
+}
+
+// RenumberMessages replaces each UID that is a key of newUIDs by its value, and sets the
+// next UID. No client may have seen owner's mailbox.
+func (s *Service) RenumberMessages(tx *store.Tx, owner address.Address, newUIDs map[uint32]uint32, nextUID uint32) error {
+	current, err := s.openMailbox(tx, owner)
+	if err != nil || len(newUIDs) == 0 && current.nextUID == nextUID {
+		return err
+	}
+	if err := s.writeTail(tx, current); err != nil {
+		return err
+	}
+	lowestUID := nextUID
+	for oldUID, newUID := range newUIDs {
+		lowestUID = min(lowestUID, oldUID, newUID)
+	}
+	var entries []Message
+	err = scanRuns(tx, owner, lowestUID, func(lastUID uint32, run []Message) (bool, error) {
+		for _, message := range run {
+			message.UID = cmp.Or(newUIDs[message.UID], message.UID)
+			entries, nextUID = append(entries, message), max(nextUID, message.UID+1)
+		}
+		putRun(tx, owner, lastUID, nil)
+		return true, nil
+	})
+	slices.SortFunc(entries, func(first, second Message) int { return cmp.Compare(first.UID, second.UID) })
+	for index := 1; index < len(entries) && err == nil; index++ {
+		if entries[index].UID == entries[index-1].UID {
+			err = fmt.Errorf("two messages of %s would have UID %d", owner, entries[index].UID)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for run := range slices.Chunk(entries, maxRunLength) {
+		putRun(tx, owner, run[len(run)-1].UID, run)
+	}
+	if current.uidSkip > 0 { // Clients may have seen the mailbox before a restore.
+		nextUID = max(nextUID, current.nextUID)
+	}
+	current.firstUID, current.nextUID = min(current.firstUID, lowestUID), nextUID
 	return s.saveAndNotify(tx, current)
 }
 

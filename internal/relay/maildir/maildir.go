@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -98,7 +99,8 @@ func ReadPushTokens(directory string) (map[string]time.Time, error) {
 type Mailbox struct {
 	// UIDValidity is zero if Dovecot has never opened the mailbox.
 	UIDValidity, NextUID uint32
-	// Messages has those with a UID in ascending order, and then the others by age.
+	// Messages has those with a UID in ascending order, then the others of the INBOX
+	// by age, and then those of movedMailFolder.
 	Messages []Message
 	// OtherFolders names the folders whose mail is not in Messages.
 	OtherFolders []string
@@ -110,12 +112,13 @@ type Message struct {
 	UID uint32
 	// Flags has a letter for each flag: D, F, R, S and T.
 	Flags string
-	path  string
+	// Name is unique in the mailbox, and stays when the flags or the UIDs change.
+	Name string
+	path string
 }
 
-// Read lists the mail in directory.
+// Read lists the mail in directory. It may miss a file that is renamed meanwhile.
 func Read(directory string) (mailbox Mailbox, err error) {
-	// The list is read first, so every message in it that still exists has a file.
 	uids, err := mailbox.readUIDList(filepath.Join(directory, "dovecot-uidlist"))
 	if err != nil {
 		return mailbox, err
@@ -134,16 +137,15 @@ func Read(directory string) (mailbox Mailbox, err error) {
 			}
 		}
 	}
-	// A file's name starts with the time of its delivery. Subtracting 1 puts UID 0 last.
-	slices.SortFunc(mailbox.Messages, func(first, second Message) int {
-		return cmp.Or(cmp.Compare(first.UID-1, second.UID-1), cmp.Compare(filepath.Base(first.path), filepath.Base(second.path)))
-	})
 	return mailbox, err
 }
 
-// addFiles lists new before cur, the order in which a file moves, so it misses none.
+// addFiles lists new before cur, the order in which a file moves.
 func (m *Mailbox) addFiles(directory string, uids map[string]uint32) error {
-	files := map[string]Message{}
+	files, namePrefix := map[string]Message{}, ""
+	if filepath.Base(directory) == movedMailFolder {
+		namePrefix = movedMailFolder + "/"
+	}
 	for _, part := range []string{"new", "cur"} {
 		entries, err := os.ReadDir(filepath.Join(directory, part))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -151,14 +153,30 @@ func (m *Mailbox) addFiles(directory string, uids map[string]uint32) error {
 		}
 		for _, entry := range entries {
 			if baseName, flags, _ := strings.Cut(entry.Name(), ":2,"); !strings.HasPrefix(baseName, ".") {
-				files[baseName] = Message{UID: uids[baseName], Flags: flags, path: filepath.Join(directory, part, entry.Name())}
+				files[baseName] = Message{UID: uids[baseName], Flags: flags, Name: namePrefix + baseName, path: filepath.Join(directory, part, entry.Name())}
 			}
 		}
 	}
-	for _, message := range files {
-		m.Messages = append(m.Messages, message)
-	}
+	m.Messages = append(m.Messages, slices.SortedFunc(maps.Values(files), compareMessages)...)
 	return nil
+}
+
+// compareMessages orders the files of one folder as Dovecot numbers them.
+func compareMessages(first, second Message) int {
+	if first.UID != second.UID {
+		return cmp.Compare(first.UID-1, second.UID-1) // Subtracting 1 puts UID 0 last.
+	}
+	return cmp.Or(first.parseDeliveryTime().Compare(second.parseDeliveryTime()), cmp.Compare(first.Name, second.Name))
+}
+
+// parseDeliveryTime reads a name of the form "<seconds>.M<microseconds>P<pid>", whose
+// numbers have no leading zeros. A missing number counts as zero.
+func (m Message) parseDeliveryTime() time.Time {
+	secondsText, rest, _ := strings.Cut(filepath.Base(m.path), ".")
+	microsecondsText, _, _ := strings.Cut(strings.TrimPrefix(rest, "M"), "P")
+	seconds, _ := strconv.ParseInt(secondsText, 10, 40)
+	microseconds, _ := strconv.ParseInt(microsecondsText, 10, 32)
+	return time.Unix(seconds, microseconds*int64(time.Microsecond))
 }
 
 func (m *Mailbox) readUIDList(path string) (map[string]uint32, error) {
