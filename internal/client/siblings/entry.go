@@ -17,6 +17,7 @@ type entry struct {
 	contact          profile.Fingerprint
 	group            string
 	sentAt, storedAt time.Time
+	isPostponed      bool
 }
 
 // listEntries returns the contacts, the groups, and then the messages in the order of

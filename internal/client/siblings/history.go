@@ -3,7 +3,6 @@ package siblings
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
@@ -20,9 +19,14 @@ import (
 const (
 	maxMailSize  = 4 << 20
 	maxRoundSize = 32 << 20
+	// maxWholeSize is the content that fits one mail. A larger history goes in fragments.
+	maxWholeSize = chat.MaxFileSize + chat.MaxTextSize
 	// rowSize is about what a row takes beside its text.
 	rowSize = 512
 )
+
+// maxFileCount leaves room for the document.
+const maxFileCount = pgpmime.MaxAttachments - 1
 
 // history is the first attachment of a mail. The files of its messages follow in order.
 type history struct {
@@ -36,6 +40,8 @@ type history struct {
 	files      []pgpmime.Attachment
 	size       int
 	hasContact map[profile.Fingerprint]bool
+	// postponed has the entries that addEntry has left for the end.
+	postponed []entry
 }
 
 // historyMessage is the part of a store.Message that is the same on every device.
@@ -64,18 +70,39 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
 			}
 			return nil
 		})
-		roundSize += mail.size
-		mail.HasMore = len(entries) > 0 && roundSize >= maxRoundSize
-		document, encodeErr := json.Marshal(mail)
-		if err := errors.Join(err, encodeErr); err != nil {
+		if err != nil {
 			return err
 		}
-		if err := s.send(ctx, formatHistory, document, mail.files); err != nil {
+		if entries = append(entries, mail.postponed...); mail.size == 0 {
+			continue
+		}
+		mail.HasMore = len(entries) > 0 && roundSize+mail.size >= maxRoundSize
+		// A refused mail fills no mailbox, and must not end the round.
+		if err := s.submitHistory(ctx, mail); err == nil {
+			roundSize += mail.size
+		} else if err := s.dropRefusal(err); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func (s *Service) submitHistory(ctx context.Context, mail history) error {
+	document, err := json.Marshal(mail)
+	if err != nil {
+		return err
+	}
+	size := len(document)
+	for _, file := range mail.files {
+		size += len(file.Data)
+	}
+	if needsFragments(size, len(mail.files)) {
+		return s.submitFragments(ctx, document, mail.files)
+	}
+	return s.send(ctx, formatHistory, document, mail.files)
+}
+
+func needsFragments(size, fileCount int) bool { return size > maxWholeSize || fileCount > maxFileCount }
 
 // addEntry returns false if the mail is too full.
 func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, error) {
@@ -104,7 +131,14 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	for _, attachment := range message.Details.Attachments {
 		size += attachment.Size
 	}
-	if h.size > 0 && h.size+size > maxMailSize {
+	fileCount := len(message.Details.Attachments)
+	// An earlier release cannot read fragments, and must get all other entries.
+	if needsFragments(size, fileCount) && !added.isPostponed {
+		added.isPostponed = true
+		h.postponed = append(h.postponed, added)
+		return true, nil
+	}
+	if h.size > 0 && (h.size+size > maxMailSize || len(h.files)+fileCount > maxFileCount) {
 		return false, nil
 	}
 	for index := range message.Details.Attachments {
@@ -130,10 +164,11 @@ func (h *history) addContact(tx *store.Tx, fingerprint profile.Fingerprint) erro
 	return err
 }
 
-func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail) error {
+// applyHistory stores the history in attachments, which incoming has brought or completed.
+func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attachments []pgpmime.Attachment) error {
 	var received history
-	files := incoming.Received.Attachments[1:]
-	if incoming.Err = json.Unmarshal(incoming.Received.Attachments[0].Data, &received); incoming.Err != nil || received.Device == s.DeviceID {
+	files := attachments[1:]
+	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.DeviceID {
 		return nil //nolint:nilerr // The fault is that of the mail.
 	}
 	for _, message := range received.Messages {
@@ -152,7 +187,7 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail) error 
 			return err
 		}
 	}
-	files = incoming.Received.Attachments[1:]
+	files = attachments[1:]
 	for _, message := range received.Messages {
 		fileCount := len(message.Details.Attachments)
 		if err := s.insertMessage(tx, message, files[:fileCount]); err != nil {

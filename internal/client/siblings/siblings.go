@@ -30,6 +30,7 @@ const (
 	formatDigest    = "digest-1"
 	formatInventory = "inventory-1"
 	formatHistory   = "history-1"
+	formatFragment  = "history-fragment-1"
 )
 
 const (
@@ -91,7 +92,9 @@ func (s *Service) ApplyMail(tx *store.Tx, incoming *chat.IncomingMail) error {
 	format, attachments := incoming.Received.Headers[chat.HeaderContactSync], incoming.Received.Attachments
 	switch {
 	case len(attachments) > 0 && format == formatHistory:
-		return s.applyHistory(tx, incoming)
+		return s.applyHistory(tx, incoming, attachments)
+	case len(attachments) == 2 && format == formatFragment:
+		return s.applyFragment(tx, incoming)
 	case len(attachments) != 1 || format != formatDigest && format != formatInventory:
 		return s.Outgoing.ApplyContactSync(tx, incoming)
 	}
@@ -146,7 +149,7 @@ func (s *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
 		return time.Time{}, err
 	}
 	defer unlock()
-	if err := s.answerRequests(ctx); err != nil {
+	if err := errors.Join(s.deleteStaleTransfers(ctx), s.answerRequests(ctx)); err != nil {
 		return time.Time{}, err
 	}
 	if err := s.sendDigestIfDue(ctx); err != nil {
@@ -268,7 +271,7 @@ func (s *Service) sendSummary(ctx context.Context, format string, sent summary) 
 	if err != nil {
 		return err
 	}
-	return s.send(ctx, format, encoded, nil)
+	return s.dropRefusal(s.send(ctx, format, encoded, nil))
 }
 
 // send mails document, followed by files, to the user's own addresses.
@@ -279,12 +282,18 @@ func (s *Service) send(ctx context.Context, format string, document []byte, file
 	if err != nil {
 		return err
 	}
-	_, _, err = s.Outgoing.SubmitMail(ctx, mail)
-	if errors.Is(err, submit.ErrRefused) {
-		// Repeating it would block the rest. The next comparison finds the gap again.
-		s.Logger.Warn("mail to your other devices refused", "error", err)
-	} else if err != nil {
+	if _, _, err := s.Outgoing.SubmitMail(ctx, mail); err != nil {
 		return profile.RelayFailure{Err: fmt.Errorf("compare with your other devices: %w", err)}
 	}
+	return nil
+}
+
+// dropRefusal logs a permanent refusal and returns nil, because repeating the mail would block
+// the rest. The next comparison finds the gap again.
+func (s *Service) dropRefusal(err error) error {
+	if !errors.Is(err, submit.ErrRefused) {
+		return err
+	}
+	s.Logger.Warn("mail to your other devices refused", "error", err)
 	return nil
 }
