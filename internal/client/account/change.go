@@ -221,12 +221,6 @@ func (s *State) RequiredVersion() uint32 {
 	return computeVersion(latest, changeCount)
 }
 
-// ComputeRequiredVersionBefore returns the RequiredVersion without the changes from end on.
-func (s *State) ComputeRequiredVersionBefore(end Timestamp) uint32 {
-	earlier := slices.DeleteFunc(slices.Clone(s.Changes[1:]), func(change Change) bool { return change.Time >= end })
-	return (&State{Changes: append(earlier, s.Changes[0])}).RequiredVersion()
-}
-
 func (s *State) countListChanges() int {
 	count := 0
 	for _, change := range s.Changes {

@@ -180,35 +180,6 @@ func (a *Account) IsInBurst(timers Timers, now time.Time) bool {
 	return len(a.State.ListChangesSince(now.Add(-timers.withDefaults().burstWindow()))) > 0
 }
 
-// Burst is the changes that share one release.
-type Burst struct {
-	// Version is that of its last change, and 0 for no burst.
-	Version uint32
-	DueAt   time.Time
-}
-
-// ListLastBursts returns the latest burst and the one before. A burst is due one hold after
-// its first change. Devices that know the same changes get the same result.
-func (a *Account) ListLastBursts(timers Timers) (latest, previous Burst) {
-	timers = timers.withDefaults()
-	changes := a.State.ListChangesSince(time.Time{})
-	slices.SortStableFunc(changes, func(first, second account.Change) int { return cmp.Compare(first.Time, second.Time) })
-	var start account.Timestamp
-	for _, change := range changes {
-		changedAt := change.Time.Time()
-		if latest.DueAt.Before(changedAt.Add(timers.uploadTime())) {
-			start, previous.DueAt, latest.DueAt = change.Time, latest.DueAt, changedAt.Add(timers.Hold)
-		}
-		if change.Immediate {
-			latest.DueAt = changedAt
-		}
-	}
-	if latest.Version = a.State.RequiredVersion(); !previous.DueAt.IsZero() {
-		previous.Version = a.State.ComputeRequiredVersionBefore(start)
-	}
-	return latest, previous
-}
-
 // ComputeKeyEpoch identifies the tag secret and the keys of the release records. A
 // change that hides the list replaces them for the first burst after its own uploads
 // have expired: until then, its former holders must see that they are superseded.

@@ -28,7 +28,7 @@ func newMovedAccount(t *testing.T, offsets ...time.Duration) *Account {
 }
 
 func TestChangeDatedInThePastDoesNotShortenTheNextHold(t *testing.T) {
-	burst, _ := newMovedAccount(t, 0, -72*time.Hour, 21*time.Minute).ListLastBursts(Timers{})
+	burst := newMovedAccount(t, 0, -72*time.Hour, 21*time.Minute).ListRecentVersions(Timers{})[0]
 	if actual, expected := burst.DueAt.Sub(firstMoveAt), 21*time.Minute+DefaultHold; actual != expected {
 		t.Errorf("the release is at %v, expected %v", actual, expected)
 	}

@@ -220,8 +220,7 @@ func (e *Evidence) SetHold(a *Account, answers []Answer, isImmediate bool, timer
 			}
 		}
 	}
-	burst, _ := a.ListLastBursts(timers)
-	hold := min(max(cmp.Or(e.HoldEnd, burst.DueAt).Sub(now), 0), timers.Hold)
+	hold := min(max(cmp.Or(e.HoldEnd, computeDueTime(a.State, timers)).Sub(now), 0), timers.Hold)
 	switch {
 	case isImmediate || len(e.Delivered) > 0:
 		hold = 0

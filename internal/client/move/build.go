@@ -48,11 +48,12 @@ func (k releaseKeys) deriveSessionKey(id api.KeyID) (key keyupdate.SessionKey) {
 	return key
 }
 
-func (k releaseKeys) newReference(burst announce.Burst) release.Reference {
-	if burst.Version == 0 {
-		return release.Reference{}
+func (k releaseKeys) buildReferences(versions []announce.DueVersion) (references []release.Reference) {
+	for _, due := range versions {
+		progressKey := record.NewSigner(k.deriveProgressSeed(due.Version)).Key()
+		references = append(references, release.Reference{Version: due.Version, ProgressKey: progressKey, DueAt: uint32(due.DueAt.Unix())})
 	}
-	return release.Reference{Version: burst.Version, ProgressKey: record.NewSigner(k.deriveProgressSeed(burst.Version)).Key(), DueAt: uint32(burst.DueAt.Unix())}
+	return references
 }
 
 // newUpload returns the upload of step without its groups and its hold.
@@ -64,8 +65,8 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays,
 		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:],
 	}
-	latest, previous := a.ListLastBursts(c.GetTimers())
-	content := release.Release{Reference: k.newReference(latest), Previous: k.newReference(previous), Revision: step.Revision, Skip: step.Skip}
+	references := k.buildReferences(a.ListRecentVersions(c.GetTimers()))
+	content := release.Release{Reference: references[0], Earlier: references[1:], Revision: step.Revision, Skip: step.Skip}
 	upload.Release, err = content.Seal(signer, encryptionKey)
 	return upload, err
 }

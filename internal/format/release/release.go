@@ -17,13 +17,13 @@ import (
 const (
 	formatVersion = 1
 	// headerSize covers the format version and the length of the tags.
-	headerSize    = 1 + 4
-	referenceSize = 4 + len(record.Key{}) + 4
+	headerSize = 1 + 4
 	// minPaddedSize is the smallest size of a record's padded content.
 	minPaddedSize = 256
 
-	// MaxTags is the number of tags that fit into either record.
-	MaxTags = (record.MaxPlaintextSize - 1 - headerSize - 2*referenceSize) / TagSize
+	// MaxTags is the number of tags that fit into either record. In a release record,
+	// each also takes one bit of the extension.
+	MaxTags = 8 * (record.MaxPlaintextSize - 2 - headerSize - len(record.Key{}) - maxReferencesSize) / (8*TagSize + 1)
 )
 
 // Reference names one version to the holders of older ones.
@@ -33,29 +33,24 @@ type Reference struct {
 	ProgressKey record.Key
 	// DueAt is the end of the version's hold in Unix seconds, on the clock that dates the
 	// account's changes. Only the difference between two versions has a meaning for a relay.
+	// It is 0 in a record without the extension.
 	DueAt uint32
-}
-
-func (r Reference) appendTo(data []byte) []byte {
-	data = append(binary.BigEndian.AppendUint32(data, r.Version), r.ProgressKey[:]...)
-	return binary.BigEndian.AppendUint32(data, r.DueAt)
-}
-
-func parseReference(data []byte) Reference {
-	return Reference{binary.BigEndian.Uint32(data), record.Key(data[4:]), binary.BigEndian.Uint32(data[referenceSize-4:])}
 }
 
 // Release is the content of an account's release record.
 type Release struct {
-	// Reference is the newest version of the relay list that has an upload.
+	// Reference is the newest version of the relay list.
 	Reference
-	// Previous is the last version of the burst before, or zero. The holders of that
-	// burst may not have read it before this record replaced it.
-	Previous Reference
+	// Earlier has at most MaxEarlierVersions versions before it, newest first. A holder
+	// may not have read their release records before this one replaced them.
+	Earlier []Reference
 	// Revision counts the changes of Skip within Version.
 	Revision uint32
 	// Skip has the addresses that must get neither Version nor an older one.
 	Skip TagSet
+	// Replaced has the tags of Skip that earlier bursts may still send to: addresses that
+	// a contact has left, and whose successors wait for the hold of Version.
+	Replaced TagSet
 }
 
 // GetSequence returns the sequence number of the record, so that record relays
@@ -64,18 +59,18 @@ func (r Release) GetSequence() uint64 { return uint64(r.Version)<<32 | uint64(r.
 
 // Seal returns the signed record.
 func (r Release) Seal(signer record.Signer, encryptionKey [32]byte) (record.Record, error) {
-	return signer.Seal(encryptionKey, r.GetSequence(), encodeContent(r.Previous.appendTo(r.Reference.appendTo(nil)), r.Skip))
+	return signer.Seal(encryptionKey, r.GetSequence(), encodeContent(r.ProgressKey[:], r.Skip, r.encodeExtension()))
 }
 
 // OpenRelease verifies and decrypts a release record.
 func OpenRelease(sealed record.Record, key record.Key, encryptionKey [32]byte) (Release, error) {
-	field, tags, err := openContent(sealed, key, encryptionKey, 2*referenceSize)
+	parsed, err := openContent(sealed, key, encryptionKey, len(record.Key{}))
 	if err != nil {
 		return Release{}, fmt.Errorf("release record: %w", err)
 	}
-	opened := Release{Reference: parseReference(field), Previous: parseReference(field[referenceSize:]), Revision: uint32(sealed.Sequence), Skip: tags}
-	if opened.GetSequence() != sealed.Sequence {
-		return Release{}, fmt.Errorf("release record: version %d does not match sequence %d", opened.Version, sealed.Sequence)
+	opened := Release{Reference: Reference{Version: uint32(sealed.Sequence >> 32), ProgressKey: record.Key(parsed.field)}, Revision: uint32(sealed.Sequence), Skip: parsed.tags}
+	if err := opened.parseExtension(parsed.extension); err != nil {
+		return Release{}, fmt.Errorf("release record: %w", err)
 	}
 	return opened, nil
 }
@@ -93,45 +88,52 @@ type Progress struct {
 // only cause those addresses to get the update again.
 func (p Progress) Seal(signer record.Signer, encryptionKey [32]byte, sequence uint64) (record.Record, error) {
 	claimant := binary.BigEndian.AppendUint64(nil, p.Claimant)
-	return signer.Seal(encryptionKey, sequence, encodeContent(claimant, p.Delivered[:min(len(p.Delivered), MaxTags)]))
+	return signer.Seal(encryptionKey, sequence, encodeContent(claimant, p.Delivered[:min(len(p.Delivered), MaxTags)], nil))
 }
 
 // OpenProgress verifies and decrypts a progress record.
 func OpenProgress(sealed record.Record, key record.Key, encryptionKey [32]byte) (Progress, error) {
-	field, tags, err := openContent(sealed, key, encryptionKey, 8)
+	parsed, err := openContent(sealed, key, encryptionKey, 8)
 	if err != nil {
 		return Progress{}, fmt.Errorf("progress record: %w", err)
 	}
-	return Progress{Claimant: binary.BigEndian.Uint64(field), Delivered: tags}, nil
+	return Progress{Claimant: binary.BigEndian.Uint64(parsed.field), Delivered: parsed.tags}, nil
 }
 
 // encodeContent appends zeros, so that the record's own padding, which is at
 // least one byte, ends at a power of two.
-func encodeContent(field []byte, tags TagSet) []byte {
-	size := headerSize + len(field) + TagSize*len(tags)
+func encodeContent(field []byte, tags TagSet, extension []byte) []byte {
+	size := headerSize + len(field) + TagSize*len(tags) + len(extension)
 	paddedSize := max(1<<bits.Len(uint(size)), minPaddedSize)
 	content := append(make([]byte, 0, paddedSize), formatVersion)
 	content = binary.BigEndian.AppendUint32(content, uint32(TagSize*len(tags)))
-	return tags.Append(append(content, field...))[:paddedSize-1]
+	return append(tags.Append(append(content, field...)), extension...)[:paddedSize-1]
 }
 
-func openContent(sealed record.Record, key record.Key, encryptionKey [32]byte, fieldSize int) (field []byte, tags TagSet, err error) {
+type parsedContent struct {
+	field []byte
+	tags  TagSet
+	// extension is all that follows the tags, with the padding.
+	extension []byte
+}
+
+func openContent(sealed record.Record, key record.Key, encryptionKey [32]byte, fieldSize int) (parsedContent, error) {
 	content, err := sealed.Open(key, encryptionKey)
 	if err != nil {
-		return nil, nil, err
+		return parsedContent{}, err
 	}
 	return parseContent(content, fieldSize)
 }
 
-func parseContent(content []byte, fieldSize int) (field []byte, tags TagSet, err error) {
+func parseContent(content []byte, fieldSize int) (parsedContent, error) {
 	if len(content) < headerSize+fieldSize || content[0] != formatVersion {
-		return nil, nil, fmt.Errorf("content is truncated or does not have format version %d", formatVersion)
+		return parsedContent{}, fmt.Errorf("content is truncated or does not have format version %d", formatVersion)
 	}
 	field, encodedTags := content[headerSize:headerSize+fieldSize], content[headerSize+fieldSize:]
 	tagBytes := binary.BigEndian.Uint32(content[1:])
 	if uint64(tagBytes) > uint64(len(encodedTags)) {
-		return nil, nil, fmt.Errorf("content announces %d bytes of tags and has %d", tagBytes, len(encodedTags))
+		return parsedContent{}, fmt.Errorf("content announces %d bytes of tags and has %d", tagBytes, len(encodedTags))
 	}
-	tags, err = ParseTagSet(encodedTags[:tagBytes])
-	return field, tags, err
+	tags, err := ParseTagSet(encodedTags[:tagBytes])
+	return parsedContent{field, tags, encodedTags[tagBytes:]}, err
 }

@@ -53,9 +53,9 @@ func TestTagSetMatchesNaiveModel(t *testing.T) {
 func TestRecordsRoundTripAndArePaddedToPowersOfTwo(t *testing.T) {
 	random, signer, encryptionKey := rand.New(rand.NewPCG(3, 4)), record.NewSigner([32]byte{1}), [32]byte{2}
 	const sealingOverhead = 1 + 24 + 16
-	for _, count := range []int{0, 34, 35, 48, 49, 400, MaxTags} {
+	for _, count := range []int{0, 33, 34, 35, 48, 49, 400, MaxTags} {
 		tags := drawTagSet(random, count, 1<<40)
-		release := Release{Reference: Reference{7, record.Key{9}, 720}, Previous: Reference{3, record.Key{8}, 10}, Revision: 2, Skip: tags}
+		release := Release{Reference: Reference{7, record.Key{9}, 720}, Earlier: []Reference{{3, record.Key{8}, 10}}, Revision: 2, Skip: tags}
 		progress := Progress{Claimant: 5, Delivered: tags}
 		sealedRelease, releaseErr := release.Seal(signer, encryptionKey)
 		sealedProgress, progressErr := progress.Seal(signer, encryptionKey, 1)
@@ -80,10 +80,14 @@ func TestRecordsRoundTripAndArePaddedToPowersOfTwo(t *testing.T) {
 }
 
 func FuzzParseContent(f *testing.F) {
-	f.Add(encodeContent(make([]byte, 8), TagSet{1, 2}))
+	f.Add(encodeContent(make([]byte, 8), TagSet{1, 2}, nil))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if _, tags, err := parseContent(content, 8); err == nil && !slices.Equal(tags, NewTagSet(slices.Clone(tags))) {
-			t.Errorf("tags %v are no set", tags)
+		parsed, err := parseContent(content, 8)
+		if err == nil && !slices.Equal(parsed.tags, NewTagSet(slices.Clone(parsed.tags))) {
+			t.Errorf("tags %v are no set", parsed.tags)
+		}
+		if opened := (Release{Skip: parsed.tags}); opened.parseExtension(parsed.extension) == nil && !opened.Skip.Includes(opened.Replaced) {
+			t.Errorf("the replaced tags %v are not among the skipped ones", opened.Replaced)
 		}
 	})
 }

@@ -90,7 +90,8 @@ type task struct {
 	needsRound bool
 	// isDirty means that the stored row is behind.
 	isDirty, hasSent bool
-	// hasSettled means that an attempt has had only local recipients, so the queue signals no end.
+	// hasSettled means that the next round waits for nothing. The queue signals no end of an
+	// attempt that has had only local recipients.
 	hasSettled bool
 	operations []api.RecordOperation
 	next       wait
@@ -243,7 +244,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if t.upload, t.row, t.published = u, row, u.publishedSequence; u.hasNewer {
+	if t.upload, t.row, t.published = u, row, u.publishedSequence; u.hasNewer || u.hasLegacyGroups() {
 		uploads, err := listUploads(reader, u.owner, u.version+1, s.readIndexes(reader))
 		if err != nil {
 			return err
@@ -251,6 +252,11 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 		for _, newer := range uploads {
 			t.applyNewerUpload(newer)
 		}
+		u.hasNewer = u.hasNewer || len(uploads) > 0
+	}
+	if u.hasLegacyGroups() {
+		t.isDirty, t.hasSettled = true, true // The commit converts them, and the round follows at once.
+		return nil
 	}
 	if t.isDirty, err = s.refreshUpload(reader, u, t.known, now); err != nil || now.Before(u.getDueTime()) {
 		return err

@@ -143,7 +143,7 @@ func (s *Service) commitPart(tx *store.Tx, t *task, blobs map[store.BlobID][]byt
 	} else {
 		saveActiveRow(tx, u)
 	}
-	t.row, err = saveUpload(tx, u, row)
+	t.row, err = s.saveUpload(tx, u, row)
 	return err
 }
 

@@ -195,3 +195,11 @@ func (f *fixture) buildUpload(number, recipientCount int, hold time.Duration) ap
 		ReleaseKey: signer.Key(), Release: sealed, IsPublished: true, ProgressSeed: seed[:], EncryptionKey: seed[:], Groups: []api.Group{group},
 	}
 }
+
+// setRelease gives upload the version and the release record of content.
+func (f *fixture) setRelease(upload *api.Upload, content release.Release) {
+	signer := record.NewSigner([32]byte{1})
+	sealed, err := content.Seal(signer, [32]byte(upload.EncryptionKey))
+	f.requireNoError(err)
+	upload.Version, upload.ReleaseKey, upload.Release = content.Version, signer.Key(), sealed
+}

@@ -72,6 +72,9 @@ func loadHeldGroup(reader store.Reader, entry group) (held api.Group, err error)
 	if err != nil {
 		return held, err
 	}
+	if entry.isLegacy {
+		return selectLegacyRecipients(contents, entry)
+	}
 	message, err := queue.StoredUpdate{Contents: contents, Selected: entry.selectHeld()}.Unpack()
 	if err != nil {
 		return held, err

@@ -160,7 +160,7 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 		for index, u := range uploads {
 			if hasNewer := index < len(uploads)-1; u == stored || u.hasNewer != hasNewer {
 				u.hasNewer = hasNewer
-				if _, err := saveUpload(tx, u, nil); err != nil {
+				if _, err := s.saveUpload(tx, u, nil); err != nil {
 					return err
 				}
 			}
@@ -313,6 +313,6 @@ func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
 	}
 	u.groups, u.attempts, u.exceptions, u.needsReport = nil, nil, nil, false
 	s.expiry.Add(tx, now.Add(Lifetime), reference)
-	_, err = saveUpload(tx, u, nil)
+	_, err = s.saveUpload(tx, u, nil)
 	return err
 }

@@ -283,9 +283,9 @@ func (r *round) applyRelease(sealed *record.Record) bool {
 	case !isValid:
 	case opened.release.Version > r.upload.version:
 		own, _ := r.openRecord(r.upload.releaseKey, new(r.upload.sealedRelease))
-		for _, newer := range []release.Reference{opened.release.Previous, opened.release.Reference} {
-			if distance := time.Duration(int64(newer.DueAt)-int64(own.release.DueAt)) * time.Second; newer.Version > r.upload.version {
-				r.addNewerVersion(newer.Version, newerVersion{newer.ProgressKey, r.upload.holdEnd.Add(distance)})
+		for _, newer := range append([]release.Reference{opened.release.Reference}, opened.release.Earlier...) {
+			if newer.Version > r.upload.version {
+				r.addNewerVersion(newer.Version, newerVersion{newer.ProgressKey, r.upload.holdEnd.Add(computeDueDistance(own.release.Reference, newer))})
 			}
 		}
 		r.known.newerSkip = r.known.newerSkip.Union(opened.release.Skip)
@@ -293,6 +293,15 @@ func (r *round) applyRelease(sealed *record.Record) bool {
 		r.known.sealedRelease, r.known.skip = *sealed, opened.release.Skip
 	}
 	return isValid
+}
+
+// computeDueDistance returns how much later than own the version newer is due. Without
+// both due times, they count as one burst.
+func computeDueDistance(own, newer release.Reference) time.Duration {
+	if own.DueAt == 0 || newer.DueAt < own.DueAt {
+		return 0
+	}
+	return time.Duration(newer.DueAt-own.DueAt) * time.Second
 }
 
 func (r *round) applyProgress(domain string, sealed *record.Record, now time.Time) (progress release.Progress, isValid bool) {

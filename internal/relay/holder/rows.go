@@ -27,7 +27,9 @@ const (
 )
 
 const (
-	rowVersion = 1
+	// rowVersion is that of tableUploads. conversion.go has the one before.
+	rowVersion       = 2
+	activeRowVersion = 1
 	// maxInlineBytes is the size above which a group is stored in chunks, outside the transaction.
 	maxInlineBytes = store.ChunkBytes
 )
@@ -52,11 +54,11 @@ type activeRow struct {
 }
 
 func saveActiveRow(tx *store.Tx, u *upload) {
-	tx.Set(u.buildKey(tableActive), store.NewEncoder(rowVersion).PutTime(u.getDueTime()).PutUint(u.publishedSequence).Bytes())
+	tx.Set(u.buildKey(tableActive), store.NewEncoder(activeRowVersion).PutTime(u.getDueTime()).PutUint(u.publishedSequence).Bytes())
 }
 
 func decodeActiveRow(value []byte) (activeRow, error) {
-	decoder := store.NewDecoder(value, rowVersion)
+	decoder := store.NewDecoder(value, activeRowVersion)
 	return activeRow{decoder.ReadTime(), decoder.ReadUint()}, decoder.Finish()
 }
 
@@ -66,13 +68,20 @@ type indexReader func(group) ([]byte, error)
 // skipIndexes is the indexReader for an upload that is not saved afterwards.
 func skipIndexes(group) ([]byte, error) { return nil, nil }
 
-// readIndexes gives up the recipients of a damaged index unless another node can repair it.
-// Devices then find them neither held nor delivered, and upload them again.
+// acceptDamage reports whether err is damage to a blob that no other node can repair. The holder
+// gives up its recipients. Devices then find them neither held nor delivered, and upload them again.
+func (s *Service) acceptDamage(err error) bool {
+	isFinal := errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrCorrupt) && !s.options.IsReplicated
+	if isFinal {
+		s.options.Logger.Error("recipients of an upload are damaged on disk", "error", err)
+	}
+	return isFinal
+}
+
 func (s *Service) readIndexes(reader store.Reader) indexReader {
 	return func(entry group) ([]byte, error) {
 		index, err := reader.GetBlobRange(entry.blob, int64(entry.indexOffset), int64(entry.indexLength))
-		if errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrCorrupt) && !s.options.IsReplicated {
-			s.options.Logger.Error("recipients of an upload are damaged on disk", "error", err)
+		if s.acceptDamage(err) {
 			return nil, nil
 		}
 		return index, err
@@ -96,7 +105,10 @@ func listUploads(reader store.Reader, owner address.Address, firstVersion uint32
 
 // saveUpload also releases the blobs of the groups without recipients. It returns the row, and
 // writes it unless it equals stored.
-func saveUpload(tx *store.Tx, u *upload, stored []byte) (row []byte, err error) {
+func (s *Service) saveUpload(tx *store.Tx, u *upload, stored []byte) (row []byte, err error) {
+	if err := s.convertGroups(tx, u); err != nil {
+		return nil, err
+	}
 	u.groups = slices.DeleteFunc(u.groups, func(entry group) bool {
 		if len(entry.destinations) == 0 {
 			err = errors.Join(err, tx.ReleaseBlob(entry.blob, 1))
@@ -143,9 +155,9 @@ func encodeUpload(u *upload) []byte {
 		PutBytes(u.releaseKey[:]).PutBytes(u.progressSeed[:]).PutBytes(u.encryptionKey[:]).
 		PutUint(u.sealedRelease.Sequence).PutBytes(u.sealedRelease.Ciphertext).PutBytes(u.sealedRelease.Signature).
 		PutBytes(u.skip.Append(nil)).PutBytes(u.delivered.Append(nil)).
-		PutBool(u.needsReport).PutTime(u.sentAt).PutTime(u.leaseEnd).PutTime(u.progressAt).PutTime(u.waits.readySince).PutTime(u.waits.failingSince).
+		PutBool(u.needsReport).PutTime(u.sentAt).PutTime(u.leaseEnd).PutTime(u.progressAt).
 		PutInt(int64(u.recipientCount)).PutInt(int64(u.leaseCount)).PutInt(int64(u.forcedCount)).PutInt(int64(u.takeoverCount))
-	putStrings(row.PutUint(u.publishedSequence).PutBool(u.hasNewer), u.recordRelays)
+	putStrings(row, u.recordRelays)
 	row.PutUint(uint64(len(u.attempts)))
 	for _, entry := range u.attempts {
 		putStrings(row.PutUint(entry.ticket.Epoch).PutUint(entry.ticket.Sequence), entry.resentDomains)
@@ -155,6 +167,8 @@ func encodeUpload(u *upload) []byte {
 		failure := u.exceptions[tag]
 		row.PutUint(uint64(tag)).PutString(failure.Address.String()).PutBool(failure.Refused).PutString(failure.Reason)
 	}
+	// A row of legacyRowVersion has the same fields up to here.
+	row.PutUint(u.publishedSequence).PutBool(u.hasNewer).PutTime(u.waits.readySince).PutTime(u.waits.failingSince)
 	row.PutUint(uint64(len(u.groups)))
 	for _, entry := range u.groups {
 		entry.encodeState(row)
@@ -163,7 +177,8 @@ func encodeUpload(u *upload) []byte {
 }
 
 func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, error) {
-	row := store.NewDecoder(value, rowVersion)
+	version := store.SelectVersion(value, legacyRowVersion, rowVersion)
+	row := store.NewDecoder(value, version)
 	u := &upload{identifier: id, nonce: row.ReadUint(), uploadedAt: row.ReadTime(), holdEnd: row.ReadTime(), isStandby: row.ReadBool(), expiresAt: row.ReadTime()}
 	copy(u.releaseKey[:], row.ReadSharedBytes())
 	copy(u.progressSeed[:], row.ReadSharedBytes())
@@ -173,9 +188,8 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 	u.skip, skipErr = release.ParseTagSet(row.ReadSharedBytes())
 	u.delivered, deliveredErr = release.ParseTagSet(row.ReadSharedBytes())
 	u.needsReport, u.sentAt, u.leaseEnd, u.progressAt = row.ReadBool(), row.ReadTime(), row.ReadTime(), row.ReadTime()
-	u.waits = waitTimes{row.ReadTime(), row.ReadTime()}
 	u.recipientCount, u.leaseCount, u.forcedCount, u.takeoverCount = int(row.ReadInt()), int(row.ReadInt()), int(row.ReadInt()), int(row.ReadInt())
-	u.publishedSequence, u.hasNewer, u.recordRelays = row.ReadUint(), row.ReadBool(), readStrings(row)
+	u.recordRelays = readStrings(row)
 	for range row.ReadCount() {
 		u.attempts = append(u.attempts, attempt{readTicket(row), readStrings(row)})
 	}
@@ -186,6 +200,11 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 			u.exceptions[tag] = api.UndeliveredRecipient{Address: address.Address(row.ReadString()), Refused: row.ReadBool(), Reason: row.ReadString()}
 		}
 	}
+	if version == legacyRowVersion {
+		u.groups = decodeLegacyGroups(row)
+		return u, cmp.Or(row.Finish(), skipErr, deliveredErr)
+	}
+	u.publishedSequence, u.hasNewer, u.waits = row.ReadUint(), row.ReadBool(), waitTimes{row.ReadTime(), row.ReadTime()}
 	for range row.ReadCount() {
 		entry, err := decodeGroup(row, readIndex)
 		if err != nil {

@@ -78,6 +78,8 @@ type group struct {
 	blob                                     store.BlobID
 	recipientCount, indexOffset, indexLength int
 	destinations                             []destination
+	// isLegacy means that blob has the layout of legacyRowVersion instead.
+	isLegacy bool
 }
 
 // destination is the held recipients of one group in one domain. They are sent together.

@@ -47,7 +47,9 @@ func (s *Service) callRelay(ctx context.Context, domain string, exchange api.Rec
 	return s.options.Peers.Call(ctx, domain, peer.KindRecords, body)
 }
 
-func isBinary(body []byte) bool { return len(body) > 0 && body[0] == binaryVersion }
+func isBinary(body []byte) bool {
+	return len(body) > 0 && (body[0] == binaryVersion || body[0] == knownSequenceVersion)
+}
 
 // sendExchange has the relay at domain apply the operations, charged to this one.
 func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.RecordExchange) ([]api.RecordResult, error) {

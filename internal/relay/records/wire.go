@@ -2,6 +2,7 @@ package records
 
 import (
 	"fmt"
+	"slices"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
@@ -11,6 +12,10 @@ import (
 // binaryVersion is the first byte of a binary exchange between relays, and of its
 // response. It starts no JSON text. docs/records.md has the layout.
 const binaryVersion = 1
+
+// knownSequenceVersion starts a request in which an operation has a known sequence. A
+// relay that reads only binaryVersion refuses it, and then gets JSON.
+const knownSequenceVersion = 2
 
 // The flags of an operation or a result.
 const (
@@ -46,7 +51,11 @@ func readRecord(decoder *store.Decoder, flags uint64) *record.Record {
 
 // encodeOperations leaves out the relay, which is the receiver.
 func encodeOperations(operations []api.RecordOperation) []byte {
-	encoder := store.NewEncoder(binaryVersion).PutUint(uint64(len(operations)))
+	version := byte(binaryVersion)
+	if slices.ContainsFunc(operations, func(operation api.RecordOperation) bool { return operation.KnownSequence != 0 }) {
+		version = knownSequenceVersion
+	}
+	encoder := store.NewEncoder(version).PutUint(uint64(len(operations)))
 	for _, operation := range operations {
 		encoder.PutUint(selectFlag(operation.Write != nil, flagRecord) | selectFlag(operation.IfSequence != nil, flagIfSequence) |
 			selectFlag(operation.MustNotGrow, flagMustNotGrow) | selectFlag(operation.IsFromNewAccount, flagNewAccount) |
@@ -63,7 +72,7 @@ func encodeOperations(operations []api.RecordOperation) []byte {
 }
 
 func decodeOperations(body []byte, relay string) ([]api.RecordOperation, error) {
-	decoder := store.NewDecoder(body, binaryVersion)
+	decoder := store.NewDecoder(body, store.SelectVersion(body, binaryVersion, knownSequenceVersion))
 	count := decoder.ReadCount()
 	if count > api.MaxRecordOperations {
 		return nil, fmt.Errorf("request has %d operations, the limit is %d", count, api.MaxRecordOperations)

@@ -67,3 +67,15 @@ func TestOlderRelayGetsJSON(t *testing.T) {
 		t.Errorf("two exchanges took %d requests, expected 3", relay.requestCount)
 	}
 }
+
+// A relay that reads only version 1 would take the known sequence for the next operation's flags.
+func TestKnownSequenceNeedsBinaryVersion2(t *testing.T) {
+	operations := []api.RecordOperation{{Relay: "other.test", Key: record.Key{1}, KnownSequence: 7 << 32}, {Relay: "other.test"}}
+	encoded := encodeOperations(operations)
+	if versions := [2]byte{encodeOperations(exampleOperations)[0], encoded[0]}; versions != [2]byte{1, 2} {
+		t.Errorf("requests without and with a known sequence have the versions %v, expected [1 2]", versions)
+	}
+	if decoded, err := decodeOperations(encoded, "other.test"); err != nil || !isBinary(encoded) || !reflect.DeepEqual(decoded, operations) {
+		t.Errorf("operations are %+v, %v, expected %+v", decoded, err, operations)
+	}
+}

@@ -1,0 +1,54 @@
+package announce
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/format/release"
+)
+
+// DueVersion is a version of the relay list with the end of its burst's hold.
+type DueVersion struct {
+	Version uint32
+	DueAt   time.Time
+}
+
+// computeDueTime returns when the last burst of state is due: one hold after its first
+// change. Devices that know the same changes get the same result.
+func computeDueTime(state *account.State, timers Timers) (dueAt time.Time) {
+	changes := state.ListChangesSince(time.Time{})
+	slices.SortStableFunc(changes, func(first, second account.Change) int { return cmp.Compare(first.Time, second.Time) })
+	for _, change := range changes {
+		changedAt := change.Time.Time()
+		if dueAt.Before(changedAt.Add(timers.uploadTime())) {
+			dueAt = changedAt.Add(timers.Hold)
+		}
+		if change.Immediate {
+			dueAt = changedAt
+		}
+	}
+	return dueAt
+}
+
+// ListRecentVersions returns the required version and then, newest first, those of which
+// a relay may still have an upload.
+func (a *Account) ListRecentVersions(timers Timers) []DueVersion {
+	timers, changes := timers.withDefaults(), a.State.Changes
+	versions := []DueVersion{{a.State.RequiredVersion(), computeDueTime(a.State, timers)}}
+	for index := len(changes) - 1; index > 0 && len(changes)-index <= release.MaxEarlierVersions+1; index-- {
+		// A concurrent change has a version on its own device, and another after the merge.
+		knownCount := min(max(changes[index].Sequence, 1), index)
+		for _, known := range [][]account.Change{changes[:index+1], append(changes[:knownCount:knownCount], changes[index])} {
+			state := &account.State{Changes: known}
+			earlier := DueVersion{state.RequiredVersion(), computeDueTime(state, timers)}
+			if earlier.Version != 0 && earlier.Version < versions[0].Version && versions[0].DueAt.Sub(earlier.DueAt) < giveUpAfter {
+				versions = append(versions, earlier)
+			}
+		}
+	}
+	slices.SortStableFunc(versions, func(first, second DueVersion) int { return cmp.Compare(second.Version, first.Version) })
+	versions = slices.CompactFunc(versions, func(first, second DueVersion) bool { return first.Version == second.Version })
+	return versions[:min(len(versions), 1+release.MaxEarlierVersions)]
+}
