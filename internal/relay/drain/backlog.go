@@ -113,13 +113,26 @@ func (s *Service) prefetchBacklog(ctx context.Context, owner address.Address, fo
 // forwardBacklog enqueues one batch of the backlog, advances the cursors, and
 // schedules the next batch. The caller saves current.
 func (s *Service) forwardBacklog(tx *store.Tx, current *state, prefetched prefetchedMail) error {
-	targets := s.listReadyTargets(current)
+	if err := s.startRetries(tx, current); err != nil {
+		return err
+	}
 	if replayTime := current.getReplayTime(); current.hasBacklog() && s.options.Clock.Now().Before(replayTime) {
 		s.timers.Add(tx, replayTime, []byte(current.owner))
 	}
+	targets := s.listReadyTargets(current)
+	isLimited, err := s.forwardBatch(tx, current, targets, prefetched)
+	// The queue refuses a message as a whole, although its limit may concern only one target.
+	for index := 0; isLimited && len(targets) > 1 && index < len(targets) && err == nil; index++ {
+		_, err = s.forwardBatch(tx, current, targets[index:index+1], prefetched)
+	}
+	return err
+}
+
+// forwardBatch is forwardBacklog for targets. isLimited means that the queue has refused a message.
+func (s *Service) forwardBatch(tx *store.Tx, current *state, targets []*target, prefetched prefetchedMail) (isLimited bool, _ error) {
 	batch, hasMore, err := s.listBatch(tx, current.owner, targets)
 	if err != nil {
-		return err
+		return false, err
 	}
 	freeCount := 1
 	if slices.ContainsFunc(targets, func(entry *target) bool { return entry.isReplay }) {
@@ -127,7 +140,7 @@ func (s *Service) forwardBacklog(tx *store.Tx, current *state, prefetched prefet
 	}
 	if !s.admitCopies(current.owner, len(batch)*(len(targets)-freeCount)) {
 		s.scheduleRetry(tx, current)
-		return nil
+		return false, nil
 	}
 	var untrackedBytes int64
 	for index, message := range batch {
@@ -140,9 +153,9 @@ func (s *Service) forwardBacklog(tx *store.Tx, current *state, prefetched prefet
 		err := s.forwardStored(tx, current, targets, message, trackedBytes, prefetched)
 		if errors.Is(err, queue.ErrLimited) || errors.Is(err, store.ErrCorrupt) {
 			s.scheduleRetry(tx, current)
-			return nil
+			return errors.Is(err, queue.ErrLimited), nil
 		} else if err != nil {
-			return err
+			return false, err
 		}
 		for _, entry := range targets {
 			entry.backlogNext = max(entry.backlogNext, message.UID+1)
@@ -151,12 +164,15 @@ func (s *Service) forwardBacklog(tx *store.Tx, current *state, prefetched prefet
 	if hasMore {
 		s.scheduleBacklog(tx, current)
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.between-backlog-batches") })
-		return nil
+		return false, nil
 	}
 	for _, entry := range targets {
 		entry.backlogNext, entry.backlogEnd, entry.isReplay = 0, 0, false
+		if entry.clearSolvedProblem(); entry.isRetryRequested {
+			s.scheduleBacklog(tx, current)
+		}
 	}
-	return nil
+	return false, nil
 }
 
 // forwardStored sends message to those of targets that lack it, tracked unless

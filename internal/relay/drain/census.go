@@ -41,13 +41,16 @@ func (s *Service) GetStats(ctx context.Context) (stats Stats, err error) {
 	return stats, err
 }
 
-// HasForwardedAll reports whether the relay is closing, and its drains have handed all
-// their mail to the queue. It reads two rows.
+// HasForwardedAll reports whether the relay is closing, its drains have no backlog, and their
+// targets have confirmed all chat. The queue may still hold slices. It reads two rows.
 func (s *Service) HasForwardedAll() (hasForwarded bool) {
+	if s.unscannedLossCount.Load() > 0 {
+		return false
+	}
 	err := s.options.Store.ViewLocal(context.Background(), func(reader store.Reader) error {
 		closingDate, dateErr := s.options.GetClosingDate(reader)
-		backlogCount, countErr := store.GetUint(reader, store.NewKey(tableBacklogCount))
-		hasForwarded = !closingDate.IsZero() && backlogCount == 0
+		unconfirmedCount, countErr := store.GetUint(reader, store.NewKey(tableUnconfirmedCount))
+		hasForwarded = !closingDate.IsZero() && unconfirmedCount == 0
 		return errors.Join(dateErr, countErr)
 	})
 	return hasForwarded && err == nil

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -44,6 +45,7 @@ type Queue interface {
 	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
 	HandleResults(kind queue.Kind, handler queue.ResultHandler)
 	GetDestination(domain string) queue.Destination
+	HasLost(domain string, firstSequence, lastSequence uint64) bool
 }
 
 // Options are the dependencies and settings of a Service.
@@ -78,6 +80,9 @@ type Service struct {
 	censusLock    chan struct{}
 	census        Census
 	censusExpires time.Time
+	// unscannedLossCount counts the calls of NoteLoss whose scan has not ended.
+	unscannedLossCount atomic.Int64
+	wakeLossScan       chan struct{}
 
 	// The remaining fields belong to the transaction that is running.
 	routes       *keytable.Cache[route] // by local part
@@ -92,7 +97,9 @@ func New(options Options) *Service {
 	s := &Service{
 		options: options, routes: keytable.NewCache[route](int(min(cmp.Or(options.MemoryBytes, maxMemoryBytes), maxMemoryBytes))),
 		retiresFrom: options.Clock.Now().Add(options.Duration / startGraceDivisor), censusLock: make(chan struct{}, 1),
+		wakeLossScan: make(chan struct{}, 1),
 	}
+	s.NoteLoss() // The previous run may have ended before its scan.
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
 	s.timers.SetBatchSize(timerBatchSize)
 	s.timers.SetPrefetch(func(ctx context.Context, reference []byte) {
@@ -108,14 +115,14 @@ func New(options Options) *Service {
 // Run forwards backlogs and retires addresses until ctx is done.
 func (s *Service) Run(ctx context.Context) error {
 	ctx = store.WithOwner(ctx, "task:drains")
-	var preloader sync.WaitGroup
-	defer preloader.Wait()
-	preloader.Go(func() { s.preloadRoutes(ctx) })
+	var scanner sync.WaitGroup
+	defer scanner.Wait()
+	scanner.Go(func() { s.preloadRoutes(ctx); s.runLossScans(ctx) })
 	return s.timers.Run(ctx)
 }
 
 // Start starts the drain of owner, or replaces its targets. A new target gets
-// all mail that the mailbox holds, and so does one that has refused any. A request
+// all mail that the mailbox holds, and one that stays what it has refused. A request
 // with an outdated version changes nothing.
 func (s *Service) Start(ctx context.Context, owner address.Address, request api.DrainRequest) (status api.DrainStatus, err error) {
 	if err := request.Validate(); err != nil {
@@ -142,7 +149,7 @@ func (s *Service) Start(ctx context.Context, owner address.Address, request api.
 // setForwarding leaves the backlog to the caller.
 func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if !current.isActive() {
-		current.startedAt, current.forwardedUID = s.options.Clock.Now(), 0
+		current.startedAt, current.forwardedUID, current.isRetiredUnconfirmed = s.options.Clock.Now(), 0, false
 		current.endsAt = current.startedAt.Add(s.options.Duration)
 		s.timers.Add(tx, current.endsAt, []byte(current.owner))
 		if err := s.options.Mailboxes.SetDraining(tx, current.owner, true); err != nil {
@@ -276,7 +283,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 				return nil
 			}
 		}
-		current.forwardedUID = s.getForwardedUID(current)
+		current.forwardedUID, current.isRetiredUnconfirmed = s.getForwardedUID(current), current.hasUnconfirmedMail()
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.after-retirement") })
 		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))
 	})

@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -21,7 +22,10 @@ const (
 	maxPendingBytes = 64 << 20
 )
 
-const maxProblemLength = 200
+const (
+	maxProblemLength = 200
+	codeTooLarge     = 552
+)
 
 var forwardCount = counter.New("drain_forwards", "Messages and slices that a drain has handed to the queue, per target.")
 
@@ -148,7 +152,7 @@ func (s *Service) forwardNewMessage(tx *store.Tx, message envelope.Envelope, own
 		for _, entry := range direct {
 			entry.postponeFrom(uid)
 		}
-		s.scheduleRetry(tx, current)
+		s.scheduleBacklog(tx, current)
 	} else if err != nil || !isChanged && len(direct) == 0 {
 		return err
 	}
@@ -222,7 +226,7 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 		}
 		entry.pendingCount, entry.pendingBytes = entry.pendingCount+1, entry.pendingBytes+byteCount
 	}
-	reference := store.NewEncoder(1).PutString(current.owner.String()).PutUint(uint64(current.generation)).PutInt(byteCount).PutBool(message.IsSliced()).Bytes()
+	reference := forwardReference{current.owner, current.generation, byteCount, message.IsSliced(), uidRange{uid, uid}}.encode()
 	terms := queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}
 	err := s.appendForward(tx, addressTo(message, current.owner, targets), terms)
 	if err != nil {
@@ -233,25 +237,57 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 	return err
 }
 
+// A reference of version 1 ends after byteCount.
+const referenceVersion = 2
+
+// forwardReference is what the queue keeps with a tracked forward.
+type forwardReference struct {
+	owner      address.Address
+	generation uint32
+	byteCount  int64
+	isSlice    bool
+	// uids has the UID of the message.
+	uids uidRange
+}
+
+func (r forwardReference) encode() []byte {
+	return store.NewEncoder(referenceVersion).PutString(r.owner.String()).PutUint(uint64(r.generation)).PutInt(r.byteCount).
+		PutBool(r.isSlice).PutUint(uint64(r.uids.first)).Bytes()
+}
+
+func decodeReference(encoded []byte) (forwardReference, error) {
+	version := store.SelectVersion(encoded, 1, referenceVersion)
+	row := store.NewDecoder(encoded, version)
+	reference := forwardReference{owner: address.Address(row.ReadString()), generation: uint32(row.ReadUint()), byteCount: row.ReadInt(), uids: allUIDs}
+	if version == referenceVersion {
+		reference.isSlice, reference.uids.first = row.ReadBool(), uint32(row.ReadUint())
+		reference.uids.last = reference.uids.first
+	}
+	return reference, row.Finish()
+}
+
 // recordOutcomes is the queue's result handler. A failure is not reported to the
 // author: the message is stored, and a report would name the new address. The owner
 // and the operator see it in the drain's status.
 func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queue.Outcome) error {
-	row := store.NewDecoder(reference, 1)
-	owner, generation, byteCount, isSlice := address.Address(row.ReadString()), uint32(row.ReadUint()), row.ReadInt(), row.ReadBool()
-	if err := row.Finish(); err != nil {
+	forward, err := decodeReference(reference)
+	if err != nil {
 		return fmt.Errorf("read the reference of a forward: %w", err)
 	}
-	return s.modifyState(tx, owner, func(current *state) error {
+	return s.modifyState(tx, forward.owner, func(current *state) error {
 		for _, outcome := range outcomes {
-			index := slices.IndexFunc(current.targets, func(entry target) bool { return entry.address == outcome.Recipient && entry.generation <= generation })
+			index := slices.IndexFunc(current.targets, func(entry target) bool {
+				return entry.address == outcome.Recipient && entry.generation <= forward.generation
+			})
 			if index < 0 {
 				continue
 			}
 			entry := &current.targets[index]
-			entry.hasRefusedSlice = entry.hasRefusedSlice || isSlice && outcome.Result.Status == envelope.Refused
+			if outcome.Result.Status == envelope.Refused {
+				s.recordRefusal(entry, forward, outcome.Result)
+			}
 			wasWindowFull := entry.isWindowFull()
-			if entry.applyResult(outcome.Result, byteCount); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
+			if entry.applyResult(outcome, forward); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
 				s.scheduleBacklog(tx, current)
 			}
 		}
@@ -259,14 +295,29 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 	})
 }
 
-func (t *target) applyResult(result envelope.Result, byteCount int64) {
-	if result.Status != envelope.Deferred && t.pendingCount > 0 {
-		t.pendingCount, t.pendingBytes = t.pendingCount-1, max(t.pendingBytes-byteCount, 0)
+func (s *Service) recordRefusal(entry *target, forward forwardReference, result envelope.Result) {
+	if !forward.isSlice {
+		entry.missingChat = entry.missingChat.addRange(forward.uids)
 	}
-	if result.Status != envelope.Delivered {
-		text := result.String()
-		t.problem, t.hasRefused = text[:min(len(text), maxProblemLength)], t.hasRefused || result.Status == envelope.Refused
-	} else if !t.hasRefused {
+	// A Vostok relay defers the slices for an address that it lacks, but a stock relay refuses them too.
+	if forward.isSlice || result.Code != codeTooLarge && s.options.Queue.GetDestination(entry.address.Domain()).IsForeign {
+		entry.hasRefusedSlice = true
+	}
+}
+
+func (t *target) applyResult(outcome queue.Outcome, forward forwardReference) {
+	if outcome.Result.Status != envelope.Deferred && t.pendingCount > 0 {
+		t.pendingCount, t.pendingBytes = t.pendingCount-1, max(t.pendingBytes-forward.byteCount, 0)
+	}
+	if outcome.Result.Status != envelope.Delivered {
+		text := outcome.Result.String()
+		t.problem = text[:min(len(text), maxProblemLength)]
+		return
+	}
+	if !forward.isSlice {
+		t.firstSequence, t.lastSequence = min(cmp.Or(t.firstSequence, outcome.Sequence), outcome.Sequence), max(t.lastSequence, outcome.Sequence)
+	}
+	if t.clearSolvedProblem(); !t.hasRefused() {
 		t.problem = ""
 	}
 }

@@ -27,6 +27,7 @@ type localQueue struct {
 }
 
 func (q *localQueue) HandleResults(_ queue.Kind, handler queue.ResultHandler) { q.handler = handler }
+func (q *localQueue) HasLost(string, uint64, uint64) bool                     { return false }
 func (q *localQueue) GetDestination(string) queue.Destination {
 	return queue.Destination{IsConnected: true}
 }

@@ -1,7 +1,6 @@
 package drain
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -9,12 +8,8 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-const (
-	// maxMemoryBytes holds the routes of 550,000 drains.
-	maxMemoryBytes = 80 << 20
-	// preloadPageSize routes are read in one view, and added in one transaction.
-	preloadPageSize = 16 << 10
-)
+// maxMemoryBytes holds the routes of 550,000 drains.
+const maxMemoryBytes = 80 << 20
 
 // route is the targets of a drain that forwards each new slice on arrival, which is
 // nearly every drain. It has no pointer, so that the routes of all drains cost the garbage
@@ -54,34 +49,21 @@ func (s *Service) loadRoute(tx *store.Tx, owner address.Address) (*route, error)
 func (s *Service) preloadRoutes(ctx context.Context) {
 	var locals []string
 	var routes []route
-	var err error
-	table := store.NewKey(tableStates)
-	for lower, hasMore := table, true; hasMore && err == nil; {
-		locals, routes, hasMore = locals[:0], routes[:0], false
-		err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-			return reader.Scan(lower, table.End(), func(key, value []byte) (bool, error) {
-				if hasMore = len(routes) == preloadPageSize; hasMore {
-					lower = bytes.Clone(key)
-					return false, nil
-				}
-				local := store.NewKeyDecoder(key).ReadString()
-				current, err := decodeState(address.Address(local+"@"+s.options.Accounts.Domain()), value)
-				if err == nil && current.isActive() {
-					locals, routes = append(locals, local), append(routes, current.buildRoute())
-				}
-				return true, err
-			})
-		})
-		if err == nil && len(routes) > 0 {
-			err = s.options.Store.UpdateUrgently(ctx, func(*store.Tx) error {
-				for index, local := range locals {
-					s.routes.Preload(local, routes[index])
-				}
-				hasMore = hasMore && !s.routes.IsFull()
-				return nil
-			})
+	err := s.scanActiveStates(ctx, func(current *state) {
+		locals, routes = append(locals, current.owner.Local()), append(routes, current.buildRoute())
+	}, func() (hasRoom bool, err error) {
+		if len(routes) == 0 {
+			return true, nil
 		}
-	}
+		err = s.options.Store.UpdateUrgently(ctx, func(*store.Tx) error {
+			for index, local := range locals {
+				s.routes.Preload(local, routes[index])
+			}
+			locals, routes, hasRoom = locals[:0], routes[:0], !s.routes.IsFull()
+			return nil
+		})
+		return hasRoom, err
+	})
 	if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 		s.options.Logger.Warn("cannot preload the drains", "error", err)
 	}

@@ -1,6 +1,8 @@
 package drain
 
 import (
+	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,10 +20,14 @@ const (
 	tableActiveCount
 	tableBacklogCount
 	tableOverrideCount
+	tableUnconfirmedCount
 )
 
-// A row of version 2 ends after the cursors of the targets.
-const rowVersion, untrackedRowVersion = 3, 2
+// A row of version 2 ends after the cursors of the targets, and one of version 3 before their retry states.
+const rowVersion, untrackedRowVersion = 4, 2
+
+// scanPageSize rows are read in one view.
+const scanPageSize = 16 << 10
 
 // defaultDuration is the length of a drain in a row that lacks its start.
 const defaultDuration = 30 * 24 * time.Hour
@@ -47,8 +53,11 @@ type state struct {
 	// isOverride is true while the targets were set for an app that knows no drains.
 	isOverride bool
 
+	// isRetiredUnconfirmed is true if a target lacked mail when the address was retired.
+	isRetiredUnconfirmed bool
+
 	// The counters include the state as it was loaded or last saved.
-	isCountedActive, isCountedBacklog, isCountedOverride bool
+	isCountedActive, isCountedBacklog, isCountedOverride, isCountedUnconfirmed bool
 }
 
 // target is one forwarding address. The messages with a UID in
@@ -65,12 +74,7 @@ type target struct {
 	pendingBytes int64
 	// confirmedUID precedes all of those.
 	confirmedUID uint32
-	// hasRefused is true if it lacks a message, because it has refused that.
-	hasRefused bool
-	// hasRefusedSlice is true if such a message is a slice.
-	hasRefusedSlice bool
-	// firstSliceUID is where the backlog's slices start. Earlier ones were enqueued before.
-	firstSliceUID uint32
+	retryState
 	// problem is its latest reply, unless that was a success.
 	problem string
 }
@@ -79,22 +83,8 @@ func (t *target) hasBacklog() bool { return t.backlogNext < t.backlogEnd }
 
 func (t *target) isInBacklog(uid uint32) bool { return t.backlogNext <= uid && uid < t.backlogEnd }
 
-// needsFromBacklog reports whether the message uid is still to be enqueued for the target.
-func (t *target) needsFromBacklog(uid uint32, isSlice bool) bool {
-	return t.isInBacklog(uid) && (!isSlice || uid >= t.firstSliceUID)
-}
-
-// findFirstMissingSlice returns the UID from which a replay has to include slices. Refused
-// chat says nothing about them: a relay defers the slices of an account that it has lost.
-func (t *target) findFirstMissingSlice(nextUID uint32) uint32 {
-	switch {
-	case t.hasRefusedSlice:
-		return 0
-	case t.hasBacklog():
-		return max(t.backlogNext, t.firstSliceUID)
-	}
-	return nextUID
-}
+// lacksMail reports whether the target has yet to confirm any chat, or has a backlog.
+func (t *target) lacksMail() bool { return t.hasBacklog() || t.pendingCount > 0 || t.hasRefused() }
 
 // postponeFrom leaves the message uid, and all later ones, to the backlog.
 func (t *target) postponeFrom(uid uint32) {
@@ -109,7 +99,7 @@ func (t *target) postponeFrom(uid uint32) {
 // getForwardedUID returns the UID up to which the target has confirmed all chat.
 func (t *target) getForwardedUID() uint32 {
 	confirmedUID := uint32(math.MaxUint32)
-	if t.hasRefused {
+	if t.hasRefused() {
 		return 0
 	} else if t.pendingCount > 0 {
 		confirmedUID = t.confirmedUID
@@ -126,8 +116,12 @@ func (s *state) hasBacklog() bool {
 	return slices.ContainsFunc(s.targets, func(entry target) bool { return entry.hasBacklog() })
 }
 
-// setTargets replaces the targets. One that stays keeps its cursor, unless it has
-// refused mail. The result is true if mail that was forwarded earlier goes out again.
+func (s *state) hasUnconfirmedMail() bool {
+	return s.isRetiredUnconfirmed || slices.ContainsFunc(s.targets, func(entry target) bool { return entry.lacksMail() })
+}
+
+// setTargets replaces the targets. One that stays keeps its cursor, and gets a retry if it has
+// refused mail. The result is true if mail that was forwarded earlier goes to a new target.
 func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) (isReplay bool) {
 	previous, hasForwarded := s.targets, s.generation > 0
 	s.targets = nil
@@ -137,12 +131,10 @@ func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) (isRepla
 			continue
 		}
 		added := target{address: recipient, backlogEnd: nextUID, isReplay: hasForwarded}
-		if index := slices.IndexFunc(previous, hasAddress); index >= 0 && !previous[index].hasRefused {
+		if index := slices.IndexFunc(previous, hasAddress); index >= 0 {
 			added = previous[index]
+			added.isRetryRequested = added.hasRefused()
 		} else {
-			if index >= 0 {
-				added.problem, added.firstSliceUID = previous[index].problem, previous[index].findFirstMissingSlice(nextUID)
-			}
 			s.generation++
 			added.generation, isReplay = s.generation, hasForwarded
 		}
@@ -185,6 +177,37 @@ func (s *Service) loadState(reader store.Reader, owner address.Address) (*state,
 	return current, err
 }
 
+// scanActiveStates reads the drains in key order, scanPageSize in each view. After each view it
+// calls finishPage, and ends if that returns false.
+func (s *Service) scanActiveStates(ctx context.Context, visit func(*state), finishPage func() (bool, error)) error {
+	table := store.NewKey(tableStates)
+	for lower := table; lower != nil; {
+		var next store.Key
+		rowCount := 0
+		err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+			return reader.Scan(lower, table.End(), func(key, value []byte) (bool, error) {
+				if rowCount++; rowCount > scanPageSize {
+					next = bytes.Clone(key)
+					return false, nil
+				}
+				current, err := decodeState(address.Address(store.NewKeyDecoder(key).ReadString()+"@"+s.options.Accounts.Domain()), value)
+				if err == nil && current.isActive() {
+					visit(current)
+				}
+				return true, err
+			})
+		})
+		if err != nil {
+			return err
+		}
+		if continuesScan, err := finishPage(); err != nil || !continuesScan {
+			return err
+		}
+		lower = next
+	}
+	return nil
+}
+
 // decodeState takes an empty value for a missing row.
 func decodeState(owner address.Address, value []byte) (*state, error) {
 	if len(value) == 0 {
@@ -214,8 +237,16 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	for index := range result.targets {
 		entry := &result.targets[index]
 		entry.generation, entry.isReplay, entry.pendingCount, entry.pendingBytes = uint32(row.ReadUint()), row.ReadBool(), uint32(row.ReadUint()), row.ReadInt()
-		entry.confirmedUID, entry.hasRefused, entry.problem = uint32(row.ReadUint()), row.ReadBool(), row.ReadString()
-		entry.hasRefusedSlice, entry.firstSliceUID = row.ReadBool(), uint32(row.ReadUint())
+		// Version 3 does not say what was refused.
+		if entry.confirmedUID, entry.hasRefusedSlice, entry.problem = uint32(row.ReadUint()), row.ReadBool(), row.ReadString(); entry.hasRefusedSlice {
+			entry.missingChat = uidRanges{allUIDs}
+		}
+	}
+	if version == rowVersion {
+		result.isRetiredUnconfirmed, result.isCountedUnconfirmed = row.ReadBool(), row.ReadBool()
+		for index := range result.targets {
+			result.targets[index].retryState = decodeRetryState(row)
+		}
 	}
 	return result, row.Finish()
 }
@@ -225,6 +256,7 @@ func (s *Service) saveState(tx *store.Tx, current *state) error {
 	err := errors.Join(
 		updateCount(tx, tableActiveCount, &current.isCountedActive, current.isActive()),
 		updateCount(tx, tableOverrideCount, &current.isCountedOverride, current.isOverride),
+		updateCount(tx, tableUnconfirmedCount, &current.isCountedUnconfirmed, current.hasUnconfirmedMail()),
 		updateCount(tx, tableBacklogCount, &current.isCountedBacklog, current.hasBacklog()))
 	row := store.NewEncoder(rowVersion).PutUint(uint64(current.version)).PutTime(current.endsAt).
 		PutBool(current.isCountedBacklog).PutBool(current.isOverride).PutUint(uint64(len(current.targets)))
@@ -235,8 +267,11 @@ func (s *Service) saveState(tx *store.Tx, current *state) error {
 		PutBool(current.isLocalMove).PutUint(uint64(current.forwardedUID))
 	for _, entry := range current.targets {
 		row.PutUint(uint64(entry.generation)).PutBool(entry.isReplay).PutUint(uint64(entry.pendingCount)).PutInt(entry.pendingBytes).
-			PutUint(uint64(entry.confirmedUID)).PutBool(entry.hasRefused).PutString(entry.problem).
-			PutBool(entry.hasRefusedSlice).PutUint(uint64(entry.firstSliceUID))
+			PutUint(uint64(entry.confirmedUID)).PutBool(entry.hasRefused()).PutString(entry.problem)
+	}
+	row.PutBool(current.isRetiredUnconfirmed).PutBool(current.isCountedUnconfirmed)
+	for _, entry := range current.targets {
+		entry.encodeFields(row)
 	}
 	tx.Set(buildKey(current.owner), row.Bytes())
 	s.routes.Put(tx, current.owner.Local(), current.buildRoute())

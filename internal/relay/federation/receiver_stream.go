@@ -52,6 +52,16 @@ func loadMark(reader store.Reader, key store.Key) (queue.Reply, error) {
 	return reply, err
 }
 
+// CopyMarks copies all marks to the store that replaces that of reader. Without them, other
+// relays take it for one that has lost all their mail.
+func CopyMarks(reader store.Reader, tx *store.Tx) error {
+	table := store.NewKey(tableMarks)
+	return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
+		tx.Set(slices.Clone(key), slices.Clone(value))
+		return true, nil
+	})
+}
+
 func (r *Receiver) handleStream(ctx context.Context, request peer.Request) ([]byte, error) {
 	if request.Length > maxBatchBytes {
 		return nil, errMessageTooLarge

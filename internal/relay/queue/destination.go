@@ -25,6 +25,8 @@ type destination struct {
 	// isConnected is true if the latest attempt got a result, which it can during an outage; see
 	// markDownWithResults. hasAnswered is true if a server has answered any.
 	isConnected, hasAnswered bool
+	// isForeign is as in the latest Reply.
+	isForeign bool
 	// wasReportedClosed is true from when GetDestination has shown an outage or a backlog until its end.
 	wasReportedClosed bool
 	// forwardedAt is the latest one of streams.
@@ -191,7 +193,7 @@ func (q *Queue) GetDestination(domain string) Destination {
 		return state
 	}
 	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince, d.forwardedAt
-	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
+	state.IsForeign, state.HasBacklog = d.isForeign, d.hasBacklog(q.options.ExpiryClock.Now())
 	d.wasReportedClosed = d.wasReportedClosed || state.HasBacklog || !d.downAt.IsZero()
 	return state
 }
@@ -264,7 +266,7 @@ func (q *Queue) NoteContact(domain string) bool {
 type Stats struct {
 	// PendingDeliveries counts the recipients without a final result.
 	PendingDeliveries int `json:"pending_deliveries"`
-	// PendingForwards counts those of them whose message a drain has forwarded.
+	// PendingForwards counts those of them whose message is a slice that a drain has forwarded.
 	PendingForwards int `json:"pending_forwards"`
 	// OldestAge is the greatest OldestAge of Destinations.
 	OldestAge time.Duration `json:"oldest_age_nanoseconds"`

@@ -26,7 +26,7 @@ func (d *destination) computeBackoffLimit(now time.Time) time.Duration {
 // updateOutage applies an answer. It ends an outage only if it comes from the server that has
 // the confirmed mail. The caller holds q.mutex.
 func (q *Queue) updateOutage(d *destination, reply Reply, now time.Time) {
-	switch d.hasAnswered = !reply.IsUnknownDomain; {
+	switch d.hasAnswered, d.isForeign = !reply.IsUnknownDomain, reply.IsForeign; {
 	case q.isBlockedLocked(d.domain):
 		q.markDownWithResults(d, reasonBlocked, now)
 	case reply.IsUnknownDomain:
@@ -74,10 +74,21 @@ func (a *attempt) recordLoss(ctx context.Context, mark Ticket, keptSequence uint
 	}}); err != nil {
 		return err
 	}
+	for _, notify := range q.watchers.forLosses {
+		notify()
+	}
 	lossCount.Add(1)
 	q.options.Logger.Warn("another relay has lost mail that it had confirmed", "domain", a.domain)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.reportIncident(a.stream.destination, a.startedAt)
 	return nil
+}
+
+// HasLost reports whether domain has lost mail with a sequence in [firstSequence, lastSequence].
+func (q *Queue) HasLost(domain string, firstSequence, lastSequence uint64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	d := q.destinations[domain]
+	return d != nil && slices.ContainsFunc(d.listStreams(), func(s *stream) bool { return s.hasLost(firstSequence, lastSequence) })
 }

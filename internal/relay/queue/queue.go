@@ -72,6 +72,8 @@ type Outcome struct {
 	WasDeferred bool
 	// Delayed marks the recipient's first deferral after DelayThreshold.
 	Delayed bool
+	// Sequence is that of the attempt; see Queue.HasLost.
+	Sequence uint64
 }
 
 // ResultHandler receives outcomes in the transaction that records them. A recipient

@@ -14,6 +14,7 @@ type watchers struct {
 	callbacks     map[address.Address]map[*func()]bool
 	forAll        []func(address.Address, Ticket)
 	forRecoveries []func(string)
+	forLosses     []func()
 }
 
 // Watch calls notify, which must not block, when a tracked message of owner
@@ -51,6 +52,12 @@ func (q *Queue) WatchAll(notify func(owner address.Address, ticket Ticket)) {
 // GetDestination has reported either. Call it before Run.
 func (q *Queue) WatchRecoveries(notify func(domain string)) {
 	q.watchers.forRecoveries = append(q.watchers.forRecoveries, notify)
+}
+
+// WatchLosses calls notify, which must not block, when a result of HasLost may have changed.
+// Call it before Run.
+func (q *Queue) WatchLosses(notify func()) {
+	q.watchers.forLosses = append(q.watchers.forLosses, notify)
 }
 
 // notifyEntries reports a change of those entries that are tracked.

@@ -54,8 +54,8 @@ func loadQueue(ctx context.Context, options queue.Options) (*queue.Queue, error)
 	}
 }
 
-// hasForwardedAll reports whether the relay is closing, and no mail waits in a drain's
-// backlog or as a forward in the queue.
+// hasForwardedAll reports whether the relay is closing, the targets of its drains have all chat,
+// and the queue holds no forwarded slice.
 func hasForwardedAll(ctx context.Context, database *store.Store, set *services) bool {
 	// The empty transaction waits until the queue has counted what the drains have committed.
 	return set.drains.HasForwardedAll() && set.queue.Stats().PendingForwards == 0 &&

@@ -45,6 +45,7 @@ func (s *Server) buildDrainServices(set *services) {
 		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitCopies, GetClosingDate: shutdown.GetClosingDate,
 		MemoryBytes: s.config.Limits.GetMemoryBytes() / drainMemoryDivisor,
 	})
+	set.queue.WatchLosses(set.drains.NoteLoss)
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
 	set.shutdown = shutdown.New(shutdown.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Drains: set.drains,

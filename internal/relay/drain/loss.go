@@ -1,0 +1,80 @@
+package drain
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/store"
+)
+
+// NoteLoss says that a relay has lost mail, which the drains then forward again. It does not block.
+func (s *Service) NoteLoss() {
+	s.unscannedLossCount.Add(1)
+	select {
+	case s.wakeLossScan <- struct{}{}:
+	default:
+	}
+}
+
+// runLossScans checks all drains after each call of NoteLoss, until ctx ends.
+func (s *Service) runLossScans(ctx context.Context) {
+	for {
+		select {
+		case <-s.wakeLossScan:
+		case <-ctx.Done():
+			return
+		}
+		lossCount := s.unscannedLossCount.Load()
+		if err := s.scanForLosses(ctx); err != nil {
+			if s.NoteLoss(); ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
+				s.options.Logger.Warn("cannot check the drains for lost forwards", "error", err)
+			}
+		}
+		s.unscannedLossCount.Add(-lossCount)
+		// A peer can show any number of losses.
+		if s.options.Clock.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+}
+
+// scanForLosses also saves the rows of earlier versions that tableUnconfirmedCount lacks.
+func (s *Service) scanForLosses(ctx context.Context) error {
+	var owners []address.Address
+	err := s.scanActiveStates(ctx, func(current *state) {
+		if slices.ContainsFunc(current.targets, s.hasLostChat) || current.isCountedUnconfirmed != current.hasUnconfirmedMail() {
+			owners = append(owners, current.owner)
+		}
+	}, func() (bool, error) { return true, nil })
+	for page := range slices.Chunk(owners, timerBatchSize) {
+		if err != nil {
+			break
+		}
+		err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+			for index := 0; index < len(page) && err == nil; index++ {
+				err = s.requestLostChat(tx, page[index])
+			}
+			return err
+		})
+	}
+	return err
+}
+
+func (s *Service) hasLostChat(entry target) bool {
+	return entry.lastSequence > 0 && s.options.Queue.HasLost(entry.address.Domain(), entry.firstSequence, entry.lastSequence)
+}
+
+// requestLostChat requests a retry of all chat for each target that has lost any. The target drops the repeats.
+func (s *Service) requestLostChat(tx *store.Tx, owner address.Address) error {
+	return s.modifyState(tx, owner, func(current *state) error {
+		for index := range current.targets {
+			if entry := &current.targets[index]; s.hasLostChat(*entry) {
+				entry.missingChat, entry.isRetryRequested, entry.firstSequence, entry.lastSequence = uidRanges{allUIDs}, true, 0, 0
+				s.scheduleBacklog(tx, current)
+			}
+		}
+		return nil
+	})
+}
