@@ -3,21 +3,23 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // schemaVersion is the version that this program writes, and baseSchemaVersion the
 // oldest that it upgrades.
 const (
-	schemaVersion     = 3
+	schemaVersion     = 4
 	baseSchemaVersion = 2
 )
 
-// migrations upgrade baseSchema to schemaVersion, in order and in one transaction.
-// A new profile goes through them too. Each is in a file of its own.
-var migrations = []func(*Tx) error{
-	migrateChat,
-	migrateRelease,
-	migrateLedger,
+// migrations has the steps from each version to the next. They run in order and in one
+// transaction. A new profile goes through them too. Each is in a file of its own.
+var migrations = [schemaVersion][]func(*Tx) error{
+	2: {migrateChat, migrateRelease, migrateLedger},
+	3: {
+		migrateConnectionTimes,
+	},
 }
 
 // baseSchema creates baseSchemaVersion, and never changes. Times are Unix
@@ -139,11 +141,11 @@ func (tx *Tx) upgradeSchema() error {
 		return err
 	case version == 0:
 		err = tx.executeScript(baseSchema)
-	case version != baseSchemaVersion:
+	case version < baseSchemaVersion || version > schemaVersion:
 		return fmt.Errorf("profile in %s has schema version %d, but this program supports %d to %d: use another version of vostok",
 			tx.store.directory, version, baseSchemaVersion, schemaVersion)
 	}
-	for _, migrate := range migrations {
+	for _, migrate := range slices.Concat(migrations[version:]...) {
 		if err == nil {
 			err = migrate(tx)
 		}

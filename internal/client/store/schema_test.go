@@ -16,7 +16,12 @@ import (
 // "delivered", "delayed", "incoming" and "queued".
 func openReleasedProfile(t *testing.T) *Store {
 	t.Helper()
-	compressed, err := os.ReadFile("testdata/schema-2.db.gz")
+	return openCompressedProfile(t, "testdata/schema-2.db.gz")
+}
+
+func openCompressedProfile(t *testing.T, path string) *Store {
+	t.Helper()
+	compressed, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
