@@ -98,11 +98,12 @@ func attachFiles(draft client.Draft, paths []string) ([]client.Draft, error) {
 	return drafts, nil
 }
 
-// sendDrafts submits drafts together, and returns the messages that were saved.
+// sendDrafts submits drafts, and returns the messages that were saved.
 func sendDrafts(ctx context.Context, device *client.Client, drafts []client.Draft) (messages []client.Message, err error) {
 	for index, draft := range drafts {
 		send := device.QueueDraft
-		if index == len(drafts)-1 {
+		// The first SendDraft reads the waiting mail, which decides the members and the timer.
+		if index == 0 || index == len(drafts)-1 {
 			send = device.SendDraft
 		}
 		message, err := send(ctx, draft)

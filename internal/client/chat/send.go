@@ -124,9 +124,15 @@ func (c *Service) deriveMessageID(chat, idempotencyKey string) string {
 	return strings.ToLower(base32.StdEncoding.EncodeToString(digest[:])[:26]) + "@localhost"
 }
 
-// sendInChat saves the row that build returns, and tries to submit it.
+// sendInChat reads the waiting mail, saves the row that build returns, and tries to submit it.
 func (c *Service) sendInChat(ctx context.Context, build func(*store.Tx) (store.Message, error)) error {
-	err := c.Store.Update(ctx, func(tx *store.Tx) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ctx, err := c.Hooks.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		row, err := build(tx)
 		if err != nil {
 			return err

@@ -25,6 +25,8 @@ type Service struct {
 
 // Hooks are the calls into packages that import this one.
 type Hooks struct {
+	// Refresh applies the waiting mail. With the returned context, SubmitOutgoing does not repeat that.
+	Refresh          func(ctx context.Context) (context.Context, error)
 	SubmitOutgoing   func(ctx context.Context) error
 	PlanRepair       func(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error
 	ApplyAccountSync func(tx *store.Tx, incoming *IncomingMail) error

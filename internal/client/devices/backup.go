@@ -13,6 +13,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -94,7 +95,7 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 		if original.Unlinked = true; !options.KeepOriginal {
 			state.PutDevice(original)
 		}
-		return cmp.Or(options.DeviceName, original.Name), prepare(tx)
+		return cmp.Or(options.DeviceName, original.Name), errors.Join(move.RequestStateMail(tx), prepare(tx))
 	})
 }
 

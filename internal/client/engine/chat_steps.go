@@ -19,6 +19,21 @@ func (c *Client) syncChat(ctx context.Context) error {
 	return errors.Join(verifyErr, expiryErr, handshakeErr)
 }
 
+// submitHandshakes is the step of Run, which reads before it sends.
+func (c *Client) submitHandshakes(ctx context.Context) (time.Time, error) {
+	handshakes, err := profile.Read(c.Profile, (*store.Tx).ListHandshakes)
+	if err != nil || len(handshakes) == 0 {
+		return time.Time{}, err
+	}
+	if dueAt := handshakes[0].DueAt; dueAt.After(c.Clock.Now()) {
+		return dueAt, nil
+	}
+	if err := c.readBeforeSending(ctx); err != nil {
+		return time.Time{}, err
+	}
+	return c.Chat.SubmitHandshakes(ctx)
+}
+
 // retryUnverifiedMail applies the kept mail whose sender's certificate has arrived or changed.
 func (c *Client) retryUnverifiedMail(ctx context.Context) (time.Time, error) {
 	for {

@@ -43,10 +43,10 @@ type Client struct {
 	Lookups  *locate.Service
 	Siblings *siblings.Service
 
-	// followedMailboxes has the addresses whose mail Run fetches as it arrives.
+	// followedMailboxes has the follower of each address whose mail Run fetches as it arrives.
 	followedMailboxes sync.Map
 	hasIncident       atomic.Bool
-	// refreshedAt is the real time at which the last refresh ended.
+	// refreshedAt is the real time at which the last refresh that read a mailbox ended.
 	refreshedAt atomic.Pointer[time.Time]
 }
 
@@ -62,11 +62,12 @@ func newClient(options profile.Options) *Client {
 	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
 	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts, ListUnreached: c.listUnreached}
 	c.Siblings = &siblings.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Outgoing: c.Outgoing}
-	c.Outgoing.Hooks = outgoing.Hooks{HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
+	c.Outgoing.Hooks = outgoing.Hooks{ReadBeforeSending: c.readBeforeSending, HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
 	c.Contacts.Hooks = contacts.Hooks{
 		QueueContactChanges: c.Outgoing.QueueContactChanges,
 	}
 	c.Chat.Hooks = chat.Hooks{
+		Refresh:                func(ctx context.Context) (context.Context, error) { return c.refresh(ctx, sendRefreshTimeout) },
 		SubmitOutgoing:         c.submitAfterRefresh,
 		AdoptMessage:           c.Outgoing.AdoptMessage,
 		IsListHiddenFromSender: move.IsListHiddenFromSender,

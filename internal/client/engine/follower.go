@@ -36,12 +36,25 @@ type follower struct {
 	// isScheduled is true while the acknowledger is going to run within
 	// acknowledgementInterval anyway, so that new mail need not wake it.
 	isScheduled atomic.Bool
+
+	// reader is the last connection, and nextFetch the next fetch to start on it.
+	reader    atomic.Pointer[mailboxReader]
+	nextFetch atomic.Pointer[fetchRound]
+}
+
+// fetchRound is one fetch of a follower.
+type fetchRound struct {
+	isAwaited atomic.Bool
+	// done is closed after err is set.
+	done chan struct{}
+	err  error
 }
 
 // startFollower adds its goroutines to workers. They end with ctx, or at stop.
 func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, workers *sync.WaitGroup) *follower {
 	f := &follower{client: c, mailbox: getFollowerKey(mailbox)}
 	f.isDraining.Store(mailbox.Draining)
+	f.nextFetch.Store(&fetchRound{done: make(chan struct{})})
 	ctx, f.stop = context.WithCancel(ctx)
 	startTask := func(name string, step func(context.Context) (time.Time, error)) *profile.Task {
 		task := c.NewTask(name, step)
@@ -144,9 +157,12 @@ func (f *follower) followSession(ctx context.Context) error {
 		return err
 	}
 	defer reader.Close()
+	f.reader.Store(reader)
 	for {
+		round := f.nextFetch.Swap(&fetchRound{done: make(chan struct{})})
 		size, err := c.fetchNewMail(ctx, reader)
-		if err != nil {
+		round.err = err
+		if close(round.done); err != nil {
 			return err
 		}
 		if !f.isOnline.Load() {
@@ -157,9 +173,34 @@ func (f *follower) followSession(ctx context.Context) error {
 		if f.unacknowledgedSize.Add(size) >= acknowledgementSize || !f.isScheduled.Load() {
 			f.acknowledger.Wake()
 		}
+		// The fetch may have consumed the wake-up of fetchNow.
+		if f.nextFetch.Load().isAwaited.Load() {
+			continue
+		}
 		if err := reader.WaitForMail(ctx); err != nil {
 			return err
 		}
+	}
+}
+
+// fetchNow reports whether the connection still works, and returns once the mail that preceded
+// the call is stored. After a suspension or a change of network, a connection is dead long
+// before it fails.
+func (f *follower) fetchNow(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, sendRefreshTimeout)
+	defer cancel()
+	reader := f.reader.Load()
+	if reader.Ping(ctx) != nil {
+		return false
+	}
+	round := f.nextFetch.Load()
+	round.isAwaited.Store(true)
+	reader.Wake()
+	select {
+	case <-round.done:
+		return round.err == nil
+	case <-ctx.Done():
+		return true // A second connection would only repeat the download in progress.
 	}
 }
 
@@ -168,6 +209,7 @@ func (f *follower) goOnline(ctx context.Context) error {
 	if err := c.Outgoing.RecordRelayResult(ctx, f.mailbox.Address, nil); err != nil {
 		return err
 	}
+	c.readAccountRecord(ctx)
 	f.needsSurvey.Store(true)
 	f.isOnline.Store(true)
 	c.followedMailboxes.Store(f.mailbox.Address, f)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -61,6 +62,14 @@ func (c *Client) ReconcileChange(ctx context.Context, force bool, announceChange
 	return errors.Join(announceErr, err, drainErr, c.DropRelayFailure(ctx, "write locator record", locatorErr))
 }
 
+// readBeforeUpload lets a waiting block or address take effect before updates leave the device.
+func (c *Client) readBeforeUpload(ctx context.Context) error {
+	if a, err := c.Records.ReadAccount(); err != nil || a.GetStage() != announce.StageSaved {
+		return err
+	}
+	return c.readBeforeSending(ctx)
+}
+
 // handleIncident makes Run ask the relays about the account's updates and records again.
 func (c *Client) handleIncident() { c.hasIncident.Store(true) }
 
@@ -75,6 +84,9 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 	return []step{
 		{"submit messages", store.TopicOutgoing, c.Outgoing.Reconcile},
 		{"announce relay change", store.TopicOther | store.TopicContact, func(ctx context.Context) (time.Time, error) {
+			if err := c.readBeforeUpload(ctx); err != nil {
+				return time.Time{}, err
+			}
 			// A sibling may have written only copies that are not watched, and a restored
 			// profile lacks its own later changes.
 			force := c.hasIncident.Swap(false) || isFirstPass
@@ -86,7 +98,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
 		{"delete expired messages", store.TopicChat, c.Chat.DeleteExpiredMessages},
 		{"verify kept mail", store.TopicChat, c.retryUnverifiedMail},
-		{"answer invitations", store.TopicChat, c.Chat.SubmitHandshakes},
+		{"answer invitations", store.TopicChat, c.submitHandshakes},
 		{"report messages", store.TopicChat, c.newMessageReporter()},
 		{"compare with siblings", store.TopicOther | store.TopicSiblings, c.reconcileSiblings},
 		{"watch account record", store.TopicOther, watcher.Reconcile},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/client/announce"
@@ -25,6 +26,9 @@ const (
 	// message and a change of the account.
 	sendRefreshTimeout   = 2 * time.Second
 	changeRefreshTimeout = 10 * time.Second
+	// backgroundRefreshTimeout replaces sendRefreshTimeout when no user waits, so that a
+	// backlog is read first.
+	backgroundRefreshTimeout = 10 * time.Minute
 	// refreshLoginTimeout is the part of those that a login may take.
 	refreshLoginTimeout = 5 * time.Second
 	// sendRefreshInterval lets a series of messages share one fetch.
@@ -82,14 +86,10 @@ func (c *Client) Sync(ctx context.Context) error {
 
 // checkRemovalBeforeSubmission keeps a removed device from sending what it has queued.
 func (c *Client) checkRemovalBeforeSubmission(ctx context.Context) error {
-	hasWork, workErr := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork)
-	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
-	if err := errors.Join(workErr, err); err != nil || !hasWork {
+	if hasWork, err := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork); err != nil || !hasWork {
 		return err
 	}
-	readCtx, cancel := context.WithTimeout(ctx, sendRefreshTimeout)
-	defer cancel()
-	c.LogFailure(readCtx, "read account record", c.readSiblingChanges(readCtx, facts))
+	c.readAccountRecord(ctx)
 	return c.Devices.CheckDeviceLinked(ctx)
 }
 
@@ -185,7 +185,7 @@ func (c *Client) selectStragglerTimeout(ctx context.Context, owner profile.Addre
 }
 
 // refresh applies the mail that waits, so that what follows acts on the newest
-// addresses. It leaves out the mailboxes that Run follows, and before a send those that
+// addresses. It uses the connections of Run that still work, and before a send leaves out the mailboxes that
 // fail while another works. A relay's failure is no error, but the removal of this device is. With the
 // returned context, a further refresh does nothing.
 //
@@ -209,54 +209,85 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	}
 	// A change goes on to skip the relays that hang here.
 	pass := c.newFetchPass(cmp.Or(profile.GetSkipList(ctx), &profile.SkipList{}))
-	fetchCtx, cancel := context.WithTimeout(profile.WithSkipList(ctx, pass.skipped), timeout)
-	defer cancel()
 	var workers sync.WaitGroup
-	isRunning := false
+	var isRunning, hasRead atomic.Bool
+	isSend := timeout != changeRefreshTimeout
 	for _, mailbox := range mailboxes {
-		_, isFollowed := c.followedMailboxes.Load(mailbox.Address)
-		switch isRunning = isRunning || isFollowed; {
-		case isFollowed || mailbox.Closing || !pass.skipped.Visit(mailbox.Address):
-		case timeout == sendRefreshTimeout && !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute():
+		followed, isFollowed := c.followedMailboxes.Load(mailbox.Address)
+		switch {
+		case mailbox.Closing || !pass.skipped.Visit(mailbox.Address):
+		case isSend && !isFollowed && !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute():
 			pass.skipped.Add(mailbox.Address.Domain())
 		default:
 			workers.Go(func() {
-				loginCtx, cancel := context.WithTimeout(fetchCtx, refreshLoginTimeout)
-				defer cancel()
-				reader, err := pass.openMailbox(loginCtx, mailbox)
-				c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
-				if err == nil {
-					if _, err = c.fetchNewMail(fetchCtx, reader); err != nil {
-						c.LogFailure(fetchCtx, "fetch mail", err)
-						reader.Close()
-						return
-					}
-					context.AfterFunc(ctx, reader.Close)
+				if isFollowed && followed.(*follower).fetchNow(ctx) {
+					isRunning.Store(true)
+				} else if pass.refreshMailbox(ctx, mailbox, timeout) {
+					hasRead.Store(true)
 				}
 			})
 		}
 	}
 	workers.Wait()
-	// A change merges the whole record by itself.
-	if !isRunning && timeout == sendRefreshTimeout {
-		readCtx, cancel := context.WithTimeout(profile.WithSkipList(ctx, pass.skipped), timeout)
-		defer cancel()
-		if facts, err = profile.Read(c.Profile, (*store.Tx).LoadFacts); err == nil {
-			err = c.readSiblingChanges(readCtx, facts)
-		}
-		c.LogFailure(readCtx, "read account record", err)
+	// A change merges the whole record by itself, and Run reads it with each connection.
+	if !isRunning.Load() && isSend {
+		c.readAccountRecord(profile.WithSkipList(ctx, pass.skipped))
 	}
-	c.refreshedAt.Store(new(time.Now()))
+	if isRunning.Load() || hasRead.Load() {
+		c.refreshedAt.Store(new(time.Now()))
+	}
 	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
+}
+
+// refreshMailbox reports whether it has read mailbox to its end within timeout. The connection
+// then stays open until ctx ends.
+func (p *fetchPass) refreshMailbox(ctx context.Context, mailbox store.Mailbox, timeout time.Duration) bool {
+	c := p.client
+	fetchCtx, cancelFetch := context.WithTimeout(profile.WithSkipList(ctx, p.skipped), timeout)
+	defer cancelFetch()
+	loginCtx, cancelLogin := context.WithTimeout(fetchCtx, refreshLoginTimeout)
+	defer cancelLogin()
+	reader, err := p.openMailbox(loginCtx, mailbox)
+	c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
+	if err != nil {
+		return false
+	}
+	if _, err = c.fetchNewMail(fetchCtx, reader); err != nil {
+		c.LogFailure(fetchCtx, "fetch mail", err)
+		reader.Close()
+		return false
+	}
+	context.AfterFunc(ctx, reader.Close)
+	return true
+}
+
+// readBeforeSending is refresh for work that is queued already.
+func (c *Client) readBeforeSending(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, err := c.refresh(ctx, backgroundRefreshTimeout)
+	return err
 }
 
 type refreshedKey struct{}
 
+// readAccountRecord is readSiblingChanges within sendRefreshTimeout. It only logs a failure.
+func (c *Client) readAccountRecord(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, sendRefreshTimeout)
+	defer cancel()
+	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	if err == nil {
+		err = c.readSiblingChanges(ctx, facts)
+	}
+	c.LogFailure(ctx, "read account record", err)
+}
+
 // readSiblingChanges merges one copy of the account record, so that no relay that hangs
-// can delay it. Siblings write to all copies.
+// can delay it. Siblings write to all copies. An only device reads too, because a restore
+// adds a sibling without its knowledge.
 func (c *Client) readSiblingChanges(ctx context.Context, facts ledger.Facts) error {
 	a, err := c.Records.ReadAccount()
-	if err != nil || len(a.State.ListLinkedDevices()) < 2 || !facts.HasWorkingRoute() {
+	if err != nil || !facts.HasWorkingRoute() {
 		return err
 	}
 	results, err := c.Records.NewRecordProxy().MergeCopies(ctx, a, []string{facts.ListRoutes("")[0].Domain()})

@@ -45,6 +45,8 @@ type Session struct {
 	onClose func()
 	// isBusy is set during a bulk transfer.
 	isBusy atomic.Bool
+	// pingCount is the number of Ping calls that an IDLE would block.
+	pingCount atomic.Int32
 	// newMail holds a value if the server announced mail since the last Fetch began.
 	newMail chan struct{}
 	// lastUID is the greatest UID that Fetch has yielded or was told to skip.
@@ -204,7 +206,7 @@ func (s *Session) WaitForMail(ctx context.Context) (err error) {
 		return true
 	}
 	if !s.hasExtension() {
-		if len(s.newMail) > 0 {
+		if len(s.newMail) > 0 || s.pingCount.Load() > 0 {
 			return nil
 		}
 		// The next command need not wait for the completion of the IDLE.
@@ -226,6 +228,23 @@ func (s *Session) WaitForMail(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// Wake ends the current or next WaitForMail. It is safe for concurrent use with the other methods.
+func (s *Session) Wake() { s.announceMail() }
+
+// Ping returns once the server has answered, and at once during a bulk transfer. It is safe for
+// concurrent use with the other methods.
+func (s *Session) Ping(ctx context.Context) error {
+	if s.isBusy.Load() {
+		return nil
+	}
+	if !s.hasExtension() {
+		s.pingCount.Add(1)
+		defer s.pingCount.Add(-1)
+		s.Wake() // An IDLE excludes other commands.
+	}
+	return s.connection.run(ctx, &command{text: "NOOP"})
 }
 
 // Append adds a message to the INBOX. After ErrMessageRefused the session is still usable.

@@ -31,28 +31,41 @@ func (c *Service) BuildStateMail(state *account.State) (outgoing.Mail, error) {
 	})
 }
 
+// stateMailRequestName holds true from RequestStateMail until a relay has taken the mail.
+const stateMailRequestName = "state_mail_request"
+
+// RequestStateMail makes the next reconciliation mail the account state. That reaches a running
+// device which knows of no sibling, and therefore does not watch the account record.
+func RequestStateMail(tx *store.Tx) error {
+	return profile.SaveJSONState(tx, stateMailRequestName, true)
+}
+
 // mailAccountState tells the siblings by mail what the account record cannot,
-// because a stock relay keeps no copy of it.
+// because a stock relay keeps no copy of it, or after RequestStateMail.
 func (c *Service) mailAccountState(ctx context.Context, a *announce.Account) error {
-	if !announce.NeedsStateMail(a) {
-		return nil
+	isRequested, err := profile.Read(c.Profile, func(tx *store.Tx) (bool, error) { return profile.LoadJSONState[bool](tx, stateMailRequestName) })
+	isForStockRelay := announce.NeedsStateMail(a)
+	if err != nil || !isRequested && !isForStockRelay {
+		return err
 	}
 	mail, err := c.BuildStateMail(a.State)
 	if err != nil {
 		return err
 	}
-	// A sibling may know only the addresses that are draining.
+	// A sibling on a stock relay may know only the addresses that are draining.
 	var addresses []profile.Address
 	for _, mailbox := range a.ListMailboxes() {
-		addresses = append(addresses, mailbox.Address)
+		if isForStockRelay || !mailbox.Draining {
+			addresses = append(addresses, mailbox.Address)
+		}
 	}
 	mail.AddRecipient(mail.Certificate, addresses)
 	if _, _, err := c.Outgoing.SubmitMail(ctx, mail); err != nil {
 		return profile.RelayFailure{Err: fmt.Errorf("send the relay list to your other devices: %w", err)}
 	}
-	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
 		stored.Progress.MailedDigest = a.State.Digest()
-		return nil
+		return tx.DeleteState(stateMailRequestName)
 	})
 }
 

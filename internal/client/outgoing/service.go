@@ -3,6 +3,8 @@
 package outgoing
 
 import (
+	"context"
+
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
@@ -21,6 +23,9 @@ type Service struct {
 
 // Hooks tell the other parts of the device what a relay has reported.
 type Hooks struct {
+	// ReadBeforeSending applies the waiting mail and the siblings' changes. An error
+	// prevents the submission.
+	ReadBeforeSending func(ctx context.Context) error
 	// HandleRestore is called when the relay of owner has lost part of its state.
 	HandleRestore func(tx *store.Tx, owner profile.Address) error
 	// HandleIncident is called when a loss or an outage affects the account's mail,

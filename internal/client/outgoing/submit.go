@@ -87,6 +87,9 @@ func (c *Service) submit(ctx context.Context, isNewOnly bool, isDeferred map[int
 		return err
 	}
 	defer unlock()
+	if err := c.Hooks.ReadBeforeSending(ctx); err != nil {
+		return err
+	}
 
 	// Contacts go first, so that a sibling knows the recipient of a message.
 	syncErr := c.submitContactChanges(ctx)

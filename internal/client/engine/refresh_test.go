@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/devices"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// restoreBackup returns a new device from a fresh backup of d.
+func (d *testDevice) restoreBackup(keepsOriginal bool) *testDevice {
+	d.t.Helper()
+	path := filepath.Join(d.t.TempDir(), "backup")
+	requireNoError(d.t, d.Backup(d.t.Context(), path, "passphrase"))
+	backup, err := os.Open(path)
+	requireNoError(d.t, err)
+	defer func() { requireNoError(d.t, backup.Close()) }()
+	restored := &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
+	options := devices.RestoreOptions{Passphrase: "passphrase", KeepOriginal: keepsOriginal}
+	return restored.adoptClient(Restore(d.t.Context(), restored.directory, backup, options, restored.buildOptions()))
+}
+
+func TestOnlyDeviceSendsNothingAfterARestoreHasRemovedIt(t *testing.T) {
+	_, original, bob := startChat(t, 2)
+	// The acknowledgement deletes the mail that announces the restore.
+	original.restoreBackup(false).syncAndExpectInbox()
+	if _, err := original.Send(t.Context(), bob.Fingerprint(), "1"); !errors.Is(err, devices.ErrDeviceRemoved) {
+		t.Errorf("Send returned %v, expected ErrDeviceRemoved", err)
+	}
+	bob.syncAndExpectInbox()
+}
+
+func TestRunningOnlyDeviceSharesItsMessagesWithARestoredOne(t *testing.T) {
+	relays, original, bob := startChat(t, 2)
+	original.startRun()
+	restored := original.restoreBackup(true)
+	relays.WaitUntil("the original knows the restored device", func() bool {
+		linked, err := original.ListDevices()
+		return err == nil && len(linked) == 2
+	})
+	original.sendText(bob, "1", chat.MessageStateSubmitted)
+	restored.syncAndExpectInbox()
+	if messages, err := restored.ListMessages(chat.MessageQuery{}); err != nil || len(messages) != 1 {
+		t.Errorf("the restored device has %d messages, expected 1; error %v", len(messages), err)
+	}
+}
+
+func TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead(t *testing.T) {
+	for name, submitQueue := range map[string]func(*testDevice){
+		"at the start of Run": (*testDevice).startRun,
+		"before Run has reconnected": func(d *testDevice) {
+			_, err := d.Outgoing.Reconcile(d.t.Context())
+			requireNoError(d.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relays, laptop, bob := startChat(t, 2)
+			phone := laptop.linkSibling()
+			requireNoError(t, laptop.Block(bob.Fingerprint()))
+			syncDevices(laptop)
+			relays.WaitUntilSettled()
+			_, err := phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+			requireNoError(t, err)
+			submitQueue(phone)
+			relays.WaitUntil("the queue is empty", func() bool {
+				hasWork, err := profile.Read(phone.Profile, (*store.Tx).HasOutgoingWork)
+				return err == nil && !hasWork
+			})
+			bob.syncAndExpectInbox()
+		})
+	}
+}
+
+func TestRunOfARemovedDeviceSubmitsNothing(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	phone := laptop.linkSibling()
+	_, err := laptop.RemoveDevice(t.Context(), "sibling")
+	requireNoError(t, err)
+	_, err = phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	requireNoError(t, err)
+	if _, err := phone.Outgoing.Reconcile(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
+		t.Errorf("Reconcile returned %v, expected ErrDeviceRemoved", err)
+	}
+	bob.syncAndExpectInbox()
+}
+
+func TestTimerChangeReachesAMemberWhoseAdditionWaits(t *testing.T) {
+	group, alice, bob, _ := startGroup(t)
+	dave := createTestDevice(t, alice.relays, 0)
+	alice.importDevice(dave)
+	_, err := alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint())
+	requireNoError(t, err)
+	alice.relays.WaitUntilSettled()
+	requireNoError(t, bob.openSameProfile().SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour))
+	alice.relays.WaitUntilSettled()
+	if syncDevices(dave); !slices.Contains(dave.listInbox(), "Messages now disappear after 1h0m0s.") {
+		t.Errorf("the new member's inbox is %q, expected the change of the timer", dave.listInbox())
+	}
+}
