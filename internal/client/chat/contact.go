@@ -2,6 +2,10 @@ package chat
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/contacts"
@@ -17,38 +21,124 @@ func (c *Service) DeleteContact(fingerprint profile.Fingerprint) error {
 		if err != nil {
 			return err
 		}
-		deletedAt := c.Clock.Now()
-		if contact.LastSeen.After(deletedAt) {
-			deletedAt = contact.LastSeen
-		}
-		if err := c.ApplyContactDeletion(tx, fingerprint, deletedAt); err != nil {
+		deletedAt := slices.MaxFunc([]time.Time{c.Clock.Now(), contact.LastSeen, contact.DeletedAt.Add(time.Millisecond)}, time.Time.Compare)
+		if err := c.eraseChat(tx, fingerprint, deletedAt, func(store.Message) bool { return true }); err != nil {
 			return err
 		}
 		return c.Contacts.Hooks.QueueContactChanges(tx, fingerprint)
 	})
 }
 
-// ApplyContactDeletion applies a deletion that the user made at deletedAt, on any device.
-// What the device has stored or seen of the contact since then remains.
-func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerprint, deletedAt time.Time) error {
-	contact, found, err := tx.GetContact(fingerprint)
-	if err != nil || !found || !deletedAt.After(contact.DeletedAt) {
-		return err
+// maxErasedListSize keeps the ErasedMessages of one contact within a mail, in bytes.
+const maxErasedListSize = 8 << 20
+
+// ErasedMessages has the Message-IDs that deleting a contact has erased.
+type ErasedMessages struct {
+	Incoming []string `json:"incoming,omitempty"`
+	// Outgoing is by the address that they were sent from, which is empty if they were not.
+	Outgoing map[string][]string `json:"outgoing,omitempty"`
+}
+
+// ListErasedMessages returns the value for ApplyContactDeletion on a sibling, and its size in
+// JSON. It is nil if contact was never deleted, or if it would exceed maxErasedListSize.
+func ListErasedMessages(tx *store.Tx, contact store.Contact) (erased *ErasedMessages, size int, err error) {
+	if contact.DeletedAt.IsZero() {
+		return nil, 0, nil
 	}
-	if contact.DeletedAt = deletedAt; !contact.LastSeen.After(deletedAt) {
-		contact.LastSeen, contact.Bio = time.Time{}, ""
-	}
-	rows, err := tx.ListChatRows(fingerprint.String(), deletedAt)
+	rows, err := tx.ListChatRows(contact.Fingerprint.String())
 	if err != nil {
+		return nil, 0, err
+	}
+	erased = &ErasedMessages{Outgoing: make(map[string][]string)}
+	for _, row := range rows {
+		switch from := row.From.String(); {
+		case !row.Details.IsErasedWithContact:
+		case row.Outgoing:
+			erased.Outgoing[from] = append(erased.Outgoing[from], row.MessageID)
+		default:
+			erased.Incoming = append(erased.Incoming, row.MessageID)
+		}
+	}
+	encoded, err := json.Marshal(erased)
+	if len(encoded) > maxErasedListSize {
+		return nil, 0, nil
+	}
+	return erased, len(encoded), err
+}
+
+// ApplyContactDeletion applies a deletion that the user made on a sibling, at deletedAt by its
+// clock. It erases the messages that the sibling has erased, including those yet to arrive.
+// erased is nil if the sibling has named none, as earlier releases do.
+func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerprint, deletedAt time.Time, erased *ErasedMessages) error {
+	contact, found, err := tx.GetContact(fingerprint)
+	if err != nil || !found || erased == nil && !deletedAt.Truncate(time.Millisecond).After(contact.DeletedAt) {
 		return err
 	}
-	for _, row := range rows {
-		// A deletion for everyone must still reach the contact.
-		if row.Kind != store.KindDeletion {
-			if err := c.deleteRow(tx, row); err != nil {
+	if erased == nil {
+		return c.eraseChat(tx, fingerprint, deletedAt, func(row store.Message) bool {
+			return row.State != store.MessageQueued && !row.StoredAt.After(deletedAt)
+		})
+	}
+	type messageKey struct {
+		messageID  string
+		isOutgoing bool
+	}
+	tombstones := make(map[messageKey]bool)
+	addTombstones := func(messageIDs []string, template store.Message) error {
+		template.Kind, template.Contact, template.StoredAt = store.KindTombstone, fingerprint, c.Clock.Now()
+		template.Details.IsErasedWithContact = true
+		for _, template.MessageID = range messageIDs {
+			tombstones[messageKey{template.MessageID, template.Outgoing}] = true
+			if _, _, err := tx.InsertMessage(template); err != nil {
 				return err
 			}
 		}
+		return nil
+	}
+	if err := addTombstones(erased.Incoming, store.Message{State: store.MessageReceived}); err != nil {
+		return err
+	}
+	for _, from := range slices.Sorted(maps.Keys(erased.Outgoing)) {
+		if err := addTombstones(erased.Outgoing[from], store.Message{Outgoing: true, State: store.MessageSubmitted, From: profile.Address(from)}); err != nil {
+			return err
+		}
+	}
+	return c.eraseChat(tx, fingerprint, deletedAt, func(row store.Message) bool { return tombstones[messageKey{row.MessageID, row.Outgoing}] })
+}
+
+// eraseChat erases the rows of a one-to-one chat that isErased selects. If the deletion is new to
+// this device, the contact counts as deleted unless something that remains has shown them since.
+func (c *Service) eraseChat(tx *store.Tx, fingerprint profile.Fingerprint, deletedAt time.Time, isErased func(store.Message) bool) error {
+	// sightingDelay is above the time from storing a message to recording its sighting.
+	const sightingDelay = time.Minute
+	contact, contactErr := contacts.RequireContact(tx, fingerprint)
+	rows, err := tx.ListChatRows(fingerprint.String())
+	if err := errors.Join(contactErr, err); err != nil {
+		return err
+	}
+	hasMessages, isSeenSince := false, contact.LastSeen.After(deletedAt)
+	for _, row := range rows {
+		switch {
+		case row.Details.IsErasedWithContact:
+		case row.Kind == store.KindDeletion: // It must still reach the contact.
+		case !isErased(row):
+			hasMessages = hasMessages || row.Kind == store.KindShown
+		default:
+			isSeenSince = isSeenSince && contact.LastSeen.Sub(row.StoredAt) > sightingDelay
+			err := c.deleteRow(tx, row)
+			row.Text, row.Details = "", store.MessageDetails{IsErasedWithContact: true}
+			if err := errors.Join(err, tx.SetMessageContent(row)); err != nil {
+				return err
+			}
+		}
+	}
+	if deletedAt = deletedAt.Truncate(time.Millisecond); !deletedAt.After(contact.DeletedAt) {
+		return nil
+	}
+	if contact.DeletedAt = deletedAt; hasMessages || isSeenSince {
+		contact.LastSeen = contact.OrderAfterDeletion(contact.LastSeen)
+	} else {
+		contact.LastSeen, contact.Bio = time.Time{}, ""
 	}
 	return tx.PutContact(contact)
 }

@@ -121,8 +121,7 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 		if row.Kind == store.KindShown && received.Headers[headerIsFile] == "" {
 			contact.Bio = truncateText(received.Bio, maxBioSize)
 		}
-		contact.DeletedAt = time.Time{}
-		contacts.RecordSighting(contact, received.From, seenAt)
+		contacts.RecordSighting(contact, received.From, contact.OrderAfterDeletion(seenAt))
 	})
 	return err
 }

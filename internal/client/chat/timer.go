@@ -118,6 +118,7 @@ func (c *Service) tombstoneExpiredRows(ctx context.Context) (next time.Time, err
 			for _, row := range rows {
 				if err == nil && row.IsDeleted(now) {
 					err = c.deleteRow(tx, row)
+					c.warnIfUnsent(tx, row)
 				}
 			}
 			return err
@@ -125,5 +126,11 @@ func (c *Service) tombstoneExpiredRows(ctx context.Context) (next time.Time, err
 		if err != nil {
 			return time.Time{}, err
 		}
+	}
+}
+
+func (c *Service) warnIfUnsent(tx *store.Tx, expired store.Message) {
+	if expired.Outgoing && expired.From == "" {
+		tx.OnCommit(func() { c.Logger.Warn("a message expired before it could be sent", "id", expired.ID) })
 	}
 }

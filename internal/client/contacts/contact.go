@@ -117,7 +117,7 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 			contact, err := c.MergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
 				setCardName(contact, profile.NormalizeName(card.Name))
 				if contact.IsDeleted() {
-					seenAt = now.Add(max(contact.DeletedAt.Sub(now)+time.Millisecond, 0))
+					seenAt = contact.OrderAfterDeletion(now)
 				}
 				RecordSighting(contact, card.Address, seenAt)
 			})

@@ -104,7 +104,7 @@ func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, 
 		case !found:
 			err = tx.PutAwaitedKey(store.AwaitedKey{Fingerprint: recipient, LastSeen: now})
 		case contact.LastSeen.Before(now.Add(-maxAge)):
-			contact.LastSeen = now
+			contact.LastSeen = contact.OrderAfterDeletion(now)
 			err = tx.PutContact(contact)
 			tx.NotifyWatcher()
 		}

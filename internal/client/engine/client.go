@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/siblings"
+	"example.org/vostok/internal/clock"
 )
 
 // These aliases name the embedded services, whose methods a Client has too.
@@ -48,6 +49,8 @@ type Client struct {
 	hasIncident       atomic.Bool
 	// refreshedAt is the real time at which the last refresh that read a mailbox ended.
 	refreshedAt atomic.Pointer[time.Time]
+	// clockCheckedAt is the last measurement of checkExpiryClock.
+	clockCheckedAt atomic.Pointer[clock.Mark]
 }
 
 // newClient connects the services of a Client that has no store yet.

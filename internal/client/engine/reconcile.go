@@ -96,7 +96,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
 		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
-		{"delete expired messages", store.TopicChat, c.Chat.DeleteExpiredMessages},
+		{"delete expired messages", store.TopicChat, c.deleteExpiredMessages},
 		{"verify kept mail", store.TopicChat, c.retryUnverifiedMail},
 		{"answer invitations", store.TopicChat, c.submitHandshakes},
 		{"report messages", store.TopicChat, c.newMessageReporter()},

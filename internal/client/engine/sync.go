@@ -53,7 +53,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	if _, err := pass.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
-	if err := c.Outgoing.Review(ctx); err != nil {
+	if err := errors.Join(c.checkExpiryClock(ctx), c.Outgoing.Review(ctx)); err != nil {
 		return err
 	}
 	if err := c.checkRemovalBeforeSubmission(ctx); err != nil {
@@ -234,6 +234,7 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 		c.readAccountRecord(profile.WithSkipList(ctx, pass.skipped))
 	}
 	if isRunning.Load() || hasRead.Load() {
+		c.LogFailure(ctx, "check clock", c.checkExpiryClock(ctx))
 		c.refreshedAt.Store(new(time.Now()))
 	}
 	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)

@@ -44,19 +44,29 @@ type SyncedContact struct {
 	Blocked       bool            `json:"blocked,omitempty"`
 	BlockRevision int64           `json:"block_revision,omitempty"`
 	DeletedAt     time.Time       `json:"deleted_at,omitzero"`
+	// Erased has the messages that the deletions of the contact have erased.
+	Erased *chat.ErasedMessages `json:"erased,omitempty"`
 }
 
-// NewSyncedContact returns the state of contact.
+// NewSyncedContact returns the state of contact, without its deletion.
 func NewSyncedContact(contact store.Contact) SyncedContact {
 	synced := SyncedContact{
 		Certificate: contact.Certificate, LastSeen: contact.LastSeen,
 		Name: contact.Name, NameRevision: contact.NameRevision,
-		Blocked: contact.Blocked, BlockRevision: contact.BlockRevision, DeletedAt: contact.DeletedAt,
+		Blocked: contact.Blocked, BlockRevision: contact.BlockRevision,
 	}
 	if contact.Version == 0 && len(contact.Addresses) > 0 {
 		synced.Address = contact.Addresses[0]
 	}
 	return synced
+}
+
+// LoadSyncedContact returns the whole state of contact, and about its size in bytes.
+func LoadSyncedContact(tx *store.Tx, contact store.Contact) (synced SyncedContact, size int, err error) {
+	synced = NewSyncedContact(contact)
+	synced.DeletedAt = contact.DeletedAt
+	synced.Erased, size, err = chat.ListErasedMessages(tx, contact)
+	return synced, size + len(contact.Certificate), err
 }
 
 // mergeInto breaks ties by the greater name, and in favour of blocking.
@@ -137,7 +147,11 @@ func (c *Service) prepareContactSync(tx *store.Tx) (mail Mail, changes []store.C
 		if err != nil {
 			return mail, nil, err
 		}
-		synced, size = append(synced, NewSyncedContact(contact)), size+len(contact.Certificate)
+		next, nextSize, err := LoadSyncedContact(tx, contact)
+		if err != nil {
+			return mail, nil, err
+		}
+		synced, size = append(synced, next), size+nextSize
 	}
 	encoded, err := json.Marshal(synced)
 	if err != nil {
@@ -191,7 +205,14 @@ func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synce
 		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, contact.mergeInto); err != nil {
 			return err
 		}
-		if err := c.Chat.ApplyContactDeletion(tx, certificates[index].Fingerprint(), contact.DeletedAt); err != nil {
+		if err := c.Chat.ApplyContactDeletion(tx, certificates[index].Fingerprint(), contact.DeletedAt, contact.Erased); err != nil {
+			return err
+		}
+		if contact.DeletedAt.IsZero() {
+			continue
+		}
+		// The sibling may have seen the contact again since.
+		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, contact.mergeInto); err != nil {
 			return err
 		}
 	}

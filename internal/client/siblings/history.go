@@ -110,7 +110,7 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	case h.size >= maxMailSize:
 		return false, nil
 	case added.contact != "":
-		return true, h.addContact(tx, added.contact)
+		return true, h.addContact(tx, added.contact, true)
 	case added.group != "":
 		state, found, err := tx.GetGroup(added.group)
 		if found {
@@ -150,17 +150,22 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	}
 	h.Messages, h.size = append(h.Messages, message), h.size+size
 	// The contact brings the time of the sighting.
-	return true, h.addContact(tx, row.Contact)
+	return true, h.addContact(tx, row.Contact, false)
 }
 
-func (h *history) addContact(tx *store.Tx, fingerprint profile.Fingerprint) error {
+func (h *history) addContact(tx *store.Tx, fingerprint profile.Fingerprint, includesDeletion bool) error {
 	if h.hasContact[fingerprint] {
 		return nil
 	}
 	contact, found, err := tx.GetContact(fingerprint)
-	if h.hasContact[fingerprint] = true; found {
-		h.Contacts, h.size = append(h.Contacts, outgoing.NewSyncedContact(contact)), h.size+rowSize+2*len(contact.Certificate)
+	if h.hasContact[fingerprint] = true; !found {
+		return err
 	}
+	synced, size := outgoing.NewSyncedContact(contact), len(contact.Certificate)
+	if includesDeletion {
+		synced, size, err = outgoing.LoadSyncedContact(tx, contact)
+	}
+	h.Contacts, h.size = append(h.Contacts, synced), h.size+rowSize+2*size
 	return err
 }
 
@@ -187,9 +192,14 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 			return err
 		}
 	}
+	convertExpiry, err := s.Chat.NewExpiryConverter(tx, incoming)
+	if err != nil {
+		return err
+	}
 	files = attachments[1:]
 	for _, message := range received.Messages {
 		fileCount := len(message.Details.Attachments)
+		message.ExpiresAt = convertExpiry(message.ExpiresAt, message.Details.Timer)
 		if err := s.insertMessage(tx, message, files[:fileCount]); err != nil {
 			return err
 		}

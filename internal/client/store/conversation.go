@@ -71,10 +71,9 @@ func (tx *Tx) ListExpiringMessages(limit int) ([]Message, error) {
 	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE expires_at != 0 ORDER BY expires_at LIMIT ?", limit)
 }
 
-// ListChatRows returns the rows of chat that are no tombstones and were stored by
-// storedBy.
-func (tx *Tx) ListChatRows(chat string, storedBy time.Time) ([]Message, error) {
-	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE chat = ? AND kind != ? AND stored_at <= ?", chat, int(KindTombstone), encodeTime(storedBy))
+// ListChatRows returns the rows of chat, of every kind.
+func (tx *Tx) ListChatRows(chat string) ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE chat = ?", chat)
 }
 
 // Timer is a chat's time after which messages disappear.

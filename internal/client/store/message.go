@@ -104,6 +104,10 @@ type MessageDetails struct {
 	IsForwarded  bool   `json:"forwarded,omitempty"`
 	// IsFromNonMember means that the sender was not in the group when the message arrived.
 	IsFromNonMember bool `json:"from_non_member,omitempty"`
+	// IsErasedWithContact marks a tombstone that the deletion of its contact has left.
+	IsErasedWithContact bool `json:"erased_with_contact,omitempty"`
+	// IsExpiryPostponed means that ExpiresAt has followed a correction of the device's clock.
+	IsExpiryPostponed bool `json:"expiry_postponed,omitempty"`
 	// EditedAt is the SentAt of the newest edit.
 	EditedAt time.Time `json:"edited_at,omitzero"`
 	// Reactions has the newest reaction of each user, withdrawn ones included.

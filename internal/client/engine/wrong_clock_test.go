@@ -1,0 +1,124 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/clock"
+)
+
+// openWithClockOffset returns another handle on the profile, whose clock is ahead by offset.
+func (d *testDevice) openWithClockOffset(offset time.Duration) *testDevice {
+	d.t.Helper()
+	other := &testDevice{t: d.t, relays: d.relays, directory: d.directory}
+	options := other.buildOptions()
+	options.Clock = clock.New(clock.Settings{Offset: offset})
+	return other.adoptClient(Open(d.directory, options))
+}
+
+// expectTexts compares the sorted texts of the shown messages in both directions.
+func (d *testDevice) expectTexts(expected ...string) {
+	d.t.Helper()
+	messages, err := d.ListMessages(chat.MessageQuery{})
+	requireNoError(d.t, err)
+	var texts []string
+	for _, message := range messages {
+		texts = append(texts, message.Text)
+	}
+	if slices.Sort(texts); !slices.Equal(texts, expected) {
+		d.t.Errorf("texts = %q, expected %q", texts, expected)
+	}
+}
+
+func (d *testDevice) expectContactCount(expected int) {
+	d.t.Helper()
+	if listed, err := d.ListContacts(); err != nil || len(listed) != expected {
+		d.t.Errorf("%d contacts, expected %d; error %v", len(listed), expected, err)
+	}
+}
+
+// syncInTurn lets the mail of each device arrive before the next one syncs.
+func syncInTurn(devices ...*testDevice) {
+	for _, device := range devices {
+		device.relays.WaitUntilSettled()
+		syncDevices(device)
+	}
+}
+
+const hourTimerText = "Messages now disappear after 1h0m0s."
+
+func TestClockCorrectionExpiresNoMessage(t *testing.T) {
+	for name, isOnlineWhileSlow := range map[string]bool{"online": true, "offline": false} {
+		t.Run(name, func(t *testing.T) {
+			relays, alice, bob := startChat(t, 2)
+			requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+			syncInTurn(bob)
+			bob.sendText(alice, "1", chat.MessageStateSubmitted)
+			slow := alice.openWithClockOffset(-2 * time.Hour)
+			if isOnlineWhileSlow {
+				syncInTurn(slow)
+			}
+			_, err := slow.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "2"})
+			requireNoError(t, err)
+
+			corrected := alice.openSameProfile()
+			syncInTurn(corrected, bob)
+			corrected.expectTexts("1", "2", hourTimerText)
+			bob.expectTexts("1", "2", hourTimerText)
+			relays.Clock().Jump(time.Hour)
+			syncInTurn(corrected)
+			corrected.expectTexts(hourTimerText)
+		})
+	}
+}
+
+func TestHistoryFromASlowSiblingHasNotExpired(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	requireNoError(t, laptop.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	linkFile := laptop.exportLinkFile()
+	tablet, slow := laptop.importLinkFile(linkFile, "tablet"), laptop.openWithClockOffset(-2*time.Hour)
+	syncInTurn(bob)
+	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	syncInTurn(slow, tablet, slow)
+	// A second import misses the mail that the other devices have acknowledged.
+	phone := laptop.importLinkFile(linkFile, "phone")
+	syncInTurn(phone, slow, phone, slow, phone)
+	phone.expectTexts("1", hourTimerText)
+}
+
+func TestContactDeletionErasesOnlyWhatTheDeletingDeviceHad(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	phone := laptop.linkSibling().openWithClockOffset(-5 * time.Minute)
+	laptop.sendText(bob, "old", chat.MessageStateSubmitted)
+	syncInTurn(phone)
+	requireNoError(t, laptop.DeleteContact(bob.Fingerprint()))
+	syncInTurn(laptop)
+	_, err := phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "new"})
+	requireNoError(t, err)
+	syncInTurn(phone, laptop)
+	bob.syncAndExpectInbox("new", "old")
+	for _, device := range []*testDevice{phone, laptop} {
+		device.expectTexts("new")
+		device.expectContactCount(1)
+	}
+}
+
+func TestContactDeletionErasesWhatASiblingFetchesLater(t *testing.T) {
+	for name, laterTexts := range map[string][]string{"silent contact": nil, "contact writes before the sync": {"new"}} {
+		t.Run(name, func(t *testing.T) {
+			_, bob, laptop := startChat(t, 2)
+			phone := laptop.linkSibling()
+			bob.sendText(laptop, "old", chat.MessageStateSubmitted)
+			syncInTurn(laptop)
+			requireNoError(t, laptop.DeleteContact(bob.Fingerprint()))
+			for _, text := range laterTexts {
+				bob.sendText(laptop, text, chat.MessageStateSubmitted)
+			}
+			syncInTurn(laptop, phone)
+			phone.expectTexts(laterTexts...)
+			phone.expectContactCount(len(laterTexts))
+		})
+	}
+}
