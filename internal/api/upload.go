@@ -47,6 +47,9 @@ type Upload struct {
 	IsStandby bool `json:"standby,omitempty"`
 	// RecordRelays has two or three domains, or none for a release without a lease.
 	RecordRelays []string `json:"record_relays,omitempty"`
+	// AdvisoryRelays replaces RecordRelays if the account has too few for a lease. The holder
+	// keeps the same records there, and sends whether or not they answer.
+	AdvisoryRelays []string `json:"advisory_relays,omitempty"`
 	// Release is the account's release record for Version, signed by ReleaseKey.
 	ReleaseKey record.Key    `json:"release_key"`
 	Release    record.Record `json:"release"`
@@ -140,6 +143,9 @@ func (u Upload) CountRecipients() (count int) {
 	return count
 }
 
+// ListRecordRelays returns RecordRelays or AdvisoryRelays, whichever is set.
+func (u Upload) ListRecordRelays() []string { return slices.Concat(u.RecordRelays, u.AdvisoryRelays) }
+
 // Validate checks the limits and required fields. It neither verifies the release
 // record nor parses packets.
 func (u Upload) Validate() error {
@@ -150,13 +156,16 @@ func (u Upload) Validate() error {
 		return fmt.Errorf("progress_seed has %d bytes and encryption_key %d, expected 32", len(u.ProgressSeed), len(u.EncryptionKey))
 	case len(u.RecordRelays) != 0 && len(u.RecordRelays) < LeaseQuorum, len(u.RecordRelays) > LeaseRelayCount:
 		return fmt.Errorf("record_relays has %d entries, expected 0, %d or %d", len(u.RecordRelays), LeaseQuorum, LeaseRelayCount)
+	case len(u.AdvisoryRelays) > LeaseRelayCount, len(u.AdvisoryRelays) > 0 && len(u.RecordRelays) > 0:
+		return fmt.Errorf("advisory_relays has %d entries, expected at most %d, and none with record_relays", len(u.AdvisoryRelays), LeaseRelayCount)
 	case len(u.Groups) > MaxUploadGroups:
 		return fmt.Errorf("the upload has more than %d groups", MaxUploadGroups)
 	case u.CountRecipients() > MaxUploadRecipients:
 		return fmt.Errorf("the upload has more than %d recipients", MaxUploadRecipients)
 	}
-	for index, domain := range u.RecordRelays {
-		if parsed, err := address.ParseDomain(domain); err != nil || parsed != domain || slices.Contains(u.RecordRelays[:index], domain) {
+	relays := u.ListRecordRelays()
+	for index, domain := range relays {
+		if parsed, err := address.ParseDomain(domain); err != nil || parsed != domain || slices.Contains(relays[:index], domain) {
 			return fmt.Errorf("record_relays[%d] is %.80q, expected a normalized domain that occurs once", index, domain)
 		}
 	}

@@ -80,6 +80,8 @@ type Assessment struct {
 	pending []pendingContact
 	// skip has the addresses that must get no version up to this one.
 	skip release.TagSet
+	// replaced has those among them that a pending contact has left.
+	replaced []release.Tag
 	// deviceReleaseAt is when this device sends, if no relay takes uploads.
 	deviceReleaseAt time.Time
 	// deathAt is when the next outage reaches deathThreshold, or zero.
@@ -213,7 +215,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 			// The new addresses replace the earlier ones, so that the contact gets one update.
 			for _, former := range contact.former {
 				if tag := former.getDeliveryTag(); e.Offered.Contains(tag) && !e.Delivered.Contains(tag) || olderHeld.Contains(former.Tag) {
-					skip = append(skip, former.Tag)
+					skip, result.replaced = append(skip, former.Tag), append(result.replaced, former.Tag)
 				}
 			}
 		}

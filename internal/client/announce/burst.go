@@ -52,3 +52,35 @@ func (a *Account) ListRecentVersions(timers Timers) []DueVersion {
 	versions = slices.CompactFunc(versions, func(first, second DueVersion) bool { return first.Version == second.Version })
 	return versions[:min(len(versions), 1+release.MaxEarlierVersions)]
 }
+
+// listSparedTags returns those of replaced that an earlier burst holds and has not replaced
+// itself. Their contacts are owed that burst's update, and must not wait for a further hold.
+func (a *Account) listSparedTags(replaced []release.Tag, answers []Answer, timers Timers) release.TagSet {
+	if len(replaced) == 0 {
+		return nil
+	}
+	versions := a.ListRecentVersions(timers)
+	index := slices.IndexFunc(versions, func(earlier DueVersion) bool { return earlier.DueAt.Before(versions[0].DueAt) })
+	var held, skipped release.TagSet
+	for _, answer := range answers {
+		for _, status := range answer.Uploads {
+			if index >= 0 && status.Version <= versions[index].Version {
+				held, skipped = held.Union(status.Held), skipped.Union(status.Skip)
+			}
+		}
+	}
+	return release.NewTagSet(slices.DeleteFunc(slices.Clone(replaced), func(tag release.Tag) bool { return !held.Contains(tag) || skipped.Contains(tag) }))
+}
+
+// canSupersedeByRecord reports whether the holders of the burst's older versions are certain to
+// read the release record. That needs a lease, and a record relay that all versions share.
+func (a *Account) canSupersedeByRecord(timers Timers) bool {
+	shared, start := slices.Clone(a.State.ListRecordRelays()), a.State.GetLatestListTime().Add(-timers.Hold)
+	for index, change := range a.State.Changes {
+		if index > 0 && !change.Time.Time().Before(start) {
+			earlier := (&account.State{Changes: a.State.Changes[:index+1]}).ListRecordRelays()
+			shared = slices.DeleteFunc(shared, func(host string) bool { return !slices.Contains(earlier, host) })
+		}
+	}
+	return a.State.HasLease() && len(shared) > 0
+}

@@ -142,6 +142,9 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		status := *listed
 		e.Delivered, e.Offered = e.Delivered.Union(status.Delivered), e.Offered.Union(status.Held)
 		status.Delivered, status.Groups = nil, nil
+		if !e.IsConfirmed && isDue(e.HoldEnd, now) && status.ReleaseIn > 0 {
+			e.HoldEnd = now.Add(time.Duration(status.ReleaseIn)) // The standby needs the minimum hold too.
+		}
 		report, e.IsConfirmed = Report{Upload: &status, At: now, IsCutOff: answer.IsCutOff}, true
 	}
 	e.Reports[answer.Mailbox.Address] = report

@@ -67,10 +67,10 @@ const supersededTag release.Tag = 0
 type Step struct {
 	Mailbox   Mailbox
 	IsStandby bool
-	// RecordRelays, Revision and Skip go into the upload and its release record.
-	RecordRelays []string
-	Revision     uint32
-	Skip         release.TagSet
+	// These fields go into the upload and its release record.
+	RecordRelays, AdvisoryRelays []string
+	Revision                     uint32
+	Skip, Replaced               release.TagSet
 	// Missing has the delivery tags to upload, of Plan.Recipients and Plan.Sources.
 	Missing release.TagSet
 	// IsOptional marks an upload that only keeps an older version from being sent.
@@ -109,14 +109,19 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 	template := Step{Skip: assessment.skip[:min(len(assessment.skip), release.MaxTags)]}
 	if a.State.HasLease() {
 		template.RecordRelays = a.State.ListRecordRelays()
+	} else {
+		template.AdvisoryRelays = a.State.ListRecordRelays()
 	}
+	template.Replaced = a.listSparedTags(assessment.replaced, answers, timers)
 	template.Revision = e.computeRevision(answers, template.Skip)
 	var missing release.TagSet
 	for _, answer := range answers {
 		step, status := template, answer.findUpload(e.Version)
 		index := slices.IndexFunc(holders, func(holder Mailbox) bool { return holder.Address == answer.Mailbox.Address })
 		holdsSkipped := slices.ContainsFunc(answer.Uploads, func(listed api.UploadStatus) bool {
-			return listed.Version <= e.Version && slices.ContainsFunc(step.Skip, listed.Held.Contains)
+			return listed.Version <= e.Version && slices.ContainsFunc(step.Skip, func(tag release.Tag) bool {
+				return listed.Held.Contains(tag) && (listed.Version == e.Version || !step.Replaced.Contains(tag))
+			})
 		})
 		isOutdated := status != nil && len(status.Held) > 0 && time.Duration(status.ReleaseIn) > hold+timers.uploadTime()
 		step.Mailbox, step.IsStandby = answer.Mailbox, index > 0
@@ -135,10 +140,11 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 			}
 		case status != nil && status.RecipientCount > 0 && (isOutdated || holdsSkipped):
 			step.IsStandby, step.IsOptional = status.IsStandby, true
-		case a.State.HasLease() || len(holders) == 0 || status != nil && status.RecipientCount > 0:
+		case a.canSupersedeByRecord(timers) || len(holders) == 0 || status != nil && status.RecipientCount > 0:
 			continue
 		default:
-			// Without records, only this device can tell a relay that another has taken over.
+			// This device tells the relay that another has taken over. No record relay may get that list.
+			step.RecordRelays, step.AdvisoryRelays, step.Replaced = nil, nil, nil
 			older := e.ListOlderHeld([]Answer{answer})
 			step.Skip = older.Subtract(older.Subtract(pending.Union(e.Delivered).Union(step.Skip)))
 			if step.IsOptional = true; len(step.Skip) == 0 || status != nil && status.Skip.Includes(step.Skip) {
@@ -204,7 +210,7 @@ func (e *Evidence) lacksUpload(a *Account, assessment *Assessment, answers []Ans
 	if slices.ContainsFunc(e.selectHolders(a, answers, timers, now), func(holder Mailbox) bool { return !e.HasUpload(holder) }) {
 		return true
 	}
-	return !a.State.HasLease() && slices.ContainsFunc(answers, func(answer Answer) bool {
+	return !a.canSupersedeByRecord(timers) && slices.ContainsFunc(answers, func(answer Answer) bool {
 		return !e.HasUpload(answer.Mailbox) && slices.ContainsFunc(e.ListOlderHeld([]Answer{answer}), assessment.ListPendingTags().Contains)
 	})
 }

@@ -62,11 +62,11 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 	signer := record.NewSigner(k.identity.DeriveSecret("release signing " + k.epoch))
 	progressSeed, encryptionKey := k.deriveProgressSeed(version), k.deriveEncryptionKey()
 	upload = api.Upload{
-		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays,
+		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays, AdvisoryRelays: step.AdvisoryRelays,
 		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:],
 	}
 	references := k.buildReferences(a.ListRecentVersions(c.GetTimers()))
-	content := release.Release{Reference: references[0], Earlier: references[1:], Revision: step.Revision, Skip: step.Skip}
+	content := release.Release{Reference: references[0], Earlier: references[1:], Revision: step.Revision, Skip: step.Skip, Replaced: step.Replaced}
 	upload.Release, err = content.Seal(signer, encryptionKey)
 	return upload, err
 }

@@ -1,9 +1,11 @@
 package move_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,12 +107,24 @@ func TestGeneratedBurstsCostOneSet(t *testing.T) {
 
 func TestFourDevicesThreeChangesAndACrashAtEachPointCostOneSet(t *testing.T) {
 	const schedule = network + "user alice old devices=4 offline\ncontacts alice bob carol\n0s online alice.3\n" +
-		"1m move alice.0 new\n5m move alice.1 second\n10m move alice.2 spare\n"
-	for _, point := range changeCrashPoints {
-		for device := range 3 {
-			t.Run(fmt.Sprintf("%s/%d", point, device), func(t *testing.T) {
-				runStrictly(t, schedule+fmt.Sprintf("30s crash alice.%d %s for=10s", device, point), simtest.Options{})
-			})
-		}
+		"1m move alice.0 new\n2m send bob alice\n3m send alice.1 bob\n5m move alice.1 second\n10m move alice.2 spare\n"
+	const contactCount = 2
+	otherPoints := []string{
+		"client.announce.before-amend", "client.announce.after-amend", "client.send.after-queue", "client.send.after-submit",
+		"client.fetch.before-store", "client.fetch.after-store", "client.fetch.after-acknowledge",
+	}
+	for _, point := range slices.Concat(changeCrashPoints, otherPoints) {
+		t.Run(point, func(t *testing.T) {
+			var events bytes.Buffer
+			for device := range 4 {
+				result := runStrictly(t, schedule+fmt.Sprintf("30s crash alice.%d %s for=10s", device, point), simtest.Options{Output: &events})
+				if result.Summary != nil && result.Summary.Promises.NoRepeats.Checked != contactCount {
+					t.Errorf("a crash of alice.%d costs %d updates, expected %d", device, result.Summary.Promises.NoRepeats.Checked, contactCount)
+				}
+			}
+			if !strings.Contains(events.String(), "crashes at "+point) {
+				t.Error("no device has crashed")
+			}
+		})
 	}
 }

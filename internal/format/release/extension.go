@@ -7,7 +7,7 @@ import (
 	"example.org/vostok/internal/format/record"
 )
 
-// The extension of a release record follows its tags, where a reader that does not know it
+// The extension of a record follows its tags, where a reader that does not know it
 // expects padding. It has a version of its own, which is therefore 0 in a record without one.
 const (
 	extensionVersion = 1
@@ -56,4 +56,20 @@ func (r *Release) parseExtension(data []byte) error {
 		}
 	}
 	return nil
+}
+
+// encodeExtension has the layout of a record's content without a fixed field.
+func (p Progress) encodeExtension() []byte {
+	tags := p.Unconfirmed[:min(len(p.Unconfirmed), max(MaxTags-len(p.Delivered), 0))]
+	if len(tags) == 0 {
+		return nil
+	}
+	return tags.Append(binary.BigEndian.AppendUint32([]byte{extensionVersion}, uint32(TagSize*len(tags))))
+}
+
+func (p *Progress) parseExtension(data []byte) (err error) {
+	if len(data) >= headerSize && data[0] == extensionVersion {
+		p.Unconfirmed, _, err = cutTags(data[headerSize:], binary.BigEndian.Uint32(data[1:]))
+	}
+	return err
 }

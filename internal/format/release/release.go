@@ -82,13 +82,15 @@ type Progress struct {
 	// Delivered has the addresses whose relays have stored the version, each with
 	// its counter; see [Tag.WithCounter].
 	Delivered TagSet
+	// Unconfirmed has, in the same form, those to which a holder has sent without a reply.
+	Unconfirmed TagSet
 }
 
 // Seal returns the signed record. It leaves out tags beyond MaxTags, which can
 // only cause those addresses to get the update again.
 func (p Progress) Seal(signer record.Signer, encryptionKey [32]byte, sequence uint64) (record.Record, error) {
 	claimant := binary.BigEndian.AppendUint64(nil, p.Claimant)
-	return signer.Seal(encryptionKey, sequence, encodeContent(claimant, p.Delivered[:min(len(p.Delivered), MaxTags)], nil))
+	return signer.Seal(encryptionKey, sequence, encodeContent(claimant, p.Delivered[:min(len(p.Delivered), MaxTags)], p.encodeExtension()))
 }
 
 // OpenProgress verifies and decrypts a progress record.
@@ -97,7 +99,11 @@ func OpenProgress(sealed record.Record, key record.Key, encryptionKey [32]byte) 
 	if err != nil {
 		return Progress{}, fmt.Errorf("progress record: %w", err)
 	}
-	return Progress{Claimant: binary.BigEndian.Uint64(parsed.field), Delivered: parsed.tags}, nil
+	opened := Progress{Claimant: binary.BigEndian.Uint64(parsed.field), Delivered: parsed.tags}
+	if err := opened.parseExtension(parsed.extension); err != nil {
+		return Progress{}, fmt.Errorf("progress record: %w", err)
+	}
+	return opened, nil
 }
 
 // encodeContent appends zeros, so that the record's own padding, which is at
@@ -129,11 +135,15 @@ func parseContent(content []byte, fieldSize int) (parsedContent, error) {
 	if len(content) < headerSize+fieldSize || content[0] != formatVersion {
 		return parsedContent{}, fmt.Errorf("content is truncated or does not have format version %d", formatVersion)
 	}
-	field, encodedTags := content[headerSize:headerSize+fieldSize], content[headerSize+fieldSize:]
-	tagBytes := binary.BigEndian.Uint32(content[1:])
-	if uint64(tagBytes) > uint64(len(encodedTags)) {
-		return parsedContent{}, fmt.Errorf("content announces %d bytes of tags and has %d", tagBytes, len(encodedTags))
+	tags, extension, err := cutTags(content[headerSize+fieldSize:], binary.BigEndian.Uint32(content[1:]))
+	return parsedContent{content[headerSize : headerSize+fieldSize], tags, extension}, err
+}
+
+// cutTags parses the first byteCount bytes of data, and returns the others too.
+func cutTags(data []byte, byteCount uint32) (tags TagSet, remaining []byte, err error) {
+	if uint64(byteCount) > uint64(len(data)) {
+		return nil, nil, fmt.Errorf("content announces %d bytes of tags and has %d", byteCount, len(data))
 	}
-	tags, err := ParseTagSet(encodedTags[:tagBytes])
-	return parsedContent{field, tags, encodedTags[tagBytes:]}, err
+	tags, err = ParseTagSet(data[:byteCount])
+	return tags, data[byteCount:], err
 }

@@ -57,6 +57,9 @@ func TestRecordsRoundTripAndArePaddedToPowersOfTwo(t *testing.T) {
 		tags := drawTagSet(random, count, 1<<40)
 		release := Release{Reference: Reference{7, record.Key{9}, 720}, Earlier: []Reference{{3, record.Key{8}, 10}}, Revision: 2, Skip: tags}
 		progress := Progress{Claimant: 5, Delivered: tags}
+		if count < MaxTags {
+			progress.Unconfirmed = tags
+		}
 		sealedRelease, releaseErr := release.Seal(signer, encryptionKey)
 		sealedProgress, progressErr := progress.Seal(signer, encryptionKey, 1)
 		if releaseErr != nil || progressErr != nil {

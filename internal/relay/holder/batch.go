@@ -99,7 +99,7 @@ type task struct {
 }
 
 func (t *task) needsPublication() bool {
-	return t.upload.isLeased() && t.published < t.upload.sealedRelease.Sequence
+	return t.upload.usesRecords() && t.published < t.upload.sealedRelease.Sequence
 }
 
 // runBatch runs one round for each of entries, step by step for all of them.
@@ -122,7 +122,7 @@ func (s *Service) runBatch(ctx context.Context, entries []*entry) {
 	s.exchange(ctx, tasks, func(t *task, _ time.Time) ([]api.RecordOperation, error) {
 		return t.planRead(t.needsPublication(), t.needsRound), nil
 	}, func(t *task, results []api.RecordResult, now time.Time) {
-		if t.applyRead(t.operations, results, now) >= majority && t.needsPublication() {
+		if t.applyRead(t.operations, results, now) >= t.upload.getQuorum() && t.needsPublication() {
 			t.published, t.isDirty = t.upload.sealedRelease.Sequence, true
 		}
 	})
@@ -290,13 +290,16 @@ func (s *Service) refreshUpload(reader store.Reader, u *upload, known evidence, 
 }
 
 func (s *Service) finishTask(ctx context.Context, t *task) {
+	if len(t.unconfirmedDomains) > 0 {
+		s.options.Queue.Probe(t.unconfirmedDomains...) // The wait must not run out during their outage.
+	}
 	if t.outcome.isReported {
 		t.memory.hasUnusedClaim = false
 	}
 	if t.err != nil {
 		if ctx.Err() == nil && !errors.Is(t.err, queue.ErrLimited) {
 			s.options.Logger.Error("cannot release an upload", "error", t.err)
-			if t.outcome.maySend && t.upload.isLeased() {
+			if t.outcome.maySend && t.upload.usesRecords() {
 				t.memory.failedAt, t.memory.hasUnusedClaim = s.options.Clock.Now(), true
 			}
 		}
@@ -339,7 +342,7 @@ func (t *task) computeWait(now time.Time) (next wait) {
 		case target.ticket.IsZero() && now.Before(target.retryAt):
 			next.until = clock.Earliest(next.until, roundUp(target.retryAt, batchInterval))
 		default:
-			next.until = clock.Earliest(next.until, nextRound)
+			next.until = clock.Earliest(clock.Earliest(next.until, nextRound), t.deferredUntil)
 		}
 	}
 	return next

@@ -238,7 +238,8 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	// Only one of a device's two holders is the standby, and that can change.
 	u.isStandby = request.IsStandby && (u.isStandby || !hadRecipients)
 	if isNew || addedCount > 0 {
-		u.recordRelays, u.progressAt, u.expiresAt = request.RecordRelays, now, s.options.ExpiryClock.Now().Add(Lifetime)
+		u.recordRelays, u.isAdvisory = request.ListRecordRelays(), len(request.AdvisoryRelays) > 0
+		u.progressAt, u.expiresAt = now, s.options.ExpiryClock.Now().Add(Lifetime)
 	}
 	if isNew {
 		s.expiry.Add(tx, u.expiresAt, u.buildKey(tableUploads))
@@ -251,8 +252,10 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 // versions being superseded. The upload's rounds repeat the write until it is confirmed.
 func (s *Service) Publish(ctx context.Context, request api.Upload) {
 	var operations []api.RecordOperation
-	for index := 0; index < len(request.RecordRelays) && !request.IsPublished; index++ {
-		operations = append(operations, api.RecordOperation{Relay: request.RecordRelays[index], Key: request.ReleaseKey, Write: &request.Release})
+	for _, domain := range request.ListRecordRelays() {
+		if !request.IsPublished {
+			operations = append(operations, api.RecordOperation{Relay: domain, Key: request.ReleaseKey, Write: &request.Release})
+		}
 	}
 	s.options.Records.ExchangeBatch(ctx, operations)
 }
@@ -261,7 +264,7 @@ func (s *Service) Publish(ctx context.Context, request api.Upload) {
 func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
 	id, dueAt := u.identifier, u.getDueTime()
 	runAt := s.scheduler.alignRelease(dueAt, s.options.Clock.Now(), s.phase)
-	if u.publishedSequence = request.Release.Sequence; u.isLeased() && !request.IsPublished {
+	if u.publishedSequence = request.Release.Sequence; u.usesRecords() && !request.IsPublished {
 		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(s.options.Clock.Now().Add(batchInterval), batchInterval))
 	}
 	saveActiveRow(tx, u)

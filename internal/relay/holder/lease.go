@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
 )
@@ -20,6 +19,10 @@ type memory struct {
 	newer map[uint32]newerVersion
 	// seen has the last progress record of each record relay, by domain.
 	seen map[string]seenProgress
+	// unconfirmed is from the progress records, and unconfirmedRoundCount counts the rounds
+	// that have waited for those recipients.
+	unconfirmed           release.TagSet
+	unconfirmedRoundCount int
 	// isFailing means that the previous round had a ready recipient and no majority.
 	isFailing bool
 	// wroteAt is when the holder last wrote a claim or a report.
@@ -36,19 +39,15 @@ type memory struct {
 	needsFullRound bool
 }
 
-// waitTimes are the starts of an upload's two waits, which run concurrently. They are
+// waitTimes are the starts of an upload's waits, which run concurrently. They are
 // durable, so that neither a restart nor a flapping destination extends them.
 type waitTimes struct {
 	// readySince is when a recipient was first ready and not sent to.
 	readySince time.Time
 	// failingSince is when a recipient was first ready since a majority last answered.
 	failingSince time.Time
-}
-
-type newerVersion struct {
-	progressKey record.Key
-	// holdEnd is on this relay's clock.
-	holdEnd time.Time
+	// claim is the latest claim of another upload that the holder has seen.
+	claim seenProgress
 }
 
 type seenProgress struct {
@@ -75,6 +74,10 @@ type round struct {
 	answered []string
 	// reportCount counts those among them that need no report from this holder.
 	reportCount int
+	// unconfirmedDomains are those for which this round waits in awaitsConfirmation, and
+	// deferredUntil is when its wait for newer versions ends.
+	unconfirmedDomains []string
+	deferredUntil      time.Time
 	// opened caches the records of this round, so that equal copies cost one signature check.
 	opened []openedRecord
 
@@ -100,32 +103,6 @@ type openedRecord struct {
 	sealed   record.Record
 	release  release.Release
 	progress release.Progress
-}
-
-// applyNewerUpload merges an upload of a newer version on this relay.
-func (r *round) applyNewerUpload(newer *upload) {
-	known, isKnown := r.memory.newer[newer.version]
-	if !isKnown {
-		known.progressKey = record.NewSigner(newer.progressSeed).Key()
-	}
-	r.addNewerVersion(newer.version, newerVersion{known.progressKey, newer.holdEnd})
-	r.known.newerSkip, r.known.newerDelivered = r.known.newerSkip.Union(newer.skip), r.known.newerDelivered.Union(newer.delivered)
-	if newer.holdEnd.Sub(r.upload.holdEnd) <= StandbyDelay {
-		// It is on the same disk and due as soon. Both would send once their deferrals to a third version end.
-		r.known.newerSkip = r.known.newerSkip.Union(newer.listHeldTags())
-	}
-}
-
-func (r *round) addNewerVersion(version uint32, newer newerVersion) {
-	if r.memory.newer == nil {
-		r.memory.newer = map[uint32]newerVersion{}
-	}
-	newer.holdEnd = clock.Earliest(newer.holdEnd, r.memory.newer[version].holdEnd)
-	r.memory.newer[version] = newer
-	// Only a dishonest owner has more, and harms only their own updates.
-	if len(r.memory.newer) > maxUploadsPerAccount {
-		delete(r.memory.newer, slices.Min(slices.Collect(maps.Keys(r.memory.newer))))
-	}
 }
 
 // getNonce differs after a restore, so that a restored upload does not take a claim that
@@ -161,13 +138,17 @@ func (r *round) planFastRound(now time.Time) ([]api.RecordOperation, error) {
 	}
 	r.answered = state.quorum
 	operations, err := r.planWrite(now)
-	for index := 0; r.isClaiming && index < majority; index++ {
-		operations = append(operations, api.RecordOperation{Relay: state.quorum[index], Key: u.releaseKey, KnownSequence: u.sealedRelease.Sequence})
+	// A newer version that hides the list may have kept only the third record relay.
+	for _, domain := range u.recordRelays {
+		if r.isClaiming && len(operations) > 0 && (slices.Contains(state.quorum, domain) || r.isOpen(domain)) {
+			operations = append(operations, api.RecordOperation{Relay: domain, Key: u.releaseKey, KnownSequence: u.sealedRelease.Sequence})
+		}
 	}
 	return operations, err
 }
 
-// selectQuorum prefers the record relays that answer, and otherwise spreads the load.
+// selectQuorum prefers the record relays that answer, and otherwise the first two. Those that
+// a change has kept come first, and the holders of older versions read only there.
 func (r *round) selectQuorum() []string {
 	relays := slices.Clone(r.upload.recordRelays)
 	if len(relays) == majority {
@@ -175,16 +156,20 @@ func (r *round) selectQuorum() []string {
 	}
 	omitted := slices.IndexFunc(relays, func(domain string) bool { return !r.isOpen(domain) })
 	if omitted < 0 {
-		omitted = int(r.upload.nonce % uint64(len(relays)))
+		omitted = majority
 	}
 	return slices.Delete(relays, omitted, omitted+1)
 }
 
 // applyFastRound reports whether the round is finished. If not, it continues with planRead.
 func (r *round) applyFastRound(operations []api.RecordOperation, results []api.RecordResult, now time.Time) (isFinished bool) {
-	if len(operations) > 0 {
+	if len(operations) >= majority && operations[majority-1].Write != nil {
 		r.applyRead(operations[majority:], results[majority:], now)
-		if len(r.memory.newer) == 0 && !slices.ContainsFunc(results, func(result api.RecordResult) bool { return result.Error != nil }) {
+		hasFailed := false
+		for index, result := range results {
+			hasFailed = hasFailed || result.Error != nil && slices.Contains(r.memory.quorum, operations[index].Relay)
+		}
+		if len(r.memory.newer) == 0 && !hasFailed {
 			r.applyWrite(operations[:majority], results[:majority], now)
 			return true
 		}
@@ -242,7 +227,7 @@ func (r *round) applyRead(operations []api.RecordOperation, results []api.Record
 			}
 		default:
 			if opened, isValid := r.openRecord(operation.Key, result.Record); isValid {
-				r.known.newerDelivered = r.known.newerDelivered.Union(opened.progress.Delivered)
+				r.applyNewerProgress(opened, now)
 			}
 		}
 	}
@@ -282,26 +267,11 @@ func (r *round) applyRelease(sealed *record.Record) bool {
 	switch {
 	case !isValid:
 	case opened.release.Version > r.upload.version:
-		own, _ := r.openRecord(r.upload.releaseKey, new(r.upload.sealedRelease))
-		for _, newer := range append([]release.Reference{opened.release.Reference}, opened.release.Earlier...) {
-			if newer.Version > r.upload.version {
-				r.addNewerVersion(newer.Version, newerVersion{newer.ProgressKey, r.upload.holdEnd.Add(computeDueDistance(own.release.Reference, newer))})
-			}
-		}
-		r.known.newerSkip = r.known.newerSkip.Union(opened.release.Skip)
+		r.applyNewerRelease(opened.release)
 	case sealed.Sequence > r.known.sealedRelease.Sequence:
 		r.known.sealedRelease, r.known.skip = *sealed, opened.release.Skip
 	}
 	return isValid
-}
-
-// computeDueDistance returns how much later than own the version newer is due. Without
-// both due times, they count as one burst.
-func computeDueDistance(own, newer release.Reference) time.Duration {
-	if own.DueAt == 0 || newer.DueAt < own.DueAt {
-		return 0
-	}
-	return time.Duration(newer.DueAt-own.DueAt) * time.Second
 }
 
 func (r *round) applyProgress(domain string, sealed *record.Record, now time.Time) (progress release.Progress, isValid bool) {
@@ -309,6 +279,7 @@ func (r *round) applyProgress(domain string, sealed *record.Record, now time.Tim
 	if isValid {
 		r.updateSeen(domain, opened.sealed.Sequence, opened.progress.Claimant, now)
 		r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)
+		r.memory.unconfirmed = r.memory.unconfirmed.Union(opened.progress.Unconfirmed)
 	}
 	return opened.progress, isValid
 }
@@ -318,8 +289,21 @@ func (r *round) updateSeen(domain string, sequence, claimant uint64, now time.Ti
 		r.memory.seen = map[string]seenProgress{}
 	}
 	if seen, found := r.memory.seen[domain]; !found || seen.sequence != sequence || seen.claimant != claimant || now.Before(seen.since) {
-		r.memory.seen[domain] = seenProgress{sequence, claimant, now}
+		r.memory.seen[domain] = r.dateClaim(seenProgress{sequence, claimant, now})
 	}
+}
+
+// dateClaim returns seen with the time at which the holder first saw that claim, which
+// may have been before a restart.
+func (r *round) dateClaim(seen seenProgress) seenProgress {
+	switch stored := &r.upload.waits.claim; {
+	case seen.claimant == 0 || seen.claimant == r.getNonce():
+	case seen.sequence == stored.sequence && seen.claimant == stored.claimant && !stored.since.After(seen.since):
+		return *stored
+	case seen.sequence > stored.sequence:
+		*stored, r.hasNewWaits = seen, true
+	}
+	return seen
 }
 
 // isClaimedByOther reports whether domain has another upload's claim that has not expired.
@@ -362,19 +346,36 @@ func (r *round) noteMajority() {
 	r.endWait(&r.upload.waits.failingSince)
 }
 
-// isDeferring reports whether the ready recipients wait for a newer version: one of the
-// same burst, or one that is due anyway. A version of a later burst delays nothing.
-func (r *round) isDeferring(now time.Time) bool {
-	readySince := &r.upload.waits.readySince
-	if r.isFirstAttempt = r.isFirstAttempt || readySince.IsZero(); r.startWait(readySince, now) >= r.timers.deferral {
+// awaitsConfirmation reports whether another holder may have stored the update of a ready
+// recipient. That holder learns the outcome when it next reaches the destination.
+func (r *round) awaitsConfirmation(now time.Time) bool {
+	state := r.memory
+	if len(state.unconfirmed) == 0 || state.unconfirmedRoundCount >= maxUnconfirmedRounds {
 		return false
 	}
-	for _, newer := range r.memory.newer {
-		if newer.holdEnd.Sub(*readySince) <= burstDuration {
-			return true
+	for target := range r.upload.iterateDestinations {
+		if target.isReady(r.isOpen, now) && slices.ContainsFunc(target.recipients, func(held recipient) bool { return state.unconfirmed.Contains(held.getDeliveryTag()) }) {
+			r.unconfirmedDomains = append(r.unconfirmedDomains, target.domain)
 		}
 	}
-	return false
+	state.unconfirmedRoundCount += min(len(r.unconfirmedDomains), 1)
+	return len(r.unconfirmedDomains) > 0
+}
+
+// listUnclaimed returns the answering record relays without an unexpired claim of another upload.
+func (r *round) listUnclaimed(now time.Time) []string {
+	return slices.DeleteFunc(slices.Clone(r.answered), func(domain string) bool { return r.isClaimedByOther(domain, now) })
+}
+
+// shouldWithdraw reports whether the holder gives up an unused claim that lacks a majority. Two
+// such claims would block each other until they expire, so the one with the lower nonce goes.
+func (r *round) shouldWithdraw(now time.Time) bool {
+	var hasClaim, isOutranked bool
+	for _, domain := range r.answered {
+		claimant := r.memory.seen[domain].claimant
+		hasClaim, isOutranked = hasClaim || claimant == r.getNonce(), isOutranked || claimant > r.getNonce() && r.isClaimedByOther(domain, now)
+	}
+	return hasClaim && isOutranked && !r.upload.isSending(now)
 }
 
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
@@ -385,7 +386,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 		r.notePause()
 	case now.Sub(state.failedAt).Abs() < r.timers.lease:
 		// Another holder gets its turn.
-	case !r.isDeferring(now):
+	case !r.isDeferring(now) && !r.awaitsConfirmation(now):
 		r.isClaiming, r.leaseEnd = true, now.Add(r.timers.lease)
 	case r.upload.isLeased() && len(r.answered) < majority:
 		r.noteFailure(now)
@@ -404,16 +405,29 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 		return nil, nil
 	}
 
+	unclaimed, requiredCount := r.listUnclaimed(now), majority
+	if !r.upload.isLeased() {
+		requiredCount = len(r.answered)
+	}
+	if r.written.Claimant != 0 && len(unclaimed) < requiredCount {
+		if !r.shouldWithdraw(now) {
+			return nil, nil
+		}
+		r.written.Claimant, r.isClaiming = 0, false
+	}
+	if len(unclaimed) == 0 {
+		return nil, nil
+	}
+	if r.written.Claimant == 0 {
+		r.written.Unconfirmed = state.unconfirmed.Union(r.upload.listUnconfirmedTags()).Subtract(r.upload.delivered)
+	}
 	var operations []api.RecordOperation
 	var sequence uint64
 	for _, domain := range r.answered {
 		seen := state.seen[domain]
-		if sequence = max(sequence, seen.sequence+1); !r.isClaimedByOther(domain, now) {
+		if sequence = max(sequence, seen.sequence+1); slices.Contains(unclaimed, domain) {
 			operations = append(operations, api.RecordOperation{Relay: domain, Key: r.getProgressKey(), IfSequence: &seen.sequence})
 		}
-	}
-	if len(operations) == 0 || r.written.Claimant != 0 && len(operations) < majority {
-		return nil, nil
 	}
 	sealed, err := r.written.Seal(r.getSigner(), r.upload.encryptionKey, sequence)
 	for index := range operations {
@@ -426,7 +440,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 // applyWrite takes the results of planWrite, and sets the outcome.
 func (r *round) applyWrite(operations []api.RecordOperation, results []api.RecordResult, now time.Time) {
 	var accepted []string
-	replacesClaim := false
+	var replacesClaim, hasConflict bool
 	for index, operation := range operations {
 		switch result := results[index]; {
 		case result.Error == nil:
@@ -435,17 +449,24 @@ func (r *round) applyWrite(operations []api.RecordOperation, results []api.Recor
 			r.updateSeen(operation.Relay, operation.Write.Sequence, r.written.Claimant, now)
 		case result.Error.Code == api.CodeConflict:
 			r.applyProgress(operation.Relay, result.Record, now)
+			hasConflict = true
 		}
 	}
-	isAccepted := len(accepted) >= majority || !r.upload.isLeased()
-	isBlocked := len(r.answered) >= majority && slices.ContainsFunc(r.answered, func(domain string) bool { return r.isClaimedByOther(domain, now) })
+	isContested := len(r.listUnclaimed(now)) < len(r.answered)
+	isAccepted, isBlocked := len(accepted) >= majority, len(r.answered) >= majority && isContested
+	if !r.upload.isLeased() {
+		// No record relay has to answer, and a competing claim delays only until the forced release.
+		isAccepted, isBlocked = !isContested && !hasConflict, false
+	}
 	if isAccepted || isBlocked {
 		r.noteMajority()
 	}
 	switch {
 	case !r.isClaiming:
-		if r.written.Claimant == 0 && len(accepted) >= majority {
+		if r.written.Claimant == 0 && len(accepted) >= r.upload.getQuorum() {
 			r.outcome.isReported, r.outcome.reported = true, r.written.Delivered
+		}
+		if r.written.Claimant == 0 && len(accepted) >= majority && r.upload.isLeased() {
 			// What this round has learned is not durable yet, and the fast path would not read it again.
 			r.memory.quorum, r.memory.needsFullRound = accepted[:majority], r.hasLearned
 		}

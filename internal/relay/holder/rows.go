@@ -169,6 +169,7 @@ func encodeUpload(u *upload) []byte {
 	}
 	// A row of legacyRowVersion has the same fields up to here.
 	row.PutUint(u.publishedSequence).PutBool(u.hasNewer).PutTime(u.waits.readySince).PutTime(u.waits.failingSince)
+	row.PutUint(u.waits.claim.sequence).PutUint(u.waits.claim.claimant).PutTime(u.waits.claim.since).PutBool(u.isAdvisory)
 	row.PutUint(uint64(len(u.groups)))
 	for _, entry := range u.groups {
 		entry.encodeState(row)
@@ -204,7 +205,8 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 		u.groups = decodeLegacyGroups(row)
 		return u, cmp.Or(row.Finish(), skipErr, deliveredErr)
 	}
-	u.publishedSequence, u.hasNewer, u.waits = row.ReadUint(), row.ReadBool(), waitTimes{row.ReadTime(), row.ReadTime()}
+	u.publishedSequence, u.hasNewer, u.waits.readySince, u.waits.failingSince = row.ReadUint(), row.ReadBool(), row.ReadTime(), row.ReadTime()
+	u.waits.claim, u.isAdvisory = seenProgress{row.ReadUint(), row.ReadUint(), row.ReadTime()}, row.ReadBool()
 	for range row.ReadCount() {
 		entry, err := decodeGroup(row, readIndex)
 		if err != nil {

@@ -26,9 +26,14 @@ const (
 	// holder sends without a lease.
 	forcedReleaseTimeout = 6 * time.Minute
 	// burstDuration is how much later than its own a newer version's hold may end for a
-	// holder to wait for that version, which it does for at most deferralTimeout.
+	// holder to wait for that version, which it does for deferralTimeout.
 	burstDuration   = 10 * time.Minute
 	deferralTimeout = 15 * time.Minute
+	// deferralStep is added for each further newer version, at most maxDeferralSteps times.
+	deferralStep     = 40 * time.Second
+	maxDeferralSteps = 3
+	// maxUnconfirmedRounds outlast another holder's backoff from a destination that was down.
+	maxUnconfirmedRounds = 10
 	// maxRetryDelay bounds the backoff for refused recipients and for reports.
 	maxRetryDelay = 6 * time.Hour
 	// batchInterval aligns the work that nobody waits for, so that the uploads of a
@@ -38,7 +43,7 @@ const (
 
 // timers are the durations that need a minimum in real time on a clock that runs
 // fast, because sockets and disks do not. On the system clock they are the constants.
-type timers struct{ round, lease, takeover, forcedRelease, deferral time.Duration }
+type timers struct{ round, lease, takeover, forcedRelease, deferral, deferralStep time.Duration }
 
 func newTimers(timeSource *clock.Clock) timers {
 	realSecond := time.Duration(float64(time.Second) * timeSource.Scale())
@@ -48,7 +53,7 @@ func newTimers(timeSource *clock.Clock) timers {
 	}
 	return timers{
 		round: round, lease: lease, takeover: max(TakeoverTimeout, 2*lease),
-		forcedRelease: scaleTimeout(forcedReleaseTimeout), deferral: scaleTimeout(deferralTimeout),
+		forcedRelease: scaleTimeout(forcedReleaseTimeout), deferral: scaleTimeout(deferralTimeout), deferralStep: scaleTimeout(deferralStep),
 	}
 }
 

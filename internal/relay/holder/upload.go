@@ -43,6 +43,8 @@ type upload struct {
 	// expiresAt is on the expiry clock.
 	expiresAt time.Time
 
+	// isAdvisory means that recordRelays are the AdvisoryRelays of the request.
+	isAdvisory                  bool
 	recordRelays                []string
 	releaseKey                  record.Key
 	progressSeed, encryptionKey [32]byte
@@ -154,7 +156,28 @@ func (u *upload) listHeldTags() release.TagSet {
 	return release.NewTagSet(tags)
 }
 
-func (u *upload) isLeased() bool { return len(u.recordRelays) > 0 }
+// listUnconfirmedTags returns the delivery tags of the recipients with an open attempt.
+func (u *upload) listUnconfirmedTags() release.TagSet {
+	var tags []release.Tag
+	for target := range u.iterateDestinations {
+		for index := 0; index < len(target.recipients) && !target.ticket.IsZero(); index++ {
+			tags = append(tags, target.recipients[index].getDeliveryTag())
+		}
+	}
+	return release.NewTagSet(tags)
+}
+
+func (u *upload) usesRecords() bool { return len(u.recordRelays) > 0 }
+
+func (u *upload) isLeased() bool { return u.usesRecords() && !u.isAdvisory }
+
+// getQuorum returns how many record relays must accept the release record or a report.
+func (u *upload) getQuorum() int {
+	if u.isAdvisory {
+		return 1
+	}
+	return majority
+}
 
 func (u *upload) getDueTime() time.Time {
 	due := u.holdEnd
@@ -282,7 +305,7 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 		}
 	}
 	if len(delivered) > 0 {
-		u.needsReport = u.isLeased()
+		u.needsReport = u.usesRecords()
 		u.applyEvidence(evidence{delivered: release.NewTagSet(delivered)}, now)
 	}
 	return hasChanged

@@ -1,0 +1,54 @@
+package holder
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/release"
+)
+
+// putClaim stores a claim for version 1.
+func (m *model) putClaim(claimant uint64, domains ...string) {
+	signer := record.NewSigner(newModelUpload(m.t, 1, 0, m.now).progressSeed)
+	sealed, err := release.Progress{Claimant: claimant}.Seal(signer, [32]byte{}, 1)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	for _, domain := range domains {
+		m.records[domain][signer.Key()] = sealed
+	}
+}
+
+func (m *model) requireOneDelivery() {
+	for tag := release.Tag(1); tag <= modelRecipientCount; tag++ {
+		if m.t.Helper(); !slices.Equal(m.received[tag], []uint32{1}) {
+			m.t.Errorf("tag %d has the versions %v after %v, expected [1]", tag, m.received[tag], m.now.Sub(modelStart))
+		}
+	}
+}
+
+func TestSplitClaimsDoNotBlockBothHolders(t *testing.T) {
+	m := newModel(t, 0)
+	m.deadRelays = modelRelays[2:]
+	for index, nonce := range []uint64{3, 5} {
+		m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1, nonce, m.now)})
+		m.putClaim(nonce, modelRelays[index])
+	}
+	for m.now.Sub(modelStart) < 4*RoundInterval {
+		m.runInterval()
+	}
+	m.requireOneDelivery()
+}
+
+func TestRestartsDoNotPostponeATakeover(t *testing.T) {
+	m := newModel(t, 0)
+	m.addVersion(1, m.now, true)
+	for m.putClaim(9, modelRelays...); m.now.Sub(modelStart) < TakeoverTimeout+3*RoundInterval; m.runInterval() {
+		if m.now.Sub(modelStart)%(5*time.Minute) == 0 {
+			m.holders[0].memory = memory{}
+		}
+	}
+	m.requireOneDelivery()
+}

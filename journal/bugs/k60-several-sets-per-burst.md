@@ -1,0 +1,36 @@
+# K60: a burst cost several sets
+
+**Found by** independent testers (models) on real processes, and by `scenarios/faults`, seed 1. 26255ff had already fixed
+changes at the end of a hold, the deferral to a later burst, a slow device clock and a device that returns after 30 days.
+Their schedules are now in `internal/simtest/testdata`. Two causes remained.
+
+## The last change is published and never uploaded
+
+Three moves were queued, and the device crashed after saving a fourth. Each of 8 users sent 2 updates. All older versions
+deferred to the fourth for the same 15 minutes, and the release record named no version in between.
+
+The record now names up to 16 earlier versions. Each further newer version adds 40 seconds to the deferral, up to 2 minutes,
+and one with a fresh claim adds all of that. The newest upload thus sends first, and the others read its report.
+All holders count from the end of the hold, because their first rounds differ by more than a step.
+
+One lease for the whole burst would need no steps, but an older holder could then sign a later version's record and suppress it.
+If more than three newer versions all lack a working holder, the older ones still end their waits together.
+
+Test: `TestOnlyTheNewestUploadIsSentIfTheLastChangeIsNeverUploaded`. `TestFourDevicesThreeChangesAndACrashAtEachPointCostOneSet`
+now has 15 crash points on each of the four devices, and requires that each point fires and that each contact gets exactly one update.
+
+## A change that hides the list replaces record relays
+
+9 of 14 users sent 2 updates. An earlier holder read only two of its three record relays, which could be the two that were replaced.
+It now reads all three, and holders prefer the first two for their reports, where the kept relays are. If none is kept, the
+device supersedes the earlier uploads itself, as without a lease. Writing the new record to the hidden relays was
+rejected: the request would come from the new relay.
+
+Test: `TestBurstThatHidesFromItsRecordRelaysCostsOneSet`.
+
+**Cost.** One more record read per release. A superseded version can be sent 29 minutes after its burst began, instead of 27.
+
+## Not fixed
+
+A forward step of the holder's clock still ends a hold early. We did not try the monotonic clock: it stops while a machine is
+suspended and is lost at a restart, so it would make updates late where it now costs a second set.
