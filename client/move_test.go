@@ -167,6 +167,8 @@ func TestHolderThatMissedTheSecondChangeSendsNothing(t *testing.T) {
 	}
 	f.Clock().Jump(15 * time.Minute)
 	f.Restart(1) // The mover is offline.
+	// A jump during the release would count as a holder that reported nothing for the whole deferral.
+	f.WaitUntil("the holder of the second change has settled", func() bool { return f.GetStatus(2).IsSettled() })
 	f.releaseAll()
 	contact.requireList(mover, moved, 1)
 }
