@@ -46,6 +46,11 @@ CPU µs per write and `fdatasync`, 500 interleaved calls each, ext4 without a jo
 
 An earlier test in [segments.md](segments.md) saw no gain from this, on a machine loaded enough to hide it.
 
+## Reverted
+
+5e53b1c, c89f3d9 and d0fc413 were taken out before any release. The last two served only speed and were never measured.
+The zeros changed the segment format without a new version, and their test went with them.
+
 ## Rejected
 
 | Option | Result |

@@ -34,15 +34,12 @@ func limitGarbage(ctx context.Context) {
 	defer debug.SetGCPercent(defaultGCPercent)
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/heap/stacks:bytes"},
 	}
 	state := garbagePolicy{sampledAt: time.Now()}
 	for current, isRunning := defaultGCPercent, true; isRunning; isRunning = waitForSignal(ctx, notifyAfterCollection()) {
 		metrics.Read(samples)
 		liveBytes := float64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-		// Most of a stack is not in use, and is resident all the same.
-		residentBytes := float64(samples[0].Value.Uint64() + samples[4].Value.Uint64())
-		headroomBytes := state.chooseHeadroom(time.Now(), residentBytes, float64(samples[2].Value.Uint64()), float64(samples[3].Value.Uint64()))
+		headroomBytes := state.chooseHeadroom(time.Now(), liveBytes, float64(samples[2].Value.Uint64()), float64(samples[3].Value.Uint64()))
 		// A change stops the world, so a small one is not made.
 		if next := int(math.Ceil(100 * headroomBytes / max(liveBytes, minRuntimeHeapBytes))); next*10 < current*9 || next*10 > current*11 {
 			debug.SetGCPercent(next)
@@ -58,12 +55,12 @@ type garbagePolicy struct {
 	allocatedBytes, bytesPerSecond float64
 }
 
-func (p *garbagePolicy) chooseHeadroom(now time.Time, residentBytes, scannedBytes, allocatedBytes float64) float64 {
+func (p *garbagePolicy) chooseHeadroom(now time.Time, liveBytes, scannedBytes, allocatedBytes float64) float64 {
 	if elapsed := now.Sub(p.sampledAt).Seconds(); elapsed > 0 {
 		p.bytesPerSecond += ((allocatedBytes-p.allocatedBytes)/elapsed - p.bytesPerSecond) * (1 - math.Exp(-elapsed/rateWindow.Seconds()))
 		p.sampledAt, p.allocatedBytes = now, allocatedBytes
 	}
-	limit := max(preferredHeapBytes-residentBytes, scannedBytes/2, largeHeadroomBytes)
+	limit := max(preferredHeapBytes-liveBytes, scannedBytes/2, largeHeadroomBytes)
 	limit = min(limit, max(maxScanRatio*scannedBytes, smallHeadroomBytes))
 	return min(max(math.Sqrt(scannedBytes*p.bytesPerSecond*headroomSeconds), minHeadroomBytes), limit)
 }

@@ -19,9 +19,6 @@ const (
 	// collectInterval is the least time between two collections. It grows with
 	// the number of blobs, so that counting them takes about 0.1% of a core.
 	collectInterval, collectIntervalPerBlob = 10 * time.Second, 100 * time.Microsecond
-	// While there is room, each collection that frees nothing doubles the interval, up
-	// to this factor.
-	maxCollectBackoff = 8
 	// purgeInterval is the time after which deleted data is removed at any cost. It
 	// leaves a large store some hours of a day for that.
 	purgeInterval = 20 * time.Hour
@@ -51,8 +48,6 @@ type collector struct {
 	purgeBefore uint64
 	// blobCount is that of the last collection.
 	blobCount int
-	// A collection follows backoff rounds after the last. waitedCount have passed.
-	backoff, waitedCount int
 }
 
 // runCollector sleeps while nothing is written and no purge is due.
@@ -81,21 +76,8 @@ func (c *collector) runRound() (err error) {
 	if start, _ := c.GetLogStart(); c.purgeBefore != 0 && start.Segment >= c.purgeBefore {
 		return c.finishPurge()
 	}
-	if c.waitedCount++; c.waitedCount < c.backoff && c.CheckSpace() == nil {
-		c.written.notify() // The collection is still owed.
-		return nil
-	}
 	maxLivePercent := c.chooseLivePercent()
-	if c.waitedCount, c.backoff = 0, min(max(2*c.backoff, 1), maxCollectBackoff); maxLivePercent > defaultLivePercent {
-		c.backoff = 0
-	}
-	c.blobCount, err = c.collectFiles(func(file fileUsage) bool {
-		isSelected := file.liveBytes*100 <= file.size*maxLivePercent
-		if isSelected {
-			c.backoff = 0
-		}
-		return isSelected
-	})
+	c.blobCount, err = c.collectFiles(func(file fileUsage) bool { return file.liveBytes*100 <= file.size*maxLivePercent })
 	return err
 }
 

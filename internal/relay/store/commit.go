@@ -122,7 +122,7 @@ func (s *Store) runCommitLoop() {
 		now := time.Now()
 		s.requests.delayUntil(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)))
 		changes, err := s.overlay.sealChanges(buffer)
-		if changes != nil && cap(changes) <= 4*maxGroupBytes {
+		if _, isLocal := s.log.(localLog); isLocal && changes != nil && cap(changes) <= 4*maxGroupBytes {
 			buffer = changes
 		}
 		switch s.failure = cmp.Or(s.failure, err); {

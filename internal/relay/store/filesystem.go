@@ -168,12 +168,6 @@ func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, f.checkResult(err)
 }
 
-func (f *storeFile) WriteAt(data []byte, offset int64) (int, error) {
-	writtenCount, err := f.File.WriteAt(data, offset)
-	writtenByteCount.Add(writtenCount)
-	return writtenCount, err
-}
-
 func (f *storeFile) Sync() error {
 	fsyncCount.Add(1)
 	return f.checkResult(f.File.Sync())

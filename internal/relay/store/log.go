@@ -15,9 +15,6 @@ import (
 // maxUnflushedSegments bounds the log that a start replays.
 const maxUnflushedSegments = 4
 
-// evictionStepBytes is less than the free blocks that a virtual machine returns to its host.
-const evictionStepBytes = 2 << 20
-
 // LogStart is where the part of the log begins that Raft still needs.
 type LogStart struct {
 	segment.Position
@@ -218,8 +215,7 @@ func (d *Disk) AppendRecords(records []segment.Record) error {
 	err := d.write(func() error { return d.log.Append(records) })
 	// A follower reads no blob. Its next writes reuse these pages, which in a virtual
 	// machine costs a tenth of using new ones.
-	end := d.log.GetEnd()
-	if hasCrossedStep := end.Segment != previous.Segment || end.Offset/evictionStepBytes != previous.Offset/evictionStepBytes; hasCrossedStep && d.storeCount.Load() == 0 {
+	if d.log.GetEnd().Segment != previous.Segment && d.storeCount.Load() == 0 {
 		d.files.EvictPages(segment.IdentifySegment(previous.Segment))
 	}
 	return err

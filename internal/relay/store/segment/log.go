@@ -13,13 +13,6 @@ import (
 // maxRetainedBufferBytes bounds the write buffer that a Log keeps.
 const maxRetainedBufferBytes = 2 << 20
 
-// An fsync that allocates no block and changes no length costs about 30% less. So a
-// small write that extends a segment is followed by zeros, which the next writes replace.
-// Recovery takes them for a write that never began.
-const maxPaddingBytes, maxPaddedWriteBytes = 256 << 10, 48 << 10
-
-var padding [maxPaddingBytes]byte
-
 // Log appends records to the newest segment. Only GetEnd is safe for concurrent
 // use. After an error, the Log must only be closed.
 type Log struct {
@@ -28,8 +21,6 @@ type Log struct {
 	segment, head   vfs.File
 	buffer          []byte
 	end             atomic.Pointer[Position]
-	// paddedBytes is the length of the segment after its last padding.
-	paddedBytes int64
 }
 
 // StartLog continues the log at end, which Recover has returned, in a new segment.
@@ -82,7 +73,6 @@ func (l *Log) startSegment(previousEnd Position) (err error) {
 	if l.segment, err = l.files.createFile(IdentifySegment(start.Segment)); err != nil {
 		return fmt.Errorf("create segment: %w", err)
 	}
-	l.paddedBytes = 0
 	return l.writeRecords(start, []Record{{Kind: kindStart, Term: formatVersion, Index: uint64(previousEnd.Offset)}})
 }
 
@@ -98,10 +88,6 @@ func (l *Log) writeRecords(end Position, records []Record) error {
 	if _, err := l.segment.Write(buffer); err != nil {
 		return fmt.Errorf("write segment: %w", err)
 	}
-	// A segment without a complete first record must be no longer than one; see findEnd.
-	if records[0].Kind != kindStart && end.Offset > l.paddedBytes && len(buffer) <= maxPaddedWriteBytes {
-		l.padSegment(end.Offset)
-	}
 	if err := l.segment.SyncData(); err != nil {
 		return fmt.Errorf("sync segment: %w", err)
 	}
@@ -110,14 +96,6 @@ func (l *Log) writeRecords(end Position, records []Record) error {
 		_, _ = l.head.WriteAt(appendHead(buffer[:0], end), 0) // An older head is valid too.
 	}
 	return nil
-}
-
-// padSegment at most doubles the length of the segment.
-func (l *Log) padSegment(offset int64) {
-	if length := min(offset, maxPaddingBytes, l.maxSegmentBytes-offset); length > 0 {
-		_, _ = l.segment.WriteAt(padding[:length], offset) // A failure only costs time.
-		l.paddedBytes = offset + length
-	}
 }
 
 // Close makes the head durable.

@@ -96,27 +96,6 @@ func TestEveryFlipTruncationAndRemovalIsHarmlessOrReported(t *testing.T) {
 	}
 }
 
-func TestFewSmallWritesExtendTheSegment(t *testing.T) {
-	const recordCount = 1000
-	fileSystem, sizes := vfs.NewMem(), map[int64]bool{}
-	files, end, _, _, err := recoverLog(t, fileSystem)
-	requireNoError(t, err)
-	log, err := files.StartLog(end, 1<<30)
-	requireNoError(t, err)
-	for index := range uint64(recordCount) {
-		requireNoError(t, log.Append([]Record{buildRecord(index+1, 1000)}))
-		size, err := files.GetSize(IdentifySegment(1))
-		requireNoError(t, err)
-		sizes[size] = true
-	}
-	if len(sizes) > recordCount/50 {
-		t.Errorf("%d of %d writes extended the segment, expected at most 2%%", len(sizes), recordCount)
-	}
-	if _, end, intactCount, _, err := recoverLog(t, fileSystem); err != nil || end != log.GetEnd() || intactCount != recordCount {
-		t.Errorf("recovered %d records up to %s with error %v, expected %d up to %s", intactCount, end, err, recordCount, log.GetEnd())
-	}
-}
-
 func TestDamageBeforeALaterWriteIsReportedWithoutTheHead(t *testing.T) {
 	fileSystem := writeTestLog(t, 3)
 	content := readFile(t, fileSystem, "/segments/00000001.seg")

@@ -2,7 +2,6 @@
 package storetest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -83,6 +82,10 @@ func (f Fault) Inject(files vfs.FS, directory string, random *rand.Rand) (descri
 	if f.Action == Delete {
 		return "deleted " + target.path, files.RemoveAll(target.path)
 	}
+	offset := random.Int64N(target.size)
+	if random.IntN(3) == 0 {
+		offset = target.size - 1 - random.Int64N(min(target.size, 20))
+	}
 	file, err := files.OpenReadWrite(target.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return "", err
@@ -90,12 +93,6 @@ func (f Fault) Inject(files vfs.FS, directory string, random *rand.Rand) (descri
 	content := make([]byte, target.size)
 	if _, err := file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
 		return "", errors.Join(err, file.Close())
-	}
-	// Zeros at the end may be padding, in which damage has no effect.
-	length := int64(max(len(bytes.TrimRight(content, "\x00")), 1))
-	offset := random.Int64N(length)
-	if random.IntN(3) == 0 {
-		offset = length - 1 - random.Int64N(min(length, 20))
 	}
 	if f.Action == Flip {
 		_, err = file.WriteAt([]byte{content[offset] ^ 1<<random.IntN(8)}, offset)
