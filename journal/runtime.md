@@ -49,7 +49,8 @@ An earlier test in [segments.md](segments.md) saw no gain from this, on a machin
 ## Reverted
 
 5e53b1c, c89f3d9 and d0fc413 were taken out before any release. The last two served only speed and were never measured.
-The zeros changed the segment format without a new version, and their test went with them.
+The zeros changed the segment format without a new version, and their test went with them. The raw system calls
+of d5db961 [froze a relay](bugs/slow-fsync-freezes-relay.md) and are gone too.
 
 ## Rejected
 

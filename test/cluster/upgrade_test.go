@@ -16,16 +16,30 @@ import (
 	"example.org/vostok/internal/relay/server"
 )
 
-const (
-	// previousVariable names the binary of the previous release.
-	previousVariable = "VOSTOK_PREVIOUS_BINARY"
+// release is an earlier release whose data and nodes this one works with.
+type release struct {
+	commit string
+	// variable names its binary.
+	variable string
 	// fixturePath holds what that binary wrote: the disks of three killed nodes and of
 	// a killed one-node relay, a backup of the latter, and the mail that they confirmed.
-	fixturePath = "testdata/previous-release.zip"
-)
+	fixturePath string
+}
+
+var releases = []release{
+	{"7266670", "VOSTOK_PREVIOUS_BINARY", "testdata/previous-release.zip"},
+	{"dcdf494", "VOSTOK_DCDF494_BINARY", "testdata/release-dcdf494.zip"},
+}
+
+func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, previous := range releases {
+		t.Run(previous.commit, func(t *testing.T) { test(t, previous) })
+	}
+}
 
 // newPreviousNetwork returns a grown network that runs the previous release.
-func newPreviousNetwork(t *testing.T) (*testNetwork, *workload) {
+func newPreviousNetwork(t *testing.T, previous release) (*testNetwork, *workload) {
+	previousVariable := previous.variable
 	if os.Getenv(previousVariable) == "" {
 		t.Skipf("%s is not set", previousVariable)
 	}
@@ -42,11 +56,13 @@ func newPreviousNetwork(t *testing.T) (*testNetwork, *workload) {
 	return n, newWorkload(t, n.networkFile)
 }
 
-func TestNodesUpgradeOneAtATime(t *testing.T) {
+func TestNodesUpgradeOneAtATime(t *testing.T) { runForEachRelease(t, testRollingUpgrade) }
+
+func testRollingUpgrade(t *testing.T, previous release) {
 	for name, leaderTurn := range map[string]int{"leader first": 0, "leader second": 1, "leader last": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n, load := newPreviousNetwork(t)
+			n, load := newPreviousNetwork(t, previous)
 			box := &testMailbox{Login: load.createAccount(replicatedDomain)}
 			firstIndex := n.waitUntilRedundant() + server.NodeCount - leaderTurn
 			for turn := range server.NodeCount {
@@ -69,12 +85,38 @@ func TestNodesUpgradeOneAtATime(t *testing.T) {
 	}
 }
 
-// TestWriteFixture replaces the file at fixturePath, if it does not exist.
-func TestWriteFixture(t *testing.T) {
+// An upgraded node that had led would leave rows that the other two cannot read.
+func TestPreviousReleaseServesAgainAfterAPartialUpgrade(t *testing.T) {
+	t.Parallel()
+	runForEachRelease(t, func(t *testing.T, previous release) {
+		n, load := newPreviousNetwork(t, previous)
+		box := &testMailbox{Login: load.createAccount(replicatedDomain)}
+		// Node 1 campaigns first.
+		upgraded := n.machines[0]
+		n.stop(upgraded, syscall.SIGTERM)
+		upgraded.executable = executable
+		n.start(upgraded)
+		for range server.NodeCount {
+			leader := n.machines[n.waitUntilRedundant()]
+			n.stop(leader, syscall.SIGKILL)
+			load.fillMailbox(box, 1, 1000)
+			n.start(leader)
+		}
+		n.waitUntilRedundant()
+		n.stop(upgraded, syscall.SIGKILL)
+		load.waitUntilComplete(box)
+	})
+}
+
+// TestWriteFixture replaces each file at a fixturePath that does not exist.
+func TestWriteFixture(t *testing.T) { runForEachRelease(t, writeFixture) }
+
+func writeFixture(t *testing.T, previous release) {
+	fixturePath := previous.fixturePath
 	if _, err := os.Stat(fixturePath); err == nil {
 		t.Skipf("%s exists", fixturePath)
 	}
-	n, load := newPreviousNetwork(t)
+	n, load := newPreviousNetwork(t, previous)
 	boxes, content := []*testMailbox{{Login: load.createAccount(replicatedDomain)}, {Login: load.createAccount(peerDomain)}}, t.TempDir()
 	// A restart moves the first half of the mail from Pebble's log to its tables.
 	for round := range 2 {
@@ -109,8 +151,8 @@ func copyPresentEntries(t *testing.T, from, to string) {
 	}
 }
 
-func extractFixture(t *testing.T) (directory string, boxes []*testMailbox) {
-	archive, err := zip.OpenReader(fixturePath)
+func extractFixture(t *testing.T, previous release) (directory string, boxes []*testMailbox) {
+	archive, err := zip.OpenReader(previous.fixturePath)
 	requireNoError(t, err)
 	directory = t.TempDir()
 	requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
@@ -121,6 +163,10 @@ func extractFixture(t *testing.T) (directory string, boxes []*testMailbox) {
 
 func TestDisksOfThePreviousReleaseOpenAcrossCrashes(t *testing.T) {
 	t.Parallel()
+	runForEachRelease(t, testDisksOpenAcrossCrashes)
+}
+
+func testDisksOpenAcrossCrashes(t *testing.T, previous release) {
 	n := newLocalNetwork(t)
 	files, err := server.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
 	requireNoError(t, err)
@@ -128,19 +174,12 @@ func TestDisksOfThePreviousReleaseOpenAcrossCrashes(t *testing.T) {
 		_, err := server.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
 		requireNoError(t, err)
 	}
-	directory, boxes := extractFixture(t)
-	for index, member := range n.machines {
+	directory, boxes := extractFixture(t, previous)
+	for _, member := range n.machines {
 		copyPresentEntries(t, filepath.Join(directory, filepath.Base(member.directory)), member.directory)
-		point := "replica.after-log-import"
-		if index == peerIndex {
-			point = "relay.store.after-legacy-archive"
-		}
-		n.spawn(member, crashpoint.EnvironmentVariable+"="+point)
-		_ = member.process.Wait() // It crashes.
-		member.process = nil
 	}
-	if count := n.countCrashes(); count != server.NodeCount {
-		t.Fatalf("%d nodes have crashed, expected all", count)
+	if previous == releases[0] {
+		n.crashDuringConversion()
 	}
 	load := newWorkload(t, n.networkFile)
 	for range 2 {
@@ -155,10 +194,30 @@ func TestDisksOfThePreviousReleaseOpenAcrossCrashes(t *testing.T) {
 	}
 }
 
+// crashDuringConversion runs each machine until it has converted a part of store format 2.
+func (n *testNetwork) crashDuringConversion() {
+	for index, member := range n.machines {
+		point := "replica.after-log-import"
+		if index == peerIndex {
+			point = "relay.store.after-legacy-archive"
+		}
+		n.spawn(member, crashpoint.EnvironmentVariable+"="+point)
+		_ = member.process.Wait() // It crashes.
+		member.process = nil
+	}
+	if count := n.countCrashes(); count != server.NodeCount {
+		n.t.Fatalf("%d nodes have crashed, expected all", count)
+	}
+}
+
 func TestBackupOfThePreviousReleaseIsRestored(t *testing.T) {
 	t.Parallel()
+	runForEachRelease(t, testBackupIsRestored)
+}
+
+func testBackupIsRestored(t *testing.T, previous release) {
 	n := newLocalNetwork(t)
-	directory, boxes := extractFixture(t)
+	directory, boxes := extractFixture(t, previous)
 	restored, member := &machine{directory: t.TempDir(), executable: executable}, n.machines[peerIndex]
 	n.runCommand(restored, "relay", "restore", filepath.Join(directory, "backup.tar"))
 	copyPresentEntries(t, restored.directory, member.directory)

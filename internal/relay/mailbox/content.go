@@ -96,10 +96,10 @@ func (c checkedBody) ReadAt(buffer []byte, offset int64) (int, error) {
 // readBody returns the data, or the payload of a slice. It also sets the From and the
 // keyPacket of a packed slice, which must not be stored again afterwards.
 func (s *Service) readBody(reader store.Reader, message *Message) (data []byte, err error) {
-	if message.isPacked() {
+	if message.hasPackLocation() {
 		data, err = readPackedSlice(reader, message)
 	}
-	if _, isTransaction := reader.(*store.Tx); !isTransaction && errors.Is(err, store.ErrBlobNotFound) {
+	if _, isTransaction := reader.(*store.Tx); !isTransaction && message.isPacked() && errors.Is(err, store.ErrBlobNotFound) {
 		// Since reader's state, the pack may have been rewritten and its old file removed.
 		// The caller would take the slice for deleted, and a client would skip it.
 		err = s.store.ViewLocal(context.Background(), func(current store.Reader) (err error) {
@@ -107,7 +107,7 @@ func (s *Service) readBody(reader store.Reader, message *Message) (data []byte, 
 			return err
 		})
 	}
-	if err == nil && message.blob != 0 {
+	if err == nil && message.hasBodyBlob() {
 		data, err = reader.GetBlob(message.blob)
 	}
 	return data, s.judgeRead(message.getBodyKey(), err)

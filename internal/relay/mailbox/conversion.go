@@ -16,9 +16,15 @@ const (
 	maxConvertedMailboxes = 512
 )
 
-// convertMailboxes gives each mailbox of store format 2 its header row. A converted
+// convertMailboxes gives each mailbox of store format 2 or 3 its header row. A converted
 // mailbox is skipped, so the next call continues after a crash.
 func (s *Service) convertMailboxes(ctx context.Context) (err error) {
+	for hasMore := true; hasMore && err == nil; {
+		err = s.store.Update(ctx, func(tx *store.Tx) (err error) {
+			hasMore, err = s.convertJournal(tx)
+			return err
+		})
+	}
 	for _, table := range []store.Table{tableDevices, tableMessages} {
 		for lower := store.NewKey(table); lower != nil && err == nil; {
 			err = s.store.Update(ctx, func(tx *store.Tx) (err error) {
@@ -30,7 +36,7 @@ func (s *Service) convertMailboxes(ctx context.Context) (err error) {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("convert the mailboxes of store format 2: %w", err)
+		return fmt.Errorf("convert the mailboxes of an earlier store format: %w", err)
 	}
 	return nil
 }
@@ -52,26 +58,41 @@ func (s *Service) convertNextMailbox(tx *store.Tx, table store.Table, lower stor
 	return buildOwnerKey(table, owner).End(), s.convertMailbox(tx, owner)
 }
 
-func (s *Service) convertMailbox(tx *store.Tx, owner address.Address) error {
+// loadLegacyState reads the state row of store format 2 or 3, whose totals lack the
+// messages from uncountedUID on.
+func loadLegacyState(tx *store.Tx, owner address.Address) (current *state, uncountedUID uint32, err error) {
+	current = &state{handle: handle{new(newHeader()), owner}}
 	value, found, err := tx.BypassCache().Get(buildOwnerKey(tableDevices, owner))
-	if err != nil || found && (len(value) == 0 || value[0] != legacyStateVersion) {
+	if err != nil || !found {
+		return current, 1, err
+	}
+	version := store.SelectVersion(value, legacyStateVersion, format3StateVersion)
+	row := store.NewDecoder(value, version)
+	current.firstUID, current.nextUID, uncountedUID = uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint())
+	current.messageCount, current.chatBytes, current.updateBytes, current.isDraining = uint32(row.ReadUint()), row.ReadInt(), row.ReadInt(), row.ReadBool()
+	if current.readDevices(row); version == format3StateVersion {
+		current.uidValidity, current.uidSkip, current.isFull = uint32(row.ReadUint()), row.ReadUint(), row.ReadBool()
+		row.ReadBool() // It told whether the totals were complete.
+	}
+	if err := row.Finish(); err != nil {
+		return nil, 0, fmt.Errorf("read mailbox state: %w", err)
+	}
+	return current, uncountedUID, nil
+}
+
+func (s *Service) convertMailbox(tx *store.Tx, owner address.Address) error {
+	current, uncountedUID, err := loadLegacyState(tx, owner)
+	if err != nil {
 		return err
 	}
-	current, uncountedUID := &state{handle: handle{new(newHeader()), owner}}, uint32(1)
-	if found {
-		row := store.NewDecoder(value, legacyStateVersion)
-		current.firstUID, current.nextUID, uncountedUID = uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint())
-		current.messageCount, current.chatBytes, current.updateBytes, current.isDraining = uint32(row.ReadUint()), row.ReadInt(), row.ReadInt(), row.ReadBool()
-		if err := current.readDevices(row); err != nil {
-			return err
-		}
-		current.putDevices(tx)
-	}
-	err = scanRuns(tx, owner, uncountedUID, func(lastUID uint32, run []Message) (bool, error) {
+	current.putDevices(tx)
+	err = scanRuns(tx, owner, uncountedUID, func(_ uint32, run []Message) (bool, error) {
 		for index := range run {
-			current.addTotals(&run[index], 1)
+			if message := &run[index]; message.UID >= uncountedUID {
+				current.addTotals(message, 1)
+				current.nextUID = message.UID + 1
+			}
 		}
-		current.nextUID = lastUID + 1
 		return true, nil
 	})
 	if err != nil {

@@ -140,7 +140,7 @@ func (d *delivery) containsSlice(current handle, keyPacket []byte) (bool, error)
 		d.comparisons.knownSlices[current.header] = known
 		err := d.scanMessages(d.tx, current, current.nextUID-min(current.nextUID, maxComparedUIDs), func(stored *Message) (bool, error) {
 			tag := stored.pack.keyPacketTag
-			if !stored.isPacked() {
+			if !stored.hasPackLocation() {
 				tag = computeTag(stored.keyPacket)
 			}
 			if d.comparisons.scannedCount++; stored.IsSlice() && len(known[tag]) < maxSlicesPerRecipient {

@@ -50,21 +50,21 @@ func (s *Service) loadState(reader store.Reader, owner address.Address) (*state,
 	if err != nil || !found {
 		return current, err
 	}
-	return current, current.readDevices(store.NewDecoder(value, devicesVersion))
+	row := store.NewDecoder(value, devicesVersion)
+	current.readDevices(row)
+	if err := row.Finish(); err != nil {
+		return nil, fmt.Errorf("read the devices of a mailbox: %w", err)
+	}
+	return current, nil
 }
 
-// readDevices reads the rest of row.
-func (current *state) readDevices(row *store.Decoder) error {
+func (current *state) readDevices(row *store.Decoder) {
 	for range row.ReadCount() {
 		current.devices = append(current.devices, Device{ID: row.ReadString(), Cursor: uint32(row.ReadUint()), LastSeen: row.ReadTime()})
 	}
 	for range row.ReadCount() {
 		current.unlinkedDevices = append(current.unlinkedDevices, row.ReadString())
 	}
-	if err := row.Finish(); err != nil {
-		return fmt.Errorf("read the devices of a mailbox: %w", err)
-	}
-	return nil
 }
 
 func (current *state) putDevices(tx *store.Tx) {

@@ -77,14 +77,16 @@ type Message struct {
 }
 
 // IsSlice reports whether the message is assembled from a shared payload.
-func (m Message) IsSlice() bool { return m.isPacked() || m.keyPacket != nil }
+func (m Message) IsSlice() bool { return m.hasPackLocation() || m.keyPacket != nil }
 
 func (m *Message) isPacked() bool { return m.pack.id != 0 }
+
+func (m *Message) hasPackLocation() bool { return m.isPacked() || m.isInCountedPack() }
 
 // IsForwardable reports whether a drain passes the message on. It does not for the
 // relay's own notifications, which are not encrypted, nor for a copy that a device has
 // uploaded or that was imported. Devices fetch those from this mailbox.
-func (m Message) IsForwardable() bool { return m.isPacked() || m.From != "" && !m.isLocalOnly }
+func (m Message) IsForwardable() bool { return m.hasPackLocation() || m.From != "" && !m.isLocalOnly }
 
 // getBodySize returns the length of the message without its key packet.
 func (m *Message) getBodySize() int64 {
@@ -150,7 +152,7 @@ func (n *entryNumbers) buildMessage(owner address.Address) Message {
 	if n[fieldBits]&bitUpdate != 0 {
 		m.Class = envelope.Update
 	}
-	if m.isPacked() {
+	if m.hasPackLocation() {
 		m.Received = time.Unix(n[fieldReceived], 0).UTC()
 	} else if n[fieldReceived] > 0 {
 		m.Received = time.UnixMicro(n[fieldReceived]).UTC()
@@ -233,10 +235,7 @@ func putRun(tx *store.Tx, owner address.Address, lastUID uint32, messages []Mess
 
 // decodeRun appends the messages of a row to messages.
 func decodeRun(messages []Message, owner address.Address, lastUID uint32, value []byte) ([]Message, error) {
-	version := byte(runVersion)
-	if len(value) > 0 && value[0] == singleMessageVersion {
-		version = singleMessageVersion
-	}
+	version := store.SelectVersion(value, singleMessageVersion, runVersion)
 	row := store.NewDecoder(value, version)
 	if version == singleMessageVersion {
 		m := Message{
@@ -246,6 +245,10 @@ func decodeRun(messages []Message, owner address.Address, lastUID uint32, value 
 		}
 		m.storedAt = m.Received
 		messages = append(messages, m)
+	} else if version == format3RunVersion {
+		for range min(row.ReadCount(), maxRunLength) {
+			messages = append(messages, readFormat3Entry(row, owner))
+		}
 	} else {
 		var codec entryCodec
 		for range min(row.ReadCount(), maxRunLength) {

@@ -91,7 +91,7 @@ func BeginEpoch(tx *store.Tx) error {
 }
 
 // Load reads what the service keeps in memory. It first converts the mailboxes of store
-// format 2, and starts the first epoch of a new store. A relay calls it before it serves,
+// format 2 or 3, and starts the first epoch of a new store. A relay calls it before it serves,
 // while no transaction uses the service.
 func (s *Service) Load(ctx context.Context) error {
 	var current epoch

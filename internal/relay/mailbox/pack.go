@@ -40,9 +40,12 @@ type byteRange struct{ start, end uint32 }
 
 func (r byteRange) getLength() uint32 { return r.end - r.start }
 
+// hasBodyBlob reports whether the message, or the payload of a slice, is a blob of its own.
+func (m *Message) hasBodyBlob() bool { return m.blob != 0 && !m.isInCountedPack() }
+
 // getPackRanges returns where the sender with the payload, and the key packet, were written.
 func (m *Message) getPackRanges() (shared, keyPacket byteRange) {
-	if shared = (byteRange{m.pack.offset, m.pack.offset + m.pack.senderLength}); m.blob == 0 {
+	if shared = (byteRange{m.pack.offset, m.pack.offset + m.pack.senderLength}); !m.hasBodyBlob() {
 		shared.end += uint32(m.getBodySize())
 	}
 	return shared, byteRange{shared.end + m.pack.gapLength, shared.end + m.pack.gapLength + m.pack.keyPacketLength}
@@ -116,6 +119,9 @@ func (r relocation) translateRange(original byteRange) (_ byteRange, found bool)
 // locateSlice is getPackRanges for the blob that has the slice now.
 func locateSlice(reader store.Reader, message *Message) (blob store.BlobID, shared, keyPacket byteRange, err error) {
 	shared, keyPacket = message.getPackRanges()
+	if message.isInCountedPack() {
+		return message.blob, shared, keyPacket, nil
+	}
 	moved, found, err := loadRelocation(reader, message.pack.id)
 	if err != nil || !found {
 		return message.pack.id, shared, keyPacket, err

@@ -47,7 +47,7 @@ func (s *Service) Verify(reader store.Reader) (totals Totals, err error) {
 }
 
 func verifyBody(reader store.Reader, message *Message) error {
-	if message.isPacked() {
+	if message.hasPackLocation() {
 		blob, _, keyPacket, err := locateSlice(reader, message)
 		if err != nil {
 			return fmt.Errorf("message %d: %w", message.UID, err)
@@ -56,7 +56,7 @@ func verifyBody(reader store.Reader, message *Message) error {
 			return err
 		} else if size < int64(keyPacket.end) {
 			return fmt.Errorf("the pack of message %d has %d bytes, expected at least %d", message.UID, size, keyPacket.end)
-		} else if message.blob == 0 {
+		} else if !message.hasBodyBlob() {
 			return nil
 		}
 	}

@@ -11,9 +11,9 @@ import (
 // one, so that a heartbeat never waits behind data in a queue or a socket buffer.
 // That connection belongs to the stream, and ends with it.
 
-// streamVersion is in the greetings of this release. The previous one sends none,
-// and has no control connection.
-const streamVersion = 2
+// streamVersion is in the greetings of this release, and rises with the store's format.
+// Nodes below controlStreamVersion have neither a control connection nor segments.
+const streamVersion, controlStreamVersion = 3, 2
 
 // inboundStream is a stream whose greeting this node has answered.
 type inboundStream struct {

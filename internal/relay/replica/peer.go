@@ -29,7 +29,7 @@ type greeting struct {
 	Members Members `json:"members"`
 	// Log is set in the answer, unless the greeting is refused.
 	Log *peerLog `json:"log,omitempty"`
-	// Version is streamVersion, or 0 from the previous release.
+	// Version is streamVersion, or less from an earlier release.
 	Version int `json:"version,omitempty"`
 	// Token is set in the answer, and identifies the stream.
 	Token string `json:"token,omitempty"`
@@ -43,8 +43,9 @@ type peer struct {
 	// lastAppend is the latest in sendQueue or in an appendBatch. It belongs to the Raft loop.
 	lastAppend   appendRange
 	latestStream atomic.Pointer[inboundStream]
-	// isLegacy is set while the outbound stream leads to the previous release.
-	isLegacy atomic.Bool
+	// isLegacy is set while the outbound stream leads to an earlier release.
+	// lacksSegments is set if that release has store format 2.
+	isLegacy, lacksSegments atomic.Bool
 	// report has RoleUnreachable while there is no outbound stream.
 	report            atomic.Pointer[Report]
 	inbound, outbound connectionSlot
@@ -156,7 +157,7 @@ func (n *Node) runStream(remote *peer) error {
 		}
 	}
 	controlQueue := remote.controlQueue
-	if answer.Version >= streamVersion {
+	if answer.Version >= controlStreamVersion {
 		controlQueue = nil
 		group.Go(func() error { return n.runControl(ctx, remote, answer.Token) })
 	}
@@ -210,6 +211,7 @@ func (n *Node) greetPeer(stream *channel, connection net.Conn, remote *peer) (an
 		return answer, errors.New("the node refused the greeting; its log has the reason")
 	}
 	remote.isLegacy.Store(answer.Version < streamVersion)
+	remote.lacksSegments.Store(answer.Version < controlStreamVersion)
 	return answer, n.enqueue(n.ctx, func(l *loop) error {
 		if !remote.outbound.holds(connection) {
 			return nil // The answer may be from before restartEmpty.

@@ -67,7 +67,7 @@ func (n *Node) startSnapshotTransfer(remote *peer, message *raftpb.Message) {
 func (n *Node) sendSnapshot(disk *store.Disk, id uint64, message *raftpb.Message) (err error) {
 	files, directory := n.options.Store.FS, n.buildPath(transitDirectoryName, strconv.FormatUint(id, 10))
 	defer func() { err = errors.Join(err, files.RemoveAll(directory)) }()
-	if n.peers[id].isLegacy.Load() {
+	if remote := n.peers[id]; remote.lacksSegments.Load() || remote.isLegacy.Load() && !disk.HasPreviousFormat() {
 		return errors.New("the node runs the previous release, which cannot read this store; upgrade it")
 	}
 	if report := n.peers[id].report.Load(); report.Role == RoleUnreachable || report.Role == RoleRecovering {

@@ -88,7 +88,7 @@ func TestBodyExpiresUnlessRetained(t *testing.T) {
 func TestInterruptedMigrationContinuesAtItsCursor(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
 	requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
-		tx.Set(NewKey(tableFormat), []byte{previousFormatVersion})
+		tx.Set(NewKey(tableFormat), []byte{oldestFormatVersion})
 		return nil
 	}))
 	callCount := 0

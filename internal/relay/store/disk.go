@@ -96,7 +96,7 @@ func OpenDisk(directory string, options Options) (*Disk, error) {
 func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 	options = options.ApplyDefaults()
 	d := &Disk{
-		directory: directory, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options, mode),
+		directory: directory, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options),
 		written: newSignal(), fileMutex: newDiskMutex(), writeMutex: newDiskMutex(),
 		damage: damageList{blobs: map[BlobID]bool{}, found: newSignal(), rescan: newSignal()},
 	}
@@ -154,7 +154,7 @@ func (d *Disk) openRows() (err error) {
 		return err
 	}
 	// A node also gets such blobs from a leader that runs the previous release.
-	hasLegacyBlobs, table := version == previousFormatVersion, NewKey(tableBlobs)
+	hasLegacyBlobs, table := version == oldestFormatVersion, NewKey(tableBlobs)
 	err = d.getRows().Scan(table, table.End(), func(_, _ []byte) (bool, error) {
 		hasLegacyBlobs = true
 		return false, nil

@@ -46,8 +46,8 @@ type storeFS struct {
 	setFailure context.CancelCauseFunc
 }
 
-func newStoreFS(directory string, options Options, mode diskMode) *storeFS {
-	s := &storeFS{FS: useRawSystemCalls(options.FS, mode == modeAlone), logger: options.Logger, directory: directory, spares: make(chan vfs.File, spareCount)}
+func newStoreFS(directory string, options Options) *storeFS {
+	s := &storeFS{FS: options.FS, logger: options.Logger, directory: directory, spares: make(chan vfs.File, spareCount)}
 	s.failure, s.setFailure = context.WithCancelCause(context.Background())
 	return s
 }

@@ -6,13 +6,14 @@ import (
 )
 
 // formatVersion is the version of the table layout that this package reads and
-// writes. It also opens the previous one; see [Store.Migrate].
-const formatVersion, previousFormatVersion = 3, 2
+// writes. It also opens those from oldestFormatVersion on; see [Store.Migrate].
+// Format 4 only adds versions of rows, so the rows of format 3 need no migration.
+const formatVersion, oldestFormatVersion = 4, 2
 
-// HasPreviousFormat reports whether the previous release can still use the rows.
+// HasPreviousFormat reports whether an earlier release can still use the rows.
 func (d *Disk) HasPreviousFormat() bool {
 	version, err := readFormatVersion(d.getRows())
-	return err == nil && version == previousFormatVersion
+	return err == nil && version >= oldestFormatVersion && version < formatVersion
 }
 
 // Migration rewrites one package's rows from store format 2 to format 3.
@@ -25,7 +26,7 @@ type Migration struct {
 	Step func(tx *Tx, cursor []byte) (next []byte, err error)
 }
 
-// Migrate brings a store of the previous format to the current one, with
+// Migrate brings a store of an earlier format to the current one, with
 // migrations in order. It continues an interrupted call, and does nothing for a
 // store of the current format. Call it before any other use of the rows.
 func (s *Store) Migrate(ctx context.Context, migrations []Migration) error {
@@ -37,13 +38,15 @@ func (s *Store) Migrate(ctx context.Context, migrations []Migration) error {
 		}
 		isStarted = true
 		tx.Set(NewKey(tableFormat), []byte{formatVersion})
-		for _, migration := range migrations {
-			tx.Set(buildMigrationKey(migration), nil)
+		if version == oldestFormatVersion {
+			for _, migration := range migrations {
+				tx.Set(buildMigrationKey(migration), nil)
+			}
 		}
 		return nil
 	})
 	if err == nil && isStarted {
-		// The previous release reads no segment, so only a flushed version stops it.
+		// An earlier release checks the version before it reads a segment.
 		if err = s.gate.enter(); err == nil {
 			err = s.disk.flush()
 			s.gate.leave()
@@ -87,8 +90,8 @@ func readFormatVersion(reader rowReader) (byte, error) {
 	if err != nil || !found {
 		return 0, err
 	}
-	if len(value) != 1 || value[0] < previousFormatVersion || value[0] > formatVersion {
-		return 0, fmt.Errorf("format version is %v, and this program supports versions %d and %d", value, previousFormatVersion, formatVersion)
+	if len(value) != 1 || value[0] < oldestFormatVersion || value[0] > formatVersion {
+		return 0, fmt.Errorf("format version is %v, and this program supports versions %d to %d", value, oldestFormatVersion, formatVersion)
 	}
 	return value[0], nil
 }

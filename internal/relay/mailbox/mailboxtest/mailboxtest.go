@@ -80,6 +80,15 @@ func (f *Fixture) SimulatePowerLoss() {
 	f.openStore()
 }
 
+// ReplaceStore continues with a copy of the store in directory, and replaces the services.
+func (f *Fixture) ReplaceStore(directory string) {
+	f.checkError(f.Store.Close())
+	f.fileSystem = vfs.NewCrashableMem()
+	_, err := vfs.Clone(vfs.Default, f.fileSystem, directory, "store", vfs.CloneSync)
+	f.checkError(err)
+	f.openStore()
+}
+
 // Update runs a transaction.
 func (f *Fixture) Update(function func(*store.Tx) error) {
 	f.t.Helper()
