@@ -77,6 +77,8 @@ type ProgressReport struct {
 	Messages map[Ticket]MessageProgress `json:"messages,omitempty"`
 	// Destinations has an entry for each requested domain.
 	Destinations map[string]Destination `json:"destinations,omitempty"`
+	// Gaps has the gaps of those domains, as far as they are known.
+	Gaps map[string][]Gap `json:"gaps,omitempty"`
 	// Incidents changes when a loss or a long outage affects other mail of the
 	// account than before. It is empty while none is affected.
 	Incidents string `json:"incidents,omitempty"`
@@ -94,6 +96,8 @@ type MessageProgress struct {
 	Pending    []string                      `json:"pending,omitempty"`
 	Lost       []string                      `json:"lost,omitempty"`
 	Exceptions map[address.Address]Exception `json:"exceptions,omitempty"`
+	// Forwarded domains had the message when they last said that they had forwarded everything.
+	Forwarded []string `json:"forwarded,omitempty"`
 }
 
 // Exception is the negative reply of a recipient's relay.
@@ -112,6 +116,21 @@ type Destination struct {
 	// ForwardedAllAgo is the time since a closing relay last said that its drains
 	// had forwarded everything.
 	ForwardedAllAgo *Duration `json:"forwarded_all_ago,omitempty"`
+	// ConnectedAgo is the time since it was last known to run. A relay checks a domain
+	// only while somebody depends on it, so IsConnected can be that old.
+	ConnectedAgo *Duration `json:"connected_ago,omitempty"`
+}
+
+// MaxGaps is the most gaps that a relay keeps.
+const MaxGaps = 8
+
+// Gap is the period from the last write on a relay's disk to its next start on that disk. The relay
+// was down then, unless the disk is an old one: it lacks any mail that it confirmed during a gap.
+type Gap struct {
+	StartAgo Duration `json:"start_ago"`
+	EndAgo   Duration `json:"end_ago"`
+	// IsLoss is true if a restore or the mark of another relay has shown that the disk is old.
+	IsLoss bool `json:"is_loss,omitempty"`
 }
 
 // GetProgress asks the relay of login about submitted mail and its destinations.

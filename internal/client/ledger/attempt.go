@@ -39,18 +39,21 @@ const (
 	OutcomeRefused Outcome = "refused"
 	// OutcomeLost means that a relay had it and no longer does.
 	OutcomeLost Outcome = "lost"
+	// OutcomeForwarded means that a closing relay has passed it on. The attempts at the
+	// recipient's new addresses are the evidence from then on.
+	OutcomeForwarded Outcome = "forwarded"
 )
 
 // Attempt is the latest submission of one message to one address.
 type Attempt struct {
 	To address.Address
-	// Via is the user's address that it went through.
+	// Via is the user's address that it went through or, for a forward, the recipient's old one.
 	Via address.Address
 	// Ticket is empty if the relay of Via issues none, or if a sibling submitted.
 	Ticket      api.Ticket
 	SubmittedAt time.Time
 	Outcome     Outcome
-	// OutcomeAt is when the device learned Outcome.
+	// OutcomeAt is when the device learned Outcome, or an earlier time by which that held.
 	OutcomeAt time.Time
 	// Reason explains a delay or a refusal. With OutcomeSubmitted it is the
 	// refusal that the attempt repeats, if any.
@@ -74,6 +77,14 @@ func (a Attempt) IsOpen() bool { return a.Outcome == OutcomeSubmitted || a.Outco
 
 func (a Attempt) isConfirmed() bool {
 	return a.Outcome == OutcomeDelivered || a.Outcome == OutcomeAssumed
+}
+
+// getLatestArrival returns the time by which a message that has arrived was stored.
+func (a Attempt) getLatestArrival() time.Time {
+	if a.Outcome == OutcomeSubmitted {
+		return a.SubmittedAt.Add(ReportDelay)
+	}
+	return a.OutcomeAt
 }
 
 func (a Attempt) isRefused() bool {
@@ -108,6 +119,9 @@ func (a *Attempt) ApplyProgress(progress api.MessageProgress, destination api.De
 	case hasException:
 		a.SetOutcome(OutcomeDelayed, exception.Reason, now)
 	case !slices.Contains(progress.Pending, domain):
+		if destination.ForwardedAllAgo != nil && slices.Contains(progress.Forwarded, domain) {
+			now = now.Add(-time.Duration(*destination.ForwardedAllAgo) - 2*latencyMargin)
+		}
 		a.SetOutcome(OutcomeDelivered, "", now)
 	case destination.DownFor != nil:
 		a.SetOutcome(OutcomeDelayed, reasonUnreachable, now)
@@ -131,10 +145,14 @@ func (a *Attempt) ApplyReport(recipient dsn.Recipient, now time.Time) {
 
 // ApplySilence records that the mailbox of Via has just been read to its end. It
 // concerns only attempts without a ticket. destination is as the relay of Via sees
-// the domain of To: once that is connected again, the delayed mail has left.
+// the domain of To. No report tells the end of a delay, so once that domain is connected, a
+// delayed message is submitted again, for a ticket.
 func (a *Attempt) ApplySilence(destination api.Destination, now time.Time) {
-	if a.Ticket == "" && isOlder(a.OutcomeAt, ReportDelay, now) &&
-		(a.Outcome == OutcomeSubmitted || a.Outcome == OutcomeDelayed && destination.IsConnected) {
-		a.SetOutcome(OutcomeAssumed, "", now)
+	switch {
+	case a.Ticket != "" || !isOlder(a.OutcomeAt, ReportDelay, now):
+	case a.Outcome == OutcomeSubmitted:
+		a.SetOutcome(OutcomeAssumed, "", a.getLatestArrival())
+	case a.Outcome == OutcomeDelayed && destination.IsConnected:
+		a.SetOutcome(OutcomeLost, a.Reason, now)
 	}
 }

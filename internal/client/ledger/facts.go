@@ -14,6 +14,11 @@ const (
 	DeathThreshold = 10 * time.Minute
 	// ReopenWindow is how long before its death the mail of a relay is sent again.
 	ReopenWindow = 30 * 24 * time.Hour
+
+	// connectionResolution keeps most reports from changing the profile.
+	connectionResolution = time.Hour
+	// latencyMargin keeps the latency of a request from counting as a change.
+	latencyMargin = time.Second
 )
 
 // Relay is one of the user's addresses, as a way to send.
@@ -39,6 +44,8 @@ type Destination struct {
 	// ForwardedAllAt is when it last said, while closing, that its drains had
 	// forwarded everything.
 	ForwardedAllAt time.Time
+	// ConnectedAt is a time at which it still ran, at most connectionResolution before the last such report.
+	ConnectedAt time.Time
 }
 
 // Apply records a report. An outage continues across a restart of the user's relay,
@@ -54,9 +61,16 @@ func (d *Destination) Apply(report api.Destination, now time.Time) {
 	case report.IsConnected:
 		d.DownSince, d.IsDead = time.Time{}, false
 	}
+	if report.ConnectedAgo == nil && report.DownFor == nil && report.IsConnected {
+		report.ConnectedAgo = new(api.Duration) // Earlier releases do not state it.
+	}
+	if report.ConnectedAgo != nil {
+		if instant := now.Add(-time.Duration(*report.ConnectedAgo)); isOlder(d.ConnectedAt, connectionResolution, instant) {
+			d.ConnectedAt = instant
+		}
+	}
 	if report.ForwardedAllAgo != nil {
-		// The margin keeps the latency of a request from counting as a change.
-		if instant := now.Add(-time.Duration(*report.ForwardedAllAgo)); instant.Sub(d.ForwardedAllAt) > time.Second {
+		if instant := now.Add(-time.Duration(*report.ForwardedAllAgo)); instant.Sub(d.ForwardedAllAt) > latencyMargin {
 			d.ForwardedAllAt = instant
 		}
 	}
@@ -66,7 +80,7 @@ func (d *Destination) Apply(report api.Destination, now time.Time) {
 type Facts struct {
 	// Relays has the current addresses first, in order of preference.
 	Relays []Relay
-	// Destinations has, for each domain that is down for one of the user's relays,
+	// Destinations has, for each domain that is down or closing for one of the user's relays,
 	// the reports of all of them.
 	Destinations map[string][]Destination
 }
@@ -128,6 +142,9 @@ func (f Facts) SummarizeDestination(domain string) (summary Destination) {
 	for _, report := range f.Destinations[domain] {
 		if report.ForwardedAllAt.After(summary.ForwardedAllAt) {
 			summary.ForwardedAllAt = report.ForwardedAllAt
+		}
+		if report.ConnectedAt.After(summary.ConnectedAt) {
+			summary.ConnectedAt = report.ConnectedAt
 		}
 		if report.IsDead {
 			summary.IsDead, summary.DownSince = true, report.DownSince

@@ -71,11 +71,20 @@ type Verdict struct {
 	NeedsLookup bool
 	// ReviewAt is when time alone changes the verdict, or zero.
 	ReviewAt time.Time
+	// Attempts, unless nil, replace those that were judged.
+	Attempts []Attempt
 }
 
 // Judge compares the attempts of one delivery with the present facts.
 func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) Verdict {
-	if slices.ContainsFunc(attempts, func(attempt Attempt) bool { return facts.isDelivered(attempt, recipient, now) }) {
+	if updated := facts.applyForwards(recipient, attempts, now); updated != nil {
+		verdict := Judge(recipient, updated, facts, now)
+		if verdict.Attempts == nil {
+			verdict.Attempts = updated
+		}
+		return verdict
+	}
+	if slices.ContainsFunc(attempts, func(attempt Attempt) bool { return facts.isDelivered(attempt, now) }) {
 		return Verdict{State: StateDelivered}
 	}
 	switch {
@@ -125,24 +134,20 @@ func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) 
 	return verdict
 }
 
-// isDelivered reports whether attempt is evidence that the recipient can fetch the
-// message. A death voids the evidence; a move or a clean shutdown does not.
-func (f Facts) isDelivered(attempt Attempt, recipient Recipient, now time.Time) bool {
+// hasArrived reports whether the relay of attempt.To has stored the message, as far as is known.
+func (f Facts) hasArrived(attempt Attempt, now time.Time) bool {
 	if attempt.Ticket == "" && attempt.Outcome == OutcomeSubmitted {
 		// No report has come, and the user's own relay has closed cleanly or would have given up.
-		if now.Sub(attempt.SubmittedAt) < ReopenWindow && f.SummarizeDestination(attempt.Via.Domain()).ForwardedAllAt.Sub(attempt.SubmittedAt) < ReportDelay {
-			return false
-		}
-	} else if !attempt.isConfirmed() {
-		return false
+		return now.Sub(attempt.SubmittedAt) >= ReopenWindow || f.SummarizeDestination(attempt.Via.Domain()).ForwardedAllAt.Sub(attempt.SubmittedAt) >= ReportDelay
 	}
-	destination := f.SummarizeDestination(attempt.To.Domain())
-	if !destination.IsDead || destination.DownSince.Sub(attempt.SubmittedAt) > ReopenWindow {
-		return true
-	}
-	// What a closing relay says covers only the users who had moved by then.
-	return destination.ForwardedAllAt.After(attempt.SubmittedAt) &&
-		destination.ForwardedAllAt.After(recipient.MovedAt) && !slices.Contains(recipient.Addresses, attempt.To)
+	return attempt.isConfirmed()
+}
+
+// isDelivered reports whether attempt is evidence that the recipient can fetch the message. A death
+// voids the evidence; a move does not. A relay may have died long before anybody tried to reach it.
+func (f Facts) isDelivered(attempt Attempt, now time.Time) bool {
+	destination, finalAt := f.SummarizeDestination(attempt.To.Domain()), attempt.SubmittedAt.Add(ReopenWindow)
+	return f.hasArrived(attempt, now) && (!destination.IsDead || destination.ConnectedAt.After(finalAt) && destination.DownSince.After(finalAt))
 }
 
 // planRepeat reports whether another submission to the same address could help, and

@@ -35,7 +35,7 @@ func TestJudge(t *testing.T) {
 	describeOld := func(destinations ...Destination) Facts {
 		return Facts{healthy, map[string][]Destination{"old.test": destinations}}
 	}
-	dead := Destination{Via: first, DownSince: now.Add(-time.Hour), IsDead: true}
+	dead := Destination{Via: first, DownSince: now.Add(-time.Hour), ConnectedAt: now.Add(-time.Hour), IsDead: true}
 	closed := dead
 	closed.ForwardedAllAt = dead.DownSince
 	stayed, left := Recipient{Addresses: []address.Address{old}}, Recipient{Addresses: []address.Address{moved}, MovedAt: now.Add(-day)}

@@ -129,7 +129,9 @@ type inquiry struct {
 	includesMailbox bool
 	// hasRecentChange does too, because an incident can void the updates of a relay change.
 	hasRecentChange bool
-	outcomes        []ledger.Outcome
+	// hasDrainingTickets does too: a removed address watches no domain, but its relay knows their losses.
+	hasDrainingTickets bool
+	outcomes           []ledger.Outcome
 }
 
 func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err error) {
@@ -154,6 +156,11 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 		}
 		q.hasRecentChange = slices.Contains(stored.State.ListAddresses(), m.owner) &&
 			len(stored.State.ListChangesSince(m.service.Clock.Now().Add(-ledger.ReopenWindow))) > 0
+		if !slices.Contains(stored.State.ListAddresses(), m.owner) {
+			if q.hasDrainingTickets, accountErr = tx.HasDeliveredAttempts(m.owner); accountErr != nil {
+				return q, accountErr
+			}
+		}
 		var ticketErr error
 		if q.localTicket, ticketErr = tx.GetNewestLocalTicket(m.owner, m.service.Clock.Now().Add(-ticketLifetime)); q.localTicket != "" {
 			q.tickets = append(q.tickets, q.localTicket)
@@ -177,7 +184,7 @@ func (m *Monitor) listWatchedDomains(tx *store.Tx) (domains []string, err error)
 			domains = append(domains, mailbox.Address.Domain())
 		}
 	}
-	recent, recentErr := tx.ListAttemptedDomains(m.service.Clock.Now().Add(-ledger.ReopenWindow - ledger.DeathThreshold))
+	recent, recentErr := tx.ListAttemptedDomains(m.service.Clock.Now())
 	return append(domains, recent...), errors.Join(err, recentErr)
 }
 
@@ -196,7 +203,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	c := m.service
 	m.askedAt = c.Clock.Now()
 	q, err := profile.Read(c.Profile, func(tx *store.Tx) (inquiry, error) { return m.prepareInquiry(tx, isSurvey) })
-	if q.includesMailbox = isInspection; err != nil || !isInspection && !q.hasRecentChange && len(q.domains)+len(q.tickets) == 0 && q.state.FailingSince.IsZero() {
+	if q.includesMailbox = isInspection; err != nil || !isInspection && !q.hasRecentChange && !q.hasDrainingTickets && len(q.domains)+len(q.tickets) == 0 && q.state.FailingSince.IsZero() {
 		return api.ProgressReport{}, err
 	}
 	report, failure := m.requestReport(ctx, q)
@@ -218,6 +225,9 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	if err := c.RecordRelayResult(ctx, m.owner, failure); err != nil || failure != nil {
 		return report, cmp.Or(err, ctx.Err())
 	}
+	if !isSurvey {
+		report.Gaps = nil // Reading the attempts of whole domains would slow down a busy sender.
+	}
 	hasLocalLoss := q.localTicket != "" && isAnswered && report.Messages[q.localTicket].IsUnknown
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		// A relay that is back on an old disk may show that in nothing else.
@@ -227,7 +237,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 			}
 		}
 		if isAnswered {
-			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report)); err != nil {
+			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report), m.applyGaps(tx, report)); err != nil {
 				return err
 			}
 		}
@@ -241,7 +251,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 
 // requestReport makes as many requests as the limits require, and merges the answers.
 func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressReport, error) {
-	merged := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress), Destinations: make(map[string]api.Destination)}
+	merged := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress), Destinations: make(map[string]api.Destination), Gaps: make(map[string][]api.Gap)}
 	for isFirst := true; isFirst || len(q.tickets) > 0 || len(q.domains) > 0; isFirst = false {
 		ticketCount, domainCount := min(len(q.tickets), api.MaxProgressTickets), min(len(q.domains), api.MaxProgressDomains)
 		request := api.ProgressRequest{Tickets: q.tickets[:ticketCount], Domains: q.domains[:domainCount], KnownIncidents: q.state.Incidents, IncludesMailbox: q.includesMailbox}
@@ -258,6 +268,7 @@ func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressRep
 			merged.Destinations[domain] = report.Destinations[domain]
 		}
 		maps.Copy(merged.Messages, report.Messages)
+		maps.Copy(merged.Gaps, report.Gaps)
 	}
 	return merged, nil
 }
@@ -313,6 +324,34 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 		needsReview := !found || destination.IsDead != previous.IsDead || isDown == previous.DownSince.IsZero()
 		if err := tx.PutDestination(domain, destination, needsReview); err != nil {
 			return err
+		}
+		if destination.ForwardedAllAt.After(previous.ForwardedAllAt) {
+			if err := tx.RequestReviewOfForwards(domain); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// applyGaps finds the losses that no ticket reveals, whichever relay the mail went through.
+func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
+	now := m.service.Clock.Now()
+	facts, err := tx.LoadFacts()
+	if err != nil {
+		return err
+	}
+	for domain, gaps := range report.Gaps {
+		for _, gap := range gaps {
+			attempts, err := tx.ListAttemptsInPeriod(domain, now.Add(-time.Duration(gap.StartAgo)-ledger.ReportDelay), now.Add(-time.Duration(gap.EndAgo)))
+			err = errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+				if facts.IsLostInGap(*attempt, gap, now) {
+					attempt.SetOutcome(ledger.OutcomeLost, "", now)
+				}
+			}))
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

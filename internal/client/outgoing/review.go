@@ -98,6 +98,11 @@ func (r *reviewer) review(message *store.Message, keys []store.DeliveryKey) erro
 		if err := r.tx.PutVerdict(keys[index], verdict); err != nil {
 			return err
 		}
+		for _, attempt := range verdict.Attempts {
+			if err := r.tx.PutAttempt(store.Attempt{DeliveryKey: keys[index], Attempt: attempt}); err != nil {
+				return err
+			}
+		}
 		if verdict.NeedsLookup {
 			r.tx.Notify(store.TopicLookup)
 		}

@@ -93,12 +93,27 @@ func (tx *Tx) GetNewestLocalTicket(via address.Address, cutoff time.Time) (api.T
 	return api.Ticket(ticket), err
 }
 
-// ListAttemptedDomains returns the domains with a submission at or after cutoff. It
-// reads one index entry per domain.
-func (tx *Tx) ListAttemptedDomains(cutoff time.Time) ([]string, error) {
+// ListAttemptsInPeriod returns the attempts at domain that were submitted before end, and whose
+// outcome is not from before start.
+func (tx *Tx) ListAttemptsInPeriod(domain string, start, end time.Time) ([]Attempt, error) {
+	return listRows(tx, decodeAttempt, "SELECT "+attemptColumns+" FROM attempts WHERE domain = ? AND submitted_at BETWEEN ? AND ? AND outcome_at >= ?",
+		domain, encodeTime(start.Add(-ledger.ReopenWindow)), encodeTime(end), encodeTime(start))
+}
+
+// HasDeliveredAttempts reports whether the relay of via has confirmed any ticket that is still stored.
+func (tx *Tx) HasDeliveredAttempts(via address.Address) (bool, error) {
+	_, found, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM attempts WHERE via = ? AND outcome = 'delivered' LIMIT 1", via.String())
+	return found, err
+}
+
+// ListAttemptedDomains returns the domains with a submission within ledger.ReopenWindow before
+// they were last connected, or after that. It reads about one index entry per domain.
+func (tx *Tx) ListAttemptedDomains(now time.Time) ([]string, error) {
 	return listRows(tx, decodeColumn[string], `
 		WITH RECURSIVE domains (name) AS (
 			SELECT min(domain) FROM attempts
 			UNION ALL SELECT (SELECT min(domain) FROM attempts WHERE domain > name) FROM domains WHERE name IS NOT NULL)
-		SELECT name FROM domains WHERE EXISTS (SELECT 1 FROM attempts WHERE domain = name AND submitted_at >= ?)`, encodeTime(cutoff))
+		SELECT name FROM domains WHERE EXISTS (SELECT 1 FROM attempts WHERE domain = name AND outcome != 'forwarded'
+			AND submitted_at >= min(?, (SELECT coalesce(max(connected_at), 0) FROM destinations WHERE domain = name)) - ?)`,
+		encodeTime(now), ledger.ReopenWindow.Milliseconds())
 }

@@ -151,11 +151,14 @@ func (tx *Tx) ListOpenDeliveries(isLookupOnly bool) ([]OpenDeliveries, error) {
 
 // DeleteOldDeliveries forgets the delivered and cancelled deliveries of the messages
 // whose last submission was before cutoff, and the destinations that nothing refers to.
+// It keeps those that a death which is not known yet would reopen.
 func (tx *Tx) DeleteOldDeliveries(cutoff time.Time) error {
 	keys, err := listRows(tx, decodeDeliveryKey, `DELETE FROM deliveries
 		WHERE message <= (SELECT max(id) FROM messages) - ? AND state IN ('delivered', 'cancelled') AND NOT EXISTS (
-			SELECT 1 FROM attempts WHERE message = deliveries.message AND submitted_at >= ?)
-		RETURNING message, contact`, minTrackedMessages, encodeTime(cutoff))
+			SELECT 1 FROM attempts WHERE message = deliveries.message AND (submitted_at >= ? OR submitted_at + ? >= (
+				SELECT max(connected_at) FROM destinations WHERE domain = attempts.domain HAVING NOT max(is_dead))))
+			AND review_at != 1
+		RETURNING message, contact`, minTrackedMessages, encodeTime(cutoff), ledger.ReopenWindow.Milliseconds())
 	for _, key := range keys {
 		if err == nil {
 			err = tx.DeleteAttempts(key)

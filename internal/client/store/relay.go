@@ -44,7 +44,7 @@ func (tx *Tx) PutRelayState(owner address.Address, state RelayState) error {
 	return tx.requestReviewOfOpenDeliveries()
 }
 
-const destinationColumns = "domain, via, down_since, is_dead, forwarded_all_at"
+const destinationColumns = "domain, via, down_since, is_dead, forwarded_all_at, connected_at"
 
 type destinationRow struct {
 	domain string
@@ -52,9 +52,9 @@ type destinationRow struct {
 }
 
 func decodeDestination(row rowScanner) (d destinationRow, err error) {
-	var downSince, forwardedAllAt int64
-	err = row.Scan(&d.domain, &d.Via, &downSince, &d.IsDead, &forwardedAllAt)
-	d.DownSince, d.ForwardedAllAt = decodeTime(downSince), decodeTime(forwardedAllAt)
+	var downSince, forwardedAllAt, connectedAt int64
+	err = row.Scan(&d.domain, &d.Via, &downSince, &d.IsDead, &forwardedAllAt, &connectedAt)
+	d.DownSince, d.ForwardedAllAt, d.ConnectedAt = decodeTime(downSince), decodeTime(forwardedAllAt), decodeTime(connectedAt)
 	return d, err
 }
 
@@ -68,13 +68,22 @@ func (tx *Tx) GetDestination(domain string, via address.Address) (destination le
 // PutDestination stores a report about domain. With needsReview, the deliveries that
 // were attempted there are reviewed.
 func (tx *Tx) PutDestination(domain string, destination ledger.Destination, needsReview bool) error {
-	_, err := tx.execute("INSERT OR REPLACE INTO destinations ("+destinationColumns+") VALUES (?, ?, ?, ?, ?)",
-		domain, destination.Via.String(), encodeTime(destination.DownSince), destination.IsDead, encodeTime(destination.ForwardedAllAt))
+	_, err := tx.execute("INSERT OR REPLACE INTO destinations ("+destinationColumns+") VALUES (?, ?, ?, ?, ?, ?)",
+		domain, destination.Via.String(), encodeTime(destination.DownSince), destination.IsDead, encodeTime(destination.ForwardedAllAt), encodeTime(destination.ConnectedAt))
 	if err != nil || !needsReview {
 		return err
 	}
 	_, err = tx.execute(`UPDATE deliveries SET review_at = 1 WHERE (? OR `+isOpenDelivery+`) AND state != 'cancelled'
 		AND (message, contact) IN (SELECT message, contact FROM attempts WHERE domain = ?)`, destination.IsDead, domain)
+	return err
+}
+
+// RequestReviewOfForwards is for the deliveries that domain has confirmed for an address which
+// their recipient has left since.
+func (tx *Tx) RequestReviewOfForwards(domain string) error {
+	_, err := tx.execute(`UPDATE deliveries SET review_at = 1 WHERE (message, contact) IN (
+		SELECT message, contact FROM attempts JOIN contacts ON fingerprint = contact
+		WHERE domain = ? AND outcome IN ('delivered', 'assumed') AND instr(addresses, address) = 0)`, domain)
 	return err
 }
 
@@ -94,6 +103,6 @@ func (tx *Tx) LoadFacts() (facts ledger.Facts, err error) {
 	err = scanRows(tx, decodeDestination, func(row destinationRow) error {
 		facts.Destinations[row.domain] = append(facts.Destinations[row.domain], row.Destination)
 		return nil
-	}, "SELECT "+destinationColumns+" FROM destinations WHERE domain IN (SELECT domain FROM destinations WHERE down_since != 0)")
+	}, "SELECT "+destinationColumns+" FROM destinations WHERE domain IN (SELECT domain FROM destinations WHERE down_since != 0 OR forwarded_all_at != 0)")
 	return facts, err
 }

@@ -24,6 +24,7 @@ import (
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 const (
@@ -63,6 +64,8 @@ type ReceiverOptions struct {
 	Clock *clock.Clock
 	// Incarnation is random for each start of the relay.
 	Incarnation uint64
+	// History is told when the mark of a sender shows that this relay has lost mail.
+	History *uptime.History
 	// NoteRequest is queue.Queue.NoteRequest.
 	NoteRequest func(domain string, incarnation uint64)
 	// IsBlocked reports whether the operator refuses the mail of a domain.

@@ -52,6 +52,19 @@ func loadMark(reader store.Reader, key store.Key) (queue.Reply, error) {
 	return reply, err
 }
 
+// GetLastMarkTime returns when the newest mark was stored, on the expiry clock, or zero.
+func GetLastMarkTime(reader store.Reader) (latest time.Time, err error) {
+	table := store.NewKey(tableMarks)
+	err = reader.Scan(table, table.End(), func(_, value []byte) (bool, error) {
+		_, storedAt, err := decodeMark(value)
+		if err == nil && storedAt.After(latest) {
+			latest = storedAt
+		}
+		return true, err
+	})
+	return latest, err
+}
+
 // CopyMarks copies all marks to the store that replaces that of reader. Without them, other
 // relays take it for one that has lost all their mail.
 func CopyMarks(reader store.Reader, tx *store.Tx) error {
@@ -160,7 +173,11 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		delete(r.uninformed, sender)
 	}
 	r.mutex.Unlock()
-	reply.Incarnation = r.options.Incarnation
+	// A batch that was accepted can lower the mark, if its sender was restored.
+	if r.options.History != nil && reply.Mark.Sequence < received.previous.Sequence && (len(received.messages) == 0 || reply.Mark != received.getMark()) {
+		r.options.History.ConfirmLoss()
+	}
+	reply.Incarnation = computeIncarnation(r.options.Incarnation, r.options.History)
 	return encodeReply(reply), nil
 }
 

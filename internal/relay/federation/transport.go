@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 const (
@@ -66,8 +67,9 @@ type Options struct {
 	// HTTP returns responses that are already in memory.
 	HTTP   http.RoundTripper
 	Signer *mailauth.Signer
-	// Incarnation is that of the relay's Receiver.
+	// Incarnation and History are those of the relay's Receiver.
 	Incarnation uint64
+	History     *uptime.History
 }
 
 // Transport implements queue.Transport. It is safe for concurrent use. One call
@@ -123,6 +125,11 @@ func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue
 		reply, err = t.deliverByRoute(ctx, request)
 	}
 	switch {
+	case reply.HasMark && reply.Incarnation != batch.GapsIncarnation:
+		if reply.Gaps, err = t.fetchGaps(ctx, batch.Domain); err != nil {
+			return queue.Reply{}, err
+		}
+		return reply, nil
 	case reply.HasMark:
 		return reply, nil
 	case err != nil && request.body != nil && isDamage(request.body.err):

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 // maxProgressBodySize fits the longest valid api.ProgressRequest.
@@ -26,6 +28,7 @@ type ProgressAPI struct {
 	Queue     *queue.Queue
 	Mailboxes *mailbox.Service
 	Clock     *clock.Clock
+	History   *uptime.History
 }
 
 // ListRoutes returns the endpoint.
@@ -41,7 +44,8 @@ func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) 
 	if err := query.Validate(); err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
-	report := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress), Destinations: h.describeDestinations(query.Domains)}
+	report := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress)}
+	report.Destinations, report.Gaps = h.describeDestinations(query.Domains, owner.Domain())
 	hasUnknownTicket := false
 	readReport := func(reader store.Reader) (err error) {
 		for _, ticket := range query.Tickets {
@@ -81,7 +85,7 @@ func (h ProgressAPI) describeMessage(reader store.Reader, owner address.Address,
 		return api.MessageProgress{IsUnknown: true}, nil
 	}
 	described := api.MessageProgress{
-		Pending: progress.Pending, Lost: slices.Concat(progress.Lost, progress.Skipped),
+		Pending: progress.Pending, Lost: slices.Concat(progress.Lost, progress.Skipped), Forwarded: slices.Sorted(maps.Keys(progress.Forwarded)),
 		Exceptions: make(map[address.Address]api.Exception, len(progress.Exceptions)),
 	}
 	for recipient, result := range progress.Exceptions {
@@ -110,7 +114,7 @@ func (h ProgressAPI) listLosses(reader store.Reader, owner address.Address) (inc
 	return fmt.Sprintf("%.12x", digest.Sum(nil)), losses, nil
 }
 
-func (h ProgressAPI) describeDestinations(domains []string) map[string]api.Destination {
+func (h ProgressAPI) describeDestinations(domains []string, ownDomain string) (map[string]api.Destination, map[string][]api.Gap) {
 	h.Queue.Probe(domains...)
 	now := h.Clock.Now()
 	computeAge := func(instant time.Time) *api.Duration {
@@ -119,12 +123,20 @@ func (h ProgressAPI) describeDestinations(domains []string) map[string]api.Desti
 		}
 		return new(api.Duration(now.Sub(instant)))
 	}
-	destinations := make(map[string]api.Destination, len(domains))
+	destinations, gapsByDomain := make(map[string]api.Destination, len(domains)), make(map[string][]api.Gap)
 	for _, domain := range domains {
 		state := h.Queue.GetDestination(domain)
+		gaps, connectedAgo := h.Queue.GetHistory(domain)
+		if domain == ownDomain {
+			gaps, connectedAgo = h.History.ListGaps(), new(api.Duration)
+		}
+		if len(gaps) > 0 {
+			gapsByDomain[domain] = gaps
+		}
 		destinations[domain] = api.Destination{
-			IsConnected: state.IsConnected, DownFor: computeAge(state.DownSince), ForwardedAllAgo: computeAge(state.ForwardedAllAt),
+			IsConnected: state.IsConnected && connectedAgo != nil, ConnectedAgo: connectedAgo,
+			DownFor: computeAge(state.DownSince), ForwardedAllAgo: computeAge(state.ForwardedAllAt),
 		}
 	}
-	return destinations
+	return destinations, gapsByDomain
 }

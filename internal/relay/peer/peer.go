@@ -50,6 +50,7 @@ const (
 	KindStream
 	KindLargeMessage
 	KindNotice
+	KindGaps
 )
 
 // hasHeartbeats reports whether every relay that serves the kind sends heartbeats.

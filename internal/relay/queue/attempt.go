@@ -52,8 +52,9 @@ type attempt struct {
 	sections            []*section
 	areRows, hasBacklog bool
 	memory              *budget.Reservation
-	// isKnownDomain and isPing are as in Batch.
+	// isKnownDomain, isPing and gapsIncarnation are as in Batch.
 	isKnownDomain, isPing bool
+	gapsIncarnation       uint64
 }
 
 // destinationError is a failure of the destination, and not of this relay.
@@ -93,7 +94,7 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	d := s.destination
 	a.isKnownDomain = !d.getDeliveredAt().IsZero() && (d.downAt.IsZero() || a.startedAt.Sub(d.downAt) < dnsOutageLimit)
-	a.isPing = s.needsPing && !s.needsProbe && !s.hasPending()
+	a.isPing, a.gapsIncarnation = s.needsPing && !s.needsProbe && !s.hasPending(), d.gapsIncarnation
 	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe || a.isPing, q.isBlockedLocked(a.domain), s.refuseThrough
 	// Mail that is sent into a known outage would have an unknown outcome.
 	isPurged, needsProbe := s.isBeingPurged(), needsProbe || !d.isConnected && !d.downAt.IsZero()
@@ -251,7 +252,7 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	}
 	reply, err := q.options.Transport.Deliver(ctx, Batch{
 		Domain: a.domain, Stream: s.kind, Messages: messages, Previous: a.start.mark, SettleVersion: a.start.settleVersion,
-		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, Memory: a.memory,
+		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, GapsIncarnation: a.gapsIncarnation, Memory: a.memory,
 	})
 	if a.memory.Release(); err == nil && reply.MessageCount == 0 && len(messages) > 0 {
 		err = errors.New("the reply has no result")
@@ -323,10 +324,12 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 	if s.isMarkConfirmed = s.isMarkConfirmed || reply.HasMark && !a.isPing && reply.Mark == s.mark; isProbe && !s.hasPending() {
 		s.failureCount = 0
 	}
+	// A restored relay has forwarded only what it kept, and the other marks have yet to show what that is.
+	hasForwardedAll := reply.HasForwardedAll && reply.Mark == a.start.mark && reply.Incarnation == d.incarnation
 	for kind := range d.streams {
 		other := &d.streams[kind]
 		other.stallAt = time.Time{}
-		if reply.HasForwardedAll && reply.Mark == a.start.mark && a.cursors[kind] > 0 {
+		if hasForwardedAll && a.cursors[kind] > 0 {
 			other.forwardedThrough, other.forwardedAt = a.cursors[kind], q.convertToWallTime(a.startedAt)
 			d.forwardedAt = other.forwardedAt
 			q.markDirty(other)
@@ -338,6 +341,7 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 			s.needsProbe = needsProbe
 		}
 	}
+	d.noteGaps(reply, a.gapsIncarnation, now)
 }
 
 // confirm moves the cursor past sections, which the destination has under mark. Unless

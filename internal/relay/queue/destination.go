@@ -5,6 +5,8 @@ import (
 	"container/list"
 	"slices"
 	"time"
+
+	"example.org/vostok/internal/api"
 )
 
 const (
@@ -32,6 +34,12 @@ type destination struct {
 	// forwardedAt is the latest one of streams.
 	forwardedAt time.Time
 	incarnation uint64
+	// gaps are those of gapsIncarnation, with their ages at gapsReadAt.
+	gaps            []api.Gap
+	gapsIncarnation uint64
+	gapsReadAt      time.Time
+	// connectedAt is the last time at which it ran and had no further gap.
+	connectedAt time.Time
 	// downAt and downSince are the start of the current outage, on both clocks.
 	downAt, downSince time.Time
 	// isOutageLong is true once that has lasted for OutageThreshold.
@@ -241,6 +249,7 @@ func (q *Queue) NoteRequest(domain string, incarnation uint64) {
 		d.setIncarnation(incarnation)
 		q.schedule(d, now)
 	}
+	d.noteConnection(now)
 }
 
 // NoteContact says that domain has asked to be checked, because it has started or has

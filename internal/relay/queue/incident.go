@@ -144,7 +144,7 @@ func (q *Queue) deleteReceipts(ctx context.Context, messages []*trackedMessage) 
 	})
 }
 
-// evictDestinations drops the idle destinations that no receipt can name, and those
+// evictDestinations drops the idle destinations that nobody may ask about, and those
 // beyond three quarters of maxDestinations.
 func (q *Queue) evictDestinations(ctx context.Context) error {
 	now := q.options.ExpiryClock.Now()
@@ -158,7 +158,9 @@ func (q *Queue) evictDestinations(ctx context.Context) error {
 	slices.SortFunc(idle, func(a, b *destination) int { return a.getDeliveredAt().Compare(b.getDeliveredAt()) })
 	excessCount := min(max(len(q.destinations)-maxDestinations*3/4, 0), len(idle))
 	evicted := append(idle[:excessCount:excessCount], slices.DeleteFunc(idle[excessCount:], func(d *destination) bool {
-		return now.Before(d.watchedUntil) || now.Sub(d.getDeliveredAt()) < receiptLifetime
+		// A device that seldom syncs learns at one sync what the previous one has made the relay find out.
+		// Without a closed relay's last statement, it would send all its mail for that relay again.
+		return now.Sub(d.watchedUntil) < receiptLifetime || now.Sub(d.getDeliveredAt()) < receiptLifetime || !d.forwardedAt.IsZero()
 	})...)
 	q.mutex.Unlock()
 	for page := range slices.Chunk(evicted, maxPageEntries) {

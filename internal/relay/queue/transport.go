@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 )
@@ -159,6 +160,8 @@ type Batch struct {
 	IsKnownDomain bool
 	// IsPing marks an empty batch whose reply may repeat Previous instead of the stored mark.
 	IsPing bool
+	// GapsIncarnation is the Incarnation of the last reply that had Gaps.
+	GapsIncarnation uint64
 	// Memory, unless nil, is the reservation under which the batch is written.
 	Memory *budget.Reservation
 }
@@ -205,6 +208,8 @@ type Reply struct {
 	SettleVersion uint64
 	// Incarnation changes whenever the destination may have been restored.
 	Incarnation uint64
+	// Gaps is set, with HasMark, in the reply to a batch whose GapsIncarnation is another.
+	Gaps []api.Gap
 	// HasForwardedAll is true if the destination is closing, and its drains have
 	// forwarded all mail that it confirmed before this batch was sent.
 	HasForwardedAll bool

@@ -34,6 +34,7 @@ type services struct {
 	memory *budget.Budget
 	// expiryClock is the time by which stored data expires; see package uptime.
 	expiryClock *clock.Clock
+	history     *uptime.History
 	gate        *admission.Gate
 	shutdown    *shutdown.Service
 	accounts    *account.Service
@@ -108,7 +109,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for name, run := range map[string]func(context.Context) error{
 		"certificate": s.attachACME(ctx),
-		"uptime":      func(ctx context.Context) error { return uptime.Run(ctx, s.store, set.expiryClock, s.options.Logger) },
+		"uptime":      func(ctx context.Context) error { return uptime.Run(ctx, s.store, set.history, s.options.Logger) },
 		"retention":   set.mailboxes.Run,
 		"queue":       set.queue.Run,
 		"notices":     func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },

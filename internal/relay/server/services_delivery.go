@@ -19,7 +19,8 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	})
 	incarnation := rand.Uint64() | 1
 	set.transport = federation.New(federation.Options{
-		Domain: domain, Network: s.options.Network, Store: s.store, Peers: set.peers, HTTP: set.peers, Signer: s.signer, Incarnation: incarnation,
+		Domain: domain, Network: s.options.Network, Store: s.store, Peers: set.peers, HTTP: set.peers, Signer: s.signer,
+		Incarnation: incarnation, History: set.history,
 	})
 	set.slots = queue.NewSlots(timeSource, domain, time.Duration(s.config.Federation.BatchDelay))
 	set.queue, err = loadQueue(ctx, queue.Options{
@@ -32,10 +33,11 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.receiver = federation.NewReceiver(federation.ReceiverOptions{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Logger: logger, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots, Memory: set.memory, Clock: set.expiryClock,
-		Incarnation: incarnation, NoteRequest: set.queue.NoteRequest, Bounces: set.queue,
+		Incarnation: incarnation, History: set.history, NoteRequest: set.queue.NoteRequest, Bounces: set.queue,
 		IsBlocked: set.queue.IsBlocked, HasForwardedAll: func(ctx context.Context) bool { return hasForwardedAll(ctx, s.store, set) },
 	})
 	set.receiver.Register(set.peers.Handle)
+	set.peers.Handle(peer.KindGaps, federation.NewGapsHandler(set.history))
 	set.peers.Handle(peer.KindNotice, federation.NewNoticeHandler(set.queue))
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
@@ -54,12 +55,19 @@ func (s *Server) buildDrainServices(set *services) {
 }
 
 func (s *Server) resumeExpiryClock(ctx context.Context, set *services) (err error) {
-	set.expiryClock, err = loadExpiryClock(ctx, s.store, s.options.Clock)
+	set.history, err = loadHistory(ctx, s.store, s.options.Clock)
+	set.expiryClock = set.history.ExpiryClock
 	return err
 }
 
 func loadExpiryClock(ctx context.Context, database *store.Store, wall *clock.Clock) (*clock.Clock, error) {
+	history, err := loadHistory(ctx, database, wall)
+	return history.ExpiryClock, err
+}
+
+func loadHistory(ctx context.Context, database *store.Store, wall *clock.Clock) (*uptime.History, error) {
 	var last uptime.Reading
+	var startup uptime.Startup
 	err := database.View(ctx, func(reader store.Reader) (err error) {
 		if last, err = uptime.Load(reader); err == nil && last.Time.IsZero() {
 			var bound time.Time
@@ -67,7 +75,13 @@ func loadExpiryClock(ctx context.Context, database *store.Store, wall *clock.Clo
 				last.Time = bound
 			}
 		}
-		return err
+		var epochErr, accountsErr error
+		startup.Epoch, epochErr = mailbox.LoadEpochID(reader)
+		// A damaged mark only makes the gap start earlier, and must not prevent the start.
+		if startup.LastMailAt, _ = federation.GetLastMarkTime(reader); last.SavedAt.IsZero() {
+			startup.IsEmpty, accountsErr = account.IsTableEmpty(reader)
+		}
+		return errors.Join(err, epochErr, accountsErr)
 	})
-	return uptime.Resume(wall, last.Time), err
+	return uptime.NewHistory(wall, last, startup), err
 }

@@ -79,7 +79,7 @@ func addMailProtocols(config *tls.Config) *tls.Config {
 }
 
 func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
-	set.routes = append(set.routes, httpd.ProgressAPI{Store: s.store, Queue: set.queue, Mailboxes: set.mailboxes, Clock: s.options.Clock}.ListRoutes()...)
+	set.routes = append(set.routes, httpd.ProgressAPI{Store: s.store, Queue: set.queue, Mailboxes: set.mailboxes, Clock: s.options.Clock, History: set.history}.ListRoutes()...)
 	return httpd.New(httpd.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,
 		Memory: set.memory, Clock: s.options.Clock, Logger: s.options.Logger,

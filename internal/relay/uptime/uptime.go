@@ -7,6 +7,8 @@
 //
 // Its readings lag behind the calendar by the length of all outages. Store and
 // compare them only with one another.
+//
+// A History adds the gaps between the runs, which tell other relays what an old disk lacks.
 package uptime
 
 import (
@@ -33,7 +35,14 @@ type Reading struct {
 	Time time.Time
 	// SavedAt is the system's time at that moment.
 	SavedAt time.Time
+
+	// The other fields have a second row, which earlier releases neither read nor update.
+	wallTime time.Time
+	epoch    string
+	gaps     []gap
 }
+
+func buildHistoryKey() store.Key { return store.NewKey(tableReading).AppendByte(1) }
 
 // Load returns the last reading that was saved.
 func Load(reader store.Reader) (Reading, error) {
@@ -42,31 +51,69 @@ func Load(reader store.Reader) (Reading, error) {
 		return Reading{}, err
 	}
 	row := store.NewDecoder(value, 1)
-	return Reading{Time: row.ReadTime(), SavedAt: row.ReadTime()}, row.Finish()
+	last := Reading{Time: row.ReadTime(), SavedAt: row.ReadTime()}
+	if err := row.Finish(); err != nil {
+		return last, err
+	}
+	if value, found, err = reader.Get(buildHistoryKey()); err != nil || !found {
+		return last, err
+	}
+	row = store.NewDecoder(value, 1)
+	if readingTime, wallTime := row.ReadTime(), row.ReadTime(); readingTime.Equal(last.Time) {
+		last.wallTime = wallTime
+	}
+	last.epoch = row.ReadString()
+	for range row.ReadCount() {
+		last.gaps = append(last.gaps, gap{row.ReadTime(), row.ReadTime(), row.ReadBool()})
+	}
+	return last, row.Finish()
+}
+
+func saveReading(tx *store.Tx, reading Reading) {
+	tx.Set(store.NewKey(tableReading), store.NewEncoder(1).PutTime(reading.Time).PutTime(reading.SavedAt).Bytes())
+	row := store.NewEncoder(1).PutTime(reading.Time).PutTime(reading.wallTime).PutString(reading.epoch).PutUint(uint64(len(reading.gaps)))
+	for _, each := range reading.gaps {
+		row.PutTime(each.start).PutTime(each.end).PutBool(each.isLoss)
+	}
+	tx.Set(buildHistoryKey(), row.Bytes())
+}
+
+// measureOutage returns how far wall has advanced since the reading.
+func (r Reading) measureOutage(wall *clock.Clock) time.Duration {
+	switch {
+	case !r.wallTime.IsZero():
+		return wall.Now().Sub(r.wallTime)
+	case !r.SavedAt.IsZero():
+		return time.Duration(float64(time.Since(r.SavedAt)) * wall.Scale())
+	}
+	return wall.Now().Sub(r.Time)
 }
 
 // Resume returns the expiry clock of a relay whose last reading was last, which is
 // zero for a new relay.
-func Resume(wall *clock.Clock, last time.Time) *clock.Clock {
-	start := wall.Now()
-	if latest := last.Add(MaxCountedOutage); !last.IsZero() && (start.After(latest) || start.Before(last)) {
-		start = latest
+func Resume(wall *clock.Clock, last Reading) *clock.Clock {
+	if last.Time.IsZero() {
+		return wall.NewSteady(wall.Now())
 	}
-	return wall.NewSteady(start)
+	outage := last.measureOutage(wall)
+	if outage < 0 || outage > MaxCountedOutage {
+		outage = MaxCountedOutage
+	}
+	return wall.NewSteady(last.Time.Add(outage))
 }
 
-// Run saves the readings of expiryClock until ctx is done. It then returns nil.
-func Run(ctx context.Context, database *store.Store, expiryClock *clock.Clock, logger *slog.Logger) error {
+// Run saves the readings of history until ctx is done. It then returns nil.
+func Run(ctx context.Context, database *store.Store, history *History, logger *slog.Logger) error {
 	for {
-		now := expiryClock.Now()
+		now := history.ExpiryClock.Now()
 		err := database.Update(ctx, func(tx *store.Tx) error {
-			tx.Set(store.NewKey(tableReading), store.NewEncoder(1).PutTime(expiryClock.Now()).PutTime(time.Now()).Bytes())
+			saveReading(tx, history.takeReading())
 			return nil
 		})
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("cannot save the expiry clock", "error", err)
 		}
-		if expiryClock.WaitUntil(ctx, now.Add(saveInterval), nil) != nil {
+		if history.ExpiryClock.WaitUntil(ctx, now.Add(saveInterval), history.wakeSaver) != nil {
 			return nil
 		}
 	}

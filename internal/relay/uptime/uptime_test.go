@@ -22,7 +22,7 @@ func TestResumeCountsOnlyShortOutages(t *testing.T) {
 			time.Minute: time.Minute, 40 * day: uptime.MaxCountedOutage, -3650 * day: uptime.MaxCountedOutage,
 		} {
 			last := time.Now()
-			if counted := uptime.Resume(clock.New(clock.Settings{Offset: offset}), last).Now().Sub(last); counted != expected {
+			if counted := uptime.Resume(clock.New(clock.Settings{Offset: offset}), uptime.Reading{Time: last}).Now().Sub(last); counted != expected {
 				t.Errorf("a wall clock offset of %v counts as %v, expected %v", offset, counted, expected)
 			}
 		}
@@ -35,8 +35,8 @@ func TestSavedReadingFollowsElapsedTimeAndIgnoresSteps(t *testing.T) {
 		start := f.Clock.Now()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		expiryClock := uptime.Resume(f.Clock, time.Time{})
-		go uptime.Run(ctx, f.Store, expiryClock, slog.New(slog.DiscardHandler)) //nolint:errcheck // It returns nil.
+		history := uptime.NewHistory(f.Clock, uptime.Reading{}, uptime.Startup{})
+		go uptime.Run(ctx, f.Store, history, slog.New(slog.DiscardHandler)) //nolint:errcheck // It returns nil.
 		f.Clock.Step(400 * day)
 		time.Sleep(time.Hour)
 		synctest.Wait()

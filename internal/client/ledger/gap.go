@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"time"
+
+	"example.org/vostok/internal/api"
+)
+
+// IsLostInGap reports whether the relay of attempt.To may have lost the message in gap. The
+// less else can reveal a loss, the less certainty it requires.
+func (f Facts) IsLostInGap(attempt Attempt, gap api.Gap, now time.Time) bool {
+	if !attempt.isConfirmed() && (attempt.Ticket != "" || attempt.Outcome != OutcomeSubmitted) {
+		return false
+	}
+	start, end := now.Add(-time.Duration(gap.StartAgo)), now.Add(-time.Duration(gap.EndAgo))
+	overlapsGap := attempt.SubmittedAt.Before(end) && attempt.getLatestArrival().After(start)
+	isInsideGap := attempt.SubmittedAt.After(start) && attempt.getLatestArrival().Before(end)
+	// The mark of a working relay confirms every gap in which its mail was lost.
+	hasMark := f.IsWorking(attempt.Via) && now.Sub(attempt.SubmittedAt) < ReopenWindow
+	switch {
+	case !gap.IsLoss:
+		return isInsideGap && !hasMark
+	case hasMark && attempt.Ticket != "":
+		// The ticket is exact, unless the message went over SMTP or its receipt was lost too.
+		return isInsideGap && attempt.To.Domain() != attempt.Via.Domain()
+	}
+	return overlapsGap
+}

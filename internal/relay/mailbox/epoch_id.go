@@ -1,0 +1,13 @@
+package mailbox
+
+import "example.org/vostok/internal/relay/store"
+
+// LoadEpochID returns a text that only BeginEpoch changes. Unlike [Status.Epoch], it is known
+// before the first Load.
+func LoadEpochID(reader store.Reader) (string, error) {
+	current, err := loadEpoch(reader)
+	if current.recoveredAt.IsZero() {
+		return "first", err
+	}
+	return current.formatID(), err
+}

@@ -1,0 +1,47 @@
+package queue
+
+import (
+	"time"
+
+	"example.org/vostok/internal/api"
+)
+
+// hasStaleGaps reports whether d runs, and may have gaps that the next batch would fetch.
+func (d *destination) hasStaleGaps() bool {
+	return d.downAt.IsZero() && d.incarnation != d.gapsIncarnation
+}
+
+// noteConnection follows an answer or a request of d.
+func (d *destination) noteConnection(now time.Time) {
+	if d.downAt.IsZero() && !d.hasStaleGaps() {
+		d.connectedAt = now
+	}
+}
+
+// noteGaps applies an answer.
+func (d *destination) noteGaps(reply Reply, requestedIncarnation uint64, now time.Time) {
+	if !reply.HasMark {
+		d.incarnation = d.gapsIncarnation // Its next answer with a mark shows the difference again.
+	} else if reply.Incarnation != requestedIncarnation {
+		d.gaps, d.gapsIncarnation, d.gapsReadAt = reply.Gaps, reply.Incarnation, now
+	}
+	d.noteConnection(now)
+}
+
+// GetHistory returns the gaps of another relay, and the time since it was last known to run, or nil.
+func (q *Queue) GetHistory(domain string) (gaps []api.Gap, connectedAgo *api.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now, d := q.options.ExpiryClock.Now(), q.destinations[domain]
+	if d == nil {
+		return nil, nil
+	}
+	for _, gap := range d.gaps {
+		age := api.Duration(now.Sub(d.gapsReadAt))
+		gaps = append(gaps, api.Gap{StartAgo: gap.StartAgo + age, EndAgo: gap.EndAgo + age, IsLoss: gap.IsLoss})
+	}
+	if !d.connectedAt.IsZero() {
+		connectedAgo = new(api.Duration(now.Sub(d.connectedAt)))
+	}
+	return gaps, connectedAgo
+}

@@ -1,0 +1,26 @@
+# A loss at the recipient's relay reached only the device with the ticket
+
+**Found by** independent testers (models), and the fault soak, seed 5014.
+
+**Symptom.** The recipient's relay was restored from a backup. The lost chat was not sent again if its sender had moved, if the sender's relay had died,
+or if only a sibling was online.
+
+**Cause.** Only the mark of the issuing relay revealed a loss, and only by ticket. A device asked a draining relay nothing unless a ticket was open.
+
+**Fix.** A device asks a draining relay too. Each relay also records the gaps between its runs (`uptime/history.go`), other relays read them,
+and `/progress` passes them on. `Facts.IsLostInGap` compares them with the period in which a message arrived. Only ages cross between machines.
+
+**Why gaps.** The restore epoch misses a disk rollback. So do losses that marks reveal, if the only relay with a mark has died. But every start has a gap,
+and a message that was confirmed inside one is lost, whoever noticed. Resending on any overlap with any gap would make each restart repeat the siblings' last
+10 minutes, so an overlap suffices only once a restore or a mark has confirmed a loss. The confirmation changes the incarnation, which makes other relays read the gaps again.
+
+**What failed.** Reading the gaps with a ping of its own added an empty batch to each first contact. They now follow the batch that shows a new incarnation.
+
+**Open.** An attempt without a ticket is known only to within 10 minutes. If a rollback comes sooner than that, and no surviving relay has a mark from
+the lost period, it goes unnoticed. A relay of an earlier release has no gaps.
+
+**Tests.** `TestSenderWhoHasMovedSendsOnlyLostChatAgain`, `TestLossIsNoticedAfterTheDeathOfTheSendersRelay`, `TestSiblingSendsOnlyLostChatAgain`, each with a restore and a rollback.
+
+**Cost.** Restarts that lose nothing cause 0 resends, as before (`TestRestartThatLosesNothingReopensNothing`). After a loss, each sibling repeats the lost messages
+and those of the 10 minutes before. Any relay can falsely confirm the latest gap, which repeats the overlapping attempts without a ticket once. A step of a device's clock
+shifts its attempts against the gaps. There is a new link request (7), a new row beside the expiry clock's, and the optional field `gaps`.
