@@ -121,7 +121,7 @@ func (s *section) buildRow(message envelope.Envelope, sharerCount int) *entry {
 // encodeHeader starts a row. Unless blob is zero, that has the contents.
 func (e *entry) encodeHeader(blob store.BlobID, sizeHint int) *store.Encoder {
 	message := &e.Envelope
-	return store.NewEncoder(rowVersion).Grow(sizeHint + len(e.terms.Origin.Reference) + 256).
+	return store.NewEncoder(entryVersion).Grow(sizeHint + len(e.terms.Origin.Reference) + 256).
 		PutString(message.From.String()).PutUint(uint64(message.Class)).PutBool(message.IsForwarded).
 		PutString(message.SourceDomain).PutBytes(message.DeduplicationKey).PutUint(uint64(message.Body.ID)).PutInt(message.Body.Size).
 		PutUint(e.Ticket.Epoch).PutUint(e.Ticket.Sequence).PutUint(e.FirstTicket.Epoch).PutUint(e.FirstTicket.Sequence).
@@ -154,13 +154,23 @@ func (e *entry) encode() []byte {
 	return e.encodeContents(e.encodeHeader(0, e.countContentBytes())).Bytes()
 }
 
-// decodeHeader returns an entry that refers to the row, and has no contents yet.
-func decodeHeader(row *store.Decoder) (*entry, store.BlobID) {
-	return &entry{header: header{
+// decodeRow returns an entry that refers to value. If its contents are in a blob, it has none
+// yet, and rest is the end of value.
+func decodeRow(value []byte) (_ *entry, blob store.BlobID, rest []byte, _ error) {
+	version := store.SelectVersion(value, version1, entryVersion)
+	row := store.NewDecoder(value, version)
+	// Version 1 has its data in the header, and names no blob.
+	readVersion1Data := func() []byte {
+		if version != version1 {
+			return nil
+		}
+		return row.ReadSharedBytes()
+	}
+	e := &entry{header: header{
 		Content: Content{
 			Envelope: envelope.Envelope{
 				From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), IsForwarded: row.ReadBool(),
-				SourceDomain: row.ReadString(), DeduplicationKey: row.ReadSharedBytes(),
+				SourceDomain: row.ReadString(), DeduplicationKey: row.ReadSharedBytes(), Data: readVersion1Data(),
 				Body: store.Body{ID: store.BlobID(row.ReadUint()), Size: row.ReadInt()},
 			},
 			Ticket: Ticket{row.ReadUint(), row.ReadUint()}, FirstTicket: Ticket{row.ReadUint(), row.ReadUint()}, Date: row.ReadTime(),
@@ -172,13 +182,25 @@ func decodeHeader(row *store.Decoder) (*entry, store.BlobID) {
 		},
 		sectionSequence: row.ReadUint(), isSplit: row.ReadBool(), createdAt: row.ReadTime(), queuedAt: row.ReadTime(),
 		retryCount: int(row.ReadUint()), reported: deferral(row.ReadUint()), charge: row.ReadInt(),
-	}}, store.BlobID(row.ReadUint())
+	}}
+	if version == version1 {
+		return e, 0, nil, e.decodeSections(row, cap(value))
+	} else if blob = store.BlobID(row.ReadUint()); blob != 0 {
+		return e, blob, row.ReadRemainingBytes(), nil
+	}
+	return e, 0, nil, e.decodeContents(row, cap(value))
 }
 
 // decodeContents sets the data and the sections, which refer to the row of rowBytes. It ignores
 // what follows them.
 func (e *entry) decodeContents(row *store.Decoder, rowBytes int) error {
-	if e.Envelope.Data = row.ReadSharedBytes(); e.Envelope.Body.ID != 0 {
+	e.Envelope.Data = row.ReadSharedBytes()
+	return e.decodeSections(row, rowBytes)
+}
+
+// decodeSections is the part of decodeContents that follows the data.
+func (e *entry) decodeSections(row *store.Decoder, rowBytes int) error {
+	if e.Envelope.Body.ID != 0 {
 		e.Envelope.Data = nil
 	}
 	e.sections = make([]section, row.ReadCount())
@@ -199,9 +221,11 @@ func (e *entry) decodeContents(row *store.Decoder, rowBytes int) error {
 
 // decodeEntry reverses encode. The entry refers to value.
 func decodeEntry(value []byte) (*entry, error) {
-	row := store.NewDecoder(value, rowVersion)
-	e, _ := decodeHeader(row)
-	return e, e.decodeContents(row, cap(value))
+	e, blob, _, err := decodeRow(value)
+	if blob != 0 {
+		return nil, fmt.Errorf("queue entry %d has no contents", e.Ticket.Sequence)
+	}
+	return e, err
 }
 
 // scanRows visits the rows in [lower, upper) until visit returns false or an error.

@@ -51,13 +51,14 @@ func (q *Queue) writeLogRow(tx *store.Tx, e *entry, blob store.BlobID, value []b
 
 // decodeLogRow returns an entry that refers to value. If getBlob fails, it has only its header.
 func (q *Queue) decodeLogRow(value []byte, getBlob func(store.BlobID) ([]byte, error)) (*entry, store.BlobID, error) {
-	row := store.NewDecoder(value, rowVersion)
-	e, blob := decodeHeader(row)
-	if blob == 0 {
-		return e, 0, e.decodeContents(row, cap(value))
+	if len(value) > 0 && value[0] == version1Reference {
+		return decodeVersion1Reference(value, getBlob)
 	}
-	stored := StoredUpdate{Selected: row.ReadRemainingBytes()}
-	var err error
+	e, blob, selected, err := decodeRow(value)
+	if blob == 0 {
+		return e, 0, err
+	}
+	stored := StoredUpdate{Selected: selected}
 	if stored.Contents, err = getBlob(blob); err != nil {
 		return e, blob, err
 	} else if len(stored.Selected) == 0 {
@@ -75,9 +76,10 @@ func deleteLogRow(tx *store.Tx, item *logItem) error {
 
 // loadLog fills the windows. It returns the entries whose contents are damaged.
 func (q *Queue) loadLog(reader store.Reader, now time.Time) (damaged []*entry, err error) {
-	err = scanTable(reader, tableLog, func(_ *store.KeyDecoder, value []byte) error {
+	err = scanTable(reader, tableLog, func(key *store.KeyDecoder, value []byte) error {
 		e, blob, err := q.decodeLogRow(slices.Clone(value), reader.GetBlob)
 		if isDamage(err) {
+			e.Ticket.Sequence = key.ReadUint64()
 			e.item, damaged = newLogItem(e, blob), append(damaged, e)
 			return nil
 		} else if err == nil {

@@ -34,14 +34,20 @@ func buildReceiptKey(owner address.Address, sequence uint64) store.Key {
 }
 
 func (r receipt) encode() []byte {
-	return store.NewEncoder(rowVersion).Grow(len(r.domains) + 40).PutUint(r.epoch).PutTime(r.createdAt).PutTime(r.leaseEnd).
+	return store.NewEncoder(entryVersion).Grow(len(r.domains) + 40).PutUint(r.epoch).PutTime(r.createdAt).PutTime(r.leaseEnd).
 		PutUint(uint64(r.kind)).PutBool(r.hasExceptions).PutBytes(r.domains).Bytes()
 }
 
 // decodeReceipt returns a receipt that refers to value.
 func decodeReceipt(value []byte) (receipt, error) {
-	row := store.NewDecoder(value, rowVersion)
-	decoded := receipt{row.ReadUint(), row.ReadTime(), row.ReadTime(), Stream(row.ReadUint()) % StreamCount, row.ReadBool(), row.ReadSharedBytes()}
+	version := store.SelectVersion(value, version1, entryVersion)
+	row := store.NewDecoder(value, version)
+	var decoded receipt
+	if version == version1 {
+		decoded = readVersion1Receipt(row)
+	} else {
+		decoded = receipt{row.ReadUint(), row.ReadTime(), row.ReadTime(), Stream(row.ReadUint()) % StreamCount, row.ReadBool(), row.ReadSharedBytes()}
+	}
 	if err := row.Finish(); err != nil {
 		return receipt{}, fmt.Errorf("decode receipt: %w", err)
 	}

@@ -36,7 +36,8 @@ const (
 	tableBlocked
 )
 
-const rowVersion = 1
+// entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.
+const rowVersion, entryVersion = 1, 2
 
 func scanTable(reader store.Reader, table store.Table, visit func(key *store.KeyDecoder, value []byte) error) error {
 	prefix := store.NewKey(table)

@@ -1,0 +1,51 @@
+package queue
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/store"
+)
+
+// The queue of commit dcdf494 wrote the rows. It had one tracked message in each of its forms.
+func TestRowsOfVersion1AreDelivered(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var dump struct {
+			Rows    [][2][]byte
+			Blobs   map[store.BlobID][]byte
+			Tickets map[string]Ticket
+		}
+		compressed, err := os.ReadFile("testdata/version-1.json.gz")
+		f.requireNoError(err)
+		reader, err := gzip.NewReader(bytes.NewReader(compressed))
+		f.requireNoError(err)
+		f.requireNoError(json.NewDecoder(reader).Decode(&dump))
+		f.stop()
+		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
+			for _, row := range dump.Rows {
+				tx.Set(row[0], row[1])
+			}
+			for expected, contents := range dump.Blobs {
+				if id, err := tx.PutBlob(contents, 1); err != nil || id != expected {
+					return errors.Join(fmt.Errorf("the blob has the ID %d, expected %d", id, expected), err)
+				}
+			}
+			return nil
+		}))
+		f.startQueue()
+		f.requireProgress(dump.Tickets["deferred"], "exceptions[bob@one.test:452]")
+		time.Sleep(time.Hour)
+		for text, recipient := range map[string]address.Address{"deferred": bob, "backlog": carol, "log": "dave@three.test", "blob": "dave@three.test"} {
+			f.requireCopies(text, 1, recipient)
+		}
+		f.requireProgress(dump.Tickets["blob"], "")
+		f.requireEmpty()
+	})
+}
