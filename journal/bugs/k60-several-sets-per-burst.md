@@ -2,7 +2,7 @@
 
 **Found by** independent testers (models) on real processes, and by `scenarios/faults`, seed 1. 26255ff had already fixed
 changes at the end of a hold, the deferral to a later burst, a slow device clock and a device that returns after 30 days.
-Their schedules are now in `internal/simtest/testdata`. Two causes remained.
+Their schedules are now in `internal/simtest/testdata`. Two causes remained, and it added a third.
 
 ## The last change is published and never uploaded
 
@@ -16,7 +16,8 @@ All holders count from the end of the hold, because their first rounds differ by
 One lease for the whole burst would need no steps, but an older holder could then sign a later version's record and suppress it.
 If more than three newer versions all lack a working holder, the older ones still end their waits together.
 
-Test: `TestOnlyTheNewestUploadIsSentIfTheLastChangeIsNeverUploaded`. `TestFourDevicesThreeChangesAndACrashAtEachPointCostOneSet`
+Test: `TestOnlyTheNewestHeldVersionIsSentAfterTheDeferral`; our schedules of the whole system passed without the fix too.
+`TestFourDevicesThreeChangesAndACrashAtEachPointCostOneSet`
 now has 15 crash points on each of the four devices, and requires that each point fires and that each contact gets exactly one update.
 
 ## A change that hides the list replaces record relays
@@ -28,7 +29,17 @@ rejected: the request would come from the new relay.
 
 Test: `TestBurstThatHidesFromItsRecordRelaysCostsOneSet`.
 
-**Cost.** One more record read per release. A superseded version can be sent 29 minutes after its burst began, instead of 27.
+## The contact's relay is down for longer than the deferral
+
+An independent tester (a model) found this in 26255ff: 15 of 18 users sent two versions. The deferral's durable start ran on
+while no holder could send. A pause now counts for at most 90 seconds, and a deferring holder probes the destinations, so that it
+notices one. Restarting the deferral after each pause, as dcdf494 did, lets a flapping relay postpone the update without end.
+
+Test: `TestOutageOfAContactsRelayDoesNotUseUpTheDeferral`.
+
+## Cost
+
+One more record read per release. A superseded version can be sent 29 minutes after its burst began, instead of 27.
 
 ## Not fixed
 

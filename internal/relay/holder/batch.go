@@ -271,7 +271,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 		return nil
 	}
 	if t.needsRound = hasReady || u.needsReport; !hasReady {
-		t.notePause()
+		t.notePause(now)
 	}
 	return nil
 }
@@ -290,8 +290,9 @@ func (s *Service) refreshUpload(reader store.Reader, u *upload, known evidence, 
 }
 
 func (s *Service) finishTask(ctx context.Context, t *task) {
-	if len(t.unconfirmedDomains) > 0 {
-		s.options.Queue.Probe(t.unconfirmedDomains...) // The wait must not run out during their outage.
+	for index := 0; t.isYielding && index < len(t.upload.groups); index++ {
+		// The wait must not run out during an outage that the queue has not noticed.
+		s.options.Queue.Probe(t.upload.groups[index].listDomains()...)
 	}
 	if t.outcome.isReported {
 		t.memory.hasUnusedClaim = false

@@ -113,9 +113,6 @@ func (r *round) applyNewerProgress(opened openedRecord, now time.Time) {
 // If the newest version never arrives, the next newest has to send alone. So each further
 // newer version adds a step to the wait, and one that is sending adds them all.
 func (r *round) isDeferring(now time.Time) bool {
-	readySince := &r.upload.waits.readySince
-	r.isFirstAttempt = r.isFirstAttempt || readySince.IsZero()
-	r.startWait(readySince, now)
 	var latestStart time.Time
 	stepCount := -1
 	for _, newer := range r.memory.newer {

@@ -44,6 +44,8 @@ type memory struct {
 type waitTimes struct {
 	// readySince is when a recipient was first ready and not sent to.
 	readySince time.Time
+	// pausedSince is set while that wait is interrupted, because none is ready.
+	pausedSince time.Time
 	// failingSince is when a recipient was first ready since a majority last answered.
 	failingSince time.Time
 	// claim is the latest claim of another upload that the holder has seen.
@@ -74,10 +76,10 @@ type round struct {
 	answered []string
 	// reportCount counts those among them that need no report from this holder.
 	reportCount int
-	// unconfirmedDomains are those for which this round waits in awaitsConfirmation, and
-	// deferredUntil is when its wait for newer versions ends.
-	unconfirmedDomains []string
-	deferredUntil      time.Time
+	// isYielding means that the ready recipients wait for another holder. deferredUntil is
+	// when that ends, if it holds a newer version.
+	isYielding    bool
+	deferredUntil time.Time
 	// opened caches the records of this round, so that equal copies cost one signature check.
 	opened []openedRecord
 
@@ -314,11 +316,25 @@ func (r *round) isClaimedByOther(domain string, now time.Time) bool {
 
 // notePause records that no recipient is ready. That ends the wait for a newer version only
 // if some have left the upload: a destination that is down briefly must not restart it.
-func (r *round) notePause() {
+func (r *round) notePause(now time.Time) {
 	r.memory.isFailing = false
 	if waits := &r.upload.waits; r.upload.progressAt.After(waits.readySince) || r.isFirstAttempt {
 		r.endWait(&waits.readySince)
+	} else if !waits.readySince.IsZero() {
+		r.startWait(&waits.pausedSince, now)
 	}
+}
+
+// noteReady starts or resumes the wait for a newer version. Of a pause it counts at most
+// shortOutage, because that version's holder could not send either.
+func (r *round) noteReady(now time.Time) {
+	waits := &r.upload.waits
+	r.isFirstAttempt = r.isFirstAttempt || waits.readySince.IsZero()
+	if !waits.readySince.IsZero() && !waits.pausedSince.IsZero() {
+		waits.readySince = waits.readySince.Add(max(now.Sub(waits.pausedSince)-shortOutage, 0))
+	}
+	r.endWait(&waits.pausedSince)
+	r.startWait(&waits.readySince, now)
 }
 
 // startWait returns the duration of a wait, which restarts if the clock was set back.
@@ -346,6 +362,13 @@ func (r *round) noteMajority() {
 	r.endWait(&r.upload.waits.failingSince)
 }
 
+// shouldYield is for a round that has ready recipients.
+func (r *round) shouldYield(now time.Time) bool {
+	r.noteReady(now)
+	r.isYielding = r.isDeferring(now) || r.awaitsConfirmation(now)
+	return r.isYielding
+}
+
 // awaitsConfirmation reports whether another holder may have stored the update of a ready
 // recipient. That holder learns the outcome when it next reaches the destination.
 func (r *round) awaitsConfirmation(now time.Time) bool {
@@ -355,11 +378,11 @@ func (r *round) awaitsConfirmation(now time.Time) bool {
 	}
 	for target := range r.upload.iterateDestinations {
 		if target.isReady(r.isOpen, now) && slices.ContainsFunc(target.recipients, func(held recipient) bool { return state.unconfirmed.Contains(held.getDeliveryTag()) }) {
-			r.unconfirmedDomains = append(r.unconfirmedDomains, target.domain)
+			state.unconfirmedRoundCount++
+			return true
 		}
 	}
-	state.unconfirmedRoundCount += min(len(r.unconfirmedDomains), 1)
-	return len(r.unconfirmedDomains) > 0
+	return false
 }
 
 // listUnclaimed returns the answering record relays without an unexpired claim of another upload.
@@ -383,10 +406,10 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	state := r.memory
 	switch {
 	case !r.upload.hasReady(r.isOpen, now):
-		r.notePause()
+		r.notePause(now)
 	case now.Sub(state.failedAt).Abs() < r.timers.lease:
 		// Another holder gets its turn.
-	case !r.isDeferring(now) && !r.awaitsConfirmation(now):
+	case !r.shouldYield(now):
 		r.isClaiming, r.leaseEnd = true, now.Add(r.timers.lease)
 	case r.upload.isLeased() && len(r.answered) < majority:
 		r.noteFailure(now)

@@ -21,10 +21,10 @@ func (m *model) putClaim(claimant uint64, domains ...string) {
 	}
 }
 
-func (m *model) requireOneDelivery() {
+func (m *model) requireOneDelivery(version uint32) {
 	for tag := release.Tag(1); tag <= modelRecipientCount; tag++ {
-		if m.t.Helper(); !slices.Equal(m.received[tag], []uint32{1}) {
-			m.t.Errorf("tag %d has the versions %v after %v, expected [1]", tag, m.received[tag], m.now.Sub(modelStart))
+		if m.t.Helper(); !slices.Equal(m.received[tag], []uint32{version}) {
+			m.t.Errorf("tag %d has the versions %v after %v, expected only %d", tag, m.received[tag], m.now.Sub(modelStart), version)
 		}
 	}
 }
@@ -39,7 +39,7 @@ func TestSplitClaimsDoNotBlockBothHolders(t *testing.T) {
 	for m.now.Sub(modelStart) < 4*RoundInterval {
 		m.runInterval()
 	}
-	m.requireOneDelivery()
+	m.requireOneDelivery(1)
 }
 
 func TestRestartsDoNotPostponeATakeover(t *testing.T) {
@@ -50,5 +50,5 @@ func TestRestartsDoNotPostponeATakeover(t *testing.T) {
 			m.holders[0].memory = memory{}
 		}
 	}
-	m.requireOneDelivery()
+	m.requireOneDelivery(1)
 }

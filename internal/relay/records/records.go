@@ -67,10 +67,9 @@ type Options struct {
 
 // Service is the record store of one relay. It is safe for concurrent use.
 type Service struct {
-	mixer      mixer
-	signatures signatureCache
-	batcher    batcher
-	slots      slots
+	mixer   mixer
+	batcher batcher
+	slots   slots
 	// accountLoad counts the writes of accounts, and voucherLoad those to this store.
 	accountLoad, voucherLoad loadMeter
 	options                  Options
@@ -128,12 +127,14 @@ type row struct {
 	// voucher is charged for the record. It is the one of the last write.
 	voucher   string
 	writtenAt time.Time
-	// isVerified is false for the first record under a key; see signature.go.
-	isVerified bool
 }
 
-// The version of a row says whether its signature was verified.
-const verifiedRowVersion, unverifiedRowVersion = 1, 2
+func (r row) getRecord() *record.Record {
+	if r.Sequence == 0 {
+		return nil
+	}
+	return &r.Record
+}
 
 func countChargedBytes(stored record.Record) int { return len(stored.Ciphertext) + overheadBytes }
 
@@ -146,11 +147,10 @@ func loadRow(reader store.Reader, key record.Key) (row, error) {
 	if err != nil || !found {
 		return row{}, err
 	}
-	version := store.SelectVersion(value, verifiedRowVersion, unverifiedRowVersion)
-	decoder := store.NewDecoder(value, version)
+	decoder := store.NewDecoder(value, 1)
 	stored := row{
 		Record:  record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadSharedBytes(), Signature: decoder.ReadSharedBytes()},
-		voucher: decoder.ReadString(), writtenAt: decoder.ReadTime(), isVerified: version == verifiedRowVersion,
+		voucher: decoder.ReadString(), writtenAt: decoder.ReadTime(),
 	}
 	return stored, decoder.Finish()
 }
@@ -162,7 +162,7 @@ func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, erro
 		stored, err = loadRow(reader, key)
 		return err
 	})
-	return s.getValidRecord(key, stored), err
+	return stored.getRecord(), err
 }
 
 // Apply runs validated operations on this relay's store, in order and in one
@@ -185,7 +185,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 			if err == nil && operation.Write != nil {
 				results[index], err = s.writeRecord(tx, voucher, operation, stored)
 			} else if stored.Sequence > operation.KnownSequence {
-				results[index].Record = s.getValidRecord(operation.Key, stored)
+				results[index].Record = stored.getRecord()
 			} else {
 				results[index].Unchanged = stored.Sequence != 0 && stored.Sequence == operation.KnownSequence
 			}
@@ -221,30 +221,18 @@ func (s *Service) checkOperation(voucher string, operation api.RecordOperation) 
 	case voucher != s.options.Domain && !s.voucherBytes.Allow(address.GetRegisteredDomain(voucher), countChargedBytes(*operation.Write)):
 		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", voucher, s.options.VoucherQuotaBytes)
 	}
+	signatureCheckCount.Add(1)
+	if err := operation.Write.Verify(operation.Key); err != nil {
+		return api.Errorf(api.CodeInvalidRequest, "%v", err)
+	}
 	return nil
 }
 
-// isSuccessor reports whether the write of operation may replace a record with storedSequence.
-func isSuccessor(operation api.RecordOperation, storedSequence uint64) bool {
-	return operation.Write.Sequence > storedSequence && (operation.IfSequence == nil || *operation.IfSequence == storedSequence)
-}
-
 func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row) (api.RecordResult, error) {
-	written, now, isVerified := *operation.Write, s.options.ExpiryClock.Now(), false
-	switch {
-	case written.Equal(stored.Record):
-		isVerified = stored.isVerified
-	case !isSuccessor(operation, stored.Sequence):
-		if valid := s.getValidRecord(operation.Key, stored); valid != nil {
-			return api.RecordResult{Record: valid, Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", valid.Sequence)}, nil
-		} else if !isSuccessor(operation, 0) {
-			return api.RecordResult{Error: api.Errorf(api.CodeConflict, "the stored sequence is 0")}, nil
-		}
-	case stored.Sequence != 0:
-		if err := verifyRecord(operation.Key, written); err != nil {
-			return api.RecordResult{Error: api.Errorf(api.CodeInvalidRequest, "%v", err)}, nil
-		}
-		isVerified = true
+	written, now := *operation.Write, s.options.ExpiryClock.Now()
+	isExpected := operation.IfSequence == nil || *operation.IfSequence == stored.Sequence
+	if !written.Equal(stored.Record) && (!isExpected || written.Sequence <= stored.Sequence) {
+		return api.RecordResult{Record: stored.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", stored.Sequence)}, nil
 	}
 	isExempt := voucher == s.options.Domain
 	voucher = address.GetRegisteredDomain(voucher)
@@ -263,11 +251,7 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	if stored.Sequence == 0 {
 		s.timers.Add(tx, now.Add(Lifetime), operation.Key[:])
 	}
-	version := byte(unverifiedRowVersion)
-	if isVerified {
-		version = verifiedRowVersion
-	}
-	tx.Set(buildKey(operation.Key), store.NewEncoder(version).Grow(countChargedBytes(written)).
+	tx.Set(buildKey(operation.Key), store.NewEncoder(1).Grow(countChargedBytes(written)).
 		PutUint(written.Sequence).PutBytes(written.Ciphertext).PutBytes(written.Signature).PutString(voucher).PutTime(now).Bytes())
 	tx.OnCommit(func() { s.notifyWatchers(operation.Key) })
 	var result api.RecordResult

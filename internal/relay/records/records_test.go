@@ -84,7 +84,7 @@ func TestCompareAndSwapOnOwnAndOtherRelay(t *testing.T) {
 	}
 }
 
-func TestForgedFirstRecordCountsAsAbsent(t *testing.T) {
+func TestForgedFirstRecordIsRefused(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
 	buildForgery := func(sequence uint64) api.RecordOperation {
 		forged := f.buildWrite(recordRelay, sequence, nil)
@@ -95,7 +95,7 @@ func TestForgedFirstRecordCountsAsAbsent(t *testing.T) {
 		for _, forgedSequence := range []uint64{1, 5, math.MaxUint64} {
 			f.signer = record.NewSigner([32]byte{byte(index), byte(forgedSequence)})
 			read := api.RecordOperation{Relay: recordRelay, Key: f.signer.Key()}
-			f.requireResult(buildForgery(forgedSequence), "", 0)
+			f.requireResult(buildForgery(forgedSequence), api.CodeInvalidRequest, 0)
 			f.requireResult(read, "", 0)
 			if stored, err := f.API().GetRecord(t.Context(), recordRelay, read.Key); stored != nil || err != nil {
 				t.Fatalf("GetRecord returned %v, %v; expected no record", stored, err)
@@ -103,7 +103,7 @@ func TestForgedFirstRecordCountsAsAbsent(t *testing.T) {
 			f.requireResult(f.buildWrite(recordRelay, 5, new(uint64(4))), api.CodeConflict, 0)
 			f.requireResult(f.buildWrite(recordRelay, 5, ifSequence), "", 0)
 			f.requireResult(buildForgery(6), api.CodeInvalidRequest, 0)
-			f.requireResult(buildForgery(5), api.CodeConflict, 5)
+			f.requireResult(buildForgery(5), api.CodeInvalidRequest, 0)
 			f.requireResult(read, "", 5)
 		}
 	}
