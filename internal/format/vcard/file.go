@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -86,11 +87,20 @@ func Parse(reader io.Reader) (cards []Card, cardErrors []error, err error) {
 type fileEntry struct {
 	line int
 	// text is the card with unfolded lines.
-	text       []byte
-	isComplete bool
+	text                    []byte
+	isComplete, isVersion21 bool
 
 	card Card
 	err  error
+}
+
+// agentStart matches a nested card of version 2.1 that starts on the line of its property.
+var agentStart = regexp.MustCompile(`^(?i)AGENT:\s*BEGIN:VCARD$`)
+
+// getPropertyName returns the name in line in upper case, without its group.
+func getPropertyName(line []byte) string {
+	name := line[:max(bytes.IndexAny(line, ";:"), 0)]
+	return strings.ToUpper(string(name[bytes.LastIndexByte(name, '.')+1:]))
 }
 
 // splitCards separates the cards before they are decoded, so that a syntax error
@@ -100,31 +110,45 @@ func splitCards(text []byte) ([]fileEntry, error) {
 	var entries []fileEntry
 	var current *fileEntry
 	lineNumber, isQuotedPrintable := 0, false
+	// name is that of the current property. agentDepth counts the enclosing AGENT cards.
+	name, isValueEmpty, agentDepth := "", false, 0
 	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	for line := range bytes.SplitSeq(text, []byte("\n")) {
 		lineNumber++
 		// Concatenated files have a byte-order mark before each first card.
 		switch keyword := bytes.TrimPrefix(bytes.TrimRight(line, " \t"), []byte("\uFEFF")); {
+		case current != nil && agentStart.Match(keyword), name == "AGENT" && isValueEmpty && bytes.EqualFold(keyword, []byte("BEGIN:VCARD")):
+			name, agentDepth = "", agentDepth+1
 		case bytes.EqualFold(keyword, []byte("BEGIN:VCARD")):
 			if len(entries) == MaxCardCount {
 				return nil, fmt.Errorf("vCard file has more than %d cards", MaxCardCount)
 			}
 			entries = append(entries, fileEntry{line: lineNumber, text: []byte("BEGIN:VCARD")})
-			current = &entries[len(entries)-1]
+			current, name, agentDepth = &entries[len(entries)-1], "", 0
 		case current == nil:
+		case agentDepth > 0 && bytes.EqualFold(keyword, []byte("END:VCARD")):
+			name, agentDepth = "", agentDepth-1
+		case agentDepth > 0:
+			name, isValueEmpty = getPropertyName(line), bytes.HasSuffix(keyword, []byte(":"))
 		case bytes.EqualFold(keyword, []byte("END:VCARD")):
 			current.text, current.isComplete = append(current.text, "\nEND:VCARD\n"...), true
-			current = nil
+			current, name = nil, ""
 		case isQuotedPrintable && bytes.HasSuffix(current.text, []byte("=")):
 			current.text = append(current.text[:len(current.text)-1], line...) // A soft line break.
 		case len(line) == 0:
+		case (line[0] == ' ' || line[0] == '\t') && current.isVersion21 && (name == "FN" || name == "N"):
+			current.text = append(current.text, line...) // Version 2.1 folds at white space, which stays.
 		case line[0] == ' ' || line[0] == '\t':
 			current.text = append(current.text, line[1:]...)
+			isValueEmpty = false
 		case !bytes.Contains(line, []byte(":")):
 			current.text = append(current.text, line...) // Version 2.1 need not indent base64.
 		default:
 			head, value, _ := bytes.Cut(line, []byte(":"))
-			head = nameBareParameters(head)
+			head, name, isValueEmpty = nameBareParameters(head), getPropertyName(line), len(bytes.TrimSpace(value)) == 0
+			if name == "VERSION" {
+				current.isVersion21 = string(bytes.TrimSpace(value)) == "2.1"
+			}
 			isQuotedPrintable = bytes.Contains(bytes.ToUpper(head), []byte("ENCODING="+quotedPrintable))
 			current.text = append(append(append(append(current.text, '\n'), head...), ':'), value...)
 		}
@@ -171,14 +195,18 @@ func parseKeyFile(data []byte) (card Card, err error) {
 	if card.Certificate, err = parseCertificate(data); err != nil {
 		return card, err
 	}
-	name, email, hasName := strings.Cut(card.Certificate.UserID(), "<")
-	if !hasName {
-		name, email = "", name
-	}
-	card.Name = sanitizeName(name)
-	card.Address, err = address.Parse(strings.TrimSuffix(strings.TrimSpace(email), ">"))
+	card.Name, card.Address, err = parseUserID(card.Certificate.UserID())
 	if err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
 		return card, fmt.Errorf("the key has no relay list and its User ID has no address: %w", err)
 	}
 	return card, nil
+}
+
+func parseUserID(userID string) (string, address.Address, error) {
+	name, email, hasName := strings.Cut(userID, "<")
+	if !hasName {
+		name, email = "", name
+	}
+	parsed, err := address.Parse(strings.TrimSuffix(strings.TrimSpace(email), ">"))
+	return sanitizeName(name), parsed, err
 }

@@ -49,6 +49,11 @@ func selectPreferred(fields []*govcard.Field) *govcard.Field {
 	if len(fields) == 0 {
 		return nil
 	}
+	return sortByPreference(fields)[0]
+}
+
+// sortByPreference returns a copy of fields, the most preferred first.
+func sortByPreference(fields []*govcard.Field) []*govcard.Field {
 	getRank := func(field *govcard.Field) int {
 		const lowestRank = 100 // RFC 6350, section 5.3.
 		if rank, err := strconv.Atoi(field.Params.Get(govcard.ParamPreferred)); err == nil {
@@ -58,7 +63,7 @@ func selectPreferred(fields []*govcard.Field) *govcard.Field {
 		}
 		return lowestRank + 1
 	}
-	return slices.MinFunc(fields, func(left, right *govcard.Field) int { return cmp.Compare(getRank(left), getRank(right)) })
+	return slices.SortedStableFunc(slices.Values(fields), func(left, right *govcard.Field) int { return cmp.Compare(getRank(left), getRank(right)) })
 }
 
 // readName returns FN or, since version 2.1 requires only N, the parts of N.
@@ -79,10 +84,24 @@ func readName(fields govcard.Card) (string, error) {
 	return sanitizeName(strings.ReplaceAll(name, `\;`, ";")), nil
 }
 
-func readEmail(fields govcard.Card) (address.Address, error) {
-	email, err := decodeValue(selectPreferred(fields[govcard.FieldEmail]))
-	if err != nil {
-		return "", err
+// readEmail returns the EMAIL that userID names, since the key is for that mailbox, and otherwise
+// the most preferred one that is valid.
+func readEmail(fields govcard.Card, userID string) (address.Address, error) {
+	var emails []address.Address
+	var firstError error
+	for _, field := range sortByPreference(fields[govcard.FieldEmail]) {
+		value, decodeErr := decodeValue(field)
+		email, err := address.Parse(strings.TrimPrefix(value, "mailto:"))
+		if err = cmp.Or(decodeErr, err); err == nil {
+			emails = append(emails, email)
+		}
+		firstError = cmp.Or(firstError, err)
 	}
-	return address.Parse(strings.TrimPrefix(email, "mailto:"))
+	if len(emails) == 0 {
+		return "", cmp.Or(firstError, errors.New("the property is missing"))
+	}
+	if _, named, _ := parseUserID(userID); slices.Contains(emails, named) {
+		return named, nil
+	}
+	return emails[0], nil
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -30,7 +31,7 @@ const (
 type Card struct {
 	// Name is the display name, without control characters. It may be empty.
 	Name string
-	// Address is the preferred EMAIL. Parse leaves it empty only if the
+	// Address is the EMAIL in the key's User ID, or else the preferred one. Parse leaves it empty only if the
 	// certificate has a relay list, which takes precedence anyway.
 	Address address.Address
 	// Certificate is verified, and has an encryption key or a revocation. It is nil
@@ -70,9 +71,12 @@ func sanitizeName(name string) string {
 	}), " ")
 }
 
+// escapeNormalizer rewrites the upper case escape of a line end, which the decoder lacks.
+var escapeNormalizer = strings.NewReplacer(`\\`, `\\`, `\N`, `\n`)
+
 // parseCard returns the name even with an error, to identify the card.
 func parseCard(text []byte) (Card, error) {
-	fields, err := govcard.NewDecoder(bytes.NewReader(text)).Decode()
+	fields, err := govcard.NewDecoder(strings.NewReader(escapeNormalizer.Replace(string(text)))).Decode()
 	if err != nil {
 		return Card{}, err
 	}
@@ -83,17 +87,17 @@ func parseCard(text []byte) (Card, error) {
 	if card.Certificate, err = selectCertificate(fields[govcard.FieldKey]); err != nil {
 		return card, err
 	}
-	if card.Address, err = readEmail(fields); err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
+	if card.Address, err = readEmail(fields, card.Certificate.UserID()); err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
 		return card, fmt.Errorf("the key has no relay list and EMAIL is unusable: %w", err)
 	}
 	card.Revision, err = parseRevision(strings.TrimSpace(fields.Value(govcard.FieldRevision)))
 	return card, err
 }
 
-// selectCertificate returns the first usable key, or the first key's error.
+// selectCertificate returns the most preferred usable key, or the most preferred key's error.
 func selectCertificate(keys []*govcard.Field) (*cert.Certificate, error) {
 	var firstError error
-	for _, key := range keys {
+	for _, key := range sortByPreference(keys) {
 		var certificate *cert.Certificate
 		value, err := decodeValue(key)
 		if err == nil {
@@ -149,17 +153,19 @@ func decodeArmor(armored []byte) ([]byte, error) {
 	return io.ReadAll(block.Body)
 }
 
-// parseRevision accepts the basic and the extended form of ISO 8601. A time
+// revisionSuffix is the counter that some address books append to REV.
+var revisionSuffix = regexp.MustCompile(`\s*\(\d+\)$`)
+
+// parseRevision accepts the basic and the extended form of ISO 8601, also mixed. A time
 // without a zone is UTC.
 func parseRevision(value string) (time.Time, error) {
 	if value == "" {
 		return time.Time{}, nil
 	}
-	for _, layout := range []string{
-		"20060102T150405Z0700", "20060102T150405Z07", "20060102T150405", "20060102",
-		time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly,
-	} {
-		if revision, err := time.Parse(layout, value); err == nil {
+	date, timeOfDay, _ := strings.Cut(strings.Replace(strings.ToUpper(revisionSuffix.ReplaceAllString(value, "")), " ", "T", 1), "T")
+	basic := strings.ReplaceAll(date, "-", "") + "T" + strings.ReplaceAll(timeOfDay, ":", "")
+	for _, layout := range []string{"150405Z0700", "150405Z07", "150405", "1504Z0700", "1504Z07", "1504", ""} {
+		if revision, err := time.Parse("20060102T"+layout, basic); err == nil {
 			return revision.UTC(), nil
 		}
 	}
