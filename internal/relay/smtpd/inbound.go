@@ -27,13 +27,17 @@ func (inboundPolicy) checkSender(_ *session, path string) (from address.Address,
 	return from, nil
 }
 
-// checkRecipient accepts unknown and full mailboxes too, because a stock relay
+// parseRecipient accepts unknown and full mailboxes too, because a stock relay
 // abandons the message for all its recipients at the first refusal.
-func (inboundPolicy) checkRecipient(s *session, recipient address.Address) error {
-	if recipient.Domain() != s.Domain {
-		return newReply(550, "5.7.1 this relay accepts mail only for "+s.Domain)
+func (inboundPolicy) parseRecipient(s *session, path string) (address.Address, error) {
+	recipient, err := address.Parse(path)
+	if err != nil {
+		return "", newMalformedRecipientReply(err)
 	}
-	return nil
+	if recipient.Domain() != s.Domain {
+		return "", newReply(550, "5.7.1 this relay accepts mail only for "+s.Domain)
+	}
+	return recipient, nil
 }
 
 func (inboundPolicy) prepareMessage(s *session, received *wire.Message) (storeFunc, error) {

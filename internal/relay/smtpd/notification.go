@@ -22,7 +22,7 @@ func encodeReference(sender address.Address, messageID string) []byte {
 // notifySender is the queue.ResultHandler of submitted mail. It puts one
 // notification for the refused and the delayed recipients in the sender's
 // mailbox.
-func (s *Server) notifySender(tx *store.Tx, reference []byte, outcomes []queue.Outcome) error {
+func (o *Options) notifySender(tx *store.Tx, reference []byte, outcomes []queue.Outcome) error {
 	var report dsn.Report
 	for _, outcome := range outcomes {
 		recipient := dsn.Recipient{Address: outcome.Recipient}
@@ -49,9 +49,9 @@ func (s *Server) notifySender(tx *store.Tx, reference []byte, outcomes []queue.O
 	if err := fields.Finish(); err != nil {
 		return fmt.Errorf("decode submission reference: %w", err)
 	}
-	return s.options.Queue.Enqueue(tx, envelope.Envelope{
+	return o.Queue.Enqueue(tx, envelope.Envelope{
 		Recipients:   []address.Address{sender},
-		Data:         dsn.Format(report, sender, s.options.Clock.Now()),
-		SourceDomain: s.options.Domain,
+		Data:         dsn.Format(report, sender, o.Clock.Now()),
+		SourceDomain: o.Domain,
 	}, queue.Origin{Kind: queue.KindNone})
 }

@@ -70,7 +70,7 @@ type Server struct {
 type policy interface {
 	offersLogin() bool
 	checkSender(s *session, path string) (address.Address, error)
-	checkRecipient(s *session, recipient address.Address) error
+	parseRecipient(s *session, path string) (address.Address, error)
 	// prepareMessage checks a message, and returns the function that stores it.
 	prepareMessage(s *session, message *wire.Message) (storeFunc, error)
 	// reachCrashPoint runs between a commit and its replies.

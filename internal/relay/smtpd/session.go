@@ -211,6 +211,10 @@ func parsePath(arguments, prefix string) (path string, parameters []string, err 
 	return "", nil, newReply(501, "5.5.2 expected "+prefix+"<address>")
 }
 
+func newMalformedRecipientReply(cause error) *reply {
+	return newReply(501, "5.1.3 malformed recipient: "+cause.Error())
+}
+
 func (s *session) newTooLargeReply() *reply {
 	return newReply(552, fmt.Sprintf("5.3.4 the message exceeds %d bytes", s.MaxMessageBytes))
 }
@@ -260,11 +264,8 @@ func (s *session) runRecipient(arguments string) error {
 	case strings.EqualFold(path, "Postmaster"): // RFC 5321 section 4.1.1.3
 		path = notice.Sender(s.Domain).String()
 	}
-	recipient, err := address.Parse(strings.Clone(path)) // The copy does not keep the line in memory.
+	recipient, err := s.policy.parseRecipient(s, strings.Clone(path)) // The copy does not keep the line in memory.
 	if err != nil {
-		return newReply(501, "5.1.3 malformed recipient: "+err.Error())
-	}
-	if err := s.policy.checkRecipient(s, recipient); err != nil {
 		return err
 	}
 	if len(current.recipients) == maxUnchargedRecipients {

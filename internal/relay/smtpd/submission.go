@@ -9,8 +9,10 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
@@ -21,7 +23,7 @@ import (
 // for queue.KindSubmission, so call it before the queue runs.
 func NewSubmission(options Options) *Server {
 	s := newServer(options, submissionPolicy{})
-	options.Queue.HandleResults(queue.KindSubmission, s.notifySender)
+	options.Queue.HandleResults(queue.KindSubmission, s.options.notifySender)
 	return s
 }
 
@@ -90,9 +92,34 @@ func (submissionPolicy) checkSender(s *session, path string) (address.Address, e
 	return s.login, nil
 }
 
-// checkRecipient accepts unknown recipients too, because Delta Chat abandons the
+// parseRecipient accepts unknown recipients too, because Delta Chat abandons the
 // whole message at the first refusal.
-func (submissionPolicy) checkRecipient(*session, address.Address) error { return nil }
+//
+// An address that this relay cannot route is returned in quotes, for splitMalformed.
+func (submissionPolicy) parseRecipient(_ *session, path string) (address.Address, error) {
+	recipient, err := address.Parse(path)
+	switch {
+	case err == nil:
+		return recipient, nil
+	case !strings.Contains(path, "@") || len(path) > address.MaxLength:
+		return "", newMalformedRecipientReply(err)
+	}
+	return address.Address(`"` + dsn.SanitizeText(path) + `"`), nil
+}
+
+// splitMalformed separates the results of parseRecipient that are no valid addresses.
+func splitMalformed(recipients []address.Address) (valid []address.Address, refusals []queue.Outcome) {
+	for _, recipient := range recipients {
+		if strings.HasPrefix(recipient.String(), `"`) {
+			refusals = append(refusals, queue.Outcome{Recipient: recipient, Result: malformedResult})
+		} else {
+			valid = append(valid, recipient)
+		}
+	}
+	return valid, refusals
+}
+
+var malformedResult = envelope.Result{Status: envelope.Refused, Code: 501, Reason: "5.1.3 malformed recipient"}
 
 func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (storeFunc, error) {
 	message, header, refusal := intake.CheckBody(s.ctx, s.Store, received.Envelope)
@@ -114,15 +141,23 @@ func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (stor
 		}
 		message.Recipients = slices.Delete(message.Recipients, index, index+1)
 	}
+	var refusals []queue.Outcome
+	message.Recipients, refusals = splitMalformed(message.Recipients)
 	terms := queue.Terms{Owner: s.login, IsTracked: true, Origin: queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}}
 	return func(tx *store.Tx) (*reply, error) {
 		err := s.Accounts.CheckAccess(tx, terms.Owner)
-		if err != nil || len(message.Recipients) == 0 {
+		if err != nil {
 			return replyOK, err
+		}
+		if len(message.Recipients) == 0 {
+			return replyOK, s.notifySender(tx, terms.Origin.Reference, refusals)
 		}
 		ticket, err := s.Queue.Append(tx, message, terms)
 		if errors.Is(err, queue.ErrLimited) { // Append has written nothing, so the other messages can commit.
 			return convertRefusal(err), nil
+		}
+		if err == nil {
+			err = s.notifySender(tx, terms.Origin.Reference, refusals)
 		}
 		return newReply(250, "2.0.0 "+api.FormatSubmissionReply(api.Ticket(ticket.String()))), err
 	}, nil
