@@ -19,7 +19,8 @@ import (
 
 const (
 	// databaseHeader starts every SQLite file.
-	databaseHeader = "SQLite format 3\x00"
+	databaseHeader     = "SQLite format 3\x00"
+	databaseHeaderSize = 100
 	// applicationIDOffset is the position of "PRAGMA application_id" in the file.
 	applicationIDOffset = 68
 	// exportApplicationID, "VLNK", distinguishes an export from a profile, which has 0.
@@ -78,6 +79,15 @@ func isExport(content io.Reader) bool {
 		binary.BigEndian.Uint32(header[applicationIDOffset:]) == exportApplicationID
 }
 
+// getDatabaseSize returns the size in bytes that the header of an SQLite file declares.
+func getDatabaseSize(header []byte) int64 {
+	const pageSizeOffset, pageCountOffset = 16, 28
+	if len(header) < databaseHeaderSize {
+		return databaseHeaderSize
+	}
+	return int64(binary.BigEndian.Uint16(header[pageSizeOffset:])) * int64(binary.BigEndian.Uint32(header[pageCountOffset:]))
+}
+
 func (tx *Tx) setApplicationID(id uint32) error {
 	_, err := tx.execute(fmt.Sprintf("PRAGMA application_id = %d", id))
 	return err
@@ -129,7 +139,13 @@ func Import(ctx context.Context, directory string, source io.Reader, edit func(*
 		return nil, err
 	}
 	fill := func(target *os.File) error {
-		_, err := io.Copy(target, input)
+		header, _ := input.Peek(databaseHeaderSize)
+		expectedSize := getDatabaseSize(header)
+		size, err := io.Copy(target, input)
+		if err == nil && size < expectedSize {
+			// SQLite would pad a short last page with zeros.
+			return fmt.Errorf("the file is truncated: it has %d bytes, expected %d", size, expectedSize)
+		}
 		return err
 	}
 	err := installCopy(ctx, path, fill, func(tx *Tx) error {

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestOpenRefusesToUpgradeBesideAWatcher(t *testing.T) {
+	directory := t.TempDir()
+	running, err := connect(directory, databaseFileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = running.Close() }()
+	mustUpdate(t, running, func(tx *Tx) error { return tx.executeScript(baseSchema + "PRAGMA user_version = 2") })
+	unlock, err := running.TryLock(watcherLockName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(directory); err == nil || !strings.Contains(err.Error(), "earlier release is running") {
+		t.Errorf("Open returned %v, expected a refusal", err)
+	}
+	unlock()
+	openStore(t, directory)
+}
+
+func TestImportRefusesAFileThatIsCutInItsLastPage(t *testing.T) {
+	s, path := createStore(t, t.TempDir()), filepath.Join(t.TempDir(), "link")
+	mustUpdate(t, s, func(tx *Tx) error { return tx.PutState("large", State{Value: bytes.Repeat([]byte("x"), 300_000)}) })
+	leaveUnchanged := func(*Tx) error { return nil }
+	if err := s.Export(t.Context(), path, leaveUnchanged); err != nil {
+		t.Fatal(err)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Import(t.Context(), t.TempDir(), bytes.NewReader(content[:len(content)-1]), leaveUnchanged); err == nil || !strings.Contains(err.Error(), "truncated") {
+		t.Errorf("Import returned %v, expected a refusal", err)
+	}
+}
