@@ -40,10 +40,7 @@ func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity u
 	if err != nil {
 		return err
 	}
-	needsCopies, err := c.Outgoing.IsCopyRequired(tx, mailbox)
-	if err != nil {
-		return err
-	}
+	var usable [][]byte
 	for index := range mails {
 		incoming := &mails[index]
 		if incoming.UID <= lastUID {
@@ -59,14 +56,28 @@ func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity u
 			tx.OnCommit(func() {
 				c.Logger.Warn("mail discarded", "relay", mailbox.Domain(), "uid", incoming.UID, "error", incoming.Err)
 			})
-		} else if needsCopies && incoming.Raw != nil && incoming.Report == nil && !incoming.IsNotice {
-			if err := tx.QueueMailCopy(incoming.Raw); err != nil {
-				return err
-			}
+		} else if incoming.Report == nil && !incoming.IsNotice {
+			usable = append(usable, incoming.Raw)
 		}
+	}
+	// This follows the mails, one of which may have told of the move away from mailbox.
+	if err := c.queueMailCopies(tx, mailbox, usable); err != nil {
+		return err
 	}
 	if last := mails[len(mails)-1]; last.UID > lastUID {
 		return tx.SetStoredCursor(mailbox, store.Cursor{UIDValidity: uidValidity, UID: last.UID}, last.ComputeDigest())
+	}
+	return nil
+}
+
+func (c *Client) queueMailCopies(tx *store.Tx, mailbox profile.Address, mails [][]byte) error {
+	if needsCopies, err := c.Outgoing.IsCopyRequired(tx, mailbox); err != nil || !needsCopies {
+		return err
+	}
+	for _, raw := range mails {
+		if err := tx.QueueMailCopy(raw); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -256,7 +256,7 @@ func (s *Session) Append(ctx context.Context, raw []byte) error {
 	if err == nil {
 		err = s.connection.wait(ctx, appended)
 	}
-	if hasCode(err, "TOOBIG") {
+	if hasCode(err, "TOOBIG") || hasCode(err, "CANNOT") || hasCode(err, "PARSE") { // RFC 5530, section 3
 		return fmt.Errorf("%w: %w", ErrMessageRefused, err)
 	}
 	return err

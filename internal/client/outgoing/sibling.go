@@ -230,8 +230,15 @@ func (c *Service) IsCopyRequired(tx *store.Tx, owner profile.Address) (bool, err
 		return false, err
 	}
 	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return false, err
+	}
 	// A drain that is merely unconfirmed may be forwarding, and a copy would repeat its mail.
-	if err != nil || !stored.State.IsUnforwarded(owner) && !stored.Progress.Drains[owner].IsUnsupported() {
+	// A stock relay shows by the missing epoch at the login, even while its web server is down.
+	relay, err := tx.GetRelayState(owner)
+	drain := stored.Progress.Drains[owner]
+	isStock := drain.IsUnsupported() || relay.Epoch == "" && !drain.Forwarding
+	if err != nil || !isStock && !stored.State.IsUnforwarded(owner) {
 		return false, err
 	}
 	return c.HasSiblings(tx)
