@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 		Args:    requireOutputFile,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := atomicfile.CheckReplaceable(arguments[0], "relay backup", isBackup); err != nil {
+				return err
+			}
+			if err := atomicfile.RemovePartialFiles(arguments[0], isBackup); err != nil {
 				return err
 			}
 			var summary server.BackupSummary
@@ -66,20 +70,24 @@ func (c *relayCommands) newRestoreCommand() *cobra.Command {
 				return err
 			}
 			defer input.Close() //nolint:errcheck // Nothing was written.
-			directory := c.directory
+			directory, historyDirectories := c.directory, []string{filepath.Dir(arguments[0]), filepath.Join(c.directory, "..")}
 			if verifyOnly {
+				historyDirectories = nil
 				if directory, err = os.MkdirTemp("", "vostok-restore"); err != nil {
 					return err
 				}
 				defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 			}
-			summary, err := server.Restore(command.Context(), directory, input)
+			summary, err := server.Restore(command.Context(), directory, input, historyDirectories...)
 			if err != nil {
 				return err
 			}
 			return c.app.printResult(summary, func(w io.Writer) {
 				fmt.Fprintf(w, "Verified the backup of %s from %s. Accounts: %d. Messages: %d.\n",
 					terminal.EscapeLine(summary.Domain), summary.CreatedAt.Format(time.RFC3339), summary.Accounts, summary.Messages)
+				if !verifyOnly && !summary.IsRecorded {
+					fmt.Fprintf(w, "Cannot record this restore in %s or %s. After a further restore, Delta Chat may miss mail.\n", historyDirectories[0], historyDirectories[1])
+				}
 				if !verifyOnly {
 					fmt.Fprintf(w, "Restored it. Make sure that the original is stopped, then run: vostok relay run --dir %s\n", directory)
 				}

@@ -91,6 +91,8 @@ type Info struct {
 	// IsMailboxFull is set, in the answer to PUT PathAccount, if the account's mailbox
 	// has deferred mail since it last deleted any.
 	IsMailboxFull bool `json:"is_mailbox_full,omitempty"`
+	// Login is the account that the relay has created for AccountRequest.RequestsLogin.
+	Login *Credentials `json:"login,omitempty"`
 	// FreeAccounts is how many more accounts the relay accepts.
 	FreeAccounts uint64 `json:"free_accounts"`
 	// RecordRelays are relays of other operators that keep records, best first.
@@ -116,6 +118,9 @@ type ShutdownNotice struct {
 type AccountRequest struct {
 	// Devices are linked to the mailbox unless they are linked already.
 	Devices []ID `json:"devices,omitempty"`
+	// RequestsLogin lets the relay derive other credentials from the request's password,
+	// which it recognizes even after it has lost the account.
+	RequestsLogin bool `json:"requests_login,omitempty"`
 }
 
 // Validate checks the device identifiers.

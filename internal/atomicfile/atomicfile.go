@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 )
 
 // Write replaces the file at path with data. The content and the directory
@@ -19,21 +22,44 @@ func Write(path string, data []byte, mode os.FileMode) error {
 	})
 }
 
-// WriteStream is like Write, for the data that produce writes.
-func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) error {
+// WriteStream is like Write, for the data that produce writes. On most Linux file
+// systems, a process that is killed meanwhile leaves no partial file.
+func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) (err error) {
 	directory := filepath.Dir(path)
-	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
+	temporaryPath := filepath.Join(directory, formatTemporaryPrefix(path)+strconv.FormatUint(rand.Uint64(), 10))
+	temporary, link := createUnnamed(directory)
+	isUnnamed := temporary != nil
+	if !isUnnamed {
+		if temporary, err = os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return fmt.Errorf("write %s: %w", path, err)
+		}
 	}
-	err = produce(temporary)
-	if err = errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), path)
+	if err = errors.Join(produce(temporary), temporary.Chmod(mode), temporary.Sync()); err == nil && isUnnamed {
+		err = errors.Join(link(temporaryPath), temporary.Sync()) // The link count has changed.
+	}
+	if err = errors.Join(err, temporary.Close()); err == nil {
+		err = os.Rename(temporaryPath, path)
 	}
 	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(temporary.Name())))
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.RemoveAll(temporaryPath)))
 	}
 	return SyncDirectory(directory)
+}
+
+func formatTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
+
+// RemovePartialFiles deletes what killed writers of path have left, if hasFormat returns
+// true for its content. It can make a writer fail that is still running.
+func RemovePartialFiles(path string, hasFormat func(io.Reader) bool) (err error) {
+	entries, _ := os.ReadDir(filepath.Dir(path)) // A directory may allow only writing.
+	for _, entry := range entries {
+		suffix, hasPrefix := strings.CutPrefix(entry.Name(), formatTemporaryPrefix(path))
+		partialPath := filepath.Join(filepath.Dir(path), entry.Name())
+		if _, parseErr := strconv.ParseUint(suffix, 10, 64); hasPrefix && parseErr == nil && CheckReplaceable(partialPath, "", hasFormat) == nil {
+			err = errors.Join(err, os.RemoveAll(partialPath))
+		}
+	}
+	return err
 }
 
 // CheckReplaceable protects a user's unrelated file from a mistyped output path.

@@ -119,8 +119,8 @@ func announceShutdown(t *testing.T, relays *relaytest.Network) {
 func TestLandingPageInvitesUntilShutdown(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	open := openPage(t, relays, "landing", "https://relay1.test/")
-	open.requireTexts(`href="dcaccount:relay1.test"`, "vostok init relay1.test", "50 MiB", "https://delta.chat/download", "up to 60 days", "forwarded for 30 days")
-	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", open.screenshot); !strings.Contains(code, "dcaccount:relay1.test\n") || !strings.Contains(code, "a=postmaster%40relay1.test") {
+	open.requireTexts(`href="dcaccount:https://relay1.test/new"`, "vostok init relay1.test", "50 MiB", "https://delta.chat/download", "up to 60 days", "forwarded for 30 days")
+	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", open.screenshot); !strings.Contains(code, "dcaccount:https://relay1.test/new\n") || !strings.Contains(code, "a=postmaster%40relay1.test") {
 		t.Errorf("the QR codes on the screen read %q, expected both invitations", code)
 	}
 

@@ -37,6 +37,7 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	if err != nil {
 		return nil, fmt.Errorf("create an address on %s: %w", domain, err)
 	}
+	login = *info.Login
 	// The earlier of two clocks: a key or a version that is dated too early
 	// does no harm, but one dated too late cannot be superseded.
 	now := c.Clock.Now()

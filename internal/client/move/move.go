@@ -216,11 +216,15 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	var signUpMark clock.Mark
 	if edit.addedDomain != "" {
 		// The address must exist before any contact can learn it.
-		login := profile.GenerateCredentials(edit.addedDomain)
+		var login api.Credentials
+		proposed := profile.GenerateCredentials(edit.addedDomain)
 		signUp := func(ctx context.Context) (api.Info, error) {
 			start := time.Now()
-			info, isStock, err := c.EnsureAccount(ctx, login, edit.invitation, a.State.ListLinkedDevices()...)
+			info, isStock, err := c.EnsureAccount(ctx, proposed, edit.invitation, a.State.ListLinkedDevices()...)
 			signUpTime, signUpMark = info.Time, c.Clock.Mark()
+			if err == nil {
+				login = *info.Login
+			}
 			if err == nil && !isStock {
 				p.proxy.NoteSignUp(time.Since(start))
 				p.created, candidates.Suggested, candidates.Own = login.Address, info.RecordRelays, []string{edit.addedDomain}

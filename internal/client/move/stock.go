@@ -43,7 +43,7 @@ func (c *Service) EnsureAccount(ctx context.Context, login api.Credentials, invi
 		return api.Info{}, true, fmt.Errorf("the server is no Vostok relay, and the login as on a chatmail relay failed: %w", err)
 	}
 	session.Close()
-	return api.Info{Time: c.Clock.Now()}, true, nil
+	return api.Info{Time: c.Clock.Now(), Login: &login}, true, nil
 }
 
 // stockMessage is one chunk. A retry sends the same bytes, so that receivers can drop

@@ -103,16 +103,19 @@ type Dependencies struct {
 	Clock  *clock.Clock
 	Domain string
 	Gate   Gate
+	// IssuerKey authenticates issued credentials. It is secret, and must outlive the store.
+	IssuerKey []byte
 	// FormatAdvice returns what the owner of a retired address should know, or "".
 	FormatAdvice func(store.Reader) (string, error)
 }
 
 // Service manages the accounts of one domain. It is safe for concurrent use.
 type Service struct {
-	store  *store.Store
-	clock  *clock.Clock
-	domain string
-	hasher *hasher
+	store     *store.Store
+	clock     *clock.Clock
+	domain    string
+	hasher    *hasher
+	issuerKey []byte
 
 	clients       clientLocks
 	logins        loginCache
@@ -129,7 +132,7 @@ type Service struct {
 func New(dependencies Dependencies) *Service {
 	return &Service{
 		store: dependencies.Store, clock: dependencies.Clock, domain: dependencies.Domain, hasher: newHasher(),
-		gate: cmp.Or[Gate](dependencies.Gate, openGate{}), formatAdvice: dependencies.FormatAdvice,
+		gate: cmp.Or[Gate](dependencies.Gate, openGate{}), formatAdvice: dependencies.FormatAdvice, issuerKey: dependencies.IssuerKey,
 	}
 }
 
@@ -152,12 +155,19 @@ func (s *Service) buildAccount(ctx context.Context, owner address.Address, passw
 	if err := s.CheckNewAddress(owner); err != nil {
 		return Account{}, err
 	}
-	if len(password) < minPasswordLength || len(password) > maxPasswordLength {
-		return Account{}, fmt.Errorf("%w: the password must have %d to %d bytes", ErrDenied, minPasswordLength, maxPasswordLength)
+	if err := checkPasswordLength(password); err != nil {
+		return Account{}, err
 	}
 	now := s.clock.Now()
 	account := Account{Address: owner, Nonce: rand.Uint32(), LastLogin: now, ActiveSince: now}
 	return account, s.setPassword(ctx, &account, password, isRandom)
+}
+
+func checkPasswordLength(password string) error {
+	if len(password) < minPasswordLength || len(password) > maxPasswordLength {
+		return fmt.Errorf("%w: the password must have %d to %d bytes", ErrDenied, minPasswordLength, maxPasswordLength)
+	}
+	return nil
 }
 
 func (s *Service) setPassword(ctx context.Context, account *Account, password string, isRandom bool) (err error) {

@@ -50,7 +50,12 @@ func (s *Service) ExplainRetirement(ctx context.Context) error {
 
 // Login is like Authenticate, but also accepts a retired account. Use it for
 // operations that fetch or acknowledge mail.
-func (s *Service) Login(ctx context.Context, owner address.Address, password string) (account Account, err error) {
+func (s *Service) Login(ctx context.Context, owner address.Address, password string) (Account, error) {
+	return s.logIn(ctx, owner, password, func(ctx context.Context) error { return s.admitCreation(ctx, owner, password) })
+}
+
+// logIn creates a missing account unless admit returns an error.
+func (s *Service) logIn(ctx context.Context, owner address.Address, password string, admit func(context.Context) error) (account Account, err error) {
 	if err := s.gate.AdmitLogin(ctx); err != nil {
 		return Account{}, err
 	}
@@ -59,6 +64,9 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 		return Account{}, err
 	}
 	if !found {
+		if err := admit(ctx); err != nil {
+			return Account{}, err
+		}
 		if account, err = s.signUp(ctx, owner, password); errors.Is(err, ErrExists) {
 			return s.Login(ctx, owner, password)
 		}
@@ -141,9 +149,6 @@ func (s *Service) recordLogin(account *Account) {
 }
 
 func (s *Service) signUp(ctx context.Context, owner address.Address, password string) (Account, error) {
-	if err := s.gate.AdmitSignUp(ctx); err != nil {
-		return Account{}, err
-	}
 	unlock, err := s.clients.lock(ctx, !isGenerated(password))
 	if err != nil {
 		return Account{}, err

@@ -79,16 +79,6 @@ func (g *Gate) SetSignUpMode(ctx context.Context, mode SignUpMode) error {
 	})
 }
 
-// CheckSignUp returns the error that AdmitSignUp would return for a client that is
-// within its rate and has no invitation.
-func (g *Gate) CheckSignUp(ctx context.Context) error {
-	needsInvitation, err := g.checkCapacity(ctx)
-	if needsInvitation {
-		return errInvalidInvitation
-	}
-	return err
-}
-
 func (g *Gate) checkCapacity(ctx context.Context) (needsInvitation bool, err error) {
 	switch capacity, err := g.GetCapacity(ctx); {
 	case err != nil:

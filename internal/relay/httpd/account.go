@@ -48,7 +48,16 @@ func (h *Handler) putAccount(request *http.Request, _ address.Address) (any, err
 		isLinked = err == nil
 		return err
 	}
-	ctx, owner, err := h.authenticate(request.WithContext(account.WithSignUpHook(request.Context(), link)), AccessActive)
+	var issued *api.Credentials
+	logIn := h.options.Accounts.Login
+	if body.RequestsLogin {
+		logIn = func(ctx context.Context, _ address.Address, seed string) (account.Account, error) {
+			holder, password, err := h.options.Accounts.IssueAccount(ctx, seed)
+			issued = &api.Credentials{Address: holder.Address, Password: password}
+			return holder, err
+		}
+	}
+	ctx, owner, err := h.authenticate(request.WithContext(account.WithSignUpHook(request.Context(), link)), AccessActive, logIn)
 	if err == nil && !isLinked {
 		err = h.options.Accounts.UpdateForMove(ctx, func(tx *store.Tx) error { return link(tx, owner) })
 	}
@@ -56,7 +65,7 @@ func (h *Handler) putAccount(request *http.Request, _ address.Address) (any, err
 		return nil, err
 	}
 	info, err := h.buildInfo(request)
-	info.IsMailboxFull = status.IsFull
+	info.IsMailboxFull, info.Login = status.IsFull, issued
 	return info, err
 }
 

@@ -134,7 +134,7 @@ func (r *bufferedResponse) Header() http.Header    { return r.header }
 func (r *bufferedResponse) WriteHeader(status int) { r.status = status }
 
 func (h *Handler) serveRoute(route Route, writer http.ResponseWriter, request *http.Request) {
-	ctx, owner, err := h.authenticate(request, route.Access)
+	ctx, owner, err := h.authenticate(request, route.Access, h.options.Accounts.Login)
 	var result any
 	if err == nil {
 		memory := &requestMemory{budget: h.options.Memory, gate: h.options.Gate}
@@ -166,9 +166,12 @@ func (h *Handler) serveRoute(route Route, writer http.ResponseWriter, request *h
 	}
 }
 
+// loginFunc has the contract of [account.Service.Login].
+type loginFunc func(ctx context.Context, owner address.Address, password string) (account.Account, error)
+
 // authenticate creates the account at its first login, as IMAP and SMTP do. The
 // context that it returns is charged for the account.
-func (h *Handler) authenticate(request *http.Request, required Access) (ctx context.Context, owner address.Address, err error) {
+func (h *Handler) authenticate(request *http.Request, required Access, logIn loginFunc) (ctx context.Context, owner address.Address, err error) {
 	if ctx = request.Context(); required == AccessPublic {
 		return ctx, "", nil
 	}
@@ -184,7 +187,7 @@ func (h *Handler) authenticate(request *http.Request, required Access) (ctx cont
 		if request.URL.RawQuery != "" {
 			ctx = admission.WithInvitation(ctx, request.URL.Query().Get(api.QueryInvitation))
 		}
-		if holder, err = h.options.Accounts.Login(ctx, owner, password); err != nil {
+		if holder, err = logIn(ctx, owner, password); err != nil {
 			return nil, "", err
 		}
 		ctx = h.options.Gate.ChargeAccount(ctx, holder)

@@ -7,8 +7,10 @@ package mailauth
 
 import (
 	"bytes"
+	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
@@ -47,6 +49,7 @@ type Signer struct {
 	options   dkim.SignOptions
 	keyType   string
 	publicKey []byte
+	issuerKey []byte
 	// ed25519 is nil in the signer that it points to.
 	ed25519 *Signer
 }
@@ -82,9 +85,16 @@ func NewSigner(domain, selector string, keyPEM []byte) (*Signer, error) {
 			"MIME-Version", "Content-Type", "Autocrypt",
 		},
 	}}
+	if signer.issuerKey, err = hkdf.Key(sha256.New, key.D.Bytes(), nil, "vostok issued credentials", sha256.Size); err != nil {
+		return nil, err
+	}
 	signer.ed25519, err = signer.deriveEd25519Signer(key)
 	return signer, err
 }
+
+// GetIssuerKey returns the secret for the credentials that the relay issues. It derives
+// from the DKIM key, which every backup and every node has.
+func (s *Signer) GetIssuerKey() []byte { return s.issuerKey }
 
 // GetRecord returns the DNS TXT record that publishes the key.
 func (s *Signer) GetRecord() (name, value string) {

@@ -57,13 +57,16 @@ func loadEpoch(reader store.Reader) (current epoch, err error) {
 	return current, row.Finish()
 }
 
-// saveWithNewID also draws the nonce of a new relay.
-func (e *epoch) saveWithNewID(tx *store.Tx) {
-	if e.id == 0 {
+// saveWithNewID also draws the nonce of a new relay. One that has run with store format 2
+// keeps the nonce 0, which a restore of a backup from that time gives it again.
+func (e *epoch) saveWithNewID(tx *store.Tx) error {
+	lastSweep, err := loadLastSweep(tx)
+	if e.id == 0 && lastSweep.IsZero() {
 		e.nonce = rand.Uint32()
 	}
 	e.id = rand.Uint64() | 1
 	tx.Set(store.NewKey(tableEpoch), store.NewEncoder(1).PutUint(e.id).PutUint(uint64(e.nonce)).PutUint(e.uidSkip).PutTime(e.recoveredAt).Bytes())
+	return err
 }
 
 // BeginEpoch prepares a store that may have lost commits, such as one from a backup.
@@ -73,6 +76,13 @@ func (e *epoch) saveWithNewID(tx *store.Tx) {
 // all waiting mail, and continues above the UIDs that the lost commits can have used.
 // Devices learn of the loss from [Status.Epoch].
 func BeginEpoch(tx *store.Tx) error {
+	_, err := BeginEpochAfter(tx, 0)
+	return err
+}
+
+// BeginEpochAfter is BeginEpoch for a store that may have lost an epoch too. lostSkip is
+// the uidSkip that the call for that epoch has returned.
+func BeginEpochAfter(tx *store.Tx, lostSkip uint64) (uidSkip uint64, err error) {
 	current, epochErr := loadEpoch(tx)
 	last, uptimeErr := uptime.Load(tx)
 	if last.Time.IsZero() && uptimeErr == nil {
@@ -80,14 +90,13 @@ func BeginEpoch(tx *store.Tx) error {
 		last.SavedAt = last.Time.Add(-sweepInterval)
 	}
 	if err := errors.Join(epochErr, uptimeErr); err != nil {
-		return err
+		return 0, err
 	}
 	if current.recoveredAt = last.Time; last.Time.IsZero() {
 		current.recoveredAt, last.SavedAt = time.Now(), time.Now()
 	}
-	current.uidSkip += minUIDSkip + uint64(uidSkipFactor*math.Sqrt(min(time.Since(last.SavedAt).Abs(), maxLostTime).Seconds()))
-	current.saveWithNewID(tx)
-	return nil
+	current.uidSkip = max(current.uidSkip, lostSkip) + minUIDSkip + uint64(uidSkipFactor*math.Sqrt(min(time.Since(last.SavedAt).Abs(), maxLostTime).Seconds()))
+	return current.uidSkip, current.saveWithNewID(tx)
 }
 
 // Load reads what the service keeps in memory. It first converts the mailboxes of store
@@ -106,7 +115,7 @@ func (s *Service) Load(ctx context.Context) error {
 		if err = s.convertMailboxes(ctx); err == nil {
 			err = s.store.Update(ctx, func(tx *store.Tx) error {
 				if tx.SetUint(store.NewKey(tableConversion), 1); current.id == 0 {
-					current.saveWithNewID(tx)
+					return current.saveWithNewID(tx)
 				}
 				return nil
 			})
@@ -146,18 +155,15 @@ func (s *Service) isRecovering(current epoch) bool {
 	return !current.recoveredAt.IsZero() && s.expiryClock.Now().Sub(current.recoveredAt) < recoveryPeriod
 }
 
-// initializeMailbox is the accounts' creation hook. After the recovery period a new
-// mailbox starts at UID 1, and so needs a UIDVALIDITY that its address never had.
+// initializeMailbox is the accounts' creation hook. A new account may be one that the
+// relay has lost, or will lose, so each has the same UIDVALIDITY and starts after all skips.
 func (s *Service) initializeMailbox(tx *store.Tx, holder *account.Account) error {
 	current, err := s.getEpoch(tx)
 	if err != nil {
 		return err
 	}
-	created := handle{s.headers.Put(tx, holder.Address.Local(), newHeader()), holder.Address}
-	if created.recordAccount(holder); current.uidSkip > 0 && !s.isRecovering(current) {
-		created.uidSkip = current.uidSkip
-		return s.saveHeader(tx, created)
-	} else if current.id != 0 {
+	s.headers.Put(tx, holder.Address.Local(), newHeader()).recordAccount(holder)
+	if current.id != 0 {
 		holder.Nonce = current.nonce
 	}
 	return nil

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"net/http"
@@ -200,7 +199,7 @@ func (s *Server) ManageAccount(ctx context.Context, request AccountRequest) (inf
 	err = s.useServices(func(set *services) error {
 		var password string
 		if request.Action == AccountCreate {
-			password = rand.Text()
+			password = set.accounts.IssuePassword(owner)
 			if err := set.accounts.Register(ctx, owner, password); err != nil {
 				return fmt.Errorf("cannot create %s: %s", owner, strings.TrimPrefix(err.Error(), account.ErrDenied.Error()+": "))
 			}

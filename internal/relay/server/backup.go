@@ -32,6 +32,8 @@ type BackupSummary = backup.Summary
 type RestoreSummary struct {
 	BackupSummary
 	mailbox.Totals
+	// IsRecorded is true if a history directory has recorded the restore.
+	IsRecorded bool `json:"is_recorded"`
 }
 
 // Backup writes the configuration, the keys and a consistent copy of the store
@@ -69,7 +71,7 @@ func writeOfflineBackup(ctx context.Context, directory string, output io.Writer)
 	if _, err := os.Stat(config.resolvePath(membershipFileName)); err == nil {
 		return fmt.Errorf("the node in %s is stopped; back up a three-node relay on its running leader", directory)
 	}
-	database, err := openStore(ctx, config, Options{})
+	database, err := openUnconvertedStore(ctx, config, Options{})
 	if err != nil {
 		return err
 	}
@@ -112,24 +114,31 @@ func (w *watchedWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// writeBackup puts its checkpoint in the admin directory, where the hard links
+// createCheckpointDirectory uses the admin directory, where hard links to the store
 // work and the next start removes what a crash leaves.
-func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io.Writer) (err error) {
+func createCheckpointDirectory(config Config) (string, error) {
 	if err := os.MkdirAll(config.resolvePath(adminDirectoryName), 0o700); err != nil {
-		return err
+		return "", err
 	}
-	temporary, err := os.MkdirTemp(config.resolvePath(adminDirectoryName), "backup")
+	return os.MkdirTemp(config.resolvePath(adminDirectoryName), "backup")
+}
+
+func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io.Writer) (err error) {
+	temporary, err := createCheckpointDirectory(config)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(temporary)) }()
+	if err := config.copyUsableSettings(temporary); err != nil {
+		return fmt.Errorf("a restored relay would not start: %w", err)
+	}
 	if damaged, err := disk.Checkpoint(ctx, filepath.Join(temporary, storeDirectoryName)); err != nil {
 		return err
 	} else if len(damaged) > 0 {
 		return fmt.Errorf("%w: %s; see `vostok relay status`", store.ErrCorrupt, store.Damage{BlobCount: len(damaged)})
 	}
 	archive := backup.NewWriter(output, config.Domain, time.Now())
-	if err := addSettings(archive, config); err != nil {
+	if err := archive.AddFile(ConfigFileName, filepath.Join(temporary, ConfigFileName)); err != nil {
 		return err
 	}
 	err = fs.WalkDir(os.DirFS(temporary), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -144,25 +153,12 @@ func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io
 	return archive.Close()
 }
 
-// addSettings adds the configuration file, and those of its key files that are
-// in the relay's directory.
-func addSettings(archive *backup.Writer, config Config) error {
-	for _, name := range []string{ConfigFileName, config.DKIM.KeyFile, config.TLS.CertificateFile, config.TLS.KeyFile, config.TLS.ACMECAFile} {
-		if !filepath.IsLocal(name) {
-			continue
-		}
-		err := archive.AddFile(filepath.ToSlash(filepath.Clean(name)), config.resolvePath(name))
-		if err != nil && (name == ConfigFileName || !errors.Is(err, fs.ErrNotExist)) {
-			return err
-		}
-	}
-	return nil
-}
-
 // Restore verifies a backup and makes it a one-node relay in directory, which
 // must be empty or absent. The store begins a new epoch; see
 // [mailbox.BeginEpoch]. After an error, directory holds no relay.
-func Restore(ctx context.Context, directory string, input io.Reader) (summary RestoreSummary, err error) {
+//
+// The UIDs continue above those of each earlier restore that had one of historyDirectories.
+func Restore(ctx context.Context, directory string, input io.Reader, historyDirectories ...string) (summary RestoreSummary, err error) {
 	staging := filepath.Join(directory, stagingDirectoryName)
 	if err := errors.Join(os.MkdirAll(directory, 0o700), os.RemoveAll(staging)); err != nil {
 		return summary, err
@@ -176,42 +172,49 @@ func Restore(ctx context.Context, directory string, input io.Reader) (summary Re
 	if summary.BackupSummary, err = backup.Extract(input, staging); err != nil {
 		return summary, err
 	}
-	if summary.Totals, err = prepareRestoredStore(ctx, staging); err != nil {
+	if err = prepareRestoredStore(ctx, staging, historyDirectories, &summary); err != nil {
 		return summary, fmt.Errorf("verify backup: %w", err)
 	}
 	return summary, moveRestoredFiles(staging, directory)
 }
 
-func prepareRestoredStore(ctx context.Context, directory string) (totals mailbox.Totals, err error) {
+func prepareRestoredStore(ctx context.Context, directory string, history restoreHistory, summary *RestoreSummary) (err error) {
 	config, err := LoadConfig(directory)
 	if err != nil {
-		return totals, err
+		return err
 	}
 	if _, err := os.Stat(config.resolvePath(storeDirectoryName)); err != nil {
-		return totals, err
+		return err
 	}
 	database, err := store.Open(config.resolvePath(storeDirectoryName), store.Options{MustExist: true})
 	if err != nil {
-		return totals, err
+		return err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
 	if err := errors.Join(prepareStore(ctx, database, config.Domain), database.Verify(ctx)); err != nil {
-		return totals, err
+		return err
 	}
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: config.Domain})
 	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
 	if err := mailboxes.Load(ctx); err != nil {
-		return totals, err
+		return err
 	}
 	err = database.View(ctx, func(reader store.Reader) (err error) {
-		totals, err = mailboxes.Verify(reader)
+		summary.Totals, err = mailboxes.Verify(reader)
 		return err
 	})
 	if err != nil {
-		return totals, err
+		return err
 	}
+	var uidSkip uint64
+	recordedSkip := history.loadUIDSkip(config.Domain)
 	// An empty position detaches the store from the cluster that it came from.
-	return totals, errors.Join(database.GetDisk().ResetLog(nil, 0, 0), database.Update(ctx, mailbox.BeginEpoch))
+	err = errors.Join(database.GetDisk().ResetLog(nil, 0, 0), database.Update(ctx, func(tx *store.Tx) (err error) {
+		uidSkip, err = mailbox.BeginEpochAfter(tx, recordedSkip)
+		return err
+	}))
+	summary.IsRecorded = err == nil && history.saveUIDSkip(config.Domain, uidSkip)
+	return err
 }
 
 // moveRestoredFiles moves the configuration file last, so that an interrupted

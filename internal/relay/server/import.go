@@ -64,6 +64,25 @@ func useOfflineRelay(ctx context.Context, config Config, use func(offlineRelay) 
 	return use(relay)
 }
 
+// readOfflineRelay is useOfflineRelay for a command that only reads. Of a store of an
+// earlier release it converts a checkpoint.
+func readOfflineRelay(ctx context.Context, config Config, read func(offlineRelay) error) (err error) {
+	database, err := openUnconvertedStore(ctx, config, Options{})
+	if err != nil {
+		return err
+	}
+	if database.GetDisk().HasPreviousFormat() {
+		if config.Directory, err = createCheckpointDirectory(config); err == nil {
+			defer func() { err = errors.Join(err, os.RemoveAll(config.Directory)) }()
+			_, err = database.GetDisk().Checkpoint(ctx, config.resolvePath(storeDirectoryName))
+		}
+	}
+	if err := errors.Join(err, database.Close()); err != nil {
+		return err
+	}
+	return useOfflineRelay(ctx, config, read)
+}
+
 // Import copies the accounts, mail and push tokens of a stock chatmail relay into the
 // stopped one-node relay in directory. Calling it again resumes an interrupted import,
 // or copies what has changed. It does not modify the source.

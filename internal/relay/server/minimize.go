@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -52,7 +51,7 @@ func Minimize(ctx context.Context, directory, target string) (summary MinimizeSu
 	minimal := config
 	minimal.Directory = target
 	minimal.Retention.IdleAccount, minimal.Retention.IdleDevice, minimal.Retention.Max = minimalRetention, minimalRetention, minimalRetention
-	err = useOfflineRelay(ctx, config, func(source offlineRelay) error {
+	err = readOfflineRelay(ctx, config, func(source offlineRelay) error {
 		job := minimization{ctx: ctx, source: source}
 		err := source.store.View(ctx, func(reader store.Reader) (err error) {
 			if job.state, err = shutdown.Load(reader); err == nil && job.state.Notice == nil {
@@ -77,17 +76,8 @@ func Minimize(ctx context.Context, directory, target string) (summary MinimizeSu
 
 // copySettings writes the configuration file last, since it makes the directory a relay.
 func copySettings(source, target Config) error {
-	for _, name := range []string{source.DKIM.KeyFile, source.TLS.CertificateFile, source.TLS.KeyFile, source.TLS.ACMECAFile} {
-		if !filepath.IsLocal(name) {
-			continue
-		}
-		content, err := os.ReadFile(source.resolvePath(name))
-		if err == nil {
-			err = errors.Join(os.MkdirAll(filepath.Dir(target.resolvePath(name)), 0o700), atomicfile.Write(target.resolvePath(name), content, 0o600))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := source.copyKeyFiles(target.Directory); err != nil {
+		return err
 	}
 	text, err := toml.Marshal(target)
 	if err != nil {

@@ -3,9 +3,11 @@ package server_test
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
@@ -50,7 +52,36 @@ func TestRestoreReusesNoUIDAndKeepsChatForErasedAccounts(t *testing.T) {
 	}
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(31 * 24 * time.Hour)
-	if fresh := relays.CreateAccount(0); relays.GetLastCursor(fresh).UID != 0 {
-		t.Errorf("a mailbox that is created after the recovery period ends at UID %d, expected 0", relays.GetLastCursor(fresh).UID)
+	restore := backUpRelay(t, relays)
+	requireCursorContinues(t, relays, relays.CreateAccount(0), func() {
+		restore()
+		relays.Clock().Jump(31 * 24 * time.Hour)
+	})
+}
+
+// requireCursorContinues requires that a client misses no mail of login after restore.
+func requireCursorContinues(t *testing.T, relays *relaytest.Network, login api.Credentials, restore func()) {
+	t.Helper()
+	before := relays.GetLastCursor(login)
+	if restore(); relays.GetLastCursor(login).UIDValidity != before.UIDValidity || relays.GetLastCursor(login).UID < before.UID+1<<16 {
+		t.Errorf("cursor went from %+v to %+v, expected only a skip of at least 65,536 UIDs", before, relays.GetLastCursor(login))
+	}
+}
+
+func TestBackupFromBeforeAnUpgradeKeepsTheUIDValidityOfLaterAccounts(t *testing.T) {
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	installStore(t, relays, "testdata/mailboxes-format2.zip")
+	restore := backUpRelay(t, relays)
+	installStore(t, relays, "testdata/mailboxes-format2.zip")
+	relays.Restart(0)
+	requireCursorContinues(t, relays, relays.CreateAccount(0), func() { restore() })
+}
+
+func TestUIDsAscendAcrossRestoresOfDifferentBackups(t *testing.T) {
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice, historyDirectory := relays.CreateAccount(0), t.TempDir()
+	restoreOlder, restoreNewer := backUpRelay(t, relays), backUpRelay(t, relays)
+	for _, restore := range []func(...string){restoreOlder, restoreNewer, restoreNewer, restoreOlder} {
+		requireCursorContinues(t, relays, alice, func() { restore(filepath.Join(historyDirectory, "missing"), historyDirectory) })
 	}
 }

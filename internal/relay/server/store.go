@@ -32,6 +32,19 @@ func buildStoreOptions(config Config, options Options) store.Options {
 
 // openStore opens the store of a one-node relay.
 func openStore(ctx context.Context, config Config, options Options) (*store.Store, error) {
+	database, err := openUnconvertedStore(ctx, config, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := prepareStore(ctx, database, config.Domain); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return database, nil
+}
+
+// openUnconvertedStore is openStore for a command that only reads. The release that
+// wrote the store can still open it afterwards.
+func openUnconvertedStore(ctx context.Context, config Config, options Options) (*store.Store, error) {
 	storeOptions, marker := buildStoreOptions(config, options), config.resolvePath(StoreMarkerName)
 	_, err := storeOptions.FS.Stat(marker)
 	storeOptions.MustExist = !errors.Is(err, fs.ErrNotExist)
@@ -47,7 +60,7 @@ func openStore(ctx context.Context, config Config, options Options) (*store.Stor
 		err = fmt.Errorf("the store in %s belongs to a three-node relay; it needs its %s, or `vostok relay node detach`", config.Directory, membershipFileName)
 	}
 	if err == nil {
-		err = prepareStore(ctx, database, config.Domain)
+		err = checkDomain(ctx, database, config.Domain)
 	}
 	if err == nil && !storeOptions.MustExist {
 		err = errors.Join(storeOptions.FS.MkdirAll(marker, 0o700), segment.SyncDirectory(storeOptions.FS, storeOptions.FS.PathDir(marker)))

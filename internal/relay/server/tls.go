@@ -62,15 +62,20 @@ func (s *Server) setUpTLS() (err error) {
 		s.acme, err = s.newACME()
 		return err
 	}
-	if s.offerCertificateFiles(); s.certificates.GetPEM() == nil {
-		return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", s.certificates.GetRefusal())
+	return s.config.loadCertificateFiles(s.certificates)
+}
+
+// loadCertificateFiles offers the files to keeper, and returns an error if that then has no certificate.
+func (c *Config) loadCertificateFiles(keeper *certificate.Keeper) error {
+	if keeper.OfferFiles(c.resolvePath(c.TLS.CertificateFile), c.resolvePath(c.TLS.KeyFile)); keeper.GetPEM() == nil {
+		return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", keeper.GetRefusal())
 	}
 	return nil
 }
 
 func (s *Server) offerCertificateFiles() {
 	if s.acme == nil {
-		s.certificates.OfferFiles(s.config.resolvePath(s.config.TLS.CertificateFile), s.config.resolvePath(s.config.TLS.KeyFile))
+		_ = s.config.loadCertificateFiles(s.certificates) // The certificate of the start remains.
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"html/template"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -47,10 +49,19 @@ type Options struct {
 	Drain, IdleAccount, ChatRetention, MaxRetention, IdleDevice time.Duration
 }
 
+// formatPublicLink prefers the link with which the relay issues the credentials, since
+// those stay their owner's after a restore. It needs a certificate from an authority.
+// With the other form, Delta Chat makes up an address and a password.
+func formatPublicLink(domain string) string {
+	if strings.HasPrefix(domain, "_") || strings.HasPrefix(domain, "[") {
+		return "dcaccount:" + domain
+	}
+	return httpd.FormatSignUpLink(domain, "")
+}
+
 // New returns the handler of all pages.
 func New(options Options) http.Handler {
-	// Delta Chat makes up an address and a password for a link of this form.
-	link := "dcaccount:" + options.Domain
+	link := formatPublicLink(options.Domain)
 	getLandingPage := sync.OnceValue(func() *template.Template { return ParsePage(landingText) })
 	getQRCode := sync.OnceValues(func() ([]byte, error) { return qrcode.Encode(link, qrcode.Medium, qrCodePixels) })
 

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/relay/certificate"
+)
+
+// copyKeyFiles copies those keys and certificates that are in the relay's directory to
+// directory. It skips missing ones.
+func (c *Config) copyKeyFiles(directory string) error {
+	for _, name := range []string{c.DKIM.KeyFile, c.TLS.CertificateFile, c.TLS.KeyFile, c.TLS.ACMECAFile, savedCertificateFileName, c.Apps.TURNSecretFile} {
+		if !filepath.IsLocal(name) {
+			continue
+		}
+		if err := copySmallFile(c.resolvePath(name), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func copySmallFile(sourcePath, targetPath string) error {
+	content, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(filepath.Dir(targetPath), 0o700), atomicfile.Write(targetPath, content, 0o600))
+}
+
+// copyUsableSettings copies the configuration file and the keys to directory, and
+// returns an error unless the relay could start with them. A running relay may have
+// started with other contents.
+func (c *Config) copyUsableSettings(directory string) error {
+	content, err := os.ReadFile(c.resolvePath(ConfigFileName))
+	if err != nil {
+		return err
+	}
+	copied, err := parseConfig(c.Directory, content)
+	if err == nil && copied.Domain != c.Domain {
+		err = fmt.Errorf("domain is %s, but the store belongs to %s", copied.Domain, c.Domain)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.resolvePath(ConfigFileName), err)
+	}
+	if err := errors.Join(copied.copyKeyFiles(directory), atomicfile.Write(filepath.Join(directory, ConfigFileName), content, 0o600)); err != nil {
+		return err
+	}
+	copied.Directory = directory
+	if _, err := copied.loadSigner(); err != nil || copied.TLS.ACMEDirectory != "" {
+		return err
+	}
+	return copied.loadCertificateFiles(certificate.NewKeeper(certificate.Options{
+		Domain: copied.Domain, SavedPath: copied.resolvePath(savedCertificateFileName), Logger: slog.New(slog.DiscardHandler),
+	}))
+}
