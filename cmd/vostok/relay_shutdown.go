@@ -134,6 +134,9 @@ It accepts no mail and no sign-up. The original must be stopped, and keeps its d
 			}
 			return c.app.printResult(summary, func(w io.Writer) {
 				fmt.Fprintf(w, "Accounts: %d. Unfetched messages: %d (%s).\n", summary.Accounts, summary.Messages, bytesize.Format(summary.Bytes))
+				if summary.DamagedMessages > 0 {
+					fmt.Fprintf(w, "Damaged messages, each replaced by a notice: %d.\n", summary.DamagedMessages)
+				}
 				fmt.Fprintf(w, "Copy the directory to the machine that keeps the domain, and run: vostok relay run --dir %s\n", arguments[0])
 			})
 		},

@@ -119,6 +119,7 @@ type Service struct {
 
 	clients       clientLocks
 	logins        loginCache
+	activity      activityLog
 	moveStepCount atomic.Int32
 	formatAdvice  func(store.Reader) (string, error)
 
@@ -133,6 +134,7 @@ func New(dependencies Dependencies) *Service {
 	return &Service{
 		store: dependencies.Store, clock: dependencies.Clock, domain: dependencies.Domain, hasher: newHasher(),
 		gate: cmp.Or[Gate](dependencies.Gate, openGate{}), formatAdvice: dependencies.FormatAdvice, issuerKey: dependencies.IssuerKey,
+		activity: activityLog{startedAt: dependencies.Clock.Now(), seconds: map[uint64]int64{}},
 	}
 }
 

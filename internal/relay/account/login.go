@@ -82,6 +82,7 @@ func (s *Service) logIn(ctx context.Context, owner address.Address, password str
 	if account.Restriction != Unrestricted {
 		return Account{}, ErrRestricted
 	}
+	s.NoteActivity(owner)
 	if account.verifier.scheme == checked.scheme && s.clock.Now().Sub(account.LastLogin) < LoginResolution {
 		return account, nil
 	}

@@ -181,18 +181,3 @@ func countIf(condition bool) uint64 {
 	}
 	return 0
 }
-
-// LoadForwardedUID returns the UID up to which a new address has confirmed owner's chat,
-// in a store that no Service is using.
-func LoadForwardedUID(reader store.Reader, owner address.Address) (uint32, error) {
-	value, _, err := reader.Get(buildKey(owner))
-	if err != nil {
-		return 0, err
-	}
-	current, err := decodeState(owner, value)
-	uid := current.forwardedUID
-	for _, entry := range current.targets {
-		uid = max(uid, entry.getForwardedUID())
-	}
-	return uid, err
-}

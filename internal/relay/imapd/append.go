@@ -9,8 +9,8 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// runAppend delivers a message to the session's own mailbox. A repeat is stored
-// once, so a device can repeat a copy whose reply it lost. Flags and dates in the
+// runAppend delivers a message to the session's own mailbox. One that the mailbox
+// has is not stored again, so a device can repeat a copy whose reply it lost. Flags and dates in the
 // command are ignored.
 func (s *session) runAppend(c *command) error {
 	name := c.readArgument()

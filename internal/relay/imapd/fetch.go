@@ -14,6 +14,8 @@ import (
 const (
 	// maxFetchItems bounds how often one FETCH reads each message.
 	maxFetchItems = 16
+	// maxSentUIDs bounds session.sentUIDs. Delta Chat fetches 500 messages at a time.
+	maxSentUIDs = 2048
 	// entryBytes estimates the memory of an entry, and contentOverheadBytes that of
 	// an open message beside its bytes.
 	entryBytes           = 256
@@ -144,6 +146,11 @@ func (item fetchItem) appliesTo(message entry) bool {
 	return item.maxSize == 0 || message.Size <= item.maxSize
 }
 
+// isWholeMessage is false for a push, which only linked devices ask for.
+func (item fetchItem) isWholeMessage() bool {
+	return (item.name == "BODY[]" || item.name == "RFC822") && item.maxSize == 0
+}
+
 func (item fetchItem) needsContent(message entry) bool {
 	switch item.name {
 	case "FLAGS", "INTERNALDATE":
@@ -228,6 +235,9 @@ func (s *session) writeMessage(message entry, items []fetchItem) error {
 		}
 	}
 	s.conn.Print(")\r\n")
+	if message.IsUnfetchedChat() && len(s.sentUIDs) < maxSentUIDs && slices.ContainsFunc(items, fetchItem.isWholeMessage) {
+		s.sentUIDs = append(s.sentUIDs, message.UID)
+	}
 	return s.conn.Err()
 }
 

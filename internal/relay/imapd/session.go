@@ -60,6 +60,8 @@ type session struct {
 	malformedCount int
 	// rowCount counts the messages that were scanned since the last command.
 	rowCount int
+	// sentUIDs has the unfetched chat that was sent whole, and may not have arrived yet.
+	sentUIDs []uint32
 	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
 	selection     *selection
 	changes       changeTracker
@@ -148,8 +150,13 @@ func (s *session) Resume() (isOpen bool) {
 		if s.state == stateNotAuthenticated {
 			timeout = loginTimeout
 		}
+		isPipelined := s.conn.HasBufferedInput()
 		hasInput, err := s.conn.WaitForInput(s.lastInputAt.Add(timeout))
 		stack.Grow()
+		if hasInput && !isPipelined && len(s.sentUIDs) > 0 { // The client has gone on after the response.
+			s.Mailboxes.RecordFetch(s.owner, s.sentUIDs)
+			s.sentUIDs = nil
+		}
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			s.logOut("", "no command for "+timeout.String())

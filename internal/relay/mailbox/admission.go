@@ -116,10 +116,7 @@ func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Messag
 			return err
 		}
 	}
-	if len(current.devices) > 0 {
-		lastUID = max(lastUID, current.getLowestDeviceCursor())
-	}
-	lastUID = min(lastUID, firstKeptUID-1)
+	lastUID = min(max(lastUID, current.getFetchedUID()), firstKeptUID-1)
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = s.deleteOldest(tx, current.handle, func(oldest *Message) bool {
 			if entry.Class == envelope.Update {
@@ -137,10 +134,10 @@ func (s *Service) isDormant(owner address.Address, lastLogin, now time.Time) boo
 }
 
 // isHandoverUncertain reports whether a closing relay may be switched off before
-// anybody fetches or forwards the chat that it stored in current at storedAt.
-func (s *Service) isHandoverUncertain(tx *store.Tx, current handle, storedAt, now time.Time) (bool, error) {
+// anybody fetches or forwards the chat that waits in current.
+func (s *Service) isHandoverUncertain(tx *store.Tx, current handle, now time.Time) (bool, error) {
 	lastLogin := time.Unix(current.lastLogin, 0)
-	if s.getClosingDate == nil || current.isDraining || lastLogin.After(storedAt) {
+	if s.getClosingDate == nil || current.isDraining {
 		return false, nil
 	}
 	closingDate, err := s.getClosingDate(tx)

@@ -119,6 +119,44 @@ func (r *deliveryRecord) save(tx *store.Tx, now time.Time) {
 	tx.Set(r.key, row.Bytes())
 }
 
+// isCurrentMessage reports whether stored is a copy of the whole message that is being delivered.
+func (d *delivery) isCurrentMessage(stored *Message) bool {
+	return stored.sourceDomain == d.entry.sourceDomain && bytes.Equal(stored.deduplicationKey, d.entry.deduplicationKey)
+}
+
+// containsUpload reports whether the mailbox still has the current message, and is not
+// about to expunge it. Its delivery record outlives it.
+func (d *delivery) containsUpload(current handle) (found bool, err error) {
+	err = d.scanMessages(d.tx, current, current.nextUID-min(current.nextUID, maxComparedUIDs), func(stored *Message) (bool, error) {
+		found = d.isCurrentMessage(stored) && stored.From == d.entry.From && stored.Flags&FlagDeleted == 0
+		return !found, nil
+	})
+	return found, err
+}
+
+// mayBeUnfetched reports whether the current message, which the mailbox has stored earlier,
+// may have reached no client yet.
+func (d *delivery) mayBeUnfetched(current handle) (isUnfetched bool, err error) {
+	const maxScannedEntries = 1 << 16
+	devices, err := d.ListDevices(d.tx, current.owner)
+	if err != nil {
+		return false, err
+	}
+	var fetchedUID uint32
+	for _, device := range devices {
+		fetchedUID = max(fetchedUID, device.Cursor)
+	}
+	scannedCount := 0
+	err = d.scanMessages(d.tx, current, fetchedUID+1, func(stored *Message) (bool, error) {
+		// An entry of store format 2 has no key to compare.
+		mayBeCopy := d.isCurrentMessage(stored) || len(stored.deduplicationKey) == 0 && stored.IsForwardable() && stored.From == d.entry.From
+		scannedCount++
+		isUnfetched = mayBeCopy && (len(devices) > 0 || stored.IsUnfetchedChat()) || scannedCount == maxScannedEntries
+		return !isUnfetched, nil
+	})
+	return isUnfetched, err
+}
+
 // sliceComparisons is what containsSlice has read in one transaction.
 type sliceComparisons struct {
 	tx *store.Tx

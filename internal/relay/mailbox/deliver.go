@@ -48,8 +48,8 @@ func (s *Service) DeliverBatch(tx *store.Tx, messages []envelope.Envelope) ([][]
 	return current.run()
 }
 
-// Append stores a message that owner has uploaded, and returns its UID, or 0 for a
-// repeat. message is the result of intake.CheckBody. Unless owner is its author, no
+// Append stores a message that owner has uploaded, and returns its UID, or 0 if the
+// mailbox has it. message is the result of intake.CheckBody. Unless owner is its author, no
 // drain forwards it.
 func (s *Service) Append(tx *store.Tx, owner address.Address, message envelope.Envelope) (uid uint32, result envelope.Result, err error) {
 	prefix := message.Data
@@ -251,12 +251,17 @@ func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Res
 	if err != nil {
 		return nil, result, err
 	}
-	current, result, err := d.loadRecipient(message.Recipients[index], isRetry)
+	current, result, err := d.loadRecipient(message.Recipients[index], isRetry && !d.isUpload)
 	if current.header == nil || err != nil {
 		return nil, result, err
 	}
+	if isRetry && d.isUpload {
+		if isRetry, err = d.containsUpload(current); err != nil {
+			return nil, result, err
+		}
+	}
 	if isRetry {
-		result, err = d.confirmDelivery(current, d.record.updated)
+		result, err = d.confirmDelivery(current, true)
 		return nil, result, err
 	}
 	isRepeated := current.lastEnvelope == d.envelopeCount
@@ -287,7 +292,7 @@ func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Res
 	if d.isAwaited() && (current.isDraining || d.isDormant(current.owner, time.Unix(current.lastLogin, 0), d.now)) {
 		d.arrivalCount++
 	}
-	result, err = d.confirmDelivery(current, d.now)
+	result, err = d.confirmDelivery(current, false)
 	return current.header, result, err
 }
 
@@ -301,9 +306,13 @@ func (d *delivery) isAwaited() bool {
 // relay confirms no chat that it may never hand over. The sender keeps it and
 // retries, so it reaches a later address or is reported as undelivered, and an owner
 // who returns in time finds it without delay.
-func (d *delivery) confirmDelivery(current handle, storedAt time.Time) (envelope.Result, error) {
+func (d *delivery) confirmDelivery(current handle, isRetry bool) (envelope.Result, error) {
 	if d.isAwaited() && d.record.key != nil {
-		if isUncertain, err := d.isHandoverUncertain(d.tx, current, storedAt, d.now); err != nil || isUncertain {
+		isUncertain, err := d.isHandoverUncertain(d.tx, current, d.now)
+		if isUncertain && isRetry {
+			isUncertain, err = d.mayBeUnfetched(current)
+		}
+		if err != nil || isUncertain {
 			return envelope.NewResult(450, "4.2.1 this relay is shutting down, and the recipient has neither fetched the message nor moved"), err
 		}
 	}

@@ -27,6 +27,7 @@ const (
 	bitLocalOnly
 	// bitHasText means that the entry's numbers are followed by its strings.
 	bitHasText
+	bitFetched
 	flagsMask = bitUpdate - 1
 )
 
@@ -60,6 +61,8 @@ type Message struct {
 	// isLocalOnly is set if no signature proves the author. Another relay would refuse
 	// the message, and this one must not sign it in the name of another account.
 	isLocalOnly bool
+	// isFetched is set by RecordFetch.
+	isFetched bool
 	// storedAt is Received on the expiry clock, to the second.
 	storedAt time.Time
 	// blob has the message or, unless it is zero, the payload of a slice.
@@ -132,7 +135,7 @@ func (m *Message) getNumbers() entryNumbers {
 	return entryNumbers{
 		fieldUID: int64(m.UID), fieldSize: m.Size, fieldReceived: max(receivedAt, 0), fieldClockOffset: m.storedAt.Unix() - max(m.Received.Unix(), 0),
 		fieldBits: int64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) |
-			packBit(m.isLocalOnly, bitLocalOnly) | packBit(hasText, bitHasText),
+			packBit(m.isLocalOnly, bitLocalOnly) | packBit(hasText, bitHasText) | packBit(m.isFetched, bitFetched),
 		fieldBlob: int64(m.blob), fieldPack: int64(m.pack.id), fieldOffset: int64(m.pack.offset), fieldSenderLength: int64(m.pack.senderLength),
 		fieldKeyPacketsLength: int64(m.pack.keyPacketsLength), fieldGapLength: int64(m.pack.gapLength),
 		fieldKeyPacketLength: int64(m.pack.keyPacketLength), fieldKeyPacketTag: int64(m.pack.keyPacketTag),
@@ -142,7 +145,7 @@ func (m *Message) getNumbers() entryNumbers {
 func (n *entryNumbers) buildMessage(owner address.Address) Message {
 	m := Message{
 		UID: uint32(n[fieldUID]), Size: n[fieldSize], Flags: Flags(n[fieldBits] & flagsMask), IsForwarded: n[fieldBits]&bitForwarded != 0,
-		isLocalOnly: n[fieldBits]&bitLocalOnly != 0, owner: owner, blob: store.BlobID(n[fieldBlob]),
+		isLocalOnly: n[fieldBits]&bitLocalOnly != 0, isFetched: n[fieldBits]&bitFetched != 0, owner: owner, blob: store.BlobID(n[fieldBlob]),
 		pack: packLocation{
 			id: store.BlobID(n[fieldPack]), offset: uint32(n[fieldOffset]), senderLength: uint32(n[fieldSenderLength]),
 			keyPacketsLength: uint32(n[fieldKeyPacketsLength]), gapLength: uint32(n[fieldGapLength]),

@@ -84,6 +84,19 @@ func (s *Service) AdoptUIDs(tx *store.Tx, owner address.Address, uidValidity, ne
 	return s.saveAndNotify(tx, current)
 }
 
+// AdoptDevices links the devices of the mailbox that owner's continues, with their cursors.
+func (s *Service) AdoptDevices(tx *store.Tx, owner address.Address, devices []Device) error {
+	current, err := s.loadState(tx, owner)
+	if err != nil {
+		return err
+	}
+	for _, device := range devices {
+		current.devices = append(current.devices, Device{ID: device.ID, Cursor: device.Cursor, LastSeen: s.expiryClock.Now()})
+	}
+	current.putDevices(tx)
+	return nil
+}
+
 // RenumberMessages replaces each UID that is a key of newUIDs by its value, and sets the
 // next UID. No client may have seen owner's mailbox.
 func (s *Service) RenumberMessages(tx *store.Tx, owner address.Address, newUIDs map[uint32]uint32, nextUID uint32) error {

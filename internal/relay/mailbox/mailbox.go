@@ -154,6 +154,7 @@ type Service struct {
 	damage   damageLog
 	// cleanups has the mailboxes whose deletion did not fit in its transaction.
 	cleanups ownerSet
+	fetches  chan fetchRecord
 	// refusedArrivalCount is what CheckRecipient has counted and runCleanups has not saved.
 	refusedArrivalCount atomic.Int64
 	// deletedBytes estimates what CollectPacks would free.
@@ -189,6 +190,7 @@ func New(dependencies Dependencies) *Service {
 		slicesDeleted:    make(chan struct{}, 1),
 		journalGrown:     make(chan struct{}, 1),
 		cleanupNeeded:    make(chan struct{}, 1),
+		fetches:          make(chan fetchRecord, maxPendingFetches),
 	}
 	s.headers = keytable.NewCache[header](s.headerCacheBytes)
 	s.accounts.OnCreate(s.initializeMailbox)

@@ -152,12 +152,12 @@ func editRun(tx *store.Tx, owner address.Address, lastUID uint32, run []Message,
 	kept, isChanged := run[:0], false
 	for index := range run {
 		message := &run[index]
-		flags := message.Flags
+		flags, wasFetched := message.Flags, message.isFetched
 		isKept, err := edit(message)
 		if err != nil {
 			return err
 		}
-		if isChanged = isChanged || !isKept || message.Flags != flags; isKept {
+		if isChanged = isChanged || !isKept || message.Flags != flags || message.isFetched != wasFetched; isKept {
 			kept = append(kept, *message)
 		}
 	}

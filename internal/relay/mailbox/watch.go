@@ -23,7 +23,10 @@ const (
 // called. notify runs on the store's goroutine, and must not block.
 func (s *Service) Watch(owner address.Address, notify func(Change)) (stop func()) {
 	s.watchers.add(owner, &notify)
-	return func() { s.watchers.remove(owner, &notify) }
+	return func() {
+		s.accounts.NoteActivity(owner)
+		s.watchers.remove(owner, &notify)
+	}
 }
 
 type watcherSet struct {

@@ -14,8 +14,8 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/account"
-	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
@@ -29,9 +29,11 @@ const minimalRetention = Duration(3650 * day)
 type MinimizeSummary struct {
 	// Accounts counts those that can still log in.
 	Accounts int `json:"accounts"`
-	// Messages and Bytes count the unfetched chat that was kept.
+	// Messages and Bytes count the unfetched chat from others that was kept.
 	Messages int   `json:"messages"`
 	Bytes    int64 `json:"bytes"`
+	// DamagedMessages counts those that were replaced by a notice.
+	DamagedMessages int `json:"damaged_messages"`
 }
 
 // Minimize writes to target, which must be empty or absent, the smallest relay that
@@ -110,7 +112,9 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	}
 	defer target.store.DiscardBody(m.ctx, m.cleartext)
 	err = m.source.store.View(m.ctx, func(reader store.Reader) error {
-		return target.store.Update(m.ctx, func(tx *store.Tx) error { return shutdown.CopyNotice(reader, tx) })
+		return target.store.Update(m.ctx, func(tx *store.Tx) error {
+			return errors.Join(shutdown.CopyNotice(reader, tx), federation.CopyMarks(reader, tx))
+		})
 	})
 	if err != nil {
 		return err
@@ -147,24 +151,28 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 	}
 	m.summary.Accounts++
 	status, statusErr := m.source.mailboxes.GetStatus(reader, holder.Address)
-	forwardedUID, drainErr := drain.LoadForwardedUID(reader, holder.Address)
+	devices, devicesErr := m.source.mailboxes.ListDevices(reader, holder.Address)
 	encrypted, noticeErr := m.postmaster.EncryptForSubscriber(reader, holder.Address, notice.FormatClosed(holder.Address.Domain(), m.state.Notice))
-	if err := errors.Join(statusErr, drainErr, noticeErr); err != nil {
+	if err := errors.Join(statusErr, devicesErr, noticeErr); err != nil {
 		return err
 	}
 	m.steps = append(m.steps, func(tx *store.Tx) error {
-		return m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0)
+		return errors.Join(m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0), m.target.mailboxes.AdoptDevices(tx, holder.Address, devices))
 	})
-	err := m.source.mailboxes.VisitUnfetched(reader, holder, forwardedUID, func(message mailbox.Message) error {
-		content, err := m.source.mailboxes.OpenMessage(m.ctx, message)
+	err := m.source.mailboxes.VisitUnfetched(reader, holder, func(message mailbox.Message) error {
+		copied, err := m.copyContent(message)
+		if errors.Is(err, mailbox.ErrDamaged) {
+			copied, err = m.copyContent(message) // A body that is known to be damaged reads as a notice.
+		}
 		if err != nil {
 			return err
 		}
-		copied, err := intake.ReadMessage(m.ctx, m.target.store, content)
-		if err != nil {
-			return err
+		if copied.GetSize() != message.Size {
+			m.summary.DamagedMessages++
 		}
-		copied.From, m.summary.Messages, m.summary.Bytes = message.From, m.summary.Messages+1, m.summary.Bytes+message.Size
+		if copied.From = message.From; message.From != holder.Address {
+			m.summary.Messages, m.summary.Bytes = m.summary.Messages+1, m.summary.Bytes+message.Size
+		}
 		return m.addMessage(holder, mailbox.Imported{Envelope: copied, UID: message.UID, Received: message.Received})
 	})
 	for _, text := range []envelope.Envelope{{Body: m.cleartext}, {Data: encrypted}} {
@@ -173,4 +181,12 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 		}
 	}
 	return err
+}
+
+func (m *minimization) copyContent(message mailbox.Message) (envelope.Envelope, error) {
+	content, err := m.source.mailboxes.OpenMessage(m.ctx, message)
+	if err != nil {
+		return envelope.Envelope{}, err
+	}
+	return intake.ReadMessage(m.ctx, m.target.store, content)
 }

@@ -43,7 +43,7 @@ func TestOnlyItsOwnerCreatesALostAccountAgain(t *testing.T) {
 	requireNoError(t, err)
 	defer func() { requireNoError(t, device.Close()) }()
 	linked, _ := postSignUpLink(t, relays, invitation.Link)
-	issued, err := relays.Server(0).ListAccounts(t.Context(), server.AccountQuery{Limit: 10})
+	issued, err := relays.Server(0).ListAccounts(t.Context(), server.AccountQuery{SortBy: "bytes", Limit: 10})
 	if err != nil || len(issued.Accounts) != 2 {
 		t.Fatalf("ListAccounts returned %+v and %v, expected 2 accounts", issued, err)
 	}
@@ -59,7 +59,7 @@ func TestOnlyItsOwnerCreatesALostAccountAgain(t *testing.T) {
 	requireLoginRefused(t, relays, api.Credentials{Address: "other@relay1.test", Password: named.Password}, "accepts no new accounts")
 	relays.FetchMail(linked)
 	relays.FetchMail(api.Credentials{Address: address.Address(named.Address), Password: named.Password})
-	_, err = device.Sync(t.Context())
+	err = device.Sync(t.Context())
 	requireNoError(t, err)
 }
 
@@ -70,7 +70,7 @@ func TestRepeatedSignUpCreatesOneAccount(t *testing.T) {
 		_, err := relays.API().AcceptInvitation(t.Context(), api.Credentials{Address: "proposed@relay1.test", Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}, "")
 		requireNoError(t, err)
 	}
-	if listed, err := relays.Server(0).ListAccounts(t.Context(), server.AccountQuery{Limit: 10}); err != nil || len(listed.Accounts) != 1 {
+	if listed, err := relays.Server(0).ListAccounts(t.Context(), server.AccountQuery{SortBy: "bytes", Limit: 10}); err != nil || len(listed.Accounts) != 1 {
 		t.Fatalf("ListAccounts returned %+v and %v, expected 1 account", listed, err)
 	}
 }

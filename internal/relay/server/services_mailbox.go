@@ -26,7 +26,7 @@ const mailboxMemoryDivisor, drainMemoryDivisor = 12, 48
 
 func (s *Server) buildMailboxServices(ctx context.Context, set *services) error {
 	set.accounts = account.New(account.Dependencies{
-		Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate, FormatAdvice: shutdown.FormatAdvice,
+		Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate, FormatAdvice: shutdown.FormatAdvice, IssuerKey: s.signer.GetIssuerKey(),
 	})
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,

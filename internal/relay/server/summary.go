@@ -57,7 +57,7 @@ func (s Status) summarizeRelay(add func(label, explanation, format string, argum
 			"%d (%d active, %d dormant)", census.ActiveUsers+census.DormantUsers, census.ActiveUsers, census.DormantUsers)
 		add("Users moved", "A draining address forwards its mail. Afterwards it is retired, and refuses mail.",
 			"%d (addresses: %d draining, %d retired)", census.MovedUsers, s.Drains, s.RetiredAddresses)
-		add("Unfetched mail", "Chat that neither a device nor a new address has.",
+		add("Unfetched mail", "Chat that a device lacks and no new address has.",
 			"%d messages in %d mailboxes; %d mailboxes are full", census.UnfetchedMessages, census.UnfetchedMailboxes, census.FullMailboxes)
 		add("Unforwarded mail", "Mail that a user's new relay has not confirmed.",
 			"%d messages; %d forwards are failing", census.UnforwardedMessages, census.FailingForwards)

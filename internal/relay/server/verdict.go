@@ -26,7 +26,7 @@ type Census struct {
 	DormantUsers uint64 `json:"dormant_users"`
 	// MovedUsers have only draining or retired addresses here.
 	MovedUsers uint64 `json:"moved_users"`
-	// UnfetchedMessages counts the chat that neither a device nor a new address has,
+	// UnfetchedMessages counts the chat that a device lacks and no new address has,
 	// and UnfetchedMailboxes the mailboxes that hold it.
 	UnfetchedMessages  uint64 `json:"unfetched_messages"`
 	UnfetchedMailboxes uint64 `json:"unfetched_mailboxes"`
@@ -118,7 +118,7 @@ func (s Status) computeVerdict() (verdict Verdict) {
 		addReason(census.ActiveUsers+census.DormantUsers, "Users who may not have been told of a shutdown")
 	}
 	addReason(census.ActiveUsers, "Active users who have not moved")
-	addReason(census.UnfetchedMessages, "Messages that no device has fetched")
+	addReason(census.UnfetchedMessages, "Messages that a device has not fetched")
 	addReason(max(census.UnforwardedMessages, s.DrainBacklogs), "Messages that have not reached a new address")
 	addReason(s.Drains, "Old addresses whose forwarding has not ended")
 	addReason(s.RecentDrainedMessages, "Messages to old addresses in the last 24 hours")

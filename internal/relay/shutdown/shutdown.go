@@ -33,6 +33,7 @@ const (
 	tableSenderKey
 	tableSubscribers  // local part -> certificate
 	tableFingerprints // fingerprint, local part -> nothing
+	tableUnnotified   // local part -> nothing
 )
 
 // A transaction of a mailing ends at either limit. Each subscriber costs a
@@ -76,10 +77,19 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{options: options, inboxChanged: make(chan struct{}, 1)}
 	s.answers = ratelimit.New[address.Address](options.Clock, maxAnswersPerDay, 24*time.Hour)
-	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.mailNextPage)
+	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, func(tx *store.Tx, owner []byte) error {
+		if len(owner) > 0 {
+			return s.mailLateNotice(tx, address.Address(owner))
+		}
+		return s.mailNextPage(tx)
+	})
+	options.Accounts.OnCreate(s.handleNewAccount)
 	options.Accounts.OnStateChange(func(tx *store.Tx, owner address.Address) {
 		if holder, _, _ := options.Accounts.Get(tx, owner); holder.State == account.Deleted { // The caller has just read the row.
 			removeSubscriber(tx, owner)
+			tx.Delete(buildUnnotifiedKey(owner))
+		} else if holder.IsReceiving() {
+			s.scheduleLateNotice(tx, owner)
 		}
 	})
 	options.Mailboxes.OpenServiceMailbox(s.getSender(), func(mailbox.Change) {
@@ -196,7 +206,7 @@ func isSameNotice(first, second *api.ShutdownNotice) bool {
 	return first.Date.Equal(second.Date) && slices.Equal(first.SuggestedRelays, second.SuggestedRelays)
 }
 
-func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
+func (s *Service) mailNextPage(tx *store.Tx) error {
 	state, err := Load(tx)
 	if err != nil || !state.IsMailing {
 		return err
@@ -207,6 +217,8 @@ func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
 	err = s.options.Accounts.Scan(tx, state.mailedThrough, func(holder account.Account) (bool, error) {
 		if holder.IsReceiving() {
 			recipients = append(recipients, holder.Address)
+		} else if holder.State != account.Deleted {
+			tx.Set(buildUnnotifiedKey(holder.Address), nil)
 		}
 		state.mailedThrough = holder.Address
 		visitedCount++
@@ -218,12 +230,13 @@ func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
 	state.IsMailing = visitedCount == maxPageAccounts
 	text, subscriberCount := notice.FormatText(domain, state.Notice), 0
 	for index, owner := range recipients {
-		raw, err := s.EncryptForSubscriber(tx, owner, text)
-		if err == nil && raw != nil {
-			err, subscriberCount = s.enqueueMail(tx, raw, owner), subscriberCount+1
-		}
+		tx.Delete(buildUnnotifiedKey(owner))
+		isSubscriber, err := s.mailSubscriber(tx, owner, text)
 		if err != nil {
 			return err
+		}
+		if isSubscriber {
+			subscriberCount++
 		}
 		if subscriberCount == maxPageSubscribers {
 			recipients, state.mailedThrough, state.IsMailing = recipients[:index+1], owner, true
@@ -233,4 +246,12 @@ func (s *Service) mailNextPage(tx *store.Tx, _ []byte) error {
 	s.save(tx, state)
 	tx.OnCommit(func() { crashpoint.Reach("relay.shutdown.after-page") })
 	return s.enqueueMail(tx, notice.Format(domain, state.Notice, s.options.Clock.Now()), recipients...)
+}
+
+func (s *Service) mailSubscriber(tx *store.Tx, owner address.Address, text string) (isSubscriber bool, err error) {
+	raw, err := s.EncryptForSubscriber(tx, owner, text)
+	if err != nil || raw == nil {
+		return false, err
+	}
+	return true, s.enqueueMail(tx, raw, owner)
 }

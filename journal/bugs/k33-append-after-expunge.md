@@ -1,0 +1,11 @@
+# APPEND after EXPUNGE is acknowledged and not stored
+
+**Found by** an independent tester (a model), who uploaded a message, expunged it, and uploaded it again.
+
+**Cause.** The delivery record outlives the message by 45 days. That is right for a sender's retry, but an upload is its owner's request to have the message.
+
+**Fix.** An upload is a repeat only while the mailbox has a copy without the flag `\Deleted`. The record just says whether to look. Nor does a record make a retired mailbox acknowledge an upload any more.
+
+**Test.** `TestAppendStoresAMessageWhoseEarlierCopyIsDeleted`.
+
+**Cost.** A repeated upload reads the latest 2,048 entries. If its copy is older, or every device has acknowledged it, it is stored again, and devices drop it.
