@@ -253,6 +253,12 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 
 // saveState writes current, with the counters.
 func (s *Service) saveState(tx *store.Tx, current *state) error {
+	s.routes.Put(tx, current.owner.Local(), current.buildRoute())
+	return writeState(tx, current)
+}
+
+// writeState is saveState for a store that no Service is using.
+func writeState(tx *store.Tx, current *state) error {
 	err := errors.Join(
 		updateCount(tx, tableActiveCount, &current.isCountedActive, current.isActive()),
 		updateCount(tx, tableOverrideCount, &current.isCountedOverride, current.isOverride),
@@ -274,7 +280,6 @@ func (s *Service) saveState(tx *store.Tx, current *state) error {
 		entry.encodeFields(row)
 	}
 	tx.Set(buildKey(current.owner), row.Bytes())
-	s.routes.Put(tx, current.owner.Local(), current.buildRoute())
 	return err
 }
 

@@ -10,8 +10,9 @@ import (
 )
 
 // Migration turns the queue of store format 2, with one row per message and domain, into
-// retries that are due in the order of their creation.
-func Migration() store.Migration {
+// retries that are due in the order of their creation. adopt, unless nil, returns the terms
+// of a message without an origin.
+func Migration(adopt func(*store.Tx, envelope.Envelope) (Terms, error)) store.Migration {
 	return store.Migration{Name: "queue", Step: func(tx *store.Tx, cursor []byte) (next []byte, err error) {
 		lower, rowCount := store.NewKey(tableFormat2Ready), 0
 		if len(cursor) > 0 {
@@ -23,6 +24,9 @@ func Migration() store.Migration {
 				return false, nil
 			}
 			row, err := decodeFormat2Entry(value)
+			if err == nil && adopt != nil && row.terms.Origin.Kind == KindNone {
+				row.terms, err = adopt(tx, row.sections[0].toMessage().Unpack(string(row.sections[0].domain)))
+			}
 			if err != nil {
 				return false, err
 			}

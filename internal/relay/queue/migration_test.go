@@ -28,7 +28,7 @@ func TestQueueOfFormat2IsDelivered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, disk: disk}
 		f.openStore()
-		f.requireNoError(f.store.Migrate(t.Context(), []store.Migration{Migration()}))
+		f.requireNoError(f.store.Migrate(t.Context(), []store.Migration{Migration(nil)}))
 		var delivered []string
 		dataByTicket := map[Ticket]string{}
 		transport := transportFunc(func(batch Batch) Reply {

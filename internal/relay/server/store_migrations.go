@@ -1,6 +1,7 @@
 package server
 
 import (
+	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -10,5 +11,5 @@ import (
 // a domain, in the order in which they run.
 func listMigrations(_ string) []store.Migration {
 	return []store.Migration{
-		{Name: "subscribers", Step: shutdown.IndexSubscribers}, queue.Migration()}
+		{Name: "subscribers", Step: shutdown.IndexSubscribers}, queue.Migration(drain.AdoptForward)}
 }

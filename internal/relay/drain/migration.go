@@ -1,0 +1,33 @@
+package drain
+
+import (
+	"slices"
+
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// AdoptForward takes a message of the queue of store format 2 that has no origin. If it is
+// a forward of chat, its drain waits for it from now on, and the result is its new terms.
+func AdoptForward(tx *store.Tx, message envelope.Envelope) (terms queue.Terms, err error) {
+	if message.IsSliced() || message.From == "" {
+		return terms, nil
+	}
+	value, _, err := tx.Get(buildKey(message.From))
+	if err != nil {
+		return terms, err
+	}
+	current, err := decodeState(message.From, value)
+	if err != nil || !current.isActive() {
+		return terms, err
+	}
+	for index := range current.targets {
+		if entry := &current.targets[index]; slices.Contains(message.Recipients, entry.address) {
+			entry.pendingCount++
+		}
+	}
+	// The UID is unknown, as in a reference of version 1.
+	reference := store.NewEncoder(1).PutString(current.owner.String()).PutUint(uint64(current.generation)).PutInt(0).Bytes()
+	return queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}, writeState(tx, current)
+}
