@@ -59,7 +59,7 @@ func encodeBody(body any) (encoded []byte, mediaType string, err error) {
 // packets may be slices of data.
 func DecodeBody(data []byte, body any) error {
 	document, encodedChunks, hasChunks := bytes.Cut(data, []byte{chunksSeparator})
-	if err := json.Unmarshal(document, body); err != nil || !hasChunks {
+	if err := DecodeJSON(document, MaxBodyValues, body); err != nil || !hasChunks {
 		return err
 	}
 	encodedChunks, isSupported := bytes.CutPrefix(encodedChunks, []byte{chunksVersion})

@@ -36,6 +36,7 @@ type connection struct {
 
 	// meteredBytes is the input since MeterInput, or -1 after StopMetering.
 	meteredBytes  atomic.Int64
+	meteredFields atomic.Int32
 	largeHeader   atomic.Pointer[meteredInput]
 	handshakeSlot atomic.Pointer[budget.Reservation]
 	isClosed      atomic.Bool
@@ -48,7 +49,7 @@ type meteredInput struct {
 
 // findConnection returns the connection at or below stream, or nil.
 func findConnection(stream net.Conn) *connection {
-	if secured, isTLS := stream.(*tls.Conn); isTLS {
+	if secured, isTLS := stream.(interface{ NetConn() net.Conn }); isTLS {
 		stream = secured.NetConn()
 	}
 	accepted, _ := stream.(*connection)
@@ -60,6 +61,7 @@ func findConnection(stream net.Conn) *connection {
 func MeterInput(stream net.Conn) {
 	if accepted := findConnection(stream); accepted != nil {
 		accepted.releaseHeader()
+		accepted.meteredFields.Store(0)
 		accepted.meteredBytes.Store(0)
 	}
 }
@@ -93,23 +95,34 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if meteredBytes < 0 {
 		return c.Conn.Read(buffer)
 	}
-	if meteredBytes <= maxUnchargedBytes {
+	if meteredBytes <= maxUnchargedBytes && c.largeHeader.Load() == nil {
 		count, err := c.Conn.Read(buffer)
 		c.meteredBytes.CompareAndSwap(meteredBytes, meteredBytes+int64(count))
 		return count, err
 	}
+	input, err := c.reserveHeader()
+	if err != nil {
+		return 0, err
+	}
+	return input.source.Read(buffer)
+}
+
+// reserveHeader charges the current header, unless that has happened. It closes the
+// connection if it fails, since net/http would answer that the request is malformed.
+func (c *connection) reserveHeader() (*meteredInput, error) {
 	input := c.largeHeader.Load()
 	if input == nil {
 		reservation, err := c.gate.memory.Reserve(context.Background(), c.origin.client, largeHeaderBytes)
 		if err != nil {
-			return 0, err
+			c.Conn.Close()
+			return nil, err
 		}
 		input = &meteredInput{reservation, reservation.Reader(c.Conn, func() { c.Conn.Close() })}
 		if c.largeHeader.Store(input); c.isClosed.Load() {
 			c.releaseHeader()
 		}
 	}
-	return input.source.Read(buffer)
+	return input, nil
 }
 
 func (c *connection) Write(data []byte) (int, error) {

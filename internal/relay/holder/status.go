@@ -28,6 +28,7 @@ func (s *Service) List(ctx context.Context, owner address.Address, includesGroup
 // describeUploads changes uploads, which must not be stored afterwards.
 func (s *Service) describeUploads(reader store.Reader, uploads []*upload, includesGroups bool) (api.UploadList, error) {
 	list, now := api.UploadList{Uploads: []api.UploadStatus{}}, s.options.Clock.Now()
+	listedBytes := 0
 	for index, u := range uploads {
 		if index < len(uploads)-1 && !u.hasRecipients() {
 			continue
@@ -38,6 +39,11 @@ func (s *Service) describeUploads(reader store.Reader, uploads []*upload, includ
 		}
 		if err != nil {
 			return list, err
+		}
+		for _, group := range status.Groups {
+			if listedBytes += len(group); listedBytes > maxListedBytes {
+				return list, api.Errorf(api.CodeTooLarge, "the groups of the uploads exceed %d bytes", maxListedBytes)
+			}
 		}
 		list.Uploads = append(list.Uploads, status)
 	}

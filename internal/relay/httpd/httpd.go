@@ -135,17 +135,9 @@ func (r *bufferedResponse) WriteHeader(status int) { r.status = status }
 
 func (h *Handler) serveRoute(route Route, writer http.ResponseWriter, request *http.Request) {
 	ctx, owner, err := h.authenticate(request, route.Access, h.options.Accounts.Login)
-	var result any
-	if err == nil {
-		memory := &requestMemory{budget: h.options.Memory, gate: h.options.Gate}
-		result, err = func() (any, error) {
-			defer func() { memory.reservation.Release() }()
-			return route.Serve(request.WithContext(context.WithValue(ctx, requestMemoryKey{}, memory)), owner)
-		}()
-	}
 	var body []byte
-	if err == nil && result != nil {
-		body, err = json.Marshal(result)
+	if err == nil {
+		body, err = h.runRoute(ctx, route, request, owner)
 	}
 	var output io.Writer = writer
 	if err == nil && len(body) > maxUnchargedResponseBytes {
@@ -158,12 +150,26 @@ func (h *Handler) serveRoute(route Route, writer http.ResponseWriter, request *h
 	switch {
 	case err != nil:
 		writeRefusal(writer, h.classifyError(request, err))
-	case result == nil:
+	case body == nil:
 		writer.WriteHeader(http.StatusNoContent)
 	default:
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = output.Write(body) // It fails only if the client is gone.
 	}
+}
+
+// runRoute returns the encoded result, or nil for none. The route's reservations cover the encoding.
+func (h *Handler) runRoute(ctx context.Context, route Route, request *http.Request, owner address.Address) ([]byte, error) {
+	memory := &requestMemory{budget: h.options.Memory, gate: h.options.Gate}
+	defer func() {
+		memory.reservation.Release()
+		memory.values.Release()
+	}()
+	result, err := route.Serve(request.WithContext(context.WithValue(ctx, requestMemoryKey{}, memory)), owner)
+	if err != nil || result == nil {
+		return nil, err
+	}
+	return json.Marshal(result)
 }
 
 // loginFunc has the contract of [account.Service.Login].

@@ -51,11 +51,17 @@ func decodeBody[Body any](request *http.Request, limit int64) (body Body, err er
 func parseBodyInTurn[Body any](ctx context.Context, data []byte) (body Body, err error) {
 	const maxUnqueuedBytes = 4 << 10
 	if len(data) > maxUnqueuedBytes {
-		release, err := ctx.Value(requestMemoryKey{}).(*requestMemory).gate.AdmitComputation(ctx)
+		memory := ctx.Value(requestMemoryKey{}).(*requestMemory)
+		release, err := memory.gate.AdmitComputation(ctx)
 		if err != nil {
 			return body, err
 		}
 		defer release()
+		if valueCount := api.CountBodyValues(data); valueCount > maxUnchargedValues && valueCount <= api.MaxBodyValues {
+			if memory.values, err = memory.budget.TryReserve(budget.GetOwner(ctx), int64(valueCount)*valueBytes); err != nil {
+				return body, err
+			}
+		}
 	}
 	return parseBody[Body](data)
 }
@@ -63,11 +69,21 @@ func parseBodyInTurn[Body any](ctx context.Context, data []byte) (body Body, err
 // A request is charged for its body, the decoded form and the transaction.
 const bodyCopyCount = 4
 
+// Beyond maxUnchargedValues, it is also charged valueBytes for each JSON value.
+const maxUnchargedValues, valueBytes = 2048, 192
+
 // requestMemory has the reservation for the body of one request.
 type requestMemory struct {
-	budget      *budget.Budget
-	gate        *admission.Gate
-	reservation *budget.Reservation
+	budget              *budget.Budget
+	gate                *admission.Gate
+	reservation, values *budget.Reservation
+}
+
+// reserveCopies charges the request of ctx for a body of byteCount bytes, until its route has returned.
+func reserveCopies(ctx context.Context, byteCount int64) (_ *budget.Reservation, err error) {
+	memory := ctx.Value(requestMemoryKey{}).(*requestMemory)
+	memory.reservation, err = memory.budget.ReserveWithin(ctx, admission.MaxRequestWait, budget.GetOwner(ctx), bodyCopyCount*byteCount)
+	return memory.reservation, err
 }
 
 type requestMemoryKey struct{}
@@ -82,12 +98,12 @@ func readBody(request *http.Request, limit int64) (data []byte, err error) {
 	}
 	var buffer bytes.Buffer
 	if size <= limit {
-		memory := ctx.Value(requestMemoryKey{}).(*requestMemory)
-		if memory.reservation, err = memory.budget.ReserveWithin(ctx, admission.MaxRequestWait, budget.GetOwner(ctx), bodyCopyCount*size); err != nil {
+		reservation, err := reserveCopies(ctx, size)
+		if err != nil {
 			return nil, err
 		}
 		buffer.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
-		_, err := buffer.ReadFrom(io.LimitReader(memory.reservation.Reader(request.Body, func() { interruptBody(request) }), limit+1))
+		_, err = buffer.ReadFrom(io.LimitReader(reservation.Reader(request.Body, func() { interruptBody(request) }), limit+1))
 		if errors.Is(err, budget.ErrStalled) {
 			return nil, NewBusyRefusal("the request body is too slow for the relay's load; try again later")
 		} else if err != nil {

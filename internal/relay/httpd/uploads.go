@@ -45,7 +45,17 @@ func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any,
 }
 
 func (h UploadAPI) listUploads(request *http.Request, owner address.Address) (any, error) {
-	return h.Holder.List(request.Context(), owner, request.URL.Query().Has(api.QueryGroups))
+	ctx, includesGroups := request.Context(), request.URL.Query().Has(api.QueryGroups)
+	if includesGroups {
+		byteCount, err := h.Holder.EstimateGroupBytes(ctx, owner)
+		if err == nil {
+			_, err = reserveCopies(ctx, byteCount)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return h.Holder.List(ctx, owner, includesGroups)
 }
 
 // serveLargeBody reads a request that can carry recipients. It decodes it and calls

@@ -8,13 +8,18 @@ import (
 	"net/http"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/store"
 )
 
 // jsonFallbackDuration is how long a relay gets JSON after it has refused a binary request.
 const jsonFallbackDuration = time.Hour
+
+// maxJSONValues bounds a request or response of another relay.
+const maxJSONValues = 32 * api.MaxRecordOperations
 
 func (s *Service) needsJSON(domain string) bool {
 	s.mutex.Lock()
@@ -68,7 +73,7 @@ func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.
 	if isBinary(response.Body) {
 		decoded.Results, err = decodeResults(response.Body)
 	} else {
-		err = json.Unmarshal(response.Body, &decoded)
+		err = api.DecodeJSON(response.Body, maxJSONValues, &decoded)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode the response of relay %s: %w", domain, err)
@@ -87,12 +92,22 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	if request.Length > api.MaxBodySize {
 		return peer.Response{Status: peer.StatusTooLarge, Body: fmt.Appendf(nil, "request exceeds %d bytes", api.MaxBodySize)}
 	}
+	if request.Length > peer.MaxSmallBytes {
+		// The body, its decoded form and the transaction. Records do not wait behind their operator's mail.
+		owner := budget.IdentifyPeer("records of " + address.GetRegisteredDomain(request.Sender))
+		memory, err := s.options.Memory.Reserve(ctx, owner, 3*int64(request.Length))
+		if err != nil {
+			return peer.Response{Status: peer.StatusUnavailable, Body: []byte(budget.ErrBusy.Error())}
+		}
+		defer memory.Release()
+		request.Body = memory.Reader(request.Body, request.Interrupt)
+	}
 	var exchange api.RecordExchange
 	body, err := request.ReadBody()
 	if err == nil && isBinary(body) {
 		exchange.Operations, err = decodeOperations(body, s.options.Domain)
 	} else if err == nil {
-		err = json.Unmarshal(body, &exchange)
+		err = api.DecodeJSON(body, maxJSONValues, &exchange)
 	}
 	if err == nil {
 		err = exchange.Validate()

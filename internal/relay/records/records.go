@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/ratelimit"
@@ -63,6 +64,8 @@ type Options struct {
 	VoucherQuotaBytes int64
 	// IdentifyClient describes the origin of an account's request.
 	IdentifyClient func(context.Context) Client
+	// Memory, unless nil, is charged for the large requests of other relays.
+	Memory *budget.Budget
 }
 
 // Service is the record store of one relay. It is safe for concurrent use.

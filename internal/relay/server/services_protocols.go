@@ -68,7 +68,7 @@ func (s *Server) wrapListener(set *services, service network.Service, attached n
 	case network.SMTP, network.SubmissionSTARTTLS:
 		return socket
 	case network.HTTPS:
-		return tls.NewListener(socket, set.gate.LimitHandshakes(addMailProtocols(s.addChallenges(set.peers.BuildServerConfig()))))
+		return httpd.NewListener(socket, set.gate.LimitHandshakes(addMailProtocols(s.addChallenges(set.peers.BuildServerConfig()))))
 	}
 	return tls.NewListener(socket, set.gate.LimitHandshakes(s.tlsConfig))
 }
