@@ -118,10 +118,14 @@ func (s *session) expungeAll() error {
 	}
 	candidates := logs.swap(selected.deletions, nil)
 	// Another session may have flagged mail that this one has not been told of.
-	if slices.ContainsFunc(candidates, func(uids numberRange) bool { return uids.last >= selected.nextUID }) {
+	status, err := s.getStatus()
+	if err != nil || slices.ContainsFunc(candidates, func(uids numberRange) bool { return cmp.Or(uids.last, status.NextUID-1) >= selected.nextUID }) {
 		logs.swap(selected.deletions, newCompleteRanges())
 	}
-	err := s.expungeSpans(selected.uids.resolveSet(candidates, true), func(uid uint32) { logs.restore(selected.deletions, uid) })
+	if err != nil {
+		return err
+	}
+	err = s.expungeSpans(selected.uids.resolveSet(candidates, true), func(uid uint32) { logs.restore(selected.deletions, uid) })
 	if err != nil {
 		logs.swap(selected.deletions, newCompleteRanges())
 	}

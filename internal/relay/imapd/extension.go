@@ -26,6 +26,9 @@ func (s *session) runPush(c *command) error {
 	if err := c.readEnd(); err != nil {
 		return err
 	}
+	if err := s.confirmLeadership(); err != nil {
+		return err
+	}
 	s.selection.pushUID = max(firstUID, 1)
 	s.updateListening()
 	return nil

@@ -88,33 +88,36 @@ type handler struct {
 	// forbidsExpunge is set if no EXPUNGE response may be sent during the form
 	// without UID (RFC 3501 section 7.4.1).
 	forbidsExpunge bool
+	// skipsConfirmation is set if the command says nothing about the mailbox, or
+	// itself confirms that this node still leads.
+	skipsConfirmation bool
 }
 
 var handlers = map[string]handler{
-	"CAPABILITY":   {states: stateAny, run: (*session).runCapability},
+	"CAPABILITY":   {states: stateAny, run: (*session).runCapability, skipsConfirmation: true},
 	"NOOP":         {states: stateAny, run: (*session).runNoop},
-	"LOGOUT":       {states: stateAny, run: (*session).runLogout},
-	"ID":           {states: stateAny, run: (*session).runID},
+	"LOGOUT":       {states: stateAny, run: (*session).runLogout, skipsConfirmation: true},
+	"ID":           {states: stateAny, run: (*session).runID, skipsConfirmation: true},
 	"LOGIN":        {states: stateNotAuthenticated, run: (*session).runLogin},
 	"AUTHENTICATE": {states: stateNotAuthenticated, run: (*session).runAuthenticate},
-	"SELECT":       {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, false) }},
-	"EXAMINE":      {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, true) }},
+	"SELECT":       {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, false) }, skipsConfirmation: true},
+	"EXAMINE":      {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, true) }, skipsConfirmation: true},
 	"LIST":         {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runList(c, "LIST") }},
 	"LSUB":         {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runList(c, "LSUB") }},
 	"NAMESPACE":    {states: stateLoggedIn, run: (*session).runNamespace},
-	"STATUS":       {states: stateLoggedIn, run: (*session).runStatus},
+	"STATUS":       {states: stateLoggedIn, run: (*session).runStatus, skipsConfirmation: true},
 	"SUBSCRIBE":    {states: stateLoggedIn, run: (*session).runSubscribe},
 	"UNSUBSCRIBE":  {states: stateLoggedIn, run: refuseOtherMailbox},
 	"CREATE":       {states: stateLoggedIn, run: refuseOtherMailbox},
 	"DELETE":       {states: stateLoggedIn, run: refuseOtherMailbox},
 	"RENAME":       {states: stateLoggedIn, run: refuseOtherMailbox},
-	"APPEND":       {states: stateLoggedIn, run: (*session).runAppend},
+	"APPEND":       {states: stateLoggedIn, run: (*session).runAppend, skipsConfirmation: true},
 	"IDLE":         {states: stateLoggedIn, run: (*session).runIdle},
 	"GETQUOTAROOT": {states: stateLoggedIn, run: (*session).runGetQuotaRoot},
 	"GETQUOTA":     {states: stateLoggedIn, run: (*session).runGetQuota},
 	"GETMETADATA":  {states: stateLoggedIn, run: (*session).runGetMetadata},
 	"SETMETADATA":  {states: stateLoggedIn, run: (*session).runSetMetadata},
-	"XVOSTOK":      {states: stateLoggedIn, run: (*session).runExtension},
+	"XVOSTOK":      {states: stateLoggedIn, run: (*session).runExtension, skipsConfirmation: true},
 	"CHECK":        {states: stateSelected, run: (*session).runNoop},
 	"CLOSE":        {states: stateSelected, run: (*session).runClose},
 	"UNSELECT":     {states: stateSelected, run: (*session).runUnselect},
@@ -218,7 +221,12 @@ func (s *session) runCommand() {
 	case selected.states&s.state == 0:
 		err = newSyntaxError(name + " is not valid in this state")
 	default:
-		err = selected.run(s, c)
+		if s.state&stateLoggedIn != 0 && !selected.skipsConfirmation {
+			err = s.confirmLeadership()
+		}
+		if err == nil {
+			err = selected.run(s, c)
+		}
 	}
 	c.discardRemainder()
 	c.releaseMemory()
@@ -296,6 +304,12 @@ func formatNullableString(text string) string {
 
 func formatNumber[Number ~int | ~int64 | ~uint32](number Number) string {
 	return strconv.FormatInt(int64(number), 10)
+}
+
+// confirmLeadership makes the reads that follow, and the reported changes, include every
+// write that any node has confirmed so far.
+func (s *session) confirmLeadership() error {
+	return s.Store.View(s.ctx, func(store.Reader) error { return nil })
 }
 
 // scan reads without a Raft round. A scan that isLarge waits for its owner's turn.

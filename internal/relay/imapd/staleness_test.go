@@ -1,0 +1,62 @@
+package imapd_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/imapd"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/mailbox/mailboxtest"
+	"example.org/vostok/internal/relay/store"
+)
+
+// deposableLog is the log of a store that only reads.
+type deposableLog struct {
+	store.Log
+	isDeposed atomic.Bool
+}
+
+func (l *deposableLog) Confirm(context.Context) error {
+	if l.isDeposed.Load() {
+		return errors.New("another node leads")
+	}
+	return nil
+}
+
+func TestDeposedLeaderReportsNothingAboutTheMailbox(t *testing.T) {
+	f, log := mailboxtest.New(t, mailbox.Limits{}, alice), new(deposableLog)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	database := f.Store.GetDisk().NewStore(log)
+	server := imapd.New(imapd.Dependencies{
+		Store: database, Accounts: f.Accounts, Mailboxes: f.Mailboxes, Gate: admission.New(f.Store, f.Clock, nil, admission.Limits{}), Logger: slog.New(slog.DiscardHandler),
+	})
+	served := make(chan error)
+	go func() { served <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		if err := errors.Join(server.Close(), <-served, database.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	c := (&testServer{t: t, endpoint: listener.Addr().String()}).connect(loginCommand, "SELECT INBOX")
+	log.isDeposed.Store(true)
+	for _, command := range []string{"NOOP", "UID SEARCH ALL", "UID FETCH 1:* FLAGS", `GETQUOTA ""`, "UID EXPUNGE 1", "XVOSTOK PUSH 1", "IDLE"} {
+		c.expectReply(command, "tag NO [UNAVAILABLE]")
+	}
+}
+
+func TestExpungeFindsMailThatAnotherSessionFlaggedBeforeItWasReported(t *testing.T) {
+	s := startServer(t, 0)
+	first := s.connect(loginCommand, "SELECT INBOX")
+	s.deliverMessage(1)
+	s.connect(loginCommand, "SELECT INBOX", `STORE 1 +FLAGS (\Deleted)`)
+	first.expectReply("EXPUNGE", "* 1 EXISTS")
+	first.expectReply("EXPUNGE", "* 1 EXPUNGE")
+}
