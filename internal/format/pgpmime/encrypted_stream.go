@@ -3,10 +3,13 @@ package pgpmime
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
+	"mime/quotedprintable"
+	"strings"
 
 	"example.org/vostok/internal/format/pgppacket"
 )
@@ -16,37 +19,23 @@ const (
 	maxOutlineSize = 2 * maxOuterHeaderSize
 	// placeholderPackets are an empty key packet and an empty data packet, in base64.
 	placeholderPackets = "wQDSAA==\r\n"
+	streamBufferSize   = 32 << 10
 )
 
-// CheckEncryptedStream is [CheckEncrypted] in constant memory. It checks the
-// packets as they pass, and then the rest of the message with a placeholder for
-// them. An error of source is returned as it is.
+var errLongOutline = fmt.Errorf("more than %d bytes are outside the packets", maxOutlineSize)
+
+// CheckEncryptedStream is [CheckEncrypted] in constant memory. It checks the packets
+// of the second part as they pass, and then the message with a placeholder for them.
+// An error of source is returned as it is.
 func CheckEncryptedStream(source io.Reader) error {
-	lines := &lineReader{reader: bufio.NewReaderSize(source, 32<<10)}
-	var outline []byte
-	var hasArmor bool
-	var err error
-	for lines.advance(); len(lines.line) > 0 && err == nil; {
-		outline = append(outline, lines.line...)
-		startsArmor := !hasArmor && string(bytes.TrimSpace(lines.line)) == armorBegin
-		if lines.advance(); len(outline) > maxOutlineSize {
-			err = fmt.Errorf("more than %d bytes are outside the armor", maxOutlineSize)
-		} else if startsArmor {
-			for len(lines.line) > 0 && (bytes.Contains(lines.line, []byte(":")) || len(bytes.TrimSpace(lines.line)) == 0) && len(outline) <= maxOutlineSize {
-				outline = append(outline, lines.line...)
-				lines.advance()
-			}
-			hasArmor, outline = true, append(outline, placeholderPackets...)
-			err = skipPackets(bufio.NewReaderSize(base64.NewDecoder(base64.StdEncoding, lines), 32<<10))
-		}
-	}
-	switch {
-	case lines.err != nil:
+	lines := newLineReader(source)
+	switch err := lines.outlineMessage(); {
+	case lines.err != nil && !errors.Is(lines.err, errLongOutline):
 		return lines.err
-	case err != nil:
-		return fmt.Errorf("%w: %w", ErrNotEncrypted, err)
+	case lines.err != nil || err != nil:
+		return fmt.Errorf("%w: %w", ErrNotEncrypted, cmp.Or(lines.err, err))
 	}
-	return CheckEncrypted(outline)
+	return CheckEncrypted(lines.outline.Bytes())
 }
 
 // lineReader has the current line, or a piece of a long one. It is empty at the end.
@@ -56,7 +45,94 @@ type lineReader struct {
 	// isInLine is true if line does not start at the start of a line.
 	isInLine, isPartial bool
 	err                 error
+	// outline has the lines that were kept, and the placeholder.
+	outline bytes.Buffer
+	// isEnd selects the line before which Read ends.
+	isEnd func(line []byte) bool
 }
+
+func newLineReader(source io.Reader) *lineReader {
+	r := &lineReader{reader: bufio.NewReaderSize(source, streamBufferSize)}
+	r.advance()
+	return r
+}
+
+func isEmptyLine(line []byte) bool { return string(line) == "\r\n" || string(line) == "\n" }
+
+// outlineMessage follows the MIME structure to the body of the second part.
+func (r *lineReader) outlineMessage() error {
+	_, parameters, _, err := splitEntity(r.keepThrough(isEmptyLine), "multipart/encrypted")
+	if err != nil {
+		return err
+	}
+	delimiter := []byte("--" + parameters["boundary"])
+	r.isEnd = func(line []byte) bool {
+		isDelimiter, _ := matchDelimiter(line, delimiter)
+		return isDelimiter
+	}
+	r.keepThrough(r.isEnd)
+	r.keepThrough(r.isEnd)
+	header, _, _, err := splitEntity(r.keepThrough(isEmptyLine), "application/octet-stream")
+	if err != nil {
+		return err
+	}
+	var body io.Reader
+	var encoder io.WriteCloser
+	switch strings.ToLower(header.Get("Content-Transfer-Encoding")) {
+	case "base64":
+		body, encoder = base64.NewDecoder(base64.StdEncoding, r), base64.NewEncoder(base64.StdEncoding, &r.outline)
+	case "quoted-printable":
+		body, encoder = quotedprintable.NewReader(r), quotedprintable.NewWriter(&r.outline)
+	}
+	if encoder == nil {
+		err = newLineReader(r).outlineArmor(&r.outline)
+	} else {
+		err = errors.Join(newLineReader(body).outlineArmor(encoder), encoder.Close())
+	}
+	if err == nil {
+		r.outline.WriteString("\r\n")
+		r.keepRest()
+	}
+	return err
+}
+
+// outlineArmor checks the packets, and writes the armor with the placeholder to output.
+func (r *lineReader) outlineArmor(output io.Writer) error {
+	r.keepThrough(func(line []byte) bool { return string(bytes.TrimSpace(line)) == armorBegin })
+	r.keepUntil(func(line []byte) bool { return !bytes.Contains(line, []byte(":")) && len(bytes.TrimSpace(line)) > 0 })
+	r.isEnd = func(line []byte) bool {
+		return line[0] == '-' || line[0] == '=' && len(bytes.TrimSpace(line)) == len("=AAAA")
+	}
+	if err := skipPackets(bufio.NewReaderSize(base64.NewDecoder(base64.StdEncoding, r), streamBufferSize)); err != nil {
+		return cmp.Or(r.err, err)
+	}
+	r.outline.WriteString(placeholderPackets)
+	r.keepRest()
+	_, err := r.outline.WriteTo(output)
+	return cmp.Or(r.err, err)
+}
+
+// keepUntil adds the lines before the first one that isMatch selects to the outline.
+func (r *lineReader) keepUntil(isMatch func(line []byte) bool) {
+	for ; len(r.line) > 0 && (r.isInLine || !isMatch(r.line)); r.advance() {
+		if r.outline.Write(r.line); r.outline.Len() > maxOutlineSize {
+			r.line, r.err = nil, errLongOutline
+			return
+		}
+	}
+}
+
+// keepThrough also keeps the selected line, and returns what it has kept.
+func (r *lineReader) keepThrough(isMatch func(line []byte) bool) []byte {
+	start, hasMatched := r.outline.Len(), false
+	r.keepUntil(func(line []byte) (followsMatch bool) {
+		followsMatch, hasMatched = hasMatched, isMatch(line)
+		return followsMatch
+	})
+	return r.outline.Bytes()[start:]
+}
+
+func (r *lineReader) keepRest() { r.keepUntil(func([]byte) bool { return false }) }
 
 func (r *lineReader) advance() {
 	line, err := r.reader.ReadSlice('\n')
@@ -66,10 +142,10 @@ func (r *lineReader) advance() {
 	}
 }
 
-// Read returns the lines up to the checksum or the end of the armor.
+// Read returns the lines before the one that isEnd selects.
 func (r *lineReader) Read(buffer []byte) (count int, err error) {
 	for count < len(buffer) {
-		if len(r.line) == 0 || !r.isInLine && (r.line[0] == '-' || r.line[0] == '=' && len(bytes.TrimSpace(r.line)) == len("=AAAA")) {
+		if len(r.line) == 0 || !r.isInLine && r.isEnd(r.line) {
 			return count, io.EOF
 		}
 		copiedCount := copy(buffer[count:], r.line)
@@ -80,21 +156,14 @@ func (r *lineReader) Read(buffer []byte) (count int, err error) {
 	return count, nil
 }
 
-// skipPackets requires key packets followed by one encrypted data packet.
+// skipPackets is parsedEnvelope.readPackets for a stream.
 func skipPackets(packets *bufio.Reader) error {
-	for keyPacketCount := range MaxKeyPackets + 1 {
-		switch tag, err := pgppacket.Skip(packets); {
-		case err != nil:
-			return err
-		case tag == pgppacket.TagPublicKeyEncryptedKey || tag == pgppacket.TagSymmetricEncryptedKey:
-		case tag != pgppacket.TagEncryptedData || keyPacketCount == 0:
-			return fmt.Errorf("found a packet of type %d after %d key packets", tag, keyPacketCount)
-		default:
-			if _, err := packets.Peek(1); !errors.Is(err, io.EOF) {
-				return errors.Join(errors.New("bytes follow the encrypted data"), err)
-			}
-			return nil
+	var emptied []byte
+	for _, err := packets.Peek(1); !errors.Is(err, io.EOF); _, err = packets.Peek(1) {
+		tag, skipErr := pgppacket.Skip(packets)
+		if emptied = append(emptied, 0xC0|byte(tag), 0); err != nil || skipErr != nil || len(emptied) > maxOutlineSize {
+			return cmp.Or(err, skipErr, errLongOutline)
 		}
 	}
-	return fmt.Errorf("more than %d key packets", MaxKeyPackets)
+	return new(parsedEnvelope).readPackets(emptied)
 }

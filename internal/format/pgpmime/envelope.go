@@ -216,7 +216,7 @@ func cutHeader(entity []byte, maxSize int) (textproto.Header, []byte, error) {
 		if size += len(line); size > maxSize || fieldCount > maxFieldCount {
 			return textproto.Header{}, nil, fmt.Errorf("header exceeds %d bytes or %d fields", maxSize, maxFieldCount)
 		}
-		if string(line) == "\r\n" || string(line) == "\n" {
+		if isEmptyLine(line) {
 			header, err := textproto.ReadHeader(bufio.NewReaderSize(bytes.NewReader(entity[:size]), 256))
 			return header, entity[size:], err
 		}
@@ -247,13 +247,8 @@ func splitParts(body []byte, boundary string, maxCount int) (parts [][]byte, isC
 	for line := range bytes.Lines(body) {
 		lineStart := offset
 		offset += len(line)
-		suffix, isDelimiter := bytes.CutPrefix(line, delimiter)
+		isDelimiter, isLast := matchDelimiter(line, delimiter)
 		if !isDelimiter {
-			continue
-		}
-		suffix = bytes.TrimSpace(suffix)
-		isLast := string(suffix) == "--"
-		if len(suffix) > 0 && !isLast {
 			continue
 		}
 		if partStart >= 0 {
@@ -267,6 +262,15 @@ func splitParts(body []byte, boundary string, maxCount int) (parts [][]byte, isC
 		parts = append(parts, body[partStart:])
 	}
 	return parts, false
+}
+
+func matchDelimiter(line, delimiter []byte) (isDelimiter, isLast bool) {
+	suffix, hasPrefix := bytes.CutPrefix(line, delimiter)
+	if !hasPrefix {
+		return false, false
+	}
+	suffix = bytes.TrimSpace(suffix)
+	return len(suffix) == 0 || string(suffix) == "--", string(suffix) == "--"
 }
 
 func splitTwoParts(body []byte, boundary string) ([2][]byte, error) {

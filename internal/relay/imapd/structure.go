@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"mime"
-	"net/mail"
 	"slices"
 	"strings"
+
+	"example.org/vostok/internal/address"
 )
 
 // formatEnvelope returns the envelope structure of RFC 3501 section 7.4.2.
@@ -23,14 +24,14 @@ func formatEnvelope(fields header) string {
 
 // formatAddresses lists the members of a group without its name.
 func formatAddresses(field string) string {
-	addresses, err := mail.ParseAddressList(field)
+	addresses, err := address.NewHeaderParser().ParseList(field)
 	if err != nil || len(addresses) == 0 {
 		return "NIL"
 	}
 	var text strings.Builder
 	for _, parsed := range addresses {
 		separator := max(strings.LastIndexByte(parsed.Address, '@'), 0)
-		text.WriteString("(" + formatNullableString(mime.QEncoding.Encode("utf-8", parsed.Name)) + " NIL " +
+		text.WriteString("(" + formatNullableString(mime.QEncoding.Encode("utf-8", strings.ToValidUTF8(parsed.Name, "?"))) + " NIL " +
 			formatString(parsed.Address[:separator]) + " " + formatString(strings.TrimPrefix(parsed.Address[separator:], "@")) + ")")
 	}
 	return "(" + text.String() + ")"

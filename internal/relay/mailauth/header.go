@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/mail"
 	"net/textproto"
 
 	"example.org/vostok/internal/address"
@@ -87,7 +86,7 @@ func ParseHeader(message []byte) (Header, error) {
 	if fieldCount := len(fields["From"]); fieldCount != 1 {
 		return Header{}, fmt.Errorf("header has %d From fields, expected 1", fieldCount)
 	}
-	author, err := mail.ParseAddress(fields.Get("From"))
+	author, err := address.NewHeaderParser().Parse(fields.Get("From"))
 	if err != nil {
 		return Header{}, fmt.Errorf("the From field is not exactly one address: %w", err)
 	}

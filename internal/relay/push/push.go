@@ -118,7 +118,7 @@ func parseAuthor(start []byte) address.Address {
 	if err != nil {
 		return ""
 	}
-	from, err := mail.ParseAddress(message.Header.Get("From"))
+	from, err := address.NewHeaderParser().Parse(message.Header.Get("From"))
 	if err != nil {
 		return ""
 	}
