@@ -30,7 +30,9 @@ func (f fixture) importFiles(uidList string, files fileSet) (addedCount int) {
 func (f fixture) recordRelayRun() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	stopped := make(chan error)
-	go func() { stopped <- uptime.Run(ctx, f.Store, uptime.NewHistory(f.Clock, uptime.Reading{}, uptime.Startup{}), nil) }()
+	go func() {
+		stopped <- uptime.Run(ctx, f.Store, uptime.NewHistory(f.Clock, uptime.Reading{}, uptime.Startup{}), nil)
+	}()
 	for reading := (uptime.Reading{}); reading.Time.IsZero(); time.Sleep(time.Millisecond) {
 		f.View(func(reader store.Reader) (err error) { reading, err = uptime.Load(reader); return err })
 	}
