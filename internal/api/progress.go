@@ -43,6 +43,20 @@ func ParseSubmissionReply(text string) Ticket {
 	return ""
 }
 
+// laggingLabel precedes the domains for which the queue takes no more mail of the account.
+const laggingLabel = "vostok-lagging="
+
+// FormatLaggingDomains returns the last word of the reply that defers a submission because of domains.
+func FormatLaggingDomains(domains []string) string { return laggingLabel + strings.Join(domains, ",") }
+
+// ParseLaggingDomains returns the domains in the text of such a reply, which may lack some.
+func ParseLaggingDomains(text string) []string {
+	if _, list, found := strings.Cut(text, laggingLabel); found {
+		return strings.Split(list, ",")
+	}
+	return nil
+}
+
 // ProgressRequest asks what has become of the account's mail.
 type ProgressRequest struct {
 	Tickets []Ticket `json:"tickets,omitempty"`

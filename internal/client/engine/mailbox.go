@@ -103,7 +103,8 @@ func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 	delete(stored.Progress.Copies, owner.Domain())
 	delete(stored.Progress.Locators, owner.Domain())
 	drains.ReopenOrders(&stored.Account)
-	return errors.Join(c.Records.SaveAccount(tx, stored), tx.SetDeviceLinks(owner, nil), c.Outgoing.HandleRestore(tx, owner), c.Siblings.RequestComparison(tx))
+	return errors.Join(c.Records.SaveAccount(tx, stored), tx.SetDeviceLinks(owner, nil), tx.SetAcknowledgedCursor(owner, store.Cursor{}, time.Time{}),
+		c.Outgoing.HandleRestore(tx, owner), c.Siblings.RequestComparison(tx))
 }
 
 // syncMailbox stores the new mail of mailbox, asks for the progress of the mail that

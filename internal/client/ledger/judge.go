@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -156,9 +155,8 @@ func (f Facts) planRepeat(attempt Attempt) (via address.Address, needsRepeat boo
 	switch {
 	case attempt.Count >= maxAttemptCount || attempt.isConfirmed():
 		return "", false
-	case strings.Contains(attempt.Reason, " 5.3.4 ") || strings.Contains(attempt.Reason, " 5.2.3 "):
-		// The message is too large for that relay (RFC 3463), and costly to upload in vain.
-		return "", false
+	case attempt.Outcome == OutcomeRefused:
+		return f.planRepeatOfRefusal(attempt)
 	case !attempt.IsOpen():
 		return "", true
 	case !f.IsWorking(attempt.Via):

@@ -35,6 +35,8 @@ type Mail struct {
 	Certificate   *cert.Certificate
 	recipientKeys []*cert.Certificate
 	recipients    []profile.Address
+	// isDivisible is as in submit.Mail.
+	isDivisible bool
 }
 
 // NewMail returns a mail without recipients.
@@ -64,7 +66,7 @@ func (m *Mail) estimateSize() int {
 }
 
 // transaction is the result of one SMTP transaction of a mail. A mail has several
-// if it has more than submit.MaxRecipients recipients, and none if it has none.
+// if it has more than submit.MaxRecipients recipients or is deferred in part, and none if it has none.
 type transaction struct {
 	recipients []profile.Address
 	submit.Result
@@ -186,7 +188,7 @@ func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails 
 			encrypted[index] = slices.Concat(mail.CleartextFields, encrypted[index])
 		}
 		for chunk := range slices.Chunk(recipients, submit.MaxRecipients) {
-			batch, mailIndexes = append(batch, submit.Mail{Recipients: chunk, Raw: encrypted[index]}), append(mailIndexes, index)
+			batch, mailIndexes = append(batch, submit.Mail{Recipients: chunk, Raw: encrypted[index], IsDivisible: mail.isDivisible}), append(mailIndexes, index)
 		}
 	}
 	if len(batch) == 0 {
@@ -198,7 +200,11 @@ func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails 
 	}
 	for index, sent := range results {
 		mailIndex := mailIndexes[index]
-		result.transactions[mailIndex] = append(result.transactions[mailIndex], transaction{batch[index].Recipients, sent})
+		offered := slices.DeleteFunc(batch[index].Recipients, func(to profile.Address) bool { return slices.Contains(sent.Deferred, to) })
+		result.transactions[mailIndex] = append(result.transactions[mailIndex], transaction{offered, sent})
+		if len(sent.Deferred) > 0 {
+			result.transactions[mailIndex] = append(result.transactions[mailIndex], transaction{sent.Deferred, submit.Result{Err: sent.DeferralErr}})
+		}
 	}
 	return result, nil
 }

@@ -211,6 +211,8 @@ func (r *reviewer) addSubmission(next *batch, id int64, hasSiblings bool) error 
 	if needsCopy {
 		mail.addOwnDevices()
 	}
+	// No attempt records a repeated copy, so it would go out with each retry for the deferred recipients.
+	mail.isDivisible = !needsCopy || message.From == ""
 	next.submissions, next.mails = append(next.submissions, added), append(next.mails, mail)
 	return nil
 }

@@ -29,6 +29,8 @@ const (
 	initialWindowSize = 4
 	// codeClosing ends the connection and says nothing about the message.
 	codeClosing = 421
+	// codeInsufficientStorage concerns one message, unlike the codes of a rate limit.
+	codeInsufficientStorage = 452
 )
 
 // replyError is a negative reply (RFC 5321, section 4.2.1).
@@ -123,7 +125,7 @@ func classifyReply(err error) (isFatal bool, classified error) {
 //
 // It sends a window of mails at a time, and doubles that while the relay keeps up. Past a rate
 // limit every command fails, and Postfix answers slowly after 10 failures and hangs up after 20.
-// So a window that ends with a deferral defers the rest of the batch.
+// So a window that ends with such a deferral defers the rest of the batch.
 func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result, err error) {
 	err = s.connection.Run(ctx, func() error {
 		for len(results) < len(mails) {
@@ -131,7 +133,12 @@ func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result
 			if err := s.sendWindow(window, func(result Result) { results = append(results, result) }); err != nil {
 				return err
 			}
-			if last := results[len(results)-1].Err; errors.Is(last, ErrDeferred) {
+			for index, mail := range window {
+				if err := s.sendWithoutLaggingDomains(mail, &results[len(results)-len(window)+index]); err != nil {
+					return err
+				}
+			}
+			if last := results[len(results)-1].Err; isRateLimit(last) {
 				s.windowSize = initialWindowSize
 				results = append(results, slices.Repeat([]Result{{Err: last}}, len(mails)-len(results))...)
 			} else if len(window) == s.windowSize {
@@ -141,6 +148,48 @@ func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result
 		return nil
 	})
 	return results, err
+}
+
+func isRateLimit(err error) bool {
+	reply, isReply := errors.AsType[*replyError](err)
+	return isReply && errors.Is(err, ErrDeferred) && reply.code != codeInsufficientStorage
+}
+
+// splitRecipients separates the recipients in the domains for which err defers a divisible mail
+// from the others. Both are empty unless there are some of each.
+func splitRecipients(mail Mail, err error) (lagging, others []address.Address) {
+	reply, isReply := errors.AsType[*replyError](err)
+	if !isReply || !mail.IsDivisible || !errors.Is(err, ErrDeferred) {
+		return nil, nil
+	}
+	domains := api.ParseLaggingDomains(reply.text)
+	for _, recipient := range mail.Recipients {
+		if slices.Contains(domains, recipient.Domain()) {
+			lagging = append(lagging, recipient)
+		} else {
+			others = append(others, recipient)
+		}
+	}
+	if len(lagging) == 0 || len(others) == 0 {
+		return nil, nil
+	}
+	return lagging, others
+}
+
+// sendWithoutLaggingDomains sends mail again while result defers it for only some of its recipients.
+func (s *session) sendWithoutLaggingDomains(mail Mail, result *Result) error {
+	for {
+		lagging, others := splitRecipients(mail, result.Err)
+		if mail.Recipients = others; len(others) == 0 {
+			return nil
+		}
+		if err := s.sendWindow([]Mail{mail}, func(next Result) {
+			next.Deferred, next.DeferralErr = append(result.Deferred, lagging...), result.Err
+			*result = next
+		}); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *session) sendWindow(mails []Mail, record func(Result)) error {

@@ -22,7 +22,7 @@ import (
 var extensionSets = []string{"8BITMIME", "PIPELINING", "PIPELINING\r\n250-CHUNKING"}
 
 // scriptedServer answers RCPT with the code that is the recipient's local part, and
-// a message with the code that it starts with.
+// a message with the code that it starts with. It defers one for a domain that starts with "lagging".
 type scriptedServer struct {
 	extensions string
 	// replyDelay is the round trip time, and bytesPerSecond, unless 0, the rate of
@@ -54,6 +54,7 @@ func (s scriptedServer) serve() {
 		}
 	}()
 	input, reply := textproto.NewReader(bufio.NewReader(s)), "220 ready"
+	laggingDomain := ""
 	for {
 		if !strings.HasPrefix(reply, "000") {
 			replies <- delayedReply{reply, time.Now().Add(s.replyDelay)}
@@ -70,6 +71,10 @@ func (s scriptedServer) serve() {
 		switch reply = "250 done"; {
 		case err != nil:
 			return
+		case len(content) >= 3 && laggingDomain != "":
+			reply, laggingDomain = "452 4.3.1 full, "+api.FormatLaggingDomains([]string{laggingDomain}), ""
+		case strings.Contains(line, "@lagging"):
+			_, laggingDomain, _ = strings.Cut(strings.TrimSuffix(line, ">"), "@")
 		case len(content) >= 3:
 			reply = fmt.Sprintf("%s queued", content[:3])
 		case line == "EHLO [127.0.0.1]":

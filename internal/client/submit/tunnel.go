@@ -31,7 +31,8 @@ func (s *Submitter) submitThroughTunnel(ctx context.Context, owner address.Addre
 		return Result{Reply: reply.Text}, true
 	case 4, 5:
 		_, err = classifyReply(&replyError{reply.Code, reply.Text})
-		return Result{Err: err}, true
+		lagging, _ := splitRecipients(mail, err)
+		return Result{Err: err}, len(lagging) == 0
 	}
 	return Result{}, false
 }

@@ -196,7 +196,7 @@ func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target,
 	if trackedBytes > 0 {
 		return s.appendTracked(tx, current, targets, stored, message.UID, trackedBytes)
 	}
-	return s.appendForward(tx, addressTo(stored, current.owner, targets), queue.Terms{Owner: current.owner})
+	return s.appendForward(tx, addressTo(stored, current.owner, targets), queue.Terms{Owner: current.owner, Origin: sliceOrigin})
 }
 
 // identifyMessage sets the deduplication key of a message from store format 2. That

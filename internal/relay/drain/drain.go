@@ -109,6 +109,7 @@ func New(options Options) *Service {
 	options.Mailboxes.SetForwarder(s)
 	options.Mailboxes.OnChat(s.applyOrder)
 	options.Queue.HandleResults(queue.KindDrain, s.recordOutcomes)
+	options.Queue.HandleResults(queue.KindForwardedSlices, s.recordSliceOutcomes)
 	return s
 }
 
@@ -157,7 +158,7 @@ func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []addres
 		}
 	}
 	status, err := s.options.Mailboxes.GetStatus(tx, current.owner)
-	if err != nil {
+	if err := errors.Join(err, applySliceRefusals(tx, current)); err != nil {
 		return err
 	}
 	if status.MessageCount == 0 {

@@ -22,10 +22,7 @@ const (
 	maxPendingBytes = 64 << 20
 )
 
-const (
-	maxProblemLength = 200
-	codeTooLarge     = 552
-)
+const maxProblemLength = 200
 
 var forwardCount = counter.New("drain_forwards", "Messages and slices that a drain has handed to the queue, per target.")
 
@@ -105,7 +102,7 @@ func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err 
 		batch.updateEnds = append(batch.updateEnds, len(batch.keyPackets))
 	}
 	for _, update := range batch.buildUpdates(messages) {
-		if err := s.appendForward(tx, update, queue.Terms{}); err != nil {
+		if err := s.appendForward(tx, update, queue.Terms{Origin: sliceOrigin}); err != nil {
 			return err
 		}
 	}
@@ -283,9 +280,6 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 				continue
 			}
 			entry := &current.targets[index]
-			if outcome.Result.Status == envelope.Refused {
-				s.recordRefusal(entry, forward, outcome.Result)
-			}
 			wasWindowFull := entry.isWindowFull()
 			if entry.applyResult(outcome, forward); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
 				s.scheduleBacklog(tx, current)
@@ -295,29 +289,28 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 	})
 }
 
-func (s *Service) recordRefusal(entry *target, forward forwardReference, result envelope.Result) {
-	if !forward.isSlice {
-		entry.missingChat = entry.missingChat.addRange(forward.uids)
-	}
-	// A Vostok relay defers the slices for an address that it lacks, but a stock relay refuses them too.
-	if forward.isSlice || result.Code != codeTooLarge && s.options.Queue.GetDestination(entry.address.Domain()).IsForeign {
-		entry.hasRefusedSlice = true
-	}
+func formatProblem(result envelope.Result) string {
+	text := result.String()
+	return text[:min(len(text), maxProblemLength)]
 }
 
 func (t *target) applyResult(outcome queue.Outcome, forward forwardReference) {
 	if outcome.Result.Status != envelope.Deferred && t.pendingCount > 0 {
 		t.pendingCount, t.pendingBytes = t.pendingCount-1, max(t.pendingBytes-forward.byteCount, 0)
 	}
+	if outcome.Result.Status == envelope.Refused && forward.isSlice {
+		t.hasRefusedSlice = true
+	} else if outcome.Result.Status == envelope.Refused {
+		t.missingChat = t.missingChat.addRange(forward.uids)
+	}
 	if outcome.Result.Status != envelope.Delivered {
-		text := outcome.Result.String()
-		t.problem = text[:min(len(text), maxProblemLength)]
+		t.problem = formatProblem(outcome.Result)
 		return
 	}
 	if !forward.isSlice {
 		t.firstSequence, t.lastSequence = min(cmp.Or(t.firstSequence, outcome.Sequence), outcome.Sequence), max(t.lastSequence, outcome.Sequence)
 	}
-	if t.clearSolvedProblem(); !t.hasRefused() {
+	if !t.hasRefused() {
 		t.problem = ""
 	}
 }

@@ -26,8 +26,13 @@ type localQueue struct {
 	recipientCount int
 }
 
-func (q *localQueue) HandleResults(_ queue.Kind, handler queue.ResultHandler) { q.handler = handler }
-func (q *localQueue) HasLost(string, uint64, uint64) bool                     { return false }
+func (q *localQueue) HandleResults(kind queue.Kind, handler queue.ResultHandler) {
+	if kind == queue.KindDrain {
+		q.handler = handler
+	}
+}
+
+func (q *localQueue) HasLost(string, uint64, uint64) bool { return false }
 func (q *localQueue) GetDestination(string) queue.Destination {
 	return queue.Destination{IsConnected: true}
 }

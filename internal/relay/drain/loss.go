@@ -42,24 +42,41 @@ func (s *Service) runLossScans(ctx context.Context) {
 
 // scanForLosses also saves the rows of earlier versions that tableUnconfirmedCount lacks.
 func (s *Service) scanForLosses(ctx context.Context) error {
+	refusals, err := s.listSliceRefusals(ctx)
+	if err != nil {
+		return err
+	}
+	hasNews := func(entry target) bool {
+		return s.hasLostChat(entry) || refusals[entry.address].sequence > entry.refusalSequence
+	}
 	var owners []address.Address
-	err := s.scanActiveStates(ctx, func(current *state) {
-		if slices.ContainsFunc(current.targets, s.hasLostChat) || current.isCountedUnconfirmed != current.hasUnconfirmedMail() {
+	err = s.scanActiveStates(ctx, func(current *state) {
+		if slices.ContainsFunc(current.targets, hasNews) || current.isCountedUnconfirmed != current.hasUnconfirmedMail() {
 			owners = append(owners, current.owner)
 		}
 	}, func() (bool, error) { return true, nil })
-	for page := range slices.Chunk(owners, timerBatchSize) {
-		if err != nil {
-			break
-		}
-		err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+	if err == nil {
+		err = s.updateInPages(ctx, owners, s.requestLostChat)
+	}
+	if err != nil {
+		return err
+	}
+	return s.deleteSliceRefusals(ctx, refusals)
+}
+
+// updateInPages calls update for each of addresses, timerBatchSize in one transaction.
+func (s *Service) updateInPages(ctx context.Context, addresses []address.Address, update func(*store.Tx, address.Address) error) error {
+	for page := range slices.Chunk(addresses, timerBatchSize) {
+		if err := s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
 			for index := 0; index < len(page) && err == nil; index++ {
-				err = s.requestLostChat(tx, page[index])
+				err = update(tx, page[index])
 			}
 			return err
-		})
+		}); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (s *Service) hasLostChat(entry target) bool {
@@ -75,6 +92,6 @@ func (s *Service) requestLostChat(tx *store.Tx, owner address.Address) error {
 				s.scheduleBacklog(tx, current)
 			}
 		}
-		return nil
+		return applySliceRefusals(tx, current)
 	})
 }

@@ -54,8 +54,10 @@ func (r uidRanges) addRange(added uidRange) uidRanges {
 type retryState struct {
 	// missingChat has the chat that the target has refused or lost since the last retry began.
 	missingChat uidRanges
-	// hasRefusedSlice is true if it may have refused slices too. Few of those are tracked.
+	// hasRefusedSlice is true if it has refused any slice since then.
 	hasRefusedSlice bool
+	// refusalSequence is that of the last sliceRefusal that was applied.
+	refusalSequence uint64
 	// isRetryRequested starts a retry at retryAt, or after the present backlog.
 	isRetryRequested bool
 	retryAt          time.Time
@@ -98,21 +100,23 @@ func (s *Service) startRetries(tx *store.Tx, current *state) error {
 		} else if len(devices) > 0 {
 			entry.backlogNext += slices.MinFunc(devices, func(a, b mailbox.Device) int { return cmp.Compare(a.Cursor, b.Cursor) }).Cursor
 		}
-		entry.backlogEnd, entry.isReplay = status.NextUID, true
+		if entry.backlogEnd, entry.isReplay = status.NextUID, true; now.Sub(entry.retryAt) > retryBackoff.Max {
+			entry.retryCount = 0
+		}
 		entry.retryState = retryState{
 			retryAt: now.Add(retryBackoff.ComputeBound(entry.retryCount)), retryCount: entry.retryCount + 1,
 			retryEndUID: status.NextUID, retriedChat: entry.missingChat, retriesSlices: entry.hasRefusedSlice,
-			firstSequence: entry.firstSequence, lastSequence: entry.lastSequence,
+			firstSequence: entry.firstSequence, lastSequence: entry.lastSequence, refusalSequence: entry.refusalSequence,
 		}
 		entry.clearSolvedProblem()
 	}
 	return nil
 }
 
-// clearSolvedProblem ends the problem and the backoff of a target that has all mail.
+// clearSolvedProblem ends the problem of a target that has all mail.
 func (t *target) clearSolvedProblem() {
 	if !t.lacksMail() {
-		t.problem, t.retryCount = "", 0
+		t.problem = ""
 	}
 }
 
@@ -124,7 +128,7 @@ func (r *retryState) encodeFields(row *store.Encoder) {
 		}
 	}
 	row.PutBool(r.hasRefusedSlice).PutBool(r.isRetryRequested).PutTime(r.retryAt).PutUint(uint64(r.retryCount)).
-		PutUint(uint64(r.retryEndUID)).PutBool(r.retriesSlices).PutUint(r.firstSequence).PutUint(r.lastSequence)
+		PutUint(uint64(r.retryEndUID)).PutBool(r.retriesSlices).PutUint(r.firstSequence).PutUint(r.lastSequence).PutUint(r.refusalSequence)
 }
 
 func decodeRetryState(row *store.Decoder) retryState {
@@ -138,5 +142,6 @@ func decodeRetryState(row *store.Decoder) retryState {
 		missingChat: readRanges(), retriedChat: readRanges(),
 		hasRefusedSlice: row.ReadBool(), isRetryRequested: row.ReadBool(), retryAt: row.ReadTime(), retryCount: int(row.ReadUint()),
 		retryEndUID: uint32(row.ReadUint()), retriesSlices: row.ReadBool(), firstSequence: row.ReadUint(), lastSequence: row.ReadUint(),
+		refusalSequence: row.ReadUint(),
 	}
 }

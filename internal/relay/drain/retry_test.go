@@ -36,20 +36,19 @@ type queuedForward struct {
 // scriptedDrain is the drain of a closing relay. It is also its queue, whose results the test supplies.
 type scriptedDrain struct {
 	*mailboxtest.Fixture
-	t       *testing.T
-	drains  *drain.Service
-	handler queue.ResultHandler
+	t        *testing.T
+	drains   *drain.Service
+	handlers map[queue.Kind]queue.ResultHandler
 
 	mutex         sync.Mutex
 	forwards      []*queuedForward
 	limitedTarget address.Address
-	isForeign     bool
 	lostSequence  uint64
 }
 
 func runScriptedDrain(t *testing.T, test func(*scriptedDrain)) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &scriptedDrain{Fixture: mailboxtest.New(t, mailbox.Limits{}, drainedAddress), t: t}
+		d := &scriptedDrain{Fixture: mailboxtest.New(t, mailbox.Limits{}, drainedAddress), t: t, handlers: map[queue.Kind]queue.ResultHandler{}}
 		d.drains = drain.New(drain.Options{
 			Store: d.Store, Accounts: d.Accounts, Mailboxes: d.Mailboxes, Queue: d, Clock: d.Clock, Logger: slog.New(slog.DiscardHandler), Duration: 30 * day,
 			GetClosingDate: func(store.Reader) (time.Time, error) { return time.Now(), nil },
@@ -67,11 +66,12 @@ func (d *scriptedDrain) runLocked(function func()) {
 	function()
 }
 
-func (d *scriptedDrain) HandleResults(_ queue.Kind, handler queue.ResultHandler) { d.handler = handler }
+func (d *scriptedDrain) HandleResults(kind queue.Kind, handler queue.ResultHandler) {
+	d.handlers[kind] = handler
+}
 
-func (d *scriptedDrain) GetDestination(string) (state queue.Destination) {
-	d.runLocked(func() { state = queue.Destination{IsConnected: true, IsForeign: d.isForeign} })
-	return state
+func (d *scriptedDrain) GetDestination(string) queue.Destination {
+	return queue.Destination{IsConnected: true}
 }
 
 func (d *scriptedDrain) HasLost(_ string, first, last uint64) (hasLost bool) {
@@ -120,9 +120,11 @@ func (d *scriptedDrain) settleForwards(codes map[string]int) (texts []string) {
 		if forward.isSettled {
 			continue
 		}
-		if forward.isSettled, texts = true, append(texts, forward.text); forward.origin.Kind == queue.KindDrain {
+		if forward.isSettled, texts = true, append(texts, forward.text); forward.origin.Kind != queue.KindNone {
 			outcome := queue.Outcome{Recipient: forward.target, Result: envelope.NewResult(max(codes[forward.text], 250), "scripted"), Sequence: forward.sequence}
-			d.Update(func(tx *store.Tx) error { return d.handler(tx, forward.origin.Reference, []queue.Outcome{outcome}) })
+			d.Update(func(tx *store.Tx) error {
+				return d.handlers[forward.origin.Kind](tx, forward.origin.Reference, []queue.Outcome{outcome})
+			})
 		}
 	}
 	return texts
@@ -162,7 +164,6 @@ func TestAllIsForwardedOnlyOnceEveryTargetHasConfirmedAllChat(t *testing.T) {
 
 func TestRepeatedRequestsSendOnlyRefusedMailAndBackOff(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
-		d.runLocked(func() { d.isForeign = true })
 		refusal := map[string]int{"large": 552}
 		d.requestDrain(firstTarget)
 		d.deliverChat("first", "large", "last")
@@ -183,16 +184,25 @@ func TestRepeatedRequestsSendOnlyRefusedMailAndBackOff(t *testing.T) {
 	})
 }
 
-func TestRetryIncludesSlicesOnlyIfAStockRelayHasRefusedTheAddress(t *testing.T) {
-	for isForeign, expected := range map[bool][]string{false: {"text"}, true: {"slice", "text"}} {
+func TestRetryIncludesSlicesOnlyIfOneWasRefused(t *testing.T) {
+	for _, refused := range [][]string{{"text"}, {"slice"}, {"slice", "text"}} {
 		runScriptedDrain(t, func(d *scriptedDrain) {
-			d.runLocked(func() { d.isForeign = isForeign })
+			codes := map[string]int{}
+			for _, text := range refused {
+				codes[text] = 550
+			}
 			d.requestDrain(firstTarget)
 			d.Deliver(newSlices("slice", drainedAddress, 1))
 			d.deliverChat("text")
-			d.requireForwards(map[string]int{"slice": 550, "text": 550}, "slice", "text")
+			d.requireForwards(codes, "slice", "text")
+			d.requireForwardedAll(false)
 			d.requestDrain(firstTarget)
-			d.requireForwards(nil, expected...)
+			d.requireForwards(codes, refused...)
+			d.requestDrain(firstTarget)
+			d.requireForwards(nil)
+			time.Sleep(5 * time.Minute)
+			d.requireForwards(nil, refused...)
+			d.requireForwardedAll(true)
 		})
 	}
 }
@@ -246,7 +256,7 @@ func TestDrainOfRowVersion3Continues(t *testing.T) {
 		d.drains.NoteLoss() // Repeats the scan of the start.
 		d.requireForwardedAll(false)
 		d.Update(func(tx *store.Tx) error {
-			return d.handler(tx, reference.Bytes(), []queue.Outcome{{Recipient: firstTarget, Result: envelope.NewResult(550, "scripted")}})
+			return d.handlers[queue.KindDrain](tx, reference.Bytes(), []queue.Outcome{{Recipient: firstTarget, Result: envelope.NewResult(550, "scripted")}})
 		})
 		d.requestDrain(firstTarget)
 		d.requireForwards(nil, "text")

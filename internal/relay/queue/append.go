@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -193,13 +194,21 @@ func (q *Queue) admit(tx *store.Tx, charged account, sections []section) error {
 		return fmt.Errorf("%w: the relay is overloaded", ErrLimited)
 	case usage <= limits.ownerBytes:
 		return nil
-	case usage > 2*limits.ownerBytes || slices.ContainsFunc(sections, func(each section) bool {
-		d := q.destinations[string(each.domain)]
-		return d != nil && (!d.downAt.IsZero() || d.streams[charged.kind].rows.backlog.recipients > 0)
-	}):
+	case usage > 2*limits.ownerBytes:
 		return fmt.Errorf("%w: this account has over %d MiB", ErrLimited, limits.ownerBytes>>20)
 	}
-	return nil
+	var lagging []string
+	for _, each := range sections {
+		// Any full mailbox causes deferred rows, so those count only once half of the excess is used.
+		if d := q.destinations[string(each.domain)]; d != nil && (!d.downAt.IsZero() || d.streams[charged.kind].hasRows() ||
+			d.streams[charged.kind].rows.deferred.recipients > 0 && usage > limits.ownerBytes*3/2) {
+			lagging = append(lagging, d.domain)
+		}
+	}
+	if len(lagging) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: this account has over %d MiB, %s", ErrLimited, limits.ownerBytes>>20, api.FormatLaggingDomains(lagging))
 }
 
 // storeData gives the entry referenceCount references to its Body, after moving

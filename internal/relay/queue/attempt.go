@@ -69,7 +69,7 @@ func (q *Queue) runAttempt(ctx context.Context, s *stream) {
 		reason, now := dsn.SanitizeText(failure.Error()), q.options.ExpiryClock.Now()
 		q.mutex.Lock()
 		s.destination.isConnected, s.stallAt = false, time.Time{}
-		if q.markDown(s.destination, reason, now); len(s.sections) > 0 && s.sections[0].entry.terms.Origin.Kind != KindNone {
+		if q.markDown(s.destination, reason, now); len(s.sections) > 0 && s.sections[0].entry.terms.Origin.Kind.needsDeferrals() {
 			signalWake(q.hastenCheckpoint) // Only rows are reported as deferred.
 		}
 		q.mutex.Unlock()

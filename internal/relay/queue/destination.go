@@ -27,8 +27,6 @@ type destination struct {
 	// isConnected is true if the latest attempt got a result, which it can during an outage; see
 	// markDownWithResults. hasAnswered is true if a server has answered any.
 	isConnected, hasAnswered bool
-	// isForeign is as in the latest Reply.
-	isForeign bool
 	// wasReportedClosed is true from when GetDestination has shown an outage or a backlog until its end.
 	wasReportedClosed bool
 	// forwardedAt is the latest one of streams.
@@ -201,7 +199,7 @@ func (q *Queue) GetDestination(domain string) Destination {
 		return state
 	}
 	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince, d.forwardedAt
-	state.IsForeign, state.HasBacklog = d.isForeign, d.hasBacklog(q.options.ExpiryClock.Now())
+	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
 	d.wasReportedClosed = d.wasReportedClosed || state.HasBacklog || !d.downAt.IsZero()
 	return state
 }

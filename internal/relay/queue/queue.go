@@ -55,7 +55,12 @@ const (
 	KindSubmission
 	KindAnnouncement
 	KindDrain
+	// KindForwardedSlices needs only its Refused outcomes.
+	KindForwardedSlices
 )
+
+// needsDeferrals reports whether the producer is told that a destination is unreachable.
+func (k Kind) needsDeferrals() bool { return k != KindNone && k != KindForwardedSlices }
 
 // Origin names the producer of a message.
 type Origin struct {

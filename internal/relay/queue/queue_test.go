@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
@@ -345,8 +347,8 @@ func TestOwnerOverQuotaDelaysOnlyTheirOwnMailToLaggingDestinations(t *testing.T)
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
-		if !errors.Is(err, ErrLimited) {
-			t.Fatalf("Append returned %v, expected ErrLimited", err)
+		if !errors.Is(err, ErrLimited) || !slices.Equal(api.ParseLaggingDomains(err.Error()), []string{one}) {
+			t.Fatalf("Append returned %v, expected ErrLimited for %s", err, one)
 		}
 		f.enqueue(envelope.Chat, "healthy", carol)
 		_, err = f.tryAppend(buildMessage(envelope.Chat, "other owner", 0, alice), Terms{Owner: "other@" + localDomain})

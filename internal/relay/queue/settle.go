@@ -3,9 +3,11 @@ package queue
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -188,7 +190,7 @@ func deleteRows(tx *store.Tx, prefix store.Key, row *streamRow) error {
 
 func (q *Queue) needsDeliveredOutcomes(e *entry) bool {
 	kind := e.terms.Origin.Kind
-	return kind != KindNone && kind != KindSubmission && q.handlers[kind] != nil
+	return kind.needsDeferrals() && kind != KindSubmission && q.handlers[kind] != nil
 }
 
 // reportDelivered tells the origins of those sections that the stored cursor of s has
@@ -237,14 +239,15 @@ func (q *Queue) reportOutcomes(tx *store.Tx, e *entry, message envelope.Envelope
 // evidence of an attempt from before its Lifetime ended.
 func (q *Queue) recordResults(tx *store.Tx, e *entry, message envelope.Envelope, results []envelope.Result, attemptedAt time.Time) error {
 	age := attemptedAt.Sub(e.createdAt)
-	var deferredIndexes, wholeIndexes []int
+	var deferredIndexes []int
+	wholeIndexes := map[address.Address][]int{}
 	for index := range results {
 		switch result := &results[index]; {
 		case result.Status != envelope.Deferred:
 		case age >= Lifetime:
 			*result = envelope.NewResult(554, "5.4.7 delivery time expired; last error: "+result.Reason)
 		case result.Code == envelope.CodeSendWhole && e.IsSliced && !e.SendsWhole:
-			wholeIndexes = append(wholeIndexes, index)
+			wholeIndexes[message.Recipients[index]] = append(wholeIndexes[message.Recipients[index]], index)
 		default:
 			if result.Code == envelope.CodeSendWhole {
 				result.Code = 451
@@ -252,10 +255,11 @@ func (q *Queue) recordResults(tx *store.Tx, e *entry, message envelope.Envelope,
 			deferredIndexes = append(deferredIndexes, index)
 		}
 	}
-	if len(wholeIndexes) > 0 {
+	// Each address gets a message of its own, since a shared one would show the number of the others.
+	for _, recipient := range slices.Sorted(maps.Keys(wholeIndexes)) {
 		retry := entry{header: e.header}
 		retry.SendsWhole = true
-		if err := q.insertRetry(tx, &retry, message, wholeIndexes, attemptedAt, ""); err != nil {
+		if err := q.insertRetry(tx, &retry, message, wholeIndexes[recipient], attemptedAt, ""); err != nil {
 			return err
 		}
 	}
@@ -333,7 +337,7 @@ func (a *attempt) reportDeferral(ctx context.Context, page []*section, result en
 	for _, row := range page {
 		kind := row.entry.terms.Origin.Kind
 		// A submitter hears only of a delay.
-		if entries = append(entries, row.entry); row.entry.reported < reached && q.handlers[kind] != nil && (kind != KindSubmission || reached == deferralDelayed) {
+		if entries = append(entries, row.entry); row.entry.reported < reached && kind.needsDeferrals() && q.handlers[kind] != nil && (kind != KindSubmission || reached == deferralDelayed) {
 			due = append(due, row)
 		}
 	}

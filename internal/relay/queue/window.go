@@ -230,7 +230,7 @@ func (w *window) countEvicted(now time.Time) (count int) {
 		if e == nil {
 			continue
 		}
-		age, canStay := now.Sub(e.queuedAt), item.charged.kind == StreamUpdate && e.terms.Origin.Kind == KindNone
+		age, canStay := now.Sub(e.queuedAt), item.charged.kind == StreamUpdate && !e.terms.Origin.Kind.needsDeferrals()
 		if excessBytes > 0 || age >= maxUpdateAge || !canStay && age >= maxWindowAge {
 			count, excessBytes, isStuck = index+1, excessBytes-item.memoryBytes, true
 			continue
