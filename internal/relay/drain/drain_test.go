@@ -293,7 +293,10 @@ func TestMailedOrderNeedsOwnersSignatureAndNewVersion(t *testing.T) {
 		field, err := drainorder.FormatField(api.Credentials{Address: f.first.Address, Password: order.password},
 			api.DrainRequest{ForwardTo: []address.Address{order.target.Address}, Version: order.version})
 		f.requireNoError(err)
-		f.requireNoError(f.SubmitMail(f.sender, append(field, relaytest.NewMail(t, f.sender.Address)...), f.first.Address))
+		message := append(field, relaytest.NewMail(t, f.sender.Address)...)
+		if f.requireNoError(f.SubmitMail(f.sender, message, f.first.Address)); order.password != f.first.Password {
+			messages = append(messages, message) // It is ordinary mail.
+		}
 		f.WaitUntilSettled()
 		if status, err := f.API().GetDrain(t.Context(), f.first); !slices.Equal(status.ForwardTo, order.expected) {
 			t.Fatalf("%s: the drain is %+v with error %v, expected the targets %v", order.name, status, err, order.expected)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
@@ -189,13 +188,17 @@ func (d *delivery) deliverMessage() (err error) {
 	if d.record, err = loadDeliveryRecord(d.tx, message, d.isUpload); err != nil {
 		return err
 	}
+	isOrder, err := d.isDrainOrder()
+	if err != nil {
+		return err
+	}
 	d.envelopeCount++
 	d.results, d.repeats, d.hasAppended, d.unusedReferences = nil, nil, false, 0
 	d.entry = Message{Class: message.Class, Received: d.entry.Received, storedAt: d.now, IsForwarded: message.IsForwarded, isLocalOnly: d.isLocalOnly}
 	if !d.isSliced() {
 		d.entry.sourceDomain, d.entry.deduplicationKey, d.entry.Size = message.SourceDomain, message.DeduplicationKey, message.GetSize()
 		// An order concerns its address alone, so nobody waits for it or forwards it.
-		if !drainorder.HasField(message.Data) {
+		if !isOrder {
 			d.entry.From = message.From
 		}
 	}
@@ -220,6 +223,10 @@ func (d *delivery) deliverMessage() (err error) {
 		}
 	}
 	if !d.hasAppended {
+		// Only a draining mailbox can make room, so an order takes effect while its mail waits for that.
+		if isOrder && d.results != nil && d.results[0].Code == codeMailboxFull {
+			d.chats = append(d.chats, appendedChat{slices.Clone(message.Recipients), message.Data})
+		}
 		return nil
 	}
 	d.endUpdate()
