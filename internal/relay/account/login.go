@@ -86,12 +86,16 @@ func (s *Service) logIn(ctx context.Context, owner address.Address, password str
 	if account.verifier.scheme == checked.scheme && s.clock.Now().Sub(account.LastLogin) < LoginResolution {
 		return account, nil
 	}
-	return account, s.store.Update(ctx, func(tx *store.Tx) error {
+	err = s.store.Update(ctx, func(tx *store.Tx) error {
 		return s.modifyAccount(tx, owner, func(stored *Account) {
 			stored.verifier, stored.drainOrderKey = account.verifier, account.drainOrderKey
 			s.recordLogin(stored)
 		})
 	})
+	if errors.Is(err, store.ErrDiskFull) { // The next login repeats the write.
+		return account, nil
+	}
+	return account, err
 }
 
 // CheckAccess returns an error that matches ErrDenied if owner could no longer log
