@@ -8,6 +8,7 @@
 | 450 for chat that its recipient had fetched | The retry was compared with that stored day | The retry looks the message up, and asks whether it was [fetched](k26-unfetched-chat.md) | `TestClosedRelayConfirmsChatOnceItIsFetched` |
 | No notice for an account that was resumed or created later | The mailing passes each address once | Such an account is marked, and gets the current notice once it receives mail | `TestResumedAndNewAccountsGetTheNoticeOnce` |
 | One large damaged message stopped `minimize` | Only the second reader gets the notice | It reads again, and counts the damage in its summary | `TestMinimizeContinuesAfterALargeDamagedMessage` |
+| No warning on a restored device | The original had acknowledged the notice after the backup | A restored device asks each relay's `/info` once | `TestRestoredDeviceLearnsOfAShutdown` |
 
 Storing every login would have been simpler, but makes each connection a write.
 

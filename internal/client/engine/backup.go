@@ -2,16 +2,21 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 )
 
 // Restore creates a profile in directory from the output of Backup.
 func Restore(ctx context.Context, directory string, backup io.Reader, restoreOptions devices.RestoreOptions, options profile.Options) (*Client, error) {
 	c := newClient(options)
-	if err := c.Devices.Restore(ctx, directory, backup, restoreOptions, c.Siblings.RequestComparison); err != nil {
+	prepare := func(tx *store.Tx) error {
+		return errors.Join(c.Siblings.RequestComparison(tx), profile.SaveJSONState(tx, noticeRecoveryStateName, noticeRecovery{IsRestored: true}))
+	}
+	if err := c.Devices.Restore(ctx, directory, backup, restoreOptions, prepare); err != nil {
 		return nil, err
 	}
 	return c, nil

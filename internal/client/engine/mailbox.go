@@ -118,6 +118,7 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 	} else {
 		context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
 	}
+	c.LogFailure(ctx, "ask for the shutdown notice", c.recoverNotice(ctx, mailbox.Address))
 	err = errors.Join(c.checkDrain(ctx, mailbox.Address), c.Outgoing.NewMonitor(mailbox).Survey(ctx))
 	if err == nil {
 		_, err = c.acknowledgeMail(ctx, mailbox, 0)

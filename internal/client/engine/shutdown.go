@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	noticesStateName = "shutdown_notices"
+	noticesStateName        = "shutdown_notices"
+	noticeRecoveryStateName = "notice_recovery"
 	// maxSuggestionWeight keeps the sum of the weights from overflowing.
 	maxSuggestionWeight = 1 << 40
 )
@@ -46,23 +47,65 @@ func (c *Client) applyNotice(tx *store.Tx, mailbox profile.Address, raw []byte) 
 	if !isNotice {
 		return false, nil
 	}
+	return true, c.saveNotice(tx, mailbox, shutdown)
+}
+
+// saveNotice replaces the notice of the relay of mailbox. Nil withdraws it.
+func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api.ShutdownNotice) error {
 	notices, err := profile.LoadJSONState[[]ShutdownNotice](tx, noticesStateName)
 	if err != nil {
-		return true, err
+		return err
 	}
 	notices = slices.DeleteFunc(notices, func(stored ShutdownNotice) bool { return stored.Relay == mailbox.Domain() })
 	if shutdown != nil {
-		added := ShutdownNotice{mailbox.Domain(), shutdown.Date, shutdown.SuggestedRelays}
+		added := ShutdownNotice{mailbox.Domain(), shutdown.Date, appendDomains(nil, shutdown.SuggestedRelays)}
 		notices = append(notices, added)
 		a, err := records.LoadAccount(tx)
 		if err != nil {
-			return true, err
+			return err
 		}
 		if slices.Contains(a.State.ListAddresses(), mailbox) {
 			c.EmitOnCommit(tx, ShutdownAnnounced{added})
 		}
 	}
-	return true, profile.SaveJSONState(tx, noticesStateName, notices)
+	return profile.SaveJSONState(tx, noticesStateName, notices)
+}
+
+// noticeRecovery is the state of a restored device. A relay mails its notice once, and the
+// original may have acknowledged that after the backup.
+type noticeRecovery struct {
+	IsRestored   bool     `json:"is_restored"`
+	AskedDomains []string `json:"asked_domains"`
+}
+
+// recoverNotice makes a restored device ask the relay of mailbox for its notice, once.
+func (c *Client) recoverNotice(ctx context.Context, mailbox profile.Address) error {
+	loadState := func(tx *store.Tx) (noticeRecovery, error) {
+		return profile.LoadJSONState[noticeRecovery](tx, noticeRecoveryStateName)
+	}
+	state, err := profile.Read(c.Profile, loadState)
+	if err != nil || !state.IsRestored || slices.Contains(state.AskedDomains, mailbox.Domain()) {
+		return err
+	}
+	answer := c.fetchInfos(ctx, []string{mailbox.Domain()})[0]
+	if answer.err != nil && !errors.Is(answer.err, api.ErrUnsupported) {
+		return answer.err
+	}
+	return c.Store.Update(ctx, func(tx *store.Tx) error {
+		state, err := loadState(tx)
+		state.AskedDomains = append(state.AskedDomains, mailbox.Domain())
+		return errors.Join(err, profile.SaveJSONState(tx, noticeRecoveryStateName, state), c.saveNotice(tx, mailbox, answer.info.Shutdown))
+	})
+}
+
+// appendDomains adds the valid ones of a relay's suggestions that domains lacks.
+func appendDomains(domains, suggested []string) []string {
+	for _, text := range suggested[:min(len(suggested), notice.MaxSuggestions)] {
+		if domain, err := address.ParseDomain(text); err == nil && !slices.Contains(domains, domain) {
+			domains = append(domains, domain)
+		}
+	}
+	return domains
 }
 
 // ListShutdownNotices returns the notices that this device has fetched from the
@@ -147,11 +190,7 @@ func (c *Client) listSuggestedRelays(ctx context.Context) (suggested []string, e
 				listed = stored.SuggestedRelays
 			}
 		}
-		for _, text := range listed[:min(len(listed), notice.MaxSuggestions)] {
-			if domain, err := address.ParseDomain(text); err == nil && !slices.Contains(suggested, domain) {
-				suggested = append(suggested, domain)
-			}
-		}
+		suggested = appendDomains(suggested, listed)
 	}
 	return suggested, ctx.Err()
 }
