@@ -5,6 +5,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/drainorder"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -20,7 +21,7 @@ func (s *Service) applyOrder(tx *store.Tx, recipients []address.Address, message
 		return nil
 	}
 	holder, _, err := s.options.Accounts.Get(tx, order.Address)
-	if err != nil || !order.Verify(holder.GetDrainOrderKey()) {
+	if err != nil || holder.Restriction != account.Unrestricted || !order.Verify(holder.GetDrainOrderKey()) {
 		return err
 	}
 	return s.modifyState(tx, order.Address, func(current *state) error {

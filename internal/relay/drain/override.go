@@ -66,7 +66,7 @@ func (s *Service) applyOverride(tx *store.Tx, current *state, forwardTo []addres
 func (s *Service) FollowRelayList(tx *store.Tx, owner address.Address, addresses []address.Address) error {
 	holder, _, accountErr := s.options.Accounts.Get(tx, owner)
 	devices, devicesErr := s.options.Mailboxes.ListDevices(tx, owner)
-	if err := errors.Join(accountErr, devicesErr); err != nil || !holder.IsReceiving() || len(devices) > 0 {
+	if err := errors.Join(accountErr, devicesErr); err != nil || !holder.IsReceiving() || holder.Restriction != account.Unrestricted || len(devices) > 0 {
 		return err
 	}
 	if slices.Contains(addresses, owner) {

@@ -115,6 +115,9 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.takeSections(ctx, math.MaxUint64); err != nil {
 		return err
 	}
+	if a.splitBanned() {
+		return a.settleAll(ctx, a.sections, envelope.NewResult(550, reasonBanned))
+	}
 	// The lease is checked last, since reading may have waited.
 	wallNow, now := q.options.Clock.Now(), q.options.ExpiryClock.Now()
 	var skipped []*section

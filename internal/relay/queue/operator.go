@@ -47,7 +47,7 @@ func (q *Queue) SetBlocked(ctx context.Context, domain string, isBlocked bool) e
 	if domain == q.options.Domain {
 		return errors.New("a relay cannot block its own domain")
 	}
-	return q.options.Store.Update(ctx, func(tx *store.Tx) error {
+	err := q.options.Store.Update(ctx, func(tx *store.Tx) error {
 		if key := store.NewKey(tableBlocked).AppendString(domain); isBlocked {
 			tx.Set(key, []byte{rowVersion})
 		} else {
@@ -69,6 +69,10 @@ func (q *Queue) SetBlocked(ctx context.Context, domain string, isBlocked bool) e
 		})
 		return nil
 	})
+	if err == nil && isBlocked {
+		_, err = q.purgeRetries(ctx, q.IsBlocked, envelope.NewResult(550, "5.7.1 "+reasonBlocked))
+	}
+	return err
 }
 
 // resumeStreams ends the backoff of d. The caller holds q.mutex.
@@ -83,7 +87,7 @@ func (q *Queue) resumeStreams(d *destination, now time.Time) {
 // number of deliveries once they have left the queue. A batch in flight may still arrive.
 func (q *Queue) Purge(ctx context.Context, domain string) (deliveryCount int, err error) {
 	// Retries come first, since they move to the streams.
-	if deliveryCount, err = q.purgeRetries(ctx, domain); err != nil {
+	if deliveryCount, err = q.purgeRetries(ctx, func(other string) bool { return other == domain }, envelope.NewResult(554, reasonPurged)); err != nil {
 		return deliveryCount, err
 	}
 	q.mutex.Lock()
@@ -124,13 +128,14 @@ func (s *stream) isBeingPurged() bool {
 	return len(s.sections) > 0 && s.sections[0].getSequence() <= s.refuseThrough
 }
 
-func (q *Queue) purgeRetries(ctx context.Context, domain string) (deliveryCount int, err error) {
+// purgeRetries gives result to the deferred mail for each domain that isSelected accepts.
+func (q *Queue) purgeRetries(ctx context.Context, isSelected func(domain string) bool, result envelope.Result) (deliveryCount int, err error) {
 	table := store.NewKey(tableRetry)
 	for lower := table; ; {
 		var page retryPage
 		err := q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 			return scanRows(reader, lower, table.End(), func(key []byte, row *section) (bool, error) {
-				return string(row.domain) != domain || page.addRow(key, row.entry), nil
+				return !isSelected(string(row.domain)) || page.addRow(key, row.entry), nil
 			})
 		})
 		if err != nil || len(page.rows) == 0 {
@@ -144,8 +149,8 @@ func (q *Queue) purgeRetries(ctx context.Context, domain string) (deliveryCount 
 				} else if !isPresent {
 					continue
 				}
-				message := row.sections[0].toMessage().Unpack(domain)
-				results := slices.Repeat([]envelope.Result{envelope.NewResult(554, reasonPurged)}, len(message.Recipients))
+				message := row.sections[0].toMessage().Unpack(string(row.sections[0].domain))
+				results := slices.Repeat([]envelope.Result{result}, len(message.Recipients))
 				if err := errors.Join(q.recordResults(tx, row, message, results, row.createdAt), q.deleteRetryRow(tx, page.keys[index], row), row.releaseBody(tx)); err != nil {
 					return err
 				}

@@ -148,6 +148,7 @@ type Queue struct {
 	troubled  map[string]*destination
 	incidents map[string]bool
 	blocked   map[string]bool
+	banned    map[address.Address]bool
 
 	timers destinationHeap
 	// sleepUntil is when the scheduler wakes at the latest, or zero for never.
@@ -175,6 +176,7 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
 		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},
 		dirtyStreams: map[*stream]bool{}, troubled: map[string]*destination{}, incidents: map[string]bool{}, blocked: map[string]bool{},
+		banned: map[address.Address]bool{},
 	}
 	for kind, limits := range streamLimits {
 		if q.windows[kind].maxBytes = limits.windowBytes; options.Memory != nil {
@@ -212,6 +214,10 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 		}),
 		scanTable(reader, tableBlocked, func(key *store.KeyDecoder, _ []byte) error {
 			q.blocked[key.ReadString()] = true
+			return nil
+		}),
+		scanTable(reader, tableBanned, func(key *store.KeyDecoder, _ []byte) error {
+			q.banned[address.Address(key.ReadString())] = true
 			return nil
 		}),
 		scanTable(reader, tableStreams, func(key *store.KeyDecoder, value []byte) error {

@@ -34,6 +34,8 @@ const (
 	tableEpochs
 	// tableBlocked has each blocked domain as a key.
 	tableBlocked
+	// tableBanned has each banned owner as a key.
+	tableBanned
 )
 
 // entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.

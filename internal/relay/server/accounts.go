@@ -236,7 +236,8 @@ func applyAccountAction(tx *store.Tx, set *services, owner address.Address, acti
 	if holder.State == account.Deleted && action != AccountDelete {
 		return fmt.Errorf("account %s is deleted", owner)
 	}
-	if action == AccountBan || action == AccountDelete {
+	stopsMail := action == AccountBan || action == AccountDelete
+	if set.queue.SetBanned(tx, owner, stopsMail); stopsMail {
 		if err := set.drains.Cancel(tx, owner); err != nil {
 			return err
 		}

@@ -51,6 +51,12 @@ func (n closingNetwork) submitChat(from api.Credentials) []byte {
 	return message
 }
 
+func (n closingNetwork) waitForDeferral() {
+	n.WaitUntil("the chat is deferred", func() bool {
+		return slices.ContainsFunc(n.GetStatus(1).Destinations, func(destination server.DestinationStatus) bool { return destination.DeferredDeliveries == 1 })
+	})
+}
+
 func (n closingNetwork) getFullStatus() server.Status {
 	start := n.Clock().Now().Truncate(time.Second)
 	var status server.Status
@@ -181,9 +187,7 @@ func TestClosedRelayConfirmsChatOnceItIsFetched(t *testing.T) {
 	n := startClosingNetwork(t, time.Hour)
 	n.Clock().Jump(2 * time.Hour)
 	n.submitChat(n.sender)
-	n.WaitUntil("the chat is deferred", func() bool {
-		return slices.ContainsFunc(n.GetStatus(1).Destinations, func(destination server.DestinationStatus) bool { return destination.DeferredDeliveries == 1 })
-	})
+	n.waitForDeferral()
 	n.Stop(1)
 	n.fetchAndLogOut(imap.PartSpecifierNone)
 	n.WaitUntil("the fetch is recorded", func() bool { return n.getFullStatus().Census.UnfetchedMessages == 0 })
