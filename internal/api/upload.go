@@ -60,8 +60,18 @@ type Upload struct {
 	// both records. Each has 32 bytes.
 	ProgressSeed  []byte `json:"progress_seed"`
 	EncryptionKey []byte `json:"encryption_key"`
+	// IfStored, unless nil, makes the request fail with CodeConflict if the version's
+	// counts on the relay differ. Both are 0 if the relay lacks the version.
+	IfStored *UploadCounts `json:"if_stored,omitempty"`
 	// Groups follow the JSON document in binary form.
 	Groups []Group `json:"-"`
+}
+
+// UploadCounts are the fields of an [UploadStatus] that grow when a device adds recipients,
+// and when the relay sends.
+type UploadCounts struct {
+	RecipientCount int `json:"recipient_count"`
+	LeaseCount     int `json:"lease_count"`
 }
 
 // Group is one payload with the recipients who can decrypt it.

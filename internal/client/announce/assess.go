@@ -80,8 +80,9 @@ type Assessment struct {
 	pending []pendingContact
 	// skip has the addresses that must get no version up to this one.
 	skip release.TagSet
-	// replaced has those among them that a pending contact has left.
-	replaced []release.Tag
+	// replaced has those among them that a pending contact has left, and successors the
+	// delivery tags of those contacts' pending addresses.
+	replaced, successors []release.Tag
 	// deviceReleaseAt is when this device sends, if no relay takes uploads.
 	deviceReleaseAt time.Time
 	// deathAt is when the next outage reaches deathThreshold, or zero.
@@ -197,11 +198,9 @@ func (h holdings) describeFailure(target Target) (reason string, isRefused bool)
 // present state of a. answers are those of the current pass, in the order of ListMailboxes.
 func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timers, now time.Time) *Assessment {
 	timers = timers.withDefaults()
-	// A holder that does not answer may still have what an older version has skipped.
-	olderHeld := e.collectOlderTags(answers, func(status api.UploadStatus) release.TagSet { return status.Held.Union(status.Skip) })
 	result := &Assessment{book: book, View: View{Version: e.Version}}
 	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
-	all.skip = all.skip.Subtract(book.unblocked)
+	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
 	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
 	for _, contact := range book.eligible {
 		// A sibling has blocked a contact whose current addresses are all skipped.
@@ -212,12 +211,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return shared.CountReopenings(target.Tag) > 0 })
 		if targets := e.assessContact(&view, contact, all, now); len(targets) > 0 {
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded})
-			// The new addresses replace the earlier ones, so that the contact gets one update.
-			for _, former := range contact.former {
-				if tag := former.getDeliveryTag(); e.Offered.Contains(tag) && !e.Delivered.Contains(tag) || olderHeld.Contains(former.Tag) {
-					skip, result.replaced = append(skip, former.Tag), append(result.replaced, former.Tag)
-				}
-			}
+			result.replaceFormerAddresses(contact, targets, release.MaxTags-len(skip))
 		}
 		result.Contacts = append(result.Contacts, view)
 	}
@@ -227,7 +221,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 			result.deathAt = clock.Earliest(result.deathAt, deathAt)
 		}
 	}
-	result.skip = release.NewTagSet(skip)
+	result.skip = release.NewTagSet(append(skip, result.replaced...))
 	result.LeftOutCount, result.ChunkCount = book.contactCount-len(result.Contacts), keyupdate.CountChunks(len(result.Contacts))
 	e.setStage(result, a, answers, timers, now)
 

@@ -53,23 +53,23 @@ func (a *Account) ListRecentVersions(timers Timers) []DueVersion {
 	return versions[:min(len(versions), 1+release.MaxEarlierVersions)]
 }
 
-// listSparedTags returns those of replaced that an earlier burst holds and has not replaced
+// listSparedTags returns those of replaced that no earlier burst is known to have replaced
 // itself. Their contacts are owed that burst's update, and must not wait for a further hold.
 func (a *Account) listSparedTags(replaced []release.Tag, answers []Answer, timers Timers) release.TagSet {
-	if len(replaced) == 0 {
-		return nil
-	}
 	versions := a.ListRecentVersions(timers)
 	index := slices.IndexFunc(versions, func(earlier DueVersion) bool { return earlier.DueAt.Before(versions[0].DueAt) })
-	var held, skipped release.TagSet
+	if index < 0 {
+		return nil
+	}
+	spared := release.NewTagSet(slices.Clone(replaced))
 	for _, answer := range answers {
 		for _, status := range answer.Uploads {
-			if index >= 0 && status.Version <= versions[index].Version {
-				held, skipped = held.Union(status.Held), skipped.Union(status.Skip)
+			if status.Version <= versions[index].Version {
+				spared = spared.Subtract(status.Skip)
 			}
 		}
 	}
-	return release.NewTagSet(slices.DeleteFunc(slices.Clone(replaced), func(tag release.Tag) bool { return !held.Contains(tag) || skipped.Contains(tag) }))
+	return spared
 }
 
 // canSupersedeByRecord reports whether the holders of the burst's older versions are certain to

@@ -44,15 +44,11 @@ func (e *Evidence) IsUsable(answer Answer, timers Timers) bool {
 }
 
 // ListOlderHeld returns the tags that uploads of older versions hold.
-func (e *Evidence) ListOlderHeld(answers []Answer) release.TagSet {
-	return e.collectOlderTags(answers, func(status api.UploadStatus) release.TagSet { return status.Held })
-}
-
-func (e *Evidence) collectOlderTags(answers []Answer, getTags func(api.UploadStatus) release.TagSet) (tags release.TagSet) {
+func (e *Evidence) ListOlderHeld(answers []Answer) (tags release.TagSet) {
 	for _, answer := range answers {
 		for _, status := range answer.Uploads {
 			if status.Version < e.Version {
-				tags = tags.Union(getTags(status))
+				tags = tags.Union(status.Held)
 			}
 		}
 	}
@@ -73,6 +69,9 @@ type Step struct {
 	Skip, Replaced               release.TagSet
 	// Missing has the delivery tags to upload, of Plan.Recipients and Plan.Sources.
 	Missing release.TagSet
+	// IfStored is set if Missing has a contact's new address. Whether that is needed depends on
+	// what the holder has done with the former one.
+	IfStored *api.UploadCounts
 	// IsOptional marks an upload that only keeps an older version from being sent.
 	IsOptional bool
 }
@@ -131,6 +130,11 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		case index >= 0:
 			if step.Missing = pending; status != nil {
 				step.Missing = pending.Subtract(status.Held)
+			}
+			if slices.ContainsFunc(assessment.successors, step.Missing.Contains) {
+				if step.IfStored = new(api.UploadCounts); status != nil {
+					step.IfStored = &api.UploadCounts{RecipientCount: status.RecipientCount, LeaseCount: status.LeaseCount}
+				}
 			}
 			// Holders of older versions learn of the skipped addresses from the release record.
 			needsVersion := status == nil && (hold > 0 || slices.ContainsFunc(e.ListOlderHeld(answers), step.Skip.Contains))

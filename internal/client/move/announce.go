@@ -258,6 +258,12 @@ func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 			}
 			upload.Hold = api.Duration(p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime()))
 			answer := p.sendUpload(ctx, step.Mailbox, upload)
+			if step.IfStored != nil && api.HasCode(answer.Err, api.CodeConflict) {
+				// The plan rests on outdated answers.
+				p.created, p.answers = "", slices.DeleteFunc(p.answers, func(earlier announce.Answer) bool { return earlier.Mailbox == step.Mailbox })
+				p.askRelays(ctx, []announce.Mailbox{step.Mailbox})
+				break
+			}
 			if served = append(served, step.Mailbox.Address); answer.Err != nil && !answer.IsUnsupported() && !step.IsOptional {
 				failure = answer.Err
 			}

@@ -63,7 +63,7 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 	progressSeed, encryptionKey := k.deriveProgressSeed(version), k.deriveEncryptionKey()
 	upload = api.Upload{
 		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays, AdvisoryRelays: step.AdvisoryRelays,
-		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:],
+		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:], IfStored: step.IfStored,
 	}
 	references := k.buildReferences(a.ListRecentVersions(c.GetTimers()))
 	content := release.Release{Reference: references[0], Earlier: references[1:], Revision: step.Revision, Skip: step.Skip, Replaced: step.Replaced}

@@ -225,6 +225,9 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	if u.releaseKey != request.ReleaseKey || u.progressSeed != [32]byte(request.ProgressSeed) || u.encryptionKey != [32]byte(request.EncryptionKey) {
 		return api.Errorf(api.CodeConflict, "version %d is stored with other keys", u.version)
 	}
+	if stored := (api.UploadCounts{RecipientCount: u.recipientCount, LeaseCount: u.leaseCount}); request.IfStored != nil && *request.IfStored != stored {
+		return api.Errorf(api.CodeConflict, "version %d has the counts %+v, expected %+v", u.version, stored, *request.IfStored)
+	}
 	u.rebaseHold(now)
 	u.applyEvidence(evidence{sealedRelease: request.Release, skip: content.Skip}, now)
 	hadRecipients := u.hasRecipients()

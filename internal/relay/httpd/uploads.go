@@ -34,7 +34,8 @@ func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any,
 		if err := h.Records.AdmitUpload(request.Context(), owner, upload); err != nil {
 			return nil, err
 		}
-		stored = api.Upload{RecordRelays: upload.RecordRelays, ReleaseKey: upload.ReleaseKey, Release: upload.Release, IsPublished: upload.IsPublished}
+		stored = upload
+		stored.Groups = nil
 		return h.Holder.Put(request.Context(), owner, upload)
 	})
 	if err == nil {

@@ -41,7 +41,7 @@ func (s *Service) takeGrowth(owner address.Address, client Client, byteCount int
 // AdmitUpload charges owner for the records that the holder of upload will write.
 func (s *Service) AdmitUpload(ctx context.Context, owner address.Address, upload api.Upload) error {
 	// Padding at most doubles the five bytes of a recipient's tag.
-	byteCount := len(upload.RecordRelays) * (countChargedBytes(upload.Release) + 2*overheadBytes + 10*upload.CountRecipients())
+	byteCount := len(upload.ListRecordRelays()) * (countChargedBytes(upload.Release) + 2*overheadBytes + 10*upload.CountRecipients())
 	delay := s.takeGrowth(owner, s.options.IdentifyClient(ctx), byteCount)
 	if delay == 0 {
 		return nil

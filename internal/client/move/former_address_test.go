@@ -1,0 +1,78 @@
+package move_test
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/engine"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/relay/relaytest"
+)
+
+// staleListingTransport, once armed, lists no uploads, as a reply from before a sibling's upload
+// does. The holder then releases before the device's next upload arrives.
+type staleListingTransport struct {
+	next    http.RoundTripper
+	isArmed atomic.Bool
+	release func()
+}
+
+func (s *staleListingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	switch {
+	case request.URL.Path != api.PathUploads:
+	case request.Method == http.MethodPut && s.isArmed.Swap(false):
+		s.release()
+	case s.isArmed.Load():
+		response := httptest.NewRecorder()
+		response.Header().Set("Content-Type", "application/json")
+		_, err := response.WriteString(`{"uploads":[]}`)
+		return response.Result(), err
+	}
+	return s.next.RoundTrip(request)
+}
+
+func TestNewAddressIsNotUploadedAfterTheFormerOneWasSentTo(t *testing.T) {
+	f := &upgradeFixture{Network: relaytest.Start(t, 4, relaytest.Options{}), t: t}
+	transport := &staleListingTransport{release: func() {
+		f.Clock().Jump(13 * time.Minute)
+		f.WaitUntilSettled()
+	}}
+	createClient := func(wrapTransport func(http.RoundTripper) http.RoundTripper) *engine.Client {
+		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), profile.Options{Network: f.Network.Network(), WrapHTTPTransport: wrapTransport})
+		f.requireSuccess(err)
+		t.Cleanup(func() { f.requireSuccess(created.Close()) })
+		return created
+	}
+	contact, mover := createClient(nil), createClient(func(next http.RoundTripper) http.RoundTripper {
+		transport.next = next
+		return transport
+	})
+	importContact := func() {
+		card, err := contact.ExportContact()
+		f.requireSuccess(err)
+		_, err = mover.ImportContacts(bytes.NewReader(card))
+		f.requireSuccess(err)
+	}
+	importContact()
+	moved, err := mover.Move(t.Context(), f.Domain(1), move.Options{})
+	f.requireSuccess(err)
+	_, err = contact.Move(t.Context(), f.Domain(2), move.Options{})
+	f.requireSuccess(err)
+	importContact()
+	transport.isArmed.Store(true)
+	f.requireSuccess(mover.Sync(t.Context()))
+
+	stored, err := mover.Records.ReadAccount()
+	f.requireSuccess(err)
+	login, _ := stored.State.FindCredentials(moved.Address)
+	list, err := f.API().ListUploads(t.Context(), login, false)
+	if f.requireSuccess(err); transport.isArmed.Load() || list.Uploads[0].RecipientCount != 1 {
+		t.Errorf("the holder has %+v, expected one recipient after a refused upload", list.Uploads[0])
+	}
+}
