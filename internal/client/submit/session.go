@@ -203,7 +203,8 @@ func (s *session) sendWindow(mails []Mail, record func(Result)) error {
 		}
 		return nil
 	}
-	if !s.canChunk {
+	// BDAT sends the content before the replies to RCPT are known.
+	if !s.canChunk || slices.ContainsFunc(mails, func(mail Mail) bool { return mail.isAtomic }) {
 		return collect(s.sendWithData)
 	}
 	return s.pipeline(func() { s.writeChunked(mails) }, func() error { return collect(s.readChunkedResult) })
