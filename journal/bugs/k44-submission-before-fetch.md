@@ -17,5 +17,12 @@ changes and the first file fetch before they are queued.
 **Tests:** `TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead`, `TestRunOfARemovedDeviceSubmitsNothing`,
 `TestTimerChangeReachesAMemberWhoseAdditionWaits`, `TestEveryFileOfASendUsesTheWaitingTimer`.
 
-**Cost:** One round trip before each submission of `run`. A relay that has just begun to hang delays one
-submission by the timeouts of the NOOP (2 s) and the login (5 s).
+**First attempt:** It submitted after a failed read, so a submission that began offline went out unread when the
+network returned (`TestRunReadsBeforeItSubmitsAfterAChangeOfNetwork`). Now `run` first needs a connection to a
+submission port, and then reads again; an outage of IMAP alone still stops no mail. It also waited for every
+mailbox, which raised the time to chat between two movers off a silent relay from 6 to 7 s to 12 to 15 s in
+virtual time (`TwoMovers` in `test/ledger`). With 1 s for the rest once a current mailbox is read, it is 6 to 7 s again.
+
+**Remaining:** `send` and `sync` still submit after a read that has failed or timed out, and so do uploads.
+
+**Cost:** One round trip before each submission of `run`, and 1 s while another of the user's relays hangs.

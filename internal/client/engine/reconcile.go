@@ -67,7 +67,8 @@ func (c *Client) readBeforeUpload(ctx context.Context) error {
 	if a, err := c.Records.ReadAccount(); err != nil || a.GetStage() != announce.StageSaved {
 		return err
 	}
-	return c.readBeforeSending(ctx)
+	// A draining relay can hold the updates while no current one answers.
+	return c.DropRelayFailure(ctx, "fetch mail", c.readBeforeSending(ctx))
 }
 
 // handleIncident makes Run ask the relays about the account's updates and records again.

@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/network"
 )
 
 // restoreBackup returns a new device from a fresh backup of d.
@@ -69,10 +73,7 @@ func TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead(t *testing.T) {
 			_, err := phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
 			requireNoError(t, err)
 			submitQueue(phone)
-			relays.WaitUntil("the queue is empty", func() bool {
-				hasWork, err := profile.Read(phone.Profile, (*store.Tx).HasOutgoingWork)
-				return err == nil && !hasWork
-			})
+			phone.waitUntilQueueIsEmpty()
 			bob.syncAndExpectInbox()
 		})
 	}
@@ -103,4 +104,68 @@ func TestTimerChangeReachesAMemberWhoseAdditionWaits(t *testing.T) {
 	if syncDevices(dave); !slices.Contains(dave.listInbox(), "Messages now disappear after 1h0m0s.") {
 		t.Errorf("the new member's inbox is %q, expected the change of the timer", dave.listInbox())
 	}
+}
+
+// staleConnection drops all data in both directions once isStale returns true.
+type staleConnection struct {
+	net.Conn
+	isStale func() bool
+}
+
+func (c staleConnection) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.isStale() {
+			return count, err
+		}
+	}
+}
+
+func (c staleConnection) Write(data []byte) (int, error) {
+	if c.isStale() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestRunReadsBeforeItSubmitsAfterAChangeOfNetwork(t *testing.T) {
+	for name, failsFirstLogin := range map[string]bool{"the old connection is silent": false, "the network returns after a failed login": true} {
+		t.Run(name, func(t *testing.T) {
+			relays, laptop, bob := startChat(t, 2)
+			phone := laptop.linkSibling()
+			var hasChanged, hasReturned atomic.Bool
+			options := phone.buildOptions()
+			options.Network = options.Network.WithDialer(func(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
+				isOld := !hasChanged.Load()
+				if !isOld && hostPort == relays.Addr(0, network.Submission).String() {
+					hasReturned.Store(true)
+				}
+				if !isOld && failsFirstLogin && !hasReturned.Load() {
+					return nil, errors.New("network is unreachable")
+				}
+				connection, err := new(net.Dialer).DialContext(ctx, protocol, hostPort)
+				if err != nil {
+					return nil, err
+				}
+				return staleConnection{connection, func() bool { return isOld && hasChanged.Load() }}, nil
+			})
+			phone.adoptClient(Open(phone.directory, options)).startRun()
+			hasChanged.Store(true)
+			requireNoError(t, laptop.Block(bob.Fingerprint()))
+			syncDevices(laptop)
+			relays.WaitUntilSettled()
+			// A mail of this size does not use the IMAP connection.
+			_, err := phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), File: &chat.File{Name: "a", Data: make([]byte, 100_000)}})
+			requireNoError(t, err)
+			phone.waitUntilQueueIsEmpty()
+			bob.syncAndExpectInbox()
+		})
+	}
+}
+
+func (d *testDevice) waitUntilQueueIsEmpty() {
+	d.t.Helper()
+	d.relays.WaitUntil("the queue is empty", func() bool {
+		hasWork, err := profile.Read(d.Profile, (*store.Tx).HasOutgoingWork)
+		return err == nil && !hasWork
+	})
 }

@@ -12,6 +12,8 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/hedge"
+	"example.org/vostok/internal/network"
 )
 
 // The durations are in real time, except for slowRelayInterval.
@@ -212,6 +214,10 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	var workers sync.WaitGroup
 	var isRunning, hasRead atomic.Bool
 	isSend := timeout != changeRefreshTimeout
+	// Run goes on fetching by itself, so it waits only briefly for the rest once it has read a
+	// current mailbox.
+	stragglerCtx, cancelStragglers := context.WithCancel(ctx)
+	stragglerTimer := time.AfterFunc(backgroundRefreshTimeout, cancelStragglers)
 	for _, mailbox := range mailboxes {
 		followed, isFollowed := c.followedMailboxes.Load(mailbox.Address)
 		switch {
@@ -220,15 +226,26 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 			pass.skipped.Add(mailbox.Address.Domain())
 		default:
 			workers.Go(func() {
-				if isFollowed && followed.(*follower).fetchNow(ctx) {
+				mailboxCtx := ctx
+				if isFollowed || timeout == backgroundRefreshTimeout {
+					mailboxCtx = stragglerCtx
+				}
+				switch {
+				case isFollowed && followed.(*follower).fetchNow(mailboxCtx):
 					isRunning.Store(true)
-				} else if pass.refreshMailbox(ctx, mailbox, timeout) {
+				case pass.refreshMailbox(mailboxCtx, mailbox, timeout):
 					hasRead.Store(true)
+				default:
+					return
+				}
+				if !mailbox.Draining {
+					stragglerTimer.Reset(failingRelayTimeout)
 				}
 			})
 		}
 	}
 	workers.Wait()
+	stragglerTimer.Stop()
 	// A change merges the whole record by itself, and Run reads it with each connection.
 	if !isRunning.Load() && isSend {
 		c.readAccountRecord(profile.WithSkipList(ctx, pass.skipped))
@@ -262,12 +279,45 @@ func (p *fetchPass) refreshMailbox(ctx context.Context, mailbox store.Mailbox, t
 	return true
 }
 
-// readBeforeSending is refresh for work that is queued already.
+// readBeforeSending is refresh for work that is queued already. It fails while the device is
+// offline: a submission that began then would succeed, unread, when the network returns.
 func (c *Client) readBeforeSending(ctx context.Context) error {
+	if ctx.Value(refreshedKey{}) != nil {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	previous := c.refreshedAt.Load()
+	if _, err := c.refresh(ctx, backgroundRefreshTimeout); err != nil || c.refreshedAt.Load() != previous {
+		return err
+	}
+	if err := c.probeSubmission(ctx); err != nil {
+		return err
+	}
+	// Either the network has just returned, or only IMAP fails, which must stop no mail.
 	_, err := c.refresh(ctx, backgroundRefreshTimeout)
 	return err
+}
+
+// probeSubmission fails unless the submission port of a current relay accepts a connection.
+func (c *Client) probeSubmission(ctx context.Context) error {
+	addresses, err := c.ListAddresses()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshLoginTimeout)
+	defer cancel()
+	_, err = hedge.Do(ctx, failingRelayTimeout, addresses, func(ctx context.Context, route profile.Address) (struct{}, error) {
+		connection, err := c.Network.Dial(ctx, route.Domain(), network.Submission)
+		if err == nil {
+			_ = connection.Close() // Nothing was written.
+		}
+		return struct{}{}, err
+	})
+	if err != nil {
+		return profile.RelayFailure{Err: err}
+	}
+	return nil
 }
 
 type refreshedKey struct{}
