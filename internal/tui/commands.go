@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"example.org/vostok/client"
 )
@@ -105,8 +104,12 @@ func (s *Session) deleteContact(confirmation string) error {
 	if name := m.getName(m.selected.contact); !strings.EqualFold(confirmation, name) {
 		return fmt.Errorf("to delete the contact and all messages, type /delete-contact %s", name)
 	}
-	s.chatsLoadedAt = time.Time{}
-	return s.device.DeleteContact(m.selected.contact)
+	if err := s.device.DeleteContact(m.selected.contact); err != nil {
+		return err
+	}
+	m.chats = slices.DeleteFunc(m.chats, func(entry chat) bool { return entry.id == m.selected })
+	m.selectChat(0)
+	return nil
 }
 
 // executeMessageCommand runs a command whose first argument is a message of the selected chat.
@@ -149,7 +152,7 @@ func (s *Session) startTask(ctx context.Context, task func() (notice string, err
 func (s *Session) queueDraft(ctx context.Context, draft client.Draft) error {
 	m := s.model
 	if m.findSelectedIndex() < 0 {
-		return errors.New("there is no chat to send to")
+		return errors.New("no chat is selected, or its contact was blocked or deleted")
 	}
 	draft.Contact, draft.Group, m.scrollOffset = m.selected.contact, m.selected.group, 0
 	_, err := s.device.QueueDraft(ctx, draft)

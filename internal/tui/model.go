@@ -109,7 +109,8 @@ func (m *model) sortChats() {
 	slices.SortStableFunc(m.chats, func(left, right chat) int {
 		return cmp.Compare(m.lastMessageIDs[right.id], m.lastMessageIDs[left.id])
 	})
-	if m.findSelectedIndex() < 0 && len(m.chats) > 0 {
+	// Only the user changes the selection, even if its chat has left the list: they may be typing.
+	if m.selected == (chatID{}) && m.drafts[m.selected].getText() == "" {
 		m.selectChat(0)
 	}
 }
