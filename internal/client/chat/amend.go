@@ -174,17 +174,23 @@ func (c *Service) deleteByReference(tx *store.Tx, template store.Message, refere
 	if index := slices.IndexFunc(targets, func(target store.Message) bool { return hasSameAuthor(target, template) }); index >= 0 {
 		return c.deleteRow(tx, targets[index])
 	}
-	tombstone := store.Message{
-		Kind: store.KindTombstone, MessageID: referenceID, Contact: template.Contact, Group: template.Group, Outgoing: template.Outgoing,
-		State: store.MessageReceived, SentAt: template.SentAt, StoredAt: template.StoredAt,
-	}
-	if tombstone.Outgoing {
-		tombstone.State = store.MessageSubmitted
-	}
+	tombstone := newTombstone(template, referenceID)
 	if _, _, err := tx.InsertMessage(tombstone); err != nil {
 		return err
 	}
 	return c.deleteRow(tx, tombstone)
+}
+
+// newTombstone returns a tombstone for messageID with the author, the chat and the times of template.
+func newTombstone(template store.Message, messageID string) store.Message {
+	tombstone := store.Message{
+		Kind: store.KindTombstone, MessageID: messageID, Contact: template.Contact, Group: template.Group, Outgoing: template.Outgoing,
+		State: store.MessageReceived, SentAt: template.SentAt, StoredAt: template.StoredAt, SortAt: template.SortAt,
+	}
+	if tombstone.Outgoing {
+		tombstone.State = store.MessageSubmitted
+	}
+	return tombstone
 }
 
 // deleteRow leaves a tombstone of row, and of its author's rows that hold its text.

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"bytes"
+	"crypto/rand"
 	"maps"
 	"strconv"
 	"strings"
@@ -21,7 +22,7 @@ const headerMilliseconds = "vostok-date-milliseconds"
 // FilterRecipients returns those of recipients to whom the outgoing message may still go: none
 // once it is deleted or has expired, and nobody who is blocked or has left its group.
 // A recipient whose key has not arrived may get it.
-func FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, now time.Time) (allowed []profile.Fingerprint, err error) {
+func (c *Service) FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, now time.Time) (allowed []profile.Fingerprint, err error) {
 	if message.IsDeleted(now) {
 		return nil, nil
 	}
@@ -30,6 +31,9 @@ func FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.
 		var found bool
 		if state, found, err = tx.GetGroup(message.Group); err != nil || !found {
 			return nil, err
+		}
+		if message.From == "" && group.IsChange(message.Details.Headers) && state.IsRemovedByOther(c.Fingerprint()) {
+			return nil, nil
 		}
 	}
 	for _, recipient := range recipients {
@@ -52,6 +56,14 @@ func FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.
 // for From. isRepeat says that it has been submitted before, or by another device: its
 // recipients may then have missed all earlier gossip.
 func (c *Service) Compose(tx *store.Tx, message store.Message, isRepeat bool) (pgpmime.Message, error) {
+	content, err := c.composeForRecipients(tx, message, isRepeat)
+	if err == nil {
+		err = c.addRecipientMask(tx, &content, message)
+	}
+	return content, err
+}
+
+func (c *Service) composeForRecipients(tx *store.Tx, message store.Message, isRepeat bool) (pgpmime.Message, error) {
 	content := pgpmime.Message{
 		FromName: c.Name, MessageID: message.MessageID, Date: message.SentAt, EncryptedAt: c.Clock.Now(), Text: message.Text,
 		InReplyTo: message.Details.Previous, Previous: message.Details.Previous, Timer: message.Details.Timer,
@@ -91,7 +103,7 @@ func selectStoredHeaders(headers map[string]string) map[string]string {
 	return stored
 }
 
-// addGroupHeaders adds the group's current state and the gossip that is due.
+// addGroupHeaders adds the group's state and the gossip that is due.
 func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, message store.Message, isRepeat bool) error {
 	state, err := RequireGroup(tx, message.Group)
 	if err != nil {
@@ -99,6 +111,9 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 	}
 	// The notice of a removal also goes to the removed member, who must learn no more.
 	isRemoval := group.GetRemovedMember(message.Details.Headers) != ""
+	if written := message.Details.GroupState; written != nil {
+		state = written.Clone()
+	}
 	isGossiped := make(map[profile.Fingerprint]bool)
 	for _, member := range message.Details.Gossip {
 		isGossiped[member] = true
@@ -124,11 +139,11 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 		if hasBlockedMember = hasBlockedMember || contact.Blocked; !found {
 			content.Headers[group.HeaderLacksKeys] = "1"
 		}
-		if !found || len(contact.Addresses) == 0 || (isRemoval && member.Address != "") {
+		if !found || len(contact.Addresses) == 0 || isRemoval {
 			continue
 		}
 		member.Address = contact.Addresses[0]
-		isDue := !isRemoval && (isRepeat || message.Details.GossipsAll || isGossiped[member.Fingerprint])
+		isDue := isRepeat || message.Details.GossipsAll || isGossiped[member.Fingerprint]
 		if member.PinnedCertificate != nil {
 			contact.Certificate = member.PinnedCertificate
 		} else if !isDue {
@@ -176,6 +191,31 @@ func (c *Service) planGossip(tx *store.Tx, row *store.Message, state *group.Grou
 type certificateCache struct {
 	mutex   sync.Mutex
 	entries map[profile.Fingerprint]*cert.Certificate
+	// validKeys has the last key of each contact that an encryption has succeeded with.
+	validKeys map[profile.Fingerprint]string
+}
+
+// CanEncryptTo reports whether certificate has a usable encryption key at now. Only an
+// encryption shows invalid key material, which would fail a mail for all its recipients.
+func (c *Service) CanEncryptTo(certificate *cert.Certificate, now time.Time) bool {
+	key, err := certificate.SelectEncryptionKey(now)
+	if err != nil {
+		return false
+	}
+	cache := &c.certificates
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.validKeys[certificate.Fingerprint()] == string(key.Fingerprint) {
+		return true
+	}
+	if _, err := pgpmime.BuildKeyPacket(make([]byte, pgpmime.SessionKeySize), 1, key, rand.Reader); err != nil {
+		return false
+	}
+	if cache.validKeys == nil {
+		cache.validKeys = make(map[profile.Fingerprint]string)
+	}
+	cache.validKeys[certificate.Fingerprint()] = string(key.Fingerprint)
+	return true
 }
 
 // ParseCertificate returns the parsed Certificate of contact.

@@ -208,37 +208,67 @@ func (c *Service) requireMembership(tx *store.Tx, id string) (*group.Group, erro
 	return state, err
 }
 
-// mergeView stores the view of a group that a received message carries. It returns
+// recordGroupState keeps state with an outgoing notice of a removal, so that no submission of it
+// shows the removed member a later one. All other messages go to current members only.
+func recordGroupState(row *store.Message, state *group.Group) {
+	if group.GetRemovedMember(row.Details.Headers) != "" {
+		row.Details.GroupState = state.Clone()
+	}
+}
+
+// mergeView stores the view of a group that the received row carries. It returns
 // whether the sender may change the group.
-func (c *Service) mergeView(tx *store.Tx, view *group.View, isNew bool) (state *group.Group, isMember bool, err error) {
-	state, found, err := tx.GetGroup(view.ID)
+func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, isNew bool) (isMember bool, err error) {
+	if view.Subject != "" || view.IsRename {
+		seenAt, err := findLatestSeenDate(tx, row)
+		if err != nil {
+			return false, err
+		}
+		view.LatestSeenAt = max(seenAt.Unix(), 0)
+	}
+	err = c.updateGroup(tx, view.ID, view.Sender, func(state *group.Group) {
+		isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
+		state.Merge(view, c.Fingerprint(), c.Clock.Now(), isNew)
+	})
+	return isMember, err
+}
+
+// MergeSiblingGroup stores the view of a group that another of the user's devices has.
+func (c *Service) MergeSiblingGroup(tx *store.Tx, received *group.Group) error {
+	if received == nil {
+		return nil
+	}
+	return c.updateGroup(tx, received.ID, "", func(state *group.Group) { state.MergeSibling(received) })
+}
+
+// updateGroup stores the result of merge, which adds a view from sender. It awaits the keys of new
+// members, and withdraws the invite link if a member other than sender is removed.
+func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprint, merge func(*group.Group)) error {
+	previous, found, err := tx.GetGroup(id)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
 	if !found {
-		state = &group.Group{ID: view.ID}
+		previous = &group.Group{ID: id}
 	}
-	isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
-	previousMembers := slices.Clone(state.Members)
-	state.Merge(view, c.Fingerprint(), c.Clock.Now(), isNew)
+	state := previous.Clone()
+	merge(state)
 	if err := tx.PutGroup(state); err != nil {
-		return nil, false, err
+		return err
 	}
-	previous := group.Group{Members: previousMembers}
 	for _, member := range state.Members {
-		hasLeft := member.Fingerprint == view.Sender
-		if member.Removed && previous.HasMember(member.Fingerprint) && !hasLeft {
-			if err := tx.DeleteInvitation(state.ID); err != nil {
-				return nil, false, err
-			}
+		stored := previous.FindMember(member.Fingerprint)
+		switch isChanged := stored == nil || stored.Removed != member.Removed; {
+		case member.Removed && isChanged && member.Fingerprint != sender:
+			err = tx.DeleteInvitation(id)
+		case !member.Removed && (isChanged || stored.Address != member.Address):
+			err = c.Contacts.AddGroupMember(tx, member)
 		}
-		if stored := previous.FindMember(member.Fingerprint); !member.Removed && (stored == nil || stored.Removed || stored.Address != member.Address) {
-			if err := c.Contacts.AddGroupMember(tx, member); err != nil {
-				return nil, false, err
-			}
+		if err != nil {
+			return err
 		}
 	}
-	return state, isMember, nil
+	return nil
 }
 
 // ListGroupsWithBlockedMembers returns the user's groups that a blocked contact is in.

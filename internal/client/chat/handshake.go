@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
@@ -87,7 +86,8 @@ func (c *Service) findRequestedInvitation(tx *store.Tx, received *pgpmime.Receiv
 }
 
 // applyStep continues a handshake after a new step from a contact.
-func (c *Service) applyStep(tx *store.Tx, received *pgpmime.Received) error {
+func (c *Service) applyStep(tx *store.Tx, incoming *IncomingMail) error {
+	received := incoming.Received
 	sender := received.Sender.Fingerprint()
 	if err := c.Contacts.Hooks.QueueContactChanges(tx, sender); err != nil {
 		return err
@@ -100,7 +100,7 @@ func (c *Service) applyStep(tx *store.Tx, received *pgpmime.Received) error {
 		if used.Group == "" {
 			return c.queueStep(tx, sender, map[string]string{headerStep: stepContactAdded})
 		}
-		return c.admitMember(tx, used.Group, sender)
+		return queueAdmission(tx, admission{Token: used.Token, Joiner: sender, RequestedAt: clock.Earliest(incoming.ArrivedAt, c.Clock.Now())})
 	}
 	handshakes, err := tx.ListHandshakes()
 	for _, handshake := range handshakes {
@@ -109,23 +109,6 @@ func (c *Service) applyStep(tx *store.Tx, received *pgpmime.Received) error {
 		}
 	}
 	return err
-}
-
-// admitMember ignores the request if the user has left the group, or if that is full.
-func (c *Service) admitMember(tx *store.Tx, groupID string, joiner profile.Fingerprint) error {
-	state, found, err := tx.GetGroup(groupID)
-	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
-		return err
-	}
-	if err := addMember(tx, state, joiner, c.Clock.Now()); errors.Is(err, errGroupFull) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	headers := group.BuildMemberHeaders(joiner, false)
-	headers[headerStep], state.GossipedAt = stepMemberAdded, 0
-	row := store.Message{Group: groupID, Text: "Added " + describeMember(state, joiner) + ".", Details: store.MessageDetails{Headers: headers}}
-	return c.queueMessage(tx, &row, nil, state)
 }
 
 func (c *Service) queueStep(tx *store.Tx, recipient profile.Fingerprint, headers map[string]string) error {

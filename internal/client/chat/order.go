@@ -70,3 +70,35 @@ func computeSortTime(tx *store.Tx, row store.Message) (time.Time, error) {
 	}
 	return sortAt, err
 }
+
+// maxAncestorCount bounds the search for the messages that a sender had seen.
+const maxAncestorCount = 200
+
+// listAncestors returns the dates, by ID, of the stored rows that row follows directly or indirectly.
+func listAncestors(tx *store.Tx, row store.Message) (map[int64]time.Time, error) {
+	dates := make(map[int64]time.Time)
+	for row.Details.Previous != "" && len(dates) < maxAncestorCount {
+		parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
+		if err != nil || len(parents) == 0 {
+			return dates, err
+		}
+		row = parents[0]
+		if _, isCycle := dates[row.ID]; isCycle {
+			break
+		}
+		dates[row.ID] = row.SentAt
+	}
+	return dates, nil
+}
+
+// findLatestSeenDate returns the latest date of an ancestor of row, or the zero time. The row was
+// written after that, whatever its own date says.
+func findLatestSeenDate(tx *store.Tx, row store.Message) (latest time.Time, err error) {
+	dates, err := listAncestors(tx, row)
+	for _, date := range dates {
+		if date.After(latest) {
+			latest = date
+		}
+	}
+	return latest, err
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -63,19 +64,22 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 	if err != nil {
 		return err
 	}
-	isIgnored := contact.Blocked
+	isIgnored := false
 	if !isOwn && isJoinRequest(received.Headers) {
 		used, err := c.findRequestedInvitation(tx, received)
 		if err != nil {
 			return err
 		}
-		isIgnored = isIgnored || used == nil
+		isIgnored = used == nil
 	}
 	var row store.Message
-	if !isIgnored {
-		if row, err = c.storeReceivedMessage(tx, incoming); err != nil {
-			return err
-		}
+	if contact.Blocked {
+		err = c.discardBlockedMessage(tx, received)
+	} else if !isIgnored {
+		row, err = c.storeReceivedMessage(tx, incoming)
+	}
+	if err != nil {
+		return err
 	}
 	if row.ID == 0 {
 		// A replay or a blocked message does not show that its sender is active.
@@ -95,7 +99,7 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 		c.EmitOnCommit(tx, MessageStored{Message: NewMessage(row), Mailbox: mailbox})
 	}
 	if row.Kind == store.KindHandshake {
-		return c.applyStep(tx, received)
+		return c.applyStep(tx, incoming)
 	}
 	return c.Hooks.PlanRepair(tx, contact, received)
 }
@@ -172,15 +176,41 @@ func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
 	return row
 }
 
+// decodeRowAndView returns a nil view for a one-to-one message.
+func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *group.View) {
+	row, view := decodeRow(received, c.Clock.Now()), group.Decode(received.Message, received.Sender.Fingerprint())
+	if view != nil {
+		if row.Group = view.ID; group.IsChange(received.Headers) {
+			row.ExpiresAt = time.Time{}
+		}
+	}
+	return row, view
+}
+
+// discardBlockedMessage leaves a tombstone, so that no copy of the message is shown later. The
+// removals that it carries apply, or else the user would keep writing to former members.
+func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received) error {
+	row, view := c.decodeRowAndView(received)
+	tombstone := newTombstone(row, row.MessageID)
+	if err := c.InsertMessage(tx, &tombstone, nil); err != nil || view == nil {
+		return err
+	}
+	state, found, err := tx.GetGroup(view.ID)
+	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
+		return err
+	}
+	view.Name, view.IsComplete, view.LacksKeys = "", false, false
+	view.Members = slices.DeleteFunc(view.Members, func(member group.Member) bool { return !member.Removed })
+	_, err = c.mergeView(tx, row, view, tombstone.ID != 0)
+	return err
+}
+
 // storeReceivedMessage stores a message from a contact or from another of the
 // user's devices. The result has ID 0 for a duplicate, and for a message without
 // content.
 func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (row store.Message, err error) {
 	received := incoming.Received
-	row, view := decodeRow(received, c.Clock.Now()), group.Decode(received.Message, received.Sender.Fingerprint())
-	if view != nil {
-		row.Group = view.ID
-	}
+	row, view := c.decodeRowAndView(received)
 	if row.Contact == c.Fingerprint() {
 		row.Outgoing, row.State, row.Contact = true, store.MessageSubmitted, ""
 		row.Details.Headers = selectStoredHeaders(received.Headers)
@@ -194,12 +224,12 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err != nil {
 		return row, err
 	}
-	var state *group.Group
 	isMember := true
 	if view != nil {
-		if state, isMember, err = c.mergeView(tx, view, !isDuplicate); err != nil {
+		if isMember, err = c.mergeView(tx, row, view, !isDuplicate); err != nil {
 			return row, err
 		}
+		recordGroupState(&row, &view.Group)
 	}
 	row.Details.IsFromNonMember = !isMember && !row.Outgoing
 	isEmpty := row.Kind == store.KindShown && strings.TrimSpace(row.Text+row.Details.Quote) == "" && len(received.Attachments) == 0
@@ -213,7 +243,10 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err := c.InsertMessage(tx, &row, files); err != nil || !row.Outgoing {
 		return row, err
 	}
-	recipients := c.listRecipients(row, state)
+	recipients, err := c.readRecipients(tx, row, received.Message)
+	if err != nil {
+		return row, err
+	}
 	if err := c.recordWriting(tx, row, recipients); err != nil || c.Hooks.AdoptMessage == nil {
 		return row, err
 	}

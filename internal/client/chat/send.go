@@ -207,6 +207,7 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 		if err := c.planGossip(tx, row, state, len(files) == 0); err != nil {
 			return err
 		}
+		recordGroupState(row, state)
 	}
 	if err := c.InsertMessage(tx, row, files); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -32,7 +33,7 @@ func isTimerChange(row store.Message) bool {
 
 // computeExpiry starts the timer when the device stores a message.
 func computeExpiry(row store.Message) time.Time {
-	if row.Details.Timer == 0 || row.Kind == store.KindDeletion || row.Kind == store.KindHandshake || isTimerChange(row) {
+	if row.Details.Timer == 0 || row.Kind == store.KindDeletion || row.Kind == store.KindHandshake || isTimerChange(row) || group.IsChange(row.Details.Headers) {
 		return time.Time{}
 	}
 	return row.StoredAt.Add(time.Duration(row.Details.Timer) * time.Second)

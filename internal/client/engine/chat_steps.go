@@ -21,6 +21,9 @@ func (c *Client) syncChat(ctx context.Context) error {
 
 // submitHandshakes is the step of Run, which reads before it sends.
 func (c *Client) submitHandshakes(ctx context.Context) (time.Time, error) {
+	if err := c.Chat.AdmitJoiners(ctx, c.readBeforeSending); err != nil {
+		return time.Time{}, err
+	}
 	handshakes, err := profile.Read(c.Profile, (*store.Tx).ListHandshakes)
 	if err != nil || len(handshakes) == 0 {
 		return time.Time{}, err

@@ -55,7 +55,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	if _, err := pass.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(c.checkExpiryClock(ctx), c.Outgoing.Review(ctx)); err != nil {
+	if err := errors.Join(c.checkExpiryClock(ctx), c.Chat.AdmitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
 		return err
 	}
 	if err := c.checkRemovalBeforeSubmission(ctx); err != nil {
@@ -91,6 +91,11 @@ func (c *Client) checkRemovalBeforeSubmission(ctx context.Context) error {
 	if hasWork, err := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork); err != nil || !hasWork {
 		return err
 	}
+	return c.checkRemoval(ctx)
+}
+
+// checkRemoval reads the account record, and returns ErrDeviceRemoved if this device is removed.
+func (c *Client) checkRemoval(ctx context.Context) error {
 	c.readAccountRecord(ctx)
 	return c.Devices.CheckDeviceLinked(ctx)
 }

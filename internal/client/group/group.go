@@ -35,8 +35,9 @@ type Member struct {
 	// empty. Mail goes to the member's signed relay list instead.
 	Address address.Address `json:"address,omitempty"`
 	// ChangedAt is the time of the addition or removal, in Unix seconds.
-	ChangedAt int64 `json:"changed_at"`
-	Removed   bool  `json:"removed,omitempty"`
+	ChangedAt int64  `json:"changed_at"`
+	Removed   bool   `json:"removed,omitempty"`
+	Origin    Origin `json:"origin,omitzero"`
 	// GossipedVersion is the version of the member's relay list that this device
 	// last gossiped, or nil if it has not since the member was added.
 	GossipedVersion *uint32 `json:"gossiped_version,omitempty"`
@@ -50,13 +51,21 @@ type Group struct {
 	ID   string `json:"id"`
 	Name string `json:"name"`
 	// NamedAt is the time of the last change of Name, in Unix seconds.
-	NamedAt int64 `json:"named_at"`
+	NamedAt    int64  `json:"named_at"`
+	NameOrigin Origin `json:"name_origin,omitzero"`
 	// Members is sorted by fingerprint, and includes the user.
 	Members []Member `json:"members"`
 	// UpdatedAt is the time of the last message from a member, and GossipedAt that of
 	// this device's last message with all keys. Both are Unix seconds, or 0.
 	UpdatedAt  int64 `json:"updated_at,omitempty"`
 	GossipedAt int64 `json:"gossiped_at,omitempty"`
+}
+
+// Clone returns a copy that later changes of g do not affect.
+func (g *Group) Clone() *Group {
+	clone := *g
+	clone.Members = slices.Clone(g.Members)
+	return &clone
 }
 
 func (g *Group) findIndex(fingerprint cert.Fingerprint) (index int, found bool) {
@@ -90,19 +99,20 @@ func (g *Group) ListMembers() []cert.Fingerprint {
 	return fingerprints
 }
 
-// SetMember adds or removes a member. The change wins over the entry that it
-// replaces, whatever the clocks say.
+// SetMember adds or removes a member. The change wins over every entry for that member
+// that the device has seen, whatever the clocks say.
 func (g *Group) SetMember(fingerprint cert.Fingerprint, removed bool, now time.Time) {
-	member := Member{Fingerprint: fingerprint, ChangedAt: now.Unix(), Removed: removed}
+	member := Member{Fingerprint: fingerprint, ChangedAt: now.Unix(), Removed: removed, Origin: Origin{StoredAt: now.Unix()}}
 	if previous := g.FindMember(fingerprint); previous != nil {
-		member.ChangedAt = max(member.ChangedAt, previous.ChangedAt+1)
+		member.ChangedAt = max(member.ChangedAt, previous.getLatestTimestamp()+1)
 	}
 	g.mergeMember(member)
 }
 
-// Rename sets the name. The change wins over the name that it replaces.
+// Rename sets the name. The change wins over every name that the device has seen.
 func (g *Group) Rename(name string, now time.Time) {
-	g.Name, g.NamedAt = name, max(now.Unix(), g.NamedAt+1)
+	g.Name, g.NamedAt = name, max(now.Unix(), g.NamedAt+1, g.NameOrigin.IgnoredTimestamp+1)
+	g.NameOrigin = Origin{}
 }
 
 // Merge adds the view of a message to g, which belongs to the user self. Only a
@@ -113,33 +123,25 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bo
 	if wasMember && !g.HasMember(view.Sender) {
 		return
 	}
-	horizon, sentAt := now.Unix()+maxClockSkew, min(view.SentAt, now.Unix())
-	isNameLater := cmp.Or(cmp.Compare(view.NamedAt, g.NamedAt), cmp.Compare(g.Name, view.Name)) > 0
-	switch {
-	case view.Name == "":
-	case isNew && view.IsRename && (g.NamedAt > now.Unix() || view.NamedAt > horizon):
-		g.Rename(view.Name, now)
-	case view.NamedAt > horizon:
-		g.Name = cmp.Or(g.Name, view.Name)
-	case g.Name == "" || isNameLater:
-		g.Name, g.NamedAt = view.Name, view.NamedAt
+	origin, sentAt := Origin{StoredAt: now.Unix()}, min(view.SentAt, now.Unix())
+	if view.Sender != self {
+		origin.Sender = view.Sender
 	}
-
+	if !isNew {
+		view = new(*view)
+		view.Subject, view.IsRename = "", false // A copy announces nothing.
+	}
+	g.mergeName(view, origin)
+	var removals []Member
 	for _, member := range view.Members {
-		stored := g.FindMember(member.Fingerprint)
-		isFromFuture := member.ChangedAt > horizon
-		switch {
-		case isNew && member.Fingerprint == view.Subject && (isFromFuture || (stored != nil && stored.ChangedAt > now.Unix())):
-			// Timestamps from the future cannot order an explicit change.
-			g.SetMember(member.Fingerprint, member.Removed, now)
-			member.ChangedAt = -1
-		case stored != nil && (isFromFuture || (member.Fingerprint == view.Sender && !member.Removed && !stored.Removed)):
-			// A member cannot renew their own membership to outlast a removal.
-			member.ChangedAt = -1
-		case isFromFuture:
-			member.ChangedAt = 0
+		wasListed := g.HasMember(member.Fingerprint)
+		g.mergeMember(g.resolveTimestamp(view, member, origin))
+		if wasListed && !g.HasMember(member.Fingerprint) && member.Fingerprint != view.Sender {
+			removals = append(removals, *g.FindMember(member.Fingerprint))
 		}
-		g.mergeMember(member)
+	}
+	for _, removal := range removals {
+		g.revertLaterChanges(view, removal, self, origin)
 	}
 
 	// Messages name a removed member only for pastMemberLifetime. A device that was
@@ -175,12 +177,14 @@ func (g *Group) mergeMember(incoming Member) {
 	}
 	stored := &g.Members[index]
 	stored.Address = cmp.Or(stored.Address, incoming.Address)
-	if incoming.ChangedAt > stored.ChangedAt || (incoming.ChangedAt == stored.ChangedAt && !incoming.Removed) {
+	if incoming.ChangedAt > stored.ChangedAt || (incoming.ChangedAt == stored.ChangedAt && (!incoming.Removed || stored.Removed)) {
 		if stored.Removed != incoming.Removed {
 			stored.GossipedVersion = nil
 		}
+		stored.Origin.addSource(incoming.Origin, stored.ChangedAt != incoming.ChangedAt || stored.Removed != incoming.Removed)
 		stored.ChangedAt, stored.Removed = incoming.ChangedAt, incoming.Removed
 	}
+	stored.Origin.IgnoredTimestamp = max(stored.Origin.IgnoredTimestamp, incoming.Origin.IgnoredTimestamp)
 }
 
 // PlanGossip returns the keys that the next message carries. versions has the

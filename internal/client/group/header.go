@@ -116,12 +116,16 @@ type View struct {
 	Sender cert.Fingerprint
 	// SentAt is in Unix seconds.
 	SentAt int64
+	// LatestSeenAt is the latest date of a message that the sender is known to have seen, or 0.
+	// Decode leaves it to the caller.
+	LatestSeenAt int64
 	// Subject is the member whose addition or removal the message announces, or "".
 	Subject  cert.Fingerprint
 	IsRename bool
 	// IsComplete means that the message lists all members that its sender knows.
 	IsComplete              bool
 	LacksKeys, AllowsGossip bool
+	hasTimestamps           bool
 }
 
 // Decode returns the view of the group that a message from sender carries, or nil
@@ -139,7 +143,7 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 	_, view.IsRename = headers[headerNameChanged]
 	fingerprints, timestamps := strings.Fields(headers[headerFingerprints]), strings.Fields(headers[headerTimestamps])
 	// Delta Chat omits the timestamps after 60 days without a message.
-	hasTimestamps := len(timestamps) > 0 && len(timestamps) == len(fingerprints)
+	view.hasTimestamps = len(timestamps) > 0 && len(timestamps) == len(fingerprints)
 	view.IsComplete = len(message.To) > 0 && len(fingerprints) >= len(message.To)
 	for index, text := range fingerprints[:min(len(fingerprints), maxEntries)] {
 		fingerprint, err := cert.ParseFingerprint(text)
@@ -150,7 +154,7 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 		if !member.Removed && !strings.HasSuffix(message.To[index].String(), ".invalid") {
 			member.Address = message.To[index]
 		}
-		if hasTimestamps {
+		if view.hasTimestamps {
 			member.ChangedAt = parseTimestamp(timestamps[index])
 		}
 		view.mergeMember(member)
@@ -159,7 +163,7 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 	view.mergeMember(Member{Fingerprint: sender, Address: message.From})
 	for _, name := range []string{headerAdded, headerRemoved} {
 		if fingerprint, err := cert.ParseFingerprint(headers[name+fingerprintSuffix]); err == nil {
-			if view.Subject = fingerprint; !hasTimestamps {
+			if view.Subject = fingerprint; !view.hasTimestamps {
 				view.mergeMember(Member{Fingerprint: fingerprint, ChangedAt: view.SentAt, Removed: name == headerRemoved})
 			}
 		}
@@ -190,4 +194,14 @@ func parseTimestamp(text string) int64 {
 // IsChangeHeader reports whether BuildMemberHeaders or BuildRenameHeaders sets the field.
 func IsChangeHeader(name string) bool {
 	return name == headerNameChanged || name == headerAdded+fingerprintSuffix || name == headerRemoved+fingerprintSuffix
+}
+
+// IsChange reports whether headers announce an addition, a removal or a new name.
+func IsChange(headers map[string]string) bool {
+	for name := range headers {
+		if IsChangeHeader(name) {
+			return true
+		}
+	}
+	return false
 }

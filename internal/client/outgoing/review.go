@@ -51,7 +51,7 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 			return known, err
 		}
 		known.Key, known.Addresses = ledger.KeyUsable, contact.Addresses
-		if _, err := known.certificate.SelectEncryptionKey(r.now); err != nil {
+		if !r.service.Chat.CanEncryptTo(known.certificate, r.now) {
 			known.Key = ledger.KeyUnusable
 		}
 		if contact.Version != 0 {
@@ -68,7 +68,7 @@ func (r *reviewer) judge(message store.Message, keys []store.DeliveryKey) ([]led
 	for index, key := range keys {
 		recipients[index] = key.Contact
 	}
-	allowed, err := chat.FilterRecipients(r.tx, message, recipients, r.now)
+	allowed, err := r.service.Chat.FilterRecipients(r.tx, message, recipients, r.now)
 	if err != nil {
 		return nil, err
 	}

@@ -188,7 +188,7 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 		return err
 	}
 	for _, state := range received.Groups {
-		if err := mergeGroup(tx, state); err != nil {
+		if err := s.Chat.MergeSiblingGroup(tx, state); err != nil {
 			return err
 		}
 	}
@@ -209,21 +209,6 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 		return s.RequestComparison(tx)
 	}
 	return nil
-}
-
-func mergeGroup(tx *store.Tx, received *group.Group) error {
-	if received == nil {
-		return nil
-	}
-	state, found, err := tx.GetGroup(received.ID)
-	if err != nil {
-		return err
-	}
-	if !found {
-		state = &group.Group{ID: received.ID}
-	}
-	state.MergeSibling(received)
-	return tx.PutGroup(state)
 }
 
 // insertMessage adopts no deliveries: the sibling that has the message is running.

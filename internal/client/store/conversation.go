@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"time"
+
+	"example.org/vostok/internal/format/cert"
 )
 
 const selectMessages = "SELECT id, " + messageColumns + " FROM messages "
@@ -43,6 +45,11 @@ func (tx *Tx) ListNeighbours(message Message, window time.Duration) (earlier, la
 	}
 	later, err = list("ORDER BY sent_at LIMIT 8", message.SentAt, message.SentAt.Add(window))
 	return earlier, later, err
+}
+
+// ListRecipients returns the recipients of an outgoing message whose delivery is not cancelled.
+func (tx *Tx) ListRecipients(message int64) ([]cert.Fingerprint, error) {
+	return listRows(tx, decodeColumn[cert.Fingerprint], "SELECT contact FROM deliveries WHERE message = ? AND state != 'cancelled' ORDER BY contact", message)
 }
 
 // SetMessageContent stores the Text and Details of message.

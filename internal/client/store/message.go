@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/format/cert"
 )
 
@@ -116,6 +117,8 @@ type MessageDetails struct {
 	// message carries, unless GossipsAll is set.
 	Gossip     []cert.Fingerprint `json:"gossip,omitempty"`
 	GossipsAll bool               `json:"gossips_all,omitempty"`
+	// GroupState is the group at the writing of an outgoing notice of a removal.
+	GroupState *group.Group `json:"group_state,omitempty"`
 }
 
 // Reaction is one user's reaction to a message. An empty Text withdraws it.

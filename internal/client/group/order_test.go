@@ -1,0 +1,74 @@
+package group
+
+import (
+	"testing"
+	"time"
+)
+
+// announceMember changes a member in g, and returns the view of the message that says so.
+func announceMember(g *Group, sender, subject int, removed bool, now time.Time) *View {
+	g.SetMember(formatFingerprint(subject), removed, now)
+	return transmitAt(g, sender, now, BuildMemberHeaders(formatFingerprint(subject), removed))
+}
+
+func TestChangeOutlastsAnEarlierOneByAFastClock(t *testing.T) {
+	now, fastNow := start.Add(time.Minute), start.Add(time.Hour)
+	for _, isAnnounced := range []bool{true, false} {
+		fast, correct := newTestGroup(0, 1), newTestGroup(0, 1)
+		fast.Rename("first", fastNow)
+		correct.Merge(announceMember(fast, 0, 2, false, fastNow), formatFingerprint(1), now, isAnnounced)
+		correct.Rename("second", now)
+		fast.Merge(announceMember(correct, 1, 2, true, now), formatFingerprint(0), fastNow, true)
+		if fast.HasMember(formatFingerprint(2)) || fast.Name != "second" {
+			t.Errorf("isAnnounced = %t: group is %+v", isAnnounced, fast)
+		}
+	}
+}
+
+func TestAnnouncementsFromTheFutureApplyInEitherOrder(t *testing.T) {
+	now := start.Add(time.Minute)
+	for _, offsets := range [][2]time.Duration{{time.Hour, 2 * time.Hour}, {0, time.Hour}, {0, 5 * time.Minute}} {
+		sender := newTestGroup(0, 1)
+		addition, removal := announceMember(sender, 0, 2, false, now.Add(offsets[0])), announceMember(sender, 0, 2, true, now.Add(offsets[1]))
+		for index, views := range [][]*View{{addition, removal}, {removal, addition}} {
+			receiver := newTestGroup(0, 1)
+			for _, view := range views {
+				receiver.Merge(view, formatFingerprint(1), now, true)
+			}
+			if receiver.HasMember(formatFingerprint(2)) {
+				t.Errorf("offsets %v, order %d: the removal is undone", offsets, index)
+			}
+		}
+	}
+}
+
+func TestChangeAfterARemovalIsRevertedWhenTheRemovalArrives(t *testing.T) {
+	for _, isAfterRemoval := range []bool{true, false} {
+		remover, removed, receiver := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
+		removal, changedAt := announceMember(remover, 0, 1, true, start.Add(2*time.Minute)), start.Add(time.Minute)
+		if isAfterRemoval {
+			changedAt = start.Add(3 * time.Minute)
+		}
+		removed.Rename("other", changedAt)
+		removed.SetMember(formatFingerprint(4), false, changedAt)
+		for _, view := range []*View{announceMember(removed, 1, 2, true, changedAt), removal} {
+			receiver.Merge(view, formatFingerprint(3), start.Add(time.Hour), true)
+		}
+		for _, isReverted := range []bool{receiver.Name == "name", receiver.HasMember(formatFingerprint(2)), !receiver.HasMember(formatFingerprint(4))} {
+			if isReverted != isAfterRemoval {
+				t.Fatalf("isAfterRemoval = %t: group is %+v", isAfterRemoval, receiver)
+			}
+		}
+	}
+}
+
+func TestRemovalThatARemovedMemberOnlyRelayedIsNotReverted(t *testing.T) {
+	remover, other, receiver := newTestGroup(0, 1, 2, 3, 4), newTestGroup(0, 1, 2, 3, 4), newTestGroup(0, 1, 2, 3, 4)
+	later := announceMember(other, 4, 2, true, start.Add(2*time.Minute))
+	for _, view := range []*View{transmit(other, 1), later, announceMember(remover, 0, 1, true, start.Add(time.Minute))} {
+		receiver.Merge(view, formatFingerprint(3), start.Add(time.Hour), true)
+	}
+	if receiver.HasMember(formatFingerprint(2)) {
+		t.Errorf("group is %+v", receiver)
+	}
+}

@@ -1,0 +1,28 @@
+# A removal from a group was lost or undone
+
+**Found by:** An independent tester (a model), on real processes.
+
+**Symptom:** A removed member kept reading the group if the notice expired unsent, if the addition came from a
+fast clock, if an older join request was still waiting, or if the remover was blocked.
+
+**Cause:** Changes expired like text. A timestamp from the future was replaced by the local time, so the next
+change was dated before the one that it replaced. A join request was answered in the middle of the mailbox and
+dated then. A blocked sender's view was discarded with the text.
+
+**Fix:** Changes of a group never expire. An announced change keeps its timestamp, and a device dates its own
+change above every timestamp that it has seen for that entry. Delta Chat dates by its own clock, so an announced
+removal or renaming also wins if `References` leads to a message that is as recent as the stored entry.
+
+A join request is stored, and answered once the mailbox is read, if its link is still valid. The addition is
+dated at the request's arrival, so it also loses against a removal in transit. A removal that comes from a
+sibling's history withdraws the link too. A blocked member's removals apply, and their additions and renamings
+do not.
+
+**Rejected:** Dating the admission at the request alone would compare a relay's clock with the remover's.
+
+**Tests:** `TestQueuedRemovalDoesNotExpire`, `TestChangeOutlastsAnEarlierOneByAFastClock`,
+`TestRemovalThatReferencesTheAdditionWinsWithAnEarlierDate`, `TestJoinRequestDoesNotUndoALaterRemoval`,
+`TestRemovalByABlockedMemberApplies`.
+
+**Cost:** A removal that is raised above a future timestamp spreads only by its notice until that time comes, so
+a member who was added concurrently learns of it late. Optional `origin` fields in a stored group.
