@@ -77,8 +77,6 @@ type Options struct {
 	// Clock times holds and leases. ExpiryClock ends the Lifetime.
 	Clock, ExpiryClock *clock.Clock
 	Logger             *slog.Logger
-	// IsReplicated says that other nodes can repair a damaged upload.
-	IsReplicated bool
 }
 
 // Service is the holder of one relay. Its methods are safe for concurrent use. They

@@ -71,7 +71,7 @@ func skipIndexes(group) ([]byte, error) { return nil, nil }
 // acceptDamage reports whether err is damage to a blob that no other node can repair. The holder
 // gives up its recipients. Devices then find them neither held nor delivered, and upload them again.
 func (s *Service) acceptDamage(err error) bool {
-	isFinal := errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrCorrupt) && !s.options.IsReplicated
+	isFinal := errors.Is(err, store.ErrBlobLost)
 	if isFinal {
 		s.options.Logger.Error("recipients of an upload are damaged on disk", "error", err)
 	}

@@ -294,6 +294,7 @@ func (r relocation) removeRanges(removed []byteRange) relocation {
 }
 
 func (r packRewrite) apply(tx *store.Tx) (err error) {
+	defer tx.UseReserve(store.HalfReserve)()
 	previous := r.blob
 	if len(r.data) > 0 {
 		if r.blob, err = tx.PutBlob(r.data, 1); err != nil {

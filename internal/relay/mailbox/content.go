@@ -10,7 +10,6 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/keyupdate"
@@ -24,7 +23,7 @@ import (
 const maxDamagedBodies = 1 << 16
 
 // ErrDamaged means that the body of a message is damaged, and that no other node
-// has repaired it in time.
+// can repair it.
 var ErrDamaged = errors.New("the body of the message is permanently damaged")
 
 var damagedMessageCount = counter.New("damaged_messages", "Reads of a message whose body is permanently damaged.")
@@ -113,13 +112,16 @@ func (s *Service) readBody(reader store.Reader, message *Message) (data []byte, 
 	return data, s.judgeRead(message.getBodyKey(), err)
 }
 
-// judgeRead takes the result of reading a whole body, and turns damage that has
-// lasted for the repair timeout into ErrDamaged.
+// judgeRead takes the result of reading a whole body, and turns damage that no node
+// can repair into ErrDamaged.
 func (s *Service) judgeRead(key bodyKey, err error) error {
 	if err == nil {
 		s.damage.remove(key)
 	}
-	if !errors.Is(err, store.ErrCorrupt) || time.Since(s.damage.add(key)) < s.repairTimeout {
+	if errors.Is(err, store.ErrCorrupt) {
+		s.damage.add(key)
+	}
+	if !errors.Is(err, store.ErrBlobLost) {
 		return err
 	}
 	damagedMessageCount.Add(1)
@@ -136,35 +138,32 @@ func (m *Message) getBodyKey() bodyKey {
 	return bodyKey{m.blob, m.pack.id, m.pack.offset, m.pack.gapLength}
 }
 
-// damageLog has the time at which each damaged body was first found.
+// damageLog has the bodies that were found damaged.
 type damageLog struct {
-	mutex   sync.RWMutex
-	foundAt map[bodyKey]time.Time
+	mutex sync.RWMutex
+	keys  map[bodyKey]bool
 }
 
 func (d *damageLog) contains(key bodyKey) bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return !d.foundAt[key].IsZero()
+	return d.keys[key]
 }
 
-func (d *damageLog) add(key bodyKey) (foundAt time.Time) {
+func (d *damageLog) add(key bodyKey) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.foundAt == nil || len(d.foundAt) > maxDamagedBodies {
-		d.foundAt = map[bodyKey]time.Time{}
+	if d.keys == nil || len(d.keys) > maxDamagedBodies {
+		d.keys = map[bodyKey]bool{}
 	}
-	if d.foundAt[key].IsZero() {
-		d.foundAt[key] = time.Now()
-	}
-	return d.foundAt[key]
+	d.keys[key] = true
 }
 
 func (d *damageLog) remove(key bodyKey) {
 	if d.contains(key) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		delete(d.foundAt, key)
+		delete(d.keys, key)
 	}
 }
 

@@ -38,31 +38,34 @@ func TestLargeMessageIsStoredAndReadByItsHandle(t *testing.T) {
 	}
 }
 
-type damagedReader struct{ store.Reader }
+type damagedReader struct {
+	store.Reader
+	err error
+}
 
-func (damagedReader) GetBlob(store.BlobID) ([]byte, error) { return nil, store.ErrCorrupt }
+func (r damagedReader) GetBlob(store.BlobID) ([]byte, error) { return nil, r.err }
 
-func TestDamagedBodyBecomesANoticeUnlessItIsRepairedInTime(t *testing.T) {
+func TestDamagedBodyBecomesANoticeOnlyIfNoNodeCanRepairIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := mailboxtest.New(t, mailbox.Limits{}, alice)
 		f.Deliver(newChat("text", alice))
-		message := getMessage(f, 1)
-		mailboxes := mailbox.New(mailbox.Dependencies{Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, RepairTimeout: time.Minute})
+		message, mailboxes := getMessage(f, 1), f.Mailboxes
 		f.View(func(reader store.Reader) error {
-			for range 2 { // The repair in between restarts the timeout.
-				if _, err := mailboxes.ReadMessage(damagedReader{reader}, message); !errors.Is(err, store.ErrCorrupt) || errors.Is(err, mailbox.ErrDamaged) {
-					t.Errorf("the first read returned %v, expected a temporary error", err)
+			repairable, lost := damagedReader{reader, store.ErrCorrupt}, damagedReader{reader, store.ErrBlobLost}
+			for range 2 {
+				if _, err := mailboxes.ReadMessage(repairable, message); !errors.Is(err, store.ErrCorrupt) || errors.Is(err, mailbox.ErrDamaged) {
+					t.Errorf("a read during the repair returned %v, expected a temporary error", err)
 				}
-				time.Sleep(time.Minute)
-				if raw, err := mailboxes.ReadMessage(damagedReader{reader}, message); err != nil || !strings.Contains(string(raw), "damaged a message from carol@other.test") {
-					t.Errorf("a later read returned %q and %v, expected a notice", raw, err)
-				}
-				if _, err := mailboxes.ReadEnvelope(damagedReader{reader}, message); !errors.Is(err, mailbox.ErrDamaged) {
-					t.Errorf("a drain's read returned %v, expected ErrDamaged", err)
-				}
-				if raw, err := mailboxes.ReadMessage(reader, message); err != nil || string(raw) != "text" {
-					t.Errorf("a read after the repair returned %q and %v", raw, err)
-				}
+				time.Sleep(time.Hour)
+			}
+			if raw, err := mailboxes.ReadMessage(lost, message); err != nil || !strings.Contains(string(raw), "damaged a message from carol@other.test") {
+				t.Errorf("the read of a lost body returned %q and %v, expected a notice", raw, err)
+			}
+			if _, err := mailboxes.ReadEnvelope(lost, message); !errors.Is(err, mailbox.ErrDamaged) {
+				t.Errorf("a drain's read returned %v, expected ErrDamaged", err)
+			}
+			if raw, err := mailboxes.ReadMessage(reader, message); err != nil || string(raw) != "text" {
+				t.Errorf("a read after the repair returned %q and %v", raw, err)
 			}
 			return nil
 		})

@@ -240,7 +240,8 @@ func putRun(tx *store.Tx, owner address.Address, lastUID uint32, messages []Mess
 func decodeRun(messages []Message, owner address.Address, lastUID uint32, value []byte) ([]Message, error) {
 	version := store.SelectVersion(value, singleMessageVersion, runVersion)
 	row := store.NewDecoder(value, version)
-	if version == singleMessageVersion {
+	switch version {
+	case singleMessageVersion:
 		m := Message{
 			UID: lastUID, From: address.Address(row.ReadString()), Class: envelope.Class(row.ReadUint()), Size: row.ReadInt(), Received: row.ReadTime(),
 			Flags: Flags(row.ReadUint()), blob: store.BlobID(row.ReadUint()), chargedSource: row.ReadString(),
@@ -248,11 +249,11 @@ func decodeRun(messages []Message, owner address.Address, lastUID uint32, value 
 		}
 		m.storedAt = m.Received
 		messages = append(messages, m)
-	} else if version == format3RunVersion {
+	case format3RunVersion:
 		for range min(row.ReadCount(), maxRunLength) {
 			messages = append(messages, readFormat3Entry(row, owner))
 		}
-	} else {
+	default:
 		var codec entryCodec
 		for range min(row.ReadCount(), maxRunLength) {
 			messages = append(messages, codec.readMessage(row, owner))

@@ -102,8 +102,6 @@ type Dependencies struct {
 	// MemoryBytes, unless zero, lowers the limit on the memory of the journal and of the
 	// headers. Beyond it, deliveries read and write rows of their mailboxes.
 	MemoryBytes int64
-	// RepairTimeout is how long other nodes get to repair a damaged body.
-	RepairTimeout time.Duration
 	// GetClosingDate returns the date of an announced shutdown, or zero.
 	GetClosingDate func(store.Reader) (time.Time, error)
 }
@@ -142,7 +140,6 @@ type Service struct {
 	addressSuffix string
 	// The journal is indexed at indexingBytes, and takes no more at maxJournalBytes.
 	indexingBytes, maxJournalBytes, headerCacheBytes int
-	repairTimeout                                    time.Duration
 	getClosingDate                                   func(store.Reader) (time.Time, error)
 	serviceAddress                                   address.Address
 	forwarder                                        Forwarder
@@ -185,7 +182,6 @@ func New(dependencies Dependencies) *Service {
 		indexingBytes:    memoryBytes * 2 / 5,
 		maxJournalBytes:  memoryBytes * 3 / 5,
 		headerCacheBytes: memoryBytes * 2 / 5,
-		repairTimeout:    dependencies.RepairTimeout,
 		getClosingDate:   dependencies.GetClosingDate,
 		slicesDeleted:    make(chan struct{}, 1),
 		journalGrown:     make(chan struct{}, 1),

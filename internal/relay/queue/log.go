@@ -3,7 +3,6 @@ package queue
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -74,11 +73,11 @@ func deleteLogRow(tx *store.Tx, item *logItem) error {
 	return errors.Join(releaseBlob(tx, item.blob), releaseBlob(tx, item.body))
 }
 
-// loadLog fills the windows. It returns the entries whose contents are damaged.
+// loadLog fills the windows. It returns the entries whose contents no node can repair.
 func (q *Queue) loadLog(reader store.Reader, now time.Time) (damaged []*entry, err error) {
 	err = scanTable(reader, tableLog, func(key *store.KeyDecoder, value []byte) error {
 		e, blob, err := q.decodeLogRow(slices.Clone(value), reader.GetBlob)
-		if isDamage(err) {
+		if errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrBlobNotFound) {
 			e.Ticket.Sequence = key.ReadUint64()
 			e.item, damaged = newLogItem(e, blob), append(damaged, e)
 			return nil
@@ -98,9 +97,6 @@ func isDamage(err error) bool {
 // and send again.
 func (q *Queue) dropDamaged(ctx context.Context, entries []*entry) error {
 	q.options.Logger.Error("queued messages are damaged on disk", "count", len(entries))
-	if q.options.IsReplicated {
-		return fmt.Errorf("%d queued messages: %w", len(entries), store.ErrCorrupt)
-	}
 	return q.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
 		for _, e := range entries {
 			tx.Delete(buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence))

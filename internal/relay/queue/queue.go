@@ -109,9 +109,6 @@ type Options struct {
 	Slots *Slots
 	// Memory is charged for each batch that is not small, and its size scales the windows.
 	Memory *budget.Budget
-	// IsReplicated makes New fail with store.ErrCorrupt on a damaged entry of the log,
-	// which the other nodes can repair. Otherwise the entry is dropped.
-	IsReplicated bool
 }
 
 // Queue is the relay's outgoing mail. Its methods are safe for concurrent use,

@@ -238,6 +238,8 @@ func (q *Queue) reportOutcomes(tx *store.Tx, e *entry, message envelope.Envelope
 // attemptedAt is the start of the attempt, so that a message is never refused on the
 // evidence of an attempt from before its Lifetime ended.
 func (q *Queue) recordResults(tx *store.Tx, e *entry, message envelope.Envelope, results []envelope.Result, attemptedAt time.Time) error {
+	// A settlement that failed for lack of space would keep the queue from freeing any.
+	defer tx.UseReserve(store.WholeReserve)()
 	age := attemptedAt.Sub(e.createdAt)
 	var deferredIndexes []int
 	wholeIndexes := map[address.Address][]int{}

@@ -58,6 +58,9 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membersh
 		return Membership{}, err
 	}
 	remaining := getThirdNode(n.id, id)
+	if err := n.checkRemainingVoters(id, remaining); err != nil {
+		return Membership{}, err
+	}
 	if err := n.Call(ctx, remaining, callPrepareSecret, next.Secret, nil); err != nil {
 		return Membership{}, err
 	}
@@ -91,6 +94,20 @@ func (s Status) checkReplacement(id uint64) error {
 		}
 	}
 	return nil
+}
+
+// checkRemainingVoters returns an error unless this node or remaining has been given a
+// vote, and so a copy of the store.
+func (n *Node) checkRemainingVoters(id, remaining uint64) error {
+	var hasVoter bool
+	err := n.call(func(l *loop) error {
+		hasVoter = l.peerLogs[remaining].HasVote || slices.Contains(l.log.applied.GetConfState().GetVoters(), n.id)
+		return nil
+	})
+	if err == nil && !hasVoter {
+		return fmt.Errorf("node %d is needed, because neither node %d nor node %d has finished copying its store; start it, or restore a backup", id, n.id, remaining)
+	}
+	return err
 }
 
 func (r Report) hasVote() bool { return r.Role == RoleLeader || r.Role == RoleFollower }
@@ -139,6 +156,12 @@ func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable
 	}
 	// The flag stays set after a success, since it keeps learners from getting a vote.
 	defer func() { n.isCommandRunning.Store(err == nil) }()
+	if n.state.Load().Role != RoleLeader {
+		return nil, ErrNotLeader
+	}
+	if err := n.verifyStore(ctx); err != nil {
+		return nil, err
+	}
 	var status raft.BasicStatus
 	var isSoleVoter bool
 	err = n.call(func(l *loop) error {

@@ -7,25 +7,16 @@ import (
 	"io/fs"
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/store"
-	"example.org/vostok/internal/relay/store/segment"
 )
 
-// Entries of Options.Directory.
-const (
-	// transitDirectoryName holds the snapshots that are being sent or received.
-	transitDirectoryName = "transit"
-	// replacedDirectoryName holds the store while a snapshot takes its place.
-	replacedDirectoryName = "replaced"
-	// damagedDirectoryName holds a damaged store until a snapshot has replaced it.
-	damagedDirectoryName = "damaged"
-)
+// replacedDirectoryName is the entry of Options.Directory in which earlier releases
+// kept the store while a snapshot took its place.
+const replacedDirectoryName = "replaced"
 
 // positionVersion is the first byte of the position in the store.
 const positionVersion = 1
@@ -57,8 +48,15 @@ func Detach(options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.disk.Close()) }()
-	if damaged := n.buildPath(damagedDirectoryName); n.hasPath(damaged) {
+	if damaged := n.buildWorkPath(damagedDirectoryName); n.hasPath(damaged) {
 		return fmt.Errorf("this node's store was damaged and has not been replaced; what remains of it is in %s", damaged)
+	}
+	// An interrupted call leaves the rows without a position.
+	if hasDomain, err := log.disk.HasDomain(); log.applied.GetIndex() == 0 && !hasDomain {
+		return errors.Join(err, fmt.Errorf("the store in %s is missing or empty; mount it, detach another node, or restore a backup", options.StoreDirectory))
+	}
+	if err := log.recordLoss(); err != nil {
+		return err
 	}
 	for index := log.applied.GetIndex() + 1; index <= log.getLastID().Index; index++ {
 		if err := log.apply(log.getSummary(index).cached, log.applied.GetConfState()); err != nil {
@@ -68,7 +66,7 @@ func Detach(options Options) (err error) {
 	if err := log.disk.ResetLog(nil, 0, 0); err != nil {
 		return err
 	}
-	return options.Store.FS.RemoveAll(options.Directory)
+	return errors.Join(options.Store.FS.RemoveAll(n.buildWorkPath()), options.Store.FS.RemoveAll(options.Directory))
 }
 
 func encodePosition(applied *raftpb.SnapshotMetadata) []byte {
@@ -101,19 +99,23 @@ func (n *Node) hasPath(path string) bool {
 // openFiles opens the store and its log.
 func (n *Node) openFiles() (log *diskLog, err error) {
 	files, replaced := n.options.Store.FS, n.buildPath(replacedDirectoryName)
-	// A crash may have interrupted replaceStore between its two renames.
+	// A crash may have interrupted an earlier release between its two renames.
 	if !n.hasPath(n.options.StoreDirectory) && n.hasPath(replaced) {
 		if err := renameDurably(files, replaced, n.options.StoreDirectory); err != nil {
 			return nil, err
 		}
+	}
+	if err := n.finishReplacement(); err != nil {
+		return nil, err
 	}
 	disk, err := store.OpenDisk(n.options.StoreDirectory, n.options.Store)
 	if err != nil {
 		return nil, err
 	}
 	// With the store's lock, the first call discards the snapshots of an earlier process.
-	if transit := n.buildPath(transitDirectoryName); n.GetDisk() == nil {
-		err = errors.Join(files.RemoveAll(transit), files.MkdirAll(transit, 0o700), segment.SyncDirectory(files, files.PathDir(n.options.Directory)))
+	if n.GetDisk() == nil {
+		err = errors.Join(files.RemoveAll(n.buildWorkPath(transitDirectoryName)), n.createWorkDirectory(transitDirectoryName),
+			files.RemoveAll(n.buildPath(transitDirectoryName)), files.MkdirAll(n.options.Directory, 0o700))
 	}
 	if err = errors.Join(err, files.RemoveAll(replaced)); err == nil {
 		err = n.importLegacyLog(disk)
@@ -122,7 +124,7 @@ func (n *Node) openFiles() (log *diskLog, err error) {
 		log, err = openLog(disk)
 	}
 	if err == nil && log.applied.GetIndex() > 0 {
-		err = files.RemoveAll(n.buildPath(damagedDirectoryName))
+		err = errors.Join(files.RemoveAll(n.buildWorkPath(damagedDirectoryName)), files.RemoveAll(n.buildPath(damagedDirectoryName)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, disk.Close())
@@ -149,56 +151,6 @@ func (n *Node) openDisk() (*diskLog, error) {
 func (n *Node) closeDisk() error {
 	n.stopRepairs()
 	return n.GetDisk().Close()
-}
-
-// moveStore moves the closed store to name in the node's directory.
-func (n *Node) moveStore(name string) error {
-	files := n.options.Store.FS
-	if err := errors.Join(files.MkdirAll(n.options.Directory, 0o700), files.RemoveAll(n.buildPath(name))); err != nil {
-		return err
-	}
-	return renameDurably(files, n.options.StoreDirectory, n.buildPath(name))
-}
-
-// renameDurably syncs both directories, so that no crash leaves both names.
-func renameDurably(files vfs.FS, oldPath, newPath string) error {
-	if err := files.Rename(oldPath, newPath); err != nil {
-		return err
-	}
-	return errors.Join(segment.SyncDirectory(files, files.PathDir(newPath)), segment.SyncDirectory(files, files.PathDir(oldPath)))
-}
-
-// setStoreAside keeps the closed store, in case no other node has an intact one.
-func (n *Node) setStoreAside() error {
-	if n.hasPath(n.buildPath(damagedDirectoryName)) {
-		return n.deleteStore() // It has been empty since that one was set aside.
-	}
-	return n.moveStore(damagedDirectoryName)
-}
-
-// deleteStore removes the closed store, atomically.
-func (n *Node) deleteStore() error {
-	const name = transitDirectoryName + "/deleted"
-	if err := errors.Join(n.options.Store.FS.MkdirAll(n.buildPath(transitDirectoryName), 0o700), n.moveStore(name)); err != nil {
-		return err
-	}
-	return n.options.Store.FS.RemoveAll(n.buildPath(name))
-}
-
-// replaceStore moves the store in directory into place, and opens it.
-func (n *Node) replaceStore(directory string) (*diskLog, error) {
-	files := n.options.Store.FS
-	if err := n.closeDisk(); err != nil {
-		return nil, err
-	}
-	if err := n.moveStore(replacedDirectoryName); err != nil {
-		return nil, err
-	}
-	crashpoint.Reach("replica.between-store-renames")
-	if err := renameDurably(files, directory, n.options.StoreDirectory); err != nil {
-		return nil, err
-	}
-	return n.openDisk()
 }
 
 // newRaftLogger sends the library's log to logger at debug level. The node logs

@@ -21,7 +21,8 @@ const (
 
 // step passes a peer's message to Raft.
 func (l *loop) step(message *raftpb.Message) {
-	if l.raft == nil || !l.floor.allows(message) {
+	// Learners only answer. Any other message shows a sole voter that its disk is outdated.
+	if l.raft == nil || !l.floor.allows(message) || !raft.IsResponseMsg(message.GetType()) && l.isSoleVoter() {
 		return
 	}
 	before := l.raft.BasicStatus()
@@ -43,9 +44,9 @@ func (l *loop) step(message *raftpb.Message) {
 	case mayCampaign && after.Lead == raft.None && message.GetType() == raftpb.MsgAppResp:
 		// A follower is in a later term, as after it has lost entries.
 		_ = l.raft.Campaign() // It returns no error for a voter.
-	case message.GetType() == raftpb.MsgPreVote && after.Lead == raft.None && l.ticksUntilCampaign > 0 && !l.abstains() &&
+	case message.GetType() == raftpb.MsgPreVote && after.Lead == raft.None && (l.ticksUntilCampaign > 0 || l.abstains()) && !l.isCatchingUp() &&
 		after.RaftState == raft.StateFollower && (entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(l.log.getLastID()):
-		// The node whose turn came first cannot win.
+		// The node whose turn came first cannot win. An unfit winner hands over.
 		l.ticksUntilCampaign = 0
 		_ = l.raft.Campaign()
 	}

@@ -63,6 +63,13 @@ func TestFollowerCampaignsEarlyOnlyWithEvidence(t *testing.T) {
 			l.step(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &leader, To: &l.node.id, Term: new(l.raft.BasicStatus().GetTerm() + 1), LogTerm: &l.floor.last.Term, Index: &l.floor.last.Index})
 			return err
 		}, raft.StatePreCandidate},
+		"candidate has a shorter log than this unfit node": {RoleLeader, func(l *loop, leader uint64) error {
+			err := l.raft.ForgetLeader()
+			l.unfit = UnfitFull
+			l.node.peers[leader].report.Store(&Report{Role: RoleLeader})
+			l.step(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &leader, To: &l.node.id, Term: new(l.raft.BasicStatus().GetTerm() + 1), LogTerm: &l.floor.last.Term, Index: &l.floor.last.Index})
+			return err
+		}, raft.StatePreCandidate},
 		"peer connects before an election": {RoleLeader, func(l *loop, leader uint64) error {
 			err := l.recordPeerLog(leader, l.peerLogs[leader])
 			l.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &leader, To: &l.node.id, Term: new(l.raft.BasicStatus().GetTerm() + 1)})

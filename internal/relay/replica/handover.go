@@ -43,11 +43,18 @@ func (l *loop) updateFitness() {
 		l.isFull = l.log.disk.CheckSpace() != nil
 	}
 	l.legacyTicksLeft, l.damage = max(l.legacyTicksLeft-1, 0), l.log.disk.GetDamage()
+	var voterCount, fullCount int
 	for _, remote := range l.node.peers {
 		if remote.isLegacy.Load() {
 			l.legacyTicksLeft = legacyPeerTicks
 		}
+		if report := remote.report.Load(); report.hasVote() {
+			if voterCount++; report.Unfit == UnfitFull {
+				fullCount++
+			}
+		}
 	}
+	l.log.disk.SetPeersFull(fullCount > 0 && fullCount == voterCount)
 	switch {
 	case l.damage.Rows != "":
 		l.unfit = UnfitDamaged

@@ -39,7 +39,7 @@ func (n *Node) importLegacyLog(disk *store.Disk) error {
 		return fmt.Errorf("import the Raft log in %s (if it is damaged, delete it): %w", directory, err)
 	}
 	crashpoint.Reach("replica.after-log-import")
-	discarded := n.buildPath(transitDirectoryName, legacyLogDirectoryName)
+	discarded := n.buildPath(transitDirectoryName)
 	if err := renameDurably(files, directory, discarded); err != nil {
 		return err
 	}

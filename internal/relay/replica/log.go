@@ -62,7 +62,7 @@ type diskLog struct {
 	// ones that are.
 	uncachedIndex uint64
 	cachedBytes   int64
-	// damage is why entries were dropped when the log was opened, or nil.
+	// damage is why entries were dropped, until the node has caught up. It survives a restart.
 	damage error
 }
 
@@ -89,13 +89,37 @@ func openLog(disk *store.Disk) (_ *diskLog, err error) {
 		l.raiseTerm(l.getLastID().Term)
 		err = l.replayEntries()
 	}
-	if err == nil && (!isIntact || l.damage != nil) {
+	needsRewrite := !isIntact || l.damage != nil
+	if err == nil && l.damage != nil {
+		err = disk.SetLogGap(l.damage.Error())
+	} else if gap, readErr := disk.GetLogGap(); gap != "" {
+		l.damage = errors.New(gap)
+	} else {
+		err = errors.Join(err, readErr)
+	}
+	if err == nil && needsRewrite {
 		err = l.rewrite()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open Raft log: %w", err)
 	}
 	return l, nil
+}
+
+// recordLoss gives up the entries that damage has dropped, since no other node has them.
+func (l *diskLog) recordLoss() error {
+	if l.damage == nil {
+		return nil
+	}
+	if err := l.disk.RecordLoss(l.damage); err != nil {
+		return err
+	}
+	return l.clearDamage()
+}
+
+func (l *diskLog) clearDamage() error {
+	l.damage = nil
+	return l.disk.SetLogGap("")
 }
 
 func (l *diskLog) load(start store.LogStart) error {

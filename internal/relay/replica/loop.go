@@ -71,8 +71,8 @@ func openLoop(n *Node) (l *loop, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if l.log.damage != nil && l.isSoleVoter() {
-		if err := l.log.disk.RecordLoss(l.log.damage); err != nil {
+	if l.isSoleVoter() {
+		if err := l.log.recordLoss(); err != nil {
 			return nil, errors.Join(err, l.close())
 		}
 	}
@@ -170,8 +170,8 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 // recordPeerLog ends the recovery once both peers have answered.
 func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
 	l.scheduleCampaign() // That node may complete a majority.
-	if l.raft != nil && answer.HasVote && l.isSoleVoter() {
-		return errOutdatedFounder
+	if answer.HasVote && l.isSoleVoter() {
+		return l.replaceOutdatedStore()
 	}
 	if l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1 {
 		return nil
@@ -230,6 +230,11 @@ func (l *loop) tick() error {
 	if l.leadership != nil {
 		l.tickLeadership()
 	}
+	if l.log.damage != nil && !l.isCatchingUp() {
+		if err := l.log.clearDamage(); err != nil {
+			return err
+		}
+	}
 	if err := l.compactLog(); err != nil {
 		return err
 	}
@@ -255,8 +260,8 @@ func (l *loop) promoteLearners() {
 // compactLog trims a log that is over its limit to three quarters of it, and gives
 // up the segments that the store asks for.
 //
-// Up to a higher limit it keeps the entries that a connected peer lacks. Under
-// load, that peer would otherwise need another snapshot after each snapshot.
+// Up to a higher limit it keeps the entries that a connected peer lacks, unless that is
+// stalled. Under load, that peer would otherwise need another snapshot after each snapshot.
 // Followers keep them too, since one of them may become the leader.
 func (l *loop) compactLog() error {
 	limit, lastIndex := l.node.options.MaxLogBytes, l.log.applied.GetIndex()
@@ -264,7 +269,7 @@ func (l *loop) compactLog() error {
 		limit *= catchUpLogFactor
 	} else {
 		for _, remote := range l.node.peers {
-			if report := remote.report.Load(); report.Role != RoleUnreachable || remote.isSendingSnapshot.Load() {
+			if report := remote.report.Load(); report.Role != RoleUnreachable && report.Role != RoleStalled || remote.isSendingSnapshot.Load() {
 				lastIndex = min(lastIndex, report.AppliedIndex)
 			}
 		}

@@ -46,8 +46,8 @@ type Options struct {
 	// rewrites when it learns of a replacement.
 	Membership     Membership
 	MembershipPath string
-	// StoreDirectory holds the store with the log, and Directory the snapshots
-	// in transit. They must be on one file system.
+	// StoreDirectory holds the store with the log and the snapshots in transit, and
+	// Directory what earlier releases kept beside it.
 	StoreDirectory, Directory string
 	// Store configures the store. Its FS and Logger also serve the node.
 	Store store.Options

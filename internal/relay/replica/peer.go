@@ -212,7 +212,8 @@ func (n *Node) greetPeer(stream *channel, connection net.Conn, remote *peer) (an
 	}
 	remote.isLegacy.Store(answer.Version < streamVersion)
 	remote.lacksSegments.Store(answer.Version < controlStreamVersion)
-	return answer, n.enqueue(n.ctx, func(l *loop) error {
+	// No message is sent before the answer has been judged.
+	return answer, n.call(func(l *loop) error {
 		if !remote.outbound.holds(connection) {
 			return nil // The answer may be from before restartEmpty.
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,7 +72,19 @@ func (f voteFloor) allows(message *raftpb.Message) bool {
 	return message.GetTerm() > f.term && !(entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(f.last)
 }
 
-var errOutdatedFounder = errors.New("this disk is from before the other nodes got their votes, and has served without them; delete the store directory and start again")
+// replaceOutdatedStore empties a founder whose disk is from before its peers got their
+// votes. It may have elected itself since, so neither its terms nor its entries are the
+// cluster's, and Raft cannot reconcile them.
+func (l *loop) replaceOutdatedStore() error {
+	l.node.logger.Error("this disk is from before the other nodes got their votes; copying their store, which lacks whatever this node has accepted alone")
+	if previous := l.leadership; previous != nil {
+		l.leadership = nil
+		if err := previous.end(); err != nil {
+			return err
+		}
+	}
+	return l.restartEmpty(l.node.setStoreAside)
+}
 
 // isSoleVoter reports whether this node founded a cluster whose other nodes have
 // no vote, even by an entry that is not applied yet.

@@ -27,6 +27,8 @@ const (
 type blobHeader struct {
 	// Size is negative if the peer has no intact copy.
 	Size int `json:"size"`
+	// IsDamaged tells a damaged copy from one that the peer may still get.
+	IsDamaged bool `json:"is_damaged,omitempty"`
 }
 
 // runRepairs repairs the blobs of disk until ctx ends.
@@ -39,13 +41,7 @@ func (n *Node) runRepairs(ctx context.Context, disk *store.Disk) {
 		case <-ctx.Done():
 			return
 		}
-		for _, id := range n.ListPeers() {
-			if count, err := n.repairBlobs(ctx, disk, id, disk.ListDamagedBlobs()); err != nil {
-				n.logger.Debug("could not copy damaged blobs", "node", id, "error", err)
-			} else if count > 0 {
-				n.logger.Warn("repaired damaged blobs", "count", count, "from_node", id)
-			}
-		}
+		n.repairFromPeers(ctx, disk)
 		if disk.GetDamage().BlobCount == 0 {
 			retry, delay = nil, n.options.TickInterval
 		} else {
@@ -54,8 +50,55 @@ func (n *Node) runRepairs(ctx context.Context, disk *store.Disk) {
 	}
 }
 
-// repairBlobs replaces those of ids that node id has, and returns their number.
-func (n *Node) repairBlobs(ctx context.Context, disk *store.Disk, id uint64, ids []store.BlobID) (count int, err error) {
+// Repair asks each running peer once for the blobs that are known to be damaged.
+func (n *Node) Repair(ctx context.Context) { n.repairFromPeers(ctx, n.GetDisk()) }
+
+// repairFromPeers also marks the blobs that both peers have damaged too, and returns
+// their number.
+func (n *Node) repairFromPeers(ctx context.Context, disk *store.Disk) (irreparableCount int) {
+	damagedCopies := map[store.BlobID]int{}
+	for _, id := range n.ListPeers() {
+		if role := n.peers[id].report.Load().Role; role == RoleUnreachable || role == RoleStalled {
+			continue
+		}
+		if count, err := n.repairBlobs(ctx, disk, id, disk.ListDamagedBlobs(), damagedCopies); err != nil {
+			n.logger.Debug("could not copy damaged blobs", "node", id, "error", err)
+		} else if count > 0 {
+			n.logger.Warn("repaired damaged blobs", "count", count, "from_node", id)
+		}
+	}
+	for blob, count := range damagedCopies {
+		if count == NodeCount-1 {
+			disk.MarkIrreparable(blob)
+			irreparableCount++
+		}
+	}
+	return irreparableCount
+}
+
+// verifyStore reads and repairs the whole store. It returns an error if a peer may have
+// data that this node still cannot read.
+func (n *Node) verifyStore(ctx context.Context) error {
+	disk := n.GetDisk()
+	for irreparableCount, previous := 0, []store.BlobID(nil); ; irreparableCount = n.repairFromPeers(ctx, disk) {
+		// One pass lists a bounded number of blobs.
+		if err := disk.Scrub(ctx); err != nil && !errors.Is(err, store.ErrCorrupt) {
+			return err
+		}
+		damage, damaged := disk.GetDamage(), disk.ListDamagedBlobs()
+		if damage.Rows == "" && len(damaged) <= irreparableCount {
+			return nil
+		}
+		if damage.Rows != "" || slices.Equal(damaged, previous) {
+			return fmt.Errorf("%w on node %d, which still needs the others: %s; see `vostok relay status`", store.ErrCorrupt, n.id, damage)
+		}
+		previous = damaged
+	}
+}
+
+// repairBlobs replaces those of ids that node id has, and returns their number. It counts
+// those that the node has damaged in damagedCopies.
+func (n *Node) repairBlobs(ctx context.Context, disk *store.Disk, id uint64, ids []store.BlobID, damagedCopies map[store.BlobID]int) (count int, err error) {
 	if len(ids) == 0 {
 		return 0, nil
 	}
@@ -72,8 +115,11 @@ func (n *Node) repairBlobs(ctx context.Context, disk *store.Disk, id uint64, ids
 			return count, err
 		}
 		for _, blob := range request {
-			data, found, err := receiveBlob(stream)
-			if found {
+			data, header, err := receiveBlob(stream)
+			if header.IsDamaged {
+				damagedCopies[blob]++
+			}
+			if err == nil && header.Size >= 0 {
 				contents[blob], byteCount, count = data, byteCount+len(data), count+1
 			}
 			if err == nil && byteCount >= repairBatchBytes {
@@ -88,17 +134,16 @@ func (n *Node) repairBlobs(ctx context.Context, disk *store.Disk, id uint64, ids
 	return count, disk.RepairBlobs(contents)
 }
 
-func receiveBlob(stream *channel) (data []byte, found bool, err error) {
-	var header blobHeader
+func receiveBlob(stream *channel) (data []byte, header blobHeader, err error) {
 	if err := stream.receiveJSON(&header); err != nil || header.Size < 0 {
-		return nil, false, err
+		return nil, header, err
 	}
 	if header.Size > maxFrameBytes {
-		return nil, false, fmt.Errorf("a blob has %d bytes, and the limit is %d", header.Size, maxFrameBytes)
+		return nil, header, fmt.Errorf("a blob has %d bytes, and the limit is %d", header.Size, maxFrameBytes)
 	}
 	data = make([]byte, header.Size)
 	_, err = io.ReadFull(stream.reader, data)
-	return data, err == nil, err
+	return data, header, err
 }
 
 // serveBlobs is the other end of repairBlobs.
@@ -113,8 +158,8 @@ func (n *Node) serveBlobs(connection net.Conn) error {
 		stream.socket.readTimeout, stream.socket.writeTimeout = snapshotTimeout, snapshotTimeout
 		for _, id := range request {
 			data, err := n.GetDisk().ReadBlob(id)
-			header := blobHeader{len(data)}
-			if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobNotFound) {
+			header := blobHeader{len(data), errors.Is(err, store.ErrCorrupt)}
+			if header.IsDamaged || errors.Is(err, store.ErrBlobNotFound) {
 				header.Size = -1
 			} else if err != nil {
 				return err

@@ -65,8 +65,10 @@ func (n *Node) startSnapshotTransfer(remote *peer, message *raftpb.Message) {
 }
 
 func (n *Node) sendSnapshot(disk *store.Disk, id uint64, message *raftpb.Message) (err error) {
-	files, directory := n.options.Store.FS, n.buildPath(transitDirectoryName, strconv.FormatUint(id, 10))
-	defer func() { err = errors.Join(err, files.RemoveAll(directory)) }()
+	files, directory := n.options.Store.FS, n.buildWorkPath(transitDirectoryName, strconv.FormatUint(id, 10))
+	defer func() {
+		err = errors.Join(err, files.RemoveAll(directory), segment.SyncDirectory(files, files.PathDir(directory)))
+	}()
 	if remote := n.peers[id]; remote.lacksSegments.Load() || remote.isLegacy.Load() && !disk.HasPreviousFormat() {
 		return errors.New("the node runs the previous release, which cannot read this store; upgrade it")
 	}
@@ -78,7 +80,7 @@ func (n *Node) sendSnapshot(disk *store.Disk, id uint64, message *raftpb.Message
 		return err
 	}
 	// The snapshot must not replace an intact copy of a blob with a damaged one.
-	if count, err := n.repairBlobs(n.ctx, disk, id, damaged); err != nil {
+	if count, err := n.repairBlobs(n.ctx, disk, id, damaged, map[store.BlobID]int{}); err != nil {
 		return fmt.Errorf("ask the node for %d damaged blobs: %w", len(damaged), err)
 	} else if count > 0 {
 		return fmt.Errorf("the snapshot had %d damaged blobs, which are now repaired", count)
@@ -136,7 +138,7 @@ func (n *Node) receiveSnapshot(stream *channel) error {
 func (n *Node) acceptSnapshot(message *raftpb.Message, archive *tar.Reader) (err error) {
 	n.stagingMutex.Lock()
 	defer n.stagingMutex.Unlock()
-	files, directory := n.options.Store.FS, n.buildPath(transitDirectoryName, stagingDirectoryName)
+	files, directory := n.options.Store.FS, n.buildWorkPath(transitDirectoryName, stagingDirectoryName)
 	defer func() {
 		if n.ctx.Err() == nil { // Otherwise the Raft loop may be using it; the next start removes it.
 			err = errors.Join(err, files.RemoveAll(directory))
@@ -168,7 +170,7 @@ func (n *Node) acceptSnapshot(message *raftpb.Message, archive *tar.Reader) (err
 
 // installSnapshot replaces the store with the staged one.
 func (l *loop) installSnapshot() error {
-	log, err := l.node.replaceStore(l.node.buildPath(transitDirectoryName, stagingDirectoryName))
+	log, err := l.node.replaceStore(l.node.buildWorkPath(transitDirectoryName, stagingDirectoryName))
 	if err != nil {
 		return fmt.Errorf("install snapshot: %w", err)
 	}
@@ -183,12 +185,12 @@ func (l *loop) installSnapshot() error {
 // makeRoom deletes this node's own copies of the store if the snapshot in message
 // does not fit beside them, and would fit without.
 func (n *Node) makeRoom(message *raftpb.Message) error {
-	files, damaged := n.options.Store.FS, n.buildPath(damagedDirectoryName)
+	files, damaged := n.options.Store.FS, n.buildWorkPath(damagedDirectoryName)
 	// The previous release sends no size.
 	size, _ := binary.Uvarint(message.GetSnapshot().GetData())
 	storeBytes := n.GetDisk().GetStats().DiskBytes
 	size = cmp.Or(size, storeBytes)
-	usage, err := files.GetDiskUsage(n.options.Directory)
+	usage, err := files.GetDiskUsage(n.options.StoreDirectory)
 	if err != nil || usage.AvailBytes >= size+snapshotReserveBytes {
 		return nil //nolint:nilerr // A file system that cannot report its usage counts as having room.
 	}
@@ -207,7 +209,14 @@ func (n *Node) makeRoom(message *raftpb.Message) error {
 			return err
 		}
 		n.logger.Warn("deleting the outdated store, because a snapshot does not fit beside it", "snapshot_bytes", size, "available_bytes", usage.AvailBytes)
-		return l.restartEmpty(n.deleteStore)
+		// This process knows what it has promised, so it needs no bound from the third node.
+		promised := peerLog{Term: l.raft.BasicStatus().GetTerm(), Last: l.log.getLastID()}
+		if l.isCatchingUp() {
+			promised.Last = l.floor.last
+		}
+		err := l.restartEmpty(n.deleteStore)
+		l.peerLogs[getThirdNode(n.id, message.GetFrom())] = promised
+		return err
 	})
 	return errors.Join(err, refusal)
 }

@@ -202,7 +202,7 @@ func (n *Node) measureCommit(ctx context.Context, request probeRequest) (time.Du
 }
 
 func (n *Node) storeProbe(_ context.Context, data []byte) (struct{}, error) {
-	files, path := n.options.Store.FS, n.buildPath(transitDirectoryName, "probe")
+	files, path := n.options.Store.FS, n.buildWorkPath(transitDirectoryName, "probe")
 	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return struct{}{}, err

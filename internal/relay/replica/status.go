@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 )
 
@@ -91,6 +92,14 @@ func (n *Node) GetStatus() Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	return status
+}
+
+// CheckFollower returns why the node is unhealthy even if it has a leader, or nil.
+func (n *Node) CheckFollower() error {
+	if n.IsSlow() {
+		return errors.New("this node refuses users, because it is much slower than the others")
+	}
+	return n.GetDisk().CheckSpace()
 }
 
 // publishedState is an immutable copy of the Raft loop's state.

@@ -99,7 +99,7 @@ func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 }
 
 // checkHealth returns nil if this node can take mail: its data is intact, clients
-// accept its certificate, and the store commits a write. A follower only needs a
+// accept its certificate, and the store commits a write. A follower needs its reserve and a
 // leader to pass the mail to. Each cause is one line of the error.
 func (s *Server) checkHealth(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
@@ -123,7 +123,7 @@ func (s *Server) checkStore(ctx context.Context) error {
 		})
 	})
 	if node := s.node.Load(); node != nil && errors.Is(err, ErrNotLeader) {
-		if err = nil; findOtherLeader(node.GetStatus()) == 0 {
+		if err = node.CheckFollower(); findOtherLeader(node.GetStatus()) == 0 {
 			err = errors.New("this node reaches no leader, so the relay takes no mail here")
 		}
 	}

@@ -25,7 +25,7 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.slots = queue.NewSlots(timeSource, domain, time.Duration(s.config.Federation.BatchDelay))
 	set.queue, err = loadQueue(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
-		ExpiryClock: set.expiryClock, Slots: set.slots, Memory: set.memory, IsReplicated: s.node.Load() != nil,
+		ExpiryClock: set.expiryClock, Slots: set.slots, Memory: set.memory,
 	})
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 func loadQueue(ctx context.Context, options queue.Options) (*queue.Queue, error) {
 	for deadline := time.Now().Add(bodyRepairTimeout); ; {
 		loaded, err := queue.New(ctx, options)
-		if !errors.Is(err, store.ErrCorrupt) || !options.IsReplicated || time.Now().After(deadline) {
+		if !errors.Is(err, store.ErrCorrupt) || options.Store.GetDisk().GetDamage().Rows != "" || time.Now().After(deadline) {
 			return loaded, err
 		}
 		select {

@@ -17,7 +17,7 @@ import (
 	"example.org/vostok/internal/relay/uptime"
 )
 
-// bodyRepairTimeout is how long the other nodes get to repair a damaged message.
+// bodyRepairTimeout is how long a leader waits for the repair of its queue before it hands over.
 const bodyRepairTimeout = 30 * time.Second
 
 // mailboxMemoryDivisor sets the share of the memory for the mailboxes' headers and journal,
@@ -31,9 +31,6 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
 		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate, MemoryBytes: s.config.Limits.GetMemoryBytes() / mailboxMemoryDivisor,
-	}
-	if s.node.Load() != nil {
-		dependencies.RepairTimeout = bodyRepairTimeout
 	}
 	set.mailboxes = mailbox.New(dependencies)
 	return errors.Join(s.store.View(ctx, importer.CheckFinished), set.mailboxes.Load(ctx))

@@ -24,7 +24,7 @@ func (s *Server) buildReleaseServices(ctx context.Context, set *services) (err e
 	set.routes = append(set.routes, httpd.RecordAPI{Records: set.records}.ListRoutes()...)
 	set.holder, err = holder.New(ctx, holder.Options{
 		Domain: domain, Store: s.store, Queue: set.queue, Records: set.records, GetEpoch: set.mailboxes.GetEpoch,
-		Clock: timeSource, ExpiryClock: set.expiryClock, Logger: logger, IsReplicated: s.node.Load() != nil,
+		Clock: timeSource, ExpiryClock: set.expiryClock, Logger: logger,
 	})
 	set.routes = append(set.routes, httpd.UploadAPI{Holder: set.holder, Records: set.records, Gate: set.gate}.ListRoutes()...)
 	return err

@@ -60,6 +60,11 @@ func (s *Server) AcceptDamage(ctx context.Context) (accepted AcceptedDamage, err
 	if rows := disk.GetDamage().Rows; rows != "" {
 		return accepted, errors.New("damaged rows cannot be given up, since any account may be among them; restore a backup: " + rows)
 	}
+	if node := s.node.Load(); node != nil {
+		if node.Repair(ctx); ctx.Err() != nil {
+			return accepted, ctx.Err()
+		}
+	}
 	if accepted.BlobCount, err = disk.AbandonDamagedBlobs(); err != nil {
 		return accepted, err
 	}

@@ -12,8 +12,10 @@ var (
 	// ErrCorrupt means that stored data failed its checksum or is missing. For a
 	// blob, it affects that blob alone. A three-node relay repairs it.
 	ErrCorrupt = segment.ErrCorrupt
-	// ErrBlobLost is the ErrCorrupt of a blob that the operator has given up.
-	ErrBlobLost = fmt.Errorf("%w beyond repair", ErrCorrupt)
+	// ErrBlobLost is the ErrCorrupt of a blob that no other node can repair, or that the
+	// operator has given up. Only this error justifies giving up what the blob held.
+	ErrBlobLost      = fmt.Errorf("%w beyond repair", ErrCorrupt)
+	errBlobAbandoned = fmt.Errorf("%w, and given up", ErrBlobLost)
 	// ErrBlobNotFound means that a blob has been deleted or has expired.
 	ErrBlobNotFound = errors.New("blob does not exist")
 )
@@ -133,12 +135,17 @@ func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64) ([]byte, 
 		case !found:
 			return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobNotFound)
 		case current == blob.Location:
-			d.reportDamagedBlob(blob.id, readErr)
-			return nil, readErr
+			_, isAbandoned, err := d.getRows().Get(buildAbandonedKey(blob.id))
+			if isAbandoned {
+				return nil, fmt.Errorf("blob %d: %w", blob.id, errBlobAbandoned)
+			} else if err == nil && d.reportDamagedBlob(blob.id, readErr) {
+				return nil, fmt.Errorf("%w: %w", ErrBlobLost, readErr)
+			}
+			return nil, errors.Join(readErr, err)
 		}
 		blob.Location = current
 	}
-	return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobLost)
+	return nil, fmt.Errorf("blob %d: %w", blob.id, errBlobAbandoned)
 }
 
 func sliceRange(data []byte, offset, length int64) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -168,6 +169,13 @@ func (d *Disk) compactRows() error {
 	if err != nil {
 		return err
 	}
+	var tableBytes int64
+	for _, table := range tables {
+		tableBytes += int64(table.Size)
+	}
+	if stepBytes := min(tableBytes, 2*compactionStepBytes); stepBytes > d.measureCopySpace() {
+		return fmt.Errorf("%w: compacting the rows needs %d bytes", ErrDiskFull, stepBytes)
+	}
 	err = d.write(func() (err error) {
 		batch := d.db.NewBatch()
 		for _, table := range tables {
@@ -273,7 +281,12 @@ func (d *Disk) evacuateFiles(files []fileUsage) error {
 		}
 	}
 	for len(files) > 0 {
-		limit := d.options.SegmentBytes
+		// A copy that filled the disk would stop the deletions that make the next one smaller.
+		copySpace := d.measureCopySpace()
+		if files[0].liveBytes > copySpace {
+			return fmt.Errorf("%w: a file has %d live bytes, and there is room to copy %d", ErrDiskFull, files[0].liveBytes, copySpace)
+		}
+		limit := min(d.options.SegmentBytes, copySpace)
 		if files[0].liveBytes == 0 {
 			limit = 0
 		}

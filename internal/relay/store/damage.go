@@ -48,6 +48,7 @@ type damageList struct {
 	found, rescan signal
 
 	mutex sync.Mutex
+	// blobs has true for a blob that no other node can repair.
 	blobs map[BlobID]bool
 	// isIncomplete is set if blobs has been full.
 	isIncomplete bool
@@ -69,7 +70,16 @@ func (l *damageList) removeBlobs(ids ...BlobID) {
 	}
 }
 
-func (d *Disk) reportDamagedBlob(id BlobID, cause error) {
+// MarkIrreparable makes reads of a damaged blob give ErrBlobLost, until it is repaired.
+func (d *Disk) MarkIrreparable(id BlobID) {
+	d.damage.mutex.Lock()
+	defer d.damage.mutex.Unlock()
+	if _, isListed := d.damage.blobs[id]; isListed {
+		d.damage.blobs[id] = true
+	}
+}
+
+func (d *Disk) reportDamagedBlob(id BlobID, cause error) (isIrreparable bool) {
 	l := &d.damage
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -79,10 +89,11 @@ func (d *Disk) reportDamagedBlob(id BlobID, cause error) {
 	}
 	if len(l.blobs) == maxDamagedBlobs {
 		l.isIncomplete = true
-	} else if !l.blobs[id] {
-		l.blobs[id] = true
+	} else if _, isListed := l.blobs[id]; !isListed {
+		l.blobs[id] = false
 		l.found.notify()
 	}
+	return l.blobs[id] || d.mode != modeNode
 }
 
 // reportDamagedRows may be called with Pebble's locks held.
@@ -172,6 +183,13 @@ func (d *Disk) RepairBlobs(contents map[BlobID][]byte) error {
 	defer d.gate.leave()
 	d.fileMutex.lock()
 	defer d.fileMutex.unlock()
+	var byteCount int64
+	for _, data := range contents {
+		byteCount += segment.GetStoredSize(int64(len(data)))
+	}
+	if byteCount > d.measureCopySpace() {
+		return fmt.Errorf("%w: a repair needs %d bytes", ErrDiskFull, byteCount)
+	}
 	archive, err := d.files.CreateArchive()
 	if err != nil {
 		return err
@@ -194,7 +212,8 @@ func (d *Disk) RepairBlobs(contents map[BlobID][]byte) error {
 }
 
 // AbandonDamagedBlobs gives up the blobs that ListDamagedBlobs names, and returns
-// their number. They stop counting as damage, and reading one gives ErrBlobLost.
+// their number. They stop counting as damage, and reading a damaged range gives
+// ErrBlobLost. The other ranges, which may be other mailboxes' updates, stay readable.
 func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 	if err := d.gate.enter(); err != nil {
 		return 0, err
@@ -207,15 +226,21 @@ func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 		location, found, err := readLocation(d.getRows(), id)
 		if err != nil {
 			return 0, err
-		} else if found {
+		} else if found && errors.Is(d.files.ReadAt(location.File, make([]byte, 1), location.Offset), ErrCorrupt) {
 			blobs, destinations = append(blobs, locatedBlob{id, location}), append(destinations, segment.Location{Size: location.Size})
 		}
 	}
-	if err := errors.Join(d.moveBlobs(blobs, destinations, false), d.flush()); err != nil {
+	err = d.replaceRows(len(ids), func(index int) (key, value []byte) {
+		return buildLocationKey(ids[index]), nil
+	}, func(batch *pebble.Batch, index int) error {
+		count++
+		return batch.Set(buildAbandonedKey(ids[index]), nil, nil)
+	})
+	if err := errors.Join(err, d.moveBlobs(blobs, destinations, false), d.flush()); err != nil {
 		return 0, err
 	}
 	d.damage.removeBlobs(ids...)
-	return len(blobs), nil
+	return count, nil
 }
 
 // GetLoss describes the confirmed transactions that a one-node relay lost to a

@@ -35,6 +35,7 @@ const (
 // Disk is one node's copy of a store. Its methods are safe for concurrent use.
 type Disk struct {
 	directory     string
+	mode          diskMode
 	options       Options
 	memory        memoryPlan
 	logger        *slog.Logger
@@ -96,7 +97,7 @@ func OpenDisk(directory string, options Options) (*Disk, error) {
 func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 	options = options.ApplyDefaults()
 	d := &Disk{
-		directory: directory, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options),
+		directory: directory, mode: mode, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options),
 		written: newSignal(), fileMutex: newDiskMutex(), writeMutex: newDiskMutex(),
 		damage: damageList{blobs: map[BlobID]bool{}, found: newSignal(), rescan: newSignal()},
 	}
@@ -228,7 +229,7 @@ func (d *Disk) Failed() <-chan struct{} { return d.fs.failure.Done() }
 func (d *Disk) getFailure() error { return context.Cause(d.fs.failure) }
 
 // CheckSpace returns ErrDiskFull if no more than the reserve is free.
-func (d *Disk) CheckSpace() error { return d.space.checkSpace() }
+func (d *Disk) CheckSpace() error { return d.space.checkSpace(0) }
 
 // Stats describes the disk usage and the background work of a Store.
 type Stats struct {

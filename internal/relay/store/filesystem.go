@@ -168,6 +168,15 @@ func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, f.checkResult(err)
 }
 
+// WriteAt can lack space although it overwrites, on a file system that copies on write.
+func (f *storeFile) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
+	err = f.fs.retryOperation(func() (err error) {
+		writtenCount, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return writtenCount, f.checkResult(err)
+}
+
 func (f *storeFile) Sync() error {
 	fsyncCount.Add(1)
 	return f.checkResult(f.File.Sync())

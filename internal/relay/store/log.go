@@ -208,6 +208,28 @@ func (d *Disk) RecordLoss(cause error) error {
 // The remaining methods are for the owner of a replicated Disk, which calls them
 // from one goroutine, and not after Close.
 
+// SetLogGap durably notes why the log lacks entries that a peer may have. An empty
+// description removes the note.
+func (d *Disk) SetLogGap(description string) error {
+	err := d.write(func() error {
+		batch := d.db.NewBatch()
+		return errors.Join(batch.Set(logGapKey, []byte(description), nil), d.commitBatch(batch))
+	})
+	return errors.Join(err, d.flush())
+}
+
+// GetLogGap returns the last description given to SetLogGap.
+func (d *Disk) GetLogGap() (string, error) {
+	description, _, err := d.getRows().Get(logGapKey)
+	return string(description), err
+}
+
+// HasDomain reports whether a relay has ever served from the rows.
+func (d *Disk) HasDomain() (bool, error) {
+	_, found, err := d.getRows().Get(NewKey(TableRelay))
+	return found, err
+}
+
 // AppendRecords makes records durable with one write and one fsync, and sets their
 // Start.
 func (d *Disk) AppendRecords(records []segment.Record) error {

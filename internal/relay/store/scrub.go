@@ -92,6 +92,15 @@ func (d *Disk) scrub(progress func(byteCount int64) error) error {
 	return cmp.Or(d.scrubTables(countBytes), d.scrubBlobs(countBytes))
 }
 
+// Scrub reads every table and blob from its file, so that GetDamage is current.
+func (d *Disk) Scrub(ctx context.Context) error {
+	if err := d.gate.enter(); err != nil {
+		return err
+	}
+	defer d.gate.leave()
+	return d.scrub(func(int64) error { return cmp.Or(ctx.Err(), d.ctx.Err()) })
+}
+
 func (d *Disk) listTables() ([]pebble.SSTableInfo, error) {
 	levels, err := d.db.SSTables()
 	return slices.Concat(levels...), err
@@ -154,9 +163,9 @@ func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
 			if !verifier.IsIntact(uint64(blob.id), blob.Location, findAdjacentEnd(page[index:])) {
 				_, err = d.readLocatedBlob(blob, 0, blob.Size) // This tells damage from a move.
 			}
-			if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrBlobLost) {
+			if errors.Is(err, ErrCorrupt) && !errors.Is(err, errBlobAbandoned) {
 				delete(suspects, blob.id)
-			} else if err != nil && !errors.Is(err, ErrBlobLost) && !errors.Is(err, ErrBlobNotFound) {
+			} else if err != nil && !errors.Is(err, errBlobAbandoned) && !errors.Is(err, ErrBlobNotFound) {
 				return err
 			}
 			if err := progress(blob.Size); err != nil {

@@ -2,7 +2,10 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,6 +13,8 @@ const (
 	// reservedBytes stay free for flushes, compactions and the writes that
 	// delete mail.
 	reservedBytes = 256 << 20
+	// minFreeBytes stay free while data is copied in order to free more.
+	minFreeBytes = 16 << 20
 	// spaceCheckInterval bounds the age of the figure for free space.
 	spaceCheckInterval = 250 * time.Millisecond
 )
@@ -23,29 +28,70 @@ type spaceMonitor struct {
 	fs        *storeFS
 	directory string
 
+	// arePeersFull is set while no other node that could complete a majority has the reserve.
+	arePeersFull atomic.Bool
+
 	mutex     sync.Mutex
 	checkedAt time.Time
-	isLow     bool
+	// missingBytes is how much of the reserve is in use.
+	missingBytes uint64
 }
 
-func (m *spaceMonitor) checkSpace() error {
+func (m *spaceMonitor) checkSpace(allowance Allowance) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Since(m.checkedAt) >= spaceCheckInterval {
 		// A file system that cannot report its usage counts as having room.
 		usage, err := m.fs.GetDiskUsage(m.directory)
-		isLow := err == nil && usage.AvailBytes < reservedBytes
-		if isLow && !m.isLow {
+		var missingBytes uint64
+		if err == nil {
+			missingBytes = reservedBytes - min(usage.AvailBytes, reservedBytes)
+		}
+		if missingBytes > 0 && m.missingBytes == 0 {
 			m.fs.logger.Error("disk is nearly full; new mail is deferred", "available_bytes", usage.AvailBytes)
 		}
-		m.checkedAt, m.isLow = time.Now(), isLow
+		m.checkedAt, m.missingBytes = time.Now(), missingBytes
 	}
-	if m.isLow {
+	if m.missingBytes > uint64(allowance) {
 		return ErrDiskFull
 	}
 	return nil
 }
 
-// CheckSpace returns ErrDiskFull if no more than the reserve is free. PutBlob
-// calls it, and so should any transaction that accepts other bulk data.
-func (tx *Tx) CheckSpace() error { return tx.space.checkSpace() }
+// CheckSpace returns ErrDiskFull unless a majority of the nodes has more than the reserve
+// free. PutBlob calls it, and so should any transaction that accepts other bulk data.
+func (tx *Tx) CheckSpace() error {
+	if tx.allowance == 0 && tx.space.arePeersFull.Load() {
+		return fmt.Errorf("%w on the other nodes", ErrDiskFull)
+	}
+	return tx.space.checkSpace(tx.allowance)
+}
+
+// Allowance is the bytes of the reserve that a write may use because it frees data.
+type Allowance uint64
+
+const (
+	// HalfReserve is for copying what remains of a blob.
+	HalfReserve Allowance = reservedBytes / 2
+	// WholeReserve is for small writes, such as the notification of a refused message.
+	WholeReserve Allowance = reservedBytes
+)
+
+// UseReserve lowers the limit of CheckSpace until restore is called.
+func (tx *Tx) UseReserve(allowance Allowance) (restore func()) {
+	previous := tx.allowance
+	tx.allowance = allowance
+	return func() { tx.allowance = previous }
+}
+
+// SetPeersFull tells the Disk whether every peer that it could commit with lacks the reserve.
+func (d *Disk) SetPeersFull(areFull bool) { d.space.arePeersFull.Store(areFull) }
+
+// measureCopySpace returns how many bytes background work may add before it frees any.
+func (d *Disk) measureCopySpace() int64 {
+	usage, err := d.fs.GetDiskUsage(d.directory)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return max(int64(usage.AvailBytes)-minFreeBytes, 0)
+}

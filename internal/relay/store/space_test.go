@@ -127,3 +127,17 @@ func TestStoreWorksWhileConnectionsTakeEveryFreeDescriptor(t *testing.T) {
 		requireBlobs(t, s, expected)
 	})
 }
+
+func TestFailedWriteOfTheHeadStopsTheStore(t *testing.T) {
+	var isFailing atomic.Bool
+	s := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && isFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	isFailing.Store(true)
+	if err := s.Update(t.Context(), putTestBlob); !errors.Is(err, syscall.EIO) {
+		t.Errorf("Update returned %v, expected EIO", err)
+	}
+}

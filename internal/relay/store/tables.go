@@ -24,7 +24,12 @@ var (
 	purgeKey   = NewKey(tableLocal).AppendByte(2)
 	lossKey    = NewKey(tableLocal).AppendByte(3)
 	newLossKey = NewKey(tableLocal).AppendByte(4)
+	logGapKey  = NewKey(tableLocal).AppendByte(5)
 )
+
+func buildAbandonedKey(id BlobID) Key {
+	return NewKey(tableLocal).AppendByte(6).AppendUint64(uint64(id))
+}
 
 // Each package owns the 16 table numbers that start at its constant, and names
 // them itself:

@@ -6,6 +6,7 @@ package store
 // Get is served from a cache, and only the last write of a key in a group
 // reaches the disk, so small rows that change often are cheap.
 type Tx struct {
+	allowance Allowance
 	blobReader
 	overlay   *overlay
 	space     *spaceMonitor

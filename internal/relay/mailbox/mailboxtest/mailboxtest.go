@@ -89,6 +89,11 @@ func (f *Fixture) ReplaceStore(directory string) {
 	f.openStore()
 }
 
+// SetAvailableBytes sets the free space that the disk reports.
+func (f *Fixture) SetAvailableBytes(byteCount uint64) {
+	f.fileSystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: byteCount, TotalBytes: 1 << 40})
+}
+
 // Update runs a transaction.
 func (f *Fixture) Update(function func(*store.Tx) error) {
 	f.t.Helper()

@@ -93,7 +93,10 @@ func (l *Log) writeRecords(end Position, records []Record) error {
 	}
 	l.end.Store(&end)
 	if l.head != nil {
-		_, _ = l.head.WriteAt(appendHead(buffer[:0], end), 0) // An older head is valid too.
+		// An older head would hide the truncation of later records.
+		if _, err := l.head.WriteAt(appendHead(buffer[:0], end), 0); err != nil {
+			return fmt.Errorf("write %s: %w", headFileName, err)
+		}
 	}
 	return nil
 }

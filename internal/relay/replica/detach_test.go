@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/vostok/internal/relay/store"
+)
+
+func buildDetachOptions(files vfs.FS) Options {
+	return Options{StoreDirectory: "/store", Directory: "/raft", Store: store.Options{FS: files}}
+}
+
+// viewDetached detaches a stopped node, and reads the resulting store.
+func (c *cluster) viewDetached(id uint64, function func(store.Reader) error) {
+	c.t.Helper()
+	options := buildDetachOptions(c.machines[id].files)
+	requireNoError(c.t, Detach(options))
+	database, err := store.Open(options.StoreDirectory, options.Store)
+	requireNoError(c.t, err)
+	defer func() { requireNoError(c.t, database.Close()) }()
+	requireNoError(c.t, database.View(c.t.Context(), function))
+}
+
+func TestShrinkingRepairsTheRemainingCopyFirst(t *testing.T) {
+	c := startCluster(t, useDefaultTicks)
+	confirmed := map[store.BlobID][]byte{}
+	c.putBlobs(confirmed, 10, testSegmentBytes/4)
+	c.waitUntilIntact(confirmed)
+	leader, _, _ := c.waitUntilRedundant()
+	c.removeFirstSegment(leader)
+	c.waitUntil("a leader has retired its peers", func() bool {
+		_, err := c.getNode(leader).RetirePeers(t.Context(), false)
+		if err != nil {
+			leader = leader%NodeCount + 1
+		}
+		return err == nil
+	})
+	requireNoError(t, c.getNode(leader).Close())
+	c.viewDetached(leader, func(reader store.Reader) error {
+		for id, expected := range confirmed {
+			if actual, err := reader.GetBlob(id); !bytes.Equal(actual, expected) {
+				t.Errorf("blob %d has %d bytes and error %v, expected %d bytes", id, len(actual), err, len(expected))
+			}
+		}
+		return nil
+	})
+}
+
+func TestDetachRefusesAMissingOrEmptyStore(t *testing.T) {
+	files := vfs.NewMem()
+	for range 2 { // The first call leaves an empty store.
+		requireErrorText(t, Detach(buildDetachOptions(files)), "is missing or empty")
+	}
+}
+
+func TestDetachReportsLostEntriesUnlessTheNodeHasCaughtUp(t *testing.T) {
+	for name, isLossExpected := range map[string]bool{"not started": true, "started alone": true, "caught up": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, nil)
+			c.put("key", "value")
+			_, survivor, _ := c.waitUntilRedundant()
+			head, err := c.machines[survivor].files.Open("/store/HEAD")
+			requireNoError(t, err)
+			requireNoError(t, errors.Join(head.Sync(), head.Close())) // The system writes it back within 30 s.
+			c.cutPower(survivor)
+			requireNoError(t, c.machines[survivor].files.RemoveAll("/store/segments"))
+			switch name {
+			case "started alone":
+				c.isolate(survivor)
+				c.start(survivor)
+			case "caught up":
+				c.start(survivor)
+				c.waitUntilRedundant()
+				requireNoError(t, c.getNode(survivor).call((*loop).tick))
+			}
+			c.cutPower(survivor)
+			c.viewDetached(survivor, func(reader store.Reader) error {
+				loss, err := store.GetLoss(reader)
+				if (loss != "") != isLossExpected {
+					t.Errorf("the loss is %q, expected one: %v", loss, isLossExpected)
+				}
+				return err
+			})
+		})
+	}
+}
+
+// removeFirstSegment damages a running node without its knowledge.
+func (c *cluster) removeFirstSegment(id uint64) {
+	files := c.machines[id].files
+	requireNoError(c.t, files.Remove(fmt.Sprint("/store/segments/", findFullSegments(c.t, files)[0])))
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"example.org/vostok/internal/relay/store"
+)
+
+func TestBlobIsIrreparableOnlyOnceBothPeersHaveItDamaged(t *testing.T) {
+	for _, isAbsentCopyIntact := range []bool{true, false} {
+		t.Run(fmt.Sprint("intact copy: ", isAbsentCopyIntact), func(t *testing.T) {
+			c := startCluster(t, nil)
+			confirmed := fillCluster(c)
+			first, second, absent := c.waitUntilRedundant()
+			c.cutPower(absent)
+			// A node can read a removed file until it has scrubbed.
+			c.isolate(first)
+			for _, id := range []uint64{first, second} {
+				c.removeFirstSegment(id)
+				requireNoError(t, c.getNode(id).GetDisk().Scrub(t.Context()))
+			}
+			c.heal()
+			requireErrorText(t, c.getNode(first).verifyStore(t.Context()), "cannot be read")
+			disk := c.getNode(first).GetDisk()
+			blob := disk.ListDamagedBlobs()[0]
+			if _, err := disk.ReadBlob(blob); !errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobLost) {
+				t.Fatalf("the read returned %v, expected damage that can be repaired", err)
+			}
+			if isAbsentCopyIntact {
+				c.start(absent)
+				c.waitUntilIntact(confirmed)
+				return
+			}
+			c.removeFirstSegment(absent)
+			c.start(absent)
+			c.waitUntil("the blob is lost", func() bool {
+				_, err := c.getNode(first).GetDisk().ReadBlob(blob)
+				return errors.Is(err, store.ErrBlobLost)
+			})
+		})
+	}
+}

@@ -1,0 +1,18 @@
+# An outdated node 1 led its peers, and `node replace` removed the only voter
+
+**Found by** an independent tester (a model). Node 1, restored from an image taken during the growth, exited once and then led all
+three nodes without 20 confirmed messages. `replace 1` during a growth left three empty nodes.
+
+**Cause.** The check for an outdated founder ran only after Raft had started, and left no trace. `replace` looked at votes only if its
+target was reachable.
+
+**Fix.** A sole voter that hears of a peer's vote is outdated in any state. It sets its store aside and recovers like an empty node.
+Exiting at every start was rejected: its peers would take its solitary term for a bound, and wait for ever. No message goes to a peer
+before its answer is judged, and a sole voter takes none but responses. `replace` requires a voter among the two remaining nodes.
+
+**Tests.** `TestOutdatedFounderCopiesTheStoreOfItsPeers`, `TestReplaceRefusesToRemoveTheOnlyVoter`.
+
+**Cost.** What such a node accepted while it was alone is dropped, as the former advice to delete its store did.
+
+**Open.** A copy from before the growth knows no peers, and one from during it cannot tell absent peers from peers that never
+joined. Both serve alone meanwhile.
