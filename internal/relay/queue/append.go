@@ -189,8 +189,8 @@ func (q *Queue) admit(tx *store.Tx, charged account, sections []section) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	limits, usage := streamLimits[charged.kind], int64(rowUsage)+q.windowUsage[charged]
-	switch {
-	case q.windows[charged.kind].byteCount > 2*q.windows[charged.kind].maxBytes && q.startAttempt != nil && q.handlerDepth == 0:
+	switch w := &q.windows[charged.kind]; {
+	case w.byteCount+w.uncommittedBytes.Load() > 2*w.maxBytes && q.startAttempt != nil && q.handlerDepth == 0:
 		return fmt.Errorf("%w: the relay is overloaded", ErrLimited)
 	case usage <= limits.ownerBytes:
 		return nil

@@ -29,6 +29,7 @@ func (d *destination) noteGaps(reply Reply, requestedIncarnation uint64, now tim
 }
 
 // GetHistory returns the gaps of another relay, and the time since it was last known to run, or nil.
+// That is rounded up to hours, so that it does not show when other users have written there.
 func (q *Queue) GetHistory(domain string) (gaps []api.Gap, connectedAgo *api.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -41,7 +42,7 @@ func (q *Queue) GetHistory(domain string) (gaps []api.Gap, connectedAgo *api.Dur
 		gaps = append(gaps, api.Gap{StartAgo: gap.StartAgo + age, EndAgo: gap.EndAgo + age, IsLoss: gap.IsLoss})
 	}
 	if !d.connectedAt.IsZero() {
-		connectedAgo = new(api.Duration(now.Sub(d.connectedAt)))
+		connectedAgo = new(api.Duration(now.Sub(d.connectedAt).Truncate(time.Hour) + time.Hour))
 	}
 	return gaps, connectedAgo
 }

@@ -39,7 +39,11 @@ func (q *Queue) appendToLog(tx *store.Tx, e *entry) (err error) {
 // writeLogRow stores value, and adds e to its window after the commit.
 func (q *Queue) writeLogRow(tx *store.Tx, e *entry, blob store.BlobID, value []byte) {
 	tx.Set(buildLogKey(e.Ticket.Sequence), value)
+	uncommittedBytes, byteCount := &q.windows[e.getStream()].uncommittedBytes, e.memoryBytes
+	uncommittedBytes.Add(byteCount)
+	tx.OnRollback(func() { uncommittedBytes.Add(-byteCount) })
 	tx.OnCommit(func() {
+		defer uncommittedBytes.Add(-byteCount)
 		now := q.options.ExpiryClock.Now()
 		q.mutex.Lock()
 		defer q.mutex.Unlock()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"example.org/vostok/internal/api"
 )
 
 const reasonBlocked = "the operator of the sending relay has blocked this domain"
@@ -57,7 +59,11 @@ func (s *stream) hasMark() bool { return s.markSequence > 0 }
 // server has replaced the relay. The next answer of that server then ends the outage.
 func (a *attempt) dropMark(ctx context.Context) error {
 	a.queue.mutex.Lock()
-	isReplaced := a.stream.hasMark() && a.stream.destination.isOutageLong
+	d := a.stream.destination
+	isReplaced := a.stream.hasMark() && d.isOutageLong
+	if isReplaced { // That server reports no gap, and a device without the ticket needs one.
+		d.gaps, d.gapsReadAt = []api.Gap{{StartAgo: api.Duration(Lifetime), IsLoss: true}}, d.downAt
+	}
 	a.queue.mutex.Unlock()
 	if !isReplaced {
 		return nil

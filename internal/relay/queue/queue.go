@@ -175,11 +175,15 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 		dirtyStreams: map[*stream]bool{}, troubled: map[string]*destination{}, incidents: map[string]bool{}, blocked: map[string]bool{},
 		banned: map[address.Address]bool{},
 	}
-	for kind, limits := range streamLimits {
-		if q.windows[kind].maxBytes = limits.windowBytes; options.Memory != nil {
-			q.windows[kind].maxBytes = limits.windowBytes * min(options.Memory.GetStats().Total, fullWindowBudget) / fullWindowBudget
-		}
+	budgetBytes := int64(fullWindowBudget)
+	if options.Memory != nil {
+		budgetBytes = min(options.Memory.GetStats().Total, fullWindowBudget)
 	}
+	for kind, limits := range streamLimits {
+		q.windows[kind].maxBytes = limits.windowBytes * budgetBytes / fullWindowBudget
+	}
+	// The store and the program take most of a small relay's memory, so the largest window shrinks faster.
+	q.windows[StreamUpdate].maxBytes = q.windows[StreamUpdate].maxBytes * max(budgetBytes, fullWindowBudget/4) / fullWindowBudget
 	var damaged []*entry
 	err := options.Store.View(ctx, func(reader store.Reader) (err error) {
 		damaged, err = q.loadState(reader)

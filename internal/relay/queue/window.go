@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/relay/store"
@@ -28,6 +29,8 @@ type window struct {
 	// entries move to rows past maxBytes, or past half as much for the lagging ones. Past twice
 	// as much, Append refuses.
 	byteCount, laggingBytes, maxBytes int64
+	// uncommittedBytes is the memory of the entries that wait for their commit.
+	uncommittedBytes atomic.Int64
 	// No section through flushedThrough waits for a slot. unflushedBytes were appended after it.
 	flushedThrough uint64
 	unflushedBytes int64
