@@ -306,9 +306,6 @@ func (l *link) readFrames() {
 
 // openBody returns the reader for the body of frame, which must be read to its end.
 func (l *link) openBody(frame header) io.Reader {
-	if frame.length < recordBytes-headerBytes { // It has come with its header.
-		return l.stream
-	}
 	return &progressReader{link: l, remaining: frame.length}
 }
 
