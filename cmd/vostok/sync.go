@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -50,18 +51,22 @@ func newRunCommand(app *application) *cobra.Command {
 		Example: "  vostok run\n  vostok run --json",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			var running *client.Client
-			onEvent := func(event client.Event) {
-				if err := app.printEvent(running, event); err != nil {
-					app.printError(err)
-				}
-			}
-			return app.useProfile(onEvent, func(device *client.Client) error {
-				running = device
-				return device.Run(command.Context())
-			})
+			return app.runWithQueuedOutput(command.Context(), runAndPrintEvents)
 		},
 	}
+}
+
+func runAndPrintEvents(ctx context.Context, app *application) error {
+	var running *client.Client
+	onEvent := func(event client.Event) {
+		if err := app.printEvent(running, event); err != nil {
+			app.printError(err)
+		}
+	}
+	return app.useProfile(onEvent, func(device *client.Client) error {
+		running = device
+		return device.Run(ctx)
+	})
 }
 
 // printEvent prints the events that concern a user, and skips the others.
