@@ -99,7 +99,8 @@ func (c *Client) GetInviteLink(groupID string) (string, error) {
 	return c.device.GetInviteLink(groupID)
 }
 
-// WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on this device.
+// WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on any of the
+// user's devices.
 func (c *Client) WithdrawInviteLink(groupID string) error {
 	return c.device.WithdrawInviteLink(groupID)
 }

@@ -134,7 +134,7 @@ func (m *model) selectNextMatch(query string) (found bool) {
 	start := m.findSelectedIndex() + 1
 	for offset := range m.chats {
 		index := (start + offset) % len(m.chats)
-		if entry := m.chats[index]; strings.Contains(strings.ToLower(entry.name+" "+entry.detail), strings.ToLower(query)) {
+		if entry := m.chats[index]; strings.Contains(strings.ToUpper(entry.name+" "+entry.detail), strings.ToUpper(query)) {
 			m.selectChat(index)
 			return true
 		}

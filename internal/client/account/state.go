@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -35,6 +36,9 @@ type State struct {
 	// Announcements is sorted by rank, the highest last.
 	Announcements []Announcement `json:"announcements,omitempty"`
 	Release       Release        `json:"release,omitzero"`
+	// InviteRevisions is by group ID, or "" for the one-to-one link. A greater revision withdraws
+	// the invite links of all devices.
+	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
 }
 
 // New returns the state of an account whose relay list is logins. Its version
@@ -68,10 +72,11 @@ func NewID(random io.Reader) (api.ID, error) {
 // Clone returns a copy that later method calls on s do not affect.
 func (s *State) Clone() *State {
 	return &State{
-		Changes:       slices.Clone(s.Changes),
-		Devices:       slices.Clone(s.Devices),
-		Announcements: slices.Clone(s.Announcements),
-		Release:       s.Release,
+		Changes:         slices.Clone(s.Changes),
+		Devices:         slices.Clone(s.Devices),
+		Announcements:   slices.Clone(s.Announcements),
+		Release:         s.Release,
+		InviteRevisions: maps.Clone(s.InviteRevisions),
 	}
 }
 
@@ -80,7 +85,8 @@ func (s *State) Merge(other *State) bool {
 	changes := mergeSorted(&s.Changes, other.Changes, compareChanges, func(*Change, Change) bool { return false })
 	devices := mergeSorted(&s.Devices, other.Devices, compareDevices, (*Device).merge)
 	hasNewRelease := s.Release.merge(other.Release)
-	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease
+	hasNewRevision := s.mergeInviteRevisions(other.InviteRevisions)
+	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.
@@ -105,6 +111,9 @@ func (s *State) Digest() string {
 		data = append(append(data, entry.ID...), 2)
 		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, entry.OfferedVersion), entry.ReleasedVersion)
 		data = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(data, entry.Served), entry.Complete), entry.Closed)
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(s.InviteRevisions)) {
+		data = strconv.AppendInt(append(append(data, groupID...), 3), s.InviteRevisions[groupID], 10)
 	}
 	sum := sha256.Sum256(s.Release.appendDigest(data))
 	return hex.EncodeToString(sum[:12])

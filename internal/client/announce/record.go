@@ -152,7 +152,9 @@ func (a *Account) PlanAccountMerge(timers Timers, force bool, now time.Time) (ho
 }
 
 // NeedsAccountRecord is false while every copy of the profile has the whole state.
-func (a *Account) NeedsAccountRecord() bool { return a.State.HasSiblings() || len(a.State.Changes) > 1 }
+func (a *Account) NeedsAccountRecord() bool {
+	return a.State.HasSiblings() || len(a.State.Changes) > 1 || len(a.State.InviteRevisions) > 0
+}
 
 func listDomains(addresses []address.Address) (domains []string) {
 	for _, mailbox := range addresses {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -30,6 +31,9 @@ const (
 	// maxDeletionCount bounds the tombstones that one message creates.
 	maxDeletionCount = 10_000
 )
+
+// AmendmentPrefixes start the texts that a release without amendments shows for an edit and a deletion.
+var AmendmentPrefixes = [2]string{editPrefix, deletionText}
 
 // ErrNotOwnMessage means that an edit names a message that the user did not write.
 var ErrNotOwnMessage = errors.New("only your own messages can be edited")
@@ -83,9 +87,14 @@ func (c *Service) InsertMessage(tx *store.Tx, row *store.Message, files []pgpmim
 	if err := insertRow(tx, row, files); err != nil || row.ID == 0 {
 		return err
 	}
-	if err := applyTimer(tx, *row); err != nil {
+	if err := errors.Join(moveSuccessors(tx, *row), applyTimer(tx, *row)); err != nil {
 		return err
 	}
+	return c.applyRow(tx, row)
+}
+
+// applyRow applies a stored amendment, or the amendments of a stored shown row.
+func (c *Service) applyRow(tx *store.Tx, row *store.Message) error {
 	if !row.ExpiresAt.IsZero() {
 		tx.Notify(store.TopicChat)
 	}
@@ -206,8 +215,6 @@ func (c *Service) deleteRow(tx *store.Tx, row store.Message) error {
 		if err := tx.TombstoneMessage(next); err != nil {
 			return err
 		}
-		tx.Notify(store.TopicChat)
-		tx.OnCommit(func() { c.hasErased.Store(true) })
 		if next.Kind != store.KindShown {
 			continue
 		}
@@ -244,6 +251,13 @@ func (c *Service) sendAmendment(ctx context.Context, id int64, kind store.Messag
 		row := store.Message{Kind: kind, Target: getReferenceID(target), Text: text, Group: target.Group}
 		if row.Group == "" {
 			row.Contact = target.Contact
+		}
+		// Amendments are ordered by their dates, and the previous one may be from a fast clock.
+		switch kind {
+		case store.KindEdit:
+			row.SentAt, row.ExpiresAt = target.Details.EditedAt.Add(time.Millisecond), target.ExpiresAt
+		case store.KindReaction:
+			row.SentAt, row.ExpiresAt = target.Details.Reactions[c.Fingerprint()].SentAt.Add(time.Millisecond), target.ExpiresAt
 		}
 		return row, err
 	})

@@ -148,7 +148,7 @@ func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profi
 			return "I left the group.", headers, nil
 		}
 		// The member may hold the invite link.
-		return "Removed " + describeMember(state, member) + ".", headers, tx.DeleteInvitation(id)
+		return "Removed " + describeMember(state, member) + ".", headers, c.withdrawAfterRemoval(tx, id)
 	})
 }
 
@@ -256,11 +256,17 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 	if err := tx.PutGroup(state); err != nil {
 		return err
 	}
+	if previous.FindMember(c.Fingerprint()) != nil && !previous.HasMember(c.Fingerprint()) && state.HasMember(c.Fingerprint()) {
+		// The user has missed the changes of the timer. The next message brings it.
+		if err := tx.PutTimer(id, store.Timer{}); err != nil {
+			return err
+		}
+	}
 	for _, member := range state.Members {
 		stored := previous.FindMember(member.Fingerprint)
 		switch isChanged := stored == nil || stored.Removed != member.Removed; {
 		case member.Removed && isChanged && member.Fingerprint != sender:
-			err = tx.DeleteInvitation(id)
+			err = c.withdrawAfterRemoval(tx, id)
 		case !member.Removed && (isChanged || stored.Address != member.Address):
 			err = c.Contacts.AddGroupMember(tx, member)
 		}

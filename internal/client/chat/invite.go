@@ -12,9 +12,9 @@ import (
 
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/invitation"
-	"example.org/vostok/internal/format/locator"
 )
 
 // Invitation describes an invite link that the user has accepted.
@@ -26,26 +26,6 @@ type Invitation struct {
 	// Group is empty in an invitation to a one-to-one chat.
 	Group     string `json:"group,omitempty"`
 	GroupName string `json:"group_name,omitempty"`
-}
-
-// getInvitationScope returns the state in which a link is valid. Only the device that made it
-// answers, so that this device alone can withdraw it. Retiring the locator withdraws all
-// links, since each would hand out the new addresses.
-func (c *Service) getInvitationScope(tx *store.Tx) (string, error) {
-	own, err := profile.GetOwnCertificate(tx)
-	if err != nil {
-		return "", err
-	}
-	current, _ := locator.Parse(own.Locator()) // An account without a locator has the zero key.
-	return fmt.Sprint(c.DeviceID, current.Key), nil
-}
-
-func (c *Service) listInvitations(tx *store.Tx) ([]store.Invitation, error) {
-	scope, err := c.getInvitationScope(tx)
-	if err != nil {
-		return nil, err
-	}
-	return tx.ListInvitations(scope)
 }
 
 // findInvitation returns nil unless token is that of a valid link.
@@ -71,16 +51,16 @@ func (c *Service) GetInviteLink(groupID string) (string, error) {
 			link.GroupName = cmp.Or(profile.NormalizeName(state.Name), groupID)
 		}
 		own, ownErr := profile.GetOwnCertificate(tx)
-		scope, scopeErr := c.getInvitationScope(tx)
-		invitations, err := tx.ListInvitations(scope)
-		if err := cmp.Or(ownErr, scopeErr, err); err != nil {
+		stored, accountErr := records.LoadAccount(tx)
+		invitations, err := c.listInvitations(tx)
+		if err := cmp.Or(ownErr, accountErr, err); err != nil {
 			return err
 		}
 		link.Addresses, link.Token = own.RelayList().Addresses, strings.ToLower(rand.Text())
 		if index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }); index >= 0 {
 			link.Token = invitations[index].Token
 		}
-		return tx.PutInvitation(store.Invitation{Group: groupID, Token: link.Token, Scope: scope})
+		return tx.PutInvitation(store.Invitation{Group: groupID, Token: link.Token, Scope: c.formatInvitationScope(stored.State, groupID)})
 	})
 	if err != nil {
 		return "", err
@@ -88,9 +68,10 @@ func (c *Service) GetInviteLink(groupID string) (string, error) {
 	return link.String(), nil
 }
 
-// WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on this device.
+// WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on any device. The
+// revision is the time, so that it also exceeds one that this device has not seen.
 func (c *Service) WithdrawInviteLink(groupID string) error {
-	return c.Store.Update(context.Background(), func(tx *store.Tx) error { return tx.DeleteInvitation(groupID) })
+	return c.Store.Update(context.Background(), func(tx *store.Tx) error { return c.withdrawInvitations(tx, groupID, c.Clock.Now().UnixMilli()) })
 }
 
 // Join accepts an invite link of Vostok or Delta Chat. The inviter becomes a contact, and the
@@ -103,6 +84,11 @@ func (c *Service) Join(ctx context.Context, text string) (Invitation, error) {
 	}
 	if link.Fingerprint == c.Fingerprint() {
 		return Invitation{}, errors.New("the invite link is your own")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if ctx, err = c.Hooks.Refresh(ctx); err != nil {
+		return Invitation{}, err
 	}
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		contact, isContact, err := tx.GetContact(link.Fingerprint)

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/store"
@@ -10,21 +11,28 @@ import (
 // order them. Further apart, the clock may have been corrected in between.
 const orderWindow = time.Hour
 
-// setPosition sets the SentAt of a new outgoing row, later than that of the user's previous
-// one in the chat, and names the message that it follows.
+// setPosition names the message that a new outgoing row follows, and raises its SentAt to the
+// present and above that of the user's previous one in the chat.
 func setPosition(tx *store.Tx, row *store.Message) error {
-	row.SentAt = row.StoredAt.Truncate(time.Millisecond)
+	now := row.StoredAt.Truncate(time.Millisecond)
 	probe := *row
-	probe.SentAt = row.SentAt.Add(orderWindow)
+	probe.SentAt = now.Add(orderWindow)
 	latest, _, err := tx.ListNeighbours(probe, orderWindow)
 	if err != nil {
 		return err
 	}
-	if len(latest) > 0 {
-		row.SentAt = latest[0].SentAt.Add(time.Millisecond)
+	bounds := []time.Time{row.SentAt, now}
+	for _, own := range latest {
+		bounds = append(bounds, own.SentAt.Add(time.Millisecond))
 	}
 	previous, _, err := tx.GetLastShownMessage(row.GetChat())
-	row.Details.Previous = previous.MessageID
+	if row.Details.Previous = previous.MessageID; err == nil && isTimerChange(*row) {
+		// Delta Chat and earlier releases order the changes of a timer by their dates alone.
+		var seenAt time.Time
+		seenAt, err = findLatestSeenDate(tx, *row)
+		bounds = append(bounds, slices.MinFunc([]time.Time{seenAt, probe.SentAt}, time.Time.Compare))
+	}
+	row.SentAt = slices.MaxFunc(bounds, time.Time.Compare)
 	return err
 }
 
@@ -48,15 +56,6 @@ func computeSortTime(tx *store.Tx, row store.Message) (time.Time, error) {
 		}
 	}
 	lowerTo(row.StoredAt)
-	if row.Details.Previous != "" {
-		parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
-		if err != nil {
-			return sortAt, err
-		}
-		for _, parent := range parents {
-			raiseTo(parent.SortAt.Add(time.Millisecond))
-		}
-	}
 	earlier, later, err := tx.ListNeighbours(row, orderWindow)
 	for _, neighbour := range earlier {
 		raiseTo(neighbour.SortAt)
@@ -68,7 +67,47 @@ func computeSortTime(tx *store.Tx, row store.Message) (time.Time, error) {
 			lowerTo(neighbour.SortAt)
 		}
 	}
+	if err != nil || row.Details.Previous == "" {
+		return sortAt, err
+	}
+	// The parent comes last, because the author's devices may have different clocks.
+	parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
+	for _, parent := range parents {
+		raiseTo(parent.SortAt.Add(time.Millisecond))
+	}
 	return sortAt, err
+}
+
+// maxMoveCount bounds the work of moveSuccessors for one message.
+const maxMoveCount = 10_000
+
+// moveSuccessors moves the rows that have overtaken the new row in transit behind it: those that
+// follow it directly or indirectly, and the next ones of their authors.
+func moveSuccessors(tx *store.Tx, row store.Message) error {
+	var ancestors map[int64]time.Time
+	isOnPath, moveCount := make(map[int64]bool), 0
+	var moveBehind func(parent store.Message) error
+	moveBehind = func(parent store.Message) error {
+		isOnPath[parent.ID] = true
+		defer delete(isOnPath, parent.ID)
+		successors, err := tx.ListSuccessors(parent, orderWindow)
+		if err == nil && len(successors) > 0 && ancestors == nil {
+			ancestors, err = listAncestors(tx, row)
+		}
+		for _, next := range successors {
+			if _, isAncestor := ancestors[next.ID]; err != nil || isAncestor || isOnPath[next.ID] || moveCount >= maxMoveCount {
+				continue
+			}
+			var isMoved bool
+			next.SortAt = parent.SortAt.Add(time.Millisecond)
+			if isMoved, err = tx.RaiseSortTime(next); isMoved {
+				moveCount++
+				err = moveBehind(next)
+			}
+		}
+		return err
+	}
+	return moveBehind(row)
 }
 
 // maxAncestorCount bounds the search for the messages that a sender had seen.

@@ -119,9 +119,7 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 		if isHidden && contact.LastSeen.IsZero() && contact.DeletedAt.IsZero() {
 			seenAt = time.Time{} // The stranger gets updates once the user writes to them.
 		}
-		if contact.Name == "" && contact.NameRevision == 0 {
-			contact.Name = profile.NormalizeName(received.FromName)
-		}
+		c.Contacts.ApplyDescription(contact, contacts.Description{Address: received.From, Name: profile.NormalizeName(received.FromName), Date: received.GetSigningTime()})
 		if row.Kind == store.KindShown && received.Headers[headerIsFile] == "" {
 			contact.Bio = truncateText(received.Bio, maxBioSize)
 		}

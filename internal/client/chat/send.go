@@ -202,7 +202,9 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 		return err
 	}
 	row.Details.Timer = timer.Seconds
-	row.ExpiresAt = computeExpiry(*row)
+	if row.Target == "" { // An amendment has the expiry of its target.
+		row.ExpiresAt = computeExpiry(*row)
+	}
 	if state != nil {
 		if err := c.planGossip(tx, row, state, len(files) == 0); err != nil {
 			return err

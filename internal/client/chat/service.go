@@ -3,10 +3,10 @@ package chat
 
 import (
 	"context"
-	"sync/atomic"
 
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
 )
@@ -15,12 +15,11 @@ import (
 type Service struct {
 	*profile.Profile
 	Contacts *contacts.Service
+	Records  *records.Service
 	Hooks    Hooks
 
 	certificates certificateCache
-	// hasErased is set while the write-ahead log may hold deleted text.
-	hasErased atomic.Bool
-	cursor    messageCursor
+	cursor       messageCursor
 }
 
 // Hooks are the calls into packages that import this one.

@@ -12,10 +12,11 @@ import (
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 )
 
-// Every message carries its chat's timer, and one without turns the timer off. A change is
-// announced by a message with this header, which does not disappear itself.
+// Every message carries its chat's timer. A change is announced by a message with this header,
+// which does not disappear itself.
 const (
 	headerContent      = "chat-content"
 	contentTimerChange = "ephemeral-timer-changed"
@@ -46,25 +47,36 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 		return nil
 	}
 	stored, err := tx.GetTimer(row.GetChat())
-	isExplicit := isTimerChange(row)
-	if err != nil || (stored.Seconds == row.Details.Timer && !isExplicit) {
+	if err != nil {
 		return err
 	}
-	// A date from the future must not block later changes.
-	changedAt := slices.MinFunc([]time.Time{row.SentAt, row.StoredAt}, time.Time.Compare)
-	if changedAt.Unix() < stored.ChangedAt.Unix() && !stored.ChangedAt.After(row.StoredAt) {
-		return nil
-	}
-	if !isExplicit {
-		// The sender only repeats the timer of the last message that they had seen.
-		previous, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
-		if err != nil || slices.ContainsFunc(previous, func(seen store.Message) bool {
-			return seen.Kind == store.KindShown && seen.Details.Timer == row.Details.Timer
-		}) {
+	if !isTimerChange(row) {
+		if isRevealed, err := revealsTimerChange(tx, row, stored); err != nil || !isRevealed {
 			return err
 		}
 	}
+	seenAt, err := findLatestSeenDate(tx, row)
+	// A date from the future must not block later changes.
+	changedAt := clock.Earliest(slices.MaxFunc([]time.Time{row.SentAt, seenAt}, time.Time.Compare), row.StoredAt)
+	if err != nil || changedAt.Unix() < stored.ChangedAt.Unix() && !stored.ChangedAt.After(row.StoredAt) {
+		return err
+	}
 	return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: changedAt})
+}
+
+// revealsTimerChange reports whether row, which announces nothing, shows a change that the device
+// has missed. Its sender may be the one who has missed a change, so it can only shorten the timer.
+func revealsTimerChange(tx *store.Tx, row store.Message, stored store.Timer) (bool, error) {
+	if row.Details.Timer == 0 || stored.Seconds != 0 && row.Details.Timer >= stored.Seconds {
+		return false, nil
+	}
+	if stored.ChangedAt.IsZero() {
+		return true, nil
+	}
+	parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
+	return row.Details.Previous != "" && !slices.ContainsFunc(parents, func(parent store.Message) bool {
+		return parent.Kind == store.KindTombstone || parent.Details.Timer == row.Details.Timer
+	}), err
 }
 
 // GetTimer returns the time after which new messages of a chat disappear, or 0.
@@ -97,8 +109,8 @@ func (c *Service) SetTimer(ctx context.Context, chat Chat, duration time.Duratio
 // DeleteExpiredMessages erases the messages that have expired, which no read returns anyway.
 // It returns the next expiry, or the zero time.
 func (c *Service) DeleteExpiredMessages(ctx context.Context) (next time.Time, err error) {
-	if next, err = c.tombstoneExpiredRows(ctx); err == nil && c.hasErased.Swap(false) {
-		err = c.Store.TruncateLog(ctx)
+	if next, err = c.tombstoneExpiredRows(ctx); err == nil {
+		err = c.Store.EraseDeletedContent(ctx)
 	}
 	return next, err
 }

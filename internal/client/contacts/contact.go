@@ -31,7 +31,7 @@ var (
 // Contact is a user whose key the profile holds.
 type Contact struct {
 	Fingerprint profile.Fingerprint `json:"fingerprint"`
-	// Name comes from a vCard or from the contact's first message. It is not
+	// Name comes from a vCard or from the contact's newest message. It is not
 	// verified, and may be empty.
 	Name string `json:"name"`
 	// Addresses is the contact's signed relay list, newest first. For a key
@@ -116,6 +116,8 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 			}
 			contact, err := c.MergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
 				setCardName(contact, profile.NormalizeName(card.Name))
+				// In a tie with a message, the card wins.
+				c.ApplyDescription(contact, Description{Address: card.Address, Date: seenAt.Add(time.Millisecond)})
 				if contact.IsDeleted() {
 					seenAt = contact.OrderAfterDeletion(now)
 				}

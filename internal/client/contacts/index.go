@@ -40,7 +40,7 @@ func newContactIndex(tx *store.Tx, queries []string) *contactIndex {
 // parseQuery returns query as a folded name, and as the start of a fingerprint.
 func parseQuery(query string) (name, digits string) {
 	name = profile.NormalizeName(query)
-	return foldName(name), strings.ToUpper(strings.ReplaceAll(name, " ", ""))
+	return store.FoldCase(name), strings.ToUpper(strings.ReplaceAll(name, " ", ""))
 }
 
 func getPrefix(digits string) string { return digits[:min(len(digits), minFingerprintPrefix)] }
@@ -50,8 +50,6 @@ func appendIfQueried[Key comparable](matches map[Key][]*store.Contact, key Key, 
 		matches[key] = append(rows, row)
 	}
 }
-
-func foldName(name string) string { return strings.ToLower(strings.ToUpper(name)) }
 
 func (i *contactIndex) load() error {
 	if i.isLoaded {
@@ -65,7 +63,7 @@ func (i *contactIndex) load() error {
 		for _, entry := range slices.Concat(row.Addresses, row.FormerAddresses) {
 			appendIfQueried(i.byAddress, entry, &row)
 		}
-		appendIfQueried(i.byName, foldName(row.Name), &row)
+		appendIfQueried(i.byName, store.FoldCase(row.Name), &row)
 		appendIfQueried(i.byPrefix, getPrefix(row.Fingerprint.String()), &row)
 		return nil
 	})

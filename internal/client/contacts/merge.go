@@ -96,14 +96,12 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	return contact, nil
 }
 
-// RecordSighting advances LastSeen. A contact without a relay list is reached at
-// the address of the latest sighting.
+// RecordSighting advances LastSeen. seenAddress counts only for a contact without any address.
 func RecordSighting(contact *store.Contact, seenAddress profile.Address, seenAt time.Time) {
-	isLatest := !seenAt.Before(contact.LastSeen) && (contact.DeletedAt.IsZero() || seenAt.After(contact.DeletedAt))
-	if isLatest {
+	if !seenAt.Before(contact.LastSeen) && (contact.DeletedAt.IsZero() || seenAt.After(contact.DeletedAt)) {
 		contact.LastSeen = seenAt
 	}
-	if contact.Version == 0 && seenAddress != "" && (isLatest || len(contact.Addresses) == 0) {
+	if seenAddress != "" && len(contact.Addresses) == 0 {
 		setAddresses(contact, []profile.Address{seenAddress})
 	}
 }

@@ -94,6 +94,9 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 	return c.createDevice(ctx, directory, damageReporter{message.UnverifiedBody}, func(tx *store.Tx, state *account.State, original account.Device) (string, error) {
 		if original.Unlinked = true; !options.KeepOriginal {
 			state.PutDevice(original)
+			if err := tx.TransferInvitations(string(original.ID), string(c.DeviceID)); err != nil {
+				return "", err
+			}
 		}
 		return cmp.Or(options.DeviceName, original.Name), errors.Join(move.RequestStateMail(tx), prepare(tx))
 	})

@@ -58,7 +58,7 @@ func newClient(options profile.Options) *Client {
 	c := &Client{Profile: profile.New(options)}
 	c.Records = &records.Service{Profile: c.Profile}
 	c.Contacts = &contacts.Service{Profile: c.Profile}
-	c.Chat = &chat.Service{Profile: c.Profile, Contacts: c.Contacts}
+	c.Chat = &chat.Service{Profile: c.Profile, Contacts: c.Contacts, Records: c.Records}
 	c.Outgoing = &outgoing.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat}
 	c.Moves = &move.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing}
 	c.Drains = &drains.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing, Moves: c.Moves}

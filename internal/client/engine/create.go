@@ -23,7 +23,8 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	if err != nil {
 		return nil, err
 	}
-	if err := store.CheckNoProfile(directory); err != nil {
+	// The sign-up may spend an invitation, so every local failure must precede it.
+	if err := store.CheckCreatable(ctx, directory); err != nil {
 		return nil, err
 	}
 

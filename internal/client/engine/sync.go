@@ -51,6 +51,12 @@ func (c *Client) Sync(ctx context.Context) error {
 	defer c.HTTPTransport.CloseIdleConnections()
 	pass := c.newFetchPass(&profile.SkipList{SkipsStragglers: true})
 	ctx = context.WithValue(profile.WithSkipList(ctx, pass.skipped), refreshedKey{}, true)
+	if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
+		// The other devices may have been removed too, which links this one again.
+		if c.refreshAccount(ctx) != nil {
+			return err
+		}
+	}
 	// Fetching comes first, because it brings the contacts' newest addresses.
 	if _, err := pass.syncNewMailboxes(ctx); err != nil {
 		return err

@@ -119,9 +119,10 @@ func (r *reviewer) updateState(message *store.Message) error {
 	if err != nil {
 		return err
 	}
-	// A message that has left the device may have arrived before it was cancelled.
+	// A message that has left the device may have arrived before it was cancelled. An amendment
+	// has been applied already, so it stays queued for the siblings.
 	previous, failedCount := *message, summary.RefusedCount
-	if message.From == "" {
+	if message.From == "" && message.Target == "" {
 		failedCount += summary.CancelledCount
 	}
 	hasFailed := failedCount > 0 && failedCount == summary.Count

@@ -44,6 +44,8 @@ type SyncedContact struct {
 	Blocked       bool            `json:"blocked,omitempty"`
 	BlockRevision int64           `json:"block_revision,omitempty"`
 	DeletedAt     time.Time       `json:"deleted_at,omitzero"`
+	// DescribedAt orders Address, and a Name without a revision.
+	DescribedAt time.Time `json:"described_at,omitzero"`
 	// Erased has the messages that the deletions of the contact have erased.
 	Erased *chat.ErasedMessages `json:"erased,omitempty"`
 }
@@ -51,7 +53,7 @@ type SyncedContact struct {
 // NewSyncedContact returns the state of contact, without its deletion.
 func NewSyncedContact(contact store.Contact) SyncedContact {
 	synced := SyncedContact{
-		Certificate: contact.Certificate, LastSeen: contact.LastSeen,
+		Certificate: contact.Certificate, LastSeen: contact.LastSeen, DescribedAt: contact.DescribedAt,
 		Name: contact.Name, NameRevision: contact.NameRevision,
 		Blocked: contact.Blocked, BlockRevision: contact.BlockRevision,
 	}
@@ -70,9 +72,16 @@ func LoadSyncedContact(tx *store.Tx, contact store.Contact) (synced SyncedContac
 }
 
 // mergeInto breaks ties by the greater name, and in favour of blocking.
-func (s SyncedContact) mergeInto(contact *store.Contact) {
+func (s SyncedContact) mergeInto(contact *store.Contact, service *contacts.Service) {
+	description := contacts.Description{Address: s.Address, Name: s.Name, Date: s.DescribedAt}
+	// An earlier release sends no date. Its later sighting at an unknown address is news.
+	if s.DescribedAt.IsZero() && s.Address != "" && s.LastSeen.After(contact.LastSeen) && !slices.Contains(slices.Concat(contact.Addresses, contact.FormerAddresses), s.Address) {
+		description = contacts.Description{Address: s.Address, Date: s.LastSeen}
+	}
+	service.ApplyDescription(contact, description)
 	contacts.RecordSighting(contact, s.Address, s.LastSeen)
-	if cmp.Or(cmp.Compare(s.NameRevision, contact.NameRevision), cmp.Compare(s.Name, contact.Name)) > 0 {
+	isOutdated := s.NameRevision == 0 && contact.Name != "" && s.DescribedAt.Before(contact.DescribedAt)
+	if !isOutdated && cmp.Or(cmp.Compare(s.NameRevision, contact.NameRevision), cmp.Compare(s.Name, contact.Name)) > 0 {
 		contact.Name, contact.NameRevision = s.Name, s.NameRevision
 	}
 	if s.BlockRevision > contact.BlockRevision || (s.BlockRevision == contact.BlockRevision && s.Blocked) {
@@ -202,7 +211,8 @@ func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synce
 		if parseErrors[index] != nil {
 			continue
 		}
-		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, contact.mergeInto); err != nil {
+		merge := func(stored *store.Contact) { contact.mergeInto(stored, c.Contacts) }
+		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, merge); err != nil {
 			return err
 		}
 		if err := c.Chat.ApplyContactDeletion(tx, certificates[index].Fingerprint(), contact.DeletedAt, contact.Erased); err != nil {
@@ -212,7 +222,7 @@ func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synce
 			continue
 		}
 		// The sibling may have seen the contact again since.
-		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, contact.mergeInto); err != nil {
+		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, merge); err != nil {
 			return err
 		}
 	}

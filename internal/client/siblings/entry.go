@@ -1,9 +1,12 @@
 package siblings
 
 import (
+	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -18,6 +21,10 @@ type entry struct {
 	group            string
 	sentAt, storedAt time.Time
 	isPostponed      bool
+	// isKnownToSibling means that the sibling has the message, in another state.
+	isKnownToSibling bool
+	// mayDiffer marks an item that a local deletion or expiry removes, so no digest covers it.
+	mayDiffer bool
 }
 
 // listEntries returns the contacts, the groups, and then the messages in the order of
@@ -54,8 +61,70 @@ func newInventory(entries []entry) ledger.Inventory {
 	return ledger.NewInventory(items)
 }
 
+// listRevisions returns the entries for what those of listEntries do not cover: the certificate and
+// the address of a contact, and the amendments of a message. Earlier releases compare none of them.
+func listRevisions(tx *store.Tx) (entries []entry, err error) {
+	contactsErr := tx.ScanContacts(func(c store.Contact) error {
+		entries = append(entries, entry{item: ledger.NewItem("certificate", sha256.Sum256(c.Certificate), c.Addresses), contact: c.Fingerprint})
+		return nil
+	})
+	err = tx.ScanRevisedMessages(chat.AmendmentPrefixes, func(m store.Message) error {
+		reactionTimes := make(map[profile.Fingerprint]int64)
+		for user, reaction := range m.Details.Reactions {
+			reactionTimes[user] = reaction.SentAt.UnixMilli()
+		}
+		item := ledger.NewItem("revision", m.Contact, m.Outgoing, m.MessageID, m.Kind, m.Details.EditedAt.UnixMilli(), reactionTimes)
+		// A device that lacks an amendment also lacks its row, unless it shows that as a text.
+		isUnappliedAmendment := m.Kind == store.KindShown && m.Details.EditedAt.IsZero() && len(reactionTimes) == 0 && m.ExpiresAt.IsZero()
+		entries = append(entries, entry{item: item, message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt, isKnownToSibling: true, mayDiffer: !isUnappliedAmendment})
+		return nil
+	})
+	return entries, errors.Join(contactsErr, err)
+}
+
+// catalog is everything that a device compares.
+type catalog struct{ entries, revisions []entry }
+
+func loadCatalog(tx *store.Tx) (catalog, error) {
+	entries, entriesErr := listEntries(tx)
+	revisions, err := listRevisions(tx)
+	return catalog{entries, revisions}, errors.Join(entriesErr, err)
+}
+
 // computeDigest leaves out the messages that were sent after cutoff.
-func computeDigest(tx *store.Tx, cutoff time.Time) ([]byte, error) {
-	entries, err := listEntries(tx)
-	return newInventory(slices.DeleteFunc(entries, func(e entry) bool { return e.sentAt.After(cutoff) })).ComputeDigest(), err
+func computeDigest(tx *store.Tx, cutoff time.Time) (*summary, error) {
+	own, err := loadCatalog(tx)
+	hashEntries := func(entries []entry) []byte {
+		return newInventory(slices.DeleteFunc(entries, func(e entry) bool { return e.mayDiffer || e.sentAt.After(cutoff) })).ComputeDigest()
+	}
+	return &summary{At: cutoff, Value: hashEntries(own.entries), Revisions: new(hashEntries(own.revisions))}, err
+}
+
+// listMissing returns the entries of own that the inventory encoded, which was taken at the time
+// at, lacks. lacksItems reports whether that has items beyond own.
+func listMissing(own []entry, encoded []byte, at time.Time) (missing []entry, lacksItems bool, err error) {
+	theirs, err := ledger.ParseInventory(encoded)
+	if err != nil {
+		return nil, false, err
+	}
+	lacksItems = !newInventory(own).Includes(theirs)
+	// The sibling fetches later mail by itself.
+	horizon := at.Add(clockTolerance)
+	return slices.DeleteFunc(own, func(candidate entry) bool {
+		return theirs.Contains(candidate.item) || candidate.sentAt.After(horizon) && candidate.storedAt.After(horizon)
+	}), lacksItems, nil
+}
+
+// compareInventory is listMissing for both parts of the catalog, which it consumes.
+func (c catalog) compareInventory(received summary) (missing []entry, lacksItems bool, err error) {
+	if missing, lacksItems, err = listMissing(c.entries, received.Value, received.At); err != nil || received.Revisions == nil {
+		return missing, lacksItems, err
+	}
+	isSentWhole := make(map[entry]bool)
+	for _, whole := range missing {
+		isSentWhole[entry{message: whole.message, contact: whole.contact}] = true
+	}
+	revisions, lacksRevisions, err := listMissing(c.revisions, *received.Revisions, received.At)
+	revisions = slices.DeleteFunc(revisions, func(e entry) bool { return isSentWhole[entry{message: e.message, contact: e.contact}] })
+	return append(missing, revisions...), lacksItems || lacksRevisions, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
@@ -34,6 +35,8 @@ type history struct {
 	Contacts []outgoing.SyncedContact `json:"contacts,omitempty"`
 	Groups   []*group.Group           `json:"groups,omitempty"`
 	Messages []historyMessage         `json:"messages,omitempty"`
+	// Revisions are messages, without their files, that the sibling has in another state.
+	Revisions []historyMessage `json:"revisions,omitempty"`
 	// HasMore asks the sibling for another comparison.
 	HasMore bool `json:"has_more,omitempty"`
 
@@ -76,7 +79,8 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
 		if entries = append(entries, mail.postponed...); mail.size == 0 {
 			continue
 		}
-		mail.HasMore = len(entries) > 0 && roundSize+mail.size >= maxRoundSize
+		// A sibling ignores the revisions of what it has deleted, so those alone start no round.
+		mail.HasMore = roundSize+mail.size >= maxRoundSize && slices.ContainsFunc(entries, func(e entry) bool { return !e.isKnownToSibling })
 		// A refused mail fills no mailbox, and must not end the round.
 		if err := s.submitHistory(ctx, mail); err == nil {
 			roundSize += mail.size
@@ -127,6 +131,11 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	if !row.IsDeleted(now) {
 		message.Kind, message.Text, message.Details, message.Target, message.ExpiresAt = row.Kind, row.Text, row.Details, row.Target, row.ExpiresAt
 		size += len(row.Text)
+	}
+	if added.isKnownToSibling {
+		message.Details.Attachments = nil
+		h.Revisions, h.size = append(h.Revisions, message), h.size+size
+		return true, nil
 	}
 	for _, attachment := range message.Details.Attachments {
 		size += attachment.Size
@@ -205,27 +214,44 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 		}
 		files = files[fileCount:]
 	}
+	for _, message := range received.Revisions {
+		message.ExpiresAt = convertExpiry(message.ExpiresAt, message.Details.Timer)
+		if err := s.Chat.MergeSiblingRevision(tx, message.buildRow(s.Clock.Now())); err != nil {
+			return err
+		}
+	}
 	if received.HasMore {
 		return s.RequestComparison(tx)
 	}
 	return nil
 }
 
-// insertMessage adopts no deliveries: the sibling that has the message is running.
-func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pgpmime.Attachment) error {
+func (m historyMessage) buildRow(now time.Time) store.Message {
 	row := store.Message{
-		Contact: message.Contact, Group: message.Group, Outgoing: message.Outgoing, MessageID: message.MessageID, From: message.From,
-		SentAt: message.SentAt, Text: message.Text, Details: message.Details, Kind: message.Kind, Target: message.Target,
-		ExpiresAt: message.ExpiresAt, State: store.MessageReceived, StoredAt: s.Clock.Now(),
+		Contact: m.Contact, Group: m.Group, Outgoing: m.Outgoing, MessageID: m.MessageID, From: m.From,
+		SentAt: m.SentAt, Text: m.Text, Details: m.Details, Kind: m.Kind, Target: m.Target,
+		ExpiresAt: m.ExpiresAt, State: store.MessageReceived, StoredAt: now,
 	}
 	if row.Details.Attachments = nil; row.Outgoing {
 		row.State = store.MessageSubmitted
 	}
+	return row
+}
+
+// insertMessage adopts no deliveries: the sibling that has the message is running.
+func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pgpmime.Attachment) error {
+	row := message.buildRow(s.Clock.Now())
 	for index, described := range message.Details.Attachments {
 		files[index].FileName, files[index].MediaType = described.Name, described.MediaType
 	}
-	if err := s.Chat.InsertMessage(tx, &row, files); err != nil || row.ID == 0 || row.Kind != store.KindShown {
+	if err := s.Chat.InsertMessage(tx, &row, files); err != nil {
 		return err
+	}
+	if row.ID == 0 {
+		return s.Chat.MergeSiblingRevision(tx, row)
+	}
+	if row.Kind != store.KindShown || row.IsDeleted(s.Clock.Now()) {
+		return nil
 	}
 	if row.Outgoing {
 		s.EmitOnCommit(tx, chat.MessageSynced{Message: chat.NewMessage(row)})

@@ -12,7 +12,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
@@ -66,6 +65,8 @@ type summary struct {
 	At     time.Time        `json:"at"`
 	// Value covers, for a digest, only the messages that were sent before At.
 	Value []byte `json:"value"`
+	// Revisions is like Value, for the entries of listRevisions. It is nil from an earlier release.
+	Revisions *[]byte `json:"revisions,omitempty"`
 	// IsAnswer is set in an inventory that answers another, and ends the exchange.
 	IsAnswer bool `json:"is_answer,omitempty"`
 }
@@ -160,7 +161,7 @@ func (s *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
 
 func (s *Service) sendDigestIfDue(ctx context.Context) error {
 	var current schedule
-	var digest []byte
+	var digest *summary
 	now := s.Clock.Now()
 	err := s.Store.View(ctx, func(tx *store.Tx) error {
 		facts, err := tx.LoadFacts()
@@ -177,7 +178,7 @@ func (s *Service) sendDigestIfDue(ctx context.Context) error {
 		return err
 	})
 	if err == nil && digest != nil {
-		err = s.sendSummary(ctx, formatDigest, summary{At: now, Value: digest})
+		err = s.sendSummary(ctx, formatDigest, *digest)
 	}
 	if err != nil || digest == nil && !current.ComparedAt.IsZero() {
 		return err
@@ -218,11 +219,11 @@ func (s *Service) answerRequests(ctx context.Context) error {
 }
 
 func (s *Service) answerDigest(ctx context.Context, received summary) error {
-	own, err := profile.Read(s.Profile, func(tx *store.Tx) ([]byte, error) { return computeDigest(tx, received.At) })
+	own, err := profile.Read(s.Profile, func(tx *store.Tx) (*summary, error) { return computeDigest(tx, received.At) })
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(own, received.Value) {
+	if !bytes.Equal(own.Value, received.Value) || received.Revisions != nil && !bytes.Equal(*own.Revisions, *received.Revisions) {
 		return s.sendInventory(ctx, false)
 	}
 	return s.Store.Update(ctx, func(tx *store.Tx) error {
@@ -235,21 +236,15 @@ func (s *Service) answerDigest(ctx context.Context, received summary) error {
 }
 
 func (s *Service) answerInventory(ctx context.Context, received summary) error {
-	theirs, err := ledger.ParseInventory(received.Value)
+	own, err := profile.Read(s.Profile, loadCatalog)
+	if err != nil {
+		return err
+	}
+	missing, lacksItems, err := own.compareInventory(received)
 	if err != nil {
 		s.Logger.Warn("inventory of another device discarded", "error", err)
 		return nil
 	}
-	own, err := profile.Read(s.Profile, listEntries)
-	if err != nil {
-		return err
-	}
-	lacksItems := !newInventory(own).Includes(theirs)
-	missing := slices.DeleteFunc(own, func(candidate entry) bool {
-		// The sibling fetches later mail by itself.
-		horizon := received.At.Add(clockTolerance)
-		return theirs.Contains(candidate.item) || candidate.sentAt.After(horizon) && candidate.storedAt.After(horizon)
-	})
 	if err := s.sendHistory(ctx, missing); err != nil || !lacksItems || received.IsAnswer {
 		return err
 	}
@@ -258,11 +253,11 @@ func (s *Service) answerInventory(ctx context.Context, received summary) error {
 
 func (s *Service) sendInventory(ctx context.Context, isAnswer bool) error {
 	now := s.Clock.Now()
-	own, err := profile.Read(s.Profile, listEntries)
+	own, err := profile.Read(s.Profile, loadCatalog)
 	if err != nil {
 		return err
 	}
-	return s.sendSummary(ctx, formatInventory, summary{At: now, Value: newInventory(own).Encode(), IsAnswer: isAnswer})
+	return s.sendSummary(ctx, formatInventory, summary{At: now, Value: newInventory(own.entries).Encode(), Revisions: new(newInventory(own.revisions).Encode()), IsAnswer: isAnswer})
 }
 
 func (s *Service) sendSummary(ctx context.Context, format string, sent summary) error {

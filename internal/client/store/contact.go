@@ -14,7 +14,7 @@ const (
 	maxCachedCertificateSize = 16 << 10
 )
 
-const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision, bio, deleted_at"
+const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision, bio, deleted_at, described_at"
 
 // Contact is a row of the address book.
 type Contact struct {
@@ -39,6 +39,9 @@ type Contact struct {
 	// DeletedAt is when the user last deleted the contact, which clears LastSeen. The
 	// row stays, because groups need the key and the relay list must not regress.
 	DeletedAt time.Time
+	// DescribedAt is the contact's own date of the newest message or card that has given their
+	// address and name.
+	DescribedAt time.Time
 }
 
 // IsDeleted reports whether the contact was deleted and has not been seen since.
@@ -55,12 +58,12 @@ func (c Contact) OrderAfterDeletion(seenAt time.Time) time.Time {
 
 func decodeContact(row rowScanner) (contact Contact, err error) {
 	var addresses, formerAddresses string
-	var lastSeen, deletedAt int64
+	var lastSeen, deletedAt, describedAt int64
 	err = row.Scan(&contact.Fingerprint, &contact.Name, &addresses, &formerAddresses,
 		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate, &contact.NameRevision, &contact.BlockRevision,
-		&contact.Bio, &deletedAt)
+		&contact.Bio, &deletedAt, &describedAt)
 	contact.Addresses, contact.FormerAddresses = decodeAddresses(addresses), decodeAddresses(formerAddresses)
-	contact.LastSeen, contact.DeletedAt = decodeTime(lastSeen), decodeTime(deletedAt)
+	contact.LastSeen, contact.DeletedAt, contact.DescribedAt = decodeTime(lastSeen), decodeTime(deletedAt), decodeTime(describedAt)
 	return contact, err
 }
 
@@ -80,13 +83,13 @@ func (tx *Tx) PutContact(contact Contact) error {
 	if err := tx.notifyOfContact(contact); err != nil {
 		return err
 	}
-	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12)
+	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13)
 		ON CONFLICT (fingerprint) DO UPDATE
 		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8,
-			name_revision = ?9, block_revision = ?10, bio = ?11, deleted_at = ?12`,
+			name_revision = ?9, block_revision = ?10, bio = ?11, deleted_at = ?12, described_at = ?13`,
 		contact.Fingerprint.String(), contact.Name, encodeAddresses(contact.Addresses), encodeAddresses(contact.FormerAddresses),
 		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate, contact.NameRevision, contact.BlockRevision,
-		contact.Bio, encodeTime(contact.DeletedAt))
+		contact.Bio, encodeTime(contact.DeletedAt), encodeTime(contact.DescribedAt))
 	return err
 }
 

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"context"
+	"errors"
 	"time"
 
 	"example.org/vostok/internal/format/cert"
@@ -47,6 +47,29 @@ func (tx *Tx) ListNeighbours(message Message, window time.Duration) (earlier, la
 	return earlier, later, err
 }
 
+// ListSuccessors returns the keys and times of the rows that should follow message, and are sorted
+// before it: those whose Previous it is, and the next one of its author within window.
+func (tx *Tx) ListSuccessors(message Message, window time.Duration) ([]Message, error) {
+	return listRows(tx, func(row rowScanner) (Message, error) {
+		var sentAt int64
+		next := Message{Group: message.Group}
+		err := row.Scan(&next.ID, &next.Contact, &next.Outgoing, &next.MessageID, &sentAt)
+		next.SentAt = decodeTime(sentAt)
+		return next, err
+	}, `SELECT id, contact, outgoing, message_id, sent_at FROM messages INDEXED BY messages_by_previous
+			WHERE details != '' AND details ->> 'previous' = ?1 AND chat = ?2 AND sort_at <= ?3
+		UNION ALL SELECT id, contact, outgoing, message_id, sent_at FROM messages WHERE sort_at < ?3 AND id = (
+			SELECT id FROM messages INDEXED BY messages_by_author
+			WHERE chat = ?2 AND contact = ?4 AND outgoing = ?5 AND sent_at > ?6 AND sent_at <= ?6 + ?7 ORDER BY sent_at LIMIT 1)`,
+		message.MessageID, message.GetChat(), encodeTime(message.SortAt), message.Contact.String(), message.Outgoing, encodeTime(message.SentAt), window.Milliseconds())
+}
+
+// RaiseSortTime stores the SortAt of message, unless the stored one is as late.
+func (tx *Tx) RaiseSortTime(message Message) (isRaised bool, err error) {
+	_, isRaised, err = getRow(tx, decodeColumn[int64], "UPDATE messages SET sort_at = ?1 WHERE id = ?2 AND sort_at < ?1 RETURNING id", encodeTime(message.SortAt), message.ID)
+	return isRaised, err
+}
+
 // ListRecipients returns the recipients of an outgoing message whose delivery is not cancelled.
 func (tx *Tx) ListRecipients(message int64) ([]cert.Fingerprint, error) {
 	return listRows(tx, decodeColumn[cert.Fingerprint], "SELECT contact FROM deliveries WHERE message = ? AND state != 'cancelled' ORDER BY contact", message)
@@ -61,6 +84,13 @@ func (tx *Tx) SetMessageContent(message Message) error {
 	return err
 }
 
+// ConvertToAmendment stores the Kind, Target, Text and ExpiresAt of message.
+func (tx *Tx) ConvertToAmendment(message Message) error {
+	_, err := tx.execute("UPDATE messages SET kind = ?, target = ?, text = ?, expires_at = ? WHERE id = ?",
+		int(message.Kind), message.Target, message.Text, encodeTime(message.ExpiresAt), message.ID)
+	return err
+}
+
 // TombstoneMessage erases the content of a message and keeps its deduplication key.
 func (tx *Tx) TombstoneMessage(message Message) error {
 	if message.Outgoing {
@@ -70,7 +100,7 @@ func (tx *Tx) TombstoneMessage(message Message) error {
 	if err == nil {
 		_, err = tx.execute("DELETE FROM attachments WHERE message = ?", message.ID)
 	}
-	return err
+	return errors.Join(err, tx.requestLogTruncation())
 }
 
 // ListExpiringMessages returns the first limit rows that have an expiry, in its order.
@@ -111,16 +141,4 @@ func (tx *Tx) PutTimer(chat string, timer Timer) error {
 func (tx *Tx) GetLastMessageID() (int64, error) {
 	id, _, err := getRow(tx, decodeColumn[int64], "SELECT coalesce(max(id), 0) FROM messages")
 	return id, err
-}
-
-// TruncateLog empties the write-ahead log, which holds earlier versions of pages until they are
-// overwritten by chance.
-func (s *Store) TruncateLog(ctx context.Context) error {
-	s.connectionMutex.Lock()
-	defer s.connectionMutex.Unlock()
-	if s.connection == nil {
-		return errClosed
-	}
-	_, err := s.connection.ExecContext(context.WithoutCancel(ctx), "PRAGMA wal_checkpoint(TRUNCATE)")
-	return wrapDatabaseError(err)
 }

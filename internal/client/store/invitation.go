@@ -14,21 +14,27 @@ type Invitation struct {
 	// Group is empty for the link to a one-to-one chat.
 	Group string
 	Token string
-	// Scope is the state in which the link is valid.
+	// Scope is the state in which the link is valid. It starts with the ID of the device that answers.
 	Scope string
 }
 
-// ListInvitations returns the invitations with scope.
-func (tx *Tx) ListInvitations(scope string) ([]Invitation, error) {
+// ListInvitations returns all invitations.
+func (tx *Tx) ListInvitations() ([]Invitation, error) {
 	return listRows(tx, func(row rowScanner) (invitation Invitation, err error) {
 		err = row.Scan(&invitation.Group, &invitation.Token, &invitation.Scope)
 		return invitation, err
-	}, "SELECT group_id, token, scope FROM invitations WHERE scope = ?", scope)
+	}, "SELECT group_id, token, scope FROM invitations")
 }
 
 // PutInvitation inserts or replaces the invitation of a group.
 func (tx *Tx) PutInvitation(invitation Invitation) error {
 	_, err := tx.execute("INSERT OR REPLACE INTO invitations (group_id, token, scope) VALUES (?, ?, ?)", invitation.Group, invitation.Token, invitation.Scope)
+	return err
+}
+
+// TransferInvitations makes the device toID answer the invitations of the device fromID.
+func (tx *Tx) TransferInvitations(fromID, toID string) error {
+	_, err := tx.execute("UPDATE invitations SET scope = replace(scope, ?, ?)", fromID, toID)
 	return err
 }
 

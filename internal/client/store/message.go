@@ -283,7 +283,7 @@ func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) erro
 		order = strings.ReplaceAll(order, " DESC", "")
 	}
 	// SQLite folds the letter case of ASCII only.
-	search, count := strings.ToLower(filter.Search), 0
+	search, count := FoldCase(filter.Search), 0
 	err := scanRows(tx, newMessageDecoder(), func(message Message) error {
 		if search != "" && !message.contains(search) {
 			return nil
@@ -302,8 +302,11 @@ func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) erro
 	return err
 }
 
-func (m Message) contains(lowerCaseText string) bool {
-	return strings.Contains(strings.ToLower(m.Text), lowerCaseText) || slices.ContainsFunc(m.Details.Attachments, func(attachment Attachment) bool {
-		return strings.Contains(strings.ToLower(attachment.Name), lowerCaseText)
+// FoldCase maps all letter cases of text to one. Lower case alone keeps variants such as the final sigma apart.
+func FoldCase(text string) string { return strings.ToLower(strings.ToUpper(text)) }
+
+func (m Message) contains(foldedText string) bool {
+	return strings.Contains(FoldCase(m.Text), foldedText) || slices.ContainsFunc(m.Details.Attachments, func(attachment Attachment) bool {
+		return strings.Contains(FoldCase(attachment.Name), foldedText)
 	})
 }

@@ -19,6 +19,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	2: {migrateChat, migrateRelease, migrateLedger},
 	3: {
 		migrateConnectionTimes,
+		migrateMessageOrder,
 	},
 }
 

@@ -73,6 +73,14 @@ func (tx *Tx) ScanMessageKeys(visit func(Message) error) error {
 	}, visit, "SELECT id, contact, outgoing, message_id, sent_at, stored_at FROM messages WHERE NOT outgoing OR from_address != '' ORDER BY id")
 }
 
+// ScanRevisedMessages calls visit for each message of ScanMessageKeys that is an amendment, has one
+// applied, or has a text that starts with one of amendmentPrefixes.
+func (tx *Tx) ScanRevisedMessages(amendmentPrefixes [2]string, visit func(Message) error) error {
+	return scanRows(tx, newMessageDecoder(), visit, selectMessages+`WHERE (NOT outgoing OR from_address != '') AND (kind IN (?, ?, ?) OR
+		instr(details, '"edited_at"') OR instr(details, '"reactions"') OR text GLOB ? OR text GLOB ?) ORDER BY id`,
+		int(KindEdit), int(KindReaction), int(KindDeletion), amendmentPrefixes[0]+"*", amendmentPrefixes[1]+"*")
+}
+
 // MailCopy is a fetched mail that awaits its upload to a current mailbox.
 type MailCopy struct {
 	ID  int64

@@ -40,7 +40,7 @@ func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error) e
 	if err := atomicfile.CheckReplaceable(path, "link file", isExport); err != nil {
 		return err
 	}
-	return installCopy(ctx, path, s.copyDatabase, func(tx *Tx) error {
+	return s.installSnapshot(ctx, path, func(tx *Tx) error {
 		return errors.Join(tx.setApplicationID(exportApplicationID), edit(tx))
 	}, os.Rename)
 }
@@ -48,7 +48,7 @@ func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error) e
 // WriteSnapshot writes a consistent copy of the profile for Import. Its temporary file
 // is in the profile's directory.
 func (s *Store) WriteSnapshot(ctx context.Context, output io.Writer) error {
-	return installCopy(ctx, GetDatabasePath(s.directory), s.copyDatabase, func(*Tx) error { return nil }, func(temporaryPath, _ string) error {
+	return s.installSnapshot(ctx, GetDatabasePath(s.directory), func(*Tx) error { return nil }, func(temporaryPath, _ string) error {
 		file, err := os.Open(temporaryPath)
 		if err != nil {
 			return err
@@ -56,6 +56,22 @@ func (s *Store) WriteSnapshot(ctx context.Context, output io.Writer) error {
 		_, err = io.Copy(output, file)
 		return errors.Join(err, file.Close())
 	})
+}
+
+// installSnapshot is installCopy for a copy of the profile. If the process is killed,
+// EraseDeletedContent removes the temporary file.
+func (s *Store) installSnapshot(ctx context.Context, path string, edit func(*Tx) error, install func(from, to string) error) error {
+	unlock, err := s.Lock(ctx, snapshotLockName)
+	if err != nil {
+		return err
+	}
+	err = installCopy(ctx, path, func(target *os.File) error {
+		// On a file system without symbolic links, only a copy in the profile's directory is found.
+		_ = os.Symlink(target.Name(), filepath.Join(s.directory, filepath.Base(target.Name())+"-link"))
+		return s.copyDatabase(target)
+	}, edit, install)
+	unlock()
+	return errors.Join(err, s.removeAbandonedSnapshots())
 }
 
 // CheckOutputPath refuses an existing file in the profile's directory.

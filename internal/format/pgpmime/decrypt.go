@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	"github.com/ProtonMail/go-crypto/openpgp/s2k"
@@ -84,6 +85,10 @@ func (r *Received) CheckSender(stored *cert.Certificate) error {
 	_, err := stored.FindSigningKey(r.signature)
 	return err
 }
+
+// GetSigningTime returns the creation time of the signature of a KindChat message. Unlike Date, it
+// never comes from the outer header.
+func (r *Received) GetSigningTime() time.Time { return r.signature.CreationTime.UTC() }
 
 // GetIssuerKeyID returns the key ID in the signature that was verified, or else in the last one
 // that was tried. It is 0 for an unsigned message.

@@ -1,0 +1,29 @@
+package engine
+
+import (
+	"context"
+)
+
+// GetInviteLink is the method of package client. It first reads what siblings have withdrawn.
+func (c *Client) GetInviteLink(groupID string) (string, error) {
+	if err := c.checkRemoval(context.Background()); err != nil {
+		return "", err
+	}
+	return c.Chat.GetInviteLink(groupID)
+}
+
+// WithdrawInviteLink is the method of package client, which also tells the siblings. Sync and Run
+// make up for a failure to do so.
+func (c *Client) WithdrawInviteLink(groupID string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), changeRefreshTimeout)
+	defer cancel()
+	if err := c.checkRemoval(ctx); err != nil {
+		return err
+	}
+	if err := c.Chat.WithdrawInviteLink(groupID); err != nil {
+		return err
+	}
+	_, err := c.Moves.ReconcileAnnouncements(ctx, false)
+	c.LogFailure(context.Background(), "withdraw the link on your other devices", err)
+	return nil
+}

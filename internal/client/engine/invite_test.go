@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.org/vostok/internal/client/devices"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/invitation"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/relay/relaytest"
+)
+
+func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		// change returns the device that answers afterwards.
+		change  func(*testDevice) *testDevice
+		isValid bool
+	}{
+		"restore": {func(d *testDevice) *testDevice { return d.restoreBackup(false) }, true},
+		"reset on a sibling": {func(d *testDevice) *testDevice {
+			requireNoError(d.t, d.linkSibling().WithdrawInviteLink(""))
+			return d
+		}, false},
+		"reset after the backup": {func(d *testDevice) *testDevice {
+			path := filepath.Join(d.t.TempDir(), "backup")
+			requireNoError(d.t, errors.Join(d.Backup(d.t.Context(), path, "passphrase"), d.WithdrawInviteLink("")))
+			backup, err := os.ReadFile(path)
+			requireNoError(d.t, err)
+			restored := &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
+			return restored.adoptClient(Restore(d.t.Context(), restored.directory, bytes.NewReader(backup), devices.RestoreOptions{Passphrase: "passphrase"}, restored.buildOptions()))
+		}, false},
+		"made by schema version 3 without a locator": {func(d *testDevice) *testDevice {
+			text, err := d.GetInviteLink("")
+			link, parseErr := invitation.Parse(text)
+			requireNoError(d.t, errors.Join(err, parseErr, d.Store.Update(d.t.Context(), func(tx *store.Tx) error {
+				return tx.PutInvitation(store.Invitation{Token: link.Token, Scope: fmt.Sprint(d.DeviceID, record.Key{})})
+			})))
+			return d
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 1, relaytest.Options{})
+			alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
+			link, err := alice.GetInviteLink("")
+			requireNoError(t, err)
+			alice = test.change(alice)
+			_, err = bob.Join(t.Context(), link)
+			requireNoError(t, err)
+			exchangeMail(alice, bob)
+			if _, err := bob.GetContact(alice.Fingerprint()); (err == nil) != test.isValid {
+				t.Errorf("GetContact returned %v, expected isValid = %t", err, test.isValid)
+			}
+		})
+	}
+}

@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+func TestAnswerFollowsItsQuestion(t *testing.T) {
+	bob, carol := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "carol@relay2.test")
+	type entry struct {
+		sender                certtest.User
+		minute                int
+		id, previous, deleted string
+	}
+	for name, entries := range map[string][]entry{
+		"late question": {{bob, 10, "1", "", ""}, {carol, 1, "3", "2", ""}, {carol, 2, "4", "missing", ""}, {bob, 11, "2", "1", ""}},
+		"slow sibling":  {{bob, 10, "1", "", ""}, {bob, 50, "2", "1", ""}, {carol, 60, "3", "2", ""}, {bob, 20, "4", "3", ""}},
+		"deleted draft": {{bob, 1, "0", "", "draft"}, {bob, 2, "1", "", ""}, {carol, 4, "3", "", ""}, {carol, 5, "4", "", ""}, {carol, 3, "2", "1", ""}},
+		"cycle":         {{bob, 1, "1", "4", ""}, {carol, 2, "2", "1", ""}, {bob, 3, "3", "2", ""}, {carol, 4, "4", "3", ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, start := newOfflineDevice(t, bob, carol), time.Now().Add(-3*time.Hour)
+			for _, next := range entries {
+				headers := map[string]string{"chat-group-id": "abcdefghijk", "chat-delete": next.deleted}
+				d.receiveDated(next.sender, start.Add(time.Duration(next.minute)*time.Minute), pgpmime.Message{MessageID: next.id, Previous: next.previous, Headers: headers})
+			}
+			d.expectHistory("1 2 3 4")
+		})
+	}
+}
+
+func TestAmendmentsApplyAfterAClockCorrection(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	message, err := alice.Send(t.Context(), bob.Fingerprint(), "7")
+	requireNoError(t, err)
+	for index, device := range []*testDevice{alice.openWithClockOffset(2 * time.Hour), alice} {
+		text := fmt.Sprint(8 + index)
+		requireNoError(t, errors.Join(device.EditMessage(t.Context(), message.ID, text), device.ReactToMessage(t.Context(), message.ID, text)))
+	}
+	bob.syncAndExpectInbox("9")
+	if message, err = alice.GetMessage(message.ID); err != nil || message.Reactions[alice.Fingerprint()] != "9" {
+		t.Errorf("GetMessage = %+v, %v", message, err)
+	}
+}

@@ -1,0 +1,27 @@
+package engine
+
+import (
+	"errors"
+	"testing"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/devices"
+)
+
+func TestRemovedDeviceNeitherJoinsNorFetches(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	phone := laptop.linkSibling()
+	_, removeErr := laptop.RemoveDevice(t.Context(), string(phone.DeviceID))
+	link, err := bob.GetInviteLink("")
+	requireNoError(t, errors.Join(removeErr, err))
+	if _, err := phone.Join(t.Context(), link); !errors.Is(err, devices.ErrDeviceRemoved) {
+		t.Errorf("Join returned %v, expected ErrDeviceRemoved", err)
+	}
+	bob.importDevice(laptop)
+	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.relays.WaitUntilSettled()
+	if err := phone.Sync(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
+		t.Errorf("Sync returned %v, expected ErrDeviceRemoved", err)
+	}
+	phone.expectTexts()
+}

@@ -1,0 +1,21 @@
+# An invite link survived its reset, or died in a restore or a move
+
+**Found by:** An independent tester (a model), on real processes.
+
+**Symptom:** `invite --reset` on a linked device withdrew nothing. A link stopped working after a restore, and
+after a move off a stock relay.
+
+**Cause:** A link was valid for one device ID and one locator key, and only that device knew of it.
+
+**Fix:** The account state has a revision per group, which a reset or a removal raises. A link is valid for one
+revision and one locator epoch. A restore hands the replaced device's links to the new one.
+
+**Rejected:** A mail to the siblings would be deleted once they have it, and a restored backup would then revive
+a link that was reset.
+
+**Remaining:** An account that has only stock relays has no account record, so there a restore does revive a
+link that was reset after the backup. A device on an earlier release keeps its links.
+
+**Tests:** `TestInviteLinkLastsUntilAnyDeviceWithdrawsIt`.
+
+**Cost:** The optional field `invite_revisions`. `invite` reads the account record, and a withdrawal writes it.
