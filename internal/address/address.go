@@ -26,6 +26,10 @@ const (
 // list updates from.
 const UpdateLocalPart = "keyupdate"
 
+// ForwardLocalPart is the reserved local part that replaces the author of a forward
+// which a relay signs anew.
+const ForwardLocalPart = "noreply"
+
 // Address is a mail address in lower case, with an ASCII domain. The zero
 // value is the null sender.
 type Address string

@@ -45,20 +45,25 @@ func encodeGossip(gossip []Gossip, maxSize, maxCount int) (fields []byte) {
 	return fields
 }
 
-// parseKeyHeader reads an Autocrypt or Autocrypt-Gossip header. The address is
-// empty if it is missing or invalid, since the certificate is valid without it.
-func parseKeyHeader(value string, budget *cert.Budget) (Gossip, error) {
-	var result Gossip
-	var keyData string
+// readKeyAttributes returns the attributes addr and keydata, each empty if it is missing or invalid.
+func readKeyAttributes(value string) (owner address.Address, keyData string) {
 	for attribute := range strings.SplitSeq(value, ";") {
 		name, content, _ := strings.Cut(attribute, "=")
 		switch strings.TrimSpace(name) {
 		case "addr":
-			result.Address, _ = address.Parse(strings.TrimSpace(content))
+			owner, _ = address.Parse(strings.TrimSpace(content))
 		case "keydata":
 			keyData = strings.Join(strings.Fields(content), "")
 		}
 	}
+	return owner, keyData
+}
+
+// parseKeyHeader reads an Autocrypt or Autocrypt-Gossip header. The address is
+// empty if it is missing or invalid, since the certificate is valid without it.
+func parseKeyHeader(value string, budget *cert.Budget) (Gossip, error) {
+	owner, keyData := readKeyAttributes(value)
+	result := Gossip{Address: owner}
 	if keyData == "" {
 		return Gossip{}, errors.New("header has no keydata attribute")
 	}

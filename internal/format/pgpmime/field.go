@@ -72,6 +72,20 @@ func splitField(value string, separator byte, maxCount int) (entries []string) {
 	return entries
 }
 
+// readSender returns the values of Message.From and Message.FromName. A relay that signs a forward
+// anew replaces the outer From with noreply@, so that address yields to the one in Autocrypt, or none.
+func readSender(header gomail.Header) (address.Address, string) {
+	senders, err := header.AddressList("From")
+	if err != nil || len(senders) != 1 {
+		return "", ""
+	}
+	from, _ := address.Parse(senders[0].Address)
+	if from.Local() == address.ForwardLocalPart {
+		from, _ = readKeyAttributes(header.Get("Autocrypt"))
+	}
+	return from, senders[0].Name
+}
+
 // readRecipients returns the value of Message.To.
 func readRecipients(header gomail.Header) (recipients []address.Address) {
 	list, err := header.AddressList("To")

@@ -211,10 +211,7 @@ func writePart(createPart func(gomessage.Header) (*gomessage.Writer, error), hea
 // readHeader leaves a field at its zero value if the header is missing or
 // malformed, because the rest of the message is still of use.
 func (m *Message) readHeader(header gomail.Header) {
-	if senders, err := header.AddressList("From"); err == nil && len(senders) == 1 {
-		m.From, _ = address.Parse(senders[0].Address)
-		m.FromName = senders[0].Name
-	}
+	m.From, m.FromName = readSender(header)
 	m.To = readRecipients(header)
 	m.MessageID = sanitizeMessageID(header.Get("Message-Id"))
 	m.Date = readDate(header)

@@ -175,7 +175,7 @@ func (b *messageBuilder) renewSignature(ctx context.Context, message signedMessa
 	if err == nil || errors.Is(err, mailauth.ErrKeyUnavailable) || errors.Is(err, mailauth.ErrUnsigned) {
 		return message, nil
 	}
-	replaced, section, body := header.ReplaceAuthor(address.Address("noreply@" + b.domain))
+	replaced, section, body := header.ReplaceAuthor(address.Address(address.ForwardLocalPart + "@" + b.domain))
 	signature, err := b.signer.SignParsed(replaced)
 	return signedMessage{from: message.from, recipients: message.recipients, signature: signature + section, body: body}, err
 }
