@@ -244,23 +244,31 @@ func forgetGossip(tx *store.Tx, deleted store.Message) error {
 // sendAmendment sends an amendment of the message with the given ID to its chat.
 func (c *Service) sendAmendment(ctx context.Context, id int64, kind store.MessageKind, text string) error {
 	return c.sendInChat(ctx, func(tx *store.Tx) (store.Message, error) {
-		target, err := c.requireMessage(tx, id)
-		if err == nil && kind == store.KindEdit && !target.Outgoing {
-			err = ErrNotOwnMessage
-		}
-		row := store.Message{Kind: kind, Target: getReferenceID(target), Text: text, Group: target.Group}
-		if row.Group == "" {
-			row.Contact = target.Contact
-		}
-		// Amendments are ordered by their dates, and the previous one may be from a fast clock.
-		switch kind {
-		case store.KindEdit:
-			row.SentAt, row.ExpiresAt = target.Details.EditedAt.Add(time.Millisecond), target.ExpiresAt
-		case store.KindReaction:
-			row.SentAt, row.ExpiresAt = target.Details.Reactions[c.Fingerprint()].SentAt.Add(time.Millisecond), target.ExpiresAt
+		row, err := c.buildAmendment(tx, id, kind, text)
+		if err == nil && kind == store.KindEdit {
+			err = c.recordEarlyEdit(tx, id)
 		}
 		return row, err
 	})
+}
+
+func (c *Service) buildAmendment(tx *store.Tx, id int64, kind store.MessageKind, text string) (store.Message, error) {
+	target, err := c.requireMessage(tx, id)
+	if err == nil && kind == store.KindEdit && !target.Outgoing {
+		err = ErrNotOwnMessage
+	}
+	row := store.Message{Kind: kind, Target: getReferenceID(target), Text: text, Group: target.Group}
+	if row.Group == "" {
+		row.Contact = target.Contact
+	}
+	// Amendments are ordered by their dates, and the previous one may be from a fast clock.
+	switch kind {
+	case store.KindEdit:
+		row.SentAt, row.ExpiresAt = target.Details.EditedAt.Add(time.Millisecond), target.ExpiresAt
+	case store.KindReaction:
+		row.SentAt, row.ExpiresAt = target.Details.Reactions[c.Fingerprint()].SentAt.Add(time.Millisecond), target.ExpiresAt
+	}
+	return row, err
 }
 
 // EditMessage replaces the text of one of the user's messages, for everyone.

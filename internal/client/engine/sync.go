@@ -61,7 +61,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	if _, err := pass.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(c.checkExpiryClock(ctx), c.Chat.AdmitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
+	if err := errors.Join(c.checkExpiryClock(ctx), c.Chat.AdmitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx), c.Chat.RepeatEarlyEdits(ctx)); err != nil {
 		return err
 	}
 	if err := c.checkRemovalBeforeSubmission(ctx); err != nil {
