@@ -10,7 +10,8 @@ the senders' dates. An edit took the chat's timer.
 
 **Fix:** Only an announced change lengthens a timer or turns it off. Any message can set a chat's first timer. A
 change counts as no earlier than the messages that it references, and its `Date` is raised likewise, by at most
-an hour, for Delta Chat. A member who is added again starts without a timer. An own amendment has the expiry of
+an hour, for Delta Chat. A member who is added again starts without a timer. A blocked member's change of a group's timer applies.
+An own amendment has the expiry of
 its target.
 
 **Rejected:** Keeping the timer in tombstones does not cover a parent that never arrived.

@@ -185,8 +185,8 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 	return row, view
 }
 
-// discardBlockedMessage leaves a tombstone, so that no copy of the message is shown later. The
-// removals that it carries apply, or else the user would keep writing to former members.
+// discardBlockedMessage leaves a tombstone, so that no copy of the message is shown later. In a
+// group, its removals and its change of the timer apply, since the user's messages depend on them.
 func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received) error {
 	row, view := c.decodeRowAndView(received)
 	tombstone := newTombstone(row, row.MessageID)
@@ -199,8 +199,11 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received
 	}
 	view.Name, view.IsComplete, view.LacksKeys = "", false, false
 	view.Members = slices.DeleteFunc(view.Members, func(member group.Member) bool { return !member.Removed })
-	_, err = c.mergeView(tx, row, view, tombstone.ID != 0)
-	return err
+	isMember, err := c.mergeView(tx, row, view, tombstone.ID != 0)
+	if err != nil || !isMember || tombstone.ID == 0 || !isTimerChange(row) {
+		return err
+	}
+	return applyTimer(tx, row)
 }
 
 // storeReceivedMessage stores a message from a contact or from another of the
@@ -233,6 +236,10 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	isEmpty := row.Kind == store.KindShown && strings.TrimSpace(row.Text+row.Details.Quote) == "" && len(received.Attachments) == 0
 	if isDuplicate || isEmpty {
 		return row, nil
+	}
+	// No tombstone remains, so that a sibling whose timer started later can still send the message.
+	if err := c.resumeTimer(tx, &row, incoming); err != nil || row.IsDeleted(row.StoredAt) {
+		return row, err
 	}
 	var files []pgpmime.Attachment
 	if row.Kind == store.KindShown {

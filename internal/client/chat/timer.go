@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 )
@@ -38,6 +39,24 @@ func computeExpiry(row store.Message) time.Time {
 		return time.Time{}
 	}
 	return row.StoredAt.Add(time.Duration(row.Details.Timer) * time.Second)
+}
+
+// resumeTimer backdates the expiry of row if another device had stored incoming before this one
+// existed. A restored profile must not give it a second lifetime.
+func (c *Service) resumeTimer(tx *store.Tx, row *store.Message, incoming *IncomingMail) error {
+	if !incoming.IsAcknowledged || incoming.ArrivedAt.IsZero() || row.ExpiresAt.IsZero() || row.Kind != store.KindShown {
+		return nil
+	}
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return err
+	}
+	for _, device := range stored.State.Devices {
+		if device.ID == c.DeviceID && incoming.ArrivedAt.Before(device.LinkedAt.Time().Truncate(time.Second)) {
+			row.ExpiresAt = row.ExpiresAt.Add(min(incoming.ArrivedAt.Sub(row.StoredAt), 0))
+		}
+	}
+	return nil
 }
 
 // applyTimer adopts the timer of a new message from a member, unless its sender had not yet

@@ -1,14 +1,10 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 
-	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/invitation"
 	"example.org/vostok/internal/format/record"
@@ -27,12 +23,9 @@ func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
 			return d
 		}, false},
 		"reset after the backup": {func(d *testDevice) *testDevice {
-			path := filepath.Join(d.t.TempDir(), "backup")
-			requireNoError(d.t, errors.Join(d.Backup(d.t.Context(), path, "passphrase"), d.WithdrawInviteLink("")))
-			backup, err := os.ReadFile(path)
-			requireNoError(d.t, err)
-			restored := &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
-			return restored.adoptClient(Restore(d.t.Context(), restored.directory, bytes.NewReader(backup), devices.RestoreOptions{Passphrase: "passphrase"}, restored.buildOptions()))
+			backup := d.writeBackup()
+			requireNoError(d.t, d.WithdrawInviteLink(""))
+			return d.restoreFrom(backup, false)
 		}, false},
 		"made by schema version 3 without a locator": {func(d *testDevice) *testDevice {
 			text, err := d.GetInviteLink("")

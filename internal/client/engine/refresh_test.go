@@ -21,8 +21,18 @@ import (
 // restoreBackup returns a new device from a fresh backup of d.
 func (d *testDevice) restoreBackup(keepsOriginal bool) *testDevice {
 	d.t.Helper()
-	path := filepath.Join(d.t.TempDir(), "backup")
+	return d.restoreFrom(d.writeBackup(), keepsOriginal)
+}
+
+func (d *testDevice) writeBackup() (path string) {
+	d.t.Helper()
+	path = filepath.Join(d.t.TempDir(), "backup")
 	requireNoError(d.t, d.Backup(d.t.Context(), path, "passphrase"))
+	return path
+}
+
+func (d *testDevice) restoreFrom(path string, keepsOriginal bool) *testDevice {
+	d.t.Helper()
 	backup, err := os.Open(path)
 	requireNoError(d.t, err)
 	defer func() { requireNoError(d.t, backup.Close()) }()

@@ -54,3 +54,29 @@ func TestQueuedEditOfAPermanentMessageDoesNotExpire(t *testing.T) {
 	syncInTurn(alice, bob)
 	bob.expectTexts("9", hourTimerText)
 }
+
+func TestBlockedMemberTurnsOffTheTimerOfAGroup(t *testing.T) {
+	group, alice, bob, _ := startGroup(t)
+	requireNoError(t, errors.Join(alice.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour), alice.Block(bob.Fingerprint())))
+	syncInTurn(bob)
+	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Group: group.ID}, 0))
+	syncInTurn(alice)
+	if timer, err := alice.GetTimer(chat.Chat{Group: group.ID}); err != nil || timer != 0 {
+		t.Errorf("GetTimer = %v, %v; expected 0", timer, err)
+	}
+}
+
+func TestRestoredProfileRestartsNoTimer(t *testing.T) {
+	relays, bob, laptop := startChat(t, 2)
+	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: laptop.Fingerprint()}, time.Hour))
+	laptop.linkSibling() // It makes the relay keep what the laptop acknowledges.
+	backup := laptop.writeBackup()
+	bob.sendText(laptop, "expired", chat.MessageStateSubmitted)
+	syncInTurn(laptop)
+	bob.sendText(laptop, "unfetched", chat.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	relays.Clock().Jump(2 * time.Hour)
+	restored := laptop.restoreFrom(backup, false)
+	syncInTurn(restored)
+	restored.expectTexts(hourTimerText, "unfetched")
+}

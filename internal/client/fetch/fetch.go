@@ -43,6 +43,8 @@ type Message struct {
 	Raw []byte
 	// ArrivedAt is when the mailbox got the message, by the relay's clock.
 	ArrivedAt time.Time
+	// IsAcknowledged means that one of the user's devices had stored the message before this session.
+	IsAcknowledged bool
 	// Err says why the message can never be downloaded.
 	Err error
 	// prefix is the start of a message whose Err is set, if the relay can read that.
@@ -213,8 +215,10 @@ func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume
 	} else if batch, err = s.completeBatch(ctx, entries); err != nil || len(batch) == 0 {
 		return err
 	}
-	// The cursor needs a digest at every message.
+	acknowledgedUID := readLocked(s, &s.acknowledgedUID)
 	for index, message := range batch {
+		batch[index].IsAcknowledged = message.UID <= acknowledgedUID
+		// The cursor needs a digest at every message.
 		if message.Err != nil {
 			start, _, err := s.downloadPrefix(ctx, message.UID)
 			if err != nil {

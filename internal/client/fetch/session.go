@@ -60,6 +60,7 @@ type Session struct {
 	capabilities []string
 	// uidNext is 0 if the server did not report it.
 	uidValidity, uidNext uint32
+	acknowledgedUID      uint32
 	epoch                string
 	listing              listing
 }
@@ -143,6 +144,8 @@ func (s *Session) applyCode(name, arguments string) {
 		s.uidValidity = uint32(number)
 	case "UIDNEXT":
 		s.uidNext = uint32(number)
+	case "XACKNOWLEDGED":
+		s.acknowledgedUID = uint32(number)
 	case "XEPOCH":
 		s.epoch = arguments
 	}

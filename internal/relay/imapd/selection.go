@@ -60,6 +60,14 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	if err != nil {
 		return err
 	}
+	var highestCursor uint32
+	err = s.Store.ViewLocal(s.ctx, func(reader store.Reader) (err error) {
+		highestCursor, err = s.Mailboxes.GetHighestCursor(reader, s.owner)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	if s.selection == nil || s.selection.uidValidity != status.UIDValidity {
 		s.dropSelection()
 		s.selection = &selection{uidValidity: status.UIDValidity, stopWatch: s.Mailboxes.Watch(s.owner, s.handleChange)}
@@ -78,6 +86,9 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	s.conn.Print("* FLAGS ", flags, "\r\n* OK [PERMANENTFLAGS ", permanentFlags, "] flags\r\n* ", formatNumber(selected.uids.length),
 		" EXISTS\r\n* 0 RECENT\r\n* OK [UIDVALIDITY ", formatNumber(status.UIDValidity), "] UID validity\r\n* OK [UIDNEXT ",
 		formatNumber(selected.nextUID), "] next UID\r\n* OK [XEPOCH ", status.Epoch, "] epoch\r\n")
+	if highestCursor != 0 {
+		s.conn.Print("* OK [XACKNOWLEDGED ", formatNumber(highestCursor), "] by a device\r\n")
+	}
 	return nil
 }
 

@@ -21,7 +21,11 @@ const (
 // caused. Their text is safe to show to the peer.
 var ErrInvalidDevice = errors.New("invalid device")
 
-const devicesVersion = 3
+const (
+	devicesVersion = 3
+	// devicesWithCursorVersion appends state.removedCursor.
+	devicesWithCursorVersion = 4
+)
 
 // Device is a linked device's position in a mailbox.
 type Device struct {
@@ -38,6 +42,8 @@ type state struct {
 	devices []Device
 	// unlinkedDevices are the latest MaxDevices that were removed or idle.
 	unlinkedDevices []string
+	// removedCursor is the greatest cursor of a removed device.
+	removedCursor uint32
 }
 
 func (s *Service) loadState(reader store.Reader, owner address.Address) (*state, error) {
@@ -50,8 +56,11 @@ func (s *Service) loadState(reader store.Reader, owner address.Address) (*state,
 	if err != nil || !found {
 		return current, err
 	}
-	row := store.NewDecoder(value, devicesVersion)
-	current.readDevices(row)
+	version := store.SelectVersion(value, devicesVersion, devicesWithCursorVersion)
+	row := store.NewDecoder(value, version)
+	if current.readDevices(row); version == devicesWithCursorVersion {
+		current.removedCursor = uint32(row.ReadUint())
+	}
 	if err := row.Finish(); err != nil {
 		return nil, fmt.Errorf("read the devices of a mailbox: %w", err)
 	}
@@ -72,7 +81,7 @@ func (current *state) putDevices(tx *store.Tx) {
 		tx.Delete(buildOwnerKey(tableDevices, current.owner))
 		return
 	}
-	row := store.NewEncoder(devicesVersion).PutUint(uint64(len(current.devices)))
+	row := store.NewEncoder(devicesWithCursorVersion).PutUint(uint64(len(current.devices)))
 	for _, device := range current.devices {
 		row.PutString(device.ID).PutUint(uint64(device.Cursor)).PutTime(device.LastSeen)
 	}
@@ -80,7 +89,7 @@ func (current *state) putDevices(tx *store.Tx) {
 	for _, deviceID := range current.unlinkedDevices {
 		row.PutString(deviceID)
 	}
-	tx.Set(buildOwnerKey(tableDevices, current.owner), row.Bytes())
+	tx.Set(buildOwnerKey(tableDevices, current.owner), row.PutUint(uint64(current.removedCursor)).Bytes())
 }
 
 // SetDeviceCursor links the device if it is new, records that it has stored
@@ -135,7 +144,10 @@ func (s *Service) RemoveDevice(tx *store.Tx, owner address.Address, deviceID str
 	if err != nil {
 		return err
 	}
-	current.devices = slices.DeleteFunc(current.devices, func(device Device) bool { return device.ID == deviceID })
+	if index := current.findDevice(deviceID); index >= 0 {
+		current.removedCursor = max(current.removedCursor, current.devices[index].Cursor)
+		current.devices = slices.Delete(current.devices, index, index+1)
+	}
 	current.recordUnlink(deviceID)
 	return s.saveDevices(tx, current)
 }
@@ -159,6 +171,19 @@ func (s *Service) ListDevices(reader store.Reader, owner address.Address) ([]Dev
 		return nil, err
 	}
 	return current.devices, nil
+}
+
+// GetHighestCursor returns the greatest UID that a linked or removed device has acknowledged.
+func (s *Service) GetHighestCursor(reader store.Reader, owner address.Address) (uint32, error) {
+	current, err := s.loadState(reader, owner)
+	if err != nil {
+		return 0, err
+	}
+	highest := current.removedCursor
+	for _, device := range current.devices {
+		highest = max(highest, device.Cursor)
+	}
+	return highest, nil
 }
 
 // saveDevices deletes the mail that every linked device has, and saves current.
