@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
@@ -104,6 +105,7 @@ type messageBuilder struct {
 	signer     *mailauth.Signer
 	signatures signatureCache
 	lookupTXT  mailauth.LookupTXT
+	clock      *clock.Clock
 }
 
 // buildSignedMessage signs part, which is queued for some of its recipients. A sliced
@@ -135,7 +137,9 @@ func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoi
 		return signature, request.body.err
 	})
 	if err == nil && message.signature == "" {
-		return b.renewSignature(ctx, message, enforcesExpiry)
+		// A name server can be as dead as its relay, but one failed lookup must not replace the author.
+		waitsForKey := queued.Ticket == queued.FirstTicket || b.clock.Now().Sub(queued.Date) < maxKeyWait
+		return b.renewSignature(ctx, message, enforcesExpiry, waitsForKey)
 	}
 	return message, err
 }
@@ -149,11 +153,14 @@ func assembleSlices(from address.Address, date time.Time, message envelope.Envel
 	return keyupdate.Assemble(from, fmt.Sprintf("%x@localhost", digest[:16]), date, keyPackets, message.Data)
 }
 
+// maxKeyWait is how long a deferred forward waits for the name server of its author.
+const maxKeyWait = 30 * time.Second
+
 // renewSignature returns a forwarded message as the destination accepts it. If the author's
 // signature has expired or its key is withdrawn, a reserved address of this relay becomes the
 // outer author. Chat programs take the author from the encrypted part. This signs nothing
 // forged, because a drain forwards only mail whose author was verified on arrival.
-func (b *messageBuilder) renewSignature(ctx context.Context, message signedMessage, enforcesExpiry bool) (signedMessage, error) {
+func (b *messageBuilder) renewSignature(ctx context.Context, message signedMessage, enforcesExpiry, waitsForKey bool) (signedMessage, error) {
 	const maxClockError, keyLookupTimeout = time.Hour, 2 * time.Second
 	content := message.body
 	if content == nil {
@@ -172,7 +179,7 @@ func (b *messageBuilder) renewSignature(ctx context.Context, message signedMessa
 	ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
 	defer cancel()
 	err = header.VerifyAt(ctx, header.From.Domain(), b.lookupTXT, arrivalTime)
-	if err == nil || errors.Is(err, mailauth.ErrKeyUnavailable) || errors.Is(err, mailauth.ErrUnsigned) {
+	if err == nil || waitsForKey && errors.Is(err, mailauth.ErrKeyUnavailable) || errors.Is(err, mailauth.ErrUnsigned) {
 		return message, nil
 	}
 	replaced, section, body := header.ReplaceAuthor(address.Address(address.ForwardLocalPart + "@" + b.domain))

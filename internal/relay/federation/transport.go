@@ -90,14 +90,14 @@ const dnsPropagationDelay = 10 * time.Minute
 
 // New returns a transport without open connections.
 func New(options Options) *Transport {
-	messages := &messageBuilder{domain: options.Domain, signer: options.Signer, lookupTXT: options.Network.LookupTXT}
+	messages := &messageBuilder{domain: options.Domain, signer: options.Signer, lookupTXT: options.Network.LookupTXT, clock: options.Network.Clock()}
 	keys := &mailauth.KeySelector{Signer: options.Signer, LookupTXT: options.Network.LookupTXT}
 	if !options.Network.IsLocal() {
 		keys.PropagationDelay = dnsPropagationDelay
 	}
 	return &Transport{
 		options: options, messages: messages, keys: keys, routes: map[string]route{},
-		ed25519Messages: &messageBuilder{domain: options.Domain, signer: options.Signer.GetEd25519Signer(), lookupTXT: messages.lookupTXT},
+		ed25519Messages: &messageBuilder{domain: options.Domain, signer: options.Signer.GetEd25519Signer(), lookupTXT: messages.lookupTXT, clock: messages.clock},
 		smtp:            newSMTPTransport(options.Domain, options.Network.WithSelfSignedRelays(), messages),
 	}
 }
