@@ -13,15 +13,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A socket stands in for a slow disk. The write to it completes only if the reading
+// A full socket stands in for a slow disk. The write to it completes only if the reading
 // goroutine runs meanwhile, and otherwise fails with its timeout.
 func TestBlockedWriteLeavesTheOnlyProcessorToOtherGoroutines(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	s, data := must(Open(filepath.Join(t.TempDir(), "store"), Options{})), make([]byte, 8<<20)
+	s, data := must(Open(filepath.Join(t.TempDir(), "store"), Options{})), make([]byte, 4<<10)
 	file := must(s.disk.fs.Create(filepath.Join(t.TempDir(), "slow.seg"), vfs.WriteCategoryUnspecified))
 	sockets, timeout := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)), unix.NsecToTimeval(time.Minute.Nanoseconds())
 	requireNoError(t, errors.Join(
 		unix.SetsockoptTimeval(sockets[0], unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout), unix.Dup3(sockets[0], int(file.Fd()), 0), unix.Close(sockets[0])))
+	for isFull := false; !isFull; {
+		isFull = unix.Send(int(file.Fd()), data, unix.MSG_DONTWAIT) != nil
+	}
 	reader, readResult := os.NewFile(uintptr(sockets[1]), "socket"), make(chan error)
 	go func() {
 		_, err := io.Copy(io.Discard, reader)
