@@ -2,7 +2,7 @@
 
 **Found by** independent testers (models) on real processes, and by `scenarios/faults`, seed 1. 26255ff had already fixed
 changes at the end of a hold, the deferral to a later burst, a slow device clock and a device that returns after 30 days.
-Their schedules are now in `internal/simtest/testdata`. Two causes remained, and it added a third.
+Their schedules are now in `internal/simtest/testdata`. Three causes remained, and it added one.
 
 ## The last change is published and never uploaded
 
@@ -36,6 +36,14 @@ while no holder could send. A pause now counts for at most 90 seconds, and a def
 notices one. Restarting the deferral after each pause, as dcdf494 did, lets a flapping relay postpone the update without end.
 
 Test: `TestOutageOfAContactsRelayDoesNotUseUpTheDeferral`.
+
+## A change is saved offline under a slow clock
+
+An independent tester (a model) got two sets for two changes 3 minutes apart. The uncorrected clock had dated the first, so its hold
+was over once a relay told the time. Until the first upload, the hold now moves with each forward correction, and the release record
+has that due time. A clock that its user sets forward in between looks like elapsed time, and still ends the hold.
+
+Test: `TestChangeSavedOfflineUnderASlowClockKeepsItsHold`.
 
 ## Cost
 

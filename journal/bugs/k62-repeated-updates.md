@@ -10,6 +10,8 @@
 | 13 of 24 contacts got two copies at a stock relay's rate limit | Postfix deferred some recipients, and the pipelined `BDAT` reached the others | A chunk waits for the replies to `RCPT`, and is abandoned after a deferral | `TestSubmitSendsNoContentIfARecipientIsDeferred`; rerun against Postfix |
 | Seed 1: the new address was uploaded 75 seconds after the former one had been delivered | Inferred from the holder's row and the profiles: a sibling planned from a listing that was older than both | Such an upload is conditional on the holder's counts of recipients and leases | `TestNewAddressIsNotUploadedAfterTheFormerOneWasSentTo` |
 | Soak seed 9202: an older version went to the former address | A device skipped only the former addresses that it saw in an upload | It skips all of a pending contact, and lifts the skip if the contact returns to one | `former-address-on-unreachable-holder.txt`, `TestContactWhoReturnsToASkippedAddressIsPending` |
+| A block while the update was in flight, and a later unblock | The skip deleted the recipient before its attempt had an outcome | It stays, unlisted, until the outcome | `TestRecipientThatIsSkippedInFlightKeepsItsOutcome` |
+| By reading: two short outages of the record relays forced a release | That wait ran on while no recipient was ready | A pause counts for at most 90 seconds | `TestTwoShortOutagesOfTheRecordRelaysForceNoRelease` |
 
 **Rejected.**
 

@@ -23,6 +23,10 @@ type Evidence struct {
 	Version uint32 `json:"version"`
 	// HoldEnd is when the updates are due. It is zero until SetHold has run.
 	HoldEnd time.Time `json:"hold_end,omitzero"`
+	// ClockOffset is the correction under which HoldEnd was set. IsMisdated means that it
+	// grew before the first upload, so that the change is dated too early.
+	ClockOffset time.Duration `json:"clock_offset,omitempty"`
+	IsMisdated  bool          `json:"is_misdated,omitempty"`
 	// IsConfirmed means that a holder has had the version.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
 
@@ -223,6 +227,10 @@ func (e *Evidence) SetHold(a *Account, answers []Answer, isImmediate bool, timer
 			}
 		}
 	}
+	if step := a.Progress.ClockOffset - e.ClockOffset; step > 0 && !e.HoldEnd.IsZero() && !e.IsConfirmed {
+		e.HoldEnd, e.IsMisdated = e.HoldEnd.Add(step), true
+	}
+	e.ClockOffset = a.Progress.ClockOffset
 	hold := min(max(cmp.Or(e.HoldEnd, computeDueTime(a.State, timers)).Sub(now), 0), timers.Hold)
 	switch {
 	case isImmediate || len(e.Delivered) > 0:

@@ -67,6 +67,8 @@ type Step struct {
 	RecordRelays, AdvisoryRelays []string
 	Revision                     uint32
 	Skip, Replaced               release.TagSet
+	// DueAt, unless zero, replaces the due time that follows from the dates of the changes.
+	DueAt time.Time
 	// Missing has the delivery tags to upload, of Plan.Recipients and Plan.Sources.
 	Missing release.TagSet
 	// IfStored is set if Missing has a contact's new address. Whether that is needed depends on
@@ -110,6 +112,9 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		template.RecordRelays = a.State.ListRecordRelays()
 	} else {
 		template.AdvisoryRelays = a.State.ListRecordRelays()
+	}
+	if e.IsMisdated {
+		template.DueAt = e.HoldEnd
 	}
 	template.Replaced = a.listSparedTags(assessment.replaced, answers, timers)
 	template.Revision = e.computeRevision(answers, template.Skip)

@@ -65,7 +65,9 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays, AdvisoryRelays: step.AdvisoryRelays,
 		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:], IfStored: step.IfStored,
 	}
-	references := k.buildReferences(a.ListRecentVersions(c.GetTimers()))
+	versions := a.ListRecentVersions(c.GetTimers())
+	versions[0].DueAt = cmp.Or(step.DueAt, versions[0].DueAt)
+	references := k.buildReferences(versions)
 	content := release.Release{Reference: references[0], Earlier: references[1:], Revision: step.Revision, Skip: step.Skip, Replaced: step.Replaced}
 	upload.Release, err = content.Seal(signer, encryptionKey)
 	return upload, err

@@ -52,3 +52,7 @@ func TestBurstThatHidesFromItsRecordRelaysCostsOneSet(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeSavedOfflineUnderASlowClockKeepsItsHold(t *testing.T) {
+	runStrictly(t, withStandby+"40m wrong_clock alice -20m\n40m partition alice for=3m\n+1s remove alice old stay=0s\n44m sync alice\n47m move alice second", simtest.Options{})
+}

@@ -73,12 +73,15 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 	if t.hasSent {
 		t.outcome.updateCounters()
 		crashpoint.Reach("relay.outbox.after-release")
+	} else if now = s.options.Clock.Now(); t.outcome.maySend && now.Before(t.leaseEnd) && t.upload.hasReady(t.isOpen, now) {
+		// Otherwise the holder would claim again at once, and no other would get its turn.
+		return errors.New("no group with a ready recipient could be read")
 	}
 	return nil
 }
 
 // useBlobs reads the blobs of groups outside the transaction, once the queue has room for them.
-// One that cannot be read holds up no other.
+// One that cannot be read holds up no other, and one that is lost has a nil entry.
 func (s *Service) useBlobs(ctx context.Context, groups []group, use func(map[store.BlobID][]byte) error) error {
 	if len(groups) == 0 {
 		return use(nil)
@@ -99,6 +102,8 @@ func (s *Service) useBlobs(ctx context.Context, groups []group, use func(map[sto
 		for _, entry := range groups {
 			if contents, err := reader.GetBlob(entry.blob); err == nil {
 				blobs[entry.blob] = contents
+			} else if s.acceptDamage(err) {
+				blobs[entry.blob] = nil
 			} else if !errors.Is(err, store.ErrBlobNotFound) {
 				s.options.Logger.Error("cannot read a group of an upload", "error", err)
 			}
@@ -128,6 +133,11 @@ func (s *Service) commitPart(tx *store.Tx, t *task, blobs map[store.BlobID][]byt
 	}
 	if t.outcome.isReported && t.outcome.reported.Includes(u.delivered) {
 		u.needsReport = false
+	}
+	for index, entry := range u.groups {
+		if contents, found := blobs[entry.blob]; found && contents == nil {
+			u.groups[index].destinations = nil
+		}
 	}
 	if t.outcome.maySend {
 		if err := s.sendReady(tx, u, t, blobs, canQueue, now); err != nil {

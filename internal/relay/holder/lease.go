@@ -44,7 +44,7 @@ type memory struct {
 type waitTimes struct {
 	// readySince is when a recipient was first ready and not sent to.
 	readySince time.Time
-	// pausedSince is set while that wait is interrupted, because none is ready.
+	// pausedSince is set while the waits are interrupted, because none is ready.
 	pausedSince time.Time
 	// failingSince is when a recipient was first ready since a majority last answered.
 	failingSince time.Time
@@ -318,20 +318,24 @@ func (r *round) isClaimedByOther(domain string, now time.Time) bool {
 // if some have left the upload: a destination that is down briefly must not restart it.
 func (r *round) notePause(now time.Time) {
 	r.memory.isFailing = false
-	if waits := &r.upload.waits; r.upload.progressAt.After(waits.readySince) || r.isFirstAttempt {
+	waits := &r.upload.waits
+	if r.upload.progressAt.After(waits.readySince) || r.isFirstAttempt {
 		r.endWait(&waits.readySince)
-	} else if !waits.readySince.IsZero() {
+	}
+	if !waits.readySince.IsZero() || !waits.failingSince.IsZero() {
 		r.startWait(&waits.pausedSince, now)
 	}
 }
 
-// noteReady starts or resumes the wait for a newer version. Of a pause it counts at most
-// shortOutage, because that version's holder could not send either.
+// noteReady starts the wait for a newer version, or resumes it and the wait for a majority. Of
+// a pause they count at most shortOutage, because it shows no failure of what they wait for.
 func (r *round) noteReady(now time.Time) {
 	waits := &r.upload.waits
 	r.isFirstAttempt = r.isFirstAttempt || waits.readySince.IsZero()
-	if !waits.readySince.IsZero() && !waits.pausedSince.IsZero() {
-		waits.readySince = waits.readySince.Add(max(now.Sub(waits.pausedSince)-shortOutage, 0))
+	for _, since := range []*time.Time{&waits.readySince, &waits.failingSince} {
+		if !since.IsZero() && !waits.pausedSince.IsZero() {
+			*since = since.Add(max(now.Sub(waits.pausedSince)-shortOutage, 0))
+		}
 	}
 	r.endWait(&waits.pausedSince)
 	r.startWait(&waits.readySince, now)

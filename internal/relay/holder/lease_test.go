@@ -52,3 +52,15 @@ func TestRestartsDoNotPostponeATakeover(t *testing.T) {
 	}
 	m.requireOneDelivery(1)
 }
+
+func TestTwoShortOutagesOfTheRecordRelaysForceNoRelease(t *testing.T) {
+	m := newModel(t, 0)
+	m.addVersion(1, m.now, true)
+	for m.deadRelays = modelRelays; m.now.Sub(modelStart) < time.Hour+2*time.Minute; m.runInterval() {
+		// No round runs, and so none sees the record relays, while the destination is down.
+		m.isDestinationDown = m.now.Sub(modelStart) > time.Minute && m.now.Sub(modelStart) < time.Hour
+	}
+	if len(m.received) > 0 {
+		t.Errorf("the recipients have %v, expected nothing", m.received)
+	}
+}

@@ -145,12 +145,15 @@ func (u *upload) hasRecipients() bool {
 	return slices.ContainsFunc(u.groups, func(entry group) bool { return len(entry.destinations) > 0 })
 }
 
-// listHeldTags returns the delivery tags of the held recipients.
+// listHeldTags returns the delivery tags of the held recipients. A skipped one is not among them,
+// although it stays in the upload until its attempt has an outcome.
 func (u *upload) listHeldTags() release.TagSet {
 	var tags []release.Tag
 	for target := range u.iterateDestinations {
 		for _, held := range target.recipients {
-			tags = append(tags, held.getDeliveryTag())
+			if !u.skip.Contains(held.tag) {
+				tags = append(tags, held.getDeliveryTag())
+			}
 		}
 	}
 	return release.NewTagSet(tags)
@@ -242,13 +245,23 @@ func (u *upload) applyEvidence(known evidence, now time.Time) (hasChanged bool) 
 	}
 	hasDeleted := u.deleteRecipients(func(held recipient) bool {
 		// Each version has its own counters, which start at 0.
-		return u.skip.Contains(held.tag) || known.newerSkip.Contains(held.tag) ||
-			u.delivered.Contains(held.getDeliveryTag()) || known.newerDelivered.Contains(held.tag)
+		return known.newerSkip.Contains(held.tag) || u.delivered.Contains(held.getDeliveryTag()) || known.newerDelivered.Contains(held.tag)
 	})
-	if hasDeleted {
+	if hasDeleted = u.deleteSkipped() || hasDeleted; hasDeleted {
 		u.progressAt = now
 	}
 	return hasDeleted || hasChanged
+}
+
+// deleteSkipped keeps those with an open attempt, so that a delivery is known if the skip is lifted.
+func (u *upload) deleteSkipped() (hasDeleted bool) {
+	if len(u.skip) == 0 {
+		return false
+	}
+	unconfirmed := u.listUnconfirmedTags()
+	return u.deleteRecipients(func(held recipient) bool {
+		return u.skip.Contains(held.tag) && !unconfirmed.Contains(held.getDeliveryTag())
+	})
 }
 
 // listOpenTickets returns the tickets whose outcome is open for a held recipient.
@@ -307,6 +320,9 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 	if len(delivered) > 0 {
 		u.needsReport = u.usesRecords()
 		u.applyEvidence(evidence{delivered: release.NewTagSet(delivered)}, now)
+	}
+	if hasChanged {
+		u.deleteSkipped()
 	}
 	return hasChanged
 }
