@@ -17,3 +17,9 @@ earlier releases are compared without it.
 
 **Cost:** One request per unusable message. An upgraded profile with an empty digest rereads its mailbox once
 if that message is still there.
+
+**Found in the review of this fix,** by another tester (a model): `run` repeated an acknowledgement over HTTPS
+when its IMAP connection had died unnoticed, and so reached the rolled-back relay without a check. An
+acknowledgement now uses the connection that checked the cursor, or fails
+(`TestAcknowledgementUsesOnlyTheConnectionThatCheckedTheCursor`). A relay without the IMAP extension still
+gets it over HTTPS.

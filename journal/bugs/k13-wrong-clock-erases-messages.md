@@ -28,3 +28,21 @@ requires; it now warns if the message was unsent.
 
 **Cost:** One request and one commit per command on a profile with timers. The optional field `erased` in a
 synced contact.
+
+**Found in the review of this fix,** by another tester (a model): The first version compared a row with the
+latest timer change of any chat, so a later change restarted older timers; it now compares with earlier rows
+only (`TestLaterTimerChangeRestartsNoTimer`). It believed the first relay, and now takes the least offset of
+all (`TestOneWrongRelayClockRestartsNoTimer`); an only relay that is set back still postpones expiries once.
+Deletions made before the upgrade named no messages, so the migration marks their tombstones
+(`TestUpgradeMarksTheTombstonesOfADeletedContact`). A sibling's copy of a message deletion counted as writing,
+and kept a deleted contact (`TestMessageDeletionKeepsNoDeletedContact`).
+
+**Still open:** A clock that stood still while the device was off, and is corrected after the user has written
+offline, erases that message with a warning. All wall clock readings equal those of a message that really
+expired offline, which must not be sent. The boot-time clock could tell them apart within one boot; it was not
+tried, because it is specific to each system and does not follow the injected clock.
+
+**A cost of naming the messages:** If the deleting device lacks part of the chat, as just after a restore, a sibling
+keeps that part and sends it back, and the contact is listed again; deleting once more erases it. The comparison of
+times erased it. It was not brought back, because the sibling cannot tell such a message from a later one without
+comparing two devices' clocks, and erasing a later one cannot be undone.

@@ -18,3 +18,7 @@ its migration.
 **Tests:** `TestDateOutOfRangeBreaksNeitherFetchNorJSON`, `TestMailThatCannotBeStoredIsKeptAndBlocksNoOther`.
 
 **Cost:** Up to 64 MiB more in a profile. No format changes.
+
+**Found in the review of this fix,** by another tester (a model): JSON cannot represent the zone `+2400`
+either, so dates are now read as UTC. The new part splitter also refused a multipart without parts.
+`TestEmptyMultipartAndExtremeZoneLeaveTheMessageUsable` covers both.

@@ -10,8 +10,7 @@ changes, edits and the first files were queued before the fetch.
 
 **Fix:** The one function that submits the queue now reads first, unless its caller has; so do the uploads and
 invitation answers of `run`. On an open connection, reading is a NOOP and a wait for the mail that preceded
-its reply, because a connection is dead long before it fails. Otherwise the step logs in itself. Waiting for
-the follower's reconnection was rejected: its backoff would delay mail by up to a minute. Amendments, timer
+its reply, because a connection is dead long before it fails. Otherwise the step logs in itself. Amendments, timer
 changes and the first file fetch before they are queued.
 
 **Tests:** `TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead`, `TestRunOfARemovedDeviceSubmitsNothing`,
@@ -26,3 +25,9 @@ virtual time (`TwoMovers` in `test/ledger`). With 1 s for the rest once a curren
 **Remaining:** `send` and `sync` still submit after a read that has failed or timed out, and so do uploads.
 
 **Cost:** One round trip before each submission of `run`, and 1 s while another of the user's relays hangs.
+
+**Found in the review of this fix,** by another tester (a model): `run` read its backlog on a second
+connection and under the submit lock, so on a slow link it downloaded a file twice and blocked `send`. It now
+ends the follower's backoff and waits for that connection, before it takes the lock
+(`TestRunReadsItsBacklogOnOneConnectionBeforeItSubmits`). What only `run` submits, as in `chat`, still waits
+for the backlog, for up to 10 minutes.

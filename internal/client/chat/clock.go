@@ -53,20 +53,14 @@ func (c *Service) ApplyClockOffset(tx *store.Tx, offset time.Duration) error {
 		next.addRange(covered)
 		afterID = covered.LastID
 	}
-	latest, _, err := tx.GetLastTimerChange()
+	isBackdated, err := tx.FindBackdatedMessages(afterID, previous.MeasuredAt, offsetTolerance)
 	if err != nil {
 		return err
 	}
-	if previous.MeasuredAt.After(latest) {
-		latest = previous.MeasuredAt
-	}
 	// The newer rows may precede the step or follow it.
 	err = c.postponeExpiries(tx, afterID, lastID, func(row store.Message) time.Duration {
-		if latest.Sub(row.StoredAt) >= offsetTolerance {
-			return next.MeasuredAt.Sub(row.StoredAt) // The clock had been set back, so the age is unknown.
-		}
-		if row.StoredAt.After(latest) {
-			latest = row.StoredAt
+		if isBackdated[row.ID] {
+			return next.MeasuredAt.Sub(row.StoredAt) // Its age is unknown.
 		}
 		return previous.Offset - offset
 	})

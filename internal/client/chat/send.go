@@ -181,6 +181,9 @@ func (c *Service) listRecipients(row store.Message, state *group.Group) []profil
 // before it lapses, so that large groups do not displace the contacts whom the user
 // knows.
 func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []profile.Fingerprint) error {
+	if row.Kind == store.KindDeletion {
+		return nil // It outlasts the deletion of the contact, and must not undo that on a sibling.
+	}
 	if row.Group != "" {
 		return c.Contacts.RecordWriting(tx, recipients, keyupdate.MaxContactAge/2)
 	}

@@ -46,7 +46,9 @@ type Client struct {
 
 	// followedMailboxes has the follower of each address whose mail Run fetches as it arrives.
 	followedMailboxes sync.Map
-	hasIncident       atomic.Bool
+	// followers also has those that are not online.
+	followers   sync.Map
+	hasIncident atomic.Bool
 	// refreshedAt is the real time at which the last refresh that read a mailbox ended.
 	refreshedAt atomic.Pointer[time.Time]
 	// clockCheckedAt is the last measurement of checkExpiryClock.

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -11,14 +13,14 @@ import (
 	"example.org/vostok/internal/client/store"
 )
 
-// checkExpiryClock compares the device's clock with a relay's, if the profile has disappearing
+// checkExpiryClock compares the device's clock with its relays', if the profile has disappearing
 // messages: once, and again after each step of the clock. A relay's failure is no error.
 func (c *Client) checkExpiryClock(ctx context.Context) error {
 	if last := c.clockCheckedAt.Load(); last != nil && !c.Records.HasClockStepped(new(*last)) {
 		return nil
 	}
 	facts, err := profile.Read(c.Profile, func(tx *store.Tx) (ledger.Facts, error) {
-		if _, hasTimers, err := tx.GetLastTimerChange(); !hasTimers {
+		if hasTimers, err := tx.HasTimers(); !hasTimers {
 			return ledger.Facts{}, err
 		}
 		return tx.LoadFacts()
@@ -27,6 +29,7 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 		return err
 	}
 	mark, routes, stockCount := c.Clock.Mark(), facts.ListRoutes(""), 0
+	var offsets []time.Duration
 	for _, route := range routes {
 		offset, err := c.Records.MeasureClockOffset(ctx, sendRefreshTimeout, func(ctx context.Context) (api.Info, error) {
 			return c.API.GetInfo(ctx, route.Domain())
@@ -39,12 +42,19 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 		if err != nil {
 			continue
 		}
-		return c.Store.Update(ctx, func(tx *store.Tx) error {
-			tx.OnCommit(func() { c.clockCheckedAt.Store(&mark) })
-			return c.Chat.ApplyClockOffset(tx, offset)
-		})
+		if offsets = append(offsets, offset); offset == 0 {
+			break
+		}
 	}
-	return nil
+	if len(offsets) == 0 {
+		return nil
+	}
+	// The device's clock counts as wrong only as far as every relay says so.
+	offset := slices.MinFunc(offsets, func(first, second time.Duration) int { return cmp.Compare(first.Abs(), second.Abs()) })
+	return c.Store.Update(ctx, func(tx *store.Tx) error {
+		tx.OnCommit(func() { c.clockCheckedAt.Store(&mark) })
+		return c.Chat.ApplyClockOffset(tx, offset)
+	})
 }
 
 // deleteExpiredMessages is the step of Run.

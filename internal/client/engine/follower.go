@@ -40,6 +40,11 @@ type follower struct {
 	// reader is the last connection, and nextFetch the next fetch to start on it.
 	reader    atomic.Pointer[mailboxReader]
 	nextFetch atomic.Pointer[fetchRound]
+	// firstFetch is the current or next attempt to go online, and isConnected is true from its login
+	// to the end of the connection. A value in reconnects ends the backoff.
+	firstFetch  atomic.Pointer[fetchRound]
+	isConnected atomic.Bool
+	reconnects  chan struct{}
 }
 
 // fetchRound is one fetch of a follower.
@@ -50,11 +55,19 @@ type fetchRound struct {
 	err  error
 }
 
+func newFetchRound() *fetchRound { return &fetchRound{done: make(chan struct{})} }
+
+func (r *fetchRound) setResult(err error) {
+	r.err = err
+	close(r.done)
+}
+
 // startFollower adds its goroutines to workers. They end with ctx, or at stop.
 func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, workers *sync.WaitGroup) *follower {
-	f := &follower{client: c, mailbox: getFollowerKey(mailbox)}
+	f := &follower{client: c, mailbox: getFollowerKey(mailbox), reconnects: make(chan struct{}, 1)}
 	f.isDraining.Store(mailbox.Draining)
-	f.nextFetch.Store(&fetchRound{done: make(chan struct{})})
+	f.nextFetch.Store(newFetchRound())
+	f.firstFetch.Store(newFetchRound())
 	ctx, f.stop = context.WithCancel(ctx)
 	startTask := func(name string, step func(context.Context) (time.Time, error)) *profile.Task {
 		task := c.NewTask(name, step)
@@ -83,7 +96,11 @@ func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, worke
 		return monitor.Reconcile(ctx, isNewConnection)
 	})
 	f.acknowledger = startTask("acknowledge mail", f.acknowledgeMail)
-	workers.Go(func() { f.followMailbox(ctx) })
+	c.followers.Store(mailbox.Address, f)
+	workers.Go(func() {
+		defer c.followers.CompareAndDelete(mailbox.Address, f)
+		f.followMailbox(ctx)
+	})
 	return f
 }
 
@@ -122,7 +139,7 @@ func (f *follower) acknowledgeMail(ctx context.Context) (time.Time, error) {
 		f.unacknowledgedSize.Store(0)
 		interval = 0
 	}
-	next, err := f.client.acknowledgeMail(ctx, f.mailbox, interval)
+	next, err := f.client.acknowledgeMail(f.reader.Load().PinRequests(ctx), f.mailbox, interval)
 	f.isScheduled.Store(err != nil || (!next.IsZero() && next.Sub(f.client.Clock.Now()) <= acknowledgementInterval))
 	return next, err
 }
@@ -137,13 +154,14 @@ func (f *follower) followMailbox(ctx context.Context) {
 			failureCount = 0
 		} else {
 			err = errors.Join(err, c.recordFetchFailure(ctx, f.mailbox, err))
+			f.firstFetch.Swap(newFetchRound()).setResult(err)
 		}
 		// An outage can last for the whole drain, so only its start is logged: the
 		// lost connection, and the first attempt to restore it.
 		if failureCount < 2 {
 			c.LogFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", f.mailbox.Address.Domain(), err))
 		}
-		if c.Clock.Sleep(ctx, f.getBackoff().Delay(failureCount)) != nil {
+		if c.Clock.WaitUntil(ctx, c.Clock.Now().Add(f.getBackoff().Delay(failureCount)), f.reconnects) != nil {
 			return
 		}
 	}
@@ -158,11 +176,12 @@ func (f *follower) followSession(ctx context.Context) error {
 	}
 	defer reader.Close()
 	f.reader.Store(reader)
+	f.isConnected.Store(true)
+	defer f.isConnected.Store(false)
 	for {
-		round := f.nextFetch.Swap(&fetchRound{done: make(chan struct{})})
+		round := f.nextFetch.Swap(newFetchRound())
 		size, err := c.fetchNewMail(ctx, reader)
-		round.err = err
-		if close(round.done); err != nil {
+		if round.setResult(err); err != nil {
 			return err
 		}
 		if !f.isOnline.Load() {
@@ -180,6 +199,31 @@ func (f *follower) followSession(ctx context.Context) error {
 		}
 		if err := reader.WaitForMail(ctx); err != nil {
 			return err
+		}
+	}
+}
+
+// connectNow ends the backoff, and reports whether the follower has gone online. Only the login
+// has a timeout.
+func (f *follower) connectNow(ctx context.Context) bool {
+	round := f.firstFetch.Load()
+	if f.isOnline.Load() {
+		return true
+	}
+	select {
+	case f.reconnects <- struct{}{}:
+	default:
+	}
+	for {
+		select {
+		case <-round.done:
+			return round.err == nil
+		case <-ctx.Done():
+			return false
+		case <-time.After(refreshLoginTimeout):
+			if !f.isConnected.Load() {
+				return false
+			}
 		}
 	}
 }
@@ -214,6 +258,7 @@ func (f *follower) goOnline(ctx context.Context) error {
 	f.needsSurvey.Store(true)
 	f.isOnline.Store(true)
 	c.followedMailboxes.Store(f.mailbox.Address, f)
+	f.firstFetch.Swap(newFetchRound()).setResult(nil)
 	f.monitor.Wake()
 	f.acknowledger.Wake()
 	c.Emit(profile.MailboxOnline{Mailbox: f.mailbox.Address})

@@ -121,7 +121,7 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 	c.LogFailure(ctx, "ask for the shutdown notice", c.recoverNotice(ctx, mailbox.Address))
 	err = errors.Join(c.checkDrain(ctx, mailbox.Address), c.Outgoing.NewMonitor(mailbox).Survey(ctx))
 	if err == nil {
-		_, err = c.acknowledgeMail(ctx, mailbox, 0)
+		_, err = c.acknowledgeMail(reader.PinRequests(ctx), mailbox, 0)
 	}
 	if mailbox.Closing {
 		// Without the acknowledgement, the relay only keeps the mail longer.
@@ -203,7 +203,8 @@ func getLastStoredUID(tx *store.Tx, owner profile.Address, uidValidity uint32) (
 // acknowledgeMail reports the cursor of mailbox to its relay, if the cursor has
 // moved and the last report is at least interval old, or if that report is
 // presenceInterval old. It returns when the next report is due. The caller has
-// read the mailbox to its end.
+// read the mailbox to its end, and has pinned ctx to that connection: another one may reach a
+// relay that has come back with an old disk, where the cursor covers unread mail.
 func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, interval time.Duration) (time.Time, error) {
 	progress, siblings, err := c.Devices.ApplyDeviceLinks(ctx, mailbox)
 	if err != nil || progress == nil {

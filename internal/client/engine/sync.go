@@ -242,7 +242,8 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 					mailboxCtx = stragglerCtx
 				}
 				switch {
-				case isFollowed && followed.(*follower).fetchNow(mailboxCtx):
+				case isFollowed && followed.(*follower).fetchNow(mailboxCtx),
+					!isFollowed && timeout == backgroundRefreshTimeout && c.waitForFollower(mailboxCtx, mailbox.Address):
 					isRunning.Store(true)
 				case pass.refreshMailbox(mailboxCtx, mailbox, timeout):
 					hasRead.Store(true)
@@ -266,6 +267,15 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 		c.refreshedAt.Store(new(time.Now()))
 	}
 	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
+}
+
+// waitForFollower reports whether Run has connected to the mailbox of owner and read its backlog,
+// which a second connection would download again.
+func (c *Client) waitForFollower(ctx context.Context, owner profile.Address) bool {
+	ctx, cancel := context.WithTimeout(ctx, backgroundRefreshTimeout)
+	defer cancel()
+	started, isStarted := c.followers.Load(owner)
+	return isStarted && started.(*follower).connectNow(ctx)
 }
 
 // refreshMailbox reports whether it has read mailbox to its end within timeout. The connection

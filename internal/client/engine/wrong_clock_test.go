@@ -1,10 +1,16 @@
 package engine
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/clock"
 )
@@ -121,4 +127,59 @@ func TestContactDeletionErasesWhatASiblingFetchesLater(t *testing.T) {
 			phone.expectContactCount(len(laterTexts))
 		})
 	}
+}
+
+func TestLaterTimerChangeRestartsNoTimer(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	syncInTurn(alice, bob)
+	_, err := alice.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "expired"})
+	requireNoError(t, err)
+	relays.Clock().Jump(2 * time.Hour)
+	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: alice.Fingerprint()}, time.Hour))
+	syncInTurn(alice, bob)
+	bob.expectTexts(hourTimerText, hourTimerText)
+}
+
+func TestOneWrongRelayClockRestartsNoTimer(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	_, err := alice.AddAddress(t.Context(), relays.Domain(2))
+	requireNoError(t, err)
+	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	alice.sendText(bob, "expired", chat.MessageStateSubmitted)
+	syncDevices(alice)
+	relays.Clock().Jump(time.Hour)
+	slowDomain, options := alice.getFirstLogin().Address.Domain(), alice.buildOptions()
+	options.WrapHTTPTransport = func(next http.RoundTripper) http.RoundTripper {
+		return transportFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path != api.PathInfo || request.URL.Host != slowDomain {
+				return next.RoundTrip(request)
+			}
+			response, err := next.RoundTrip(request)
+			if err != nil {
+				return nil, err
+			}
+			var info api.Info
+			decodeErr := errors.Join(json.NewDecoder(response.Body).Decode(&info), response.Body.Close())
+			info.Time = info.Time.Add(-10 * time.Minute)
+			encoded, err := json.Marshal(info)
+			response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(encoded)), int64(len(encoded))
+			return response, errors.Join(decodeErr, err)
+		})
+	}
+	syncDevices(alice.adoptClient(Open(alice.directory, options)))
+	alice.expectTexts(hourTimerText)
+}
+
+func TestMessageDeletionKeepsNoDeletedContact(t *testing.T) {
+	relays, laptop, bob := startChat(t, 2)
+	phone := laptop.linkSibling()
+	sent, err := laptop.Send(t.Context(), bob.Fingerprint(), "1")
+	requireNoError(t, err)
+	syncInTurn(phone)
+	relays.Clock().Jump(48 * time.Hour)
+	_, err = laptop.DeleteMessage(t.Context(), sent.ID)
+	requireNoError(t, errors.Join(err, laptop.DeleteContact(bob.Fingerprint())))
+	syncInTurn(laptop, phone)
+	phone.expectContactCount(0)
 }

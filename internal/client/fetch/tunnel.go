@@ -90,10 +90,25 @@ func (t *Tunnels) Call(ctx context.Context, owner address.Address, method, targe
 	return session.callAPI(ctx, RouteOrdered, method, target, body)
 }
 
+type pinnedSessionKey struct{}
+
+// PinRequests returns a context whose tunneled requests use this session or fail. They then reach
+// the same history of the mailbox that the session has read. Without the extension it returns ctx.
+func (s *Session) PinRequests(ctx context.Context) context.Context {
+	if !s.hasExtension() {
+		return ctx
+	}
+	return context.WithValue(ctx, pinnedSessionKey{}, s)
+}
+
 // RoundTrip implements http.RoundTripper.
 func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
 	user, _, _ := request.BasicAuth()
 	session, route := t.findSession(request.URL.Host, address.Address(user)), t.SelectRoute(request)
+	pinned, isPinned := request.Context().Value(pinnedSessionKey{}).(*Session)
+	if isPinned {
+		session = pinned
+	}
 	if session == nil || route == RouteFallback || request.ContentLength > maxTunneledSize || (request.Body != nil && request.GetBody == nil) {
 		return t.Fallback.RoundTrip(request)
 	}
@@ -112,7 +127,9 @@ func (t *Tunnels) RoundTrip(request *http.Request) (*http.Response, error) {
 		trace.GetConn(request.URL.Host)
 	}
 	status, content, err := session.callAPI(request.Context(), route, request.Method, request.URL.RequestURI(), body)
-	if err != nil {
+	if err != nil && isPinned {
+		return nil, err
+	} else if err != nil {
 		return t.Fallback.RoundTrip(request)
 	}
 	return &http.Response{StatusCode: status, Header: http.Header{}, Body: io.NopCloser(bytes.NewReader(content)), Request: request}, nil

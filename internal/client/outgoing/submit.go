@@ -82,14 +82,18 @@ func (c *Service) submit(ctx context.Context, isNewOnly bool, isDeferred map[int
 	if err := c.Review(ctx); err != nil {
 		return err
 	}
+	if hasWork, err := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork); err != nil || !hasWork {
+		return err
+	}
+	// This precedes the lock, because a backlog can take minutes.
+	if err := c.Hooks.ReadBeforeSending(ctx); err != nil {
+		return err
+	}
 	unlock, err := c.lockSubmission(ctx, isNewOnly)
 	if unlock == nil {
 		return err
 	}
 	defer unlock()
-	if err := c.Hooks.ReadBeforeSending(ctx); err != nil {
-		return err
-	}
 
 	// Contacts go first, so that a sibling knows the recipient of a message.
 	syncErr := c.submitContactChanges(ctx)

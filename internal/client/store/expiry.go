@@ -2,12 +2,21 @@ package store
 
 import "time"
 
-// GetLastTimerChange returns when a chat's timer was last changed. found is false if no chat has
-// a timer and no message an expiry.
-func (tx *Tx) GetLastTimerChange() (changedAt time.Time, found bool, err error) {
-	milliseconds, found, err := getRow(tx, decodeColumn[int64], `SELECT (SELECT coalesce(max(changed_at), 0) FROM timers)
-		WHERE EXISTS (SELECT 1 FROM timers WHERE seconds != 0) OR EXISTS (SELECT 1 FROM messages WHERE expires_at != 0)`)
-	return decodeTime(milliseconds), found, err
+// HasTimers reports whether a chat has a timer or a message an expiry.
+func (tx *Tx) HasTimers() (bool, error) {
+	found, _, err := getRow(tx, decodeColumn[bool], "SELECT EXISTS (SELECT 1 FROM timers WHERE seconds != 0) OR EXISTS (SELECT 1 FROM messages WHERE expires_at != 0)")
+	return found, err
+}
+
+// FindBackdatedMessages returns the IDs above afterID of the rows that were stored while the clock
+// was set back: by at least tolerance from earlierReading, or from the StoredAt of a row before.
+func (tx *Tx) FindBackdatedMessages(afterID int64, earlierReading time.Time, tolerance time.Duration) (map[int64]bool, error) {
+	isBackdated := make(map[int64]bool)
+	return isBackdated, scanRows(tx, decodeColumn[int64], func(id int64) error {
+		isBackdated[id] = true
+		return nil
+	}, `SELECT id FROM (SELECT id, stored_at, max(stored_at) OVER (ORDER BY id) AS latest FROM messages WHERE id > ?)
+		WHERE max(latest, ?) - stored_at >= ?`, afterID, encodeTime(earlierReading), tolerance.Milliseconds())
 }
 
 // ListExpiringRange returns the rows with an expiry and an ID above afterID and up to lastID, in

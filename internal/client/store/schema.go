@@ -20,6 +20,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	3: {
 		migrateConnectionTimes,
 		migrateMessageOrder,
+		migrateErasedMessages,
 	},
 }
 

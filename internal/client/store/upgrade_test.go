@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,4 +42,30 @@ func TestImportRefusesAFileThatIsCutInItsLastPage(t *testing.T) {
 	if _, err := Import(t.Context(), t.TempDir(), bytes.NewReader(content[:len(content)-1]), leaveUnchanged); err == nil || !strings.Contains(err.Error(), "truncated") {
 		t.Errorf("Import returned %v, expected a refusal", err)
 	}
+}
+
+func TestUpgradeMarksTheTombstonesOfADeletedContact(t *testing.T) {
+	directory := t.TempDir()
+	previous, err := connect(directory, databaseFileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = previous.Close() }()
+	mustUpdate(t, previous, func(tx *Tx) error {
+		return errors.Join(tx.executeScript(baseSchema), migrateChat(tx), migrateRelease(tx), migrateLedger(tx), tx.executeScript(`
+INSERT INTO contacts (fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, deleted_at)
+	VALUES ('A', '', '', '', 0, 0, 0, x'', 20);
+INSERT INTO messages (contact, outgoing, message_id, state, failure, from_address, sent_at, stored_at, text, kind)
+	VALUES ('A', 0, 'before', 'received', '', '', 10, 10, '', 1), ('A', 0, 'after', 'received', '', '', 30, 30, '', 1);
+PRAGMA user_version = 3`))
+	})
+	mustUpdate(t, openStore(t, directory), func(tx *Tx) error {
+		rows, err := tx.ListChatRows("A")
+		for _, row := range rows {
+			if row.Details.IsErasedWithContact != (row.MessageID == "before") {
+				t.Errorf("IsErasedWithContact of message %q is %v", row.MessageID, row.Details.IsErasedWithContact)
+			}
+		}
+		return err
+	})
 }

@@ -57,9 +57,9 @@ func (r *bodyReader) readEntity(header gomessage.Header, body []byte, depth int,
 	if !strings.HasPrefix(mediaType, "multipart/") {
 		return r.readLeaf(header, body, hasPlainAlternative)
 	}
-	parts, _ := splitParts(body, parameters["boundary"], maxPartCount)
-	if len(parts) == 0 {
-		return errors.New("multipart body has no part")
+	parts, isComplete := splitParts(body, parameters["boundary"], maxPartCount)
+	if len(parts) == 0 && !isComplete && hasContent(string(body)) {
+		return r.readLeaf(header, body, hasPlainAlternative) // The boundary is wrong, so the body becomes a file.
 	}
 	firstTextIndex := len(r.texts)
 	for _, part := range parts {

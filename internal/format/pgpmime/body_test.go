@@ -129,3 +129,14 @@ func TestLongMessageIDIsShortenedAndStillMatchesItsReferences(t *testing.T) {
 		t.Errorf("MessageID is %.80q and InReplyTo %.80q, expected one short value", received.MessageID, received.InReplyTo)
 	}
 }
+
+func TestEmptyMultipartAndExtremeZoneLeaveTheMessageUsable(t *testing.T) {
+	empty := "Content-Type: multipart/related; boundary=b\n\n--b--"
+	received, err := newFixture(t).decryptEntity(t, "Date: Fri, 08 Jan 2027 12:00:00 +2400\n"+buildMultipart("mixed", "\ntext", empty))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := received.Date.MarshalJSON(); err != nil || received.Text != "text" || received.Attachments != nil {
+		t.Errorf("message is %+v, expected only the text; date error %v", received.Message, err)
+	}
+}

@@ -40,7 +40,7 @@ func readDate(header gomail.Header) time.Time {
 	if err != nil || date.Year() < minDateYear || date.Year() > maxDateYear {
 		return time.Time{}
 	}
-	return date
+	return date.UTC()
 }
 
 // splitField returns the first maxCount entries of value that are not blank. A separator in a
