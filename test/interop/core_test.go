@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ type coreProcess struct {
 	nextID  int
 	pending map[int]chan rpcResponse
 	exited  chan struct{}
+	// selectedCount counts the transports whose mailbox the core has selected at least once.
+	selectedCount atomic.Int32
 }
 
 type rpcResponse struct {
@@ -100,6 +103,9 @@ func (p *coreProcess) collectLog() string {
 			var result struct{ Event struct{ Kind, Msg string } }
 			if json.Unmarshal(response.Result, &result) == nil && result.Event.Msg != "" {
 				log.WriteString(result.Event.Kind + ": " + result.Event.Msg + "\n")
+			}
+			if strings.Contains(result.Event.Msg, "INBOX changed from 0/0") {
+				p.selectedCount.Add(1)
 			}
 		case <-p.exited:
 			return log.String()
@@ -171,17 +177,17 @@ func (u *deltaChatUser) callMethod(result any, method string, parameters ...any)
 // core cannot be given the test's certificate authority.
 func (u *deltaChatUser) addTransport(node network.Node) api.Credentials {
 	u.t.Helper()
-	login := generateLogin(node.Domain)
+	login, selectedCount := generateLogin(node.Domain), u.process.selectedCount.Load()
 	u.callMethod(nil, "add_or_update_transport", map[string]any{
 		"addr": login.Address, "password": login.Password, "certificateChecks": "acceptInvalidCertificates",
 		"imapServer": "127.0.0.1", "imapPort": node.IMAPPort, "imapSecurity": "ssl",
 		"smtpServer": "127.0.0.1", "smtpPort": node.SubmissionPort, "smtpSecurity": "ssl",
 	})
-	// The core skips the mail that precedes its first SELECT.
+	// The core skips the mail that precedes its first SELECT, and reports its best transport's connectivity.
 	u.relays.WaitUntil("Delta Chat is connected", func() bool {
 		var connectivity int
 		u.callMethod(&connectivity, "get_connectivity")
-		return connectivity == connectivityConnected
+		return connectivity == connectivityConnected && u.process.selectedCount.Load() > selectedCount
 	})
 	return login
 }

@@ -56,10 +56,10 @@ func (s *Service) Login(ctx context.Context, owner address.Address, password str
 
 // logIn creates a missing account unless admit returns an error.
 func (s *Service) logIn(ctx context.Context, owner address.Address, password string, admit func(context.Context) error) (account Account, err error) {
-	if err := s.gate.AdmitLogin(ctx); err != nil {
-		return Account{}, err
-	}
 	account, found, err := s.findAccount(ctx, owner)
+	if err == nil {
+		err = s.admitLogin(ctx, account.verifier, password)
+	}
 	if err != nil {
 		return Account{}, err
 	}
@@ -117,6 +117,16 @@ func (s *Service) CheckAccess(reader store.Reader, owner address.Address) error 
 	return nil
 }
 
+// admitLogin exempts a correct generated password from the limit of wrong ones. Nobody
+// guesses it, and its owner may share an IP address with a guesser.
+func (s *Service) admitLogin(ctx context.Context, expected verifier, password string) error {
+	err := s.gate.AdmitLogin(ctx)
+	if err != nil && expected.scheme == schemeSHA256 && isGenerated(password) && s.hasher.checkPassword(ctx, expected, password) == nil {
+		return nil
+	}
+	return err
+}
+
 // checkPassword also replaces a hash that is of the wrong scheme for the password.
 //
 // Each client has one check at a time. Its parallel guesses therefore all count
@@ -128,7 +138,7 @@ func (s *Service) checkPassword(ctx context.Context, account *Account, password 
 		return err
 	}
 	defer unlock()
-	if err := s.gate.AdmitLogin(ctx); err != nil {
+	if err := s.admitLogin(ctx, account.verifier, password); err != nil {
 		return err
 	}
 	if err = s.hasher.checkPassword(ctx, account.verifier, password); errors.Is(err, ErrWrongPassword) {

@@ -112,6 +112,10 @@ func (f *nativeFixture) Enqueue(_ *store.Tx, message envelope.Envelope, _ queue.
 
 type deferringMailboxes struct{ *nativeFixture }
 
+func (m deferringMailboxes) ListRetries(reader store.Reader, message envelope.Envelope) ([]bool, error) {
+	return m.Mailboxes.ListRetries(reader, message)
+}
+
 func (m deferringMailboxes) Deliver(tx *store.Tx, message envelope.Envelope) (results []envelope.Result, err error) {
 	for index, recipient := range message.Recipients {
 		single := []envelope.Result{envelope.NewResult(452, "4.2.2 mailbox is full")}

@@ -41,7 +41,7 @@ const (
 
 // Mailboxes stores received mail.
 type Mailboxes interface {
-	queue.Mailboxes
+	intake.Mailboxes
 	// DeliverBatch is Deliver for each of messages, which it stores together.
 	DeliverBatch(tx *store.Tx, messages []envelope.Envelope) ([][]envelope.Result, error)
 }

@@ -20,6 +20,13 @@ type Queue interface {
 	Enqueue(tx *store.Tx, message envelope.Envelope, origin queue.Origin) error
 }
 
+// Mailboxes is the part of the mailbox service that stores a message with a shared reply.
+type Mailboxes interface {
+	queue.Mailboxes
+	// ListRetries reports for each recipient whether they have got the message before.
+	ListRetries(reader store.Reader, message envelope.Envelope) ([]bool, error)
+}
+
 // SharedReply is a message whose protocol has one reply for all recipients.
 type SharedReply struct {
 	message envelope.Envelope
@@ -38,25 +45,35 @@ func PrepareSharedReply(ctx context.Context, database *store.Store, message enve
 		return SharedReply{}, err
 	}
 	header, err := mailauth.ReadHeader(data)
-	return SharedReply{message, strings.Trim(header.MessageID, "<>")}, err
+	if err != nil || header.From != message.From { // No signature covers the reverse path.
+		return SharedReply{message: message}, err
+	}
+	return SharedReply{message, strings.Trim(header.MessageID, "<>")}, nil
 }
 
 // Deliver stores the message and returns the reply. After a deferral, those who have the
-// message drop the retry. After a success, the sender is told who has refused it.
-func (r SharedReply) Deliver(tx *store.Tx, mailboxes queue.Mailboxes, outgoing Queue, now time.Time) (envelope.Result, error) {
+// message drop the retry. After a success, the sender is told who has refused it, unless
+// nobody got the message for the first time: anyone can replay it.
+func (r SharedReply) Deliver(tx *store.Tx, mailboxes Mailboxes, outgoing Queue, now time.Time) (envelope.Result, error) {
+	isRetry, err := mailboxes.ListRetries(tx, r.message)
+	if err != nil {
+		return envelope.Result{}, err
+	}
 	results, err := mailboxes.Deliver(tx, r.message)
 	if err != nil {
 		return envelope.Result{}, err
 	}
 	combined, domain, report := envelope.CombineResults(results), r.message.Recipients[0].Domain(), dsn.Report{MessageID: r.messageID}
+	isNew := false
 	for index, result := range results {
+		isNew = isNew || result.Status == envelope.Delivered && !isRetry[index]
 		// The postmaster is a contact of subscribers, so their updates name it.
 		if recipient := r.message.Recipients[index]; result.Status == envelope.Refused && recipient != notice.Sender(domain) {
 			status := cmp.Or(result.GetEnhancedStatus(), "5.0.0")
 			report.Recipients = append(report.Recipients, dsn.Recipient{Address: recipient, Action: dsn.Failed, Status: status, Diagnostic: result.String()})
 		}
 	}
-	if combined.Status != envelope.Delivered || r.messageID == "" || len(report.Recipients) == 0 {
+	if combined.Status != envelope.Delivered || !isNew || r.messageID == "" || len(report.Recipients) == 0 {
 		return combined, nil
 	}
 	return combined, outgoing.Enqueue(tx, envelope.Envelope{

@@ -58,6 +58,16 @@ func loadDeliveryRecord(reader store.Reader, message *envelope.Envelope, isUploa
 	return decodeDeliveryRecord(key, value)
 }
 
+// ListRetries reports for each recipient whether they have got the message before.
+func (s *Service) ListRetries(reader store.Reader, message envelope.Envelope) ([]bool, error) {
+	record, err := loadDeliveryRecord(reader, &message, false)
+	isRetry := make([]bool, len(message.Recipients))
+	for index := 0; index < len(isRetry) && err == nil; index++ {
+		isRetry[index], err = record.contains(reader, &message, index)
+	}
+	return isRetry, err
+}
+
 func decodeDeliveryRecord(key store.Key, value []byte) (deliveryRecord, error) {
 	row := store.NewDecoder(value, 1)
 	record := deliveryRecord{key: key, updated: row.ReadTime(), recipients: map[string]bool{}}

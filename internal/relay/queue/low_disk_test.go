@@ -12,7 +12,7 @@ import (
 )
 
 func TestRefusalIsSettledOnALowDisk(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		const banned address.Address = "banned@" + one
 		f.queue.HandleResults(KindSubmission, func(tx *store.Tx, _ []byte, _ []Outcome) error {
 			_, err := tx.PutBlob([]byte("notification"), 1)

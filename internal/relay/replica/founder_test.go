@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -37,6 +38,15 @@ func TestOutdatedFounderCopiesTheStoreOfItsPeers(t *testing.T) {
 		return c.getNode(1).GetStatus().IsRedundant()
 	})
 	c.requireValue("key", "value")
+}
+
+func TestKnownIssueOutdatedFounderDoesNotServeAlone(t *testing.T) {
+	c := startCluster(t, nil)
+	c.put("key", "value")
+	c.restoreFounder()
+	c.start(1)
+	c.waitUntil("node 1 has waited for its peers", func() bool { return c.getNode(1).tickCount.Load() > 5*electionTicks })
+	knownissue.ExpectFailure(t, c.getReport(1).Role != RoleLeader, "node 1 leads without a confirmed write")
 }
 
 func TestReplaceRefusesToRemoveTheOnlyVoter(t *testing.T) {

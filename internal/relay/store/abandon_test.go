@@ -13,13 +13,7 @@ func TestAbandonedBlobKeepsItsIntactRanges(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	s, data := openTestStore(t, fileSystem), buildRandomBytes(1, blobBytes)
 	id := putBlob(t, s, data)
-	for path, content := range readAllFiles(t, fileSystem, "store/segments") {
-		if offset := bytes.Index(content, data[:rangeBytes]); offset >= 0 {
-			file := must(fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
-			must(file.WriteAt([]byte{data[0] ^ 1}, int64(offset)))
-			requireNoError(t, file.Close())
-		}
-	}
+	flipFirstBit(t, fileSystem, data[:rangeBytes])
 	if err := s.Verify(t.Context()); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Verify returned %v, expected ErrCorrupt", err)
 	}

@@ -136,6 +136,7 @@ func (d *Disk) verifyTable(name string) error {
 	if err != nil {
 		return err
 	}
+	segment.AdviseEviction(file)
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -153,12 +154,16 @@ func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
 	for _, id := range d.ListDamagedBlobs() {
 		suspects[id] = true
 	}
-	verifier := d.files.NewVerifier()
+	verifier, isEvicted := d.files.NewVerifier(), map[segment.FileID]bool{}
 	err := d.scanLocations(func(page []locatedBlob) error {
 		slices.SortFunc(page, func(a, b locatedBlob) int {
 			return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
 		})
 		for index, blob := range page {
+			if !isEvicted[blob.File] {
+				d.files.EvictPages(blob.File)
+				isEvicted[blob.File] = true
+			}
 			var err error
 			if !verifier.IsIntact(uint64(blob.id), blob.Location, findAdjacentEnd(page[index:])) {
 				_, err = d.readLocatedBlob(blob, 0, blob.Size) // This tells damage from a move.
@@ -208,6 +213,9 @@ func (d *Disk) scrubLog(progress func(byteCount int64) error) error {
 	d.writeMutex.unlock()
 	if !isReplicated {
 		start = replayStart
+	}
+	for number := start.Segment; number <= end.Segment; number++ {
+		d.files.EvictPages(segment.IdentifySegment(number))
 	}
 	_, err := d.files.Scan(start, end, func(record segment.Record) error { return progress(int64(len(record.Data))) })
 	if errors.Is(err, ErrCorrupt) && d.needsLogFrom(start) {

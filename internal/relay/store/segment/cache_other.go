@@ -4,4 +4,5 @@ package segment
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func adviseEviction(vfs.File) {}
+// AdviseEviction asks the system to drop file from its page cache.
+func AdviseEviction(vfs.File) {}

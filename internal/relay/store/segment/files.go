@@ -193,7 +193,7 @@ func (f *Files) acquireHandle(id FileID) (*handle, error) {
 // EvictPages asks the system to drop a file from its page cache.
 func (f *Files) EvictPages(id FileID) {
 	if file, err := f.acquireHandle(id); err == nil { // Otherwise it has no pages.
-		adviseEviction(file)
+		AdviseEviction(file)
 		file.release()
 	}
 }

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/vostok/internal/knownissue"
+)
+
+// pageCacheFS models files with suffix that the device has damaged, and that stay intact in
+// the page cache until advice is given on their descriptor.
+type pageCacheFS struct {
+	vfs.FS
+	suffix               string
+	isDamaged, isEvicted atomic.Bool
+}
+
+type pageCacheFile struct {
+	vfs.File
+	system *pageCacheFS
+}
+
+func (f *pageCacheFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, f.suffix) {
+		return file, err
+	}
+	return pageCacheFile{file, f}, nil
+}
+
+func (f pageCacheFile) Fd() uintptr {
+	if f.system.isDamaged.Load() {
+		f.system.isEvicted.Store(true)
+	}
+	return vfs.InvalidFd
+}
+
+func (f pageCacheFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if f.system.isEvicted.Load() {
+		clear(buffer)
+	}
+	return count, err
+}
+
+func TestVerificationReadsPastThePageCache(t *testing.T) {
+	for _, suffix := range []string{".seg", ".sst"} {
+		fileSystem := &pageCacheFS{FS: vfs.NewMem(), suffix: suffix}
+		s := openTestStore(t, fileSystem)
+		putBlob(t, s, buildRandomBytes(1, 100))
+		requireNoError(t, errors.Join(s.disk.flush(), s.Verify(t.Context())))
+		fileSystem.isDamaged.Store(true)
+		if err := s.Verify(t.Context()); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("with damaged %s files Verify returned %v, expected ErrCorrupt", suffix, err)
+		}
+	}
+}
+
+func TestKnownIssueDamageJustBeforeAPowerLossIsReported(t *testing.T) {
+	fileSystem, data := vfs.NewCrashableMem(), buildRandomBytes(1, 100)
+	id := putBlob(t, openTestStore(t, fileSystem), data)
+	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	flipFirstBit(t, fileSystem, data)
+	requireNoError(t, openTestStore(t, fileSystem).View(t.Context(), func(reader Reader) error {
+		_, readErr := reader.GetBlob(id)
+		loss, err := GetLoss(reader)
+		knownissue.ExpectFailure(t, loss != "" || errors.Is(readErr, ErrCorrupt), "a confirmed blob returned %v, and no loss is reported", readErr)
+		return err
+	}))
+}
+
+// flipFirstBit damages data where the segments hold it.
+func flipFirstBit(t *testing.T, fileSystem vfs.FS, data []byte) {
+	for path, content := range readAllFiles(t, fileSystem, "store/segments") {
+		if offset := bytes.Index(content, data); offset >= 0 {
+			file := must(fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+			must(file.WriteAt([]byte{data[0] ^ 1}, int64(offset)))
+			requireNoError(t, file.Close())
+		}
+	}
+}
