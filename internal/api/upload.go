@@ -120,6 +120,8 @@ type UploadStatus struct {
 	// Held and Delivered have delivery tags. Delivered includes other holders' deliveries.
 	Held      release.TagSet `json:"held,omitempty"`
 	Delivered release.TagSet `json:"delivered,omitempty"`
+	// Unsent has the tags of Held that have no open attempt. It is omitted while LeaseCount is 0.
+	Unsent release.TagSet `json:"unsent,omitempty"`
 	// Down says for how long the relays of held or delivered recipients have been
 	// unreachable.
 	Down map[string]Duration `json:"down,omitempty"`

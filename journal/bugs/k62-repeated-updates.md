@@ -12,6 +12,7 @@
 | Soak seed 9202: an older version went to the former address | A device skipped only the former addresses that it saw in an upload | It skips all of a pending contact, and lifts the skip if the contact returns to one | `former-address-on-unreachable-holder.txt`, `TestContactWhoReturnsToASkippedAddressIsPending` |
 | A block while the update was in flight, and a later unblock | The skip deleted the recipient before its attempt had an outcome | It stays, unlisted, until the outcome | `TestRecipientThatIsSkippedInFlightKeepsItsOutcome` |
 | By reading: two short outages of the record relays forced a release | That wait ran on while no recipient was ready | A pause counts for at most 90 seconds | `TestTwoShortOutagesOfTheRecordRelaysForceNoRelease` |
+| Seed 1, exempt: a lease repeated a forced release 6 minutes later | Inferred: with an attempt open, a holder wrote only if it could reach a majority | It writes wherever it can | `TestForcedReleaseRecordsItsDeliveriesWhileAnAttemptIsOpen` |
 
 **Rejected.**
 

@@ -100,6 +100,8 @@ type pendingContact struct {
 // holdings is the union of the reports that can be relied on.
 type holdings struct {
 	held, skip release.TagSet
+	// inFlight has the held tags that a destination may have stored, or may still get.
+	inFlight release.TagSet
 	// down has the start of each outage, and dead the domains whose deliveries are void.
 	down map[string]time.Time
 	dead map[string]bool
@@ -200,6 +202,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	timers = timers.withDefaults()
 	result := &Assessment{book: book, View: View{Version: e.Version}}
 	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
+	all.inFlight = e.listInFlightTags(all.held, timers, now)
 	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
 	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
 	for _, contact := range book.eligible {
@@ -275,11 +278,11 @@ func (e *Evidence) assessContact(view *ContactView, contact taggedContact, all h
 		view.State = ContactReached
 		return nil
 	}
-	// A relay that does not answer may have stored the update, so only its death or its
-	// own reply lets the new addresses replace a held one.
+	// The new addresses replace a held one unless it is in flight. A relay that does not
+	// answer may have stored that update, so only its death or its own reply ends the wait.
 	mayArrive := func(target Target) bool {
 		_, hasFailed := all.exceptions[target.Address]
-		return all.held.Contains(target.getDeliveryTag()) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
+		return all.inFlight.Contains(target.getDeliveryTag()) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
 	}
 	if e.Announcement != "" || slices.ContainsFunc(contact.former, mayArrive) && !slices.ContainsFunc(contact.current, isOnItsWay) {
 		view.State = ContactHeld

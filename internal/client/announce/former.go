@@ -2,6 +2,7 @@ package announce
 
 import (
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/format/release"
 )
@@ -35,4 +36,20 @@ func (e *Evidence) listRevivedTags(book *Book, skip release.TagSet) release.TagS
 		}
 	}
 	return release.NewTagSet(revived)
+}
+
+// listInFlightTags returns those of held for which a holder may have an open attempt.
+func (e *Evidence) listInFlightTags(held release.TagSet, timers Timers, now time.Time) (inFlight release.TagSet) {
+	for _, report := range e.Reports {
+		switch {
+		case !report.Failure.Since.IsZero():
+			// Any relay that does not answer may be a holder that has released.
+			if !now.Before(e.HoldEnd.Add(-timers.uploadTime())) && now.Before(e.computeFailoverTime(report, timers)) {
+				return held
+			}
+		case report.Upload != nil && report.Upload.LeaseCount > 0:
+			inFlight = inFlight.Union(report.Upload.Held.Subtract(report.Upload.Unsent))
+		}
+	}
+	return inFlight
 }

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/engine"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/simtest"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -74,5 +75,14 @@ func TestNewAddressIsNotUploadedAfterTheFormerOneWasSentTo(t *testing.T) {
 	list, err := f.API().ListUploads(t.Context(), login, false)
 	if f.requireSuccess(err); transport.isArmed.Load() || list.Uploads[0].RecipientCount != 1 {
 		t.Errorf("the holder has %+v, expected one recipient after a refused upload", list.Uploads[0])
+	}
+}
+
+func TestUpdateGoesToTheAddressThatTheDeviceKnows(t *testing.T) {
+	for name, steps := range map[string]string{
+		"learned during the hold":                "0s move alice new\n1m move carol second now\n4m sync alice\n5m destroy far\n1h sync bob",
+		"learned while the former relay is down": "0s move alice new\n10m kill far for=1h\n16m move carol second now\n18m sync alice",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, offlineMover+steps, simtest.Options{}) })
 	}
 }

@@ -436,7 +436,8 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	if !r.upload.isLeased() {
 		requiredCount = len(r.answered)
 	}
-	if r.written.Claimant != 0 && len(unclaimed) < requiredCount {
+	// A holder that is sending records its deliveries wherever it can, also after a forced release.
+	if r.isClaiming && len(unclaimed) < requiredCount {
 		if !r.shouldWithdraw(now) {
 			return nil, nil
 		}

@@ -64,3 +64,20 @@ func TestTwoShortOutagesOfTheRecordRelaysForceNoRelease(t *testing.T) {
 		t.Errorf("the recipients have %v, expected nothing", m.received)
 	}
 }
+
+func TestForcedReleaseRecordsItsDeliveriesWhileAnAttemptIsOpen(t *testing.T) {
+	m := newModel(t, 0)
+	m.addVersion(1, m.now, true)
+	for m.deadRelays = modelRelays[1:]; len(m.received) == 0; {
+		m.runInterval()
+	}
+	h := m.holders[0]
+	m.now = h.nextRoundAt
+	for m.advanceHolder(h); h.round != nil; {
+		m.advanceHolder(h)
+	}
+	key := record.NewSigner(h.upload.progressSeed).Key()
+	if progress, err := release.OpenProgress(m.records[modelRelays[0]][key], key, h.upload.encryptionKey); err != nil || len(progress.Delivered) == 0 {
+		t.Errorf("the remaining record relay has %+v and %v, expected a delivery", progress, err)
+	}
+}

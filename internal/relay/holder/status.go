@@ -97,6 +97,9 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	if status.Held, status.Delivered = u.listHeldTags(), u.delivered; len(status.Held) > 0 {
 		status.OverdueBy = api.Duration(max(now.Sub(u.getIdleStart()), 0))
 	}
+	if u.leaseCount > 0 {
+		status.Unsent = status.Held.Subtract(u.listUnconfirmedTags())
+	}
 	return status, nil
 }
 
