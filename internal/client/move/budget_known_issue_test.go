@@ -1,0 +1,44 @@
+package move_test
+
+import (
+	"testing"
+
+	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/simtest"
+	"example.org/vostok/internal/simtest/schedule"
+)
+
+func runWithoutVerdict(t *testing.T, text string) simtest.Result {
+	parsed, err := schedule.Parse(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := simtest.Run(t, parsed, simtest.Options{})
+	if result.Summary == nil {
+		t.Fatalf("the run has no summary: %q", result.Violations)
+	}
+	return result
+}
+
+func TestKnownIssueSecondUpdateInABurst(t *testing.T) {
+	for name, text := range map[string]string{
+		"holder's clock is set forward":  offlineMover + "0s move alice new\n2m wrong_clock new 1h\n8m move alice spare",
+		"holder stops before its report": withStandby + "1m crash new relay.outbox.before-report for=30m\n1h sync bob",
+		"two addresses drain into one":   offlineMover + "0s add carol second\n20m move alice new\n21m move carol spare\n1h sync bob",
+	} {
+		t.Run(name, func(t *testing.T) {
+			summary := runWithoutVerdict(t, text).Summary
+			copyCount := summary.Counters[check.CounterRepeatedCopies] + summary.Counters[check.CounterMergedCopies]
+			knownissue.ExpectFailure(t, copyCount == 0 && len(summary.SecondSets) == 0, "%d further copies, and the second sets %v", copyCount, summary.SecondSets)
+		})
+	}
+}
+
+// The holder, which is also the contact's former relay, stops at the release. The second
+// change comes before the failover, so the contact's new address waits for another hold.
+func TestKnownIssueFurtherChangeDelaysARedirect(t *testing.T) {
+	result := runWithoutVerdict(t, network+"user alice old\nuser dave new\nknows alice dave\n"+
+		"0s move dave spare now\n1m add alice new\n12m58s power_loss new for=29m\n20m30s remove alice new")
+	knownissue.ExpectFailure(t, len(result.Violations) == 0, "%q", result.Violations)
+}
