@@ -10,7 +10,9 @@ notice under the message's UID, and the client's acknowledgement deleted the int
 on that one error; the latter two used to wait for ever on three nodes. The repair skips unreachable peers, and `accept-damage`
 asks the running ones first.
 
-**Tests.** `TestDamagedBodyBecomesANoticeOnlyIfNoNodeCanRepairIt`, which replaces the test that required the timer, and
+A second tester showed that a growing relay then waited for nodes that had never joined. It now counts only on running ones.
+
+**Tests.** `TestSoleVoterWaitsForNoRepairByAbsentNodes`, `TestDamagedBodyBecomesANoticeOnlyIfNoNodeCanRepairIt`, which replaces the test that required the timer, and
 `TestBlobIsIrreparableOnlyOnceBothPeersHaveItDamaged`.
 
 **Cost.** While a message is damaged on two nodes and the third is down, its reads fail until that node returns or the operator

@@ -10,7 +10,11 @@ target was reachable.
 Exiting at every start was rejected: its peers would take its solitary term for a bound, and wait for ever. No message goes to a peer
 before its answer is judged, and a sole voter takes none but responses. `replace` requires a voter among the two remaining nodes.
 
-**Tests.** `TestOutdatedFounderCopiesTheStoreOfItsPeers`, `TestReplaceRefusesToRemoveTheOnlyVoter`.
+**The first fix lost data.** An independent tester (a model) grew a shrunk relay again, with a node that kept its old volume. That node's
+vote made node 1 replace the only current store. Each growth now has a random ID in the store and the greeting, and nodes with different
+ones refuse each other. Without IDs to compare, node 1 exits and names both causes.
+
+**Tests.** `TestNodeWithTheStoreOfAnEarlierClusterIsRefused`, `TestOutdatedFounderCopiesTheStoreOfItsPeers`, `TestReplaceRefusesToRemoveTheOnlyVoter`.
 
 **Cost.** What such a node accepted while it was alone is dropped, as the former advice to delete its store did.
 

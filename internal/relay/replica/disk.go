@@ -25,6 +25,9 @@ const positionVersion = 1
 // which node 1 is the only voter until the others have copied it. Nothing else
 // may use database from then on.
 func Found(database *store.Store) error {
+	if err := createClusterID(database); err != nil {
+		return err
+	}
 	return database.GetDisk().ResetLog(encodePosition(&raftpb.SnapshotMetadata{
 		Index: new(uint64(1)), Term: new(uint64(1)),
 		ConfState: &raftpb.ConfState{Voters: []uint64{1}, Learners: []uint64{2, 3}},
@@ -52,7 +55,7 @@ func Detach(options Options) (err error) {
 		return fmt.Errorf("this node's store was damaged and has not been replaced; what remains of it is in %s", damaged)
 	}
 	// An interrupted call leaves the rows without a position.
-	if hasDomain, err := log.disk.HasDomain(); log.applied.GetIndex() == 0 && !hasDomain {
+	if _, hasDomain, err := log.disk.GetRow(store.NewKey(store.TableRelay)); log.applied.GetIndex() == 0 && !hasDomain {
 		return errors.Join(err, fmt.Errorf("the store in %s is missing or empty; mount it, detach another node, or restore a backup", options.StoreDirectory))
 	}
 	if err := log.recordLoss(); err != nil {
@@ -142,6 +145,7 @@ func (n *Node) openDisk() (*diskLog, error) {
 		return nil, err
 	}
 	n.disk.Store(log.disk)
+	n.clusterID.Store(new(readClusterID(log)))
 	ctx, cancel := context.WithCancel(n.ctx)
 	n.stopRepairs = cancel
 	n.goroutines.Go(func() { n.runRepairs(ctx, log.disk) })

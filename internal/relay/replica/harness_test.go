@@ -37,6 +37,8 @@ type cluster struct {
 	serve        func(node uint64, service network.Service, connection net.Conn)
 
 	clock *clock.Clock
+	// founderImage is the disk of node 1 at the start of the growth.
+	founderImage *vfs.MemFS
 
 	mutex    sync.Mutex
 	machines map[uint64]*machine
@@ -92,6 +94,7 @@ func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 	database, err := store.Open("/store", store.Options{FS: c.machines[1].files})
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(Found(database), database.Close()))
+	c.founderImage = c.copyDisk(1)
 	t.Cleanup(func() {
 		for id := range c.machines {
 			c.cutPower(id)
@@ -274,11 +277,11 @@ func (c *cluster) waitUntilRedundant() (leader, first, second uint64) {
 				leader = id
 			}
 			// The commands go by the reports of the peers, which arrive later.
-			if report.AppliedIndex >= appliedIndex && c.getNode(id).GetStatus().IsRedundant() {
+			if report.AppliedIndex >= appliedIndex && c.getNode(id).GetStatus().areAllCurrent() {
 				status.Nodes = append(status.Nodes, NodeStatus{Report: report})
 			}
 		}
-		return status.IsRedundant()
+		return status.areAllCurrent()
 	})
 	return leader, leader%NodeCount + 1, (leader+1)%NodeCount + 1
 }

@@ -171,7 +171,7 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
 	l.scheduleCampaign() // That node may complete a majority.
 	if answer.HasVote && l.isSoleVoter() {
-		return l.replaceOutdatedStore()
+		return l.replaceOutdatedStore(id)
 	}
 	if l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1 {
 		return nil
@@ -264,17 +264,20 @@ func (l *loop) promoteLearners() {
 // stalled. Under load, that peer would otherwise need another snapshot after each snapshot.
 // Followers keep them too, since one of them may become the leader.
 func (l *loop) compactLog() error {
-	limit, lastIndex := l.node.options.MaxLogBytes, l.log.applied.GetIndex()
+	limit, lastIndex, firstSegment := l.node.options.MaxLogBytes, l.log.applied.GetIndex(), l.log.disk.GetReleaseRequest()
 	if l.log.sizeBytes > catchUpLogFactor*limit {
 		limit *= catchUpLogFactor
 	} else {
 		for _, remote := range l.node.peers {
-			if report := remote.report.Load(); report.Role != RoleUnreachable && report.Role != RoleStalled || remote.isSendingSnapshot.Load() {
+			report := remote.report.Load()
+			if l.log.start.Segment < firstSegment && report.AppliedIndex < l.log.base.Index {
+				continue // A purge waits for no snapshot, which may never succeed.
+			}
+			if report.Role != RoleUnreachable && report.Role != RoleStalled || remote.isSendingSnapshot.Load() {
 				lastIndex = min(lastIndex, report.AppliedIndex)
 			}
 		}
 	}
-	firstSegment := l.log.disk.GetReleaseRequest()
 	if l.log.sizeBytes > limit {
 		limit = limit * 3 / 4
 	} else if l.log.start.Segment >= firstSegment {
@@ -431,6 +434,7 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 }
 
 func (l *loop) publishState() {
+	l.node.isSoleVoter.Store(l.leadership != nil && l.isGrowing())
 	report := Report{Role: RoleFollower, Term: l.log.hardState.GetTerm(), AppliedIndex: l.log.applied.GetIndex(), LogBytes: l.log.sizeBytes}
 	report.Unfit, report.Damage = l.unfit, l.damage.String()
 	if l.raft != nil {

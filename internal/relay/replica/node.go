@@ -89,7 +89,10 @@ type Node struct {
 	// inbox holds the functions that the Raft loop is to run.
 	inbox chan func(*loop) error
 
-	disk atomic.Pointer[store.Disk]
+	disk      atomic.Pointer[store.Disk]
+	clusterID atomic.Pointer[string]
+	// isSoleVoter is set while this node leads a relay that is growing.
+	isSoleVoter atomic.Bool
 	// stopRepairs ends the repairs of disk. It belongs to the Raft loop.
 	stopRepairs func()
 	state       atomic.Pointer[publishedState]

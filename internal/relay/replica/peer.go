@@ -31,6 +31,8 @@ type greeting struct {
 	Log *peerLog `json:"log,omitempty"`
 	// Version is streamVersion, or less from an earlier release.
 	Version int `json:"version,omitempty"`
+	// ClusterID names the growth that the sender's store is from, if it has one.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Token is set in the answer, and identifies the stream.
 	Token string `json:"token,omitempty"`
 }
@@ -195,7 +197,7 @@ func sendMessages(ctx context.Context, stream *channel, appends, others <-chan *
 }
 
 func (n *Node) greetPeer(stream *channel, connection net.Conn, remote *peer) (answer greeting, err error) {
-	err = stream.sendJSON(greeting{Node: n.id, Members: n.GetMembership().Members, Version: streamVersion})
+	err = stream.sendJSON(greeting{Node: n.id, Members: n.GetMembership().Members, Version: streamVersion, ClusterID: *n.clusterID.Load()})
 	if err == nil {
 		err = stream.receiveJSON(&answer)
 	}
@@ -237,7 +239,7 @@ func (n *Node) acceptGreeting(received greeting) error {
 	if index := received.Node - 1; received.Members[index] != n.GetMembership().Members[index] {
 		return fmt.Errorf("the machine at %s is no longer node %d", received.Members[index].Address, received.Node)
 	}
-	return nil
+	return n.checkClusterID(received)
 }
 
 func (n *Node) acceptPeers() {
@@ -327,7 +329,7 @@ func (n *Node) answerGreeting(stream *channel, inbound *inboundStream) (*peer, e
 	if err := stream.receiveJSON(&received); err != nil {
 		return nil, err
 	}
-	answer := greeting{Node: n.id, Version: streamVersion, Token: inbound.token}
+	answer := greeting{Node: n.id, Version: streamVersion, Token: inbound.token, ClusterID: *n.clusterID.Load()}
 	refusal := n.acceptGreeting(received)
 	if refusal == nil {
 		n.peers[received.Node].inbound.replace(inbound.connection)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -75,7 +76,10 @@ func (f voteFloor) allows(message *raftpb.Message) bool {
 // replaceOutdatedStore empties a founder whose disk is from before its peers got their
 // votes. It may have elected itself since, so neither its terms nor its entries are the
 // cluster's, and Raft cannot reconcile them.
-func (l *loop) replaceOutdatedStore() error {
+func (l *loop) replaceOutdatedStore(peerID uint64) error {
+	if *l.node.clusterID.Load() == legacyClusterID || l.node.peers[peerID].isLegacy.Load() {
+		return fmt.Errorf("either this disk is from before the other nodes got their votes, or the store of node %d is from an earlier growth; empty the outdated store and start again", peerID)
+	}
 	l.node.logger.Error("this disk is from before the other nodes got their votes; copying their store, which lacks whatever this node has accepted alone")
 	if previous := l.leadership; previous != nil {
 		l.leadership = nil

@@ -54,21 +54,22 @@ func (n *Node) runRepairs(ctx context.Context, disk *store.Disk) {
 func (n *Node) Repair(ctx context.Context) { n.repairFromPeers(ctx, n.GetDisk()) }
 
 // repairFromPeers also marks the blobs that both peers have damaged too, and returns
-// their number.
+// their number. A growing relay counts on no peer that has not supplied a copy.
 func (n *Node) repairFromPeers(ctx context.Context, disk *store.Disk) (irreparableCount int) {
-	damagedCopies := map[store.BlobID]int{}
+	damagedCopies, requested, hasFailed := map[store.BlobID]int{}, disk.ListDamagedBlobs(), false
 	for _, id := range n.ListPeers() {
 		if role := n.peers[id].report.Load().Role; role == RoleUnreachable || role == RoleStalled {
 			continue
 		}
 		if count, err := n.repairBlobs(ctx, disk, id, disk.ListDamagedBlobs(), damagedCopies); err != nil {
+			hasFailed = true
 			n.logger.Debug("could not copy damaged blobs", "node", id, "error", err)
 		} else if count > 0 {
 			n.logger.Warn("repaired damaged blobs", "count", count, "from_node", id)
 		}
 	}
-	for blob, count := range damagedCopies {
-		if count == NodeCount-1 {
+	for _, blob := range disk.ListDamagedBlobs() {
+		if _, wasRequested := slices.BinarySearch(requested, blob); damagedCopies[blob] == NodeCount-1 || wasRequested && !hasFailed && n.isSoleVoter.Load() {
 			disk.MarkIrreparable(blob)
 			irreparableCount++
 		}

@@ -62,18 +62,46 @@ func TestSlowOrFullFollowerIsUnhealthy(t *testing.T) {
 	c.waitUntil("the node reports its disk", func() bool { return errors.Is(node.CheckFollower(), store.ErrDiskFull) })
 }
 
+func TestRelayWithAFullNodeIsNotRedundant(t *testing.T) {
+	for unfit, expected := range map[Unfitness]bool{"": true, UnfitSlow: true, UnfitFull: false} {
+		status := Status{Nodes: []NodeStatus{
+			{Report: Report{Role: RoleLeader, Leader: 1}}, {Report: Report{Role: RoleFollower, Leader: 1}}, {Report: Report{Role: RoleFollower, Leader: 1, Unfit: unfit}},
+		}}
+		if actual := status.IsRedundant(); actual != expected {
+			t.Errorf("IsRedundant is %v for the unfitness %q, expected %v", actual, unfit, expected)
+		}
+	}
+}
+
 func TestStalledFollowerDelaysNoPurgeOfTheOthers(t *testing.T) {
-	c, confirmed := startCluster(t, nil), map[store.BlobID][]byte{}
+	c := startCluster(t, nil)
 	resume := make(chan struct{})
 	defer close(resume)
 	requireNoError(t, c.getNode(3).enqueue(t.Context(), func(*loop) error { <-resume; return nil }))
 	c.waitForRole(3, 3, RoleStalled)
+	c.waitForPurgeOfNode1()
+}
+
+func TestFollowerWithoutRoomForASnapshotDelaysNoPurge(t *testing.T) {
+	c := startCluster(t, nil)
+	c.cutPower(3)
+	c.waitForPurgeOfNode1()
+	c.machines[3].files = vfs.NewCrashableMem()
+	c.machines[3].files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 40})
+	c.start(3)
+	c.waitForRole(1, 3, RoleCatchingUp)
+	c.waitForPurgeOfNode1()
+}
+
+// waitForPurgeOfNode1 writes entries, and returns once the log of node 1 has given them up.
+func (c *cluster) waitForPurgeOfNode1() {
+	confirmed := map[store.BlobID][]byte{}
 	c.putBlobs(confirmed, 1, 100)
 	appliedIndex := max(c.getReport(1).AppliedIndex, c.getReport(2).AppliedIndex)
 	c.putBlobs(confirmed, 1, 100)
 	c.waitUntil("the log of node 1 has given up the entries", func() (isReleased bool) {
 		c.clock.Jump(time.Hour)
-		requireNoError(t, c.getNode(1).call(func(l *loop) error {
+		requireNoError(c.t, c.getNode(1).call(func(l *loop) error {
 			isReleased = l.log.base.Index > appliedIndex
 			return nil
 		}))

@@ -65,10 +65,16 @@ type Status struct {
 // maxRedundantLagEntries is more than a busy relay applies between two reports.
 const maxRedundantLagEntries = 1024
 
-// IsRedundant reports whether the relay serves, and would survive the loss of
-// any one node. The reports differ in age, so they must agree on the term and on
-// its leader. A follower that is far behind could commit nothing for minutes.
+// IsRedundant reports whether the relay serves, and would take mail after the loss of
+// any one node.
 func (s Status) IsRedundant() bool {
+	return s.areAllCurrent() && !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Unfit == UnfitFull })
+}
+
+// areAllCurrent reports whether one node leads and two follow with intact data. The reports
+// differ in age, so they must agree on the term and on its leader. A follower that is far
+// behind could commit nothing for minutes.
+func (s Status) areAllCurrent() bool {
 	roleCounts := map[Role]int{}
 	for _, node := range s.Nodes {
 		if node.Leader == 0 || node.Damage != "" || slices.ContainsFunc(s.Nodes, func(other NodeStatus) bool {

@@ -224,11 +224,8 @@ func (d *Disk) GetLogGap() (string, error) {
 	return string(description), err
 }
 
-// HasDomain reports whether a relay has ever served from the rows.
-func (d *Disk) HasDomain() (bool, error) {
-	_, found, err := d.getRows().Get(NewKey(TableRelay))
-	return found, err
-}
+// GetRow reads one row of the latest state.
+func (d *Disk) GetRow(key Key) (value []byte, found bool, err error) { return d.getRows().Get(key) }
 
 // AppendRecords makes records durable with one write and one fsync, and sets their
 // Start.
