@@ -149,7 +149,7 @@ func (s *State) ListRemovedAddresses() []address.Address {
 	var removed []address.Address
 	for _, change := range slices.Backward(s.Changes) {
 		for _, added := range change.Added {
-			if !slices.Contains(current, added.Address) {
+			if !slices.Contains(current, added.Address) && !slices.Contains(removed, added.Address) {
 				removed = append(removed, added.Address)
 			}
 		}
@@ -157,19 +157,51 @@ func (s *State) ListRemovedAddresses() []address.Address {
 	return removed
 }
 
-// IsUnforwarded reports whether a change removed mailbox without forwarding.
+// FindRevivedAddress returns the list's only address if it is there because concurrent changes
+// have removed all, and otherwise "". alternatives are the other removed ones, the last first.
+func (s *State) FindRevivedAddress() (revived address.Address, alternatives []address.Address) {
+	current := s.ListAddresses()
+	if len(current) > 1 || !s.HasConcurrentChanges() {
+		return "", nil
+	}
+	for _, change := range slices.Backward(s.Changes) {
+		if revived == "" && slices.ContainsFunc(change.Added, func(added api.Credentials) bool { return added.Address == current[0] }) {
+			return "", nil
+		}
+		for _, removed := range change.Removed {
+			if removed == current[0] {
+				revived = removed
+			} else if !slices.Contains(alternatives, removed) {
+				alternatives = append(alternatives, removed)
+			}
+		}
+	}
+	return revived, alternatives[:min(len(alternatives), api.MaxAddresses)]
+}
+
+// IsUnforwarded reports whether the relay of the removed address mailbox must get no drain targets.
 func (s *State) IsUnforwarded(mailbox address.Address) bool {
-	return slices.ContainsFunc(s.Changes, func(change Change) bool {
-		return change.Unforwarded && slices.Contains(change.Removed, mailbox)
-	})
+	return s.hasLeftRelay(mailbox, func(change Change) bool { return change.Unforwarded })
 }
 
 // IsHiddenFrom reports whether the relay of a removed address must take no part in
 // announcing later lists.
 func (s *State) IsHiddenFrom(mailbox address.Address) bool {
-	return slices.ContainsFunc(s.Changes, func(change Change) bool {
-		return change.Hides() && slices.Contains(change.Removed, mailbox)
-	})
+	return s.hasLeftRelay(mailbox, Change.Hides)
+}
+
+// hasLeftRelay reports whether a change that satisfies matches has removed mailbox, or another
+// address on its relay. The latter counts until the user adds an address there again.
+func (s *State) hasLeftRelay(mailbox address.Address, matches func(Change) bool) bool {
+	isOnRelay := func(other address.Address) bool { return other.Domain() == mailbox.Domain() }
+	hasReturned := false
+	for _, change := range slices.Backward(s.Changes) {
+		if matches(change) && (slices.Contains(change.Removed, mailbox) || !hasReturned && slices.ContainsFunc(change.Removed, isOnRelay)) {
+			return !slices.Contains(s.ListAddresses(), mailbox)
+		}
+		hasReturned = hasReturned || slices.ContainsFunc(change.Added, func(added api.Credentials) bool { return isOnRelay(added.Address) })
+	}
+	return false
 }
 
 // FindCredentials returns the login of a current or removed address.
@@ -232,7 +264,7 @@ func (s *State) countListChanges() int {
 }
 
 // HasConcurrentChanges reports whether any change was saved without knowledge
-// of an earlier one. Only then can a removed address return to the list.
+// of an earlier one.
 func (s *State) HasConcurrentChanges() bool {
 	for index, change := range s.Changes {
 		if change.Sequence != index {
@@ -240,6 +272,11 @@ func (s *State) HasConcurrentChanges() bool {
 		}
 	}
 	return false
+}
+
+// MayHaveDrained reports whether a device may have started a drain of the current address mailbox.
+func (s *State) MayHaveDrained(mailbox address.Address) bool {
+	return s.HasConcurrentChanges() || slices.ContainsFunc(s.Changes, func(change Change) bool { return slices.Contains(change.Removed, mailbox) })
 }
 
 // GetLastListChange returns the last change that edits the list, in the order of

@@ -109,6 +109,10 @@ type Progress struct {
 	StageVersion uint32 `json:"stage_version,omitempty"`
 	// OwnChange is the last change of the list that this device has begun to save.
 	OwnChange api.ID `json:"own_change,omitempty"`
+	// UnverifiedChange is a removal that this device saved while none of its relays answered.
+	// VerifiedVersion is the last RequiredVersion whose list was in doubt and has answered.
+	UnverifiedChange api.ID `json:"unverified_change,omitempty"`
+	VerifiedVersion  uint32 `json:"verified_version,omitempty"`
 	// Copies has an entry for each relay that keeps the account record.
 	Copies map[string]Copy `json:"copies,omitempty"`
 	// Locators has an entry for each record relay, and RecordRelaysCheckedAt is

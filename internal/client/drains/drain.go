@@ -39,11 +39,11 @@ type Obligation struct {
 // ListObligations returns an entry for each draining address. Each forwards straight to the
 // current list, so that mail does not depend on the relays in between.
 //
-// Merging concurrent changes can bring back an address that a device has started to
+// A merge or a repair of the list can bring back an address that a device has started to
 // drain, so the current addresses then have entries too.
 func ListObligations(a *announce.Account) (obligations []Obligation) {
 	for _, mailbox := range a.ListMailboxes() {
-		if !mailbox.Draining && !a.State.HasConcurrentChanges() {
+		if !mailbox.Draining && !a.State.MayHaveDrained(mailbox.Address) {
 			continue
 		}
 		goal := ledger.DrainGoal{Request: api.DrainRequest{Version: a.State.RequiredVersion()}, Stop: !mailbox.Draining}
@@ -93,6 +93,9 @@ func (c *Service) ReconcileDrains(ctx context.Context, force bool) (next time.Ti
 		return time.Time{}, err
 	}
 	defer unlock()
+	if err := c.Moves.RepairList(ctx); err != nil {
+		return time.Time{}, err
+	}
 	a, due, _, err := c.listDue(force)
 	requestErrors := make([]error, len(due))
 	var requests sync.WaitGroup

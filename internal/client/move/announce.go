@@ -82,6 +82,9 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 	for range maxRestarts {
 		recordNext, err := p.proxy.MergeAccountRecord(ctx, force)
 		if err == nil {
+			err = p.RepairList(ctx)
+		}
+		if err == nil {
 			next, err = p.announceVersion(ctx)
 		}
 		// A relay that has just answered may carry the writes that failed before.

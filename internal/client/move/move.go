@@ -94,7 +94,7 @@ func (c *Service) AddAddress(ctx context.Context, relay string) (ChangeResult, e
 }
 
 // RemoveAddress removes one of at least two current addresses and starts its
-// drain. Errors and the result are as for Move.
+// drain. One of the others must be reachable. Errors and the result are as for Move.
 func (c *Service) RemoveAddress(ctx context.Context, text string) (ChangeResult, error) {
 	removed, err := address.Parse(text)
 	if err != nil {
@@ -191,10 +191,11 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	}
 	current := a.State.ListAddresses()
 	edit := plan(current)
+	// The old locator keeps its last certificate, which names every current address.
+	if options.RetireLocator && edit.addedDomain == "" && (len(edit.removed) > 0 || !a.State.GetLastListChange().RetiresLocator) {
+		return ChangeResult{}, fmt.Errorf("the locator is retired only by a move to another relay; it already names your address %s", edit.subject)
+	}
 	if edit.addedDomain == "" && len(edit.removed) == 0 {
-		if options.RetireLocator && !a.State.Changes[len(a.State.Changes)-1].RetiresLocator {
-			return ChangeResult{}, fmt.Errorf("the locator is retired only by a move to another relay; the address is already %s", edit.subject)
-		}
 		return ChangeResult{Address: edit.subject, Addresses: current, Version: a.State.Version()}, nil
 	}
 	addedCount := 0
@@ -203,6 +204,12 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	}
 	if err := a.State.CheckEdit(addedCount, edit.removed); err != nil {
 		return ChangeResult{}, err
+	}
+	isVerified := addedCount > 0
+	if !isVerified {
+		if isVerified, err = c.checkKeptAddresses(ctx, a.State, edit.removed); err != nil {
+			return ChangeResult{}, err
+		}
 	}
 
 	change := account.Change{Removed: edit.removed, Immediate: options.Now, Unforwarded: options.NoForward, RetiresLocator: options.RetireLocator}
@@ -268,7 +275,9 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	}
 	// Another process, or this one after a crash, can find the change in the account record first.
 	if err := c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
-		a.Progress.OwnChange = change.ID
+		if a.Progress.OwnChange = change.ID; !isVerified {
+			a.Progress.UnverifiedChange = change.ID
+		}
 		return nil
 	}); err != nil {
 		return ChangeResult{}, fmt.Errorf("save change: %w", err)

@@ -85,7 +85,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 	}
 	// With several devices or after another destination, the result is not the planned one.
 	if d.host.users.GetDeviceCount(d.id.User) == 1 && change.Relay == plannedRelay && len(d.host.users.ListChanges(d.id.User)) == 1 &&
-		!d.host.isResumed() && !isListOnRelays(list.Addresses, change.Relays) {
+		!d.host.isResumed() && (state != "" || change.Action != scenario.ActionRemove) && !isListOnRelays(list.Addresses, change.Relays) {
 		return fmt.Errorf("%s on relay %d gave the addresses %v, expected one on each of the relays %v", change.Action, change.Relay, list.Addresses, change.Relays)
 	}
 	d.host.addCounts(Counts{Changes: 1})
@@ -121,6 +121,11 @@ func (d *device) requestChange(ctx context.Context, change population.Change) (c
 		result, err = d.client.AddAddress(ctx, domain)
 	case change.Action == scenario.ActionRemove && exists && count > 1:
 		result, err = d.client.RemoveAddress(ctx, own.String())
+		if err != nil && !slices.ContainsFunc(list.Addresses, func(kept client.Address) bool {
+			return kept != own && !d.host.users.IsStopped(kept.Domain()) && !d.host.isRelayLost(kept.Domain())
+		}) {
+			return "", nil // The client refuses to remove the last working address.
+		}
 	}
 	return result.State, err
 }

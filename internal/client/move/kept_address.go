@@ -1,0 +1,134 @@
+package move
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// This file keeps a working address in the relay list when a change or a merge removes others.
+
+// probeAddress returns nil if the relay of login answers and still accepts mail for it.
+func (c *Service) probeAddress(ctx context.Context, login api.Credentials) error {
+	return c.repeatWhileOverloaded(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+		defer cancel()
+		drain, err := c.API.GetDrain(ctx, login)
+		switch {
+		case api.HasCode(err, api.CodeNotFound):
+			return nil
+		case errors.Is(err, api.ErrUnsupported):
+			_, _, err = c.EnsureAccount(ctx, login, "")
+		case err == nil && drain.EndsIn == 0:
+			return api.Errorf(api.CodeRetired, "the address is retired")
+		}
+		return err
+	})
+}
+
+// requireWorkingAddress returns nil as soon as probeAddress succeeds for one of addresses.
+func (c *Service) requireWorkingAddress(ctx context.Context, state *account.State, addresses ...address.Address) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	defer cancel()
+	results := make(chan error, len(addresses))
+	for _, mailbox := range addresses {
+		login, _ := state.FindCredentials(mailbox)
+		probes.Go(func() { results <- c.probeAddress(ctx, login) })
+	}
+	for range addresses {
+		if err = <-results; err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// checkKeptAddresses refuses a removal that leaves no working address. isVerified is false if
+// the device reaches none of its relays, so that RepairList has to decide later.
+func (c *Service) checkKeptAddresses(ctx context.Context, state *account.State, removed []address.Address) (isVerified bool, err error) {
+	kept := slices.DeleteFunc(state.ListAddresses(), func(mailbox address.Address) bool { return slices.Contains(removed, mailbox) })
+	if err = c.requireWorkingAddress(ctx, state, kept...); err == nil || c.requireWorkingAddress(ctx, state, removed...) != nil {
+		return err == nil, ctx.Err()
+	}
+	return false, fmt.Errorf("no remaining address (%s) is reachable; try again later, or move to another relay: %w", address.Join(kept, ", "), err)
+}
+
+// RepairList checks a list that no device has seen working: the result of a removal without a
+// network, or of a merge of conflicting removals, which cannot know whose drain has run. If all
+// its addresses fail while a removed one works, it saves a change that takes that one back. Call
+// it before announcing a list or starting its drains. A relay's failure is no error.
+func (c *Service) RepairList(ctx context.Context) error {
+	a, err := c.Records.ReadAccount()
+	if err != nil {
+		return err
+	}
+	revived, alternatives := a.State.FindRevivedAddress()
+	for _, change := range a.State.Changes[1:] {
+		if revived == "" && change.ID == a.Progress.UnverifiedChange {
+			alternatives = change.Removed
+		}
+	}
+	if len(alternatives) == 0 || a.Progress.VerifiedVersion == a.State.RequiredVersion() || len(a.State.Changes) >= account.MaxChanges {
+		return nil
+	}
+	probeErr := c.requireWorkingAddress(ctx, a.State, a.State.ListAddresses()...)
+	if probeErr == nil {
+		return c.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+			stored.Progress.VerifiedVersion = a.State.RequiredVersion()
+			if stored.Progress.UnverifiedChange == a.Progress.UnverifiedChange {
+				stored.Progress.UnverifiedChange = ""
+			}
+			return nil
+		})
+	}
+	for _, alternative := range alternatives {
+		isAllowed := !a.State.IsHiddenFrom(alternative) || api.HasCode(probeErr, api.CodeRetired)
+		if isAllowed && c.requireWorkingAddress(ctx, a.State, alternative) == nil {
+			return c.restoreAddress(ctx, a, alternative, revived)
+		}
+	}
+	return nil
+}
+
+// restoreAddress saves a change that adds the removed address restored and removes revived, if
+// that is not empty. It does nothing if the list has changed since a was read.
+func (c *Service) restoreAddress(ctx context.Context, a *announce.Account, restored, revived address.Address) (err error) {
+	login, _ := a.State.FindCredentials(restored)
+	change := account.Change{Added: []api.Credentials{login}}
+	if revived != "" {
+		change.Removed = []address.Address{revived}
+	}
+	if change.ID, err = account.NewID(rand.Reader); err != nil {
+		return err
+	}
+	offset := c.Records.SelectClockOffset(ctx, a, map[string]time.Duration{})
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
+		if stored.State.Version() != a.State.Version() {
+			return nil
+		}
+		stored.Progress.SetClockOffset(offset)
+		stored.Progress.OwnChange, stored.Progress.UnverifiedChange = change.ID, ""
+		change.Time = account.NewTimestamp(c.Records.GetCorrectedTime(stored))
+		if err := stored.State.AddChange(change); err != nil {
+			return err
+		}
+		tx.OnCommit(func() {
+			c.Logger.Warn("a removed address is current again, because no other is reachable", "relay", restored.Domain())
+		})
+		c.EmitOnCommit(tx, ChangeSaved{Addresses: stored.State.ListAddresses(), Version: stored.State.Version()})
+		return nil
+	})
+}
