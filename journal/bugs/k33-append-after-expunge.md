@@ -8,4 +8,4 @@
 
 **Test.** `TestAppendStoresAMessageWhoseEarlierCopyIsDeleted`.
 
-**Cost.** A repeated upload reads the latest 2,048 entries. If its copy is older, or every device has acknowledged it, it is stored again, and devices drop it.
+**Cost.** A repeated upload [looks up its copy](repeated-append-after-many-uids.md). If every device has acknowledged that, it is stored again, and devices drop it.

@@ -8,7 +8,10 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-const tableCounts = store.TableAccount + 1 // State -> number of accounts
+const (
+	tableCounts     = store.TableAccount + 1 // State -> number of accounts
+	tableAllRetired = store.TableAccount + 2 // -> 1 after RetireUnknownAddresses
+)
 
 var (
 	// ErrLimited matches a temporary refusal by a rate limit. The text of such

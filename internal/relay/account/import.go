@@ -86,3 +86,20 @@ func (s *Service) CopyRetired(tx *store.Tx, account Account) error {
 	}
 	return s.insertAccount(tx, account)
 }
+
+// RetireUnknownAddresses makes logins treat an address without an account as deleted, for
+// as long as the relay has advice for retired addresses.
+func RetireUnknownAddresses(tx *store.Tx) { tx.SetUint(store.NewKey(tableAllRetired), 1) }
+
+// checkUnknownAddress returns ErrRetired with the advice if RetireUnknownAddresses applies.
+func (s *Service) checkUnknownAddress(reader store.Reader) error {
+	_, found, err := reader.Get(store.NewKey(tableAllRetired))
+	if !found || s.formatAdvice == nil {
+		return err
+	}
+	advice, err := s.formatAdvice(reader)
+	if advice == "" {
+		return err
+	}
+	return fmt.Errorf("%w; %s", ErrRetired, advice)
+}

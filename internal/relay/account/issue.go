@@ -72,7 +72,7 @@ func (s *Service) IssueAccount(ctx context.Context, seed string) (account Accoun
 func (s *Service) admitCreation(ctx context.Context, owner address.Address, password string) error {
 	switch {
 	case s.isIssuedPassword(owner, password):
-		return nil
+		return s.store.ViewLocal(ctx, s.checkUnknownAddress)
 	case s.isIssuedAddress(owner):
 		s.gate.RecordWrongPassword(ctx)
 		return ErrWrongPassword

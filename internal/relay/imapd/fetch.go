@@ -14,8 +14,8 @@ import (
 const (
 	// maxFetchItems bounds how often one FETCH reads each message.
 	maxFetchItems = 16
-	// maxSentUIDs bounds session.sentUIDs. Delta Chat fetches 500 messages at a time.
-	maxSentUIDs = 2048
+	// maxSentUIDs bounds session.sentUIDs, which grows over consecutive FETCH commands.
+	maxSentUIDs = 1 << 14
 	// entryBytes estimates the memory of an entry, and contentOverheadBytes that of
 	// an open message beside its bytes.
 	entryBytes           = 256

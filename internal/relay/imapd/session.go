@@ -156,10 +156,6 @@ func (s *session) Resume() (isOpen bool) {
 		isPipelined := s.conn.HasBufferedInput()
 		hasInput, err := s.conn.WaitForInput(s.lastInputAt.Add(timeout))
 		stack.Grow()
-		if hasInput && !isPipelined && len(s.sentUIDs) > 0 { // The client has gone on after the response.
-			s.Mailboxes.RecordFetch(s.owner, s.sentUIDs)
-			s.sentUIDs = nil
-		}
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			s.logOut("", "no command for "+timeout.String())
@@ -170,7 +166,7 @@ func (s *session) Resume() (isOpen bool) {
 		case s.idleTag != "":
 			s.finishIdle()
 		default:
-			s.runCommand()
+			s.runCommand(isPipelined)
 		}
 		if hasInput {
 			s.lastInputAt = time.Now()
@@ -198,7 +194,8 @@ func (s *session) logOut(code, text string) {
 	s.state = stateLogout
 }
 
-func (s *session) runCommand() {
+// runCommand reads and runs a command. isPipelined means that it was read with the previous one.
+func (s *session) runCommand(isPipelined bool) {
 	commandCount.Add(1)
 	c := &command{decoder: decoder{session: s}}
 	defer c.releaseMemory()
@@ -211,6 +208,12 @@ func (s *session) runCommand() {
 	if c.isUID = name == "UID"; c.isUID {
 		c.expect(' ')
 		name = c.readKeyword()
+	}
+	// A client that goes on to other work has its downloads. A further FETCH shows nothing,
+	// whenever it arrives: it may have been sent before any response was read.
+	if !isPipelined && name != "FETCH" && c.err == nil && len(s.sentUIDs) > 0 {
+		s.Mailboxes.RecordFetch(s.owner, s.sentUIDs)
+		s.sentUIDs = nil
 	}
 	selected, isKnown := handlers[name]
 	err := c.err

@@ -137,11 +137,46 @@ func (d *delivery) isCurrentMessage(stored *Message) bool {
 // containsUpload reports whether the mailbox still has the current message, and is not
 // about to expunge it. Its delivery record outlives it.
 func (d *delivery) containsUpload(current handle) (found bool, err error) {
-	err = d.scanMessages(d.tx, current, current.nextUID-min(current.nextUID, maxComparedUIDs), func(stored *Message) (bool, error) {
-		found = d.isCurrentMessage(stored) && stored.From == d.entry.From && stored.Flags&FlagDeleted == 0
-		return !found, nil
+	var uid uint32
+	value, hasUID, err := d.tx.BypassCache().Get(d.record.buildUploadKey())
+	if hasUID {
+		row := store.NewDecoder(value, 1)
+		row.ReadTime()
+		uid = uint32(row.ReadUint())
+		err = row.Finish()
+	}
+	if err != nil {
+		return false, err
+	}
+	err = d.scanMessages(d.tx, current, uid, func(stored *Message) (bool, error) {
+		uid, found = stored.UID, d.isCurrentMessage(stored) && stored.From == d.entry.From && stored.Flags&FlagDeleted == 0
+		return !found && !hasUID, nil // Store format 3 has recorded no UID.
 	})
+	if found && !hasUID {
+		d.record.saveUploadUID(d.tx, uid, d.now)
+	}
 	return found, err
+}
+
+func (r *deliveryRecord) buildUploadKey() store.Key { return r.key.AppendString("uid") }
+
+// saveUploadUID records the UID of an upload's latest copy, in a row that expires like the record.
+func (r *deliveryRecord) saveUploadUID(tx *store.Tx, uid uint32, now time.Time) {
+	tx.Set(r.buildUploadKey(), store.NewEncoder(1).PutTime(now).PutUint(uint64(uid)).Bytes())
+}
+
+// removeFromDeliveryRecord makes the next retry of a whole message store it again.
+func removeFromDeliveryRecord(tx *store.Tx, stored *Message) error {
+	record, err := loadDeliveryRecord(tx, &envelope.Envelope{SourceDomain: stored.sourceDomain, DeduplicationKey: stored.deduplicationKey}, false)
+	if recipient := stored.owner.String(); record.recipients[recipient] {
+		// The placeholder keeps a full record full, so that its further rows are still read.
+		delete(record.recipients, recipient)
+		record.recipients[hashRecipient(fmt.Sprint(recipient, " ", stored.UID))] = true
+		record.save(tx, record.updated)
+	} else if record.isFull() {
+		tx.Delete(record.key.AppendString(hashRecipient(recipient)))
+	}
+	return err
 }
 
 // mayBeUnfetched reports whether the current message, which the mailbox has stored earlier,

@@ -295,7 +295,9 @@ func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Res
 	if err := d.appendEntry(current, index); err != nil {
 		return nil, result, err
 	}
-	d.record.add(d.tx, message, index, d.now)
+	if d.record.add(d.tx, message, index, d.now); d.isUpload && d.record.key != nil {
+		d.record.saveUploadUID(d.tx, d.entry.UID, d.now)
+	}
 	if d.isAwaited() && (current.isDraining || d.isDormant(current.owner, time.Unix(current.lastLogin, 0), d.now)) {
 		d.arrivalCount++
 	}
@@ -338,7 +340,8 @@ func (d *delivery) loadRecipient(recipient address.Address, isRetry bool) (curre
 	}
 	holder, result, err := d.checkAccount(d.tx, recipient, d.isSliced())
 	if err != nil || result.Status != envelope.Delivered {
-		if isRetry {
+		// Chat may have been deleted with its account, unfetched and unconfirmed.
+		if isRetry && (holder.State != account.Deleted || !d.isAwaited()) {
 			return current, newDeliveredResult(), err
 		}
 		if holder.State == account.Retired && d.isAwaited() {

@@ -149,6 +149,9 @@ func (s *Service) GetEpoch() string {
 	return ""
 }
 
+// GetUIDSkip returns the sum of the skips of all epochs. Load must have returned.
+func (s *Service) GetUIDSkip() uint64 { return s.epoch.Load().uidSkip }
+
 func (e *epoch) formatID() string { return strconv.FormatUint(e.id, 16) }
 
 func (s *Service) isRecovering(current epoch) bool {

@@ -77,11 +77,14 @@ func (s *Service) AdoptUIDs(tx *store.Tx, owner address.Address, uidValidity, ne
 	if err := s.writeTail(tx, current); err != nil {
 		return err
 	}
-	if current.tailUID == 1 && current.messageCount == 0 {
-		current.nextUID = 1 // The mailbox has no history here, so it needs no skip.
-	}
-	current.uidValidity, current.nextUID = cmp.Or(uidValidity, current.uidValidity), max(current.nextUID, nextUID)
+	current.uidValidity, current.nextUID = cmp.Or(uidValidity, current.uidValidity), current.computeNextUID(nextUID)
 	return s.saveAndNotify(tx, current)
+}
+
+// computeNextUID returns the next UID of a mailbox that continues one with sourceNextUID.
+// Commits that the relay has lost may have continued it too, so every skip applies to it.
+func (h *header) computeNextUID(sourceNextUID uint32) uint32 {
+	return max(h.nextUID, uint32(min(uint64(sourceNextUID)+h.uidSkip, math.MaxUint32)))
 }
 
 // AdoptDevices links the devices of the mailbox that owner's continues, with their cursors.
@@ -101,6 +104,9 @@ func (s *Service) AdoptDevices(tx *store.Tx, owner address.Address, devices []De
 // next UID. No client may have seen owner's mailbox.
 func (s *Service) RenumberMessages(tx *store.Tx, owner address.Address, newUIDs map[uint32]uint32, nextUID uint32) error {
 	current, err := s.openMailbox(tx, owner)
+	if err == nil && current.uidSkip > 0 { // Clients may have seen the mailbox before a restore.
+		nextUID = current.computeNextUID(nextUID)
+	}
 	if err != nil || len(newUIDs) == 0 && current.nextUID == nextUID {
 		return err
 	}
@@ -131,9 +137,6 @@ func (s *Service) RenumberMessages(tx *store.Tx, owner address.Address, newUIDs 
 	}
 	for run := range slices.Chunk(entries, maxRunLength) {
 		putRun(tx, owner, run[len(run)-1].UID, run)
-	}
-	if current.uidSkip > 0 { // Clients may have seen the mailbox before a restore.
-		nextUID = max(nextUID, current.nextUID)
 	}
 	current.firstUID, current.nextUID = min(current.firstUID, lowestUID), nextUID
 	return s.saveAndNotify(tx, current)

@@ -308,9 +308,15 @@ func (s *Service) applySweepPlan(tx *store.Tx, plan sweepPlan, now time.Time) (h
 		}
 	}
 	current.putDevices(tx)
-	return len(current.devices) > 0, s.deleteMessages(tx, current.handle, plan.expiredUIDs, func(*Message) bool {
-		return len(current.devices) == 0 && !current.isDraining
+	var recordErr error
+	err = s.deleteMessages(tx, current.handle, plan.expiredUIDs, func(message *Message) bool {
+		isDeleted := len(current.devices) == 0 && !current.isDraining
+		if isDeleted && message.IsUnfetchedChat() { // Its sender may still wait for a confirmation.
+			recordErr = errors.Join(recordErr, removeFromDeliveryRecord(tx, message))
+		}
+		return isDeleted
 	})
+	return len(current.devices) > 0, errors.Join(err, recordErr)
 }
 
 // DeleteAccount deletes an account at once, and its mail in the background.

@@ -64,3 +64,17 @@ func TestCommandsThatOnlyReadConvertNoStore(t *testing.T) {
 	restore()
 	waitForAccountState(t, relays, "mover@relay1.test", "draining")
 }
+
+func TestBackupFindsAKeyOutsideTheDirectory(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	config := relays.Config(0)
+	const keyFile = "../outside.key"
+	path := filepath.Join(config.Directory, server.ConfigFileName)
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(config.DKIM.KeyFile), []byte(keyFile)), 0o600))
+	requireNoError(t, os.Rename(filepath.Join(config.Directory, config.DKIM.KeyFile), filepath.Join(config.Directory, keyFile)))
+	_, err = server.Backup(t.Context(), config.Directory, io.Discard)
+	requireNoError(t, err)
+}

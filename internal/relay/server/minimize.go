@@ -113,6 +113,7 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	defer target.store.DiscardBody(m.ctx, m.cleartext)
 	err = m.source.store.View(m.ctx, func(reader store.Reader) error {
 		return target.store.Update(m.ctx, func(tx *store.Tx) error {
+			account.RetireUnknownAddresses(tx)
 			return errors.Join(shutdown.CopyNotice(reader, tx), federation.CopyMarks(reader, tx))
 		})
 	})

@@ -74,3 +74,15 @@ func TestRepeatedSignUpCreatesOneAccount(t *testing.T) {
 		t.Fatalf("ListAccounts returned %+v and %v, expected 1 account", listed, err)
 	}
 }
+
+func TestMinimalRelayCreatesNoLostAccount(t *testing.T) {
+	t.Parallel()
+	n := closingNetwork{Network: relaytest.Start(t, 1, relaytest.Options{}), t: t}
+	restore := backUpRelay(t, n.Network)
+	lost, err := n.Server(0).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountCreate, Address: "lost@relay1.test"})
+	requireNoError(t, err)
+	restore()
+	n.announceShutdown(40 * day)
+	n.switchToMinimalRelay()
+	requireLoginRefused(t, n.Network, api.Credentials{Address: address.Address(lost.Address), Password: lost.Password}, "retired")
+}

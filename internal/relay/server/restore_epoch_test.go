@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -84,4 +86,20 @@ func TestUIDsAscendAcrossRestoresOfDifferentBackups(t *testing.T) {
 	for _, restore := range []func(...string){restoreOlder, restoreNewer, restoreNewer, restoreOlder} {
 		requireCursorContinues(t, relays, alice, func() { restore(filepath.Join(historyDirectory, "missing"), historyDirectory) })
 	}
+}
+
+func TestRestoreContinuesAboveTheSkipsOfOtherLosses(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice, directory := relays.CreateAccount(0), relays.Config(0).Directory
+	restore := backUpRelay(t, relays)
+	relays.Stop(0)
+	database, err := store.Open(filepath.Join(directory, "store"), store.Options{})
+	requireNoError(t, err)
+	for range 2 { // as after damage to the log, or `node detach`
+		requireNoError(t, database.Update(t.Context(), mailbox.BeginEpoch))
+	}
+	requireNoError(t, database.Close())
+	relays.Restart(0)
+	requireCursorContinues(t, relays, alice, func() { restore(filepath.Dir(directory)) })
 }

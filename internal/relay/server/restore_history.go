@@ -37,3 +37,15 @@ func (h restoreHistory) saveUIDSkip(domain string, uidSkip uint64) (isSaved bool
 	}
 	return isSaved
 }
+
+// recordUIDSkip runs before the relay serves, so that a later restore also knows of the
+// skips after damage or a detach. If the relay cannot write beside its directory, it
+// writes inside.
+func (s *Server) recordUIDSkip(uidSkip uint64) {
+	for _, directory := range []string{s.config.resolvePath(".."), s.config.Directory} {
+		if history := (restoreHistory{directory}); history.loadUIDSkip(s.config.Domain) >= uidSkip || history.saveUIDSkip(s.config.Domain, uidSkip) {
+			return
+		}
+	}
+	s.options.Logger.Warn("cannot record the UID skip for a later restore", "path", formatRestoreRecordPath(s.config.Directory, s.config.Domain))
+}

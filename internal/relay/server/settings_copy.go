@@ -12,14 +12,19 @@ import (
 	"example.org/vostok/internal/relay/certificate"
 )
 
+// listKeyFiles returns the options that name a key or a certificate.
+func (c *Config) listKeyFiles() []*string {
+	return []*string{&c.DKIM.KeyFile, &c.TLS.CertificateFile, &c.TLS.KeyFile, &c.TLS.ACMECAFile, &c.Apps.TURNSecretFile}
+}
+
 // copyKeyFiles copies those keys and certificates that are in the relay's directory to
 // directory. It skips missing ones.
 func (c *Config) copyKeyFiles(directory string) error {
-	for _, name := range []string{c.DKIM.KeyFile, c.TLS.CertificateFile, c.TLS.KeyFile, c.TLS.ACMECAFile, savedCertificateFileName, c.Apps.TURNSecretFile} {
-		if !filepath.IsLocal(name) {
+	for _, name := range append(c.listKeyFiles(), new(savedCertificateFileName)) {
+		if !filepath.IsLocal(*name) {
 			continue
 		}
-		if err := copySmallFile(c.resolvePath(name), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := copySmallFile(c.resolvePath(*name), filepath.Join(directory, *name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -51,6 +56,13 @@ func (c *Config) copyUsableSettings(directory string) error {
 	}
 	if err := errors.Join(copied.copyKeyFiles(directory), atomicfile.Write(filepath.Join(directory, ConfigFileName), content, 0o600)); err != nil {
 		return err
+	}
+	for _, name := range copied.listKeyFiles() {
+		if !filepath.IsLocal(*name) { // It was not copied.
+			if *name, err = filepath.Abs(c.resolvePath(*name)); err != nil {
+				return err
+			}
+		}
 	}
 	copied.Directory = directory
 	if _, err := copied.loadSigner(); err != nil || copied.TLS.ACMEDirectory != "" {
