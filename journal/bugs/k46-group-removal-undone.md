@@ -26,3 +26,10 @@ do not.
 
 **Cost:** A removal that is raised above a future timestamp spreads only by its notice until that time comes, so
 a member who was added concurrently learns of it late. Optional `origin` fields in a stored group.
+
+**Found in the review of this fix,** by another tester (a model), and replacing the above where they differ:
+Delta Chat clamps a future timestamp and dates its removal just above that, and renames under the future
+timestamp; both now win through `References` (`TestDeltaChatsChangesFollowAFastClock`). An entry up to 10
+minutes above a stored future one now counts without its notice
+(`TestRemovalAboveAFutureTimestampSpreadsWithoutItsNotice`). A blocked member can undo their own removal of
+somebody (`TestBlockedMemberUndoesTheirRemoval`).

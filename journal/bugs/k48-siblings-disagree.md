@@ -27,3 +27,9 @@ comparison.
 mail.
 
 **Cost:** Optional fields. An inventory grows by 8 bytes per contact, amendment and amended message.
+
+**Found in the review of this fix,** by another tester (a model), and replacing the above where they differ:
+The tombstone of a blocked contact's message kept a sibling from ever getting one that had overtaken the
+unblocking. Once the contact is unblocked, the comparison treats such a message as missing
+(`TestMessageThatOvertakesAnUnblockReachesTheSibling`). One that a sibling read before the block then returns
+too.

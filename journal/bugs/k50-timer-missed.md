@@ -24,3 +24,9 @@ Chat `TestTimerOfANewDeltaChatGroupAppliesUntilItIsTurnedOff`.
 
 **Cost:** A device that never gets the notice which turns a timer off keeps the timer, and its messages turn it
 on again for the others.
+
+**Found in the review of this fix,** by another tester (a model), and replacing the above where they differ: A
+reply from a stale device turned a timer back on for everyone. A parent cannot show who has missed a change,
+so each message now carries the time of its timer in the optional header `Vostok-Timer-Changed-At`, and the
+newer timer wins in both directions (`TestRestoredProfileAdoptsTheNewerTimer`). Without the header, as from
+Delta Chat, only an unknown parent still shortens a timer.

@@ -25,3 +25,9 @@ a new timer.
 
 **Cost:** One more row read per `SELECT`, and version 4 of a mailbox's device row. One more commit after a
 deletion.
+
+**Found in the review of this fix,** by another tester (a model), and replacing the above where they differ: A
+linked device skipped a message that had waited past its timer, so only a restored profile backdates now
+(`TestLinkedDeviceShowsAMessageThatWaitedPastItsTimer`). It leaves a tombstone, which erases the message's
+edits (`TestRestoredProfileKeepsNoEditOfAnExpiredMessage`). It still skips such a message if a sibling fetches
+it between the restore and the first `sync`.

@@ -19,3 +19,10 @@ link that was reset after the backup. A device on an earlier release keeps its l
 **Tests:** `TestInviteLinkLastsUntilAnyDeviceWithdrawsIt`.
 
 **Cost:** The optional field `invite_revisions`. `invite` reads the account record, and a withdrawal writes it.
+
+**Found in the review of this fix,** by another tester (a model), and replacing the above where they differ: A
+restore revived links that were withdrawn by a removal not yet synced, by the earlier release, or in a record
+that a sibling of that release had rewritten. A removal now writes the record. A restore hands over no link of
+the earlier schema, and none if the account has another device or no record relay
+(`TestRestoreKeepsNoLinkThatMayBeWithdrawn`). For those accounts the fix is undone: a link ends with the
+restore, which is safer than reviving one.

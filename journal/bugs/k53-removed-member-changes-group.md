@@ -24,3 +24,9 @@ still gets the earlier address, by design.
 `TestInvalidKeyOfOneMemberBlocksNoOther`, `TestAnnouncementsFromTheFutureApplyInEitherOrder`.
 
 **Cost:** One more key encryption per recipient and process.
+
+**Found in the review of this fix,** by another tester (a model), and replacing the above where they differ: A
+member whose addition was reverted was never told, and kept writing to the removed member. Each device that
+reverts it now sends them a notice (`TestMemberWhoseAdditionIsRevertedIsTold`). Changes that the user had
+queued before their own removal stayed in their state, and applied silently after a new addition; they are
+reverted too (`TestOwnRemovalRevertsEarlierUnsentChanges`).

@@ -16,3 +16,7 @@ signature](k24-address-rollback.md).
 `TestOlderMessageDoesNotRollBackAnAddressOrAName`.
 
 **Cost:** An `init` that the relay refuses leaves an empty database, which the next one uses.
+
+**Found in the review of this fix,** by another tester (a model), and replacing the above where they differ: A
+card with the name that the contact already had did not count as given
+(`TestCardWithTheSameNameWinsOverLaterMessages`).

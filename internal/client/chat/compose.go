@@ -69,6 +69,9 @@ func (c *Service) composeForRecipients(tx *store.Tx, message store.Message, isRe
 		InReplyTo: message.Details.Previous, Previous: message.Details.Previous, Timer: message.Details.Timer,
 		Headers: map[string]string{headerMilliseconds: strconv.Itoa(message.SentAt.Nanosecond() / int(time.Millisecond))},
 	}
+	if changedAt := message.Details.TimerChangedAt; changedAt != 0 {
+		content.Headers[headerTimerChangedAt] = strconv.FormatInt(changedAt, 10)
+	}
 	maps.Copy(content.Headers, message.Details.Headers)
 	encodeAmendment(&content, message)
 	for index := range message.Details.Attachments {

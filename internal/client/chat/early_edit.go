@@ -101,11 +101,5 @@ func (c *Service) queueEditRepeat(tx *store.Tx, id int64, recipients []profile.F
 	} else if err != nil {
 		return err
 	}
-	keys, err := tx.ListDeliveries(row.ID, false)
-	for _, key := range keys {
-		if err == nil && !slices.Contains(recipients, key.Contact) {
-			err = tx.DeleteNewDelivery(key)
-		}
-	}
-	return err
+	return limitRecipients(tx, row.ID, recipients)
 }

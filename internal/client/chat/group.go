@@ -274,7 +274,29 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 			return err
 		}
 	}
+	for _, member := range previous.Members {
+		if state.FindMember(member.Fingerprint) == nil && state.HasMember(c.Fingerprint()) {
+			if err := c.announceVoidAddition(tx, state, member); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
+}
+
+// announceVoidAddition tells added, and nobody else, that a merge has reverted their addition. They
+// would otherwise go on writing to the removed member who added them.
+func (c *Service) announceVoidAddition(tx *store.Tx, state *group.Group, added group.Member) error {
+	state.SetMember(added.Fingerprint, true, time.Unix(added.ChangedAt+1, 0))
+	state.FindMember(added.Fingerprint).Address = added.Address
+	row := store.Message{
+		Group: state.ID, Text: "Removed " + describeMember(state, added.Fingerprint) + ".",
+		Details: store.MessageDetails{Headers: group.BuildMemberHeaders(added.Fingerprint, true)},
+	}
+	if err := c.queueMessage(tx, &row, nil, state); err != nil {
+		return err
+	}
+	return limitRecipients(tx, row.ID, []profile.Fingerprint{added.Fingerprint})
 }
 
 // ListGroupsWithBlockedMembers returns the user's groups that a blocked contact is in.

@@ -168,6 +168,7 @@ func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
 	if received.Headers[headerContent] == contentTimerChange {
 		row.Details.Headers = map[string]string{headerContent: contentTimerChange}
 	}
+	row.Details.TimerChangedAt, _ = strconv.ParseInt(received.Headers[headerTimerChangedAt], 10, 48)
 	// A mail program knows nothing of the timer.
 	row.Details.IgnoresTimer = !received.IsChat
 	row.ExpiresAt = computeExpiry(row)
@@ -190,6 +191,7 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received) error {
 	row, view := c.decodeRowAndView(received)
 	tombstone := newTombstone(row, row.MessageID)
+	tombstone.Details.IsDiscarded = true
 	if err := c.InsertMessage(tx, &tombstone, nil); err != nil || view == nil {
 		return err
 	}
@@ -198,7 +200,11 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received
 		return err
 	}
 	view.Name, view.IsComplete, view.LacksKeys = "", false, false
-	view.Members = slices.DeleteFunc(view.Members, func(member group.Member) bool { return !member.Removed })
+	view.Members = slices.DeleteFunc(view.Members, func(member group.Member) bool {
+		stored := state.FindMember(member.Fingerprint)
+		undoesOwnRemoval := stored != nil && stored.Removed && stored.Origin.Sender == view.Sender
+		return !member.Removed && !undoesOwnRemoval
+	})
 	isMember, err := c.mergeView(tx, row, view, tombstone.ID != 0)
 	if err != nil || !isMember || tombstone.ID == 0 || !isTimerChange(row) {
 		return err
@@ -237,9 +243,13 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if isDuplicate || isEmpty {
 		return row, nil
 	}
-	// No tombstone remains, so that a sibling whose timer started later can still send the message.
-	if err := c.resumeTimer(tx, &row, incoming); err != nil || row.IsDeleted(row.StoredAt) {
+	if err := c.resumeTimer(tx, &row, incoming); err != nil {
 		return row, err
+	}
+	if row.IsDeleted(row.StoredAt) {
+		tombstone := newTombstone(row, row.MessageID)
+		tombstone.From = row.From
+		return row, errors.Join(c.InsertMessage(tx, &tombstone, nil), c.deleteRow(tx, tombstone))
 	}
 	var files []pgpmime.Attachment
 	if row.Kind == store.KindShown {

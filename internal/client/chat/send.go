@@ -204,7 +204,7 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 	if err != nil {
 		return err
 	}
-	row.Details.Timer = timer.Seconds
+	row.Details.Timer, row.Details.TimerChangedAt = timer.Seconds, max(timer.ChangedAt.UnixMilli(), 0)
 	if row.Target == "" { // An amendment has the expiry of its target.
 		row.ExpiresAt = computeExpiry(*row)
 	}
@@ -235,4 +235,15 @@ func (c *Service) queueDelivery(tx *store.Tx, row store.Message, recipient profi
 		return err
 	}
 	return tx.AddDelivery(row.ID, recipient)
+}
+
+// limitRecipients removes the other deliveries of a message that has just been queued.
+func limitRecipients(tx *store.Tx, message int64, recipients []profile.Fingerprint) error {
+	keys, err := tx.ListDeliveries(message, false)
+	for _, key := range keys {
+		if err == nil && !slices.Contains(recipients, key.Contact) {
+			err = tx.DeleteNewDelivery(key)
+		}
+	}
+	return err
 }

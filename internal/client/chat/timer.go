@@ -21,6 +21,8 @@ import (
 const (
 	headerContent      = "chat-content"
 	contentTimerChange = "ephemeral-timer-changed"
+	// headerTimerChangedAt shows which of two members has missed a change.
+	headerTimerChangedAt = "vostok-timer-changed-at"
 )
 
 // Chat names a one-to-one chat or a group. It needs one of its fields.
@@ -41,11 +43,22 @@ func computeExpiry(row store.Message) time.Time {
 	return row.StoredAt.Add(time.Duration(row.Details.Timer) * time.Second)
 }
 
+// restoredDeviceStateName holds the ID of the device that a restore has created.
+const restoredDeviceStateName = "restored_device"
+
+// MarkRestored records that the profile was restored from a backup as the device id.
+func MarkRestored(tx *store.Tx, id profile.DeviceID) error {
+	return profile.SaveJSONState(tx, restoredDeviceStateName, string(id))
+}
+
 // resumeTimer backdates the expiry of row if another device had stored incoming before this one
 // existed. A restored profile must not give it a second lifetime.
 func (c *Service) resumeTimer(tx *store.Tx, row *store.Message, incoming *IncomingMail) error {
 	if !incoming.IsAcknowledged || incoming.ArrivedAt.IsZero() || row.ExpiresAt.IsZero() || row.Kind != store.KindShown {
 		return nil
+	}
+	if restored, err := profile.LoadJSONState[string](tx, restoredDeviceStateName); err != nil || restored != string(c.DeviceID) {
+		return err
 	}
 	stored, err := records.LoadAccount(tx)
 	if err != nil {
@@ -69,6 +82,13 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 	if err != nil {
 		return err
 	}
+	if changedAt := time.UnixMilli(row.Details.TimerChangedAt); row.Details.TimerChangedAt > 0 && !isTimerChange(row) {
+		isNewer := changedAt.After(stored.ChangedAt) && !changedAt.After(row.StoredAt)
+		if !stored.ChangedAt.IsZero() && (!isNewer || stored.Seconds == row.Details.Timer) {
+			return nil
+		}
+		return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: clock.Earliest(changedAt, row.StoredAt)})
+	}
 	if !isTimerChange(row) {
 		if isRevealed, err := revealsTimerChange(tx, row, stored); err != nil || !isRevealed {
 			return err
@@ -83,7 +103,7 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 	return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: changedAt})
 }
 
-// revealsTimerChange reports whether row, which announces nothing, shows a change that the device
+// revealsTimerChange reports whether row, which neither announces nor dates its timer, shows a change that the device
 // has missed. Its sender may be the one who has missed a change, so it can only shorten the timer.
 func revealsTimerChange(tx *store.Tx, row store.Message, stored store.Timer) (bool, error) {
 	if row.Details.Timer == 0 || stored.Seconds != 0 && row.Details.Timer >= stored.Seconds {
@@ -93,9 +113,7 @@ func revealsTimerChange(tx *store.Tx, row store.Message, stored store.Timer) (bo
 		return true, nil
 	}
 	parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
-	return row.Details.Previous != "" && !slices.ContainsFunc(parents, func(parent store.Message) bool {
-		return parent.Kind == store.KindTombstone || parent.Details.Timer == row.Details.Timer
-	}), err
+	return row.Details.Previous != "" && len(parents) == 0, err
 }
 
 // GetTimer returns the time after which new messages of a chat disappear, or 0.

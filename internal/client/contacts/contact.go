@@ -258,7 +258,7 @@ func (c *Service) setName(contact *store.Contact, name string) {
 
 // setCardName sets the name from a card, unless the user has given one.
 func setCardName(contact *store.Contact, name string) {
-	if name != "" && name != contact.Name && contact.NameRevision < minUserRevision {
+	if name != "" && (name != contact.Name || contact.NameRevision == 0) && contact.NameRevision < minUserRevision {
 		contact.Name, contact.NameRevision = name, contact.NameRevision+1
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/store"
 )
@@ -94,11 +95,15 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 	return c.createDevice(ctx, directory, damageReporter{message.UnverifiedBody}, func(tx *store.Tx, state *account.State, original account.Device) (string, error) {
 		if original.Unlinked = true; !options.KeepOriginal {
 			state.PutDevice(original)
+		}
+		// Only the account record shows a withdrawal since the backup, and a sibling of an earlier
+		// release would erase it there.
+		if len(state.ListLinkedDevices()) == 0 && len(state.ListRecordRelays()) > 0 {
 			if err := tx.TransferInvitations(string(original.ID), string(c.DeviceID)); err != nil {
 				return "", err
 			}
 		}
-		return cmp.Or(options.DeviceName, original.Name), errors.Join(move.RequestStateMail(tx), prepare(tx))
+		return cmp.Or(options.DeviceName, original.Name), errors.Join(move.RequestStateMail(tx), chat.MarkRestored(tx, c.DeviceID), prepare(tx))
 	})
 }
 

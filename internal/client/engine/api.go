@@ -30,7 +30,11 @@ func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profil
 	if err != nil {
 		return chat.Group{}, err
 	}
-	return c.Chat.RemoveGroupMember(ctx, id, member)
+	result, err := c.Chat.RemoveGroupMember(ctx, id, member)
+	if err == nil {
+		c.publishWithdrawals(ctx)
+	}
+	return result, err
 }
 
 // RenameGroup is the method of package client, which reads before it acts.

@@ -50,7 +50,9 @@ func (g *Group) mergeName(view *View, origin Origin) {
 	case view.Name == "":
 		return
 	case view.IsRename:
-		if view.Name != g.Name && view.isClockReading(namedAt, now) && (latest > now || view.hasSeen(latest, namedAt)) {
+		// Delta Chat renames under the previous timestamp if that is in its future.
+		keepsTimestamp := namedAt == g.NamedAt && namedAt > view.SentAt && view.LatestSeenAt >= namedAt
+		if view.Name != g.Name && (keepsTimestamp || view.isClockReading(namedAt, now) && (latest > now || view.hasSeen(latest, namedAt))) {
 			namedAt = max(namedAt, latest+1)
 		}
 	case namedAt > now+maxClockSkew:
@@ -70,8 +72,13 @@ func (g *Group) resolveTimestamp(view *View, member Member, origin Origin) Membe
 	// A member cannot renew their own membership to outlast a removal.
 	isRenewal := member.Fingerprint == view.Sender && !member.Removed && g.HasMember(view.Sender)
 	member.Origin = origin
+	// The successor of an announced change from the future is dated just above that.
+	horizon := now + maxClockSkew
+	if stored != nil && stored.ChangedAt > now {
+		horizon = stored.ChangedAt + maxClockSkew
+	}
 	switch {
-	case isRenewal || !isAnnounced && member.ChangedAt > now+maxClockSkew:
+	case isRenewal || !isAnnounced && member.ChangedAt > horizon:
 		member.Origin.IgnoredTimestamp, member.ChangedAt = member.ChangedAt, 0
 		if stored != nil {
 			member.ChangedAt = -1
@@ -85,22 +92,24 @@ func (g *Group) resolveTimestamp(view *View, member Member, origin Origin) Membe
 // replacesEntry reports whether announced follows stored whatever their timestamps are. Delta Chat
 // and earlier releases date a change by their own clock. In doubt, the member is removed.
 func (v *View) replacesEntry(stored, announced Member, now int64) bool {
-	if stored.Removed == announced.Removed || !v.isClockReading(announced.ChangedAt, now) {
+	if stored.Removed == announced.Removed {
 		return false
 	}
 	latest := stored.getLatestTimestamp()
 	hasSeen := v.hasSeen(latest, announced.ChangedAt)
+	isFutureOverridden := latest > now && v.isClockReading(announced.ChangedAt, now)
 	if announced.Removed {
-		return latest > now || hasSeen
+		return isFutureOverridden || hasSeen // Delta Chat clamps a future timestamp, and dates its change above that.
 	}
-	return latest > now && (hasSeen || v.SentAt > stored.Origin.StoredAt)
+	return isFutureOverridden && (hasSeen || v.SentAt > stored.Origin.StoredAt)
 }
 
 // revertLaterChanges undoes what a member changed after their removal, which view has brought,
 // and before the device knew of it.
 func (g *Group) revertLaterChanges(view *View, removal Member, self cert.Fingerprint, origin Origin) {
 	isVoid := func(stored Origin, timestamp int64) bool {
-		return !stored.IsConfirmed && cmp.Or(stored.Sender, self) == removal.Fingerprint && timestamp >= removal.ChangedAt
+		// The user's earlier changes may be queued, and are then never sent.
+		return !stored.IsConfirmed && cmp.Or(stored.Sender, self) == removal.Fingerprint && (timestamp >= removal.ChangedAt || removal.Fingerprint == self)
 	}
 	if !view.IsComplete || !view.hasTimestamps {
 		return

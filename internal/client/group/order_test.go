@@ -72,3 +72,38 @@ func TestRemovalThatARemovedMemberOnlyRelayedIsNotReverted(t *testing.T) {
 		t.Errorf("group is %+v", receiver)
 	}
 }
+
+func TestDeltaChatsChangesFollowAFastClock(t *testing.T) {
+	now, fastNow := start.Add(time.Minute), start.Add(6*time.Minute)
+	receiver := newTestGroup(0, 1)
+	receiver.SetMember(formatFingerprint(2), false, fastNow)
+	receiver.Rename("first", fastNow)
+	app := newTestGroup(0, 1)
+	app.SetMember(formatFingerprint(2), true, now.Add(61*time.Second))
+	app.Rename("second", fastNow)
+	view := transmitAt(app, 0, now, BuildMemberHeaders(formatFingerprint(2), true))
+	view.IsRename, view.LatestSeenAt = true, fastNow.Unix()
+	if receiver.Merge(view, formatFingerprint(1), now, true); receiver.HasMember(formatFingerprint(2)) || receiver.Name != "second" {
+		t.Errorf("group is %+v", receiver)
+	}
+}
+
+func TestRemovalAboveAFutureTimestampSpreadsWithoutItsNotice(t *testing.T) {
+	now, receiver := start.Add(time.Minute), newTestGroup(0, 1)
+	receiver.SetMember(formatFingerprint(2), false, now.Add(24*time.Hour))
+	sender := receiver.Clone()
+	sender.SetMember(formatFingerprint(2), true, now)
+	if receiver.Merge(transmit(sender, 0), formatFingerprint(1), now, true); receiver.HasMember(formatFingerprint(2)) {
+		t.Errorf("group is %+v", receiver)
+	}
+}
+
+func TestOwnRemovalRevertsEarlierUnsentChanges(t *testing.T) {
+	remover, removed := newTestGroup(0, 1, 2), newTestGroup(0, 1, 2)
+	removed.SetMember(formatFingerprint(2), true, start.Add(time.Minute))
+	removed.SetMember(formatFingerprint(3), false, start.Add(time.Minute))
+	removed.Merge(announceMember(remover, 0, 1, true, start.Add(time.Hour)), formatFingerprint(1), start.Add(time.Hour), true)
+	if !removed.HasMember(formatFingerprint(2)) || removed.HasMember(formatFingerprint(3)) {
+		t.Errorf("group is %+v", removed)
+	}
+}

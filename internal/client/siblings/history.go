@@ -244,6 +244,9 @@ func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pg
 	for index, described := range message.Details.Attachments {
 		files[index].FileName, files[index].MediaType = described.Name, described.MediaType
 	}
+	if err := tx.DeleteObsoleteDiscard(row); err != nil {
+		return err
+	}
 	if err := s.Chat.InsertMessage(tx, &row, files); err != nil {
 		return err
 	}

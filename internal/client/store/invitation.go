@@ -32,9 +32,10 @@ func (tx *Tx) PutInvitation(invitation Invitation) error {
 	return err
 }
 
-// TransferInvitations makes the device toID answer the invitations of the device fromID.
-func (tx *Tx) TransferInvitations(fromID, toID string) error {
-	_, err := tx.execute("UPDATE invitations SET scope = replace(scope, ?, ?)", fromID, toID)
+// TransferInvitations replaces the device ID in each scope that starts with it and a space. Those
+// of schema version 3 have no space, and stay behind: nothing has recorded their withdrawal.
+func (tx *Tx) TransferInvitations(previousDevice, device string) error {
+	_, err := tx.execute("UPDATE invitations SET scope = ?2 || substr(scope, length(?1) + 1) WHERE instr(scope, ?1 || ' ') = 1", previousDevice, device)
 	return err
 }
 

@@ -105,6 +105,10 @@ type MessageDetails struct {
 	IsForwarded  bool   `json:"forwarded,omitempty"`
 	// IsFromNonMember means that the sender was not in the group when the message arrived.
 	IsFromNonMember bool `json:"from_non_member,omitempty"`
+	// TimerChangedAt is when Timer was set as far as the sender knows, in Unix milliseconds, or 0.
+	TimerChangedAt int64 `json:"timer_changed_at,omitempty"`
+	// IsDiscarded marks the tombstone of a message that arrived while its sender was blocked.
+	IsDiscarded bool `json:"discarded,omitempty"`
 	// IsErasedWithContact marks a tombstone that the deletion of its contact has left.
 	IsErasedWithContact bool `json:"erased_with_contact,omitempty"`
 	// IsExpiryPostponed means that ExpiresAt has followed a correction of the device's clock.

@@ -62,6 +62,17 @@ func (tx *Tx) DeleteSiblingRequest(id int64) error {
 	return err
 }
 
+// isObsoleteDiscard selects the discarded messages of contacts who are no longer blocked. A sibling
+// may have received them after the unblocking, so the device counts as lacking them.
+const isObsoleteDiscard = `details = '{"discarded":true}' AND NOT EXISTS (SELECT 1 FROM contacts WHERE fingerprint = messages.contact AND blocked)`
+
+// DeleteObsoleteDiscard makes room for a sibling's copy of message.
+func (tx *Tx) DeleteObsoleteDiscard(message Message) error {
+	_, err := tx.execute("DELETE FROM messages WHERE message_id = ? AND contact = ? AND outgoing = ? AND "+isObsoleteDiscard,
+		message.MessageID, message.Contact.String(), message.Outgoing)
+	return err
+}
+
 // ScanMessageKeys calls visit with the ID, the deduplication key and the times of every
 // message that siblings may have, hidden and deleted ones included, in order of ID.
 func (tx *Tx) ScanMessageKeys(visit func(Message) error) error {
@@ -70,7 +81,7 @@ func (tx *Tx) ScanMessageKeys(visit func(Message) error) error {
 		err = row.Scan(&message.ID, &message.Contact, &message.Outgoing, &message.MessageID, &sentAt, &storedAt)
 		message.SentAt, message.StoredAt = decodeTime(sentAt), decodeTime(storedAt)
 		return message, err
-	}, visit, "SELECT id, contact, outgoing, message_id, sent_at, stored_at FROM messages WHERE NOT outgoing OR from_address != '' ORDER BY id")
+	}, visit, "SELECT id, contact, outgoing, message_id, sent_at, stored_at FROM messages WHERE (NOT outgoing OR from_address != '') AND NOT ("+isObsoleteDiscard+") ORDER BY id")
 }
 
 // ScanRevisedMessages calls visit for each message of ScanMessageKeys that is an amendment, has one

@@ -1,0 +1,150 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/invitation"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/knownissue"
+)
+
+func TestRestoredProfileAdoptsTheNewerTimer(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	syncInTurn(bob)
+	backup := bob.writeBackup()
+	relays.Clock().Jump(time.Minute)
+	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, 0))
+	syncInTurn(bob)
+	restored := bob.restoreFrom(backup, false)
+	alice.sendText(restored, "1", chat.MessageStateSubmitted)
+	syncInTurn(restored)
+	restored.sendText(alice, "2", chat.MessageStateSubmitted)
+	syncInTurn(alice)
+	for device, contact := range map[*testDevice]*testDevice{alice: restored, restored: alice} {
+		if timer, err := device.GetTimer(chat.Chat{Contact: contact.Fingerprint()}); err != nil || timer != 0 {
+			t.Errorf("GetTimer = %v, %v; expected 0", timer, err)
+		}
+	}
+}
+
+func TestMessageThatOvertakesAnUnblockReachesTheSibling(t *testing.T) {
+	_, phone, bob := startChat(t, 2)
+	bob.importDevice(phone)
+	requireNoError(t, phone.Block(bob.Fingerprint()))
+	laptop := phone.linkSibling()
+	requireNoError(t, phone.Unblock(bob.Fingerprint()))
+	bob.sendText(phone, "1", chat.MessageStateSubmitted)
+	syncInTurn(phone, laptop)
+	requireNoError(t, phone.Store.Update(t.Context(), phone.Siblings.RequestComparison))
+	syncInTurn(phone, laptop, phone)
+	laptop.syncAndExpectInbox("1")
+}
+
+func TestMemberWhoseAdditionIsRevertedIsTold(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	dave := createTestDevice(t, alice.relays, 1)
+	bob.importDevice(dave)
+	alice.relays.Clock().Jump(time.Minute)
+	alice.requireGroup(alice.openOfflineChat().RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
+	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
+	syncInTurn(carol, dave, alice, carol, dave)
+	dave.expectMembership(group.ID, dave, false)
+}
+
+func TestBlockedMemberUndoesTheirRemoval(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	requireNoError(t, alice.Block(bob.Fingerprint()))
+	bob.requireGroup(bob.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+	syncInTurn(alice)
+	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+	syncInTurn(alice)
+	alice.expectMembership(group.ID, carol, true)
+}
+
+func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
+	for _, cause := range []string{"removal", "earlier schema", "sibling"} {
+		t.Run(cause, func(t *testing.T) {
+			group, alice, _, carol := startGroup(t)
+			text, err := alice.GetInviteLink(group.ID)
+			link, parseErr := invitation.Parse(text)
+			requireNoError(t, errors.Join(err, parseErr))
+			switch cause {
+			case "earlier schema":
+				requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+					return tx.PutInvitation(store.Invitation{Group: group.ID, Token: link.Token, Scope: fmt.Sprint(alice.DeviceID, record.Key{})})
+				}))
+			case "sibling":
+				alice.linkSibling()
+			}
+			backup := alice.writeBackup()
+			if cause == "removal" {
+				alice.requireGroup(alice.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+			}
+			if current, err := alice.restoreFrom(backup, false).GetInviteLink(group.ID); err != nil || current == text {
+				t.Errorf("GetInviteLink returned the earlier link, or the error %v", err)
+			}
+		})
+	}
+}
+
+func TestLinkedDeviceShowsAMessageThatWaitedPastItsTimer(t *testing.T) {
+	relays, bob, phone := startChat(t, 2)
+	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: phone.Fingerprint()}, time.Hour))
+	bob.sendText(phone, "1", chat.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	relays.Clock().Jump(2 * time.Hour)
+	phone.linkSibling().syncAndExpectInbox("1", hourTimerText)
+}
+
+func TestRestoredProfileKeepsNoEditOfAnExpiredMessage(t *testing.T) {
+	relays, bob, laptop := startChat(t, 2)
+	target := chat.Chat{Contact: laptop.Fingerprint()}
+	laptop.linkSibling() // It makes the relay keep what the laptop acknowledges.
+	backup := laptop.writeBackup()
+	requireNoError(t, bob.SetTimer(t.Context(), target, time.Hour))
+	sent, err := bob.Send(t.Context(), target.Contact, "1")
+	requireNoError(t, errors.Join(err, bob.SetTimer(t.Context(), target, 0), bob.EditMessage(t.Context(), sent.ID, "secret")))
+	syncInTurn(laptop)
+	relays.Clock().Jump(2 * time.Hour)
+	restored := laptop.restoreFrom(backup, false)
+	syncInTurn(restored)
+	requireNoError(t, restored.Store.View(t.Context(), func(tx *store.Tx) error {
+		rows, err := tx.ListChatRows(bob.Fingerprint().String())
+		for _, row := range rows {
+			if row.Text == "secret" {
+				t.Errorf("a row of kind %d keeps the text", row.Kind)
+			}
+		}
+		return err
+	}))
+}
+
+func TestCardWithTheSameNameWinsOverLaterMessages(t *testing.T) {
+	bob, d := certtest.NewUser(t, "bob@relay2.test"), newOfflineDevice(t)
+	d.receiveDated(bob, time.Now().Add(-time.Minute), pgpmime.Message{FromName: "Bob"})
+	d.importCards(vcard.Card{Name: "Bob", Certificate: bob.Certificate})
+	d.receiveDated(bob, time.Now().Add(time.Minute), pgpmime.Message{FromName: "Carol"})
+	if name := d.mustGetContact(bob).Name; name != "Bob" {
+		t.Errorf("name = %q, expected Bob", name)
+	}
+}
+
+func TestKnownIssueCopiedProfileMissesMail(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	copied := &testDevice{t: t, relays: relays, directory: t.TempDir()}
+	requireNoError(t, errors.Join(bob.Close(), os.CopyFS(copied.directory, os.DirFS(bob.directory))))
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	original, copied := bob.openSameProfile(), copied.openSameProfile()
+	syncInTurn(original, copied, original, copied, original, copied)
+	knownissue.ExpectFailure(t, len(copied.listInbox()) == 1, "the copy has the messages %q, expected 1", copied.listInbox())
+}
