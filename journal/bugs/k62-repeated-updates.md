@@ -5,7 +5,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| The contact's relay crashed before its reply, and stayed down for 20 minutes | The holder gave up its claim after 12 minutes, and the standby reconnected first | The report lists the unconfirmed tags. Another holder waits 10 rounds in which they are ready. | `TestUnconfirmedUpdateIsNotRepeatedAfterALongOutage` |
+| The contact's relay crashed before its reply, and stayed down for 20 minutes | The holder gave up its claim after 12 minutes, and the standby reconnected first | The report lists the unconfirmed tags. Another holder waits until they have been ready for 10 rounds. At first that began after the wait for the claim, and soak seed 336 was late. | `TestUnconfirmedUpdateIsNotRepeatedAfterALongOutage` |
 | Without a lease, a `sync` during the outage of a contact's relay | The holder counted as overdue, and a second one knew nothing of it | Both claim and report on the record relays that there are; see [K61](k61-stopped-holder-without-lease.md) | `TestHoldersWithoutALeaseSendOneUpdate` |
 | 13 of 24 contacts got two copies at a stock relay's rate limit | Postfix deferred some recipients, and the pipelined `BDAT` reached the others | A chunk waits for the replies to `RCPT`, and is abandoned after a deferral | `TestSubmitSendsNoContentIfARecipientIsDeferred`; rerun against Postfix |
 | Seed 1: the new address was uploaded 75 seconds after the former one had been delivered | Inferred from the holder's row and the profiles: a sibling planned from a listing that was older than both | Such an upload is conditional on the holder's counts of recipients and leases | `TestNewAddressIsNotUploadedAfterTheFormerOneWasSentTo` |

@@ -19,10 +19,11 @@ type memory struct {
 	newer map[uint32]newerVersion
 	// seen has the last progress record of each record relay, by domain.
 	seen map[string]seenProgress
-	// unconfirmed is from the progress records, and unconfirmedRoundCount counts the rounds
-	// that have waited for those recipients.
-	unconfirmed           release.TagSet
-	unconfirmedRoundCount int
+	// unconfirmed is from the progress records. readyRoundCount counts the rounds with a ready
+	// recipient. It restarts after an outage, but not once hasAwaitedConfirmation is set.
+	unconfirmed            release.TagSet
+	readyRoundCount        int
+	hasAwaitedConfirmation bool
 	// isFailing means that the previous round had a ready recipient and no majority.
 	isFailing bool
 	// wroteAt is when the holder last wrote a claim or a report.
@@ -337,6 +338,10 @@ func (r *round) noteReady(now time.Time) {
 			*since = since.Add(max(now.Sub(waits.pausedSince)-shortOutage, 0))
 		}
 	}
+	if !r.memory.hasAwaitedConfirmation && (r.isFirstAttempt || !waits.pausedSince.IsZero()) {
+		r.memory.readyRoundCount = 0
+	}
+	r.memory.readyRoundCount++
 	r.endWait(&waits.pausedSince)
 	r.startWait(&waits.readySince, now)
 }
@@ -377,12 +382,12 @@ func (r *round) shouldYield(now time.Time) bool {
 // recipient. That holder learns the outcome when it next reaches the destination.
 func (r *round) awaitsConfirmation(now time.Time) bool {
 	state := r.memory
-	if len(state.unconfirmed) == 0 || state.unconfirmedRoundCount >= maxUnconfirmedRounds {
+	if len(state.unconfirmed) == 0 || state.readyRoundCount > maxUnconfirmedRounds {
 		return false
 	}
 	for target := range r.upload.iterateDestinations {
 		if target.isReady(r.isOpen, now) && slices.ContainsFunc(target.recipients, func(held recipient) bool { return state.unconfirmed.Contains(held.getDeliveryTag()) }) {
-			state.unconfirmedRoundCount++
+			state.hasAwaitedConfirmation = true
 			return true
 		}
 	}
@@ -486,6 +491,7 @@ func (r *round) applyWrite(operations []api.RecordOperation, results []api.Recor
 		// No record relay has to answer, and a competing claim delays only until the forced release.
 		isAccepted, isBlocked = !isContested && !hasConflict, false
 	}
+	r.isYielding = r.isYielding || r.isClaiming && isContested && !isAccepted
 	if isAccepted || isBlocked {
 		r.noteMajority()
 	}
