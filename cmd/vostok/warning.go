@@ -97,10 +97,19 @@ type addressWatcher struct {
 func (w *addressWatcher) handleEvent(event client.Event) {
 	if changed, isChange := event.(client.AnnouncementChanged); isChange && changed.IsFromOtherDevice {
 		addresses, _ := w.device.ListAddresses() // The command reports a profile that cannot be read.
-		w.app.printWarning("your addresses were changed elsewhere, to " + address.Join(addresses, ", ") +
-			"; if you did not do that, someone else has your key")
+		devices, _ := w.device.ListDevices()
+		w.app.printWarning(describeAdoptedAddresses(addresses, devices))
 	}
 	if w.onEvent != nil {
 		w.onEvent(event)
 	}
+}
+
+// describeAdoptedAddresses suspects a stolen key only if no linked device can have made the change.
+func describeAdoptedAddresses(addresses []address.Address, devices []client.Device) string {
+	list := address.Join(addresses, ", ")
+	if slices.ContainsFunc(devices, func(device client.Device) bool { return !device.Current }) {
+		return "another of your devices has changed your addresses to " + list + "; if you did not do that, check 'vostok device list'"
+	}
+	return "your addresses were changed elsewhere, to " + list + "; if you did not do that, someone else has your key"
 }

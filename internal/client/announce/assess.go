@@ -248,7 +248,7 @@ func digestTags(tags release.TagSet) string {
 // hid the list, because writing to an old address must not reveal the new one.
 func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact) bool {
 	summary, changedAt := a.State.GetRelease().Summary, a.State.GetLatestListTime()
-	isExpired := summary != nil && now.Sub(changedAt) > giveUpAfter
+	isExpired := summary != nil && a.HaveUploadsExpired(now)
 	isHidden := len(e.Offered)+len(e.Delivered) > 0 &&
 		slices.ContainsFunc(a.State.ListChangesSince(changedAt.Add(-giveUpAfter)), func(change account.Change) bool { return change.RetiresLocator })
 	return func(contact taggedContact) bool {
@@ -257,7 +257,7 @@ func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact
 		}
 		return contact.hasTarget(func(target Target) bool {
 			return e.Offered.Contains(target.Tag) || e.Delivered.Contains(target.Tag) || e.Delivered.Contains(target.getDeliveryTag()) ||
-				summary != nil && summary.Undelivered.Contains(target.Tag)
+				summary != nil && summary.Undelivered.Contains(target.Tag) || a.State.GetRelease().CountReopenings(target.Tag) > 0
 		})
 	}
 }

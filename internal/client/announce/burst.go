@@ -84,3 +84,8 @@ func (a *Account) canSupersedeByRecord(timers Timers) bool {
 	}
 	return a.State.HasLease() && len(shared) > 0
 }
+
+// HaveUploadsExpired reports whether a contact who turns up at now needs a reopening to get the update.
+func (a *Account) HaveUploadsExpired(now time.Time) bool {
+	return now.Sub(a.State.GetLatestListTime()) > giveUpAfter
+}

@@ -116,7 +116,9 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 		return err
 	}
 	_, err = c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, func(contact *store.Contact) {
-		if isHidden && contact.LastSeen.IsZero() && contact.DeletedAt.IsZero() {
+		// Messages that the user never sees must not let strangers displace contacts from an update.
+		isUnseen := row.Kind != store.KindShown && !isJoinRequest(received.Headers)
+		if (isHidden || isUnseen) && contact.LastSeen.IsZero() && contact.DeletedAt.IsZero() {
 			seenAt = time.Time{} // The stranger gets updates once the user writes to them.
 		}
 		c.Contacts.ApplyDescription(contact, contacts.Description{Address: received.From, Name: profile.NormalizeName(received.FromName), Date: received.GetSigningTime()})

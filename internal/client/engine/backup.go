@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"example.org/vostok/internal/client/devices"
+	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -14,7 +15,8 @@ import (
 func Restore(ctx context.Context, directory string, backup io.Reader, restoreOptions devices.RestoreOptions, options profile.Options) (*Client, error) {
 	c := newClient(options)
 	prepare := func(tx *store.Tx) error {
-		return errors.Join(c.Siblings.RequestComparison(tx), profile.SaveJSONState(tx, noticeRecoveryStateName, noticeRecovery{IsRestored: true}))
+		return errors.Join(c.Siblings.RequestComparison(tx), locate.RequestAllLookups(tx),
+			profile.SaveJSONState(tx, noticeRecoveryStateName, noticeRecovery{IsRestored: true}))
 	}
 	if err := c.Devices.Restore(ctx, directory, backup, restoreOptions, prepare); err != nil {
 		return nil, err

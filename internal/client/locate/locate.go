@@ -45,6 +45,9 @@ func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, er
 		return time.Time{}, err
 	}
 	defer unlock()
+	if err := s.lookUpAllIfRequested(ctx); err != nil {
+		return time.Time{}, err
+	}
 	causes, lookups, err := s.listCauses(ctx)
 	if err != nil {
 		return time.Time{}, err

@@ -42,3 +42,8 @@ func TestKnownIssueFurtherChangeDelaysARedirect(t *testing.T) {
 		"0s move dave spare now\n1m add alice new\n12m58s power_loss new for=29m\n20m30s remove alice new")
 	knownissue.ExpectFailure(t, len(result.Violations) == 0, "%q", result.Violations)
 }
+
+func TestKnownIssueOnlyHolderStopsWhileAllDevicesAreOff(t *testing.T) {
+	exemptions := runWithoutVerdict(t, offlineMover+"0s move alice new\n5m kill new for=2h").Summary.Exemptions
+	knownissue.ExpectFailure(t, len(exemptions) == 0, "the updates are late: %v", exemptions)
+}

@@ -72,10 +72,15 @@ func (c *Service) reopen(tx *store.Tx, a *records.StoredAccount, incident releas
 	return c.Records.SaveAccount(tx, a)
 }
 
+// listRecipients returns the addresses that the sender of message has shown to know.
+func listRecipients(message *pgpmime.Received) []profile.Address {
+	return slices.Concat(message.To, message.UnprotectedTo)
+}
+
 func hasCurrentRecipient(tx *store.Tx, message *pgpmime.Received) (bool, error) {
 	mailboxes, err := tx.ListMailboxes()
 	return slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool {
-		return !mailbox.Draining && slices.Contains(message.To, mailbox.Address)
+		return !mailbox.Draining && slices.Contains(listRecipients(message), mailbox.Address)
 	}), err
 }
 
@@ -86,12 +91,12 @@ func IsListHiddenFromSender(tx *store.Tx, message *pgpmime.Received) (bool, erro
 		return false, err
 	}
 	a, err := records.LoadAccount(tx)
-	return err == nil && a.State.IsListHiddenFromWriter(message.To), err
+	return err == nil && a.State.IsListHiddenFromWriter(listRecipients(message)), err
 }
 
 // ReopenLateWriter reopens the addresses of a contact who still writes only to removed
-// addresses after a stock relay would have deleted their update. That happens once per version.
-// contact is the row from before the message.
+// addresses after a stock relay would have deleted their update, or who has had none when the uploads
+// have expired. That happens once per version. contact is the row from before the message.
 func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error {
 	if isCurrent, err := hasCurrentRecipient(tx, message); err != nil || isCurrent {
 		return err
@@ -104,8 +109,9 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	if contact.LastSeen.After(expiredAt) {
 		return nil // The contact's earlier message had this effect, or made them a late contact.
 	}
-	isRemoved := func(removed profile.Address) bool { return slices.Contains(message.To, removed) }
-	if message.Date.Before(expiredAt) || c.Records.GetCorrectedTime(&a.Account).Before(expiredAt) || !slices.ContainsFunc(a.State.ListRemovedAddresses(), isRemoved) {
+	isRemoved := func(removed profile.Address) bool { return slices.Contains(listRecipients(message), removed) }
+	now := c.Records.GetCorrectedTime(&a.Account)
+	if now.Before(expiredAt) || !slices.ContainsFunc(a.State.ListRemovedAddresses(), isRemoved) {
 		return nil
 	}
 	evidence, err := loadEvidence(tx)
@@ -117,6 +123,19 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	for _, mailbox := range slices.Concat(contact.Addresses, contact.FormerAddresses) {
 		if tag := tagger.ComputeTag(contact.Fingerprint, mailbox); evidence.Offered.Contains(tag) || evidence.Delivered.Contains(tag) {
 			scopes = append(scopes, tag)
+		}
+	}
+	switch {
+	case len(scopes) > 0 && message.Date.Before(expiredAt):
+		return nil
+	case len(scopes) == 0 && a.HaveUploadsExpired(now) && !a.State.IsListHiddenFromWriter(listRecipients(message)):
+		// Otherwise the sender would be left out, although their message came during the drain.
+		sender, _, err := tx.GetContact(message.Sender.Fingerprint())
+		if err != nil || sender.LastSeen.IsZero() {
+			return err
+		}
+		for _, mailbox := range sender.Addresses {
+			scopes = append(scopes, tagger.ComputeTag(sender.Fingerprint, mailbox))
 		}
 	}
 	return c.reopen(tx, a, tagger.ComputeTextTag("late writer"), scopes...)

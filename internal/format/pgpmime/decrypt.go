@@ -13,6 +13,7 @@ import (
 	gomail "github.com/emersion/go-message/mail"
 	"github.com/emersion/go-message/textproto"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/pgppacket"
 )
@@ -61,6 +62,8 @@ type Received struct {
 	// header fields for KindUnverified. If the inner header lacks From, MessageID
 	// or Date, the outer one supplies it.
 	Message
+	// UnprotectedTo is from the outer header, if the inner one has no To. Any relay can alter it.
+	UnprotectedTo []address.Address
 	// Sender is the certificate that verified the signature, for KindChat only.
 	Sender *cert.Certificate
 	// Certificate is the verified certificate from the Autocrypt header,
@@ -207,6 +210,9 @@ func readPlaintext(packets []byte, outer textproto.Header, search signerSearch) 
 	}
 
 	received.readHeader(gomail.Header{Header: header})
+	if !header.Has("To") {
+		received.UnprotectedTo = readRecipients(gomail.Header{Header: gomessage.Header{Header: outer}})
+	}
 	if received.Sender, received.signature, received.SignatureError = search.findSigner(); received.SignatureError != nil {
 		return received, nil //nolint:nilerr // Its certificate is still of use.
 	}
