@@ -8,11 +8,10 @@
 
 **Fix.** It also does so in a retry after 30 s, if its own lookup fails too.
 
-**Open.** Delta Chat 2.62 discards an update whose outer `From` was replaced, and the drain counts it as forwarded. Signed chat is not affected,
+**Open.** Delta Chat 2.62 discards an update whose outer `From` was replaced. Signed chat is not affected,
 and an app that fetches the old address gets the original. A relay cannot tell such an update from chat. Keeping the `From` would let any relay
 put mail with any author into any mailbox, unless the target knew which relays forward for its user. Delta Chat does not tell it, so that was not built.
 
 **Test.** `TestForwardIsSignedAnewOnlyIfTheKeyOfItsAuthorStaysUnavailable`.
 
-**Cost.** A DNS outage of over 30 s during a forward now has that effect too. A mailbox can store both forms of a message, of which apps show one,
-and the target's `domain block` does not see the original author.
+**Cost.** See [the faults of such forwards](renewed-forward.md).

@@ -188,6 +188,9 @@ func readPlaintext(packets []byte, outer textproto.Header, search signerSearch) 
 	if err != nil {
 		return nil, err
 	}
+	if outer.Has(address.ReplacedMessageIDField) {
+		outer.Set("Message-Id", outer.Get(address.ReplacedMessageIDField))
+	}
 	// Mail programs without header protection leave these fields outside.
 	for _, name := range []string{"From", "Message-Id", "Date", "Autocrypt"} {
 		if value := cmp.Or(wrapper.Get(name), outer.Get(name)); value != "" && !header.Has(name) {

@@ -20,3 +20,13 @@ func TestRelayThatSignsAForwardIsNotItsSender(t *testing.T) {
 		}
 	}
 }
+
+func TestForwardThatWasSignedAnewKeepsItsMessageID(t *testing.T) {
+	f := newFixture(t)
+	raw := f.encryptPackets(t, f.bob, 2, f.signAs(t, f.alice, f.bob, []byte("\r\ntext")))
+	raw = append([]byte(address.ReplacedMessageIDField+": <original@localhost>\r\n"), raw...)
+	received := decryptAs(t, f.bob, raw, func(Issuer) []*cert.Certificate { return []*cert.Certificate{f.alice.Certificate} })
+	if received.MessageID != "original@localhost" {
+		t.Errorf("MessageID is %q, expected original@localhost", received.MessageID)
+	}
+}

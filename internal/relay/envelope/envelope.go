@@ -70,6 +70,21 @@ type Envelope struct {
 	// DeduplicationKey, unless empty, is equal in every retry of this message.
 	// A recipient gets at most one message per SourceDomain and key.
 	DeduplicationKey []byte
+	// Original is set on receipt of a forward that a relay has signed anew. It is not stored.
+	Original *Original
+}
+
+// Original identifies a forward as it was before its author was replaced. It is not
+// authenticated, so it may only cause that forward to be dropped or refused.
+type Original struct {
+	// SourceDomains has the domain of each replaced author, with the original last.
+	SourceDomains    []string
+	DeduplicationKey []byte
+}
+
+// HasSource reports whether matches accepts SourceDomain or the domain of a replaced author.
+func (e Envelope) HasSource(matches func(domain string) bool) bool {
+	return matches(e.SourceDomain) || e.Original != nil && slices.ContainsFunc(e.Original.SourceDomains, matches)
 }
 
 // IsSliced reports whether each recipient gets Data with their own key packet.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -39,6 +40,8 @@ type outgoing struct {
 	results [][]envelope.Result
 	// isForeign is as in queue.Reply.
 	isForeign bool
+	// renewals has, by the ticket of each message that was signed anew, the envelope.Result that replaces its acceptance.
+	renewals sync.Map
 }
 
 // bodyReader keeps its first error, which the protocols would report as their own.
@@ -137,9 +140,7 @@ func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoi
 		return signature, request.body.err
 	})
 	if err == nil && message.signature == "" {
-		// A name server can be as dead as its relay, but one failed lookup must not replace the author.
-		waitsForKey := queued.Ticket == queued.FirstTicket || b.clock.Now().Sub(queued.Date) < maxKeyWait
-		return b.renewSignature(ctx, message, enforcesExpiry, waitsForKey)
+		return b.renewSignature(ctx, request, queued, message, enforcesExpiry)
 	}
 	return message, err
 }
@@ -151,40 +152,6 @@ func assembleSlices(from address.Address, date time.Time, message envelope.Envel
 	keyPackets := slices.CompactFunc(slices.SortedFunc(slices.Values(message.KeyPackets), slices.Compare), slices.Equal)
 	digest := sha256.Sum256(slices.Concat(append([][]byte{message.Data}, keyPackets...)...))
 	return keyupdate.Assemble(from, fmt.Sprintf("%x@localhost", digest[:16]), date, keyPackets, message.Data)
-}
-
-// maxKeyWait is how long a deferred forward waits for the name server of its author.
-const maxKeyWait = 30 * time.Second
-
-// renewSignature returns a forwarded message as the destination accepts it. If the author's
-// signature has expired or its key is withdrawn, a reserved address of this relay becomes the
-// outer author. Chat programs take the author from the encrypted part. This signs nothing
-// forged, because a drain forwards only mail whose author was verified on arrival.
-func (b *messageBuilder) renewSignature(ctx context.Context, message signedMessage, enforcesExpiry, waitsForKey bool) (signedMessage, error) {
-	const maxClockError, keyLookupTimeout = time.Hour, 2 * time.Second
-	content := message.body
-	if content == nil {
-		content = io.NewSectionReader(bytes.NewReader(message.data), 0, int64(len(message.data)))
-	}
-	header, err := mailauth.ReadHeader(content)
-	if errors.Is(err, mailauth.ErrUnreadable) {
-		return message, err
-	} else if err != nil {
-		return message, nil // The destination refuses it.
-	}
-	var arrivalTime time.Time
-	if enforcesExpiry {
-		arrivalTime = time.Now().Add(maxClockError)
-	}
-	ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
-	defer cancel()
-	err = header.VerifyAt(ctx, header.From.Domain(), b.lookupTXT, arrivalTime)
-	if err == nil || waitsForKey && errors.Is(err, mailauth.ErrKeyUnavailable) || errors.Is(err, mailauth.ErrUnsigned) {
-		return message, nil
-	}
-	replaced, section, body := header.ReplaceAuthor(address.Address(address.ForwardLocalPart + "@" + b.domain))
-	signature, err := b.signer.SignParsed(replaced)
-	return signedMessage{from: message.from, recipients: message.recipients, signature: signature + section, body: body}, err
 }
 
 // sendSigned passes each message of request to send as one or more signed messages.

@@ -278,7 +278,7 @@ func (r *Receiver) checkWholeMessage(ctx context.Context, deadline time.Time, me
 		defer cancel()
 		return r.options.LookupTXT(ctx, name)
 	})
-	if refusal == nil && r.options.IsBlocked(checked.SourceDomain) {
+	if refusal == nil && checked.HasSource(r.options.IsBlocked) {
 		refusal = intake.NewBlockedResult()
 	} else if refusal == nil {
 		*message = checked

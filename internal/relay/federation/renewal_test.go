@@ -31,7 +31,7 @@ func TestForwardIsSignedAnewOnlyIfTheKeyOfItsAuthorStaysUnavailable(t *testing.T
 			queued.FirstTicket = queued.Ticket
 		}
 		message, err := builder.buildSignedMessage(t.Context(), request, queued, forward, false)
-		if err != nil || strings.Contains(message.signature, "noreply@") != isRetry {
+		if err != nil || strings.Contains(message.signature, "noreply@") != isRetry || strings.Contains(message.signature, "\nMessage-ID: <id@localhost>") {
 			t.Errorf("with isRetry %t, the signature is %q and the error %v", isRetry, message.signature, err)
 		}
 	}

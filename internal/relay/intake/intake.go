@@ -84,14 +84,27 @@ func CheckBody(ctx context.Context, database *store.Store, received envelope.Env
 		return received, header, newRefusal(523, "5.7.10 encryption needed: ", err)
 	}
 	key, keyErr := header.ReadDeduplicationKey()
-	if err != nil || keyErr != nil {
+	original, originalErr := identifyOriginal(header)
+	if err != nil || keyErr != nil || originalErr != nil {
 		return received, header, newUnreadableResult()
 	}
 	return envelope.Envelope{
 		// An empty sender in a mailbox marks this relay's own notifications.
 		From: cmp.Or(received.From, header.From), Recipients: received.Recipients, Data: received.Data, Body: received.Body,
-		Class: envelope.ClassifySender(header.From), SourceDomain: header.From.Domain(), DeduplicationKey: key,
+		Class: envelope.ClassifySender(header.From), SourceDomain: header.From.Domain(), DeduplicationKey: key, Original: original,
 	}, header, nil
+}
+
+// identifyOriginal returns nil unless header has ReplacedAuthors.
+func identifyOriginal(header mailauth.Header) (original *envelope.Original, err error) {
+	if len(header.ReplacedAuthors) > 0 {
+		original = &envelope.Original{}
+		for _, author := range header.ReplacedAuthors {
+			header.From, original.SourceDomains = author, append(original.SourceDomains, author.Domain())
+		}
+		original.DeduplicationKey, err = header.ReadDeduplicationKey()
+	}
+	return original, err
 }
 
 // CheckInboundBody is CheckBody for mail from another relay, which must also have the

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/textproto"
+	"strings"
 
 	"example.org/vostok/internal/address"
 )
@@ -25,8 +26,11 @@ const copyBufferBytes = 32 << 10
 type Header struct {
 	// From is the only address in the only From field.
 	From address.Address
-	// MessageID is the value of the Message-ID field, or "".
+	// MessageID is the value of the Message-ID field, or "". With ReplacedAuthors, it is the original one.
 	MessageID string
+	// ReplacedAuthors has the earlier values of From in a forward that was signed anew, with the
+	// original last. Only the domain of From vouches for them.
+	ReplacedAuthors []address.Address
 
 	// section is the header with the empty line that ends it.
 	section []byte
@@ -94,18 +98,27 @@ func ParseHeader(message []byte) (Header, error) {
 	if err != nil {
 		return Header{}, fmt.Errorf("the From field: %w", err)
 	}
-	return Header{from, fields.Get("Message-Id"), section, io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))}, nil
+	header := Header{From: from, MessageID: fields.Get("Message-Id"), section: section, body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))}
+	for _, text := range fields[address.ReplacedAuthorField] {
+		if replaced, err := address.Parse(text); err == nil && from.Local() == address.ForwardLocalPart {
+			header.ReplacedAuthors, header.MessageID = append(header.ReplacedAuthors, replaced), fields.Get(address.ReplacedMessageIDField)
+		}
+	}
+	return header, nil
 }
 
 // ReplaceAuthor returns the header with from as its author, and without the signatures that
-// this breaks. It also returns the new header section, and the body.
+// this breaks. It also returns the new header section, and the body. The Message-ID changes too:
+// Delta Chat discards an update in this form, and would then skip its original.
 func (h Header) ReplaceAuthor(from address.Address) (replaced Header, section string, body *io.SectionReader) {
-	text := fmt.Appendf(nil, "From: <%s>\r\n", from)
+	text := fmt.Appendf(nil, "From: <%s>\r\n%s: %s\r\n", from, address.ReplacedAuthorField, h.From)
+	text = fmt.Appendf(text, "Message-ID: <%.16x@localhost>\r\n%s: %s\r\n", sha256.Sum256(h.section), address.ReplacedMessageIDField, h.MessageID)
 	for _, kept := range splitFields(string(h.section)) {
-		if kept.name != "from" && kept.name != "dkim-signature" {
+		if kept.name != "from" && kept.name != "dkim-signature" && kept.name != "message-id" && !strings.EqualFold(kept.name, address.ReplacedMessageIDField) {
 			text = append(text, kept.raw...)
 		}
 	}
+	h.ReplacedAuthors = append([]address.Address{h.From}, h.ReplacedAuthors...)
 	h.From, h.section = from, append(text, "\r\n"...)
 	return h, string(h.section), h.body
 }

@@ -30,13 +30,27 @@ type deliveryRecord struct {
 	key        store.Key // nil if the message has no deduplication key
 	updated    time.Time
 	recipients map[string]bool
+	// original is the record of Envelope.Original, which is only read: a forward that was
+	// signed anew suppresses no message of its author.
+	original *deliveryRecord
 }
 
-// loadDeliveryRecord scopes the key to the sending relay, so that no relay can
+func loadDeliveryRecord(reader store.Reader, message *envelope.Envelope, isUpload bool) (deliveryRecord, error) {
+	record, err := loadOwnRecord(reader, message, isUpload)
+	if err != nil || message.Original == nil || isUpload {
+		return record, err
+	}
+	domains := message.Original.SourceDomains
+	original, err := loadOwnRecord(reader, &envelope.Envelope{SourceDomain: domains[len(domains)-1], DeduplicationKey: message.Original.DeduplicationKey}, false)
+	record.original = &original
+	return record, err
+}
+
+// loadOwnRecord scopes the key to the sending relay, so that no relay can
 // suppress another's mail. Uploads have a scope of their own, so a device can store
 // again what its mailbox once received. Slices are identified by their payload alone,
 // which makes them meet whichever drains they have passed.
-func loadDeliveryRecord(reader store.Reader, message *envelope.Envelope, isUpload bool) (deliveryRecord, error) {
+func loadOwnRecord(reader store.Reader, message *envelope.Envelope, isUpload bool) (deliveryRecord, error) {
 	if len(message.DeduplicationKey) == 0 {
 		if message.IsSliced() {
 			return deliveryRecord{}, nil // A repeated slice is harmless: merging is idempotent.
@@ -100,6 +114,11 @@ func (r *deliveryRecord) isFull() bool {
 func (r *deliveryRecord) contains(reader store.Reader, message *envelope.Envelope, index int) (bool, error) {
 	if r.recipients == nil {
 		return false, nil
+	}
+	if r.original != nil {
+		if found, err := r.original.contains(reader, message, index); found || err != nil {
+			return found, err
+		}
 	}
 	recipient := formatRecipient(message, index)
 	if r.recipients[recipient] || !r.isFull() {

@@ -42,7 +42,7 @@ func (inboundPolicy) parseRecipient(s *session, path string) (address.Address, e
 
 func (inboundPolicy) prepareMessage(s *session, received *wire.Message) (storeFunc, error) {
 	message, refusal := intake.CheckInboundBody(s.ctx, s.Store, received.Envelope, s.LookupTXT)
-	if refusal == nil && s.Queue.IsBlocked(message.SourceDomain) {
+	if refusal == nil && message.HasSource(s.Queue.IsBlocked) {
 		refusal = intake.NewBlockedResult()
 	}
 	if refusal != nil {

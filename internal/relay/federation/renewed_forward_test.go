@@ -1,0 +1,114 @@
+package federation
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/mailbox/mailboxtest"
+	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// renewalFixture forwards a message of author.test, whose key lookups fail with lookupErr.
+type renewalFixture struct {
+	*nativeFixture
+	t             *testing.T
+	forward       envelope.Envelope
+	lookupErr     error
+	blockedDomain string
+	mark          queue.Ticket
+}
+
+var errKeyWithdrawn, errNameServerDown = &net.DNSError{IsNotFound: true}, &net.DNSError{IsTimeout: true}
+
+func newRenewalFixture(t *testing.T) *renewalFixture {
+	f := &renewalFixture{nativeFixture: newNativeFixture(t, startTransport(t, newScriptedServer())), t: t, forward: buildChat("author@author.test", "text")}
+	key, err := mailauth.GenerateKey()
+	requireNoError(t, err)
+	author, err := mailauth.NewSigner("author.test", mailauth.DefaultSelector, key)
+	requireNoError(t, err)
+	signature, err := author.Sign(f.forward.Data)
+	requireNoError(t, err)
+	f.forward.Data = append([]byte(signature), f.forward.Data...)
+
+	receiver, handlers := f.buildReceiver(), map[peer.Kind]peer.Handler{}
+	lookupForwarderKey := receiver.options.LookupTXT
+	receiver.options.LookupTXT = func(ctx context.Context, name string) ([]string, error) {
+		if authorName, record := author.GetRecord(); name == authorName && f.lookupErr == nil {
+			return []string{record}, nil
+		} else if name == authorName {
+			return nil, f.lookupErr
+		}
+		return lookupForwarderKey(ctx, name)
+	}
+	receiver.options.IsBlocked = func(domain string) bool { return domain == f.blockedDomain }
+	receiver.Register(func(kind peer.Kind, handler peer.Handler) { handlers[kind] = handler })
+	f.transport.messages.lookupTXT = receiver.options.LookupTXT
+	f.transport.options.Peers = callFunc(func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error) {
+		return handlers[kind](ctx, peer.Request{Sender: "local.test", Length: len(body), Body: bytes.NewReader(body)}), nil
+	})
+	return f
+}
+
+// checkReplyCodes sends the forward as a retry after one hour.
+func (f *renewalFixture) checkReplyCodes(recipients []address.Address, expected ...int) {
+	f.t.Helper()
+	f.forward.Recipients = recipients
+	batch := buildBatch(mailboxtest.Domain, f.forward)
+	batch.Messages[0].Date = time.Now().Add(-time.Hour)
+	batch.Previous, batch.Messages[0].Ticket.Sequence = f.mark, f.mark.Sequence+1
+	reply, err := f.transport.Deliver(f.t.Context(), batch)
+	requireNoError(f.t, err)
+	f.mark = reply.Mark
+	results := listResults(batch, reply)
+	if !slices.EqualFunc(results[0], expected, func(result envelope.Result, code int) bool { return result.Code == code }) {
+		f.t.Errorf("the results are %v, expected the codes %v", results[0], expected)
+	}
+}
+
+func (f *renewalFixture) checkMessageCount(owner address.Address, expected int) {
+	f.t.Helper()
+	requireNoError(f.t, f.Store.View(f.t.Context(), func(reader store.Reader) error {
+		status, err := f.Mailboxes.GetStatus(reader, owner)
+		if int(status.MessageCount) != expected {
+			f.t.Errorf("%s has %d messages, expected %d", owner, status.MessageCount, expected)
+		}
+		return err
+	}))
+}
+
+func TestRenewedForwardIsNotStoredBesideItsOriginalAndNotConfirmed(t *testing.T) {
+	f := newRenewalFixture(t)
+	f.checkReplyCodes([]address.Address{alice}, 250)
+	f.lookupErr = errKeyWithdrawn
+	f.checkReplyCodes([]address.Address{alice, unknown, bob}, 554, 550, 554)
+	f.checkMessageCount(alice, 1)
+	f.checkMessageCount(bob, 1)
+}
+
+func TestRenewedForwardOfABlockedDomainIsRefused(t *testing.T) {
+	f := newRenewalFixture(t)
+	f.lookupErr, f.blockedDomain = errKeyWithdrawn, "author.test"
+	f.checkReplyCodes([]address.Address{alice}, 550)
+	f.checkMessageCount(alice, 0)
+}
+
+func TestOriginalFollowsARenewedForwardOnceItsKeyIsAvailable(t *testing.T) {
+	f := newRenewalFixture(t)
+	f.lookupErr = errNameServerDown
+	for range 2 {
+		f.checkReplyCodes([]address.Address{alice}, 451)
+		f.checkMessageCount(alice, 1)
+	}
+	f.lookupErr = nil
+	f.checkReplyCodes([]address.Address{alice}, 250)
+	f.checkMessageCount(alice, 2)
+}
