@@ -67,6 +67,9 @@ type ProgressRequest struct {
 	KnownIncidents string `json:"known_incidents,omitempty"`
 	// IncludesMailbox asks for the state of the account's own mailbox too.
 	IncludesMailbox bool `json:"includes_mailbox,omitempty"`
+	// IncludesClaims asks for Destination.Claim. KnownClaims has, by domain, the ID of the last one.
+	IncludesClaims bool             `json:"includes_claims,omitempty"`
+	KnownClaims    map[string]int64 `json:"known_claims,omitempty"`
 }
 
 // Validate checks the limits.
@@ -130,6 +133,8 @@ type Destination struct {
 	// ForwardedAllAgo is the time since a closing relay last said that its drains
 	// had forwarded everything.
 	ForwardedAllAgo *Duration `json:"forwarded_all_ago,omitempty"`
+	// Claim, unless nil, replaces the known one. Its exceptions also apply to ForwardedAllAgo.
+	Claim *ForwardClaim `json:"claim,omitempty"`
 	// ConnectedAgo is the time since it was last known to run. A relay checks a domain
 	// only while somebody depends on it, so IsConnected can be that old.
 	ConnectedAgo *Duration `json:"connected_ago,omitempty"`

@@ -44,6 +44,7 @@ type Destination struct {
 	// ForwardedAllAt is when it last said, while closing, that its drains had
 	// forwarded everything.
 	ForwardedAllAt time.Time
+	Claim          Claim
 	// ConnectedAt is a time at which it still ran, at most connectionResolution before the last such report.
 	ConnectedAt time.Time
 }
@@ -68,6 +69,9 @@ func (d *Destination) Apply(report api.Destination, now time.Time) {
 		if instant := now.Add(-time.Duration(*report.ConnectedAgo)); isOlder(d.ConnectedAt, connectionResolution, instant) {
 			d.ConnectedAt = instant
 		}
+	}
+	if claim := report.Claim; claim != nil {
+		d.Claim = Claim{claim.ID, now.Add(-time.Duration(claim.Age)), string(claim.Exceptions)}
 	}
 	if report.ForwardedAllAgo != nil {
 		if instant := now.Add(-time.Duration(*report.ForwardedAllAgo)); instant.Sub(d.ForwardedAllAt) > latencyMargin {
@@ -142,6 +146,9 @@ func (f Facts) SummarizeDestination(domain string) (summary Destination) {
 	for _, report := range f.Destinations[domain] {
 		if report.ForwardedAllAt.After(summary.ForwardedAllAt) {
 			summary.ForwardedAllAt = report.ForwardedAllAt
+		}
+		if report.Claim.At.After(summary.Claim.At) {
+			summary.Claim = report.Claim
 		}
 		if report.ConnectedAt.After(summary.ConnectedAt) {
 			summary.ConnectedAt = report.ConnectedAt

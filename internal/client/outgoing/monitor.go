@@ -122,6 +122,8 @@ type inquiry struct {
 	state   store.RelayState
 	tickets []api.Ticket
 	domains []string
+	// claimIDs has the ID of each stored claim, by domain.
+	claimIDs map[string]int64
 	// localTicket is among tickets. No mark covers the mail between two users of one relay,
 	// but a relay that has lost any has lost the newest.
 	localTicket api.Ticket
@@ -170,6 +172,9 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 	slices.Sort(q.tickets)
 	slices.Sort(q.domains)
 	q.tickets, q.domains = slices.Compact(q.tickets), slices.Compact(q.domains)
+	if err == nil && len(q.domains) > 0 {
+		q.claimIDs, err = tx.ListClaimIDs(m.owner)
+	}
 	return q, err
 }
 
@@ -255,6 +260,8 @@ func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressRep
 	for isFirst := true; isFirst || len(q.tickets) > 0 || len(q.domains) > 0; isFirst = false {
 		ticketCount, domainCount := min(len(q.tickets), api.MaxProgressTickets), min(len(q.domains), api.MaxProgressDomains)
 		request := api.ProgressRequest{Tickets: q.tickets[:ticketCount], Domains: q.domains[:domainCount], KnownIncidents: q.state.Incidents, IncludesMailbox: q.includesMailbox}
+		request.IncludesClaims, request.KnownClaims = domainCount > 0, maps.Clone(q.claimIDs)
+		maps.DeleteFunc(request.KnownClaims, func(domain string, _ int64) bool { return !slices.Contains(request.Domains, domain) })
 		q.tickets, q.domains = q.tickets[ticketCount:], q.domains[domainCount:]
 
 		requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
@@ -313,6 +320,9 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 			return err
 		}
 		destination := previous
+		if reported.Claim != nil { // The transfer of a large claim must not make it cover later mail.
+			reported.Claim.Age += api.Duration(max(now.Sub(m.askedAt), 0))
+		}
 		destination.Apply(reported, now)
 		if destination == previous && (found || !reported.IsConnected) {
 			continue
@@ -325,7 +335,7 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 		if err := tx.PutDestination(domain, destination, needsReview); err != nil {
 			return err
 		}
-		if destination.ForwardedAllAt.After(previous.ForwardedAllAt) {
+		if destination.ForwardedAllAt.After(previous.ForwardedAllAt) || destination.Claim != previous.Claim {
 			if err := tx.RequestReviewOfForwards(domain); err != nil {
 				return err
 			}

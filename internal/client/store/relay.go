@@ -44,7 +44,7 @@ func (tx *Tx) PutRelayState(owner address.Address, state RelayState) error {
 	return tx.requestReviewOfOpenDeliveries()
 }
 
-const destinationColumns = "domain, via, down_since, is_dead, forwarded_all_at, connected_at"
+const destinationColumns = "domain, via, down_since, is_dead, forwarded_all_at, connected_at, claim_id, claim_at, claim_exceptions"
 
 type destinationRow struct {
 	domain string
@@ -52,8 +52,10 @@ type destinationRow struct {
 }
 
 func decodeDestination(row rowScanner) (d destinationRow, err error) {
-	var downSince, forwardedAllAt, connectedAt int64
-	err = row.Scan(&d.domain, &d.Via, &downSince, &d.IsDead, &forwardedAllAt, &connectedAt)
+	var downSince, forwardedAllAt, connectedAt, claimAt int64
+	var exceptions []byte
+	err = row.Scan(&d.domain, &d.Via, &downSince, &d.IsDead, &forwardedAllAt, &connectedAt, &d.Claim.ID, &claimAt, &exceptions)
+	d.Claim.At, d.Claim.Exceptions = decodeTime(claimAt), string(exceptions)
 	d.DownSince, d.ForwardedAllAt, d.ConnectedAt = decodeTime(downSince), decodeTime(forwardedAllAt), decodeTime(connectedAt)
 	return d, err
 }
@@ -65,11 +67,24 @@ func (tx *Tx) GetDestination(domain string, via address.Address) (destination le
 	return row.Destination, found, err
 }
 
+// ListClaimIDs returns, by domain, the ID of each claim that the relay of via has reported.
+func (tx *Tx) ListClaimIDs(via address.Address) (map[string]int64, error) {
+	claimIDs := make(map[string]int64)
+	return claimIDs, scanRows(tx, func(row rowScanner) (d destinationRow, err error) {
+		err = row.Scan(&d.domain, &d.Claim.ID)
+		return d, err
+	}, func(row destinationRow) error {
+		claimIDs[row.domain] = row.Claim.ID
+		return nil
+	}, "SELECT domain, claim_id FROM destinations WHERE via = ? AND claim_at != 0", via.String())
+}
+
 // PutDestination stores a report about domain. With needsReview, the deliveries that
 // were attempted there are reviewed.
 func (tx *Tx) PutDestination(domain string, destination ledger.Destination, needsReview bool) error {
-	_, err := tx.execute("INSERT OR REPLACE INTO destinations ("+destinationColumns+") VALUES (?, ?, ?, ?, ?, ?)",
-		domain, destination.Via.String(), encodeTime(destination.DownSince), destination.IsDead, encodeTime(destination.ForwardedAllAt), encodeTime(destination.ConnectedAt))
+	_, err := tx.execute("INSERT OR REPLACE INTO destinations ("+destinationColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+		domain, destination.Via.String(), encodeTime(destination.DownSince), destination.IsDead, encodeTime(destination.ForwardedAllAt), encodeTime(destination.ConnectedAt),
+		destination.Claim.ID, encodeTime(destination.Claim.At), []byte(destination.Claim.Exceptions))
 	if err != nil || !needsReview {
 		return err
 	}
@@ -103,6 +118,6 @@ func (tx *Tx) LoadFacts() (facts ledger.Facts, err error) {
 	err = scanRows(tx, decodeDestination, func(row destinationRow) error {
 		facts.Destinations[row.domain] = append(facts.Destinations[row.domain], row.Destination)
 		return nil
-	}, "SELECT "+destinationColumns+" FROM destinations WHERE domain IN (SELECT domain FROM destinations WHERE down_since != 0 OR forwarded_all_at != 0)")
+	}, "SELECT "+destinationColumns+" FROM destinations WHERE domain IN (SELECT domain FROM destinations WHERE down_since != 0 OR forwarded_all_at != 0 OR claim_at != 0)")
 	return facts, err
 }

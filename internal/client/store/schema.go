@@ -21,6 +21,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 		migrateConnectionTimes,
 		migrateMessageOrder,
 		migrateErasedMessages,
+		migrateForwardClaims,
 	},
 }
 

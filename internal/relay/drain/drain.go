@@ -83,6 +83,9 @@ type Service struct {
 	// unscannedLossCount counts the calls of NoteLoss whose scan has not ended.
 	unscannedLossCount atomic.Int64
 	wakeLossScan       chan struct{}
+	// claimRequests takes a function to call once claim is current.
+	claimRequests chan context.CancelFunc
+	claim         atomic.Pointer[datedClaim]
 
 	// The remaining fields belong to the transaction that is running.
 	routes       *keytable.Cache[route] // by local part
@@ -97,7 +100,7 @@ func New(options Options) *Service {
 	s := &Service{
 		options: options, routes: keytable.NewCache[route](int(min(cmp.Or(options.MemoryBytes, maxMemoryBytes), maxMemoryBytes))),
 		retiresFrom: options.Clock.Now().Add(options.Duration / startGraceDivisor), censusLock: make(chan struct{}, 1),
-		wakeLossScan: make(chan struct{}, 1),
+		wakeLossScan: make(chan struct{}, 1), claimRequests: make(chan context.CancelFunc),
 	}
 	s.NoteLoss() // The previous run may have ended before its scan.
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
@@ -119,6 +122,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var scanner sync.WaitGroup
 	defer scanner.Wait()
 	scanner.Go(func() { s.preloadRoutes(ctx); s.runLossScans(ctx) })
+	scanner.Go(func() { s.runClaimScans(ctx) })
 	return s.timers.Run(ctx)
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/keyupdate"
@@ -73,6 +74,9 @@ type ReceiverOptions struct {
 	// HasForwardedAll reports whether the relay is closing, and its drains have
 	// forwarded all mail that it has confirmed.
 	HasForwardedAll func(context.Context) bool
+	// IsClosing reports whether the relay is closing. Only then is GetClaim called, which returns nil while it has none.
+	IsClosing func() bool
+	GetClaim  func(context.Context) *api.ForwardClaim
 }
 
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
@@ -83,6 +87,7 @@ type Receiver struct {
 	mutex         sync.Mutex
 	requestCounts map[string]int
 	// uninformed has the senders that have not been told of HasForwardedAll since their last mail.
+	// The value is true until they have sent a probe to the closing relay, after which they read its claim.
 	uninformed map[string]bool
 }
 
@@ -91,6 +96,9 @@ func NewReceiver(options ReceiverOptions) *Receiver {
 	options.Clock = cmp.Or(options.Clock, clock.System())
 	if options.IsBlocked == nil {
 		options.IsBlocked = func(string) bool { return false }
+	}
+	if options.IsClosing == nil {
+		options.IsClosing = func() bool { return false }
 	}
 	if options.HasForwardedAll == nil {
 		options.HasForwardedAll = func(context.Context) bool { return false }
@@ -101,11 +109,12 @@ func NewReceiver(options ReceiverOptions) *Receiver {
 	}
 }
 
-// Register passes the handler of each kind of batch to handle.
+// Register passes the handler of each kind of request to handle.
 func (r *Receiver) Register(handle func(peer.Kind, peer.Handler)) {
 	for kind, serve := range map[peer.Kind]func(context.Context, peer.Request) ([]byte, error){
 		peer.KindStream:       r.handleStream,
 		peer.KindLargeMessage: r.handleLargeMessage,
+		peer.KindForwardClaim: r.handleClaimRequest,
 		peer.KindChat: func(ctx context.Context, request peer.Request) ([]byte, error) {
 			return r.handleVersion2(ctx, request, envelope.Chat)
 		},

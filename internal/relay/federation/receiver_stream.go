@@ -166,11 +166,14 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 	if err != nil {
 		return nil, err
 	}
+	readsClaim := len(received.messages) == 0 && r.options.IsClosing()
 	r.mutex.Lock()
 	if len(received.messages) > 0 {
 		r.uninformed[sender] = true
 	} else if reply.HasForwardedAll {
 		delete(r.uninformed, sender)
+	} else if readsClaim && r.uninformed[sender] {
+		r.uninformed[sender] = false
 	}
 	r.mutex.Unlock()
 	// A batch that was accepted can lower the mark, if its sender was restored.
@@ -206,7 +209,7 @@ func (r *Receiver) deliverMessages(tx *store.Tx, received *streamBatch, refusals
 }
 
 // RunNotices asks the relays that have sent mail recently to read their marks: at once,
-// since this relay may have been down or restored, and whenever it has forwarded all their
+// since this relay may have been down or restored, and, while it is closing, after their
 // mail. They also do so unasked, every few minutes. It returns nil when ctx ends.
 func (r *Receiver) RunNotices(ctx context.Context, peers peer.Caller) error {
 	recent, table := map[string]bool{}, store.NewKey(tableMarks)
@@ -225,21 +228,24 @@ func (r *Receiver) RunNotices(ctx context.Context, peers peer.Caller) error {
 	if err != nil && ctx.Err() == nil {
 		r.options.Logger.Warn("cannot list the relays that have marks", "error", err)
 	}
-	for r.notifyUninformed(ctx, peers); r.options.Clock.Sleep(ctx, noticeInterval) == nil; {
+	for r.notifyUninformed(ctx, peers, true); r.options.Clock.Sleep(ctx, noticeInterval) == nil; {
 		r.mutex.Lock()
 		hasUninformed := len(r.uninformed) > 0
 		r.mutex.Unlock()
 		if hasUninformed && r.options.HasForwardedAll(ctx) {
-			r.notifyUninformed(ctx, peers)
+			r.notifyUninformed(ctx, peers, true)
+		} else if hasUninformed && r.options.IsClosing() {
+			r.notifyUninformed(ctx, peers, false)
 		}
 	}
 	return nil
 }
 
 // notifyUninformed gives up on a sender that does not answer. Its own next probe tells it.
-func (r *Receiver) notifyUninformed(ctx context.Context, peers peer.Caller) {
+// Without includesAll, it leaves out those that have read the claim since their last mail.
+func (r *Receiver) notifyUninformed(ctx context.Context, peers peer.Caller, includesAll bool) {
 	r.mutex.Lock()
-	senders := slices.Sorted(maps.Keys(r.uninformed))
+	senders := slices.DeleteFunc(slices.Sorted(maps.Keys(r.uninformed)), func(sender string) bool { return !includesAll && !r.uninformed[sender] })
 	r.mutex.Unlock()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentNotices)

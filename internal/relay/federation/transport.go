@@ -125,6 +125,12 @@ func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue
 	if err == nil {
 		reply, err = t.deliverByRoute(ctx, request)
 	}
+	if reply.HasMark && len(batch.Messages) == 0 {
+		var claimErr error
+		if reply.Claim, claimErr = t.fetchClaim(ctx, batch); claimErr != nil {
+			reply.HasForwardedAll = false // Its exceptions are unknown. The next probe asks again.
+		}
+	}
 	switch {
 	case reply.HasMark && reply.Incarnation != batch.GapsIncarnation:
 		if reply.Gaps, err = t.fetchGaps(ctx, batch.Domain); err != nil {

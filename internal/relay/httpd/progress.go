@@ -20,7 +20,7 @@ import (
 )
 
 // maxProgressBodySize fits the longest valid api.ProgressRequest.
-const maxProgressBodySize = 192 << 10
+const maxProgressBodySize = 336 << 10
 
 // ProgressAPI tells an account what has become of its submissions.
 type ProgressAPI struct {
@@ -46,6 +46,9 @@ func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) 
 	}
 	report := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress)}
 	report.Destinations, report.Gaps = h.describeDestinations(query.Domains, owner.Domain())
+	if query.IncludesClaims {
+		addClaims(report.Destinations, query.KnownClaims, h.Queue.GetClaim)
+	}
 	hasUnknownTicket := false
 	readReport := func(reader store.Reader) (err error) {
 		for _, ticket := range query.Tickets {
@@ -139,4 +142,23 @@ func (h ProgressAPI) describeDestinations(domains []string, ownDomain string) (m
 		}
 	}
 	return destinations, gapsByDomain
+}
+
+// addClaims adds the claims that the device lacks, up to api.MaxExceptionBytes in all. Only the last
+// claim of a relay prevents resends, so while it runs, a device gets a large one rarely.
+func addClaims(destinations map[string]api.Destination, knownIDs map[string]int64, getClaim func(domain string) *api.ForwardClaim) {
+	const millisecondsPerByte = 200
+	remainingBytes := api.MaxExceptionBytes
+	for domain, destination := range destinations {
+		claim, knownID := getClaim(domain), knownIDs[domain]
+		switch {
+		case claim == nil || claim.ID == knownID:
+		case destination.DownFor == nil && claim.ID > knownID && claim.ID-knownID < int64(len(claim.Exceptions))*millisecondsPerByte:
+		case len(claim.Exceptions) > remainingBytes:
+			destinations[domain] = api.Destination{} // Its state would mislead without the claim.
+		default:
+			destination.Claim, remainingBytes = claim, remainingBytes-len(claim.Exceptions)
+			destinations[domain] = destination
+		}
+	}
 }

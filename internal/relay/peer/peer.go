@@ -51,6 +51,7 @@ const (
 	KindLargeMessage
 	KindNotice
 	KindGaps
+	KindForwardClaim
 )
 
 // hasHeartbeats reports whether every relay that serves the kind sends heartbeats.

@@ -52,9 +52,10 @@ type attempt struct {
 	sections            []*section
 	areRows, hasBacklog bool
 	memory              *budget.Reservation
-	// isKnownDomain, isPing and gapsIncarnation are as in Batch.
+	// isKnownDomain, isPing, gapsIncarnation and claimID are as in Batch.
 	isKnownDomain, isPing bool
 	gapsIncarnation       uint64
+	claimID               int64
 }
 
 // destinationError is a failure of the destination, and not of this relay.
@@ -94,7 +95,7 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	d := s.destination
 	a.isKnownDomain = !d.getDeliveredAt().IsZero() && (d.downAt.IsZero() || a.startedAt.Sub(d.downAt) < dnsOutageLimit)
-	a.isPing, a.gapsIncarnation = s.needsPing && !s.needsProbe && !s.hasPending(), d.gapsIncarnation
+	a.isPing, a.gapsIncarnation, a.claimID = s.needsPing && !s.needsProbe && !s.hasPending(), d.gapsIncarnation, q.claims[a.domain].ID
 	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe || a.isPing, q.isBlockedLocked(a.domain), s.refuseThrough
 	// Mail that is sent into a known outage would have an unknown outcome.
 	isPurged, needsProbe := s.isBeingPurged(), needsProbe || !d.isConnected && !d.downAt.IsZero()
@@ -255,15 +256,17 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	}
 	reply, err := q.options.Transport.Deliver(ctx, Batch{
 		Domain: a.domain, Stream: s.kind, Messages: messages, Previous: a.start.mark, SettleVersion: a.start.settleVersion,
-		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, GapsIncarnation: a.gapsIncarnation, Memory: a.memory,
+		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, GapsIncarnation: a.gapsIncarnation, ClaimID: a.claimID, Memory: a.memory,
 	})
 	if a.memory.Release(); err == nil && reply.MessageCount == 0 && len(messages) > 0 {
 		err = errors.New("the reply has no result")
 	}
 	if err != nil {
 		err = destinationError{err}
-	} else if a.noteAnswer(reply, len(messages) == 0); reply.IsForeign {
+	} else if hasKeptMail := a.noteAnswer(reply, len(messages) == 0); reply.IsForeign {
 		err = a.dropMark(ctx)
+	} else if hasKeptMail && reply.Claim != nil {
+		a.saveClaim(ctx)
 	}
 	s.adaptBatchLimit(len(messages), err)
 	if reply.MessageCount > 0 {
@@ -317,8 +320,9 @@ func (s *stream) adaptBatchLimit(messageCount int, err error) {
 	}
 }
 
-// noteAnswer updates what an answer says about the destination as a whole.
-func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
+// noteAnswer updates what an answer says about the destination as a whole. It reports whether
+// the destination is known to have the mail that it has confirmed, so that its claim counts.
+func (a *attempt) noteAnswer(reply Reply, isProbe bool) (hasKeptMail bool) {
 	q, s, d := a.queue, a.stream, a.stream.destination
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
@@ -328,11 +332,14 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 		s.failureCount = 0
 	}
 	// A restored relay has forwarded only what it kept, and the other marks have yet to show what that is.
-	hasForwardedAll := reply.HasForwardedAll && reply.Mark == a.start.mark && reply.Incarnation == d.incarnation
+	hasKeptMail = reply.Mark == a.start.mark && reply.Incarnation == d.incarnation
+	if hasKeptMail && reply.Claim != nil {
+		q.claims[a.domain] = storedClaim{*reply.Claim, q.convertToWallTime(a.startedAt).Add(-time.Duration(reply.Claim.Age))}
+	}
 	for kind := range d.streams {
 		other := &d.streams[kind]
 		other.stallAt = time.Time{}
-		if hasForwardedAll && a.cursors[kind] > 0 {
+		if hasKeptMail && reply.HasForwardedAll && a.cursors[kind] > 0 {
 			other.forwardedThrough, other.forwardedAt = a.cursors[kind], q.convertToWallTime(a.startedAt)
 			d.forwardedAt = other.forwardedAt
 			q.markDirty(other)
@@ -345,6 +352,7 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 		}
 	}
 	d.noteGaps(reply, a.gapsIncarnation, now)
+	return hasKeptMail
 }
 
 // confirm moves the cursor past sections, which the destination has under mark. Unless

@@ -239,8 +239,8 @@ func (q *Queue) NoteRequest(domain string, incarnation uint64) {
 	if d == nil || !d.downAt.IsZero() {
 		return // Only an answer ends an outage, which may be one-way.
 	}
-	// Only the reply to a ping renews forwardedAt, which must follow the moves of a closing relay's users.
-	if d.isConnected = true; d.forwardedAt.IsZero() {
+	// Only the reply to a ping renews forwardedAt and a claim, which must follow the moves of a closing relay's users.
+	if d.isConnected = true; d.forwardedAt.IsZero() && q.claims[domain].takenAt.IsZero() {
 		d.pingAt = now.Add(pingInterval + pingInterval/8)
 	}
 	if incarnation != d.incarnation {

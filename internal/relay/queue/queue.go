@@ -156,6 +156,8 @@ type Queue struct {
 	// and waitingStrangers has the destinations that wait for one to end.
 	strangerAttemptCount int
 	waitingStrangers     list.List
+	// claims is tableClaims.
+	claims map[string]storedClaim
 	// startAttempt is set while Run is running.
 	startAttempt func(*stream)
 }
@@ -208,6 +210,7 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 	}
 	q.epochEnds[head.Epoch], q.lastSequence, q.loadedSequence = head.Sequence, head.Sequence, head.Sequence
 	err = errors.Join(
+		q.loadClaims(reader),
 		scanTable(reader, tableEpochs, func(key *store.KeyDecoder, _ []byte) error {
 			epoch := key.ReadUint64()
 			q.epochEnds[epoch] = key.ReadUint64()

@@ -36,6 +36,8 @@ const (
 	tableBlocked
 	// tableBanned has each banned owner as a key.
 	tableBanned
+	// tableClaims has a storedClaim by domain.
+	tableClaims
 )
 
 // entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.

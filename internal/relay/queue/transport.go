@@ -162,6 +162,8 @@ type Batch struct {
 	IsPing bool
 	// GapsIncarnation is the Incarnation of the last reply that had Gaps.
 	GapsIncarnation uint64
+	// ClaimID identifies the destination's latest claim that the queue has.
+	ClaimID int64
 	// Memory, unless nil, is the reservation under which the batch is written.
 	Memory *budget.Reservation
 }
@@ -213,6 +215,8 @@ type Reply struct {
 	// HasForwardedAll is true if the destination is closing, and its drains have
 	// forwarded all mail that it confirmed before this batch was sent.
 	HasForwardedAll bool
+	// Claim is set in a closing relay's reply to an empty batch whose ClaimID is another.
+	Claim *api.ForwardClaim
 }
 
 // Transport carries messages to other relays.

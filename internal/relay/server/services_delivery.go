@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
@@ -35,6 +36,8 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots, Memory: set.memory, Clock: set.expiryClock,
 		Incarnation: incarnation, History: set.history, NoteRequest: set.queue.NoteRequest, Bounces: set.queue,
 		IsBlocked: set.queue.IsBlocked, HasForwardedAll: func(ctx context.Context) bool { return hasForwardedAll(ctx, s.store, set) },
+		IsClosing: func() bool { return set.drains.IsClosing() },
+		GetClaim:  func(ctx context.Context) *api.ForwardClaim { return set.drains.GetClaim(ctx) },
 	})
 	set.receiver.Register(set.peers.Handle)
 	set.peers.Handle(peer.KindGaps, federation.NewGapsHandler(set.history))
