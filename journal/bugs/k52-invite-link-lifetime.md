@@ -26,3 +26,7 @@ that a sibling of that release had rewritten. A removal now writes the record. A
 the earlier schema, and none if the account has another device or no record relay
 (`TestRestoreKeepsNoLinkThatMayBeWithdrawn`). For those accounts the fix is undone: a link ends with the
 restore, which is safer than reviving one.
+
+A sibling that learned of a removal raised the revision, and so voided a link that was made since. With siblings, each
+device now deletes only its own link (`TestSiblingKeepsALinkThatWasMadeAfterARemoval`). A backup from before the first
+sibling then revives such a link until a sibling's history brings the removal.

@@ -20,3 +20,6 @@ signature](k24-address-rollback.md).
 **Found in the review of this fix,** by another tester (a model), and replacing the above where they differ: A
 card with the name that the contact already had did not count as given
 (`TestCardWithTheSameNameWinsOverLaterMessages`).
+
+The upgrade dated a contact's first name at their newest message, where it could win against a sibling's newer name.
+It is now dated just before (`TestUpgradeDatesADescriptionBeforeItsNewestMessage`).

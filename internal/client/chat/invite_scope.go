@@ -57,11 +57,19 @@ func (c *Service) withdrawInvitations(tx *store.Tx, groupID string, minRevision 
 }
 
 // withdrawAfterRemoval withdraws this device's link to groupID, which a removed member may hold.
-// Siblings that do the same reach the same revision, so none voids a link that was made since.
+// Each sibling does so for its own link. Only an only device raises the revision, for its backups:
+// that would void a link which a sibling has made since.
 func (c *Service) withdrawAfterRemoval(tx *store.Tx, groupID string) error {
 	invitations, err := c.listInvitations(tx)
 	if !slices.ContainsFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }) {
 		return err
+	}
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return err
+	}
+	if len(stored.State.ListLinkedDevices()) > 1 {
+		return tx.DeleteInvitation(groupID)
 	}
 	return c.withdrawInvitations(tx, groupID, 0)
 }

@@ -148,3 +148,29 @@ func TestKnownIssueCopiedProfileMissesMail(t *testing.T) {
 	syncInTurn(original, copied, original, copied, original, copied)
 	knownissue.ExpectFailure(t, len(copied.listInbox()) == 1, "the copy has the messages %q, expected 1", copied.listInbox())
 }
+
+func TestSiblingKeepsALinkThatWasMadeAfterARemoval(t *testing.T) {
+	group, phone, _, carol := startGroup(t)
+	laptop := phone.linkSibling()
+	getLink := func(device *testDevice) string {
+		link, err := device.GetInviteLink(group.ID)
+		requireNoError(t, err)
+		return link
+	}
+	earlier := getLink(laptop)
+	phone.requireGroup(phone.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+	later := getLink(phone)
+	syncInTurn(laptop, phone)
+	if isEarlierValid, isLaterValid := getLink(laptop) == earlier, getLink(phone) == later; isEarlierValid || !isLaterValid {
+		t.Errorf("validity of the earlier and the later link = %t, %t; expected false, true", isEarlierValid, isLaterValid)
+	}
+}
+
+func TestKnownIssueRestoreEndsTheLinkOfADeviceWithASibling(t *testing.T) {
+	_, alice, _ := startChat(t, 2)
+	alice.linkSibling()
+	before, beforeErr := alice.GetInviteLink("")
+	after, err := alice.restoreBackup(false).GetInviteLink("")
+	requireNoError(t, errors.Join(beforeErr, err))
+	knownissue.ExpectFailure(t, after == before, "the restored device has a new link, expected the earlier one")
+}

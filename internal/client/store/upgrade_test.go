@@ -44,7 +44,9 @@ func TestImportRefusesAFileThatIsCutInItsLastPage(t *testing.T) {
 	}
 }
 
-func TestUpgradeMarksTheTombstonesOfADeletedContact(t *testing.T) {
+// upgradeDeletedContact returns a profile of schema version 3 after its upgrade.
+func upgradeDeletedContact(t *testing.T) *Store {
+	t.Helper()
 	directory := t.TempDir()
 	previous, err := connect(directory, databaseFileName)
 	if err != nil {
@@ -56,10 +58,24 @@ func TestUpgradeMarksTheTombstonesOfADeletedContact(t *testing.T) {
 INSERT INTO contacts (fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, deleted_at)
 	VALUES ('A', '', '', '', 0, 0, 0, x'', 20);
 INSERT INTO messages (contact, outgoing, message_id, state, failure, from_address, sent_at, stored_at, text, kind)
-	VALUES ('A', 0, 'before', 'received', '', '', 10, 10, '', 1), ('A', 0, 'after', 'received', '', '', 30, 30, '', 1);
+	VALUES ('A', 0, 'before', 'received', '', '', 10, 10, '', 1), ('A', 0, 'after', 'received', '', '', 3500, 3500, '', 1);
 PRAGMA user_version = 3`))
 	})
-	mustUpdate(t, openStore(t, directory), func(tx *Tx) error {
+	return openStore(t, directory)
+}
+
+func TestUpgradeDatesADescriptionBeforeItsNewestMessage(t *testing.T) {
+	mustUpdate(t, upgradeDeletedContact(t), func(tx *Tx) error {
+		contact, _, err := tx.GetContact("A")
+		if actual := contact.DescribedAt.UnixMilli(); actual != 2999 {
+			t.Errorf("DescribedAt = %d ms, expected 2999", actual)
+		}
+		return err
+	})
+}
+
+func TestUpgradeMarksTheTombstonesOfADeletedContact(t *testing.T) {
+	mustUpdate(t, upgradeDeletedContact(t), func(tx *Tx) error {
 		rows, err := tx.ListChatRows("A")
 		for _, row := range rows {
 			if row.Details.IsErasedWithContact != (row.MessageID == "before") {
