@@ -137,6 +137,10 @@ It accepts no mail and no sign-up. The original must be stopped, and keeps its d
 				if summary.DamagedMessages > 0 {
 					fmt.Fprintf(w, "Damaged messages, each replaced by a notice: %d.\n", summary.DamagedMessages)
 				}
+				if summary.QueuedDeliveries > 0 {
+					fmt.Fprintf(w, "Deliveries that wait for other relays: %d. The minimal relay does not send them. "+
+						"To deliver them, run the original until its queue is empty, and minimize it again.\n", summary.QueuedDeliveries)
+				}
 				fmt.Fprintf(w, "Copy the directory to the machine that keeps the domain, and run: vostok relay run --dir %s\n", arguments[0])
 			})
 		},

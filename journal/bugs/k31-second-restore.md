@@ -8,7 +8,7 @@
 
 **Rejected: a skip that depends only on the time of the restore.** It needs no memory, but must grow with the relay's age, and Delta Chat pays one round trip per 500 skipped UIDs. By calculation, one UID a second costs 63,000 round trips on a relay that is a year old. The present square root, applied to that age, costs 5,900, and then gains only 164 UIDs an hour. The mail that arrives right after a first restore can exceed that, so the order newer, then older, which works today, would break.
 
-**What remains.** A second restore on another machine, from a copy of the backup without that file, has no way to learn of the first. The command says so if it can write neither file.
+**What remains.** A second restore on another machine, from a copy of the backup without that file, has no way to learn of the first. The command says so if it can write neither file. `TestKnownIssueRestoreWithoutItsRecordLowersUIDs` shows it.
 
 **Test.** `TestUIDsAscendAcrossRestoresOfDifferentBackups`.
 

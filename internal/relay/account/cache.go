@@ -52,6 +52,14 @@ func (c *loginCache) insert(account Account) {
 	c.young[account.Address] = account
 }
 
+func (c *loginCache) remove(owner address.Address) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.changeCount++
+	delete(c.young, owner)
+	delete(c.old, owner)
+}
+
 // recordChange runs when a transaction writes account. isNew spares the cached reads
 // that are in progress, none of which has found that address.
 func (c *loginCache) recordChange(tx *store.Tx, account Account, isNew bool) {

@@ -46,17 +46,13 @@ func matchCryptHash(encoded []byte, password string) (bool, error) {
 }
 
 // Import creates an account of another mail server, or updates one that it has created
-// earlier, even a deleted one. idleTime has passed since its last login. A password that
+// earlier. idleTime has passed since its last login. A password that
 // has been used on this relay stays.
 func (s *Service) Import(tx *store.Tx, owner address.Address, hash ForeignHash, idleTime time.Duration) error {
 	if owner.Domain() != s.domain || IsReserved(owner.Local()) {
 		return s.CheckNewAddress(owner)
 	}
-	existing, found, err := s.Get(tx.BypassCache(), owner)
-	if found && existing.State == Deleted {
-		tx.Delete(buildKey(owner))
-		found, err = false, tx.AddUint(buildCountKey(Deleted), -1)
-	}
+	_, found, err := s.Get(tx.BypassCache(), owner)
 	if err != nil {
 		return err
 	}
@@ -75,6 +71,18 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, hash ForeignHash, 
 			stored.LastLogin = lastLogin
 		}
 	})
+}
+
+// UndoImport removes an account that nobody has used on this relay. Unlike after Delete,
+// a login can create it again.
+func (s *Service) UndoImport(tx *store.Tx, owner address.Address) error {
+	existing, found, err := s.Get(tx, owner)
+	if !found {
+		return err
+	}
+	tx.Delete(buildKey(owner))
+	tx.OnCommit(func() { s.logins.remove(owner) })
+	return tx.AddUint(buildCountKey(existing.State), -1)
 }
 
 // CopyRetired adds an account of another store of this relay, as retired unless it is

@@ -85,7 +85,7 @@ func (m *mailboxImport) run() error {
 		return err
 	})
 	switch {
-	case err != nil || holder.State == account.Deleted && !m.cursor.isRemoved:
+	case err != nil || holder.State == account.Deleted:
 		return err
 	case exists && !isImported:
 		m.recordProblem("somebody has signed up with this address on the new relay, and does not get the mail")
@@ -93,7 +93,7 @@ func (m *mailboxImport) run() error {
 	case !exists:
 		m.cursor, m.summary.NewAccounts = cursor{lastRun: m.lastRun}, 1
 	}
-	m.summary.Accounts, m.cursor.directory, m.cursor.isRemoved = 1, m.Directory, false
+	m.summary.Accounts, m.cursor.directory = 1, m.Directory
 	m.planAccount()
 	if source, err := maildir.Read(m.directory); err != nil {
 		m.recordProblem("its mail is missing: %v", err)

@@ -131,10 +131,10 @@ func (m *mailboxImport) removeAccount() error {
 	if err != nil {
 		return err
 	}
-	m.cursor.isRemoved, m.cursor.uidValidity, m.summary.DeletedAccounts = true, 0, 1
+	m.summary.DeletedAccounts = 1
 	return m.Store.Update(m.ctx, func(tx *store.Tx) error {
-		m.cursor.save(tx, m.owner)
+		tx.Delete(buildCursorKey(m.owner))
 		push.SetTokens(tx, m.owner, nil)
-		return m.Mailboxes.DeleteAccount(tx, m.owner)
+		return m.Mailboxes.UndoImport(tx, m.owner)
 	})
 }

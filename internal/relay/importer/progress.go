@@ -19,8 +19,6 @@ type cursor struct {
 	lastRun time.Time
 	// directory is the Options.Directory that last had the mailbox.
 	directory string
-	// isRemoved is true if the import has deleted the account, and so may create it again.
-	isRemoved bool
 
 	// Version 1 has imported the messages below skippedUID and, if comparesContent,
 	// others under the digest of their content.
@@ -43,14 +41,14 @@ func loadCursor(reader store.Reader, owner address.Address) (loaded cursor, foun
 		row.ReadBool()
 	}
 	if loaded.comparesContent, loaded.lastRun = row.ReadBool(), row.ReadTime(); version == cursorVersion {
-		loaded.directory, loaded.isRemoved = row.ReadString(), row.ReadBool()
+		loaded.directory = row.ReadString()
 	}
 	return loaded, true, row.Finish()
 }
 
 func (c cursor) save(tx *store.Tx, owner address.Address) {
 	tx.Set(buildCursorKey(owner), store.NewEncoder(cursorVersion).PutUint(uint64(c.uidValidity)).PutUint(uint64(c.skippedUID)).
-		PutBool(c.comparesContent).PutTime(c.lastRun).PutString(c.directory).PutBool(c.isRemoved).Bytes())
+		PutBool(c.comparesContent).PutTime(c.lastRun).PutString(c.directory).Bytes())
 }
 
 // fileID identifies a message of the source, whatever its flags and its UID.

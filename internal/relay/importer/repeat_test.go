@@ -119,7 +119,6 @@ func TestImportMirrorsLockedAndDeletedAccountsReversibly(t *testing.T) {
 	requireNoError(t, os.RemoveAll(filepath.Join(f.directory, alice.String())))
 	f.runImport()
 	f.requireTotals(mailbox.Totals{Accounts: 1})
-	requireLoginError(account.ErrRetired)
 
 	f.importFiles("3 V7 N1\n5 :a\n", fileSet{"new/a": "a"})
 	f.requireMail(alice, "5 0 a")
@@ -127,4 +126,21 @@ func TestImportMirrorsLockedAndDeletedAccountsReversibly(t *testing.T) {
 	if status := f.GetStatus(alice); status.UIDValidity != 7 {
 		t.Errorf("UIDVALIDITY is %d, expected 7", status.UIDValidity)
 	}
+}
+
+// A stock relay deletes idle accounts, and their next login creates them again.
+func TestLoginCreatesAnAccountThatAnImportHasDeleted(t *testing.T) {
+	f := newFixture(t)
+	writeFiles(t, f.directory, bob, fileSet{"password": passwordHash})
+	f.importFiles("3 V7 N1\n5 :a\n", fileSet{"new/a": "a"})
+	requireNoError(t, os.RemoveAll(filepath.Join(f.directory, alice.String())))
+	f.runImport()
+	requireNoError(t, f.Accounts.Authenticate(t.Context(), alice, password))
+	created := f.GetStatus(alice)
+	if f.SimulatePowerLoss(); f.GetStatus(alice) != created || created.NextUID != 1 {
+		t.Errorf("the status is %+v, and %+v after a restart, expected that of a new mailbox", created, f.GetStatus(alice))
+	}
+	writeFiles(t, f.directory, alice, fileSet{"password": passwordHash, "new/a": "a"})
+	f.runImport("somebody has signed up")
+	f.requireTotals(mailbox.Totals{Accounts: 2})
 }

@@ -87,17 +87,39 @@ func (h *header) computeNextUID(sourceNextUID uint32) uint32 {
 	return max(h.nextUID, uint32(min(uint64(sourceNextUID)+h.uidSkip, math.MaxUint32)))
 }
 
-// AdoptDevices links the devices of the mailbox that owner's continues, with their cursors.
-func (s *Service) AdoptDevices(tx *store.Tx, owner address.Address, devices []Device) error {
-	current, err := s.loadState(tx, owner)
+// DeviceState is what a mailbox knows of its linked and unlinked devices.
+type DeviceState struct{ state state }
+
+// GetDeviceState returns the argument of AdoptDevices for owner's mailbox.
+func (s *Service) GetDeviceState(reader store.Reader, owner address.Address) (DeviceState, error) {
+	current, err := s.loadState(reader, owner)
+	if err != nil {
+		return DeviceState{}, err
+	}
+	return DeviceState{*current}, nil
+}
+
+// AdoptDevices gives a mailbox the devices that it has in another store. Their idle time starts again.
+func (s *Service) AdoptDevices(tx *store.Tx, adopted DeviceState) {
+	for index := range adopted.state.devices {
+		adopted.state.devices[index].LastSeen = s.expiryClock.Now()
+	}
+	adopted.state.putDevices(tx)
+}
+
+// UndoImport removes the account of owner and its empty mailbox, so that the address is
+// unused again. No client may have seen the mailbox.
+func (s *Service) UndoImport(tx *store.Tx, owner address.Address) error {
+	current, err := s.openMailbox(tx, owner)
 	if err != nil {
 		return err
 	}
-	for _, device := range devices {
-		current.devices = append(current.devices, Device{ID: device.ID, Cursor: device.Cursor, LastSeen: s.expiryClock.Now()})
+	if current.messageCount > 0 {
+		return fmt.Errorf("the mailbox of %s has %d messages that were not imported", owner, current.messageCount)
 	}
-	current.putDevices(tx)
-	return nil
+	s.headers.Put(tx, owner.Local(), newHeader())
+	tx.Delete(buildOwnerKey(tableHeaders, owner))
+	return s.accounts.UndoImport(tx, owner)
 }
 
 // RenumberMessages replaces each UID that is a key of newUIDs by its value, and sets the

@@ -3,8 +3,7 @@
 // A device registers an encrypted token ([Service.AddToken]). For new chat the relay
 // posts each of the account's tokens to a notifier, as chatmail/notifiers expects,
 // and nothing else. Updates wake nobody, and chat wakes an account at a limited
-// rate. Pending calls are not stored: one that a crash loses delays mail until the
-// next message or the app's own fetch.
+// rate. A pending wake-up is stored with its mail, so it outlives a restart.
 package push
 
 import (
@@ -107,6 +106,9 @@ func (s *Service) HandleChat(tx *store.Tx, recipients []address.Address, message
 		if hasTokens && recipient != getAuthor() {
 			owner := address.Address(strings.Clone(recipient.String())) // It may be part of a large request.
 			tx.OnCommit(func() { s.schedule(owner) })
+			if err := tx.AddUint(buildPendingKey(owner), 1); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -144,6 +146,7 @@ func (s *Service) schedule(owner address.Address) {
 
 // Run calls the notifier until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	s.schedulePending(ctx)
 	var workers sync.WaitGroup
 	slots := make(chan struct{}, workerCount)
 	for ctx.Err() == nil {
@@ -181,10 +184,15 @@ func (s *Service) runJob(ctx context.Context, current *job) {
 	current.hasNewMail = false
 	s.mutex.Unlock()
 
+	messageCount := s.countPending(ctx, current.owner)
 	err := s.notifyDevices(ctx, current)
 	if err != nil && ctx.Err() == nil {
 		failureCount.Add(1)
 		s.options.Logger.Debug("push notification failed", "error", err)
+	}
+	needsRetry := err != nil && current.retryCount < maxRetries
+	if !needsRetry {
+		s.clearPending(ctx, current.owner, messageCount)
 	}
 
 	s.mutex.Lock()
@@ -192,7 +200,7 @@ func (s *Service) runJob(ctx context.Context, current *job) {
 	switch {
 	case current.hasNewMail:
 		s.ready <- current
-	case err != nil && current.retryCount < maxRetries:
+	case needsRetry:
 		s.delayJob(current, firstRetryDelay<<(2*current.retryCount))
 		current.retryCount++
 	default:

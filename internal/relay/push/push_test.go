@@ -30,6 +30,7 @@ type fixture struct {
 	*mailboxtest.Fixture
 	t            *testing.T
 	service      *push.Service
+	stopService  func()
 	messageCount int
 
 	mutex      sync.Mutex
@@ -53,24 +54,29 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response.Result(), err
 }
 
+func (f *fixture) startService() {
+	f.service = push.New(push.Options{
+		Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, ExpiryClock: f.Clock, Logger: slog.New(slog.DiscardHandler),
+		NotifierURL: "https://notifier.test/notify", Transport: f,
+	})
+	f.Mailboxes.OnChat(f.service.HandleChat)
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = f.service.Run(ctx) })
+	f.stopService = func() { cancel(); running.Wait() }
+	synctest.Wait()
+}
+
 func runWithTokens(t *testing.T, tokens []string, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Fixture: mailboxtest.New(t, mailbox.Limits{}, alice), t: t, callCounts: map[string]int{}}
-		f.service = push.New(push.Options{
-			Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, ExpiryClock: f.Clock, Logger: slog.New(slog.DiscardHandler),
-			NotifierURL: "https://notifier.test/notify", Transport: f,
-		})
-		f.Mailboxes.OnChat(f.service.HandleChat)
+		f.startService()
+		defer func() { f.stopService() }()
 		for _, token := range tokens {
 			if err := f.service.AddToken(t.Context(), alice, token); err != nil {
 				t.Fatal(err)
 			}
 		}
-		ctx, cancel := context.WithCancel(t.Context())
-		var running sync.WaitGroup
-		running.Go(func() { _ = f.service.Run(ctx) })
-		defer running.Wait()
-		defer cancel()
 		test(f)
 	})
 }

@@ -162,9 +162,7 @@ type Queue struct {
 	startAttempt func(*stream)
 }
 
-// New rebuilds the state of each destination from the store. No other Queue
-// may be using that store.
-func New(ctx context.Context, options Options) (*Queue, error) {
+func newEmptyQueue(options Options) *Queue {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ExpiryClock = cmp.Or(options.ExpiryClock, options.Clock)
 	options.Slots = cmp.Or(options.Slots, NewSlots(options.Clock, options.Domain, 0))
@@ -186,6 +184,26 @@ func New(ctx context.Context, options Options) (*Queue, error) {
 	}
 	// The store and the program take most of a small relay's memory, so the largest window shrinks faster.
 	q.windows[StreamUpdate].maxBytes = q.windows[StreamUpdate].maxBytes * max(budgetBytes, fullWindowBudget/4) / fullWindowBudget
+	return q
+}
+
+// LoadStats summarizes the readable part of a stopped relay's queue, and writes nothing.
+func LoadStats(ctx context.Context, options Options) (Stats, error) {
+	q := newEmptyQueue(options)
+	err := options.Store.View(ctx, func(reader store.Reader) error {
+		_, err := q.loadState(reader)
+		return err
+	})
+	if isDamage(err) {
+		err = nil
+	}
+	return q.Stats(), err
+}
+
+// New rebuilds the state of each destination from the store. No other Queue
+// may be using that store.
+func New(ctx context.Context, options Options) (*Queue, error) {
+	q := newEmptyQueue(options)
 	var damaged []*entry
 	err := options.Store.View(ctx, func(reader store.Reader) (err error) {
 		damaged, err = q.loadState(reader)

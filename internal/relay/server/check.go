@@ -53,7 +53,7 @@ func Check(ctx context.Context, config Config, relays *network.Network) []Findin
 	for _, service := range network.Services() {
 		checks = append(checks, func(ctx context.Context) Finding { return c.checkService(ctx, service) })
 	}
-	checks = append(checks, c.checkRecordRelays)
+	checks = append(checks, c.checkOutboundSMTP, c.checkRecordRelays)
 	return runChecks(ctx, checks)
 }
 
@@ -148,12 +148,46 @@ func (c checker) greetService(ctx context.Context, connection net.Conn, service 
 	return secured.ConnectionState(), err
 }
 
-func (c checker) checkRecordRelays(ctx context.Context) Finding {
-	const check = "records"
+func (c checker) listKnownRelays(ctx context.Context) []string {
 	domains := c.config.listRecordRelays(c.network)
 	if info, err := fetchInfo(ctx, c.network, c.config.Domain); err == nil && len(info.RecordRelays) >= minRecordRelayCount {
 		domains = info.RecordRelays // The running relay knows the public list.
 	}
+	return domains
+}
+
+// checkOutboundSMTP connects to the SMTP port of the known relays, and sends nothing.
+func (c checker) checkOutboundSMTP(ctx context.Context) Finding {
+	const check = "outbound"
+	var probes []func(context.Context) Finding
+	for _, domain := range c.listKnownRelays(ctx) {
+		if domain == c.config.Domain {
+			continue
+		}
+		probes = append(probes, func(ctx context.Context) Finding {
+			if _, err := fetchInfo(ctx, c.network, domain); err != nil {
+				return Finding{} // A relay that is down shows nothing about this machine.
+			}
+			connection, err := c.network.Dial(ctx, domain, network.SMTP)
+			if err != nil {
+				return Finding{check, SeverityError, fmt.Sprintf("%v; allow outbound connections to port 25, in the firewall and at the provider", err)}
+			}
+			connection.Close()
+			return Finding{check, SeverityOK, domain + " accepts an SMTP connection"}
+		})
+	}
+	result := Finding{check, SeverityWarning, "outbound port 25 is untested, because no other known relay answers"}
+	for _, finding := range runChecks(ctx, probes) {
+		if finding.Severity != "" && result.Severity != SeverityOK {
+			result = finding
+		}
+	}
+	return result
+}
+
+func (c checker) checkRecordRelays(ctx context.Context) Finding {
+	const check = "records"
+	domains := c.listKnownRelays(ctx)
 	if problems := checkOtherRelays(ctx, c.network, domains, false); len(problems) > 0 {
 		return Finding{check, SeverityWarning, strings.ReplaceAll(errors.Join(problems...).Error(), "\n", "; ")}
 	}

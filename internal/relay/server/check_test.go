@@ -32,6 +32,10 @@ func TestCheckNamesEachFault(t *testing.T) {
 			},
 			map[string]string{"smtp": "not relay1.test", "https": "not relay1.test"},
 		},
+		"outbound port 25 blocked": {func(file *network.File) {
+			file.Relays[1].SMTPPort, file.Relays[2].SMTPPort, file.Relays[3].SMTPPort = 0, 0, 0
+		}, map[string]string{"outbound": "port 25"}},
+		"one relay without SMTP":   {func(file *network.File) { file.Relays[1].SMTPPort = 0 }, nil},
 		"wrong protocol":           {func(file *network.File) { file.Relays[0].IMAPPort = file.Relays[0].SubmissionPort }, map[string]string{"imap": "greeting"}},
 		"missing port":             {func(file *network.File) { file.Relays[0].SubmissionPort = 0 }, map[string]string{"submission": "firewall"}},
 		"unreachable record relay": {func(file *network.File) { file.Relays = file.Relays[:3] }, map[string]string{"records": "relay4.test"}},

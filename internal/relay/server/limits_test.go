@@ -52,11 +52,13 @@ func TestSignUpLimits(t *testing.T) {
 
 func TestFailedLoginsDeferFurtherLogins(t *testing.T) {
 	relays := startLimitedRelay(t, func(limits *server.LimitsConfig) { limits.FailedLoginsPerHour = 3 })
-	login := relays.CreateAccount(0)
+	login := api.Credentials{Address: "alice@relay1.test", Password: "a guessable password"} // The limit spares generated ones.
+	_, err := relays.API().CreateAccount(t.Context(), login)
+	requireNoError(t, err)
 	requireLoginRefused(t, relays, api.Credentials{Address: login.Address, Password: "wrong password"}, "wrong password")
 	requireLoginRefused(t, relays, login, "3 failed logins per hour")
 	relays.Clock().Jump(time.Hour)
-	_, err := relays.API().CreateAccount(t.Context(), login)
+	_, err = relays.API().CreateAccount(t.Context(), login)
 	requireNoError(t, err)
 }
 

@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
@@ -34,6 +35,8 @@ type MinimizeSummary struct {
 	Bytes    int64 `json:"bytes"`
 	// DamagedMessages counts those that were replaced by a notice.
 	DamagedMessages int `json:"damaged_messages"`
+	// QueuedDeliveries counts the recipients in the outgoing queue, which only the original sends.
+	QueuedDeliveries int `json:"queued_deliveries"`
 }
 
 // Minimize writes to target, which must be empty or absent, the smallest relay that
@@ -120,6 +123,10 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	if err != nil {
 		return err
 	}
+	queued, err := queue.LoadStats(m.ctx, queue.Options{Domain: target.accounts.Domain(), Store: m.source.store, Clock: clock.System(), ExpiryClock: m.source.expiryClock})
+	if m.summary.QueuedDeliveries = queued.PendingDeliveries; err != nil {
+		return fmt.Errorf("read the outgoing queue: %w", err)
+	}
 	return m.source.mailboxes.VisitAccounts(m.ctx, m.copyAccount, m.commit)
 }
 
@@ -152,13 +159,14 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 	}
 	m.summary.Accounts++
 	status, statusErr := m.source.mailboxes.GetStatus(reader, holder.Address)
-	devices, devicesErr := m.source.mailboxes.ListDevices(reader, holder.Address)
+	devices, devicesErr := m.source.mailboxes.GetDeviceState(reader, holder.Address)
 	encrypted, noticeErr := m.postmaster.EncryptForSubscriber(reader, holder.Address, notice.FormatClosed(holder.Address.Domain(), m.state.Notice))
 	if err := errors.Join(statusErr, devicesErr, noticeErr); err != nil {
 		return err
 	}
 	m.steps = append(m.steps, func(tx *store.Tx) error {
-		return errors.Join(m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0), m.target.mailboxes.AdoptDevices(tx, holder.Address, devices))
+		m.target.mailboxes.AdoptDevices(tx, devices)
+		return m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0)
 	})
 	err := m.source.mailboxes.VisitUnfetched(reader, holder, func(message mailbox.Message) error {
 		copied, err := m.copyContent(message)

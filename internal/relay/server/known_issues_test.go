@@ -1,0 +1,67 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay/relaytest"
+)
+
+func TestKnownIssueStrangerTakesAChosenNameAfterARestore(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	restore := backUpRelay(t, relays)
+	stranger := relays.CreateAccount(0)
+	stranger.Password += "OTHER"
+	restore()
+	_, err := relays.API().CreateAccount(t.Context(), stranger)
+	knownissue.ExpectFailure(t, err != nil, "the relay gave %s to another password", stranger.Address)
+}
+
+func TestKnownIssueRestoreLocksOutAChosenName(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	restore := backUpRelay(t, relays)
+	owner := relays.CreateAccount(0)
+	restore()
+	_, err := relays.Server(0).SetSignUp(t.Context(), server.SignUpSettings{Mode: admission.SignUpByInvitation})
+	requireNoError(t, err)
+	_, err = relays.API().CreateAccount(t.Context(), owner)
+	knownissue.ExpectFailure(t, err == nil, "the owner's login returned %v", err)
+}
+
+func TestKnownIssueRestoreWithoutItsRecordLowersUIDs(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice, historyDirectory := relays.CreateAccount(0), t.TempDir()
+	restore := backUpRelay(t, relays)
+	restore(historyDirectory)
+	restore(historyDirectory)
+	before := relays.GetLastCursor(alice)
+	restore(t.TempDir())
+	after := relays.GetLastCursor(alice)
+	knownissue.ExpectFailure(t, after.UID >= before.UID, "the cursor went from %+v to %+v", before, after)
+}
+
+func TestKnownIssueCheckMissesAFirewallForOtherHosts(t *testing.T) {
+	t.Parallel()
+	var filtered *network.Network
+	relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) {
+		if filtered != nil {
+			options.Network = filtered
+		}
+	}})
+	file, err := network.ReadFile(relays.NetworkFile())
+	requireNoError(t, err)
+	file.Relays[0].SMTPPort, file.Relays[0].HTTPSPort = 0, 0
+	filtered, err = network.FromFile(file)
+	requireNoError(t, err)
+	relays.Restart(1)
+	findings := server.Check(t.Context(), relays.Config(0), relays.Network())
+	hasError := slices.ContainsFunc(findings, func(finding server.Finding) bool { return finding.Severity == server.SeverityError })
+	knownissue.ExpectFailure(t, hasError, "no other relay can connect, but no check has failed")
+}
