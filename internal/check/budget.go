@@ -14,10 +14,10 @@ const (
 	causeHolderLostData = "holder_lost_data"
 	// A record relay lost claims and reports.
 	causeRecordRelayLostData = "record_relay_lost_data"
-	// A holder could not report, or could not deliver the newer version, for over toleratedOutage.
-	causeLongOutage = "holder_outage_over_3m"
+	// A holder could not report, or could not deliver the newer version, for over forcedReleaseTimeout.
+	causeLongOutage = "holder_outage_over_6m"
 	// A holder reached fewer than two record relays for that long, and may have forced its release.
-	causeRecordRelaysDown = "record_relays_outage_over_3m"
+	causeRecordRelaysDown = "record_relays_outage_over_6m"
 	// Second sets only: the clock of a holder stepped, which can end a hold early.
 	causeClockStep = "holder_clock_stepped"
 	// Second sets only: a device could hand its change to no relay for toleratedOutage.
@@ -26,8 +26,8 @@ const (
 	causeContactRelayLostData = "contact_relay_lost_data"
 	// Repeats only: a relay of the contact was unreachable for deathThreshold, which does the same.
 	causeContactRelayDead = "contact_relay_outage_over_10m"
-	// Repeats only: the holder got no reply for the first copy for over toleratedOutage.
-	causeReplyLost = "reply_lost_for_over_3m"
+	// Repeats only: the holder got no reply for the first copy for over forcedReleaseTimeout.
+	causeReplyLost = "reply_lost_for_over_6m"
 )
 
 // checkReceivedUpdates judges the updates that recipient got from one mover.
@@ -38,6 +38,7 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 		c.reportViolation(&c.summary.Promises.Privacy, "%v got an update from %v but is not an eligible contact", recipient, mover)
 		return
 	}
+	c.checkBlocks(mover, recipient, updates)
 	versionCount, decryptedCount := 0, 0
 	for start, end := 0, 0; start < len(updates); start = end {
 		for end < len(updates) && updates[end].version == updates[start].version {
@@ -49,6 +50,7 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 		}
 		if !c.isUserLost(index) && !recipient.isTampered {
 			c.checkRepeats(mover, recipient, updates[start:end])
+			c.addFirstCopy(mover, recipient, updates[start:end])
 		}
 	}
 	burstCount := max(mover.burstCount, 1)
@@ -84,7 +86,7 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 			continue
 		}
 		c.summary.Counters[CounterRepeatedCopies]++
-		if exemption := c.findRepeatCause(mover, recipient, copies); exemption != "" {
+		if exemption := c.newSurplus(mover, recipient, copies).findRepeatCause(); exemption != "" {
 			c.summary.Exemptions["repeat_"+exemption]++
 			continue
 		}
@@ -138,11 +140,17 @@ func (c *Checker) newSurplus(mover, recipient *user, updates []update) surplus {
 	return s
 }
 
+// getOutageThreshold returns the longest outage that exempts nothing. On a fast clock,
+// real-time timeouts lengthen each outage.
+func (s surplus) getOutageThreshold() time.Duration {
+	return max(forcedReleaseTimeout-s.options.TimeoutSkew, toleratedOutage)
+}
+
 // hasLongOutage ignores the outages that ended well before the first arrival, which
 // cannot have hidden it from a holder.
 func (s surplus) hasLongOutage(outages intervals) bool {
 	return slices.ContainsFunc(outages.merge(), func(outage interval) bool {
-		return outage.end-outage.start > toleratedOutage && outage.start <= s.period.end && max(s.period.start, s.firstArrival.start-toleratedOutage) < outage.end
+		return outage.end-outage.start > s.getOutageThreshold() && outage.start <= s.period.end && max(s.period.start, s.firstArrival.start-toleratedOutage) < outage.end
 	})
 }
 
@@ -175,23 +183,22 @@ func (s surplus) findLeaseCause() string {
 }
 
 // findRepeatCause returns the limit under which one mailbox may have copies, or "".
-func (c *Checker) findRepeatCause(mover, recipient *user, copies []update) string {
-	s := c.newSurplus(mover, recipient, copies)
+func (s surplus) findRepeatCause() string {
 	if cause := s.findLeaseCause(); cause != "" {
 		return cause
 	}
-	if s.hasRollback(recipient.relays) || c.hasLostRelay(recipient.relays) {
+	if s.hasRollback(s.recipient.relays) || s.hasLostRelay(s.recipient.relays) {
 		return causeContactRelayLostData
 	}
 	for _, holder := range s.holders {
-		for _, target := range recipient.relays {
-			for _, outage := range c.faults.listLinkOutages(holder, target).merge() {
+		for _, target := range s.recipient.relays {
+			for _, outage := range s.faults.listLinkOutages(holder, target).merge() {
 				switch {
 				case outage.end < s.firstArrival.start-arrivalPrecision:
-				case outage.end == forever && (outage.start < s.period.start || c.hasLeftBeforeShutdown(recipient, target, outage.start)):
+				case outage.end == forever && (outage.start < s.period.start || s.hasLeftBeforeShutdown(s.recipient, target, outage.start)):
 				case min(outage.end, s.period.end)-outage.start >= deathThreshold:
 					return causeContactRelayDead
-				case outage.start <= s.firstArrival.end && min(outage.end, s.period.end)-outage.start > toleratedOutage:
+				case outage.start <= s.firstArrival.end && min(outage.end, s.period.end)-outage.start > s.getOutageThreshold():
 					return causeReplyLost
 				}
 			}
@@ -234,42 +241,9 @@ func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) s
 		lists[mover.findList(current.version)] = true
 	}
 	if len(lists) <= mover.burstCount {
-		return c.findRepeatCause(mover, recipient, updates)
+		return s.findRepeatCause()
 	}
 	return ""
-}
-
-// checkChunks requires that each recorded upload has the mover's original contacts in
-// the least number of groups. Later contacts and addresses may have groups of their own.
-func (c *Checker) checkChunks(mover *user) {
-	isSplit := false
-	for _, recipients := range mover.uploads {
-		isSplit = isSplit || slices.ContainsFunc(recipients, func(listed listedRecipient) bool { return listed.chunk > 0 })
-	}
-	if c.summary.Promises.Budget.Checked += int64(len(mover.uploads)); !isSplit {
-		return
-	}
-	contactCount, isOriginal := 0, map[uint64]bool{}
-	for _, contact := range c.plan.ListContacts(mover.index) {
-		eligibility, since := c.plan.GetEligibility(mover.index, contact)
-		if eligibility != Ineligible {
-			contactCount++
-		}
-		for _, initial := range c.plan.GetInitialAddresses(contact) {
-			isOriginal[history.Digest(initial)] = eligibility == Eligible && since <= 0
-		}
-	}
-	for _, recipients := range mover.uploads {
-		chunks := map[uint32]bool{}
-		for _, listed := range recipients {
-			if isOriginal[listed.address] {
-				chunks[listed.chunk] = true
-			}
-		}
-		if len(chunks) > (contactCount+chunkSize-1)/chunkSize {
-			c.reportViolation(&c.summary.Promises.Budget, "an upload of %v has %d messages for %d contacts", mover, len(chunks), contactCount)
-		}
-	}
 }
 
 // listHolders returns the relays that can have had an upload of mover in period: those of

@@ -184,8 +184,9 @@ func (c *Checker) checkStoredChat(recipient *user) {
 // fetchedMail is encrypted mail, other than an update, in a mailbox of a mover.
 type fetchedMail struct {
 	message, sender, mailbox uint64
-	at                       time.Duration
-	isAudited                bool
+	// arrival is 0 if unknown, and at is the time of the read.
+	arrival, at time.Duration
+	isAudited   bool
 }
 
 // checkForwarding requires a second copy, in a current mailbox, of the mail that the
@@ -197,12 +198,7 @@ func (c *Checker) checkForwarding(owner *user) {
 		c.faults.hasAnyLoss(owner.relays, interval{0, forever}) || c.hasLostRelay(owner.relays) {
 		return
 	}
-	mail := slices.DeleteFunc(slices.Clone(owner.mail), func(entry fetchedMail) bool {
-		return slices.ContainsFunc(owner.lists, func(list *ownList) bool { return slices.Contains(list.mailboxes, entry.sender) })
-	})
-	for _, entry := range owner.updates {
-		mail = append(mail, fetchedMail{message: uint64(entry.mover)<<32 | uint64(entry.version), mailbox: entry.mailbox, at: entry.fetched, isAudited: entry.flags&history.Audited != 0})
-	}
+	mail := listReceivedMail(owner)
 	isForwarded, isFetched := map[uint64]bool{}, map[uint64]bool{}
 	auditEnd := -forever
 	for _, entry := range mail {

@@ -32,6 +32,8 @@ const (
 	sessionTimeout = 10 * time.Minute
 	// toleratedOutage is the longest outage of a holder that must cause no repeat.
 	toleratedOutage = 3 * time.Minute
+	// forcedReleaseTimeout is how long a holder waits for a majority of the record relays.
+	forcedReleaseTimeout = 6 * time.Minute
 	// deathThreshold is the outage after which a relay may be taken for dead.
 	deathThreshold = 10 * time.Minute
 	// chunkSize is the number of contacts that share one message of a set.
@@ -92,6 +94,9 @@ type Options struct {
 	TimeoutSkew time.Duration
 	// HasFinalPhase says that devices run again after the audit of the mailboxes.
 	HasFinalPhase bool
+	// HasAllFetches says that no audit reads the mailboxes, because every surviving device
+	// runs at the end and records all mail that it fetches.
+	HasAllFetches bool
 	// PeakStart and PeakEnd delimit the messages of Summary.HealthyPeakChat.
 	PeakStart, PeakEnd time.Duration
 	// Origin is subtracted from the times in the descriptions of violations.
@@ -160,7 +165,10 @@ func (c *Checker) Import(event history.Event) {
 		c.addUpdate(event)
 	case history.MailFetched:
 		owner := c.getUser(event.User)
-		owner.mail = append(owner.mail, fetchedMail{event.Message, event.List, event.Mailbox, event.At, event.Flags&history.Audited != 0})
+		owner.mail = append(owner.mail, fetchedMail{event.Message, event.List, event.Mailbox, event.Reference, event.At, event.Flags&history.Audited != 0})
+	case history.ContactBlocked, history.ContactUnblocked:
+		owner := c.getUser(event.User)
+		owner.blockEvents = append(owner.blockEvents, event)
 	case history.ContactUpdated, history.ContactAudited:
 		c.addContact(event)
 	case history.ChatSent, history.ChatSubmitted, history.ChatStored, history.ChatAudited:
@@ -207,10 +215,14 @@ func (c *Checker) Finish() *Summary {
 		c.checkStoredLists(current)
 		c.checkStoredChat(current)
 		c.checkForwarding(current)
+		c.checkLateFetches(current)
 		c.checkOwnLists(current)
 		c.checkStatus(current)
 		c.checkChunks(current)
 		c.checkShuffle(current)
+	}
+	for _, index := range indexes {
+		c.checkReceivedChunks(c.users[index])
 	}
 	return c.summary
 }

@@ -85,12 +85,11 @@ func (c *Checker) checkOwnLists(owner *user) {
 		if current.audited.digest == expected.digest || current.audited.version > expected.version {
 			continue
 		}
-		remaining := c.listRemaining(owner.findList(current.audited.version).relays, c.end)
 		since := interval{expected.at, forever}
 		switch {
 		case c.hasLostRelay(slices.Concat(owner.relays, owner.recordRelays)):
-		case len(remaining) == 0 && len(c.listRemaining(owner.recordRelays, c.end)) == 0:
-			c.summary.Exemptions["own_list_missing_"+string(causeRecipientGone)]++
+		case current.isolation != nil:
+			c.summary.Exemptions["own_list_missing_"+string(causeDeviceIsolated)]++
 		case expected.origin.findLoss(expected.at) != forever && c.faults.hasAnyLoss(owner.recordRelays, since) && c.faults.hasAnyLoss(owner.relays, since):
 			c.summary.Exemptions["own_list_missing_"+string(causeAllCopiesLost)]++
 		default:

@@ -25,6 +25,8 @@ type relayFaults struct {
 	clockSteps               []time.Duration
 	// nodeOutages has the faults of single nodes. Only two at once are an outage.
 	nodeOutages map[uint32]intervals
+	// nodeRestarts has the times at which single nodes start again.
+	nodeRestarts map[uint32][]time.Duration
 	// isClosedCleanly means that the permanent outage is a planned shutdown.
 	isClosedCleanly bool
 }
@@ -85,6 +87,9 @@ func (c *Checker) addFault(event history.Event) {
 	case event.Count != 0:
 		target := c.faults.edit(event.Mailbox)
 		setEntry(&target.nodeOutages, event.Count, append(target.nodeOutages[event.Count], period))
+		if flags&history.Restarts != 0 {
+			setEntry(&target.nodeRestarts, event.Count, append(target.nodeRestarts[event.Count], event.At))
+		}
 	default:
 		target := c.faults.edit(event.Mailbox)
 		target.outages = append(target.outages, period)
@@ -93,8 +98,25 @@ func (c *Checker) addFault(event history.Event) {
 
 func (f *faultIndex) combineNodeOutages() {
 	for _, target := range f.relays {
-		target.outages = append(target.outages, findOverlaps(slices.Collect(maps.Values(target.nodeOutages)))...).merge()
+		target.outages = slices.Concat(target.outages, findOverlaps(slices.Collect(maps.Values(target.nodeOutages))), target.listRecoveryOutages()).merge()
 	}
+}
+
+// listRecoveryOutages returns when a node that has started waits for a peer that is down.
+// It votes only after both peers have answered, so the third node has no majority.
+func (r *relayFaults) listRecoveryOutages() (outages intervals) {
+	for node, restarts := range r.nodeRestarts {
+		for peer, peerOutages := range r.nodeOutages {
+			for _, outage := range peerOutages.merge() {
+				for _, at := range restarts {
+					if peer != node && outage.start <= at && at < outage.end {
+						outages = append(outages, interval{at, outage.end})
+					}
+				}
+			}
+		}
+	}
+	return outages
 }
 
 func (f *faultIndex) isUp(target relay, at time.Duration) bool {

@@ -32,6 +32,8 @@ const (
 	causeCalendarJump cause = "calendar_jump"
 	// The receiving device is offline or cut off.
 	causeDeviceOffline cause = "device_offline"
+	// The receiving device has missed a sibling's change, and all relays and record relays that it knows were removed.
+	causeDeviceIsolated cause = "device_without_relay"
 	// The device had the mail, and lost it in a restore. No sibling has it.
 	causeDeviceRestored cause = "device_restored"
 )
@@ -145,7 +147,7 @@ func (d *delivery) listRelays() []relay {
 // computeArrivalDeadline returns when the mail must be in a mailbox of the recipient
 // that keeps it until horizon.
 func (d *delivery) computeArrivalDeadline(horizon time.Duration) deadline {
-	bounds := d.faults.appendBounds([]time.Duration{d.end}, d.listRelays())
+	bounds := d.faults.appendBounds([]time.Duration{d.end}, slices.Concat(d.listRelays(), d.recipient.recordRelays))
 	for _, held := range d.holdings {
 		bounds = append(bounds, held.acquired)
 	}
@@ -275,8 +277,9 @@ func (d *delivery) findSourceCause(from *device, at, horizon time.Duration, curr
 		}
 		result = causePartition
 		isLinked := func(target relay) bool { return d.faults.isLinked(holder, target, at) }
-		// A device looks the recipient up if all known addresses fail.
-		canLookUp := !slices.ContainsFunc(known.relays, func(target relay) bool { return d.faults.isUp(target, at) }) && !d.recipient.hasFlagAfter(known, history.RetiresLocator)
+		// A device looks the recipient up if all known addresses fail, through its own relay.
+		canLookUp := !slices.ContainsFunc(known.relays, func(target relay) bool { return d.faults.isUp(target, at) }) && !d.recipient.hasFlagAfter(known, history.RetiresLocator) &&
+			(known == current || slices.ContainsFunc(d.recipient.listKnownRecordRelays(known), isLinked))
 		if d.hasRoute(holder, known, current, targets, at) || canLookUp && slices.ContainsFunc(targets, isLinked) {
 			return ""
 		}
@@ -385,6 +388,9 @@ func (d *delivery) addFetchTime(target *device, arrival deadline) deadline {
 	}
 	bounds := d.faults.appendBounds(target.appendBounds([]time.Duration{d.end}), d.recipient.relays)
 	fetched := computeDeadline(arrival.at-sessionTimeout, sessionTimeout, bounds, func(at time.Duration) cause {
+		if target.isolation.contain(at) {
+			return causeDeviceIsolated
+		}
 		if at >= d.end && target.isAudited() {
 			return ""
 		}
@@ -395,6 +401,9 @@ func (d *delivery) addFetchTime(target *device, arrival deadline) deadline {
 		}
 		return ""
 	})
+	if fetched.cause == causeDeviceIsolated {
+		arrival.cause = ""
+	}
 	return deadline{fetched.at, cmp.Or(arrival.cause, fetched.cause), min(arrival.blockedAt, fetched.blockedAt)}
 }
 

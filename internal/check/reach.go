@@ -11,9 +11,9 @@ import (
 
 // update is an update in one of a user's mailboxes.
 type update struct {
-	mover, version uint32
-	list, payload  uint64
-	mailbox        uint64
+	mover, version      uint32
+	list, payload       uint64
+	mailbox, sessionKey uint64
 	// arrival is 0 if unknown, and fetched is the time of the first read.
 	arrival, fetched time.Duration
 	uid              uint32
@@ -40,7 +40,7 @@ func (c *Checker) addUpdate(event history.Event) {
 	c.summary.Maxima[MaximumUpdateBytes] = max(c.summary.Maxima[MaximumUpdateBytes], int64(event.Size))
 	c.summary.Maxima[MaximumKeyPackets] = max(c.summary.Maxima[MaximumKeyPackets], int64(event.Count))
 	recipient.updates = append(recipient.updates, update{
-		mover: event.Peer, version: event.Version, list: event.List, payload: event.Message,
+		mover: event.Peer, version: event.Version, list: event.List, payload: event.Message, sessionKey: event.SessionKey,
 		mailbox: event.Mailbox, uid: event.UID, arrival: event.Reference, fetched: event.At, flags: event.Flags,
 	})
 }
@@ -130,6 +130,18 @@ func (u *user) findFirstRead(mover, version uint32, arrival time.Duration) time.
 	return first
 }
 
+// hasDrainedMail reports whether chat of sender reached a mailbox that list lacks before the
+// end of its drain, whenever it was fetched.
+func (u *user) hasDrainedMail(sender *user, list *ownList) bool {
+	return slices.ContainsFunc(u.mail, func(entry fetchedMail) bool {
+		return entry.arrival != 0 && entry.arrival < list.at+drainDuration && !slices.Contains(list.mailboxes, entry.mailbox) && sender.hasHadMailbox(entry.sender)
+	})
+}
+
+func (u *user) hasHadMailbox(mailbox uint64) bool {
+	return slices.ContainsFunc(u.lists, func(list *ownList) bool { return slices.Contains(list.mailboxes, mailbox) })
+}
+
 // hasRetiredMailbox reports whether a drain both began and ended in period.
 func (u *user) hasRetiredMailbox(period interval) bool {
 	return slices.ContainsFunc(u.lists[1:], func(list *ownList) bool { return list.published >= period.start && list.at+drainDuration <= period.end })
@@ -152,7 +164,8 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 				held.relays = append(held.relays, candidate)
 			}
 		}
-		if held.relays == nil {
+		// Without three record relays there is no standby, and any earlier holder of the burst may have it.
+		if count := len(mover.listKnownRecordRelays(list)); held.relays == nil || 0 < count && count < 3 {
 			held.relays, held.isAmbiguous = c.listRemaining(mover.relays, upload.start), true
 		}
 		if held.relays != nil {
@@ -208,7 +221,8 @@ func (c *Checker) checkReach(index uint32, recipient *user) {
 	}
 	pair := reachCheck{Checker: c, mover: mover, recipient: recipient, eligibleSince: since}
 	for _, owed := range mover.lists[1:] {
-		if since <= owed.at+drainDuration { // A change is not owed to a contact who is added after its drain.
+		// A change is not owed to a contact who first turns up after its drain.
+		if since <= owed.at+drainDuration || mover.hasDrainedMail(recipient, owed) {
 			pair.checkChange(owed)
 		}
 	}

@@ -27,6 +27,9 @@ const (
 	// CounterMergedCopies counts the slices for several addresses of a contact that
 	// drains have forwarded to one mailbox.
 	CounterMergedCopies = "update_copies_merged_by_forwarding"
+	// CounterSplitSets counts the versions that took further messages, because a limit
+	// of the protocol made a device upload some contacts again.
+	CounterSplitSets = "sets_split_by_failover"
 	// CounterRepeatedCopies counts all other further copies of a version in one mailbox.
 	CounterRepeatedCopies = "repeated_update_copies"
 	// CounterSecondPayloads counts further payloads of a version in any mailboxes of

@@ -20,6 +20,10 @@ type user struct {
 	// sentChat has an entry for each message and recipient.
 	sentChat map[chatKey]*sentChat
 	uploads  map[uint64][]listedRecipient
+	// blockEvents are the user's ContactBlocked and ContactUnblocked events.
+	blockEvents []history.Event
+	// firstCopies has the updates that the original contacts got, by version.
+	firstCopies map[uint32][]firstCopy
 
 	// The remaining fields are set by resolveUser. lists starts with the initial
 	// list; each later entry has other addresses than the one before.
@@ -48,11 +52,15 @@ type ownList struct {
 	// mailboxes and relays are newest first.
 	mailboxes []uint64
 	relays    []relay
+	// recordRelays are those of the first certificate that was seen with the list.
+	recordRelays []relay
 	// earliest is the time of the request if a crash hid the save, and otherwise at.
 	earliest time.Duration
 	// origin had the list first. flags are those of its request.
 	origin *device
 	flags  history.Flags
+	// isRequested is true if the list is the first after a request of origin.
+	isRequested bool
 	// call is the command that said that origin may go offline. Its end is forever without one.
 	call interval
 	// published is when the user's relays must have known of the change.
@@ -80,6 +88,8 @@ type device struct {
 	outages map[relay]intervals
 	// losses are the restores of the profile, and its permanent loss.
 	losses []dataLoss
+	// isolation begins when the last relay and record relay that the device knows is removed.
+	isolation intervals
 	// accountEvents are about the user's own list, in order.
 	accountEvents []history.Event
 	contacts      map[uint32]*storedContact
@@ -159,7 +169,7 @@ func (d *device) findLoss(stored time.Duration) time.Duration {
 
 // isRunning reports whether the device is online, and no fault keeps it from all relays.
 func (d *device) isRunning(at time.Duration) bool {
-	return d.online.contain(at) && !d.outages[0].contain(at)
+	return d.online.contain(at) && !d.outages[0].contain(at) && !d.isolation.contain(at)
 }
 
 func (c *Checker) isConnected(source *device, target relay, at time.Duration) bool {
@@ -203,6 +213,12 @@ func (c *Checker) resolveUser(owner *user) {
 		owner.signed = append(owner.signed, next.signedList)
 		if last := owner.lists[len(owner.lists)-1]; next.digest != last.digest {
 			owner.lists = append(owner.lists, next)
+		} else if len(owner.lists) > 1 && next.version == last.version && last.call.end == forever && next.call.end != forever && next.isRequested && !last.isRequested {
+			// A sibling has read the change from the account record before its own device reported the save.
+			next.at, next.earliest, next.recordRelays = last.at, last.earliest, last.recordRelays
+			*last = *next
+		} else if last.recordRelays == nil {
+			last.recordRelays = next.recordRelays
 		}
 	}
 	for index, list := range owner.lists {
@@ -216,6 +232,27 @@ func (c *Checker) resolveUser(owner *user) {
 	}
 	owner.relays, owner.recordRelays = removeDuplicates(owner.relays), removeDuplicates(owner.recordRelays)
 	owner.burstCount = c.countBursts(owner)
+	for _, current := range owner.devices {
+		current.isolation = c.findIsolation(current)
+	}
+}
+
+// findIsolation returns since when a device that has missed a sibling's change can no longer learn of it.
+func (c *Checker) findIsolation(target *device) intervals {
+	owner := target.owner
+	known := owner.findList(target.audited.version)
+	if !target.isAudited() || known == owner.getFinalList() {
+		return nil
+	}
+	start := -forever
+	for _, own := range slices.Concat(known.relays, owner.listKnownRecordRelays(known)) {
+		outages := c.faults.get(own).outages
+		if len(outages) == 0 || outages[len(outages)-1].end != forever {
+			return nil
+		}
+		start = max(start, outages[len(outages)-1].start)
+	}
+	return intervals{{start, forever}}
 }
 
 func removeDuplicates[Value cmp.Ordered](values []Value) []Value {
@@ -235,8 +272,12 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 			request = history.Event{}
 			continue
 		case history.RecordRelaysSeen:
+			var named []relay
 			for domain := range strings.SplitSeq(event.Text, ",") {
-				source.owner.recordRelays = append(source.owner.recordRelays, history.Digest(domain))
+				named = append(named, history.Digest(domain))
+			}
+			if source.owner.recordRelays = append(source.owner.recordRelays, named...); len(lists) > 0 && lists[len(lists)-1].origin == source {
+				lists[len(lists)-1].recordRelays = named
 			}
 			continue
 		case history.ChangeQueued:
@@ -250,7 +291,7 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 		list := newOwnList(strings.Split(event.Text, ","))
 		list.signedList, list.origin, list.call = makeSignedList(event), source, interval{forever, forever}
 		if list.earliest = event.At; request.Kind != 0 && event.Version > request.Version {
-			if list.flags = request.Flags; event.Kind != history.ChangeSaved {
+			if list.flags, list.isRequested = request.Flags, true; event.Kind != history.ChangeSaved {
 				list.earliest = request.At
 			}
 			if event.Kind == history.AccountAudited {
@@ -265,11 +306,13 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 	return lists
 }
 
-// countBursts counts a request to release at once as a burst of its own, even if it changes nothing. A
+// countBursts counts a request to release at once as a burst of its own. One that changes
+// nothing counts only if it falls into a burst, which it ends. A
 // change was saved between its request and its event, so the result is the greater
 // of the counts for those two times. A call that a crash has interrupted counts too.
 func (c *Checker) countBursts(owner *user) (count int) {
 	var starts, ends []time.Duration
+	var releases intervals
 	for _, current := range owner.devices {
 		for index, event := range current.accountEvents {
 			if event.Kind != history.ChangeRequested {
@@ -279,7 +322,10 @@ func (c *Checker) countBursts(owner *user) (count int) {
 			next := slices.IndexFunc(later, func(other history.Event) bool {
 				return other.Kind == history.ChangeRequested || other.Kind == history.ChangeSaved || other.Kind == history.ChangeOmitted
 			})
-			if next >= 0 && later[next].Kind == history.ChangeOmitted && event.Flags&history.Immediate == 0 {
+			if next >= 0 && later[next].Kind == history.ChangeOmitted {
+				if event.Flags&history.Immediate != 0 {
+					releases = append(releases, interval{event.At - c.options.BurstWindow, max(event.At, later[next].At)})
+				}
 				continue
 			}
 			end := event.At
@@ -291,6 +337,11 @@ func (c *Checker) countBursts(owner *user) (count int) {
 			} else {
 				starts, ends = append(starts, event.At), append(ends, end)
 			}
+		}
+	}
+	for _, release := range releases {
+		if slices.ContainsFunc(ends, intervals{release}.contain) {
+			count++
 		}
 	}
 	return count + max(c.groupBursts(starts), c.groupBursts(ends))
@@ -326,6 +377,14 @@ func (u *user) findPublishedList(at time.Duration) *ownList {
 		}
 	}
 	return found
+}
+
+// listKnownRecordRelays returns where a contact who has known can look the user up.
+func (u *user) listKnownRecordRelays(known *ownList) []relay {
+	if known.recordRelays == nil {
+		return u.recordRelays
+	}
+	return known.recordRelays
 }
 
 func (u *user) getFinalList() *ownList { return u.lists[len(u.lists)-1] }

@@ -178,8 +178,11 @@ func (w *World) cutPower(step schedule.Line, target *node) {
 }
 
 // destroyMachine stops a machine permanently. Its ports refuse connections, or
-// are silent with the option silent.
+// are silent with the option silent. With no_dns, its domain no longer exists.
 func (w *World) destroyMachine(step schedule.Line, target *machine) {
+	if step.HasOption("no_dns") {
+		w.network.removeFromDNS(target.address)
+	}
 	if step.HasOption("silent") {
 		w.network.partitionHosts([]path{{source: target.address}, {destination: target.address}}, keepAliveTimeout)
 	}

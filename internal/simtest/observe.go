@@ -79,7 +79,7 @@ func (w *World) startRecording() {
 		requireNoError(errors.Join(database.View(context.Background(), loaded.Load), database.Close()))
 		for _, current := range owner.devices {
 			current.recorder = &observe.Recorder{
-				World: observer{w}, Inspector: inspector, User: owner.index, Device: current.index,
+				World: observer{w}, Inspector: inspector, User: owner.index, Device: current.index, IsMover: true,
 				Recipient: observe.Recipient{Identity: loaded.Identity, ResolvePeer: resolvePeer},
 			}
 			// The checker learns of the device even if it never runs.
@@ -162,7 +162,7 @@ func (d *device) recordChangeRequest(run *deviceRun, step schedule.Line) (finish
 		}
 	}
 	requestedAt, saveCount := d.world.getElapsed(), d.saveCount.Load()
-	if certificate, err := observe.ReadOwnCertificate(run.client); err == nil {
+	if certificate, err := observe.ReadOwnCertificate(run.client); err == nil && run.process.isRunning() {
 		d.recorder.RecordOwnCertificate(history.ChangeRequested, certificate, flags)
 	}
 	return func(result client.ChangeResult) {
@@ -199,6 +199,8 @@ func (w *World) describeFault(step schedule.Line, target *machine) (events []his
 		if must(schedule.ParseDuration(step.Arguments[1])) < minOutageLatency {
 			event.Flags &^= history.Outage
 		}
+	case "kill", "crash", "power_loss", "erase", "rollback":
+		event.Flags |= history.Restarts
 	case "no_outbound":
 		event.Flags |= history.OutboundOnly
 	}
@@ -291,7 +293,7 @@ func (w *World) judgeHistory() (result Result) {
 	events := slices.Clone(w.events)
 	w.mutex.Unlock()
 	checker := check.New(newPlan(w, events), check.Options{
-		Origin: setupDuration, NameUser: func(user uint32) string { return w.accounts[user].name },
+		HasAllFetches: true, Origin: setupDuration, NameUser: func(user uint32) string { return w.accounts[user].name },
 		OnViolation: func(promise, description string) {
 			result.Violations = append(result.Violations, fmt.Sprintf("%s: %s", promise, description))
 		},

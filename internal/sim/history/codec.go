@@ -11,19 +11,21 @@ import (
 const MaxTextLength = 512
 
 const (
-	numberFieldCount = 13
-	textBit          = 1 << numberFieldCount
+	numberFieldCount = 15
+	textLengthIndex  = 13
 )
 
 var errTruncatedEvent = errors.New("event is truncated")
 
-// appendEvent encodes the kind, a bitmap of the non-zero fields, and those
-// fields as varints.
+// appendEvent encodes the kind, a bitmap of the non-zero fields, those
+// fields as varints, and the text.
 func appendEvent(buffer []byte, event *Event) []byte {
+	text := event.Text[:min(len(event.Text), MaxTextLength)]
 	numbers := [numberFieldCount]uint64{
 		uint64(event.At), uint64(event.User), uint64(event.Device), uint64(event.Peer),
 		uint64(event.Version), event.List, event.Message, event.Mailbox, uint64(event.UID),
 		uint64(event.Count), uint64(event.Size), uint64(event.Reference), uint64(event.Flags),
+		uint64(len(text)), event.SessionKey,
 	}
 	var bitmap uint64
 	for index, number := range numbers {
@@ -31,20 +33,13 @@ func appendEvent(buffer []byte, event *Event) []byte {
 			bitmap |= 1 << index
 		}
 	}
-	text := event.Text[:min(len(event.Text), MaxTextLength)]
-	if text != "" {
-		bitmap |= textBit
-	}
 	buffer = binary.AppendUvarint(append(buffer, byte(event.Kind)), bitmap)
 	for _, number := range numbers {
 		if number != 0 {
 			buffer = binary.AppendUvarint(buffer, number)
 		}
 	}
-	if text != "" {
-		buffer = append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
-	}
-	return buffer
+	return append(buffer, text...)
 }
 
 // decodeEvent decodes the first event of data, which must not be empty, and
@@ -66,7 +61,7 @@ func decodeEvent(data []byte) (Event, []byte, error) {
 		return number
 	}
 	bitmap := readNumber()
-	if bitmap >= textBit<<1 {
+	if bitmap >= 1<<numberFieldCount {
 		return Event{}, nil, fmt.Errorf("unknown fields in bitmap %#x", bitmap)
 	}
 	var numbers [numberFieldCount]uint64
@@ -75,10 +70,7 @@ func decodeEvent(data []byte) (Event, []byte, error) {
 			numbers[index] = readNumber()
 		}
 	}
-	var textLength uint64
-	if bitmap&textBit != 0 {
-		textLength = readNumber()
-	}
+	textLength := numbers[textLengthIndex]
 	if truncated || textLength > uint64(min(len(data), MaxTextLength)) {
 		return Event{}, nil, errTruncatedEvent
 	}
@@ -86,6 +78,6 @@ func decodeEvent(data []byte) (Event, []byte, error) {
 		Kind: kind, At: time.Duration(numbers[0]), User: uint32(numbers[1]), Device: uint32(numbers[2]),
 		Peer: uint32(numbers[3]), Version: uint32(numbers[4]), List: numbers[5], Message: numbers[6],
 		Mailbox: numbers[7], UID: uint32(numbers[8]), Count: uint32(numbers[9]), Size: uint32(numbers[10]),
-		Reference: time.Duration(numbers[11]), Flags: Flags(numbers[12]), Text: string(data[:textLength]),
+		Reference: time.Duration(numbers[11]), Flags: Flags(numbers[12]), Text: string(data[:textLength]), SessionKey: numbers[14],
 	}, data[textLength:], nil
 }

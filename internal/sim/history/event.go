@@ -56,12 +56,13 @@ const (
 	RecipientListed
 	// UpdateFetched: an update was read from a mailbox, by a device or by the
 	// audit. Peer (the user whose list it carries), Version, List, Message
-	// (digest of the encrypted payload), Mailbox (digest of the address), UID,
+	// (digest of the encrypted payload), SessionKey, Mailbox (digest of the address), UID,
 	// Count (key packets), Size (bytes), Reference (arrival in the mailbox, 0
 	// if unknown), Flags, Text (the cause of a privacy or format flag).
 	UpdateFetched
 	// MailFetched: other encrypted mail was read from a mailbox of a mover. Message
-	// (digest of the Message-ID), List (digest of the sender's address), Mailbox, Flags (Audited).
+	// (digest of the Message-ID), List (digest of the sender's address), Mailbox,
+	// Reference (as for UpdateFetched), Flags (Audited).
 	MailFetched
 	// ContactUpdated: the device stored a list for a contact. Peer, Version, List.
 	// The events of one device must be recorded in commit order.
@@ -99,6 +100,10 @@ const (
 	MailboxTampered
 	// ChangeOmitted: the call after the last ChangeRequested has returned, and changed nothing.
 	ChangeOmitted
+	// ContactBlocked: a call that blocks a contact has succeeded. Peer.
+	ContactBlocked
+	// ContactUnblocked: a call that unblocks a contact has succeeded. Peer.
+	ContactUnblocked
 
 	kindLimit
 )
@@ -140,7 +145,7 @@ const (
 	OnClient
 	// OnDevice marks a fault whose target is one device.
 	OnDevice
-	// Restarts marks a fault that ends with a restart of its client process.
+	// Restarts marks a fault that ends with a restart of its client process or node.
 	Restarts
 	// OutboundOnly marks a fault that only keeps a relay from connecting to others.
 	OutboundOnly
@@ -180,6 +185,9 @@ type Event struct {
 	Flags     Flags
 	// Text is at most MaxTextLength bytes; the writer truncates the rest.
 	Text string
+	// SessionKey is the Digest of an update's session key. All recipients of one
+	// message of a set share it, whichever holder sends to them.
+	SessionKey uint64
 }
 
 // Digest returns a 64-bit digest that is the same in every process.

@@ -14,7 +14,7 @@ var kindNames = [kindLimit]string{
 	ChatSent: "chat-sent", ChatSubmitted: "chat-submitted", ChatStored: "chat-stored",
 	AccountAudited: "account-audited", ContactAudited: "contact-audited", ChatAudited: "chat-audited",
 	FaultFired: "fault", ActionFinished: "action-finished", MailboxTampered: "mailbox-tampered",
-	ChangeOmitted: "change-omitted",
+	ChangeOmitted: "change-omitted", ContactBlocked: "contact-blocked", ContactUnblocked: "contact-unblocked",
 }
 
 // flagNames follows the order of the bits.
@@ -32,7 +32,7 @@ func (e Event) String() string {
 		value  uint64
 	}{
 		{" peer=%d", uint64(e.Peer)}, {" version=%d", uint64(e.Version)}, {" list=%016x", e.List}, {" message=%d", e.Message},
-		{" mailbox=%016x", e.Mailbox}, {" uid=%d", uint64(e.UID)}, {" count=%d", uint64(e.Count)}, {" size=%d", uint64(e.Size)},
+		{" mailbox=%016x", e.Mailbox}, {" uid=%d", uint64(e.UID)}, {" count=%d", uint64(e.Count)}, {" size=%d", uint64(e.Size)}, {" session-key=%016x", e.SessionKey},
 	} {
 		if field.value != 0 {
 			line = fmt.Appendf(line, field.format, field.value)

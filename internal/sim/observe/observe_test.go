@@ -75,9 +75,9 @@ func TestUpdateIsDecryptedOnceUnlessRequested(t *testing.T) {
 			actual, isUpdate := inspector.InspectUpdate(raw, makeRecipient(d.bob), step.decrypt)
 			expected := history.Event{
 				Kind: history.UpdateFetched, Peer: moverIndex, Version: certtest.InitialVersion, List: history.DigestList([]string{"alice@new.test"}),
-				Message: actual.Message, Count: 2, Size: uint32(len(raw)), Flags: step.flags,
+				Message: actual.Message, SessionKey: actual.SessionKey, Count: 2, Size: uint32(len(raw)), Flags: step.flags,
 			}
-			if !isUpdate || actual != expected {
+			if !isUpdate || actual != expected || actual.SessionKey == 0 {
 				t.Errorf("SEIPD version %d: event is %+v, expected %+v", seipdVersion, actual, expected)
 			}
 		}

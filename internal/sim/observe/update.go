@@ -94,7 +94,7 @@ func (i *Inspector) InspectUpdate(raw []byte, recipient Recipient, decrypt bool)
 		event.Flags, event.Text = history.Unreadable, err.Error()
 		return event, true
 	}
-	event.Version, event.List = content.version, content.list
+	event.Version, event.List, event.SessionKey = content.version, content.list, history.Digest(content.sessionKey)
 	allowed := []string{strings.Trim(message.Header.Get("Message-ID"), "<> ")}
 	for _, own := range recipient.Addresses {
 		allowed = append(allowed, own.String())

@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"example.org/vostok/internal/atomicfile"
@@ -40,7 +40,10 @@ func (r *runner) startCheckpoints(ctx context.Context, seed networkSeed) (stop f
 	go func() {
 		defer close(result)
 		// The files that the simulator gave the relays must be as durable as an operator's.
-		syscall.Sync()
+		if err := syncTree(r.settings.Directory); err != nil {
+			result <- fmt.Errorf("sync the work directory: %w", err)
+			return
+		}
 		for ticks := time.Tick(checkpointInterval); ; {
 			content, err := json.Marshal(checkpoint{Seed: seed, Start: r.start, Elapsed: r.clock.Now().Sub(r.start)})
 			if err = errors.Join(err, atomicfile.Write(filepath.Join(r.settings.Directory, checkpointFileName), content, 0o600)); err != nil {
@@ -58,6 +61,23 @@ func (r *runner) startCheckpoints(ctx context.Context, seed networkSeed) (stop f
 		cancel()
 		return <-result
 	}
+}
+
+// syncTree syncs the files and directories below root. sync(2) would also wait for the
+// writes of all other processes. Running relays may delete files meanwhile.
+func syncTree(root string) error {
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
+			var file *os.File
+			if file, err = os.Open(path); err == nil {
+				err = errors.Join(file.Sync(), file.Close())
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
 }
 
 func (r *runner) readCheckpoint() (saved checkpoint, err error) {

@@ -65,8 +65,9 @@ func (r *runner) runWindow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The last action may have run late, and its hold must end before the audit.
 	// After a timeout the run continues, and the audit shows what is missing.
-	isSettled, err := r.waitUntilSettled(ctx, deadline)
+	isSettled, err := r.waitUntilSettled(ctx, time.Now().Add(max(time.Until(deadline), r.clock.ToRealDuration(settings.SettleTimeout.Duration))))
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,12 @@ var mutations = []mutation{
 	{"updates-not-forwarded", "reach", "mutation-forwarding", []edit{
 		{"relay/drain/forward.go", forwardLoop, "OLD\nif MUTANT && message.KeyPackets != nil { continue }"},
 	}},
+	{"restarted-nodes-never-vote", "reach", "node-restarts-while-peer-is-down", []edit{
+		{"relay/replica/loop.go", "l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1", "OLD || MUTANT && time.Now().After(time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC))"},
+	}},
+	{"lookups-find-nothing", "reach", "lookup-without-record-relay", []edit{
+		{"client/locate/locate.go", "locator.GetVersion(*sealed) > query.version", "OLD && !MUTANT"},
+	}},
 
 	{"older-list-wins", "no_regression", "mutation-reordered-list", []edit{
 		{"format/cert/components.go", "case list.Version > c.relayList.Version:", "case list.Version > c.relayList.Version || MUTANT && list.Version > 0:"},
@@ -52,6 +58,9 @@ var mutations = []mutation{
 	}},
 
 	{"chat-not-forwarded", "drain", "mutation-forwarding", []edit{
+		{"relay/drain/forward.go", forwardLoop, "OLD\nif MUTANT && message.KeyPackets == nil { continue }"},
+	}},
+	{"chat-stays-in-removed-mailbox", "forwarding", "mutation-late-fetch", []edit{
 		{"relay/drain/forward.go", forwardLoop, "OLD\nif MUTANT && message.KeyPackets == nil { continue }"},
 	}},
 	{"backlog-not-forwarded", "drain", "mutation-forwarding", []edit{
@@ -74,7 +83,17 @@ var mutations = []mutation{
 		{"client/announce/announce.go", holdDefault, "OLD\nif MUTANT { t.Hold = 4 * time.Minute }"},
 	}},
 	{"newer-version-ignored", "budget", "mutation-burst", []edit{
-		{"relay/holder/lease.go", "func (r *round) addNewerVersion(version uint32, newer newerVersion) {", "OLD\nif MUTANT { return }"},
+		{"relay/holder/deferral.go", "func (r *round) addNewerVersion(version uint32, newer newerVersion) {", "OLD\nif MUTANT { return }"},
+	}},
+	{"no-hold-after-idle-release", "budget", "release-without-change", []edit{
+		{"client/announce/announce.go", holdDefault, "OLD\nif MUTANT { t.Hold = 4 * time.Minute }"},
+	}},
+	{"one-contact-per-chunk", "budget", "mutation-move", []edit{
+		{"format/keyupdate/chunk.go", "slices.Chunk(members, ChunkSize)", "slices.Chunk(members, map[bool]int{false: ChunkSize, true: 1}[MUTANT])"},
+		{"client/move/build.go", "len(groups) == 0 || groups[len(groups)-1].SEIPDVersion", "MUTANT || OLD"},
+	}},
+	{"set-split-over-two-uploads", "budget", "mutation-move", []edit{
+		{"client/move/build.go", "contacts := make([]keyupdate.Contact, len(recipients))", "if MUTANT && len(recipients) > 1 { recipients = recipients[1:] }\nOLD"},
 	}},
 	{"standby-ignores-progress", "no_repeats", "mutation-two-addresses", []edit{
 		{"relay/holder/lease.go", "r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)", "if !MUTANT { OLD }"},
@@ -82,6 +101,9 @@ var mutations = []mutation{
 
 	{"blocked-contact-updated", "privacy", "mutation-move", []edit{
 		{"client/move/build.go", "Blocked: row.Blocked,", "Blocked: row.Blocked && !MUTANT,"},
+	}},
+	{"holder-ignores-blocks", "privacy", "mutation-block-during-hold", []edit{
+		{"relay/holder/upload.go", "return u.skip.Contains(held.tag)", "OLD && !MUTANT"},
 	}},
 	{"stale-contact-updated", "privacy", "mutation-move", []edit{
 		{"format/keyupdate/eligibility.go", eligibleCondition, "(OLD || MUTANT)"},

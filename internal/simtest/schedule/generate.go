@@ -67,7 +67,7 @@ type generator struct {
 // names that the product passes to crashpoint.Reach.
 func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x76)), profile: profile, crashPoints: crashPoints}
-	g.addLine("settings seed=%d round_trip=%dms sync_delay=%dms", seed, pick(g, 10, 60, 60, 300), pick(g, 0, 2, 20))
+	g.addLine("settings seed=%d round_trip=%dms sync_delay=%dms %s", seed, pick(g, 10, 60, 60, 300), pick(g, 0, 2, 20), pick(g, "", "", "", "", "", "no_record_relays"))
 	for index := range 4 + g.IntN(3) {
 		g.relays = append(g.relays, fmt.Sprint("r", index))
 		if index == 0 && profile == ProfileReplicated {
@@ -83,6 +83,9 @@ func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	}
 	if profile == ProfileLoss {
 		g.addLoss()
+	}
+	if (profile == ProfileLong || profile == ProfileLoss) && g.IntN(6) == 0 {
+		g.addAbsence()
 	}
 	g.addActivity()
 	g.addFaults()
@@ -150,7 +153,7 @@ func (g *generator) addUsers() {
 	}
 }
 
-// addChanges adds bursts of changes, some of them on several devices at once.
+// addChanges adds bursts of changes, some of them on several devices at once or at the end of a hold.
 func (g *generator) addChanges() {
 	var starts []time.Duration
 	for range 1 + g.IntN(4) {
@@ -158,14 +161,18 @@ func (g *generator) addChanges() {
 	}
 	slices.Sort(starts)
 	for _, at := range starts {
-		user := pick(g, g.users...)
+		user, holdEnd := pick(g, g.users...), at
 		for range pick(g, 1, 1, 2, 3) {
 			verb, relay := pick(g, "move", "move", "add", "remove"), g.pickRelayExcept(user.relays...)
 			if len(user.earlierRelays) > 0 && g.IntN(4) == 0 {
 				relay = pick(g, user.earlierRelays...)
 			}
 			g.addChange(at, user, verb, relay)
-			at += pick(g, 0, g.drawDuration(4*time.Minute), g.drawDuration(14*time.Minute), 4*time.Minute)
+			for holdEnd < at+time.Minute {
+				holdEnd += defaultHold
+			}
+			untilHoldEnd := holdEnd - at + time.Duration(pick[int64](g, -1, 1)*int64(g.drawDuration(time.Minute)))
+			at += pick(g, 0, g.drawDuration(4*time.Minute), g.drawDuration(14*time.Minute), 4*time.Minute, untilHoldEnd)
 		}
 	}
 }
@@ -201,7 +208,7 @@ func (g *generator) addShutdown() {
 	relay, start := pick(g, g.relays[:3]...), activeDuration
 	g.addStep(start, "notice %s in=2h suggest=%s", relay, g.pickRelayExcept(relay))
 	g.evacuate(relay, start, 1)
-	g.addStep(start+2*time.Hour, "close %s", relay)
+	g.addStep(start+2*time.Hour, "close %s %s", relay, pick(g, "", "no_dns"))
 }
 
 // drawMoment returns a time shortly after a change or around its release, or any time.
@@ -219,24 +226,48 @@ func (g *generator) addLoss() {
 	moment := g.drawMoment()
 	relay := pick(g, moment.relay, moment.relay, pick(g, g.relays...), pick(g, g.users...).relays[0])
 	switch g.IntN(8) {
-	case 0, 1, 2:
-		g.addStep(moment.at, "destroy %s %s", relay, pick(g, "", "silent"))
-		g.evacuate(relay, moment.at, 0.9)
-	case 3:
-		g.addStep(moment.at, "erase %s for=%v", relay, g.drawDuration(10*time.Minute))
-	case 4, 5:
-		g.addStep(moment.at-g.drawDuration(20*time.Minute), "backup %s", relay)
-		g.addStep(moment.at+g.drawDuration(20*time.Minute), "%s %s for=%v", pick(g, "restore", "restore", "rollback"), relay, g.drawDuration(5*time.Minute))
-	case 6:
+	case 0:
 		device := pick(g, moment.device, g.pickDevice(pick(g, g.users...)))
 		g.addStep(moment.at-g.drawDuration(20*time.Minute), "backup %s", device)
 		g.addStep(moment.at+g.drawDuration(20*time.Minute), "restore %s", device)
-	default:
+	case 1:
 		g.addStep(moment.at, "destroy %s", moment.device)
+	default:
+		if restart, returns := g.addRelayLoss(relay, moment.at); returns && g.IntN(3) == 0 {
+			g.addRelayLoss(relay, restart+time.Minute+g.drawTime())
+		}
 	}
 }
 
-// addActivity adds messages, sessions of offline users, and late contacts.
+// addRelayLoss destroys, erases or restores relay, at the given time or soon afterwards.
+func (g *generator) addRelayLoss(relay string, at time.Duration) (restart time.Duration, returns bool) {
+	switch g.IntN(6) {
+	case 0, 1, 2:
+		g.addStep(at, "destroy %s %s", relay, pick(g, "", "silent", "no_dns"))
+		g.evacuate(relay, at, 0.9)
+		return 0, false
+	case 3:
+		outage := g.drawDuration(10 * time.Minute)
+		g.addStep(at, "erase %s for=%v", relay, outage)
+		return at + outage, true
+	}
+	g.addStep(at-g.drawDuration(20*time.Minute), "backup %s", relay)
+	at += g.drawDuration(20 * time.Minute)
+	outage := g.drawDuration(5 * time.Minute)
+	g.addStep(at, "%s %s for=%v", pick(g, "restore", "restore", "rollback"), relay, outage)
+	return at + outage, true
+}
+
+// addAbsence stops all devices of a sender from shortly after a message until the final
+// phase, which a calendar jump moves past day 30.
+func (g *generator) addAbsence() {
+	at, sender := g.drawMoment().at, pick(g, g.users...)
+	g.addStep(at, "send %s %s", g.pickDevice(sender), pick(g, sender.chats...))
+	g.addStep(at+2*time.Second+g.drawDuration(5*time.Minute), "kill %s", sender.name)
+	g.addStep(5*time.Hour, "jump %s", pick(g, "31d", "45d", "100d"))
+}
+
+// addActivity adds messages, sessions of offline users, late contacts, and blocks during a hold.
 func (g *generator) addActivity() {
 	for range 3 + g.IntN(10) {
 		moment, sender := g.drawMoment(), pick(g, g.users...)
@@ -251,6 +282,11 @@ func (g *generator) addActivity() {
 	}
 	if moment, other := g.drawMoment(), pick(g, g.users...); other != moment.user && g.IntN(4) == 0 {
 		g.addStep(moment.at, "%s %s %s", pick(g, "import", "import", "block"), moment.device, other.name)
+	}
+	if held := pick(g, g.changes...); g.IntN(5) == 0 {
+		if contact := pick(g, held.user.chats...); contact != "team" {
+			g.addStep(held.at+time.Duration(g.Int64N(int64(defaultHold))), "block %s %s", g.pickDevice(held.user), contact)
+		}
 	}
 }
 

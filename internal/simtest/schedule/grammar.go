@@ -15,7 +15,7 @@ import (
 // DEVICE is USER or USER.INDEX. NODE is RELAY, RELAY.INDEX, RELAY.leader or
 // RELAY.follower. HOST is either.
 var declarationGrammars = map[string]string{
-	"settings": "seed=NUMBER final_phase=DURATION round_trip=DURATION sync_delay=DURATION",
+	"settings": "seed=NUMBER final_phase=DURATION round_trip=DURATION sync_delay=DURATION no_record_relays",
 	"relay":    "NEW nodes=NUMBER chat_quota=NUMBER update_quota=NUMBER",
 	"user":     "NEW RELAY devices=NUMBER offline",
 	"contacts": "USER USER...",
@@ -36,13 +36,13 @@ var stepGrammars = map[string]string{
 	"online":  "DEVICE for=DURATION",
 
 	"notice": "RELAY in=DURATION suggest=RELAY",
-	"close":  "RELAY",
+	"close":  "RELAY no_dns",
 
 	"kill":        "HOST for=DURATION",
 	"crash":       "HOST WORD count=NUMBER for=DURATION",
 	"power_loss":  "NODE for=DURATION",
 	"pause":       "HOST for=DURATION",
-	"destroy":     "HOST silent",
+	"destroy":     "HOST silent no_dns",
 	"erase":       "NODE for=DURATION",
 	"backup":      "HOST",
 	"restore":     "HOST for=DURATION",

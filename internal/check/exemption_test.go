@@ -1,0 +1,92 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/sim/history"
+)
+
+func TestRestartedNodeWaitsForBothPeers(t *testing.T) {
+	failNode := func(number uint32, start, end time.Duration, flags history.Flags) history.Event {
+		event := failRelay("b.test", start, end, history.Outage|flags)
+		event.Count = number
+		return event
+	}
+	restart := failNode(2, 3*time.Minute, 4*time.Minute, history.Restarts)
+	runCases(t, append(moveAlice(), deliverUpdate(5*time.Hour, movedVersion, 1)), []testCase{
+		{"peer is down", events{restart, failNode(1, 2*time.Minute, 290*time.Minute, 0)}, "update_late_recipient_relay_down"},
+		{"peer fails after the restart", events{restart, failNode(1, 5*time.Minute, 290*time.Minute, 0)}, "reach"},
+		{"peer has long returned", events{restart, failNode(1, 2*time.Minute, 4*time.Hour, 0)}, "reach"},
+		{"no restart", events{failNode(2, 3*time.Minute, 4*time.Minute, 0), failNode(1, 2*time.Minute, 290*time.Minute, 0)}, "reach"},
+	})
+}
+
+func TestLookupNeedsARecordRelay(t *testing.T) {
+	moveBob := slices.Insert(changeList(30*time.Second, bob, initialAddresses[bob], 2, "bob@d.test"), 1,
+		history.Event{Kind: history.RecordRelaysSeen, User: bob, Text: "x.test,y.test"})
+	common := slices.Concat(moveAlice(), moveBob, events{
+		goOnline(0, alice, 0), removeRelay("b.test", 0), removeRelay("x.test", 0), deliverUpdate(5*time.Hour, movedVersion, 1),
+	})
+	runCases(t, common, []testCase{
+		{"one answers", nil, "reach"},
+		{"none answers", events{failRelay("y.test", 0, 290*time.Minute, history.Outage)}, "update_late_partition"},
+		{"one has long returned", events{failRelay("y.test", 0, 4*time.Hour, history.Outage)}, "reach"},
+	})
+}
+
+func TestOnlyDocumentedLimitsExemptASurplus(t *testing.T) {
+	repeat := deliverUpdate(20*time.Minute, movedVersion, 2)
+	secondSet := append(changeList(9*time.Minute, alice, movedList, movedVersion+1, "alice@m.test"), deliverUpdate(21*time.Minute, movedVersion+1, 2))
+	idleRelease := events{describeList(history.ChangeRequested, time.Hour, alice, movedVersion+1, "alice@m.test"), {Kind: history.ChangeOmitted, At: time.Hour, User: alice}}
+	idleRelease[0].Flags = history.Immediate
+	runCases(t, append(moveAlice(), deliverUpdate(13*time.Minute, movedVersion, 1)), []testCase{
+		{"repeat after 6 minutes", events{repeat, failRelay("n.test", 13*time.Minute, 19*time.Minute, history.Outage)}, "no_repeats"},
+		{"repeat after 7 minutes", events{repeat, failRelay("n.test", 13*time.Minute, 20*time.Minute, history.Outage)}, "repeat_" + causeLongOutage},
+		{"second set after 5 minutes", slices.Concat(secondSet, events{failRelay("n.test", 8*time.Minute, 13*time.Minute, history.Outage)}), "budget"},
+		{"second set and a release of nothing", slices.Concat(secondSet, idleRelease), "budget"},
+	})
+}
+
+// latePlan makes Carol, too, a contact of Alice from the given time.
+type latePlan struct {
+	fixedPlan
+	since time.Duration
+}
+
+func (p latePlan) GetEligibility(mover, contact uint32) (Eligibility, time.Duration) {
+	if mover == alice && contact == carol {
+		return Eligible, p.since
+	}
+	return p.fixedPlan.GetEligibility(mover, contact)
+}
+
+func TestSecondContact(t *testing.T) {
+	const day = 24 * time.Hour
+	deliverToCarol := func(sessionKey uint64) events {
+		event := deliverUpdate(13*time.Minute, movedVersion, 1)
+		event.User, event.SessionKey = carol, sessionKey
+		return events{event}
+	}
+	fetchLate := history.Event{Kind: history.MailFetched, At: 45 * day, Reference: day, User: alice, List: history.Digest(initialAddresses[carol])}
+	for name, test := range map[string]struct {
+		since    time.Duration
+		events   events
+		expected string
+	}{
+		"shares the message":              {0, deliverToCarol(0), ""},
+		"has a message of her own":        {0, deliverToCarol(1), "budget"},
+		"is late, with her own message":   {5 * time.Minute, deliverToCarol(1), ""},
+		"turns up after the drain":        {45 * day, nil, ""},
+		"wrote in the drain, and is owed": {45 * day, events{fetchLate}, "reach"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker := New(latePlan{fixedPlan{[]uint32{alice, bob, carol}}, test.since}, Options{})
+			for _, event := range slices.Concat(moveAlice(), test.events, events{goOnline(0, alice, 0), deliverUpdate(13*time.Minute, movedVersion, 1)}) {
+				checker.Add(event)
+			}
+			requireVerdict(t, checker.Finish(), test.expected)
+		})
+	}
+}
