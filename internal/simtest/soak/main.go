@@ -39,6 +39,7 @@ type soak struct {
 	isQuiet                  bool
 	worker                   runner.Worker
 	crashPoints              []string
+	knownIssues              []runner.KnownIssue
 
 	mutex               sync.Mutex
 	total               *check.Summary
@@ -82,6 +83,9 @@ func (s *soak) run(ctx context.Context, files []string) (err error) {
 		}
 	}
 	if s.crashPoints, err = listCrashPoints(); err != nil {
+		return err
+	}
+	if s.knownIssues, err = runner.ReadKnownIssues("internal/simtest/testdata/known-issues"); err != nil {
 		return err
 	}
 	jobs, ctx := errgroup.WithContext(ctx)
@@ -171,6 +175,12 @@ func (s *soak) runSeed(ctx context.Context, seed uint64) error {
 	result, err := s.worker.Run(ctx, input.String(), nil)
 	if err != nil {
 		return err
+	}
+	for _, issue := range s.knownIssues {
+		if issue.Seed == seed && len(result.Violations) > 0 && issue.CoversViolations(result.Violations) {
+			fmt.Printf("seed %d shows the known issue %s: %s\n", seed, issue.Name, result.Violations[0])
+			result.Violations = nil
+		}
 	}
 	failureCount := s.addResult(result)
 	if failureCount == 0 {
