@@ -122,6 +122,8 @@ type UploadStatus struct {
 	Delivered release.TagSet `json:"delivered,omitempty"`
 	// Unsent has the tags of Held that have no open attempt. It is omitted while LeaseCount is 0.
 	Unsent release.TagSet `json:"unsent,omitempty"`
+	// Adopted has the tags of Delivered that this relay has only read from a progress record.
+	Adopted release.TagSet `json:"adopted,omitempty"`
 	// Down says for how long the relays of held or delivered recipients have been
 	// unreachable.
 	Down map[string]Duration `json:"down,omitempty"`

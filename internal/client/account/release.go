@@ -11,6 +11,9 @@ import (
 // maxReopenings bounds the size of the account record.
 const maxReopenings = 4000
 
+// MaxSummaryTags bounds Summary.Delivered, for the same reason.
+const MaxSummaryTags = 8000
+
 // Release is what the devices tell each other about the announcement of one version.
 // That of a greater version replaces it. Its slices are never modified.
 type Release struct {
@@ -27,6 +30,8 @@ type Summary struct {
 	// DeliveredCount is the number of delivery tags that the device knew. Fewer mean
 	// that evidence is missing.
 	DeliveredCount int `json:"delivered_count"`
+	// Delivered has those tags. It is empty above MaxSummaryTags, and from an older release.
+	Delivered release.TagSet `json:"delivered,omitempty"`
 	// Undelivered has the addresses of the other contacts, without counters.
 	Undelivered release.TagSet `json:"undelivered,omitempty"`
 }
@@ -45,7 +50,7 @@ func compareReopenings(a, b Reopening) int {
 
 // compareSummaries prefers more deliveries, and orders all others in some way.
 func compareSummaries(a, b Summary) int {
-	return cmp.Or(cmp.Compare(a.DeliveredCount, b.DeliveredCount), slices.Compare(a.Undelivered, b.Undelivered))
+	return cmp.Or(cmp.Compare(a.DeliveredCount, b.DeliveredCount), slices.Compare(a.Delivered, b.Delivered), slices.Compare(a.Undelivered, b.Undelivered))
 }
 
 func (r *Release) merge(other Release) (hasChanged bool) {
@@ -75,6 +80,7 @@ func (r Release) appendDigest(data []byte) []byte {
 	if r.Summary == nil {
 		return data
 	}
+	data = r.Summary.Delivered.Append(data)
 	return r.Summary.Undelivered.Append(binary.BigEndian.AppendUint32(append(data, 3), uint32(r.Summary.DeliveredCount)))
 }
 

@@ -87,7 +87,13 @@ type Assessment struct {
 	deviceReleaseAt time.Time
 	// deathAt is when the next outage reaches deathThreshold, or zero.
 	deathAt time.Time
-	digest  string
+	// needsPolling means that no relay would signal the loss of some delivery.
+	needsPolling bool
+	// standbyFailure is that of a relay which gets the upload as soon as it answers.
+	standbyFailure Failure
+	// awaitedDomain is the relay of a held former address that the device may have to replace.
+	awaitedDomain string
+	digest        string
 }
 
 type pendingContact struct {
@@ -108,8 +114,6 @@ type holdings struct {
 	// forwardedAt has the closed domains that forwarded all their mail.
 	forwardedAt map[string]time.Time
 	exceptions  map[address.Address]api.UndeliveredRecipient
-	// nextObservationAt is set while a holder fails for this device and for no relay.
-	nextObservationAt time.Time
 }
 
 // addOutage records that a relay had not reached domain for duration at observedAt.
@@ -131,6 +135,11 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 		down: map[string]time.Time{}, dead: map[string]bool{}, forwardedAt: map[string]time.Time{},
 		exceptions: map[address.Address]api.UndeliveredRecipient{},
 	}
+	for domain, outage := range e.Outages {
+		if all.addOutage(domain, outage.ObservedAt, api.Duration(outage.ObservedAt.Sub(outage.Since))); outage.ForwardedAt.After(e.DeliveredAt) {
+			all.forwardedAt[domain] = outage.ForwardedAt
+		}
+	}
 	var standbys []string
 	var revision uint32
 	for _, holder := range slices.Sorted(maps.Keys(e.Reports)) {
@@ -140,7 +149,10 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 			continue // The upload only supersedes older ones.
 		}
 		for domain, outage := range status.Down {
-			all.addOutage(domain, report.At, outage)
+			// Another relay has observed the domains of a silent holder more recently.
+			if _, isStillDown := e.Outages[domain]; isStillDown || e.Outages[holder.Domain()].Since.IsZero() {
+				all.addOutage(domain, report.At, outage)
+			}
 		}
 		for domain, age := range status.Forwarded {
 			all.forwardedAt[domain] = report.At.Add(-time.Duration(age))
@@ -149,15 +161,6 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 			revision, all.skip = status.Revision, status.Skip
 		}
 		if !report.Failure.Since.IsZero() {
-			if observed := report.Observation; observed.DownFor != nil {
-				all.addOutage(holder.Domain(), observed.At, *observed.DownFor)
-				// A report without held recipients is younger than the holder's deliveries.
-				if age := observed.ForwardedAllAgo; age != nil && len(status.Held) == 0 && observed.At.Sub(report.At) > time.Duration(*age) {
-					all.forwardedAt[holder.Domain()] = observed.At.Add(-time.Duration(*age))
-				}
-			} else {
-				all.nextObservationAt = now.Add(deathThreshold)
-			}
 			failoverAt := e.computeFailoverTime(report, timers)
 			if view.Problem = report.Failure.Reason; !now.Before(failoverAt) {
 				continue
@@ -212,13 +215,13 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		}
 		view := ContactView{Fingerprint: contact.Fingerprint, Addresses: contact.Addresses, IsRedirected: e.Redirected[contact.Fingerprint]}
 		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return shared.CountReopenings(target.Tag) > 0 })
-		if targets := e.assessContact(&view, contact, all, now); len(targets) > 0 {
+		if targets := e.assessContact(result, &view, contact, all, timers, now); len(targets) > 0 {
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded})
 			result.replaceFormerAddresses(contact, targets, release.MaxTags-len(skip))
 		}
 		result.Contacts = append(result.Contacts, view)
 	}
-	result.deathAt = all.nextObservationAt
+	result.needsPolling, result.standbyFailure = e.needsPolling(a, book), e.findStandbyFailure(a)
 	for domain, since := range all.down {
 		if deathAt := since.Add(deathThreshold + time.Second); !all.dead[domain] && now.Before(deathAt) {
 			result.deathAt = clock.Earliest(result.deathAt, deathAt)
@@ -263,7 +266,7 @@ func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact
 }
 
 // assessContact sets the state in view, and returns the addresses that are pending.
-func (e *Evidence) assessContact(view *ContactView, contact taggedContact, all holdings, now time.Time) (pending []Target) {
+func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact taggedContact, all holdings, timers Timers, now time.Time) (pending []Target) {
 	isDelivered := func(target Target) bool { return e.Delivered.Contains(target.getDeliveryTag()) }
 	isOnItsWay := func(target Target) bool {
 		reason, _ := all.describeFailure(target)
@@ -284,7 +287,15 @@ func (e *Evidence) assessContact(view *ContactView, contact taggedContact, all h
 		_, hasFailed := all.exceptions[target.Address]
 		return all.inFlight.Contains(target.getDeliveryTag()) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
 	}
-	if e.Announcement != "" || slices.ContainsFunc(contact.former, mayArrive) && !slices.ContainsFunc(contact.current, isOnItsWay) {
+	if e.Announcement != "" {
+		view.State = ContactHeld
+		return nil
+	}
+	index := slices.IndexFunc(contact.former, mayArrive)
+	if index >= 0 && !slices.ContainsFunc(contact.current, isOnItsWay) {
+		if former := contact.former[index]; !isOnItsWay(former) {
+			result.awaitedDomain = former.Address.Domain()
+		}
 		view.State = ContactHeld
 		return nil
 	}
@@ -334,7 +345,7 @@ func (e *Evidence) setStage(result *Assessment, a *Account, answers []Answer, ti
 	stock, hasStock := e.FindStockMailbox(a)
 	lacksUpload := e.Announcement == "" && hasState(ContactHeld) && len(result.pending) > 0 && e.lacksUpload(a, result, answers, timers, now)
 	switch {
-	case hasState(ContactNotUploaded) || lacksUpload || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
+	case hasState(ContactNotUploaded) || lacksUpload || result.awaitedDomain != "" || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
 		result.Stage = StageSaved
 	case isHolding:
 		result.Stage = StageQueued
@@ -384,6 +395,14 @@ func (s *Assessment) IsDueOnDevice(now time.Time) bool {
 	return s.IsHeldByDevice && !now.Before(s.deviceReleaseAt)
 }
 
+// DescribeAwaitedRedirect returns why a contact's new address cannot be uploaded yet, or nil.
+func (s *Assessment) DescribeAwaitedRedirect() error {
+	if s.awaitedDomain == "" {
+		return nil
+	}
+	return fmt.Errorf("%s, which a contact has left, does not answer; a device must be online to send to their new address", s.awaitedDomain)
+}
+
 // HasNewRecipients reports whether a pending contact is in no holder's upload.
 func (s *Assessment) HasNewRecipients() bool {
 	return slices.ContainsFunc(s.pending, func(contact pendingContact) bool { return !contact.isHeld })
@@ -414,17 +433,29 @@ func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 		}
 	}
 	summary := &account.Summary{DeliveredCount: len(e.Delivered), Undelivered: release.NewTagSet(undelivered)}
-	if known := a.State.GetRelease().Summary; known == nil || !slices.Equal(known.Undelivered, summary.Undelivered) {
+	if !e.HasUsedSummary && len(e.Delivered) <= account.MaxSummaryTags {
+		summary.Delivered = e.Delivered
+	}
+	if known := a.State.GetRelease().Summary; known == nil || !slices.Equal(known.Undelivered, summary.Undelivered) || len(summary.Delivered) > len(known.Delivered) {
 		a.State.PutRelease(account.Release{Version: e.Version, Summary: summary})
 	}
 }
 
-// UseSummary makes missing evidence start no second set. If the account's summary
-// counts more deliveries than the device has found, the contacts that it does not
-// name count as reached. Call it after the relays have answered.
-func (e *Evidence) UseSummary(a *Account, book *Book) {
+// UseSummary makes missing evidence start no second set. Call it after the relays have answered.
+//
+// A summary may only count its deliveries. While the device has found fewer, the contacts that
+// it does not name as undelivered count as reached.
+func (e *Evidence) UseSummary(a *Account, book *Book, now time.Time) {
 	summary := a.State.GetRelease().Summary
-	if summary == nil || e.HasUsedSummary || len(e.Delivered) >= summary.DeliveredCount {
+	switch {
+	case summary == nil:
+		return
+	case len(summary.Delivered) > 0 || len(e.Delivered)-len(e.Assumed) >= summary.DeliveredCount:
+		if e.addDelivered(summary.Delivered, now); len(e.Assumed) > 0 {
+			e.Delivered, e.Assumed, e.HasUsedSummary = e.Delivered.Subtract(e.Assumed), nil, false
+		}
+		return
+	case e.HasUsedSummary:
 		return
 	}
 	var assumed []release.Tag
@@ -435,7 +466,8 @@ func (e *Evidence) UseSummary(a *Account, book *Book) {
 			}
 		}
 	}
-	e.Delivered, e.HasUsedSummary = e.Delivered.Union(release.NewTagSet(assumed)), true
+	e.Assumed = release.NewTagSet(assumed).Subtract(e.Delivered)
+	e.Delivered, e.HasUsedSummary = e.Delivered.Union(e.Assumed), true
 }
 
 // SummarizeAnnouncement returns the summary of a served announcement from before

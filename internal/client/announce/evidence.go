@@ -34,12 +34,20 @@ type Evidence struct {
 	// summary has shown. Offered has those that a holder has held.
 	Delivered release.TagSet `json:"delivered,omitempty"`
 	Offered   release.TagSet `json:"offered,omitempty"`
+	// DeliveredAt is when Delivered last grew.
+	DeliveredAt time.Time `json:"delivered_at,omitzero"`
+	// Withdrawn has the tags that a holder has listed as sent by itself, and later has not.
+	Withdrawn release.TagSet `json:"withdrawn,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
 	Refused release.TagSet `json:"refused,omitempty"`
-	// HasUsedSummary means that the summary has replaced missing evidence.
-	HasUsedSummary bool `json:"has_used_summary,omitempty"`
+	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no
+	// deliveries. Assumed has the tags that it has added to Delivered.
+	HasUsedSummary bool           `json:"has_used_summary,omitempty"`
+	Assumed        release.TagSet `json:"assumed,omitempty"`
 	// Reports has the last answer about the version from each of the account's relays.
 	Reports map[address.Address]Report `json:"reports,omitempty"`
+	// Outages has the unreachable domains among those on which no holder reports.
+	Outages map[string]Outage `json:"outages,omitempty"`
 	// Announcement is set while an announcement from before uploads covers the version.
 	Announcement address.Address `json:"announcement,omitempty"`
 
@@ -73,21 +81,14 @@ type Report struct {
 	At     time.Time         `json:"at,omitzero"`
 	// Failure is set if the last request failed.
 	Failure Failure `json:"failure,omitzero"`
-	// Observation is what another of the account's relays knew of this one during Failure.
-	Observation Observation `json:"observation,omitzero"`
+	// Sent has the delivery tags that the relay had delivered itself by then.
+	Sent release.TagSet `json:"sent,omitempty"`
 	// MayHold means that an upload since the last answer may have had its effect.
 	MayHold bool `json:"may_hold,omitempty"`
 	// IsCutOff means that the relay answers, but reaches too few record relays.
 	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsUnsupported means that the relay takes no uploads.
 	IsUnsupported bool `json:"is_unsupported,omitempty"`
-}
-
-// Observation is the state of a holder as another relay saw it. No mark covers a holder's
-// deliveries to its own mailboxes, and a device's failed requests do not show its death.
-type Observation struct {
-	api.Destination
-	At time.Time `json:"at"`
 }
 
 // Answer is the outcome of the requests to one relay in one pass.
@@ -133,7 +134,7 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 	if e.Reports == nil {
 		e.Reports = map[address.Address]Report{}
 	}
-	e.Delivered = e.Delivered.Union(answer.Delivered)
+	e.addDelivered(answer.Delivered, now)
 	report := e.Reports[answer.Mailbox.Address]
 	switch listed := answer.findUpload(e.Version); {
 	case answer.IsUnsupported():
@@ -144,67 +145,16 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		report = Report{At: now, IsCutOff: answer.IsCutOff}
 	default:
 		status := *listed
-		e.Delivered, e.Offered = e.Delivered.Union(status.Delivered), e.Offered.Union(status.Held)
+		e.addDelivered(status.Delivered, now)
+		e.Offered = e.Offered.Union(status.Held)
 		status.Delivered, status.Groups = nil, nil
 		if !e.IsConfirmed && isDue(e.HoldEnd, now) && status.ReleaseIn > 0 {
 			e.HoldEnd = now.Add(time.Duration(status.ReleaseIn)) // The standby needs the minimum hold too.
 		}
-		report, e.IsConfirmed = Report{Upload: &status, At: now, IsCutOff: answer.IsCutOff}, true
+		report, e.IsConfirmed = Report{Upload: &status, At: now, Sent: listOwnDeliveries(*listed), IsCutOff: answer.IsCutOff}, true
 	}
+	e.Withdrawn = e.Withdrawn.Union(e.Reports[answer.Mailbox.Address].Sent.Subtract(report.Sent))
 	e.Reports[answer.Mailbox.Address] = report
-}
-
-// ListFailingHolders returns the domains of the relays that had the version and do not answer.
-func (e *Evidence) ListFailingHolders() (domains []string) {
-	for _, holder := range slices.Sorted(maps.Keys(e.Reports)) {
-		if report := e.Reports[holder]; report.Upload != nil && !report.Failure.Since.IsZero() {
-			domains = append(domains, holder.Domain())
-		}
-	}
-	return domains
-}
-
-// ApplyObservations records another relay's answer about ListFailingHolders.
-func (e *Evidence) ApplyObservations(destinations map[string]api.Destination, now time.Time) {
-	for holder, report := range e.Reports {
-		if destination, found := destinations[holder.Domain()]; found && !report.Failure.Since.IsZero() {
-			if !destination.IsConnected && destination.DownFor == nil {
-				destination.DownFor = new(api.Duration) // The request has started the relay's probes.
-			}
-			report.Observation = Observation{destination, now}
-			e.Reports[holder] = report
-		}
-	}
-}
-
-// ListRolledBackHolders returns the domains of holders that have lost the record of their
-// deliveries, and with it the updates in their own mailboxes. No other relay's mark
-// reveals that. isComplete means that answers has every relay of the account.
-func (e *Evidence) ListRolledBackHolders(answers []Answer, isComplete bool, now time.Time) []string {
-	if len(e.Delivered) == 0 || e.HasUsedSummary || now.Sub(e.HoldEnd) > giveUpAfter-24*time.Hour {
-		return nil
-	}
-	var erased, restored []string
-	for _, answer := range answers {
-		switch status, domain := answer.findUpload(e.Version), answer.Mailbox.Address.Domain(); {
-		case answer.Err != nil:
-			isComplete = false
-		case slices.ContainsFunc(answer.Uploads, func(listed api.UploadStatus) bool { return listed.Version > e.Version }):
-			return nil
-		case status == nil:
-			if answer.HadUpload {
-				erased = append(erased, domain)
-			}
-		case status.LeaseCount > 0:
-			return nil
-		case !status.IsStandby && status.RecipientCount > 0 && len(status.Held) == 0:
-			restored = append(restored, domain)
-		}
-	}
-	if len(erased) == 0 && isComplete {
-		return restored
-	}
-	return erased
 }
 
 // IsListed reports whether one of answers has the version, so that the hold does not
@@ -290,6 +240,12 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 		e.NextCheck = clock.Earliest(e.NextCheck, e.Failure.computeRetry(timers, now))
 	}
 	age := now.Sub(e.HoldEnd)
+	if !assessment.standbyFailure.Since.IsZero() && assessment.Stage != StageServed {
+		e.NextCheck = clock.Earliest(e.NextCheck, assessment.standbyFailure.computeRetry(timers, now))
+	}
+	if assessment.needsPolling && age < giveUpAfter {
+		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(deathThreshold))
+	}
 	switch {
 	case assessment.IsHeldByDevice && now.Before(assessment.deviceReleaseAt):
 		e.NextCheck = clock.Earliest(e.NextCheck, assessment.deviceReleaseAt)

@@ -224,6 +224,23 @@ func (e *Evidence) lacksUpload(a *Account, assessment *Assessment, answers []Ans
 	})
 }
 
+// findStandbyFailure returns the failure of a current relay without the upload, unless two
+// others have it.
+func (e *Evidence) findStandbyFailure(a *Account) (failure Failure) {
+	holderCount := 0
+	for _, mailbox := range a.ListHolderCandidates() {
+		if report := e.Reports[mailbox.Address]; report.Upload != nil {
+			holderCount++
+		} else if !mailbox.Draining && report.Failure.Since.After(failure.Since) {
+			failure = report.Failure
+		}
+	}
+	if holderCount > 1 || !a.State.HasLease() {
+		return Failure{}
+	}
+	return failure
+}
+
 // selectHolders returns the holder and then the standby, if there is one.
 func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, now time.Time) []Mailbox {
 	recent := a.State.ListAddressesSince(a.State.GetLatestListTime().Add(-timers.Hold))

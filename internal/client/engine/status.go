@@ -242,7 +242,7 @@ func countContacts(view announce.View) ContactProgress {
 // or ctx ends, and passes each status that it reads to onStatus, unless that is nil. The last one is
 // also returned.
 func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (Status, error) {
-	for force := false; ; {
+	for force, hasLookedUp := false, false; ; {
 		if _, err := c.Moves.ReconcileAnnouncements(ctx, force); err != nil {
 			return Status{}, err
 		}
@@ -250,6 +250,14 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 		status, err := c.getChangeStatus(ctx)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return Status{}, err
+		}
+		if status.State == records.ChangeStateServed && status.Contacts.Pending+status.Contacts.Refused > 0 && !hasLookedUp {
+			// Those contacts may have left their failing relays.
+			if err := c.reconcileAccount(ctx); err != nil {
+				return Status{}, err
+			}
+			hasLookedUp = true
+			continue
 		}
 		if onStatus != nil {
 			onStatus(status)

@@ -285,7 +285,7 @@ func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 			failure = cmp.Or(failure, answer.Err)
 		}
 	}
-	return cmp.Or(failure, errNoHolder), nil
+	return cmp.Or(p.assessment.DescribeAwaitedRedirect(), failure, errNoHolder), nil
 }
 
 // sendUpload repeats a request that fails without a reply once, so that one lost packet

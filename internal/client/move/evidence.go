@@ -31,13 +31,14 @@ func (p *pass) gatherAnswers(ctx context.Context) {
 		if p.applyLosses(); !p.isSettled() || len(p.evidence.ListFailingHolders()) > 0 {
 			p.askRelays(ctx, mailboxes)
 			p.applyLosses()
-			p.observeFailingHolders(ctx)
+			p.applyLocalLosses(ctx)
 			p.askRetiredHolders(ctx)
 		}
 	}
 	if slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil || answer.IsUnsupported() }) {
-		p.evidence.UseSummary(p.account, p.book)
+		p.evidence.UseSummary(p.account, p.book, p.getTime())
 	}
+	p.observeUnmonitoredDomains(ctx)
 }
 
 // askRetiredHolders reads the deliveries of holders whose drains ended while the device was off.
@@ -53,23 +54,6 @@ func (p *pass) askRetiredHolders(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// observeFailingHolders asks the first relay that answers, and can connect out, whether it
-// reaches the holders that this device does not.
-func (p *pass) observeFailingHolders(ctx context.Context) {
-	domains, candidates := p.evidence.ListFailingHolders(), p.account.ListHolderCandidates()
-	index := slices.IndexFunc(p.answers, func(answer announce.Answer) bool {
-		return answer.Err == nil && !answer.IsCutOff && slices.Contains(candidates, answer.Mailbox)
-	})
-	if len(domains) == 0 || index < 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
-	defer cancel()
-	report, err := p.API.GetProgress(ctx, p.answers[index].Mailbox.Credentials, api.ProgressRequest{Domains: domains})
-	p.LogFailure(ctx, "ask a relay about the failing holders", err)
-	p.evidence.ApplyObservations(report.Destinations, p.getTime())
 }
 
 // gatherEvidence is gatherAnswers, after which the hold and p.assessment are up to date.
@@ -104,7 +88,7 @@ func (p *pass) gatherEvidence(ctx context.Context) error {
 // isSettled reports whether the answers so far leave nothing to upload anywhere.
 func (p *pass) isSettled() bool {
 	p.assess()
-	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero() && len(p.evidence.ListRolledBackHolders(p.answers, true, p.getTime())) == 0
+	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero() && !p.evidence.HasUnmonitoredDeliveries(p.book)
 }
 
 func (p *pass) applyHold() {
@@ -133,23 +117,6 @@ func (p *pass) applyAnswer(answer announce.Answer) {
 	slices.SortFunc(p.answers, func(a, b announce.Answer) int {
 		return slices.Index(mailboxes, a.Mailbox) - slices.Index(mailboxes, b.Mailbox)
 	})
-}
-
-// applyLosses reopens the domains whose relays have lost updates of this version.
-func (p *pass) applyLosses() {
-	tagger, reopened := p.keys.newTagger(), account.Release{Version: p.evidence.Version}
-	for _, report := range p.evidence.Reports {
-		for index := 0; report.Upload != nil && index < len(report.Upload.Losses); index++ {
-			loss := report.Upload.Losses[index]
-			reopened.Reopenings = append(reopened.Reopenings, account.Reopening{Scope: tagger.ComputeTextTag(loss.Domain), Incident: tagger.ComputeTextTag(loss.ID)})
-		}
-	}
-	for _, domain := range p.evidence.ListRolledBackHolders(p.answers, len(p.answers) == len(p.account.ListMailboxes()), p.getTime()) {
-		reopened.Reopenings = append(reopened.Reopenings, account.Reopening{Scope: tagger.ComputeTextTag(domain), Incident: tagger.ComputeTextTag("holder rolled back")})
-	}
-	if len(reopened.Reopenings) > 0 && p.account.State.PutRelease(reopened) {
-		p.tagContacts()
-	}
 }
 
 // askRelays asks, concurrently, those of mailboxes that the pass has not asked. Once a

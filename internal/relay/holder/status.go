@@ -54,7 +54,7 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	u.rebaseHold(now)
 	status := api.UploadStatus{
 		Version: u.version, ReleaseIn: api.Duration(max(u.holdEnd.Sub(now), 0)), IsStandby: u.isStandby,
-		Revision: uint32(u.sealedRelease.Sequence), Skip: u.skip, RecipientCount: u.recipientCount,
+		Revision: uint32(u.sealedRelease.Sequence), Skip: u.skip, Adopted: u.adopted, RecipientCount: u.recipientCount,
 		LeaseCount: u.leaseCount, ForcedCount: u.forcedCount, TakeoverCount: u.takeoverCount,
 		Down: map[string]api.Duration{}, Forwarded: map[string]api.Duration{},
 	}

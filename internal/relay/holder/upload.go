@@ -59,6 +59,8 @@ type upload struct {
 	groups         []group
 	recipientCount int
 	delivered      release.TagSet
+	// adopted has the delivered tags that no attempt of this upload accounts for.
+	adopted release.TagSet
 	// exceptions has the last failure of each held recipient that has one, by delivery tag.
 	exceptions map[release.Tag]api.UndeliveredRecipient
 	// attempts has one entry per ticket, for the losses that the queue finds later.
@@ -222,8 +224,9 @@ func (u *upload) deleteRecipients(isDone func(recipient) bool) (hasDeleted bool)
 
 // evidence is what a round has learned from records and from this relay's newer uploads.
 type evidence struct {
-	// delivered is from progress records of the upload's version.
+	// delivered is from progress records of the upload's version, or with isOwn from the queue.
 	delivered release.TagSet
+	isOwn     bool
 	// newerDelivered and newerSkip are from newer versions.
 	newerDelivered, newerSkip release.TagSet
 	// sealedRelease, unless zero, is a release record of the upload's version with the content skip.
@@ -238,6 +241,9 @@ func (u *upload) applyEvidence(known evidence, now time.Time) (hasChanged bool) 
 		u.sealedRelease, u.skip, hasChanged = known.sealedRelease, known.skip, true
 	}
 	if !u.delivered.Includes(known.delivered) {
+		if !known.isOwn {
+			u.adopted = u.adopted.Union(known.delivered.Subtract(u.delivered))
+		}
 		u.delivered, u.progressAt, hasChanged = u.delivered.Union(known.delivered), now, true
 	}
 	if !hasChanged && len(known.newerDelivered) == 0 && len(known.newerSkip) == 0 {
@@ -319,7 +325,7 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 	}
 	if len(delivered) > 0 {
 		u.needsReport = u.usesRecords()
-		u.applyEvidence(evidence{delivered: release.NewTagSet(delivered)}, now)
+		u.applyEvidence(evidence{delivered: release.NewTagSet(delivered), isOwn: true}, now)
 	}
 	if hasChanged {
 		u.deleteSkipped()

@@ -361,7 +361,8 @@ func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply
 	q, s := a.queue, a.stream
 	setMark := func(p *position) { p.mark, p.markSequence = mark, mark.Sequence }
 	if a.areRows || len(reply.Exceptions) > 0 || slices.ContainsFunc(sections, func(each *section) bool {
-		return each.entry.isRetry() && each.entry.terms.IsTracked
+		// After a crash, a section whose lease has ended is not sent again. Only its stored mark shows a loss then.
+		return each.entry.terms.IsTracked && (each.entry.isRetry() || !each.entry.terms.NotAfter.IsZero())
 	}) {
 		return a.settle(ctx, settlement{sections: sections, exceptions: reply.Exceptions, through: mark.Sequence, isAccepted: true, change: setMark})
 	}
