@@ -111,3 +111,9 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 func (c *Client) Join(ctx context.Context, text string) (Invitation, error) {
 	return c.device.Join(ctx, text)
 }
+
+// PublishContactChanges tells the relays that hold the user's updates, and the other devices,
+// about calls of Block, Unblock and DeleteContact. After an error, Sync or Run does that.
+func (c *Client) PublishContactChanges(ctx context.Context) error {
+	return c.device.PublishContactChanges(ctx)
+}

@@ -107,8 +107,14 @@ func newContactEditCommand(app *application, verb, summary string, edit func(*cl
 		Example:           "  vostok contact " + verb + " Mallory",
 		Args:              requireArguments("CONTACT"),
 		ValidArgsFunction: app.completeArguments(listContactNames),
-		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
-			return app.editContact(device, arguments[0], func(contact client.Fingerprint) error { return edit(device, contact) })
+		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
+			return app.editContact(device, arguments[0], func(contact client.Fingerprint) error {
+				err := edit(device, contact)
+				if err == nil {
+					app.publishContactChanges(command, device)
+				}
+				return err
+			})
 		}),
 	}
 }
@@ -134,7 +140,7 @@ func newContactDeleteCommand(app *application) *cobra.Command {
 		Example:           "  vostok contact delete Mallory",
 		Args:              requireArguments("CONTACT"),
 		ValidArgsFunction: app.completeArguments(listContactNames),
-		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
 			contact, err := findContact(device, arguments[0])
 			if err != nil {
 				return err
@@ -142,8 +148,16 @@ func newContactDeleteCommand(app *application) *cobra.Command {
 			if err := device.DeleteContact(contact.Fingerprint); err != nil {
 				return err
 			}
+			app.publishContactChanges(command, device)
 			return app.printResult(contact, func(w io.Writer) { fmt.Fprintf(w, "Deleted %s.\n", formatContactName(contact)) })
 		}),
+	}
+}
+
+// publishContactChanges only warns of a failure, because the edit is saved.
+func (app *application) publishContactChanges(command *cobra.Command, device *client.Client) {
+	if err := device.PublishContactChanges(command.Context()); err != nil {
+		app.printWarning("your relays and other devices may not know of this yet; run 'vostok sync': " + err.Error())
 	}
 }
 

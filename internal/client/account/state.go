@@ -36,6 +36,8 @@ type State struct {
 	// Announcements is sorted by rank, the highest last.
 	Announcements []Announcement `json:"announcements,omitempty"`
 	Release       Release        `json:"release,omitzero"`
+	// Blocks is never modified in place.
+	Blocks []Block `json:"blocks,omitempty"`
 	// InviteRevisions is by group ID, or "" for the one-to-one link. A greater revision withdraws
 	// the invite links of all devices.
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
@@ -76,6 +78,7 @@ func (s *State) Clone() *State {
 		Devices:         slices.Clone(s.Devices),
 		Announcements:   slices.Clone(s.Announcements),
 		Release:         s.Release,
+		Blocks:          s.Blocks,
 		InviteRevisions: maps.Clone(s.InviteRevisions),
 	}
 }
@@ -86,7 +89,8 @@ func (s *State) Merge(other *State) bool {
 	devices := mergeSorted(&s.Devices, other.Devices, compareDevices, (*Device).merge)
 	hasNewRelease := s.Release.merge(other.Release)
 	hasNewRevision := s.mergeInviteRevisions(other.InviteRevisions)
-	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewRevision
+	hasNewBlocks := s.PutBlocks(other.Blocks)
+	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewBlocks || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.
@@ -114,6 +118,9 @@ func (s *State) Digest() string {
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(s.InviteRevisions)) {
 		data = strconv.AppendInt(append(append(data, groupID...), 3), s.InviteRevisions[groupID], 10)
+	}
+	for _, block := range s.Blocks {
+		data = strconv.AppendBool(strconv.AppendInt(append(append(data, block.Contact...), 4), block.Revision, 10), block.IsBlocked)
 	}
 	sum := sha256.Sum256(s.Release.appendDigest(data))
 	return hex.EncodeToString(sum[:12])

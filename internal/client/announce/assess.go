@@ -87,6 +87,8 @@ type Assessment struct {
 	deviceReleaseAt time.Time
 	// deathAt is when the next outage reaches deathThreshold, or zero.
 	deathAt time.Time
+	// lacksExclusion means that a holder can still send to a blocked or deleted contact.
+	lacksExclusion bool
 	// needsPolling means that no relay would signal the loss of some delivery.
 	needsPolling bool
 	// standbyFailure is that of a relay which gets the upload as soon as it answers.
@@ -207,6 +209,8 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
 	all.inFlight = e.listInFlightTags(all.held, timers, now)
 	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
+	all.skip = all.skip.Subtract(e.Excluded) // book.blocked has those that are still excluded.
+	result.lacksExclusion = e.lacksExclusion(a, book, all.held, answers)
 	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
 	for _, contact := range book.eligible {
 		// A sibling has blocked a contact whose current addresses are all skipped.
@@ -345,7 +349,7 @@ func (e *Evidence) setStage(result *Assessment, a *Account, answers []Answer, ti
 	stock, hasStock := e.FindStockMailbox(a)
 	lacksUpload := e.Announcement == "" && hasState(ContactHeld) && len(result.pending) > 0 && e.lacksUpload(a, result, answers, timers, now)
 	switch {
-	case hasState(ContactNotUploaded) || lacksUpload || result.awaitedDomain != "" || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
+	case hasState(ContactNotUploaded) || lacksUpload || result.lacksExclusion || result.awaitedDomain != "" || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
 		result.Stage = StageSaved
 	case isHolding:
 		result.Stage = StageQueued
@@ -414,6 +418,7 @@ func (s *Assessment) IsComplete() bool { return s.Stage == StageServed && len(s.
 // Record stores in e and a what later passes and other devices need of assessment.
 func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 	a.Progress.Stage, a.Progress.StageVersion = assessment.Stage, e.Version
+	e.Excluded = e.Excluded.Union(assessment.book.blocked)
 	e.Unreached = map[cert.Fingerprint]time.Time{}
 	for _, contact := range assessment.Contacts {
 		if !contact.FailingSince.IsZero() {

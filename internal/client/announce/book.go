@@ -20,6 +20,7 @@ type Contact struct {
 	MovedAt time.Time
 	// IsUnblocked means that the user has lifted a block.
 	IsUnblocked bool
+	IsDeleted   bool
 }
 
 // Target is one address of one contact.
@@ -38,8 +39,10 @@ type Book struct {
 	contactCount int
 	// known has the addresses of all contacts, eligible or not, with and without counters.
 	known release.TagSet
-	// blocked and unblocked have the addresses of such contacts.
+	// blocked and unblocked have the addresses of such contacts. A deleted one counts as blocked.
 	blocked, unblocked release.TagSet
+	// excluded has the targets of blocked.
+	excluded []Target
 }
 
 type taggedContact struct {
@@ -52,6 +55,7 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 	candidates := make([]keyupdate.Contact, len(contacts))
 	tagged := make(map[cert.Fingerprint]taggedContact, len(contacts))
 	var known, blocked, unblocked []release.Tag
+	var excluded []Target
 	for index := range contacts {
 		contact := &contacts[index]
 		tagAddresses := func(addresses []address.Address) []Target {
@@ -64,8 +68,8 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 				for counter := range target.Counter + 1 {
 					known = append(known, target.Tag.WithCounter(counter))
 				}
-				if targets[index] = target; contact.Blocked {
-					blocked = append(blocked, target.Tag)
+				if targets[index] = target; contact.isExcluded() {
+					blocked, excluded = append(blocked, target.Tag), append(excluded, target)
 				} else if contact.IsUnblocked {
 					unblocked = append(unblocked, target.Tag)
 				}
@@ -76,7 +80,7 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 		current := contact.Addresses[:min(len(contact.Addresses), cert.MaxAddresses)]
 		tagged[contact.Fingerprint] = taggedContact{contact, tagAddresses(current), tagAddresses(contact.FormerAddresses)}
 	}
-	book := &Book{contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
+	book := &Book{excluded: excluded, contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
 	for _, contact := range keyupdate.SelectEligible(candidates, eligibilityTime) {
 		book.eligible = append(book.eligible, tagged[contact.Fingerprint])
 	}

@@ -38,6 +38,8 @@ type Evidence struct {
 	DeliveredAt time.Time `json:"delivered_at,omitzero"`
 	// Withdrawn has the tags that a holder has listed as sent by itself, and later has not.
 	Withdrawn release.TagSet `json:"withdrawn,omitempty"`
+	// Excluded has the tags that this device has ever skipped as blocked or deleted.
+	Excluded release.TagSet `json:"excluded,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
 	Refused release.TagSet `json:"refused,omitempty"`
 	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no

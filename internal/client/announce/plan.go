@@ -127,6 +127,8 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 				return listed.Held.Contains(tag) && (listed.Version == e.Version || !step.Replaced.Contains(tag))
 			})
 		})
+		holdsSkipped = holdsSkipped || status != nil &&
+			slices.ContainsFunc(assessment.book.excluded, func(target Target) bool { return status.Held.Contains(target.getDeliveryTag()) })
 		isOutdated := status != nil && len(status.Held) > 0 && time.Duration(status.ReleaseIn) > hold+timers.uploadTime()
 		step.Mailbox, step.IsStandby = answer.Mailbox, index > 0
 		switch {
@@ -174,7 +176,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 // PlanFirstRelease returns the Revision and Skip that the first upload of a version has,
 // unless holders report more to skip.
 func PlanFirstRelease(contacts []Contact, tagger *release.Tagger) Step {
-	blocked := slices.DeleteFunc(slices.Clone(contacts), func(contact Contact) bool { return !contact.Blocked })
+	blocked := slices.DeleteFunc(slices.Clone(contacts), func(contact Contact) bool { return !contact.isExcluded() })
 	skip := NewBook(blocked, tagger, account.Release{}, time.Time{}).blocked
 	skip = skip[:min(len(skip), release.MaxTags)]
 	return Step{Revision: uint32(len(skip)), Skip: skip}

@@ -156,6 +156,9 @@ func (c *Service) submitHandshake(ctx context.Context, handshake store.Handshake
 		if own, err = profile.GetOwnCertificate(tx); err != nil {
 			return nil, err
 		}
+		if contact, _, err := tx.GetContact(inviter); err != nil || contact.Blocked {
+			return nil, err
+		}
 		if step == stepKey {
 			// The link may have been withdrawn since the request.
 			if used, err := c.findInvitation(tx, handshake.Token); used == nil {

@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/release"
 )
 
 const (
@@ -59,8 +60,9 @@ type pass struct {
 	hasSaved     bool
 	created      address.Address
 	firstVersion uint32
-	// attachedSequence is that of the release record that went with the change.
+	// attachedSequence is that of the release record that went with the change, and attachedSkip its content.
 	attachedSequence uint64
+	attachedSkip     release.TagSet
 
 	account  *announce.Account
 	keys     releaseKeys
@@ -76,6 +78,9 @@ func (p *pass) getTime() time.Time { return p.Records.GetCorrectedTime(p.account
 
 func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 	if err := p.markUpgraded(ctx); err != nil {
+		return time.Time{}, err
+	}
+	if err := p.shareBlocks(ctx); err != nil {
 		return time.Time{}, err
 	}
 	force := p.force && !p.hasSaved
@@ -125,6 +130,32 @@ func (p *pass) markUpgraded(ctx context.Context) error {
 		stored.State.PutDevice(device)
 		return nil
 	})
+}
+
+// shareBlocks adds the edits of blocks since the last change of the list to the account state.
+func (p *pass) shareBlocks(ctx context.Context) error {
+	a, err := p.Records.ReadAccount()
+	if err != nil || a.State.RequiredVersion() == 0 {
+		return err
+	}
+	blocks, err := profile.Read(p.Profile, records.ListBlocks)
+	if err != nil || !a.State.PutBlocks(blocks) {
+		return err
+	}
+	return p.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+		stored.State.PutBlocks(blocks)
+		return nil
+	})
+}
+
+// supersedeFirstRelease makes the first uploads of a version outrank the release record that
+// went with its change, unless they are known to be equal. No holder lists that record yet.
+func (p *pass) supersedeFirstRelease(steps []announce.Step) {
+	for index := range steps {
+		if step := &steps[index]; !p.evidence.IsConfirmed && (!p.hasSaved || !slices.Equal(step.Skip, p.attachedSkip)) {
+			step.Revision += uint32(release.MaxTags) + 1
+		}
+	}
 }
 
 func (p *pass) hasSeenNewerVersion() bool {
@@ -249,6 +280,7 @@ func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 		if len(plan.Steps) == 0 {
 			break
 		}
+		p.supersedeFirstRelease(plan.Steps)
 		p.evidence.MarkRedirected(p.assessment)
 		groups, err := p.buildGroups(ctx, plan)
 		if err != nil {

@@ -12,7 +12,9 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
@@ -75,13 +77,25 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 
 func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact, err error) {
 	err = c.Store.View(ctx, func(tx *store.Tx) error {
+		stored, err := records.LoadAccount(tx)
+		if err != nil {
+			return err
+		}
+		blocks := map[cert.Fingerprint]account.Block{}
+		for _, block := range stored.State.Blocks {
+			blocks[block.Contact] = block
+		}
 		return tx.ScanContacts(func(row store.Contact) error {
+			// The row may be younger than a sibling's block.
+			if block := blocks[row.Fingerprint]; block.Overrides(row.BlockRevision) {
+				row.Blocked, row.BlockRevision = block.IsBlocked, block.Revision
+			}
 			contacts = append(contacts, announce.Contact{
 				Contact: keyupdate.Contact{
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
 				},
 				FormerAddresses: row.FormerAddresses, MovedAt: time.Unix(int64(row.Version), 0),
-				IsUnblocked: !row.Blocked && row.BlockRevision != 0,
+				IsUnblocked: !row.Blocked && row.BlockRevision != 0, IsDeleted: row.IsDeleted(),
 			})
 			return nil
 		})

@@ -30,9 +30,9 @@ func TestUpdateThatNoHolderMonitorsIsSentAgain(t *testing.T) {
 		"holder is restored twice":                  onHolder + "5m backup new\n20m restore new\n50m restore new",
 		"holder is restored after a late contact": onlineMover + "user dave new offline\nknows dave alice\n0s add alice new\n" +
 			"15m backup new\n20m import alice dave\n30m restore new",
-		"standby is restored":                    onStandby + "12m backup old\n20m restore old",
-		"standby dies":                           onStandby + "20m destroy old\n21m move dave spare stay=0s",
-		"holder dies, then the contact's relay":  elsewhere + "20m destroy new\n25m destroy second\n26m move dave spare stay=0s",
+		"standby is restored":                      onStandby + "12m backup old\n20m restore old",
+		"standby dies":                             onStandby + "20m destroy old\n21m move dave spare stay=0s",
+		"holder dies, then the contact's relay":    elsewhere + "20m destroy new\n25m destroy second\n26m move dave spare stay=0s",
 		"holder dies, contact's relay is restored": elsewhere + "5m backup second\n20m destroy new\n30m restore second",
 		"holder crashes, contact's relay is restored": elsewhere + "5m backup second\n6m crash new relay.outbox.before-report for=5m\n" +
 			"14m restore second",

@@ -308,6 +308,11 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	if err := changed.State.AddChange(change); err != nil {
 		return saved, err
 	}
+	blocks, err := profile.Read(c.Profile, records.ListBlocks)
+	if err != nil {
+		return saved, err
+	}
+	changed.State.PutBlocks(blocks)
 	saved = ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
 	locatorKey, err := p.attachRecords(ctx, changed)
 	if err != nil {
@@ -350,10 +355,11 @@ func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) (lo
 	if err != nil {
 		return locatorKey, err
 	}
-	upload, err := p.newUpload(changed, announce.PlanFirstRelease(contacts, p.deriveKeys(changed).newTagger()))
+	first := announce.PlanFirstRelease(contacts, p.deriveKeys(changed).newTagger())
+	upload, err := p.newUpload(changed, first)
 	if err == nil {
 		p.proxy.AttachWrite(relays, upload.ReleaseKey, upload.Release)
-		p.attachedSequence = upload.Release.Sequence
+		p.attachedSequence, p.attachedSkip = upload.Release.Sequence, first.Skip
 	}
 	return locatorKey, err
 }

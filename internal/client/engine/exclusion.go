@@ -1,0 +1,37 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/client/announce"
+)
+
+// publicationTimeout limits PublishContactChanges, in real time.
+const publicationTimeout = 30 * time.Second
+
+// PublishContactChanges is the method of package client.
+func (c *Client) PublishContactChanges(ctx context.Context) error {
+	a, err := c.Records.ReadAccount()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	defer c.HTTPTransport.CloseIdleConnections()
+	if a.State.RequiredVersion() != 0 {
+		_, reconcileErr := c.Moves.ReconcileAnnouncements(ctx, false)
+		view, err := c.Moves.GetProgress(ctx, false)
+		if err = cmp.Or(reconcileErr, err); err != nil {
+			return err
+		} else if view.Stage == announce.StageSaved && !view.IsHeldByDevice {
+			return errors.New(cmp.Or(view.Problem, "a relay that holds your updates has not confirmed the change"))
+		}
+	}
+	if len(a.State.ListLinkedDevices()) < 2 {
+		return nil
+	}
+	return c.submitAfterRefresh(ctx)
+}

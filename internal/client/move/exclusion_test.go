@@ -1,0 +1,64 @@
+package move_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/simtest"
+)
+
+func TestSiblingSendsNoUpdateToABlockedContact(t *testing.T) {
+	for name, steps := range map[string]string{
+		"contact adds an address": "0s online alice.1\n4m add carol spare",
+		"sibling adds an address": "4m sync alice.1\n5m add alice.1 spare",
+	} {
+		t.Run(name, func(t *testing.T) {
+			schedule := twoDevices + "1m block alice.0 carol stay=0s\n2m move alice.0 new retire_locator\n" + steps
+			simtest.RunText(t, schedule, simtest.Options{Script: func(w *simtest.World) {
+				time.Sleep(40 * time.Minute)
+				runSteps(t, w, "sync carol")
+				requireContactDomain(t, w, "carol", "old")
+			}})
+		})
+	}
+}
+
+func TestChangeIsSavedUntilTheHolderHasABlock(t *testing.T) {
+	runStrictly(t, offlineMover, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "move alice new", "block alice carol stay=0s")
+		for _, expected := range []client.ChangeState{client.ChangeStateSaved, client.ChangeStateQueued} {
+			if status := getStatus(t, w, "alice"); status.State != expected {
+				t.Errorf("the state is %q, expected %q", status.State, expected)
+			}
+			runSteps(t, w, "sync alice")
+		}
+	}})
+}
+
+func TestContactDeletedDuringTheHoldGetsNoUpdateUntilImportedAgain(t *testing.T) {
+	simtest.RunText(t, offlineMover, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "move alice new")
+		err := w.UseClient("alice", func(ctx context.Context, profile *client.Client) error {
+			contact, err := profile.FindContact("carol")
+			return errors.Join(err, profile.DeleteContact(contact.Fingerprint), profile.Sync(ctx))
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		time.Sleep(20 * time.Minute)
+		runSteps(t, w, "sync carol")
+		requireContactDomain(t, w, "carol", "old")
+		runSteps(t, w, "import alice carol")
+		time.Sleep(5 * time.Minute)
+		runSteps(t, w, "sync carol")
+		requireContactDomain(t, w, "carol", "new")
+	}})
+}
+
+func TestUnblockBeforeTheFirstUploadTakesEffect(t *testing.T) {
+	requireUpdateAt(t, offlineMover+"user dave second offline\ncontacts alice dave\nblocks alice dave\n"+
+		"0s crash alice client.move.after-save for=1s\n1s move alice new stay=0s\n1m unblock alice dave stay=0s\n2m sync alice", 30*time.Minute)
+}

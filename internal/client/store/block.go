@@ -1,0 +1,6 @@
+package store
+
+// ScanBlockEdits is ScanContacts for the contacts that were ever blocked.
+func (tx *Tx) ScanBlockEdits(visit func(Contact) error) error {
+	return scanRows(tx, decodeContact, visit, "SELECT "+contactColumns+" FROM contacts WHERE block_revision != 0")
+}
