@@ -220,6 +220,7 @@ func (c *Service) RecordRelayResult(ctx context.Context, owner profile.Address, 
 		state, err := tx.GetRelayState(owner)
 		if state.FailingSince, state.Problem = (time.Time{}), ""; failure != nil {
 			state.FailingSince, state.Problem = c.Clock.Now(), failure.Error()
+			tx.NotifyWatcher() // The relay may hold updates, or have the mailboxes that got them.
 		}
 		return errors.Join(err, tx.PutRelayState(owner, state))
 	})
