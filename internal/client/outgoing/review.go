@@ -55,7 +55,7 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 			known.Key = ledger.KeyUnusable
 		}
 		if contact.Version != 0 {
-			known.MovedAt = time.Unix(int64(contact.Version), 0)
+			known.MovedAt = contact.GetMoveTime()
 		}
 	}
 	r.contacts[fingerprint] = known

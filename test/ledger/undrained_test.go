@@ -1,0 +1,26 @@
+package ledger_test
+
+import "testing"
+
+// The closing relay truthfully says that its drains have forwarded everything, but Bob has none.
+func TestChatIsSentAgainIfAMoveStartedNoDrainBeforeTheShutdown(t *testing.T) {
+	for _, point := range []string{"client.move.after-publish", "client.move.after-save"} {
+		t.Run(point, func(t *testing.T) {
+			simulate(t, offlinePair, func(r *run) {
+				r.runSteps("notice two in=2h suggest=three", "crash bob "+point+" for=1m")
+				if err := r.Do("move bob three stay=0s"); err == nil {
+					t.Error("the move did not crash")
+				}
+				r.runSteps("2m", "send alice bob", "2h", "close two", "online bob for=1h", "online alice for=1h", "1h")
+				r.checkReceivedCount("bob", 1)
+			})
+		})
+	}
+}
+
+func TestSenderWhoReadsTheUpdateAfterACleanShutdownSendsNothingAgain(t *testing.T) {
+	simulate(t, offlinePair, func(r *run) {
+		r.runSteps("send alice bob", "notice two in=2h suggest=three", "1m", "move bob three", "2h", "close two", "1h", "online alice for=1h", "1h")
+		r.checkSubmissionCount("alice.0", 1)
+	})
+}
