@@ -7,9 +7,11 @@
 **Fix.** The notification needs a reverse path equal to the signed `From`, and one recipient who got the message for the first time.
 One notification per message was rejected, since a stock relay splits a large group over several transactions.
 
+The first fix also required a reply of 250. A second tester showed that a closing relay, which stores and defers, then never notified.
+The notification now leaves when the last recipient who accepts the message has stored it.
+
 **Test.** `TestOnlyTheAuthorOfANewlyStoredMessageIsNotified`.
 
-**Cost.** One more row is read per message over SMTP or `/mxdeliv`. If a closing relay first stored and deferred the message for all
-others, its later confirmation names no refused recipient.
+**Cost.** The delivery record is read twice more per message over SMTP or `/mxdeliv`.
 
 **Open.** `POST /progress` still tells any account which relays its relay is connected to. No fix was tried.

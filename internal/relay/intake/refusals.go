@@ -52,8 +52,8 @@ func PrepareSharedReply(ctx context.Context, database *store.Store, message enve
 }
 
 // Deliver stores the message and returns the reply. After a deferral, those who have the
-// message drop the retry. After a success, the sender is told who has refused it, unless
-// nobody got the message for the first time: anyone can replay it.
+// message drop the retry. The sender is told who has refused it when the last other
+// recipient gets it, and so not again for a replay.
 func (r SharedReply) Deliver(tx *store.Tx, mailboxes Mailboxes, outgoing Queue, now time.Time) (envelope.Result, error) {
 	isRetry, err := mailboxes.ListRetries(tx, r.message)
 	if err != nil {
@@ -64,16 +64,21 @@ func (r SharedReply) Deliver(tx *store.Tx, mailboxes Mailboxes, outgoing Queue, 
 		return envelope.Result{}, err
 	}
 	combined, domain, report := envelope.CombineResults(results), r.message.Recipients[0].Domain(), dsn.Report{MessageID: r.messageID}
-	isNew := false
+	isStored, err := mailboxes.ListRetries(tx, r.message)
+	if err != nil {
+		return envelope.Result{}, err
+	}
+	isNew, isComplete := false, true
 	for index, result := range results {
-		isNew = isNew || result.Status == envelope.Delivered && !isRetry[index]
+		hasMessage := result.Status == envelope.Delivered || isStored[index]
+		isNew, isComplete = isNew || hasMessage && !isRetry[index], isComplete && (hasMessage || result.Status == envelope.Refused)
 		// The postmaster is a contact of subscribers, so their updates name it.
 		if recipient := r.message.Recipients[index]; result.Status == envelope.Refused && recipient != notice.Sender(domain) {
 			status := cmp.Or(result.GetEnhancedStatus(), "5.0.0")
 			report.Recipients = append(report.Recipients, dsn.Recipient{Address: recipient, Action: dsn.Failed, Status: status, Diagnostic: result.String()})
 		}
 	}
-	if combined.Status != envelope.Delivered || !isNew || r.messageID == "" || len(report.Recipients) == 0 {
+	if !isComplete || !isNew || r.messageID == "" || len(report.Recipients) == 0 {
 		return combined, nil
 	}
 	return combined, outgoing.Enqueue(tx, envelope.Envelope{

@@ -21,7 +21,20 @@ func (q *recordingQueue) Enqueue(_ *store.Tx, message envelope.Envelope, _ queue
 	return nil
 }
 
+// closingMailboxes store mail and defer it, as a closing relay does.
+type closingMailboxes struct{ *mailbox.Service }
+
+func (m closingMailboxes) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
+	results, err := m.Service.Deliver(tx, message)
+	return append([]envelope.Result{envelope.NewResult(450, "4.2.1 not fetched")}, results[1:]...), err
+}
+
 func TestOnlyTheAuthorOfANewlyStoredMessageIsNotified(t *testing.T) {
+	checkNotifications(t, func(service *mailbox.Service) intake.Mailboxes { return service })
+	checkNotifications(t, func(service *mailbox.Service) intake.Mailboxes { return closingMailboxes{service} })
+}
+
+func checkNotifications(t *testing.T, wrapMailboxes func(*mailbox.Service) intake.Mailboxes) {
 	const author, bystander address.Address = "author@other.test", "bystander@other.test"
 	const first, second, third address.Address = "first0000@relay.test", "second000@relay.test", "third0000@relay.test"
 	f, outgoing := mailboxtest.New(t, mailbox.Limits{}, first, second, third), &recordingQueue{}
@@ -32,7 +45,7 @@ func TestOnlyTheAuthorOfANewlyStoredMessageIsNotified(t *testing.T) {
 		})
 		f.Update(func(tx *store.Tx) error {
 			if err == nil {
-				_, err = shared.Deliver(tx, f.Mailboxes, outgoing, f.Clock.Now())
+				_, err = shared.Deliver(tx, wrapMailboxes(f.Mailboxes), outgoing, f.Clock.Now())
 			}
 			return err
 		})
