@@ -191,12 +191,13 @@ func (s *State) IsHiddenFrom(mailbox address.Address) bool {
 }
 
 // hasLeftRelay reports whether a change that satisfies matches has removed mailbox, or another
-// address on its relay. The latter counts until the user adds an address there again.
+// address on its relay. The latter counts if it left none there, until the user adds one again.
 func (s *State) hasLeftRelay(mailbox address.Address, matches func(Change) bool) bool {
 	isOnRelay := func(other address.Address) bool { return other.Domain() == mailbox.Domain() }
 	hasReturned := false
-	for _, change := range slices.Backward(s.Changes) {
-		if matches(change) && (slices.Contains(change.Removed, mailbox) || !hasReturned && slices.ContainsFunc(change.Removed, isOnRelay)) {
+	for index, change := range slices.Backward(s.Changes) {
+		if matches(change) && (slices.Contains(change.Removed, mailbox) ||
+			!hasReturned && slices.ContainsFunc(change.Removed, isOnRelay) && !slices.ContainsFunc(computeList(s.Changes[:index+1]), isOnRelay)) {
 			return !slices.Contains(s.ListAddresses(), mailbox)
 		}
 		hasReturned = hasReturned || slices.ContainsFunc(change.Added, func(added api.Credentials) bool { return isOnRelay(added.Address) })

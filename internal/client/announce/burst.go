@@ -58,13 +58,10 @@ func (a *Account) ListRecentVersions(timers Timers) []DueVersion {
 func (a *Account) listSparedTags(replaced []release.Tag, answers []Answer, timers Timers) release.TagSet {
 	versions := a.ListRecentVersions(timers)
 	index := slices.IndexFunc(versions, func(earlier DueVersion) bool { return earlier.DueAt.Before(versions[0].DueAt) })
-	if index < 0 {
-		return nil
-	}
 	spared := release.NewTagSet(slices.Clone(replaced))
 	for _, answer := range answers {
 		for _, status := range answer.Uploads {
-			if status.Version <= versions[index].Version {
+			if index >= 0 && status.Version <= versions[index].Version {
 				spared = spared.Subtract(status.Skip)
 			}
 		}

@@ -1,7 +1,6 @@
 package announce
 
 import (
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/format/release"
@@ -22,15 +21,15 @@ func (s *Assessment) replaceFormerAddresses(contact taggedContact, pending []Tar
 }
 
 // listRevivedTags returns the skipped addresses to which a contact has returned: the version was
-// uploaded for an address that has become a former one since, and that is not skipped.
+// uploaded for another of their addresses, which is not skipped.
 func (e *Evidence) listRevivedTags(book *Book, skip release.TagSet) release.TagSet {
 	var revived []release.Tag
-	wasUploaded := func(former Target) bool {
-		return !skip.Contains(former.Tag) && (e.Offered.Contains(former.Tag) || e.Delivered.Contains(former.Tag))
+	wasUploaded := func(other Target) bool {
+		return !skip.Contains(other.Tag) && (e.Offered.Contains(other.Tag) || e.Delivered.Contains(other.Tag))
 	}
 	for _, contact := range book.eligible {
 		for _, target := range contact.current {
-			if skip.Contains(target.Tag) && slices.ContainsFunc(contact.former, wasUploaded) {
+			if skip.Contains(target.Tag) && contact.hasTarget(wasUploaded) {
 				revived = append(revived, target.Tag)
 			}
 		}

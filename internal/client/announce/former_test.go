@@ -29,4 +29,10 @@ func TestContactWhoReturnsToASkippedAddressIsPending(t *testing.T) {
 	if pending := assessment.ListPendingTags(); !slices.Equal(pending, release.TagSet{first}) || !slices.Equal(assessment.skip, release.TagSet{second}) {
 		t.Errorf("%v is pending and %v skipped, expected %v and %v", pending, assessment.skip, first, second)
 	}
+
+	contact.Addresses, contact.FormerAddresses = append(contact.Addresses, contact.FormerAddresses...), nil
+	assessment = evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
+	if pending := assessment.ListPendingTags(); !pending.Contains(first) || len(assessment.skip) > 0 {
+		t.Errorf("with both addresses, %v is pending and %v skipped, expected both and none", pending, assessment.skip)
+	}
 }

@@ -86,3 +86,10 @@ func TestUpdateGoesToTheAddressThatTheDeviceKnows(t *testing.T) {
 		t.Run(name, func(t *testing.T) { runStrictly(t, offlineMover+steps, simtest.Options{}) })
 	}
 }
+
+func TestHolderThatMissesANewAddressKeepsTheFormerOne(t *testing.T) {
+	const missedByHolder = withStandby + "1m move carol second now\n3m kill new for=2m\n4m online alice for=30s\n1h sync bob\n"
+	for name, fault := range map[string]string{"the other holder sends": "", "the other holder dies": "6m destroy old"} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, missedByHolder+fault, simtest.Options{}) })
+	}
+}

@@ -75,12 +75,7 @@ func (c *Service) RepairList(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	revived, alternatives := a.State.FindRevivedAddress()
-	for _, change := range a.State.Changes[1:] {
-		if revived == "" && change.ID == a.Progress.UnverifiedChange {
-			alternatives = change.Removed
-		}
-	}
+	revived, alternatives := listAlternatives(a)
 	if len(alternatives) == 0 || a.Progress.VerifiedVersion == a.State.RequiredVersion() || len(a.State.Changes) >= account.MaxChanges {
 		return nil
 	}
@@ -101,6 +96,31 @@ func (c *Service) RepairList(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// listAlternatives returns the removed addresses that may replace the list, if this device has to
+// check it. Only the device of a conflicting or unverified change does, and only until the list is
+// announced. Any other would take a short outage of a list that has long worked for its failure.
+func listAlternatives(a *announce.Account) (revived address.Address, alternatives []address.Address) {
+	changes := a.State.Changes
+	ownIndex := slices.IndexFunc(changes, func(change account.Change) bool { return change.ID == a.Progress.OwnChange })
+	if ownIndex < 1 || a.GetStage() != announce.StageSaved || a.State.GetRelease().Summary != nil {
+		return "", nil
+	}
+	if revived, alternatives = a.State.FindRevivedAddress(); revived != "" {
+		return revived, alternatives
+	}
+	// Each removal since the last addition may have relied on an address that another has removed.
+	var removed []address.Address
+	isInDoubt := false
+	for index := len(changes) - 1; len(changes[index].Added) == 0 && index > 0; index-- {
+		change := changes[index]
+		removed, isInDoubt = append(removed, change.Removed...), isInDoubt || change.ID == a.Progress.UnverifiedChange || change.Sequence != index
+	}
+	if !isInDoubt {
+		return "", nil
+	}
+	return "", removed
 }
 
 // restoreAddress saves a change that adds the removed address restored and removes revived, if

@@ -80,3 +80,41 @@ func TestLocatorIsNotRetiredWithAnAddressThatItNames(t *testing.T) {
 		runSteps(t, w, "move alice second retire_locator", "move alice second retire_locator")
 	}})
 }
+
+func TestRemovalsThatLeaveOnlyADeadAddressAreUndone(t *testing.T) {
+	for name, device := range map[string]string{"one offline device": "alice.1", "two devices": "alice.0"} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunText(t, twoDevices, simtest.Options{Script: func(w *simtest.World) {
+				runSteps(t, w, "add alice.0 new", "add alice.0 second", "sync alice.1", "partition alice.1 for=30m",
+					"remove alice.1 new stay=0s", "remove "+device+" old stay=0s", "destroy old", "destroy second")
+				time.Sleep(time.Hour)
+				_ = w.Do("sync alice.1") // The dead relays fail it.
+				time.Sleep(30 * time.Minute)
+				requireContactDomain(t, w, "bob", "new")
+			}})
+		})
+	}
+}
+
+func TestShortOutageRevertsNoMergeOnAThirdDevice(t *testing.T) {
+	const threeDevices = network + "user alice old devices=3 offline\ncontacts alice bob\n"
+	simtest.RunText(t, threeDevices, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "add alice.0 new", "sync alice.1", "sync alice.2", "partition alice.1 for=3m", "remove alice.1 new stay=0s")
+		time.Sleep(4 * time.Minute)
+		runSteps(t, w, "remove alice.0 old", "sync alice.1")
+		time.Sleep(20 * time.Minute)
+		runSteps(t, w, "kill old for=2m")
+		_ = w.Do("sync alice.2") // The stopped relay fails it.
+		time.Sleep(20 * time.Minute)
+		requireContactDomain(t, w, "bob", "old")
+	}})
+}
+
+func TestNoForwardWithinARelayLeavesItsLaterDrainForwarding(t *testing.T) {
+	simtest.RunText(t, offlineMover, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "add alice old", "move alice old no_forward", "move alice new")
+		if drains := getStatus(t, w, "alice").Drains; len(drains) != 2 || drains[0].Forwarding == drains[1].Forwarding {
+			t.Errorf("the drains are %+v, expected one of two to forward", drains)
+		}
+	}})
+}

@@ -48,8 +48,8 @@ type Release struct {
 	Revision uint32
 	// Skip has the addresses that must get neither Version nor an older one.
 	Skip TagSet
-	// Replaced has the tags of Skip that earlier bursts may still send to: addresses that
-	// a contact has left, and whose successors wait for the hold of Version.
+	// Replaced has the tags of Skip that a contact has left, and whose successors wait for the
+	// hold of Version. Earlier bursts, and holders without the successors, may still send to them.
 	Replaced TagSet
 }
 

@@ -10,7 +10,7 @@ import (
 	"example.org/vostok/internal/format/release"
 )
 
-// This file decides how an upload yields to newer versions. Like lease.go it does no I/O.
+// This file decides how an upload yields to newer versions and revisions. Like lease.go it does no I/O.
 
 type newerVersion struct {
 	progressKey record.Key
@@ -145,4 +145,22 @@ func (r *round) computeDeferralStart(newer newerVersion) time.Time {
 	holdEnd, readySince := r.upload.holdEnd, r.upload.waits.readySince
 	credit := min(max(newer.holdEnd.Sub(holdEnd), StandbyDelay+2*r.timers.round), burstDuration)
 	return readySince.Add(-min(credit, max(readySince.Sub(holdEnd), 0)))
+}
+
+// applyRevision adopts a release record that another holder got from a device. Until the version
+// has a delivery, the upload keeps the replaced addresses, because that holder may never send.
+func (r *round) applyRevision() {
+	content := r.revision.release
+	r.lacksSuccessors = len(content.Replaced) > 0 && len(r.upload.delivered)+len(r.known.delivered) == 0 &&
+		slices.ContainsFunc(content.Replaced, r.upload.listHeldTags().Contains)
+	if r.lacksSuccessors {
+		r.known.newerSkip = r.known.newerSkip.Union(content.Skip.Subtract(content.Replaced))
+	} else {
+		r.known.sealedRelease, r.known.skip = r.revision.sealed, content.Skip
+	}
+}
+
+// awaitsSuccessors lets the holder that has the contacts' new addresses send first.
+func (r *round) awaitsSuccessors(now time.Time) bool {
+	return r.lacksSuccessors && now.Sub(r.upload.waits.readySince) < r.timers.forcedRelease
 }

@@ -81,6 +81,10 @@ type round struct {
 	// when that ends, if it holds a newer version.
 	isYielding    bool
 	deferredUntil time.Time
+	// revision is the greatest release record of the upload's version that this round has read.
+	// lacksSuccessors means that it replaces held addresses with ones that only another holder got.
+	revision        openedRecord
+	lacksSuccessors bool
 	// opened caches the records of this round, so that equal copies cost one signature check.
 	opened []openedRecord
 
@@ -172,7 +176,9 @@ func (r *round) applyFastRound(operations []api.RecordOperation, results []api.R
 		for index, result := range results {
 			hasFailed = hasFailed || result.Error != nil && slices.Contains(r.memory.quorum, operations[index].Relay)
 		}
-		if len(r.memory.newer) == 0 && !hasFailed {
+		// The report withdraws the claim, which would keep the other holder from sending.
+		r.upload.needsReport = r.upload.needsReport || r.lacksSuccessors
+		if len(r.memory.newer) == 0 && !hasFailed && !r.lacksSuccessors {
 			r.applyWrite(operations[:majority], results[:majority], now)
 			return true
 		}
@@ -234,6 +240,7 @@ func (r *round) applyRead(operations []api.RecordOperation, results []api.Record
 			}
 		}
 	}
+	r.applyRevision()
 	r.hasLearned = r.upload.applyEvidence(r.known, now) || r.hasLearned
 	return publishedCount
 }
@@ -271,8 +278,8 @@ func (r *round) applyRelease(sealed *record.Record) bool {
 	case !isValid:
 	case opened.release.Version > r.upload.version:
 		r.applyNewerRelease(opened.release)
-	case sealed.Sequence > r.known.sealedRelease.Sequence:
-		r.known.sealedRelease, r.known.skip = *sealed, opened.release.Skip
+	case sealed.Sequence > r.revision.sealed.Sequence:
+		r.revision = opened
 	}
 	return isValid
 }
@@ -374,7 +381,7 @@ func (r *round) noteMajority() {
 // shouldYield is for a round that has ready recipients.
 func (r *round) shouldYield(now time.Time) bool {
 	r.noteReady(now)
-	r.isYielding = r.isDeferring(now) || r.awaitsConfirmation(now)
+	r.isYielding = r.isDeferring(now) || r.awaitsSuccessors(now) || r.awaitsConfirmation(now)
 	return r.isYielding
 }
 
