@@ -219,7 +219,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		}
 		view := ContactView{Fingerprint: contact.Fingerprint, Addresses: contact.Addresses, IsRedirected: e.Redirected[contact.Fingerprint]}
 		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return shared.CountReopenings(target.Tag) > 0 })
-		if targets := e.assessContact(result, &view, contact, all, timers, now); len(targets) > 0 {
+		if targets := e.assessContact(result, &view, contact, all, now); len(targets) > 0 {
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded})
 			result.replaceFormerAddresses(contact, targets, release.MaxTags-len(skip))
 		}
@@ -270,7 +270,7 @@ func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact
 }
 
 // assessContact sets the state in view, and returns the addresses that are pending.
-func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact taggedContact, all holdings, timers Timers, now time.Time) (pending []Target) {
+func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact taggedContact, all holdings, now time.Time) (pending []Target) {
 	isDelivered := func(target Target) bool { return e.Delivered.Contains(target.getDeliveryTag()) }
 	isOnItsWay := func(target Target) bool {
 		reason, _ := all.describeFailure(target)
