@@ -154,11 +154,14 @@ func assembleSlices(from address.Address, date time.Time, message envelope.Envel
 	return keyupdate.Assemble(from, fmt.Sprintf("%x@localhost", digest[:16]), date, keyPackets, message.Data)
 }
 
-// sendSigned passes each message of request to send as one or more signed messages.
-func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, send func(signedMessage) ([]envelope.Result, error)) error {
+// sendSigned passes each message of request to send as one or more signed messages. A user of
+// a Vostok relay gets no key packet but their own.
+func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVostok bool, send func(signedMessage) ([]envelope.Result, error)) error {
 	return request.sendEach(func(queued queue.Message) ([]envelope.Result, error) {
 		partSize := queue.MaxMessageRecipients
-		if queued.IsSliced {
+		if queued.IsSliced && isVostok {
+			partSize = 1
+		} else if queued.IsSliced {
 			partSize = maxJoinedSlices
 		}
 		return sendInParts(queued.Unpack(request.Domain), partSize, func(part envelope.Envelope) ([]envelope.Result, error) {

@@ -26,7 +26,7 @@ const (
 )
 
 // deliverByMXDeliv sends one request per message and maxMXDelivRecipients.
-func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, request *outgoing) error {
+func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, isVostok bool, request *outgoing) error {
 	ctx = peer.WithMemory(ctx, request.Memory)
 	if len(request.Messages) == 0 {
 		status, _, err := t.sendHTTPRequest(ctx, host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
@@ -41,7 +41,7 @@ func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, request *
 		// Any web site answers with the other statuses, so they do not show that the domain takes mail.
 		return t.smtp.deliver(ctx, request)
 	}
-	return t.messages.sendSigned(ctx, request, func(message signedMessage) ([]envelope.Result, error) {
+	return t.messages.sendSigned(ctx, request, isVostok, func(message signedMessage) ([]envelope.Result, error) {
 		return sendInParts(envelope.Envelope{Recipients: message.recipients}, maxMXDelivRecipients, func(part envelope.Envelope) ([]envelope.Result, error) {
 			return t.postMessage(ctx, host, message, part.Recipients)
 		})

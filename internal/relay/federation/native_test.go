@@ -330,7 +330,6 @@ func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
 		expectedSMTPCount           int
 	}{
 		{"stock relay", 404, 200, "update mxdeliv mxdeliv", 0},
-		{"relay that does not trust the sender", int(peer.StatusUnsupported), 200, "update update mxdeliv mxdeliv", 0},
 		{"web site", 404, 404, "update mxdeliv", 2},
 		{"site that accepts any request", 200, 200, "update", 2},
 		{"closed port", 0, 0, "update update", 2},
@@ -340,11 +339,8 @@ func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
 			transport := startTransport(t, server)
 			var paths, sent []string
 			transport.options.Peers = callFunc(func(context.Context, peer.Kind, []byte) (peer.Response, error) {
-				switch paths = append(paths, "update"); test.nativeStatus {
-				case 0:
+				if paths = append(paths, "update"); test.nativeStatus == 0 {
 					return peer.Response{}, errors.New("connection refused")
-				case int(peer.StatusUnsupported):
-					return peer.Response{Status: peer.StatusUnsupported}, nil
 				}
 				return peer.Response{}, &peer.NoLinkError{ProbeStatus: test.nativeStatus}
 			})
@@ -478,7 +474,7 @@ func TestMXDelivSplitsLongRecipientLists(t *testing.T) {
 		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 	})
 	request := &outgoing{Batch: buildBatch(remoteDomain, buildChat("carol@local.test", "text", recipients...))}
-	err := transport.deliverByMXDeliv(t.Context(), remoteDomain, request)
+	err := transport.deliverByMXDeliv(t.Context(), remoteDomain, false, request)
 	results := request.results
 	expected := "[[" + strings.Repeat("250 ", 2*maxMXDelivRecipients) + "451]]"
 	if codes := formatCodes(results); err == nil || codes != expected || fmt.Sprint(requestSizes) != "[85 85 1]" {

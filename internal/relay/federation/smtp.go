@@ -52,7 +52,11 @@ func (s *smtpTransport) deliver(ctx context.Context, request *outgoing) error {
 		})
 		return err
 	}
-	return s.messages.sendSigned(ctx, request, func(message signedMessage) (results []envelope.Result, _ error) {
+	// The greeting decides the form of an update.
+	if _, err := s.useConnection(ctx, request, func(*smtpConnection) error { return nil }); err != nil {
+		return err
+	}
+	return s.messages.sendSigned(ctx, request, !request.isForeign, func(message signedMessage) (results []envelope.Result, _ error) {
 		wasConnected, err := s.useConnection(ctx, request, func(connection *smtpConnection) (err error) {
 			results, err = sendToEachRecipient(connection, message)
 			return err

@@ -49,6 +49,8 @@ type route struct {
 	expiresAt time.Time
 	// isForeign is true if the server on the HTTPS port has no links.
 	isForeign bool
+	// isVostok is true if that server is a Vostok relay that takes no native batch.
+	isVostok bool
 }
 
 // Sender sends requests that are authenticated as this relay; see peer.Service.Send.
@@ -183,8 +185,8 @@ func (t *Transport) deliverByRoute(ctx context.Context, request *outgoing) (repl
 	case protocolVersion2:
 		err = t.deliverByVersion2(ctx, current.host, request)
 	case protocolMXDeliv:
-		request.isForeign = current.isForeign
-		if err = t.deliverByMXDeliv(ctx, current.host, request); err != nil && ctx.Err() == nil && (request.body == nil || request.body.err == nil) {
+		request.isForeign = current.isForeign && !current.isVostok
+		if err = t.deliverByMXDeliv(ctx, current.host, current.isVostok, request); err != nil && ctx.Err() == nil && (request.body == nil || request.body.err == nil) {
 			current.protocol = protocolSMTP
 		}
 	}
@@ -222,7 +224,7 @@ func (t *Transport) discoverProtocol(ctx context.Context, current *route, reques
 			next, err = protocolVersion2, t.deliverByVersion2(ctx, current.host, trial)
 		}
 		foreign, isForeign := errors.AsType[*peer.NoLinkError](err)
-		switch current.isForeign = isForeign; {
+		switch current.isForeign, current.isVostok = isForeign, isForeign && foreign.IsVostok || errors.Is(err, errUnsupported); {
 		case err == nil || errors.Is(err, errNativeRefusal) || len(trial.results) > 0:
 			current.protocol = next
 			return reply, trial == request, err

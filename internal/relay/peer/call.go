@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,6 +21,8 @@ const pathProbe = api.PathPrefix + "/probe"
 type NoLinkError struct {
 	// ProbeStatus is its HTTP status for a POST to an unknown path.
 	ProbeStatus int
+	// IsVostok is true if the response is an api.Error, as from a relay behind a proxy that terminates TLS.
+	IsVostok bool
 }
 
 func (e *NoLinkError) Error() string {
@@ -172,5 +175,7 @@ func (s *Service) probeServer(ctx context.Context, host string, stream *tls.Conn
 	if response.StatusCode == http.StatusTooManyRequests {
 		return fmt.Errorf("connect to %s: %w", host, ErrOverloaded)
 	}
-	return &NoLinkError{response.StatusCode}
+	var refusal api.Error
+	isVostok := json.NewDecoder(response.Body).Decode(&refusal) == nil && refusal.Code == api.CodeInvalidRequest
+	return &NoLinkError{response.StatusCode, isVostok}
 }
