@@ -31,7 +31,10 @@ const UpdateLocalPart = "keyupdate"
 const ForwardLocalPart = "noreply"
 
 // Such a forward has the earlier From addresses and the original Message-ID in these header fields.
-const ReplacedAuthorField, ReplacedMessageIDField = "Vostok-Replaced-From", "Vostok-Replaced-Message-Id"
+const (
+	ReplacedAuthorField    = "Vostok-Replaced-From"
+	ReplacedMessageIDField = "Vostok-Replaced-Message-Id"
+)
 
 // Address is a mail address in lower case, with an ASCII domain. The zero
 // value is the null sender.

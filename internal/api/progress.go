@@ -115,6 +115,8 @@ type MessageProgress struct {
 	Exceptions map[address.Address]Exception `json:"exceptions,omitempty"`
 	// Forwarded domains had the message when they last said that they had forwarded everything.
 	Forwarded []string `json:"forwarded,omitempty"`
+	// ClaimIDs has, by domain, the ID of the latest ForwardClaim, if the message was stored before that.
+	ClaimIDs map[string]int64 `json:"claim_ids,omitempty"`
 }
 
 // Exception is the negative reply of a recipient's relay.
@@ -133,7 +135,7 @@ type Destination struct {
 	// ForwardedAllAgo is the time since a closing relay last said that its drains
 	// had forwarded everything.
 	ForwardedAllAgo *Duration `json:"forwarded_all_ago,omitempty"`
-	// Claim, unless nil, replaces the known one. Its exceptions also apply to ForwardedAllAgo.
+	// Claim, unless nil, replaces the known one. For chat, a claim takes the place of ForwardedAllAgo.
 	Claim *ForwardClaim `json:"claim,omitempty"`
 	// ConnectedAgo is the time since it was last known to run. A relay checks a domain
 	// only while somebody depends on it, so IsConnected can be that old.

@@ -13,11 +13,8 @@ A relay ignores a claim that comes with a new incarnation, until its marks show 
 
 **Not chosen.** Counting chat in the queue's tally: rows of earlier releases were not counted, and refusals leave the queue.
 
-**Open.** The claim is one bit for the whole relay. It cannot cover a user who has moved and whose drain never started, since the relay
-does not know of that move. Saying so per address would take a list of all movers to every other relay.
-
 **Tests.** `TestAllIsForwardedOnlyOnceEveryTargetHasConfirmedAllChat`, `TestClosingRelayHasForwardedOnlyWhatItHadStoredBeforeItSaidSo`.
 
-**Cost.** One target that stays dead, or one refused message that its recipient's devices never fetch, ends the claims of the relay. If that then stops,
-senders repeat up to 30 days of chat to all who moved later. A shutdown with healthy targets causes 0 resends, as before (`TestCleanShutdownReopensNothing`).
+**Cost.** One failing target ended all claims of the relay, until [they named their exceptions](closing-relay-claims.md).
+A shutdown with healthy targets causes 0 resends, as before (`TestCleanShutdownReopensNothing`).
 `/progress` has the optional field `forwarded`.

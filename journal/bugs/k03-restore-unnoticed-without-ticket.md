@@ -16,11 +16,16 @@ and a message that was confirmed inside one is lost, whoever noticed. Resending 
 
 **What failed.** Reading the gaps with a ping of its own added an empty batch to each first contact. They now follow the batch that shows a new incarnation.
 
+An independent tester (a model) then lost chat in two more ways. A mark confirmed only the last gap, so a clean restart hid the rollback before it; it now confirms each gap
+since it was stored (`TestSiblingNoticesARollbackThatACleanRestartFollows`). A sibling dated a message from its writing; the period now extends to the arrival of its
+copy, if the sender still has that address (`TestSiblingNoticesTheLossOfAMessageThatWasWrittenOffline`).
+
 **Open.** An attempt without a ticket is known only to within 10 minutes. If a rollback comes sooner than that, and no surviving relay has a mark from
-the lost period, it goes unnoticed. A relay of an earlier release has no gaps.
+the lost period, it goes unnoticed. A relay of an earlier release has no gaps. Nothing tells that rollback from a restart, and resending at each restart floods.
+`TestKnownIssueEarlyRollbackLosesChatWithoutATicketOrMark` shows it.
 
 **Tests.** `TestSenderWhoHasMovedSendsOnlyLostChatAgain`, `TestLossIsNoticedAfterTheDeathOfTheSendersRelay`, `TestSiblingSendsOnlyLostChatAgain`, each with a restore and a rollback.
 
 **Cost.** Restarts that lose nothing cause 0 resends, as before (`TestRestartThatLosesNothingReopensNothing`). After a loss, each sibling repeats the lost messages
-and those of the 10 minutes before. Any relay can falsely confirm the latest gap, which repeats the overlapping attempts without a ticket once. A step of a device's clock
+and those of the 10 minutes before. Any relay can falsely confirm the gaps since the last loss, which repeats the overlapping attempts without a ticket once. A step of a device's clock
 shifts its attempts against the gaps. There is a new link request (7), a new row beside the expiry clock's, and the optional field `gaps`.

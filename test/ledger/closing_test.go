@@ -28,3 +28,56 @@ func TestChatForADormantMoverWithoutADrainIsSentAgain(t *testing.T) {
 		r.checkReceivedCount("bob", 1)
 	})
 }
+
+func TestChatIsSentAgainUnlessAClosingRelayHasForwardedIt(t *testing.T) {
+	for cause, steps := range map[string][]string{
+		"no drain":   {"send alice bob", "1m", "partition bob from=two for=3h", "move bob three no_forward"},
+		"no targets": {"move bob three no_forward stay=0s", "send alice bob"},
+		"lost drain": {"backup two", "move bob three stay=0s", "restore two", "1m", "send alice bob"},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			simulate(t, offlineRecipient, func(r *run) {
+				r.runSteps("notice two in=2h suggest=three")
+				r.runSteps(append(steps, "1h", "close two", "30m", "sync bob")...)
+				r.checkReceivedCount("bob", 1)
+			})
+		})
+	}
+}
+
+func TestFetchedChatIsNotSentAgainAfterACleanShutdown(t *testing.T) {
+	const notice = "notice two in=2h suggest=three"
+	for name, test := range map[string]struct {
+		users string
+		steps []string
+	}{
+		"earlier restore of the new relay": {offlineRecipient, []string{"backup three", "5m", "restore three", "5m", notice, "move bob three", "1h", "close two"}},
+		"both users move":                  {"user alice two\nuser bob two\ncontacts alice bob", []string{notice, "move bob three", "20m", "move alice four", "30m", "close two"}},
+		"later change of the list":         {offlinePair, []string{notice, "move bob three", "30m", "close two", "add bob four", "20m", "sync alice stay=30m"}},
+		"no forwarding":                    {offlineRecipient, []string{notice, "move bob three no_forward", "30m", "close two"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, test.users, func(r *run) {
+				r.runSteps("send alice bob stay=1m", "1m", "sync bob")
+				r.runSteps(append(test.steps, "40m")...)
+				r.checkSubmissionCount("alice.0", 1)
+			})
+		})
+	}
+}
+
+func TestSenderWhoLearnsOfTheDeliveryAfterACleanShutdownSendsNothingAgain(t *testing.T) {
+	simulate(t, offlinePair, func(r *run) {
+		r.runSteps("kill two for=1m", "send alice bob stay=0s", "10m", "notice two in=2h suggest=three", "move bob three", "30m")
+		r.runSteps("close two", "kill one for=1m", "2m", "sync alice stay=30m", "40m")
+		r.checkSubmissionCount("alice.0", 1)
+	})
+}
+
+func TestLossOfAClosedRelayOutlivesARestartOfTheSendersRelay(t *testing.T) {
+	simulate(t, "user alice one devices=2 offline\nuser bob two offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("backup two", "10s", "send alice.0 bob stay=30s", "1m", "destroy alice.0", "restore two", "15m", "notice two in=2h suggest=three", "move bob three", "30m")
+		r.runSteps("close two", "kill one for=1m", "2m", "sync alice.1 stay=30m", "40m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}

@@ -33,8 +33,12 @@ type run struct {
 // simulate runs script on the declared users and on six relays.
 func simulate(t *testing.T, declarations string, script func(*run)) {
 	t.Helper()
+	simtest.RunText(t, relays+declarations, buildOptions(t, script))
+}
+
+func buildOptions(t *testing.T, script func(*run)) simtest.Options {
 	r := &run{t: t, events: make(map[string][]client.Event)}
-	simtest.RunText(t, relays+declarations, simtest.Options{
+	return simtest.Options{
 		OnEvent: func(device string, event client.Event) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
@@ -45,7 +49,7 @@ func simulate(t *testing.T, declarations string, script func(*run)) {
 			time.Sleep(time.Minute) // Lets the online devices connect.
 			script(r)
 		},
-	})
+	}
 }
 
 // runSteps runs steps one second apart. A step that is a duration waits that long.

@@ -94,3 +94,17 @@ func TestSiblingKeepsADeferredMessagePending(t *testing.T) {
 		r.checkReceivedCount("bob", 2)
 	})
 }
+
+func TestSiblingNoticesARollbackThatACleanRestartFollows(t *testing.T) {
+	simulate(t, senderWithASibling, func(r *run) {
+		r.runSteps("backup two", "10s", "send alice.0 bob", "15m", "destroy alice.0", "partition one from=two for=5m", "rollback two", "2m", "kill two for=10s", "30m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}
+
+func TestSiblingNoticesTheLossOfAMessageThatWasWrittenOffline(t *testing.T) {
+	simulate(t, senderWithASibling, func(r *run) {
+		r.runSteps("partition alice.0 for=30m", "send alice.0 bob", "25m", "backup two", "8m", "destroy alice.0", "restore two", "30m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}

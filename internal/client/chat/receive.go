@@ -267,7 +267,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err := c.recordWriting(tx, row, recipients); err != nil || c.Hooks.AdoptMessage == nil {
 		return row, err
 	}
-	return row, c.Hooks.AdoptMessage(tx, row, recipients)
+	return row, c.Hooks.AdoptMessage(tx, row, recipients, incoming.ArrivedAt)
 }
 
 // maxBioSize is in bytes.

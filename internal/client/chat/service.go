@@ -3,6 +3,7 @@ package chat
 
 import (
 	"context"
+	"time"
 
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
@@ -33,6 +34,6 @@ type Hooks struct {
 	IsListHiddenFromSender func(tx *store.Tx, message *pgpmime.Received) (bool, error)
 	// AdoptMessage, if not nil, is called for a new message that another of the
 	// user's devices has sent.
-	AdoptMessage     func(tx *store.Tx, row store.Message, recipients []profile.Fingerprint) error
+	AdoptMessage     func(tx *store.Tx, row store.Message, recipients []profile.Fingerprint, arrivedAt time.Time) error
 	ApplyContactSync func(tx *store.Tx, incoming *IncomingMail) error
 }

@@ -82,7 +82,7 @@ func (a Attempt) isConfirmed() bool {
 // getLatestArrival returns the time by which a message that has arrived was stored.
 func (a Attempt) getLatestArrival() time.Time {
 	if a.Outcome == OutcomeSubmitted {
-		return a.SubmittedAt.Add(ReportDelay)
+		return a.OutcomeAt.Add(ReportDelay)
 	}
 	return a.OutcomeAt
 }

@@ -24,36 +24,78 @@ func (d Destination) getLastClaimTime() time.Time {
 }
 
 // getForwardedAt returns a time at which a closing relay had forwarded all chat for to, or zero.
-func (f Facts) getForwardedAt(to address.Address) time.Time {
+func (f Facts) getForwardedAt(to address.Address, movedAt time.Time) time.Time {
 	destination := f.SummarizeDestination(to.Domain())
-	if api.HasException(destination.Claim.Exceptions, to) {
+	switch {
+	case destination.Claim.At.IsZero() && destination.ForwardedAllAt.After(movedAt):
+		return destination.ForwardedAllAt // Earlier releases make no claim, and ignore an address without a drain.
+	case api.HasException(destination.Claim.Exceptions, to):
 		return time.Time{}
 	}
-	return destination.getLastClaimTime()
+	return destination.Claim.At
+}
+
+// RelayList has the addresses of a recipient from the time At on.
+type RelayList struct {
+	Addresses []address.Address
+	At        time.Time
+}
+
+// findTargets returns where the drain of former forwarded at forwardedAt, and when the recipient
+// had left that address. It returns no targets if they had not, or have returned to it.
+func (r Recipient) findTargets(former address.Address, forwardedAt time.Time) (targets []address.Address, leftAt time.Time) {
+	if slices.Contains(r.Addresses, former) {
+		return nil, leftAt
+	}
+	for _, list := range append(slices.Clip(r.EarlierLists), RelayList{r.Addresses, r.ListedAt}) {
+		switch {
+		case !list.At.Before(forwardedAt):
+		case slices.Contains(list.Addresses, former):
+			targets = nil
+		case len(targets) == 0:
+			targets, leftAt = list.Addresses, list.At
+		default:
+			targets = list.Addresses
+		}
+	}
+	return targets, leftAt
 }
 
 // applyForwards moves the evidence of the attempts that a closing relay has forwarded to the
-// recipient's present addresses, as attempts without a ticket. It returns all attempts after
+// recipient's new addresses, as attempts without a ticket. It returns all attempts after
 // that, or nil if none was forwarded.
 func (f Facts) applyForwards(recipient Recipient, attempts []Attempt, now time.Time) (updated []Attempt) {
 	for index, attempt := range attempts {
 		// What a closing relay says covers only the mail that it had, and the users who had moved, by then.
-		forwardedAt := f.getForwardedAt(attempt.To)
-		if !forwardedAt.After(attempt.getLatestArrival()) || !forwardedAt.After(recipient.MovedAt) ||
-			slices.Contains(recipient.Addresses, attempt.To) || len(recipient.Addresses) == 0 || !f.hasArrived(attempt, now) {
+		forwardedAt := f.getForwardedAt(attempt.To, recipient.MovedAt)
+		if !forwardedAt.After(attempt.getLatestArrival()) || !f.hasArrived(attempt, now) {
 			continue
+		}
+		targets, earliestArrival := recipient.findTargets(attempt.To, forwardedAt)
+		if len(targets) == 0 {
+			continue
+		}
+		if attempt.SubmittedAt.After(earliestArrival) {
+			earliestArrival = attempt.SubmittedAt
 		}
 		if updated == nil {
 			updated = slices.Clone(attempts)
 		}
 		updated[index].SetOutcome(OutcomeForwarded, "", now)
-		for _, to := range recipient.Addresses {
+		for _, to := range targets {
 			if !slices.ContainsFunc(updated, func(other Attempt) bool { return other.To == to }) {
-				forward := NewAttempt(Attempt{}, to, attempt.To, "", attempt.SubmittedAt)
+				forward := NewAttempt(Attempt{}, to, attempt.To, "", earliestArrival)
 				forward.SetOutcome(OutcomeAssumed, "", forwardedAt)
 				updated = append(updated, forward)
 			}
 		}
 	}
 	return updated
+}
+
+// ApplyClaim follows ApplyProgress. It dates a delivery before claim if progress shows that claim covers it.
+func (a *Attempt) ApplyClaim(progress api.MessageProgress, claim Claim) {
+	if id, found := progress.ClaimIDs[a.To.Domain()]; found && id == claim.ID && a.Outcome == OutcomeDelivered && !claim.At.IsZero() && !a.OutcomeAt.Before(claim.At) {
+		a.OutcomeAt = claim.At.Add(-latencyMargin)
+	}
 }

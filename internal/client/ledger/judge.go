@@ -38,8 +38,11 @@ type Recipient struct {
 	IsExcluded bool
 	Key        KeyState
 	Addresses  []address.Address
-	// MovedAt is the time of their relay list, or zero if they have none.
-	MovedAt time.Time
+	// ListedAt is the date of their relay list, and MovedAt a time by which they have ordered
+	// its drains. Both are zero if they have no list.
+	ListedAt, MovedAt time.Time
+	// EarlierLists has the lists that it has replaced, oldest first.
+	EarlierLists []RelayList
 }
 
 // State says whether a message is still owed to a recipient.

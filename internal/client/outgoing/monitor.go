@@ -231,7 +231,8 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 		return report, cmp.Or(err, ctx.Err())
 	}
 	if !isSurvey {
-		report.Gaps = nil // Reading the attempts of whole domains would slow down a busy sender.
+		// Reading the attempts of whole domains would slow down a busy sender. But a claim covers no lost mail.
+		maps.DeleteFunc(report.Gaps, func(domain string, _ []api.Gap) bool { return report.Destinations[domain].Claim == nil })
 	}
 	hasLocalLoss := q.localTicket != "" && isAnswered && report.Messages[q.localTicket].IsUnknown
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
@@ -369,12 +370,17 @@ func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
 
 func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressReport, isRead bool) error {
 	c := m.service
+	facts, err := tx.LoadFacts()
+	if err != nil {
+		return err
+	}
 	attempts, err := m.listAttempts(tx, q.outcomes)
 	now, maxLatency := c.Clock.Now(), c.scaleAtLeast(cmp.Or(c.Options.Announcement.LookupDelay, defaultMaxLatency), minRealMaxLatency)
 	return errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
 		previous, destination := attempt.Outcome, report.Destinations[attempt.To.Domain()]
 		if progress, found := report.Messages[attempt.Ticket]; found && attempt.Ticket != "" {
 			attempt.ApplyProgress(progress, destination, maxLatency, now)
+			attempt.ApplyClaim(progress, facts.SummarizeDestination(attempt.To.Domain()).Claim)
 		} else if isRead {
 			attempt.ApplySilence(destination, now)
 		}

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/dsn"
 )
@@ -55,7 +56,10 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 			known.Key = ledger.KeyUnusable
 		}
 		if contact.Version != 0 {
-			known.MovedAt = contact.GetMoveTime()
+			known.ListedAt, known.MovedAt = time.Unix(int64(contact.Version), 0), contact.GetMoveTime()
+		}
+		if len(contact.FormerAddresses) > 0 && len(r.facts.Destinations) > 0 {
+			known.EarlierLists, err = r.tx.ListEarlierLists(fingerprint)
 		}
 	}
 	r.contacts[fingerprint] = known
@@ -211,11 +215,20 @@ func editAttempts(tx *store.Tx, attempts []store.Attempt, edit func(*ledger.Atte
 
 // AdoptMessage takes on the deliveries of a message that a sibling has sent, so that
 // this device can finish them. It assumes that the sibling used the addresses that this
-// device knows.
-func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients []profile.Fingerprint) error {
+// device knows. arrivedAt is when the mailbox got the sibling's copy.
+func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, arrivedAt time.Time) error {
 	submittedAt := message.SentAt
 	if submittedAt.After(message.StoredAt) {
 		submittedAt = message.StoredAt
+	}
+	facts, err := tx.LoadFacts()
+	if err != nil {
+		return err
+	}
+	// A message that was written offline was submitted when its copy arrived, unless a drain has forwarded that.
+	latestSubmission := clock.Earliest(arrivedAt, message.StoredAt)
+	if arrivedAt.Before(submittedAt) || !slices.Contains(facts.ListRoutes(""), message.From) {
+		latestSubmission = submittedAt
 	}
 	for _, fingerprint := range recipients {
 		if fingerprint == c.Fingerprint() {
@@ -224,7 +237,9 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 		key := store.DeliveryKey{Message: message.ID, Contact: fingerprint}
 		contact, _, err := tx.GetContact(fingerprint)
 		for _, to := range contact.Addresses {
-			err = errors.Join(err, tx.PutAttempt(store.Attempt{DeliveryKey: key, Attempt: ledger.NewAttempt(ledger.Attempt{}, to, message.From, "", submittedAt)}))
+			attempt := ledger.NewAttempt(ledger.Attempt{}, to, message.From, "", submittedAt)
+			attempt.OutcomeAt = latestSubmission
+			err = errors.Join(err, tx.PutAttempt(store.Attempt{DeliveryKey: key, Attempt: attempt}))
 		}
 		if err := errors.Join(err, tx.PutVerdict(key, ledger.Verdict{State: ledger.StatePending}), tx.RequestReview(key)); err != nil {
 			return err

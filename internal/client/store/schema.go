@@ -22,6 +22,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 		migrateMessageOrder,
 		migrateErasedMessages,
 		migrateForwardClaims,
+		migrateEarlierLists,
 	},
 }
 

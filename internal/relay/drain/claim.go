@@ -3,6 +3,7 @@ package drain
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,10 +16,15 @@ import (
 // claimTimeout is how long GetClaim waits for a scan of the accounts.
 const claimTimeout = 500 * time.Millisecond
 
+// fetchResolution is how precisely the claims, which are public, show when a user has fetched.
+const fetchResolution = time.Hour
+
 // datedClaim has no Age. takenAt is the start of its scan, on the expiry clock.
 type datedClaim struct {
 	api.ForwardClaim
 	takenAt time.Time
+	// isException has the addresses of Exceptions.
+	isException map[address.Address]bool
 }
 
 // IsClosing reports whether a shutdown is announced.
@@ -68,38 +74,45 @@ func (s *Service) runClaimScans(ctx context.Context) {
 }
 
 func (s *Service) renewClaim(ctx context.Context) error {
-	next := &datedClaim{takenAt: s.options.Clock.Now()}
+	next := &datedClaim{takenAt: s.options.Clock.Now(), isException: map[address.Address]bool{}}
+	var wasException map[address.Address]bool
+	if previous := s.claim.Load(); previous != nil && previous.takenAt.Truncate(fetchResolution).Equal(next.takenAt.Truncate(fetchResolution)) {
+		wasException = previous.isException
+	}
 	// A replaced leader lacks the mail that its successor has stored.
 	if err := s.options.Store.View(ctx, func(store.Reader) error { return nil }); err != nil {
 		return err
 	}
-	var exceptions []address.Address
 	if err := s.options.Mailboxes.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
-		isException, err := s.hasUnforwardedChat(reader, holder)
+		isException, err := s.hasUnforwardedChat(reader, holder, wasException[holder.Address])
 		if isException {
-			exceptions = append(exceptions, holder.Address)
+			next.isException[holder.Address] = true
 		}
 		return err
 	}, nil); err != nil {
 		return err
 	}
-	next.ID, next.Exceptions = next.takenAt.UnixMilli(), api.BuildExceptions(exceptions)
+	next.ID, next.Exceptions = next.takenAt.UnixMilli(), api.BuildExceptions(slices.Collect(maps.Keys(next.isException)))
 	s.claim.Store(next)
 	return nil
 }
 
-// hasUnforwardedChat is public through the claim. For an address that does not forward, it
-// therefore considers only a dormant account, as the reply to mail does: it must not show when a user fetches.
-func (s *Service) hasUnforwardedChat(reader store.Reader, holder account.Account) (bool, error) {
+// hasUnforwardedChat reports whether holder has unfetched chat that a target lacks, or that has no
+// target. With wasException, a fetch does not change the result.
+func (s *Service) hasUnforwardedChat(reader store.Reader, holder account.Account, wasException bool) (bool, error) {
 	current, err := s.loadState(reader, holder.Address)
-	switch {
-	case err != nil:
+	if err != nil || holder.State == account.Deleted {
 		return false, err
-	case current.hasUnconfirmedMail() || slices.ContainsFunc(current.targets, s.hasLostChat):
-		return true, nil
-	case len(current.targets) > 0 || holder.State == account.Deleted:
-		return false, nil
 	}
-	summary, err := s.options.Mailboxes.Summarize(reader, holder, current.forwardedUID)
-	return summary.IsDormant && summary.UnfetchedCount > 0, err
+	var forwardedUID uint32
+	if !current.hasUnconfirmedMail() && !slices.ContainsFunc(current.targets, s.hasLostChat) && !slices.ContainsFunc(current.targets, s.isDown) {
+		if forwardedUID = current.forwardedUID; len(current.targets) > 0 {
+			return false, nil
+		}
+	}
+	if wasException {
+		return true, nil
+	}
+	summary, err := s.options.Mailboxes.Summarize(reader, holder, forwardedUID)
+	return summary.UnfetchedCount > 0, err
 }

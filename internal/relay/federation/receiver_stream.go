@@ -42,14 +42,13 @@ func decodeMark(value []byte) (queue.Reply, time.Time, error) {
 	return reply, storedAt, row.Finish()
 }
 
-// loadMark returns the reply to the last batch of a stream, or one with the zero mark.
-func loadMark(reader store.Reader, key store.Key) (queue.Reply, error) {
+// loadMark returns the reply to the last batch of a stream and its time, or one with the zero mark.
+func loadMark(reader store.Reader, key store.Key) (queue.Reply, time.Time, error) {
 	value, found, err := reader.Get(key)
 	if err != nil || !found {
-		return queue.Reply{}, err
+		return queue.Reply{}, time.Time{}, err
 	}
-	reply, _, err := decodeMark(value)
-	return reply, err
+	return decodeMark(value)
 }
 
 // GetLastMarkTime returns when the newest mark was stored, on the expiry clock, or zero.
@@ -133,6 +132,7 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		return nil, r.newForeignDomainError()
 	}
 	var reply queue.Reply
+	var markedAt time.Time
 	var err error
 	key := buildMarkKey(sender, received.stream)
 	if r.options.NoteRequest != nil {
@@ -142,7 +142,7 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		if reply.Mark = received.previous; !received.isPing {
 			// The mark of a replaced leader would look like a loss, so this is no local view.
 			err = r.options.Store.View(ctx, func(reader store.Reader) (err error) {
-				reply, err = loadMark(reader, key)
+				reply, markedAt, err = loadMark(reader, key)
 				return err
 			})
 		}
@@ -154,7 +154,7 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		}
 		refusals := r.checkMessages(ctx, sender, class, received.messages)
 		err = r.commitMail(ctx, class, received.hasBacklog, func(tx *store.Tx) (err error) {
-			if reply, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
+			if reply, markedAt, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
 				return err
 			}
 			reply = queue.Reply{Mark: received.getMark(), SettleVersion: received.settleVersion}
@@ -178,7 +178,7 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 	r.mutex.Unlock()
 	// A batch that was accepted can lower the mark, if its sender was restored.
 	if r.options.History != nil && reply.Mark.Sequence < received.previous.Sequence && (len(received.messages) == 0 || reply.Mark != received.getMark()) {
-		r.options.History.ConfirmLoss()
+		r.options.History.ConfirmLoss(markedAt)
 	}
 	reply.Incarnation = computeIncarnation(r.options.Incarnation, r.options.History)
 	return encodeReply(reply), nil

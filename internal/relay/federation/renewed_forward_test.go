@@ -14,7 +14,6 @@ import (
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
-	"example.org/vostok/internal/relay/store"
 )
 
 // renewalFixture forwards a message of author.test, whose key lookups fail with lookupErr.
@@ -58,8 +57,8 @@ func newRenewalFixture(t *testing.T) *renewalFixture {
 	return f
 }
 
-// checkReplyCodes sends the forward as a retry after one hour.
-func (f *renewalFixture) checkReplyCodes(recipients []address.Address, expected ...int) {
+// sendForward sends the forward as a retry after one hour.
+func (f *renewalFixture) sendForward(recipients []address.Address) []envelope.Result {
 	f.t.Helper()
 	f.forward.Recipients = recipients
 	batch := buildBatch(mailboxtest.Domain, f.forward)
@@ -68,21 +67,21 @@ func (f *renewalFixture) checkReplyCodes(recipients []address.Address, expected 
 	reply, err := f.transport.Deliver(f.t.Context(), batch)
 	requireNoError(f.t, err)
 	f.mark = reply.Mark
-	results := listResults(batch, reply)
-	if !slices.EqualFunc(results[0], expected, func(result envelope.Result, code int) bool { return result.Code == code }) {
-		f.t.Errorf("the results are %v, expected the codes %v", results[0], expected)
+	return listResults(batch, reply)[0]
+}
+
+func (f *renewalFixture) checkReplyCodes(recipients []address.Address, expected ...int) {
+	f.t.Helper()
+	if results := f.sendForward(recipients); !slices.EqualFunc(results, expected, func(result envelope.Result, code int) bool { return result.Code == code }) {
+		f.t.Errorf("the results are %v, expected the codes %v", results, expected)
 	}
 }
 
 func (f *renewalFixture) checkMessageCount(owner address.Address, expected int) {
 	f.t.Helper()
-	requireNoError(f.t, f.Store.View(f.t.Context(), func(reader store.Reader) error {
-		status, err := f.Mailboxes.GetStatus(reader, owner)
-		if int(status.MessageCount) != expected {
-			f.t.Errorf("%s has %d messages, expected %d", owner, status.MessageCount, expected)
-		}
-		return err
-	}))
+	if count := f.GetStatus(owner).MessageCount; count != expected {
+		f.t.Errorf("%s has %d messages, expected %d", owner, count, expected)
+	}
 }
 
 func TestRenewedForwardIsNotStoredBesideItsOriginalAndNotConfirmed(t *testing.T) {

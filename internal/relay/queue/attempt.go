@@ -263,9 +263,9 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	}
 	if err != nil {
 		err = destinationError{err}
-	} else if hasKeptMail := a.noteAnswer(reply, len(messages) == 0); reply.IsForeign {
+	} else if a.noteAnswer(reply, len(messages) == 0); reply.IsForeign {
 		err = a.dropMark(ctx)
-	} else if hasKeptMail && reply.Claim != nil {
+	} else if reply.Claim != nil || reply.HasMark && reply.Incarnation != a.gapsIncarnation {
 		a.saveClaim(ctx)
 	}
 	s.adaptBatchLimit(len(messages), err)
@@ -320,9 +320,8 @@ func (s *stream) adaptBatchLimit(messageCount int, err error) {
 	}
 }
 
-// noteAnswer updates what an answer says about the destination as a whole. It reports whether
-// the destination is known to have the mail that it has confirmed, so that its claim counts.
-func (a *attempt) noteAnswer(reply Reply, isProbe bool) (hasKeptMail bool) {
+// noteAnswer updates what an answer says about the destination as a whole.
+func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 	q, s, d := a.queue, a.stream, a.stream.destination
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
@@ -332,9 +331,9 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) (hasKeptMail bool) {
 		s.failureCount = 0
 	}
 	// A restored relay has forwarded only what it kept, and the other marks have yet to show what that is.
-	hasKeptMail = reply.Mark == a.start.mark && reply.Incarnation == d.incarnation
+	hasKeptMail := reply.Mark == a.start.mark && (reply.Incarnation == d.incarnation || a.cursors == [StreamCount]uint64{})
 	if hasKeptMail && reply.Claim != nil {
-		q.claims[a.domain] = storedClaim{*reply.Claim, q.convertToWallTime(a.startedAt).Add(-time.Duration(reply.Claim.Age))}
+		a.noteClaim(*reply.Claim, now)
 	}
 	for kind := range d.streams {
 		other := &d.streams[kind]
@@ -352,7 +351,6 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) (hasKeptMail bool) {
 		}
 	}
 	d.noteGaps(reply, a.gapsIncarnation, now)
-	return hasKeptMail
 }
 
 // confirm moves the cursor past sections, which the destination has under mark. Unless

@@ -15,35 +15,83 @@ const maxClaimBytes, claimOverheadBytes = 16 << 20, 1 << 10
 type storedClaim struct {
 	api.ForwardClaim
 	takenAt time.Time
+	// The relay had stored the mail through coveredCursors by takenAt, and that through requestCursors by requestedAt.
+	coveredCursors, requestCursors [StreamCount]uint64
+	requestedAt                    time.Time
 }
 
 func buildClaimKey(domain string) store.Key { return store.NewKey(tableClaims).AppendString(domain) }
 
+// encode includes the gaps of d, which the claim does not cover and a closed relay cannot state again.
+func (c storedClaim) encode(d *destination) []byte {
+	row := store.NewEncoder(rowVersion).PutInt(c.ID).PutBytes(c.Exceptions).PutTime(c.takenAt)
+	for _, cursor := range c.coveredCursors {
+		row.PutUint(cursor)
+	}
+	row.PutTime(d.gapsReadAt).PutUint(uint64(len(d.gaps)))
+	for _, gap := range d.gaps {
+		row.PutInt(int64(gap.StartAgo)).PutInt(int64(gap.EndAgo)).PutBool(gap.IsLoss)
+	}
+	return row.Bytes()
+}
+
 func (q *Queue) loadClaims(reader store.Reader) error {
 	q.claims = map[string]storedClaim{}
 	return scanTable(reader, tableClaims, func(key *store.KeyDecoder, value []byte) error {
-		row := store.NewDecoder(value, rowVersion)
-		q.claims[key.ReadString()] = storedClaim{api.ForwardClaim{ID: row.ReadInt(), Exceptions: row.ReadBytes()}, row.ReadTime()}
+		row, d := store.NewDecoder(value, rowVersion), q.ensureDestination(key.ReadString())
+		claim := storedClaim{ForwardClaim: api.ForwardClaim{ID: row.ReadInt(), Exceptions: row.ReadBytes()}, takenAt: row.ReadTime()}
+		for kind := range claim.coveredCursors {
+			claim.coveredCursors[kind] = row.ReadUint()
+		}
+		d.gapsReadAt = row.ReadTime()
+		for range row.ReadCount() {
+			d.gaps = append(d.gaps, api.Gap{StartAgo: api.Duration(row.ReadInt()), EndAgo: api.Duration(row.ReadInt()), IsLoss: row.ReadBool()})
+		}
+		q.claims[d.domain], d.watchedUntil = claim, q.options.ExpiryClock.Now().Add(watchDuration)
 		return row.Finish()
 	})
 }
 
-// saveClaim stores the claim that noteAnswer has accepted, and evicts those beyond maxClaimBytes.
+// noteClaim accepts the claim in a reply. The destination stays watched while it makes
+// claims, because a device that is offline needs the last one. The caller holds q.mutex.
+func (a *attempt) noteClaim(reported api.ForwardClaim, now time.Time) {
+	q, d := a.queue, a.stream.destination
+	previous, requestedAt := q.claims[a.domain], q.convertToWallTime(a.startedAt)
+	claim := storedClaim{ForwardClaim: reported, takenAt: requestedAt.Add(-time.Duration(reported.Age)), requestCursors: a.cursors, requestedAt: requestedAt}
+	for kind := range claim.coveredCursors {
+		switch {
+		case !q.convertToWallTime(d.streams[kind].deliveredAt).After(claim.takenAt):
+			claim.coveredCursors[kind] = a.cursors[kind]
+		case !previous.requestedAt.IsZero() && !previous.requestedAt.After(claim.takenAt):
+			claim.coveredCursors[kind] = previous.requestCursors[kind]
+		default:
+			claim.coveredCursors[kind] = previous.coveredCursors[kind]
+		}
+	}
+	q.claims[a.domain], d.watchedUntil = claim, now.Add(watchDuration)
+}
+
+// saveClaim stores the claim of the destination, if any, and evicts those beyond maxClaimBytes.
 func (a *attempt) saveClaim(ctx context.Context) {
 	q, changed := a.queue, []string{a.domain}
 	q.mutex.Lock()
+	_, hasClaim := q.claims[a.domain]
 	for domain := q.findExcessClaim(); domain != ""; domain = q.findExcessClaim() {
 		changed = append(changed, domain)
 		delete(q.claims, domain)
 	}
 	q.mutex.Unlock()
+	if !hasClaim {
+		return
+	}
 	if err := q.options.Store.Update(ctx, func(tx *store.Tx) error {
 		for _, domain := range changed {
 			q.mutex.Lock()
 			claim, found := q.claims[domain]
+			row := claim.encode(q.ensureDestination(domain))
 			q.mutex.Unlock()
 			if found {
-				tx.Set(buildClaimKey(domain), store.NewEncoder(rowVersion).PutInt(claim.ID).PutBytes(claim.Exceptions).PutTime(claim.takenAt).Bytes())
+				tx.Set(buildClaimKey(domain), row)
 			} else {
 				tx.Delete(buildClaimKey(domain))
 			}

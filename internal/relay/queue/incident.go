@@ -160,7 +160,7 @@ func (q *Queue) evictDestinations(ctx context.Context) error {
 	evicted := append(idle[:excessCount:excessCount], slices.DeleteFunc(idle[excessCount:], func(d *destination) bool {
 		// A device that seldom syncs learns at one sync what the previous one has made the relay find out.
 		// Without a closed relay's last statement, it would send all its mail for that relay again.
-		return now.Sub(d.watchedUntil) < receiptLifetime || now.Sub(d.getDeliveredAt()) < receiptLifetime || !d.forwardedAt.IsZero()
+		return now.Sub(d.watchedUntil) < receiptLifetime || now.Sub(d.getDeliveredAt()) < receiptLifetime || !d.forwardedAt.IsZero() || !q.claims[d.domain].takenAt.IsZero()
 	})...)
 	q.mutex.Unlock()
 	for page := range slices.Chunk(evicted, maxPageEntries) {

@@ -278,6 +278,12 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 			} else if !isPending && !isSkipped && lastSequence <= s.forwardedThrough {
 				setTime(&progress.Forwarded, domain, s.forwardedAt)
 			}
+			if claim := q.claims[domain]; !isPending && !isSkipped && lastSequence <= claim.coveredCursors[message.kind] {
+				if progress.ClaimIDs == nil {
+					progress.ClaimIDs = map[string]int64{}
+				}
+				progress.ClaimIDs[domain] = claim.ID
+			}
 			setTime(&progress.Down, domain, d.downSince)
 		}
 		if isSkipped {

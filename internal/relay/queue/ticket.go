@@ -86,6 +86,8 @@ type Progress struct {
 	// Forwarded has the closing relays whose drains have passed the message on, with
 	// the time at which they said so.
 	Forwarded map[string]time.Time
+	// ClaimIDs is as in api.MessageProgress.
+	ClaimIDs map[string]int64
 	// Exceptions has the deferred and the refused recipients.
 	Exceptions map[address.Address]envelope.Result
 }

@@ -94,12 +94,16 @@ func (h *History) ListGaps() (gaps []api.Gap) {
 	return gaps
 }
 
-// ConfirmLoss records that the store lacks mail which the relay had confirmed before this run.
-func (h *History) ConfirmLoss() {
+// ConfirmLoss records that the store lacks mail which the relay had confirmed before this run, and after
+// keptAt on the expiry clock. Any gap since then and since the last known loss may have it.
+func (h *History) ConfirmLoss(keptAt time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.hasUnconfirmedGap {
 		h.gaps[len(h.gaps)-1].isLoss, h.hasUnconfirmedGap = true, false
+		for index := len(h.gaps) - 2; index >= 0 && !h.gaps[index].isLoss && h.gaps[index].end.After(keptAt); index-- {
+			h.gaps[index].isLoss = true
+		}
 		h.revision++
 		h.wakeSaver <- struct{}{} // The only send, so it does not block.
 	}

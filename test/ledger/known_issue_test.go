@@ -1,0 +1,22 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/simtest"
+	"example.org/vostok/internal/simtest/schedule"
+)
+
+func TestKnownIssueEarlyRollbackLosesChatWithoutATicketOrMark(t *testing.T) {
+	parsed, err := schedule.Parse(relays + senderWithASibling)
+	if err != nil {
+		t.Fatal(err)
+	}
+	violations := simtest.Run(t, parsed, buildOptions(t, func(r *run) {
+		r.runSteps("backup two", "10s", "send alice.0 bob", "1m", "destroy alice.0", "partition one from=two for=1h", "rollback two", "20m", "destroy one", "move alice.1 three now", "40m", "sync bob")
+	})).Violations
+	knownissue.ExpectFailure(t, !strings.Contains(fmt.Sprint(violations), "is on bob.0: never"), "the violations are %v, expected none", violations)
+}
