@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// StrictVariable, if it is set, makes a test fail whose bug did not show.
+// StrictVariable names the environment variable that makes a test fail whose bug did not show.
 const StrictVariable = "VOSTOK_STRICT_KNOWN_ISSUES"
 
 // ExpectFailure takes the result of the assertion that an open bug breaks, and the
