@@ -24,8 +24,7 @@ func TestRestartedNodeWaitsForBothPeers(t *testing.T) {
 }
 
 func TestLookupNeedsARecordRelay(t *testing.T) {
-	moveBob := slices.Insert(changeList(30*time.Second, bob, initialAddresses[bob], 2, "bob@d.test"), 1,
-		history.Event{Kind: history.RecordRelaysSeen, User: bob, Text: "x.test,y.test"})
+	moveBob := nameRecordRelays(changeList(30*time.Second, bob, initialAddresses[bob], 2, "bob@d.test"), "x.test,y.test")
 	common := slices.Concat(moveAlice(), moveBob, events{
 		goOnline(0, alice, 0), removeRelay("b.test", 0), removeRelay("x.test", 0), deliverUpdate(5*time.Hour, movedVersion, 1),
 	})
@@ -89,4 +88,29 @@ func TestSecondContact(t *testing.T) {
 			requireVerdict(t, checker.Finish(), test.expected)
 		})
 	}
+}
+
+// nameRecordRelays adds the record relays of the old list to the result of changeList.
+func nameRecordRelays(change events, domains string) events {
+	return slices.Insert(change, 1, history.Event{Kind: history.RecordRelaysSeen, User: change[0].User, Text: domains})
+}
+
+func TestDeviceIsIsolatedOnlyWithoutAnyRelay(t *testing.T) {
+	common := append(nameRecordRelays(moveAlice(), "x.test"), deliverUpdate(13*time.Minute, movedVersion, 1), auditDevice(alice, 1))
+	runCases(t, common, []testCase{
+		{"its record relay remains", events{removeRelay("a.test", time.Hour)}, "devices_agree"},
+		{"its relay remains", events{removeRelay("x.test", time.Hour)}, "devices_agree"},
+		{"neither remains", events{removeRelay("a.test", time.Hour), removeRelay("x.test", time.Hour)}, "own_list_missing_device_without_relay"},
+	})
+}
+
+func TestStandbyNeedsThreeRecordRelays(t *testing.T) {
+	addAddress := func(recordRelays string) events {
+		return nameRecordRelays(changeList(time.Minute, alice, initialAddresses[alice], movedVersion, movedList+","+initialAddresses[alice]), recordRelays)
+	}
+	runCases(t, events{auditDevice(carol, 0)}, []testCase{
+		{"three", append(addAddress("x.test,y.test,z.test"), removeRelay("n.test", 5*time.Minute)), "reach"},
+		{"one", append(addAddress("x.test"), removeRelay("n.test", 5*time.Minute)), "update_missing_sender_offline"},
+		{"one, and no fault", addAddress("x.test"), "reach"},
+	})
 }

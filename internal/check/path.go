@@ -24,6 +24,8 @@ const (
 	causeRecipientDown cause = "recipient_relay_down"
 	// Every relay of the recipient was removed.
 	causeRecipientGone cause = "recipient_without_relay"
+	// Every relay and record relay that the sender knows of the recipient was removed.
+	causeRecordRelaysGone cause = "recipient_without_record_relay"
 	// The relay that got the mail lost it, or no longer forwards it, and no device of the sender is online.
 	causeSenderOfflineAfterLoss cause = "sender_offline_after_loss"
 	// The relays are up, and a partition separates them.
@@ -167,7 +169,7 @@ func (d *delivery) computeArrivalDeadline(horizon time.Duration) deadline {
 	}
 	return computeDeadline(d.start, reachTimeout, bounds, func(at time.Duration) cause {
 		blocked := d.findCause(at, horizon)
-		if at >= d.end && blocked == causeSenderOffline {
+		if at >= d.end && (blocked == causeSenderOffline || blocked == causeSenderOfflineAfterLoss) {
 			return cmp.Or(d.findCause(d.end-1, horizon), blocked) // All devices are offline after the run.
 		}
 		return blocked
@@ -180,18 +182,19 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 		return causeCalendarJump
 	}
 	current := d.recipient.findPublishedList(at)
+	// A crash can hide that a list was published, although the sender has it.
+	for _, from := range d.sources {
+		if known := d.findKnownList(from.device, at); known.version > current.version {
+			current = known
+		}
+	}
 	var targets []relay
 	for _, target := range current.relays {
 		if d.hasAccount(target, at) && !d.faults.losesMail(target, at, horizon) {
 			targets = append(targets, target)
 		}
 	}
-	// A crash can hide that a list was published, although the sender has it.
-	knowsNewerDeadList := func(from source) bool {
-		known := d.findKnownList(from.device, at)
-		return known.version > current.version && len(d.listRemaining(known.relays, at)) == 0
-	}
-	if len(d.listRemaining(current.relays, at)) == 0 || slices.ContainsFunc(d.sources, knowsNewerDeadList) {
+	if len(d.listRemaining(current.relays, at)) == 0 {
 		return causeRecipientGone
 	} else if len(targets) == 0 {
 		return causeRecipientDown
@@ -214,7 +217,7 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 			}
 		}
 	}
-	if heldCause == causeAllCopiesLost || sourceCause == causePartition || sourceCause == causeSenderCutOff {
+	if heldCause == causeAllCopiesLost || sourceCause == causePartition || sourceCause == causeRecordRelaysGone || sourceCause == causeSenderCutOff {
 		return sourceCause
 	}
 	return heldCause
@@ -275,7 +278,9 @@ func (d *delivery) findSourceCause(from *device, at, horizon time.Duration, curr
 		if !d.isConnected(from, holder, at) {
 			continue
 		}
-		result = causePartition
+		if result = causePartition; len(d.listRemaining(slices.Concat(known.relays, d.recipient.listKnownRecordRelays(known)), at)) == 0 {
+			result = causeRecordRelaysGone
+		}
 		isLinked := func(target relay) bool { return d.faults.isLinked(holder, target, at) }
 		// A device looks the recipient up if all known addresses fail, through its own relay.
 		canLookUp := !slices.ContainsFunc(known.relays, func(target relay) bool { return d.faults.isUp(target, at) }) && !d.recipient.hasFlagAfter(known, history.RetiresLocator) &&

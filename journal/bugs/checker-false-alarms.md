@@ -1,0 +1,21 @@
+# The checker reported correct runs
+
+**Found by** the virtual-time soak; independent testers (models) traced the first three.
+
+| False alarm | Rule now | Planted bug that it still reports | Test |
+|---|---|---|---|
+| One node restarts while a peer is down | The relay is down until that peer returns | `restarted-nodes-never-vote` | `TestRestartedNodeWaitsForBothPeers` |
+| A sender's relay reaches no record relay of the recipient | A lookup needs one that the sender's certificate names | `lookups-find-nothing` | `TestLookupNeedsARecordRelay` |
+| `move --now` changes nothing and releases a held version | It ends a burst, but only if it falls into one | `no-hold-after-idle-release` | `TestOnlyDocumentedLimitsExemptASurplus` |
+| A sibling reads a change before its own device has reported the save | The change belongs to the device that requested it | None | `sibling-reads-change-first.txt` |
+| A crash hides that a list was published, and the sender has it | That list is the current one, whether its relays are dead or only down | None | `list-published-before-a-crash.txt` |
+| A device misses a move, and every relay and record relay that it knows is removed | `device_without_relay` | None | `TestDeviceIsIsolatedOnlyWithoutAnyRelay` |
+| An account without three record relays has no standby | Any one of its relays may be the only holder | None | `TestStandbyNeedsThreeRecordRelays` |
+
+Two errors were the simulators'. In virtual time, a killed process recorded a list that its profile never got (seed 853).
+On real processes, `settle_timeout` counted from the last scheduled action, so the audit could begin in the hold of a late move; it now counts
+from the last one that ran. That has no test. We rejected "not judged" for a deadline after the end of the run: a run ends as soon as its relays
+are idle, usually before the deadlines, so that would hide every lost update.
+
+`TestHostOfRelaysResumesAfterItIsKilled` hung once on a busy machine: its host was killed after about 90 s instead of 3, too late to resume. We infer
+that `sync(2)` delayed the first checkpoint. The simulator now syncs only its own directory.
