@@ -10,14 +10,14 @@ import (
 // blocked. It judges only a block that no fault can have kept from the holders, and only
 // a copy that no fault or drain can have delayed.
 func (c *Checker) checkBlocks(mover, recipient *user, updates []update) {
-	if len(recipient.lists) > 1 || slices.ContainsFunc(mover.blockEvents, func(event history.Event) bool {
+	if len(recipient.lists) > 1 || slices.ContainsFunc(mover.contactEvents, func(event history.Event) bool {
 		return event.Peer == recipient.index && event.Kind == history.ContactUnblocked
 	}) {
 		return
 	}
-	for _, event := range mover.blockEvents {
+	for _, event := range mover.contactEvents {
 		handover := interval{event.At, event.At + toleratedOutage}
-		if event.Peer != recipient.index || !c.getDevice(event).online.cover(interval{event.At + arrivalPrecision, handover.end}) {
+		if event.Kind != history.ContactBlocked || event.Peer != recipient.index || !c.getDevice(event).online.cover(interval{event.At + arrivalPrecision, handover.end}) {
 			continue
 		}
 		for _, current := range updates {

@@ -166,9 +166,9 @@ func (c *Checker) Import(event history.Event) {
 	case history.MailFetched:
 		owner := c.getUser(event.User)
 		owner.mail = append(owner.mail, fetchedMail{event.Message, event.List, event.Mailbox, event.Reference, event.At, event.Flags&history.Audited != 0})
-	case history.ContactBlocked, history.ContactUnblocked:
+	case history.ContactBlocked, history.ContactUnblocked, history.ContactImported:
 		owner := c.getUser(event.User)
-		owner.blockEvents = append(owner.blockEvents, event)
+		owner.contactEvents = append(owner.contactEvents, event)
 	case history.ContactUpdated, history.ContactAudited:
 		c.addContact(event)
 	case history.ChatSent, history.ChatSubmitted, history.ChatStored, history.ChatAudited:

@@ -34,7 +34,7 @@ const (
 	causeCalendarJump cause = "calendar_jump"
 	// The receiving device is offline or cut off.
 	causeDeviceOffline cause = "device_offline"
-	// The receiving device has missed a sibling's change, and all relays and record relays that it knows were removed.
+	// The device has missed a sibling's change, and all relays and record relays that it knows were removed.
 	causeDeviceIsolated cause = "device_without_relay"
 	// The device had the mail, and lost it in a restore. No sibling has it.
 	causeDeviceRestored cause = "device_restored"
@@ -207,6 +207,8 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 	for _, from := range d.sources {
 		switch {
 		case at >= from.period.end:
+		case from.device.isolation.contain(at) && sourceCause == causeAllCopiesLost:
+			sourceCause = causeDeviceIsolated
 		case at < from.period.start || !from.device.isRunning(at):
 			if sourceCause == causeAllCopiesLost {
 				sourceCause = causeSenderOffline

@@ -20,8 +20,8 @@ type user struct {
 	// sentChat has an entry for each message and recipient.
 	sentChat map[chatKey]*sentChat
 	uploads  map[uint64][]listedRecipient
-	// blockEvents are the user's ContactBlocked and ContactUnblocked events.
-	blockEvents []history.Event
+	// contactEvents are the user's ContactBlocked, ContactUnblocked and ContactImported events.
+	contactEvents []history.Event
 	// firstCopies has the updates that the original contacts got, by version.
 	firstCopies map[uint32][]firstCopy
 

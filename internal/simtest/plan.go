@@ -81,9 +81,8 @@ type relationCommand struct {
 }
 
 func (d *device) recordRelation(verb string, peer *account) {
-	if kind, isRecorded := map[string]history.Kind{"block": history.ContactBlocked, "unblock": history.ContactUnblocked}[verb]; isRecorded {
-		d.recorder.Record(history.Event{Kind: kind, Peer: peer.index})
-	}
+	kinds := map[string]history.Kind{"block": history.ContactBlocked, "unblock": history.ContactUnblocked, "import": history.ContactImported}
+	d.recorder.Record(history.Event{Kind: kinds[verb], Peer: peer.index})
 	w := d.world
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -104,6 +104,8 @@ const (
 	ContactBlocked
 	// ContactUnblocked: a call that unblocks a contact has succeeded. Peer.
 	ContactUnblocked
+	// ContactImported: a call that imports a contact has succeeded. Peer.
+	ContactImported
 
 	kindLimit
 )

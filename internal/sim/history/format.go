@@ -15,6 +15,7 @@ var kindNames = [kindLimit]string{
 	AccountAudited: "account-audited", ContactAudited: "contact-audited", ChatAudited: "chat-audited",
 	FaultFired: "fault", ActionFinished: "action-finished", MailboxTampered: "mailbox-tampered",
 	ChangeOmitted: "change-omitted", ContactBlocked: "contact-blocked", ContactUnblocked: "contact-unblocked",
+	ContactImported: "contact-imported",
 }
 
 // flagNames follows the order of the bits.
