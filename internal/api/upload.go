@@ -115,6 +115,8 @@ type UploadStatus struct {
 	// Revision and Skip are from the greatest known release record of Version.
 	Revision uint32         `json:"revision,omitempty"`
 	Skip     release.TagSet `json:"skip,omitempty"`
+	// Replaced has the tags of Skip that stand for a former address, not for a block.
+	Replaced release.TagSet `json:"replaced,omitempty"`
 	// RecipientCount counts the recipients that this relay has ever accepted.
 	RecipientCount int `json:"recipient_count"`
 	// Held and Delivered have delivery tags. Delivered includes other holders' deliveries.

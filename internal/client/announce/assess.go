@@ -107,7 +107,7 @@ type pendingContact struct {
 
 // holdings is the union of the reports that can be relied on.
 type holdings struct {
-	held, skip release.TagSet
+	held, skip, replaced release.TagSet
 	// inFlight has the held tags that a destination may have stored, or may still get.
 	inFlight release.TagSet
 	// down has the start of each outage, and dead the domains whose deliveries are void.
@@ -160,7 +160,7 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 			all.forwardedAt[domain] = report.At.Add(-time.Duration(age))
 		}
 		if status.Revision >= revision && !status.Skip.Contains(supersededTag) {
-			revision, all.skip = status.Revision, status.Skip
+			revision, all.skip, all.replaced = status.Revision, status.Skip, status.Replaced
 		}
 		if !report.Failure.Since.IsZero() {
 			failoverAt := e.computeFailoverTime(report, timers)
@@ -210,6 +210,8 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	all.inFlight = e.listInFlightTags(all.held, timers, now)
 	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
 	all.skip = all.skip.Subtract(e.Excluded) // book.blocked has those that are still excluded.
+	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(book, all))
+	result.replaced = all.replaced.Subtract(all.replaced.Subtract(all.skip)).Subtract(book.blocked)
 	result.lacksExclusion = e.lacksExclusion(a, book, all.held, answers)
 	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
 	for _, contact := range book.eligible {

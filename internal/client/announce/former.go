@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/format/release"
@@ -51,4 +52,23 @@ func (e *Evidence) listInFlightTags(held release.TagSet, timers Timers, now time
 		}
 	}
 	return inFlight
+}
+
+// listTagsWithoutSuccessor returns the current addresses that a sibling has replaced with ones
+// that this device does not know, if too few unknown tags are held or delivered to cover them.
+func (e *Evidence) listTagsWithoutSuccessor(book *Book, all holdings) release.TagSet {
+	var tags []release.Tag
+	contactCount := 0
+	for _, contact := range book.eligible {
+		if !slices.ContainsFunc(contact.current, func(target Target) bool { return !all.replaced.Contains(target.Tag) }) {
+			for _, target := range contact.current {
+				tags = append(tags, target.Tag)
+			}
+			contactCount++
+		}
+	}
+	if contactCount == 0 || len(all.held.Union(e.Delivered).Subtract(book.known)) >= contactCount {
+		return nil
+	}
+	return release.NewTagSet(tags)
 }

@@ -36,3 +36,28 @@ func TestContactWhoReturnsToASkippedAddressIsPending(t *testing.T) {
 		t.Errorf("with both addresses, %v is pending and %v skipped, expected both and none", pending, assessment.skip)
 	}
 }
+
+// A sibling has replaced the only address that this device knows.
+func TestReplacedAddressIsPendingOnceItsSuccessorIsLost(t *testing.T) {
+	a, tagger := newMovedAccount(t, 0), release.NewTagger([32]byte{})
+	contact := Contact{Contact: keyupdate.Contact{Fingerprint: "contact", Addresses: []address.Address{"first@a.test"}, LastSeen: firstMoveAt}}
+	skip, successors := release.TagSet{tagger.ComputeTag("contact", "first@a.test")}, release.TagSet{7}
+	for name, test := range map[string]struct {
+		status    api.UploadStatus
+		isPending bool
+	}{
+		"blocked":   {api.UploadStatus{}, false},
+		"held":      {api.UploadStatus{Replaced: skip, Held: successors}, false},
+		"delivered": {api.UploadStatus{Replaced: skip, Delivered: successors}, false},
+		"lost":      {api.UploadStatus{Replaced: skip}, true},
+	} {
+		var evidence Evidence
+		evidence.Follow(a)
+		test.status.Version, test.status.Skip = evidence.Version, skip
+		evidence.ApplyAnswer(Answer{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{test.status}}, firstMoveAt)
+		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
+		if isPending := len(assessment.pending) > 0; isPending != test.isPending || isPending == assessment.skip.Includes(skip) {
+			t.Errorf("%s: isPending is %t with the skipped tags %v, expected %t", name, isPending, assessment.skip, test.isPending)
+		}
+	}
+}

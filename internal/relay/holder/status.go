@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -96,6 +97,10 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	}
 	if status.Held, status.Delivered = u.listHeldTags(), u.delivered; len(status.Held) > 0 {
 		status.OverdueBy = api.Duration(max(now.Sub(u.getIdleStart()), 0))
+	}
+	if len(u.skip) > 0 {
+		content, _ := release.OpenRelease(u.sealedRelease, u.releaseKey, u.encryptionKey) // It was opened before it was stored.
+		status.Replaced = content.Replaced
 	}
 	if u.leaseCount > 0 {
 		status.Unsent = status.Held.Subtract(u.listUnconfirmedTags())
