@@ -266,7 +266,7 @@ func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact
 		}
 		return contact.hasTarget(func(target Target) bool {
 			return e.Offered.Contains(target.Tag) || e.Delivered.Contains(target.Tag) || e.Delivered.Contains(target.getDeliveryTag()) ||
-				summary != nil && summary.Undelivered.Contains(target.Tag) || a.State.GetRelease().CountReopenings(target.Tag) > 0
+				summary != nil && summary.Undelivered.Contains(target.Tag) || a.State.GetRelease().CountReopenings(ComputeLateSenderScope(target.Tag)) > 0
 		})
 	}
 }

@@ -2,6 +2,7 @@ package announce
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -86,3 +87,7 @@ func (a *Account) canSupersedeByRecord(timers Timers) bool {
 func (a *Account) HaveUploadsExpired(now time.Time) bool {
 	return now.Sub(a.State.GetLatestListTime()) > giveUpAfter
 }
+
+// ComputeLateSenderScope returns the scope of that reopening for the address with tag. It differs
+// from tag, so that it voids no delivery that a sibling has made.
+func ComputeLateSenderScope(tag release.Tag) release.Tag { return tag.WithCounter(math.MaxUint32) }

@@ -36,8 +36,8 @@ type Evidence struct {
 	Offered   release.TagSet `json:"offered,omitempty"`
 	// DeliveredAt is when Delivered last grew.
 	DeliveredAt time.Time `json:"delivered_at,omitzero"`
-	// Withdrawn has the tags that a holder has listed as sent by itself, and later has not.
-	Withdrawn release.TagSet `json:"withdrawn,omitempty"`
+	// Withdrawn has, by domain, the tags that a holder has listed as sent by itself, and later has not.
+	Withdrawn map[string]release.TagSet `json:"withdrawn_by_domain,omitempty"`
 	// Excluded has the tags that this device has ever skipped as blocked or deleted.
 	Excluded release.TagSet `json:"excluded,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
@@ -155,7 +155,7 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		}
 		report, e.IsConfirmed = Report{Upload: &status, At: now, Sent: listOwnDeliveries(*listed), IsCutOff: answer.IsCutOff}, true
 	}
-	e.Withdrawn = e.Withdrawn.Union(e.Reports[answer.Mailbox.Address].Sent.Subtract(report.Sent))
+	e.addWithdrawn(answer.Mailbox.Address.Domain(), e.Reports[answer.Mailbox.Address].Sent.Subtract(report.Sent))
 	e.Reports[answer.Mailbox.Address] = report
 }
 

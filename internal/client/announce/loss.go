@@ -104,7 +104,12 @@ func (e *Evidence) ListLostLocalDeliveries(a *Account, book *Book, answers []Ans
 	suspected := slices.Concat(withUpload, erased, withoutUpload)
 	return slices.DeleteFunc(e.listUnmonitored(book), func(target Target) bool {
 		tag, domain := target.getDeliveryTag(), target.Address.Domain()
-		isCertain := slices.Contains(erased, domain) || e.Withdrawn.Contains(tag)
+		isCertain := slices.Contains(erased, domain) || e.Withdrawn[domain].Contains(tag)
+		for _, withdrawn := range e.Withdrawn {
+			if !isCertain && withdrawn.Contains(tag) {
+				return true // Another holder has made that delivery, and has lost only its record of it.
+			}
+		}
 		return !slices.Contains(suspected, domain) || held.Contains(tag) || slices.ContainsFunc(silent, func(report Report) bool {
 			return report.Sent.Contains(tag) || !isCertain && (report.Upload == nil || !report.Upload.Adopted.Contains(tag))
 		})
@@ -198,4 +203,14 @@ func (e *Evidence) addDelivered(tags release.TagSet, now time.Time) {
 		e.Delivered, e.DeliveredAt = e.Delivered.Union(tags), now
 	}
 	e.Assumed = e.Assumed.Subtract(tags)
+}
+
+func (e *Evidence) addWithdrawn(domain string, tags release.TagSet) {
+	if len(tags) == 0 {
+		return
+	}
+	if e.Withdrawn == nil {
+		e.Withdrawn = map[string]release.TagSet{}
+	}
+	e.Withdrawn[domain] = e.Withdrawn[domain].Union(tags)
 }

@@ -96,3 +96,8 @@ func TestWaitUntilServedLooksUpUnreachedContacts(t *testing.T) {
 		}
 	}})
 }
+
+func TestRestoreOfAHolderRepeatsNothingOnTheStandby(t *testing.T) {
+	const schedule = network + "user alice old\nuser dave old offline\ncontacts alice dave\n0s add alice new\n5m backup new\n20m restore new\n30m sync alice"
+	runStrictly(t, schedule, simtest.Options{})
+}

@@ -115,9 +115,10 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 		return nil
 	}
 	evidence, err := loadEvidence(tx)
-	if err != nil || evidence.Version != a.State.RequiredVersion() {
+	if err != nil {
 		return err
 	}
+	evidence.Follow(&a.Account)
 	tagger := c.deriveKeys(&a.Account).newTagger()
 	var scopes []release.Tag
 	for _, mailbox := range slices.Concat(contact.Addresses, contact.FormerAddresses) {
@@ -135,7 +136,7 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 			return err
 		}
 		for _, mailbox := range sender.Addresses {
-			scopes = append(scopes, tagger.ComputeTag(sender.Fingerprint, mailbox))
+			scopes = append(scopes, announce.ComputeLateSenderScope(tagger.ComputeTag(sender.Fingerprint, mailbox)))
 		}
 	}
 	return c.reopen(tx, a, tagger.ComputeTextTag("late writer"), scopes...)
