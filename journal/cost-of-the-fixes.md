@@ -1,0 +1,13 @@
+# What the fixes cost in the flood
+
+2027-01-09. `scenarios/flood`, three alternating runs each on 32 cores, with no tuning. All six passed their check.
+
+| Median (range) | dcdf494 | d5748a6 |
+|---|---|---|
+| Deliveries per relay CPU-second | 7,768 (6,570 to 8,332) | 7,673 (7,394 to 7,684) |
+| Stored bytes per delivery | 747 (730 to 749) | 651 (650 to 651) |
+| Peak memory of the largest relay, MiB | 467 (462 to 471) | 343 (334 to 346) |
+| CPU-seconds of the whole run, with the simulator | 1,999 (1,947 to 2,097) | 2,140 (2,135 to 2,161) |
+
+The slowest run of dcdf494 waited most for its host's processors. Its other two beat every run of d5748a6, by up to 13%, so a loss is not
+ruled out. The smaller store and memory come from 26255ff, whose own gain in this scenario was not measured apart.
