@@ -16,3 +16,7 @@ file delay chat again.
 
 **Cost:** One more mail per edited message and such recipient. The repeat needs a later `sync` or `run` on the
 editing device.
+
+**Found in the review of the repairs,** by another tester (a model), and replacing the above where they differ:
+The repeat was dated at its sending, and so replaced a later edit from an offline sibling. It now keeps the edit's
+date (`TestEditRepeatOutranksNoLaterEdit`).

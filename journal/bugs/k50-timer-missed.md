@@ -30,3 +30,8 @@ reply from a stale device turned a timer back on for everyone. A parent cannot s
 so each message now carries the time of its timer in the optional header `Vostok-Timer-Changed-At`, and the
 newer timer wins in both directions (`TestRestoredProfileAdoptsTheNewerTimer`). Without the header, as from
 Delta Chat, only an unknown parent still shortens a timer.
+
+**Found in the review of the repairs,** by another tester (a model), and replacing the above where they differ:
+A device clamps the time of a change to its own clock, so a late message from a faster clock made an old change look
+new. A message's header no longer counts if the chat has a notice of that date or a later one
+(`TestStaleMessageFromAFastClockRevertsNoTimer`). That check reads the whole chat, but only when the header would change the timer.

@@ -30,3 +30,8 @@ restore, which is safer than reviving one.
 A sibling that learned of a removal raised the revision, and so voided a link that was made since. With siblings, each
 device now deletes only its own link (`TestSiblingKeepsALinkThatWasMadeAfterARemoval`). A backup from before the first
 sibling then revives such a link until a sibling's history brings the removal.
+
+**Found in the review of the repairs,** by another tester (a model), and replacing the above where they differ:
+With a backup from before the first sibling, a removed member joined again. The transfer is undone: a restore ends all links, as in
+dcdf494, and a removal only deletes each device's own link (`TestRestoreKeepsNoLinkThatMayBeWithdrawn`). That part of
+the bug is open (`TestKnownIssueRestoreEndsInviteLinks`). A fix needs the account record to name each withdrawn link.

@@ -27,6 +27,11 @@ still gets the earlier address, by design.
 
 **Found in the review of this fix,** by another tester (a model), and replacing the above where they differ: A
 member whose addition was reverted was never told, and kept writing to the removed member. Each device that
-reverts it now sends them a notice (`TestMemberWhoseAdditionIsRevertedIsTold`). Changes that the user had
+reverts it was made to send them a notice. Changes that the user had
 queued before their own removal stayed in their state, and applied silently after a new addition; they are
 reverted too (`TestOwnRemovalRevertsEarlierUnsentChanges`).
+
+**Found in the review of the repairs,** by another tester (a model), and replacing the above where they differ:
+The notice was a real removal. It expelled a member whom somebody else had validly added, and withdrew newer links.
+Both the notice and the reversal of another member's addition of a new member are undone. The new member stays, as in
+dcdf494, and learns of the removal from the next message (`TestAdditionConcurrentWithItsAuthorsRemovalConverges`).

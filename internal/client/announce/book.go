@@ -18,7 +18,7 @@ type Contact struct {
 	FormerAddresses []address.Address
 	// MovedAt is the date of the contact's relay list.
 	MovedAt time.Time
-	// IsUnblocked means that the user has lifted a block.
+	// IsUnblocked means that the user has lifted a block or, unless IsDeleted is set, that a deleted contact has returned.
 	IsUnblocked bool
 	IsDeleted   bool
 }

@@ -92,7 +92,7 @@ func (c *Service) queueEditRepeat(tx *store.Tx, id int64, recipients []profile.F
 	if err == nil {
 		var target store.Message
 		if target, err = c.requireMessage(tx, id); err == nil {
-			row.Text = target.Text
+			row.Text, row.SentAt, row.Details.IsRepeat = target.Text, target.Details.EditedAt, true
 			err = c.queueInChat(tx, &row, nil)
 		}
 	}

@@ -148,7 +148,7 @@ func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profi
 			return "I left the group.", headers, nil
 		}
 		// The member may hold the invite link.
-		return "Removed " + describeMember(state, member) + ".", headers, c.withdrawAfterRemoval(tx, id)
+		return "Removed " + describeMember(state, member) + ".", headers, tx.DeleteInvitation(id)
 	})
 }
 
@@ -266,7 +266,7 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 		stored := previous.FindMember(member.Fingerprint)
 		switch isChanged := stored == nil || stored.Removed != member.Removed; {
 		case member.Removed && isChanged && member.Fingerprint != sender:
-			err = c.withdrawAfterRemoval(tx, id)
+			err = tx.DeleteInvitation(id)
 		case !member.Removed && (isChanged || stored.Address != member.Address):
 			err = c.Contacts.AddGroupMember(tx, member)
 		}
@@ -274,29 +274,7 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 			return err
 		}
 	}
-	for _, member := range previous.Members {
-		if state.FindMember(member.Fingerprint) == nil && state.HasMember(c.Fingerprint()) {
-			if err := c.announceVoidAddition(tx, state, member); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
-}
-
-// announceVoidAddition tells added, and nobody else, that a merge has reverted their addition. They
-// would otherwise go on writing to the removed member who added them.
-func (c *Service) announceVoidAddition(tx *store.Tx, state *group.Group, added group.Member) error {
-	state.SetMember(added.Fingerprint, true, time.Unix(added.ChangedAt+1, 0))
-	state.FindMember(added.Fingerprint).Address = added.Address
-	row := store.Message{
-		Group: state.ID, Text: "Removed " + describeMember(state, added.Fingerprint) + ".",
-		Details: store.MessageDetails{Headers: group.BuildMemberHeaders(added.Fingerprint, true)},
-	}
-	if err := c.queueMessage(tx, &row, nil, state); err != nil {
-		return err
-	}
-	return limitRecipients(tx, row.ID, []profile.Fingerprint{added.Fingerprint})
 }
 
 // ListGroupsWithBlockedMembers returns the user's groups that a blocked contact is in.

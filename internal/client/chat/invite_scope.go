@@ -45,7 +45,7 @@ func (c *Service) listInvitations(tx *store.Tx) ([]store.Invitation, error) {
 	}), nil
 }
 
-// withdrawInvitations withdraws the links to groupID on all devices, and in all backups.
+// withdrawInvitations withdraws the links to groupID on all devices.
 func (c *Service) withdrawInvitations(tx *store.Tx, groupID string, minRevision int64) error {
 	stored, err := records.LoadAccount(tx)
 	if err != nil {
@@ -54,22 +54,4 @@ func (c *Service) withdrawInvitations(tx *store.Tx, groupID string, minRevision 
 	stored.State.RaiseInviteRevision(groupID, minRevision)
 	tx.NotifyWatcher()
 	return errors.Join(tx.DeleteInvitation(groupID), c.Records.SaveAccount(tx, stored))
-}
-
-// withdrawAfterRemoval withdraws this device's link to groupID, which a removed member may hold.
-// Each sibling does so for its own link. Only an only device raises the revision, for its backups:
-// that would void a link which a sibling has made since.
-func (c *Service) withdrawAfterRemoval(tx *store.Tx, groupID string) error {
-	invitations, err := c.listInvitations(tx)
-	if !slices.ContainsFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }) {
-		return err
-	}
-	stored, err := records.LoadAccount(tx)
-	if err != nil {
-		return err
-	}
-	if len(stored.State.ListLinkedDevices()) > 1 {
-		return tx.DeleteInvitation(groupID)
-	}
-	return c.withdrawInvitations(tx, groupID, 0)
 }

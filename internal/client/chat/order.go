@@ -32,7 +32,9 @@ func setPosition(tx *store.Tx, row *store.Message) error {
 		seenAt, err = findLatestSeenDate(tx, *row)
 		bounds = append(bounds, slices.MinFunc([]time.Time{seenAt, probe.SentAt}, time.Time.Compare))
 	}
-	row.SentAt = slices.MaxFunc(bounds, time.Time.Compare)
+	if !row.Details.IsRepeat {
+		row.SentAt = slices.MaxFunc(bounds, time.Time.Compare)
+	}
 	return err
 }
 

@@ -87,6 +87,11 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 		if !stored.ChangedAt.IsZero() && (!isNewer || stored.Seconds == row.Details.Timer) {
 			return nil
 		}
+		if !stored.ChangedAt.IsZero() {
+			if isKnown, err := hasTimerNoticeSince(tx, row, changedAt); err != nil || isKnown {
+				return err
+			}
+		}
 		return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: clock.Earliest(changedAt, row.StoredAt)})
 	}
 	if !isTimerChange(row) {
@@ -101,6 +106,15 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 		return err
 	}
 	return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: changedAt})
+}
+
+// hasTimerNoticeSince reports whether the chat of row has a change that is dated from changedAt to
+// row.StoredAt. Timer.ChangedAt does not show that, because it is clamped to the device's clock.
+func hasTimerNoticeSince(tx *store.Tx, row store.Message, changedAt time.Time) (bool, error) {
+	rows, err := tx.ListChatRows(row.GetChat())
+	return slices.ContainsFunc(rows, func(notice store.Message) bool {
+		return isTimerChange(notice) && !notice.Details.IsFromNonMember && !notice.SentAt.Before(changedAt) && !notice.SentAt.After(row.StoredAt)
+	}), err
 }
 
 // revealsTimerChange reports whether row, which neither announces nor dates its timer, shows a change that the device

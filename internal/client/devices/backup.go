@@ -96,13 +96,6 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 		if original.Unlinked = true; !options.KeepOriginal {
 			state.PutDevice(original)
 		}
-		// Only the account record shows a withdrawal since the backup, and a sibling of an earlier
-		// release would erase it there.
-		if len(state.ListLinkedDevices()) == 0 && len(state.ListRecordRelays()) > 0 {
-			if err := tx.TransferInvitations(string(original.ID), string(c.DeviceID)); err != nil {
-				return "", err
-			}
-		}
 		return cmp.Or(options.DeviceName, original.Name), errors.Join(move.RequestStateMail(tx), chat.MarkRestored(tx, c.DeviceID), prepare(tx))
 	})
 }

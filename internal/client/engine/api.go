@@ -30,11 +30,7 @@ func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profil
 	if err != nil {
 		return chat.Group{}, err
 	}
-	result, err := c.Chat.RemoveGroupMember(ctx, id, member)
-	if err == nil {
-		c.publishWithdrawals(ctx)
-	}
-	return result, err
+	return c.Chat.RemoveGroupMember(ctx, id, member)
 }
 
 // RenameGroup is the method of package client, which reads before it acts.

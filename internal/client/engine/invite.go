@@ -23,14 +23,7 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 	if err := c.Chat.WithdrawInviteLink(groupID); err != nil {
 		return err
 	}
-	c.publishWithdrawals(ctx)
+	_, err := c.Moves.ReconcileAnnouncements(ctx, false)
+	c.LogFailure(context.Background(), "withdraw the link on your other devices", err)
 	return nil
-}
-
-// publishWithdrawals writes the account record if a link was withdrawn, so that no restore revives it.
-func (c *Client) publishWithdrawals(ctx context.Context) {
-	publishCtx, cancel := context.WithTimeout(ctx, changeRefreshTimeout)
-	defer cancel()
-	_, err := c.Moves.ReconcileAnnouncements(publishCtx, false)
-	c.LogFailure(context.WithoutCancel(ctx), "withdraw the link on your other devices", err)
 }

@@ -17,7 +17,6 @@ func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
 		change  func(*testDevice) *testDevice
 		isValid bool
 	}{
-		"restore": {func(d *testDevice) *testDevice { return d.restoreBackup(false) }, true},
 		"reset on a sibling": {func(d *testDevice) *testDevice {
 			requireNoError(d.t, d.linkSibling().WithdrawInviteLink(""))
 			return d

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/invitation"
@@ -50,15 +52,65 @@ func TestMessageThatOvertakesAnUnblockReachesTheSibling(t *testing.T) {
 	laptop.syncAndExpectInbox("1")
 }
 
-func TestMemberWhoseAdditionIsRevertedIsTold(t *testing.T) {
+func TestAdditionConcurrentWithItsAuthorsRemovalConverges(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	dave := createTestDevice(t, alice.relays, 1)
 	bob.importDevice(dave)
 	alice.relays.Clock().Jump(time.Minute)
 	alice.requireGroup(alice.openOfflineChat().RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
+	text, err := alice.Chat.GetInviteLink(group.ID)
+	link, parseErr := invitation.Parse(text)
+	requireNoError(t, errors.Join(err, parseErr))
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	syncInTurn(carol, dave, alice, carol, dave)
-	dave.expectMembership(group.ID, dave, false)
+	carol.requireGroup(carol.RenameGroup(t.Context(), group.ID, "renamed"))
+	syncInTurn(alice, dave)
+	for _, device := range []*testDevice{alice, carol, dave} {
+		device.expectMembership(group.ID, dave, true)
+		device.expectMembership(group.ID, bob, false)
+	}
+	if current, err := alice.GetInviteLink(group.ID); err != nil || !strings.Contains(current, link.Token) {
+		t.Errorf("GetInviteLink returned a new link, or the error %v", err)
+	}
+}
+
+func TestEditRepeatOutranksNoLaterEdit(t *testing.T) {
+	relays, laptop, bob := startChat(t, 2)
+	sent, err := laptop.Send(t.Context(), bob.Fingerprint(), "5")
+	requireNoError(t, errors.Join(err, laptop.EditMessage(t.Context(), sent.ID, "6")))
+	phone := laptop.linkSibling()
+	relays.Clock().Jump(time.Minute)
+	requireNoError(t, phone.openOfflineChat().EditMessage(t.Context(), sent.ID, "7"))
+	relays.Clock().Jump(time.Minute)
+	// This is the state after an early edit for a recipient without a locator.
+	requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
+		return profile.SaveJSONState(tx, "early_edits", map[int64][]profile.Fingerprint{sent.ID: {bob.Fingerprint()}})
+	}))
+	laptop = laptop.openSameProfile()
+	syncInTurn(laptop, laptop, phone, laptop, bob)
+	for _, device := range []*testDevice{laptop, phone, bob} {
+		device.expectTexts("7")
+	}
+}
+
+func TestStaleMessageFromAFastClockRevertsNoTimer(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	fast := alice.openWithClockOffset(time.Minute).Chat
+	offline := alice.openOfflineChat().Hooks
+	fast.Hooks.Refresh, fast.Hooks.SubmitOutgoing = offline.Refresh, offline.SubmitOutgoing
+	requireNoError(t, fast.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	syncInTurn(alice, bob)
+	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: alice.Fingerprint()}, 0))
+	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
+	requireNoError(t, err)
+	alice.relays.WaitUntilSettled()
+	alice.relays.Clock().Jump(2 * time.Minute)
+	syncInTurn(alice, bob)
+	for device, contact := range map[*testDevice]*testDevice{alice: bob, bob: alice} {
+		if timer, err := device.GetTimer(chat.Chat{Contact: contact.Fingerprint()}); err != nil || timer != 0 {
+			t.Errorf("GetTimer = %v, %v; expected 0", timer, err)
+		}
+	}
 }
 
 func TestBlockedMemberUndoesTheirRemoval(t *testing.T) {
@@ -72,7 +124,7 @@ func TestBlockedMemberUndoesTheirRemoval(t *testing.T) {
 }
 
 func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
-	for _, cause := range []string{"removal", "earlier schema", "sibling"} {
+	for _, cause := range []string{"removal", "earlier schema", "sibling", "removal with a later sibling"} {
 		t.Run(cause, func(t *testing.T) {
 			group, alice, _, carol := startGroup(t)
 			text, err := alice.GetInviteLink(group.ID)
@@ -87,7 +139,10 @@ func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
 				alice.linkSibling()
 			}
 			backup := alice.writeBackup()
-			if cause == "removal" {
+			if cause == "removal with a later sibling" {
+				alice.linkSibling()
+			}
+			if strings.HasPrefix(cause, "removal") {
 				alice.requireGroup(alice.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
 			}
 			if current, err := alice.restoreFrom(backup, false).GetInviteLink(group.ID); err != nil || current == text {
@@ -166,9 +221,8 @@ func TestSiblingKeepsALinkThatWasMadeAfterARemoval(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreEndsTheLinkOfADeviceWithASibling(t *testing.T) {
+func TestKnownIssueRestoreEndsInviteLinks(t *testing.T) {
 	_, alice, _ := startChat(t, 2)
-	alice.linkSibling()
 	before, beforeErr := alice.GetInviteLink("")
 	after, err := alice.restoreBackup(false).GetInviteLink("")
 	requireNoError(t, errors.Join(beforeErr, err))

@@ -117,8 +117,9 @@ func (g *Group) revertLaterChanges(view *View, removal Member, self cert.Fingerp
 	if isVoid(g.NameOrigin, g.NamedAt) && view.Name != "" && view.NamedAt < g.NamedAt {
 		g.Name, g.NamedAt, g.NameOrigin = view.Name, view.NamedAt, origin
 	}
+	// A new member whom another user has added stays: they have been told, and would never learn of the reversal.
 	g.Members = slices.DeleteFunc(g.Members, func(member Member) bool {
-		return isVoid(member.Origin, member.ChangedAt) && !member.Removed && view.FindMember(member.Fingerprint) == nil
+		return removal.Fingerprint == self && isVoid(member.Origin, member.ChangedAt) && !member.Removed && view.FindMember(member.Fingerprint) == nil
 	})
 	for _, valid := range view.Members {
 		if member := g.FindMember(valid.Fingerprint); member != nil && isVoid(member.Origin, member.ChangedAt) && valid.ChangedAt < member.ChangedAt {

@@ -54,8 +54,8 @@ func TestChangeAfterARemovalIsRevertedWhenTheRemovalArrives(t *testing.T) {
 		for _, view := range []*View{announceMember(removed, 1, 2, true, changedAt), removal} {
 			receiver.Merge(view, formatFingerprint(3), start.Add(time.Hour), true)
 		}
-		for _, isReverted := range []bool{receiver.Name == "name", receiver.HasMember(formatFingerprint(2)), !receiver.HasMember(formatFingerprint(4))} {
-			if isReverted != isAfterRemoval {
+		for _, isReverted := range []bool{receiver.Name == "name", receiver.HasMember(formatFingerprint(2))} {
+			if isReverted != isAfterRemoval || !receiver.HasMember(formatFingerprint(4)) {
 				t.Fatalf("isAfterRemoval = %t: group is %+v", isAfterRemoval, receiver)
 			}
 		}

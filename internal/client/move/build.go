@@ -95,7 +95,7 @@ func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
 				},
 				FormerAddresses: row.FormerAddresses, MovedAt: time.Unix(int64(row.Version), 0),
-				IsUnblocked: !row.Blocked && row.BlockRevision != 0, IsDeleted: row.IsDeleted(),
+				IsUnblocked: !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
 			})
 			return nil
 		})

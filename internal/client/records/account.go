@@ -34,7 +34,6 @@ type StoredAccount struct {
 	stage                         announce.Stage
 	devices                       []account.Device
 	changes                       []account.Change
-	blocks                        []account.Block
 }
 
 // LoadAccount reads the stored account state.
@@ -54,7 +53,7 @@ func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
 		return nil, fmt.Errorf("decode account progress: %w", err)
 	}
 	stored.version, stored.mailboxes = stored.State.Version(), stored.ListMailboxes()
-	stored.stage, stored.blocks = stored.GetStage(), stored.State.Blocks
+	stored.stage = stored.GetStage()
 	stored.devices, stored.changes = slices.Clone(stored.State.Devices), slices.Clone(stored.State.Changes)
 	return &stored, nil
 }
@@ -75,9 +74,6 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 	}
 	if !slices.Equal(stored.State.Devices, stored.devices) {
 		tx.NotifyWatcher()
-	}
-	if err := stored.applyBlocks(tx); err != nil {
-		return err
 	}
 	version := stored.State.Version()
 	if version != stored.version || !slices.Equal(stored.ListMailboxes(), stored.mailboxes) {

@@ -1,8 +1,6 @@
 package records
 
 import (
-	"slices"
-
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/store"
 )
@@ -14,22 +12,4 @@ func ListBlocks(tx *store.Tx) (blocks []account.Block, err error) {
 		return nil
 	})
 	return blocks, err
-}
-
-// applyBlocks copies the blocks that the state has gained since LoadAccount to the address book.
-func (s *StoredAccount) applyBlocks(tx *store.Tx) error {
-	for _, block := range s.State.Blocks {
-		if slices.Contains(s.blocks, block) {
-			continue
-		}
-		contact, found, err := tx.GetContact(block.Contact)
-		if found && block.Overrides(contact.BlockRevision) {
-			contact.Blocked, contact.BlockRevision = block.IsBlocked, block.Revision
-			err = tx.PutContact(contact)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -32,13 +32,6 @@ func (tx *Tx) PutInvitation(invitation Invitation) error {
 	return err
 }
 
-// TransferInvitations replaces the device ID in each scope that starts with it and a space. Those
-// of schema version 3 have no space, and stay behind: nothing has recorded their withdrawal.
-func (tx *Tx) TransferInvitations(previousDevice, device string) error {
-	_, err := tx.execute("UPDATE invitations SET scope = ?2 || substr(scope, length(?1) + 1) WHERE instr(scope, ?1 || ' ') = 1", previousDevice, device)
-	return err
-}
-
 // DeleteInvitation removes the invitation of a group, if there is one.
 func (tx *Tx) DeleteInvitation(groupID string) error {
 	_, err := tx.execute("DELETE FROM invitations WHERE group_id = ?", groupID)

@@ -105,6 +105,8 @@ type MessageDetails struct {
 	IsForwarded  bool   `json:"forwarded,omitempty"`
 	// IsFromNonMember means that the sender was not in the group when the message arrived.
 	IsFromNonMember bool `json:"from_non_member,omitempty"`
+	// IsRepeat marks the repeat of an edit. It keeps that edit's SentAt, so that it outranks no later one.
+	IsRepeat bool `json:"-"`
 	// TimerChangedAt is when Timer was set as far as the sender knows, in Unix milliseconds, or 0.
 	TimerChangedAt int64 `json:"timer_changed_at,omitempty"`
 	// IsDiscarded marks the tombstone of a message that arrived while its sender was blocked.
