@@ -17,7 +17,8 @@ its target.
 **Rejected:** Keeping the timer in tombstones does not cover a parent that never arrived.
 
 **Remaining:** A profile from 7266670 knows no timers, so its reply before any new message still turns off the
-timer of a Delta Chat contact, though no longer of a Vostok one. A message still expires unread, as documented.
+timer of a Delta Chat contact, though no longer of a Vostok one
+(`TestKnownIssueFirstReplyAfterAnUpgradeTurnsOffDeltaChatsTimer`). A message still expires unread, as documented.
 
 **Tests:** `TestTimerFollowsOnlyChanges`, `TestQueuedEditOfAPermanentMessageDoesNotExpire`, and against Delta
 Chat `TestTimerOfANewDeltaChatGroupAppliesUntilItIsTurnedOff`.

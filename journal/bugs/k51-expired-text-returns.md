@@ -31,3 +31,5 @@ linked device skipped a message that had waited past its timer, so only a restor
 (`TestLinkedDeviceShowsAMessageThatWaitedPastItsTimer`). It leaves a tombstone, which erases the message's
 edits (`TestRestoredProfileKeepsNoEditOfAnExpiredMessage`). It still skips such a message if a sibling fetches
 it between the restore and the first `sync`.
+
+**Open on stock relays:** `TestKnownIssueRestoreRestartsTimersOnAStockRelay`, against Postfix and Dovecot.
