@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -94,7 +93,7 @@ func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact
 				Contact: keyupdate.Contact{
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
 				},
-				FormerAddresses: row.FormerAddresses, MovedAt: time.Unix(int64(row.Version), 0),
+				FormerAddresses: row.FormerAddresses, MovedAt: row.GetMoveTime(),
 				IsUnblocked: !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
 			})
 			return nil
