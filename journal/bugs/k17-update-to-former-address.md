@@ -12,7 +12,10 @@ a repeat (see [K62](k62-repeated-updates.md)), but applied even if nothing had b
 field `unsent`. The upload that replaces one is conditional, so it cannot race that holder's release. While one of the account's relays
 does not answer at the release, every held address counts as in flight until the failover.
 
-**Test.** `TestUpdateGoesToTheAddressThatTheDeviceKnows`.
+That was not enough. `scenarios/faults`, seed 1, failed three times with repeats: one holder sent to the former address
+while another got the new one. From 3 minutes before the release, a held address is therefore replaced only if its relay is down.
+A move that is learned in those minutes still depends on the former relay's drain, or on a device.
 
-**Cost.** One more upload to each holder when an online device learns of a contact's move during the hold. A dcdf494 holder
-ignores the condition, so an upload in the seconds of its release can repeat that contact's update.
+**Tests.** `TestUpdateGoesToTheAddressThatTheDeviceKnows`, `TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt`.
+
+**Cost.** One more upload to each holder when an online device learns of a contact's move during the hold.

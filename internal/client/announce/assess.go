@@ -110,6 +110,8 @@ type holdings struct {
 	held, skip, replaced release.TagSet
 	// inFlight has the held tags that a destination may have stored, or may still get.
 	inFlight release.TagSet
+	// isReleaseNear means that the hold has ended, or ends before every holder is sure to have a skip.
+	isReleaseNear bool
 	// down has the start of each outage, and dead the domains whose deliveries are void.
 	down map[string]time.Time
 	dead map[string]bool
@@ -207,7 +209,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	timers = timers.withDefaults()
 	result := &Assessment{book: book, View: View{Version: e.Version}}
 	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
-	all.inFlight = e.listInFlightTags(all.held, timers, now)
+	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.HoldEnd.Sub(now) < timers.Hold/4
 	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
 	all.skip = all.skip.Subtract(e.Excluded) // book.blocked has those that are still excluded.
 	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(book, all))
@@ -291,7 +293,7 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	// answer may have stored that update, so only its death or its own reply ends the wait.
 	mayArrive := func(target Target) bool {
 		_, hasFailed := all.exceptions[target.Address]
-		return all.inFlight.Contains(target.getDeliveryTag()) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
+		return all.maySendTo(target) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
 	}
 	if e.Announcement != "" {
 		view.State = ContactHeld

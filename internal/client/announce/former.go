@@ -72,3 +72,10 @@ func (e *Evidence) listTagsWithoutSuccessor(book *Book, all holdings) release.Ta
 	}
 	return release.NewTagSet(tags)
 }
+
+// maySendTo reports whether a holder may send to target although the device skips it now. An upload
+// is conditional only on its own holder, so near the release it could race another one.
+func (h holdings) maySendTo(target Target) bool {
+	_, isDown := h.down[target.Address.Domain()]
+	return h.inFlight.Contains(target.getDeliveryTag()) || h.isReleaseNear && !isDown && h.held.Contains(target.getDeliveryTag())
+}

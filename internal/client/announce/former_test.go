@@ -3,6 +3,7 @@ package announce
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -58,6 +59,33 @@ func TestReplacedAddressIsPendingOnceItsSuccessorIsLost(t *testing.T) {
 		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
 		if isPending := len(assessment.pending) > 0; isPending != test.isPending || isPending == assessment.skip.Includes(skip) {
 			t.Errorf("%s: isPending is %t with the skipped tags %v, expected %t", name, isPending, assessment.skip, test.isPending)
+		}
+	}
+}
+
+func TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt(t *testing.T) {
+	a, tagger := newMovedAccount(t, 0), release.NewTagger([32]byte{})
+	contact := Contact{
+		Contact:         keyupdate.Contact{Fingerprint: "contact", Addresses: []address.Address{"second@b.test"}, LastSeen: firstMoveAt},
+		FormerAddresses: []address.Address{"first@a.test"},
+	}
+	for name, test := range map[string]struct {
+		releaseIn  time.Duration
+		down       map[string]api.Duration
+		isReplaced bool
+	}{
+		"early in the hold":    {10 * time.Minute, nil, true},
+		"late in the hold":     {time.Minute, nil, false},
+		"overdue":              {-time.Minute, nil, false},
+		"former relay is down": {-time.Minute, map[string]api.Duration{"a.test": api.Duration(5 * time.Minute)}, true},
+	} {
+		evidence := Evidence{Version: a.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(test.releaseIn)}
+		evidence.ApplyAnswer(Answer{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{{
+			Version: evidence.Version, RecipientCount: 1, Held: release.TagSet{tagger.ComputeTag("contact", "first@a.test")}, Down: test.down,
+		}}}, firstMoveAt)
+		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
+		if isReplaced := len(assessment.pending) > 0; isReplaced != test.isReplaced {
+			t.Errorf("%s: isReplaced is %t, expected %t", name, isReplaced, test.isReplaced)
 		}
 	}
 }
