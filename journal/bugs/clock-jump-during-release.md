@@ -11,7 +11,3 @@ the assertion is the same. The other callers of `releaseAll` jump from inside th
 
 **Evidence.** With a sleep of 50 ms after the restart, which forces the interleaving, the old test failed 24 of 36 runs and
 the new one 0 of 36.
-
-**The same mistake** made `TestVerdictNamesEachReasonAcrossRestarts` fail 3 of 200 runs under load. It jumped a day at a time while a probe
-of the drain's target was in flight, so the target was down at the retirement, and the verdict rightly stayed unsafe. It now waits for the
-answer, and jumps once.

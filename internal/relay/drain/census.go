@@ -76,7 +76,7 @@ func (s *Service) GetUsage(reader store.Reader, holder account.Account) (Usage, 
 		return Usage{}, err
 	}
 	usage := Usage{Account: holder, destination: current.destination, isLocalMove: current.isLocalMove}
-	if usage.Mailbox, err = s.options.Mailboxes.Summarize(reader, holder, max(current.forwardedUID, s.getForwardedUID(current))); err != nil || !current.isActive() {
+	if usage.Mailbox, err = s.options.Mailboxes.Summarize(reader, holder, max(current.forwardedUID, s.getForwardedUID(current, 0))); err != nil || !current.isActive() {
 		return usage, err
 	}
 	usage.Drain = new(s.describeState(current))

@@ -288,7 +288,8 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 				return nil
 			}
 		}
-		current.forwardedUID, current.isRetiredUnconfirmed = s.getForwardedUID(current), current.hasUnconfirmedMail()
+		// The result is permanent, so a target that is only restarting must count.
+		current.forwardedUID, current.isRetiredUnconfirmed = s.getForwardedUID(current, queue.OutageThreshold), current.hasUnconfirmedMail()
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.after-retirement") })
 		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))
 	})

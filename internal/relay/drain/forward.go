@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/counter"
@@ -321,13 +322,14 @@ func (s *Service) GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, 
 	if err != nil {
 		return 0, err
 	}
-	return s.getForwardedUID(current), nil
+	return s.getForwardedUID(current, 0), nil
 }
 
-// getForwardedUID relies on no target that is down, since it may have lost its disk.
-func (s *Service) getForwardedUID(current *state) (uid uint32) {
+// getForwardedUID relies on no target that has been down for minOutage, since it may have
+// lost its disk.
+func (s *Service) getForwardedUID(current *state, minOutage time.Duration) (uid uint32) {
 	for _, entry := range current.targets {
-		if !s.isDown(entry) {
+		if !s.isDown(entry) || s.options.Queue.GetDestination(entry.address.Domain()).DownFor < minOutage {
 			uid = max(uid, entry.getForwardedUID())
 		}
 	}

@@ -200,6 +200,9 @@ func (q *Queue) GetDestination(domain string) Destination {
 	}
 	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince, d.forwardedAt
 	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
+	if !d.downAt.IsZero() {
+		state.DownFor = q.options.ExpiryClock.Now().Sub(d.downAt)
+	}
 	d.wasReportedClosed = d.wasReportedClosed || state.HasBacklog || !d.downAt.IsZero()
 	return state
 }

@@ -110,6 +110,8 @@ type Destination struct {
 	HasBacklog bool
 	// DownSince is the first of the attempts that have failed since the last answer.
 	DownSince time.Time
+	// DownFor is the time since DownSince, on the expiry clock.
+	DownFor time.Duration
 	// ForwardedAllAt is when a closing relay last said that its drains had
 	// forwarded everything.
 	ForwardedAllAt time.Time
