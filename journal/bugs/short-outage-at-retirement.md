@@ -4,9 +4,9 @@
 
 **Cause.** The retirement stored that no target had the mail if the target was down at that instant. In the test, a clock jump during a probe made it so.
 
-**Fix.** Only an outage of 10 minutes counts there. The test now jumps once, since several jumps during one probe are a long outage.
-Changing only the test still left 3 of 388 runs hanging.
+**Fix.** Only an outage of 10 minutes counts there. The test now waits for the target's answer and jumps once, since several jumps during one probe are a long outage.
+Changing only the test still left 3 of 388 runs hanging, and leaving out the wait 1 of 386.
 
-**Test.** `TestShortOutageAtTheRetirementKeepsTheVerdictSafe`.
+**Test.** `TestShortOutageAtTheRetirementVoidsNoForward`.
 
 **Cost.** A target that dies just before the retirement counts like one that dies just after it.

@@ -108,7 +108,11 @@ func TestVerdictNamesEachReasonAcrossRestarts(t *testing.T) {
 	requireNoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), mover.Address))
 	relays.WaitUntil("the mail has arrived", func() bool { return relays.GetStatus(0).DrainedMessages == 1 })
 	waitForReasons("forwarding has not ended: 1", "last 24 hours: 1")
-	// Several jumps during one probe would be days without an answer from the target.
+	// A jump before the answer, or a second one during a probe, would be an outage of days.
+	relays.WaitUntil("the target has answered", func() bool {
+		progress, err := relays.API().GetProgress(t.Context(), mover, api.ProgressRequest{Domains: []string{relays.Domain(1)}})
+		return err == nil && progress.Destinations[relays.Domain(1)].IsConnected
+	})
 	relays.Clock().Jump(31 * day)
 	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
 	waitForReasons()

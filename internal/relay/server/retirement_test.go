@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"testing"
-	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -10,7 +9,7 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-func TestShortOutageAtTheRetirementKeepsTheVerdictSafe(t *testing.T) {
+func TestShortOutageAtTheRetirementVoidsNoForward(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
@@ -20,14 +19,16 @@ func TestShortOutageAtTheRetirementKeepsTheVerdictSafe(t *testing.T) {
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(30*day - queue.OutageThreshold/2)
 	relays.Stop(1)
+	sender := relays.CreateAccount(0)
+	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), target.Address))
 	relays.WaitUntil("the target is down", func() bool {
-		relays.Clock().Jump(time.Second)
-		progress, err := relays.API().GetProgress(t.Context(), mover, api.ProgressRequest{Domains: []string{relays.Domain(1)}})
-		return err == nil && progress.Destinations[relays.Domain(1)].DownFor != nil || relays.GetStatus(0).RetiredAddresses == 1
+		destinations := relays.GetStatus(0).Destinations
+		return len(destinations) == 1 && !destinations[0].FailingSince.IsZero()
 	})
 	relays.Clock().Jump(queue.OutageThreshold / 2)
-	relays.WaitUntil("the verdict is safe", func() bool {
-		status, err := relays.Server(0).GetFullStatus(t.Context())
-		return err == nil && status.Verdict.IsSafeToStop
-	})
+	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
+	status, err := relays.Server(0).GetFullStatus(t.Context())
+	if err != nil || status.Census.UnfetchedMessages != 0 {
+		t.Errorf("the census is %+v with error %v, expected no unfetched message", status.Census, err)
+	}
 }
