@@ -16,7 +16,7 @@ import (
 type Contact struct {
 	keyupdate.Contact
 	FormerAddresses []address.Address
-	// MovedAt is a time by which the contact has ordered the drains of their former addresses.
+	// MovedAt is the date of the contact's relay list.
 	MovedAt time.Time
 	// IsUnblocked means that the user has lifted a block or, unless IsDeleted is set, that a deleted contact has returned.
 	IsUnblocked bool

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -93,7 +94,7 @@ func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact
 				Contact: keyupdate.Contact{
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
 				},
-				FormerAddresses: row.FormerAddresses, MovedAt: row.GetMoveTime(),
+				FormerAddresses: row.FormerAddresses, MovedAt: time.Unix(int64(row.Version), 0),
 				IsUnblocked: !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
 			})
 			return nil
