@@ -5,7 +5,7 @@
 **Cause.** The retirement stored that no target had the mail if the target was down at that instant. In the test, a clock jump during a probe made it so.
 
 **Fix.** Only an outage of 10 minutes counts there. The test now waits for the target's answer and jumps once, since several jumps during one probe are a long outage.
-Changing only the test still left 3 of 388 runs hanging, and leaving out the wait 1 of 386.
+The single jump exposed another race, in 3 of 480 runs: a restart could precede the saving of the expiry clock. The test waits for that too.
 
 **Test.** `TestShortOutageAtTheRetirementVoidsNoForward`.
 

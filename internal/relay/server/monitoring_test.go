@@ -115,6 +115,13 @@ func TestVerdictNamesEachReasonAcrossRestarts(t *testing.T) {
 	})
 	relays.Clock().Jump(31 * day)
 	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
+	relays.WaitUntil("the relay has saved a jump of its expiry clock", func() bool {
+		if relays.Restart(0); relays.GetStatus(0).RecentDrainedMessages == 0 {
+			return true
+		}
+		relays.Clock().Jump(2 * day)
+		return false
+	})
 	waitForReasons()
 }
 
