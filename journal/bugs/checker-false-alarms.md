@@ -19,3 +19,7 @@ are idle, usually before the deadlines, so that would hide every lost update.
 
 `TestHostOfRelaysResumesAfterItIsKilled` hung once on a busy machine: its host was killed after about 90 s instead of 3, too late to resume. We infer
 that `sync(2)` delayed the first checkpoint. The simulator now syncs only its own directory.
+
+**Open.** An independent review (a model) found that four corrections excuse too much. `device_without_relay` also covers a device that was online and
+ignored its sibling's list. Without a standby, a relay that the mover has left counts as a possible holder. A later import of a contact drops them from the
+count of every earlier set. A simulated user drops any error of a removal whose other addresses are on stopped relays.

@@ -19,3 +19,6 @@ A move that is learned in those minutes still depends on the former relay's drai
 **Tests.** `TestUpdateGoesToTheAddressThatTheDeviceKnows`, `TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt`.
 
 **Cost.** One more upload to each holder when an online device learns of a contact's move during the hold.
+
+**Open.** With that rule, seed 1 still failed 1 of 9 runs on a busy machine with such a repeat (user 18, who has four devices, to user 73). It was not
+traced. The failures began at 1221499, so `listTagsWithoutSuccessor` is a suspect; six runs without it were too overloaded to tell.
