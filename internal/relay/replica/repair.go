@@ -37,6 +37,8 @@ func (n *Node) runRepairs(ctx context.Context, disk *store.Disk) {
 	for delay := n.options.TickInterval; ; {
 		select {
 		case <-disk.DamageFound():
+			// New damage starts the backoff again. It is often found before a peer has connected.
+			delay = n.options.TickInterval
 		case <-retry:
 		case <-ctx.Done():
 			return
