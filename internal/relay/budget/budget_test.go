@@ -153,3 +153,32 @@ func TestTransferExpiresUnlessItMoves(t *testing.T) {
 		})
 	}
 }
+
+// pacedReader returns one byte per interval.
+type pacedReader struct{ interval time.Duration }
+
+func (r pacedReader) Read([]byte) (int, error) {
+	time.Sleep(r.interval)
+	return 1, nil
+}
+
+// Each Read returns at the instant at which a check is due, and either may run first.
+func TestCheckThatCoincidesWithAReadIsNotSkipped(t *testing.T) {
+	for range 200 {
+		synctest.Test(t, func(t *testing.T) {
+			const interval, maxDuration = time.Second, 2*time.Minute + time.Second
+			reservation, err := budget.New(4<<20).Reserve(t.Context(), budget.IdentifyPeer("slow.test"), 1<<20)
+			if err != nil {
+				t.Fatal(err)
+			}
+			start, reader := time.Now(), reservation.Reader(pacedReader{interval}, func() {})
+			for err == nil && time.Since(start) < maxDuration {
+				_, err = reader.Read(make([]byte, 1))
+				synctest.Wait() // A check that lost the race runs between two calls.
+			}
+			if !errors.Is(err, budget.ErrStalled) {
+				t.Fatalf("error is %v after %v, expected ErrStalled within %v", err, time.Since(start), maxDuration)
+			}
+		})
+	}
+}

@@ -104,6 +104,9 @@ type watchdog struct {
 	// blockedDuration and movedBytes are the sums of the finished calls of this step.
 	blockedDuration time.Duration
 	movedBytes      int64
+	// checkedDuration is how long this step had been blocked at its last check.
+	// A check that falls due just as a call returns runs in the next call.
+	checkedDuration time.Duration
 	isExpired       bool
 }
 
@@ -115,7 +118,7 @@ func (w *watchdog) watch(transfer func([]byte) (int, error), buffer []byte) (int
 		return 0, ErrStalled
 	}
 	w.blockedAt = time.Now()
-	if delay := contendedStallTimeout - w.blockedDuration%contendedStallTimeout; w.timer == nil {
+	if delay := w.checkedDuration + contendedStallTimeout - w.blockedDuration; w.timer == nil {
 		w.timer = time.AfterFunc(delay, w.checkProgress)
 	} else {
 		w.timer.Reset(delay)
@@ -129,7 +132,7 @@ func (w *watchdog) watch(transfer func([]byte) (int, error), buffer []byte) (int
 	w.timer.Stop()
 	w.blockedDuration, w.blockedAt = w.blockedDuration+time.Since(w.blockedAt), time.Time{}
 	if w.movedBytes += int64(byteCount); w.movedBytes >= w.stepBytes {
-		w.movedBytes, w.blockedDuration = 0, 0
+		w.movedBytes, w.blockedDuration, w.checkedDuration = 0, 0, 0
 	}
 	if w.isExpired {
 		err = ErrStalled
@@ -139,11 +142,15 @@ func (w *watchdog) watch(transfer func([]byte) (int, error), buffer []byte) (int
 
 func (w *watchdog) checkProgress() {
 	w.mutex.Lock()
-	isDue := !w.blockedAt.IsZero() && !w.isExpired
-	expires := isDue && w.reservation.expireAfter(w.blockedDuration+time.Since(w.blockedAt))
+	if w.blockedAt.IsZero() || w.isExpired {
+		w.mutex.Unlock()
+		return
+	}
+	w.checkedDuration = w.blockedDuration + time.Since(w.blockedAt)
+	expires := w.reservation.expireAfter(w.checkedDuration)
 	if expires {
 		w.isExpired = true
-	} else if isDue {
+	} else {
 		w.timer.Reset(contendedStallTimeout)
 	}
 	w.mutex.Unlock()
