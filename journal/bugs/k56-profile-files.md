@@ -10,11 +10,7 @@ release kept writing rows of its schema after another command had upgraded the p
 **Fix:** The import compares the file's size with that in its header, which also works for files of earlier
 releases, as a digest would not. The upgrade takes the watcher's lock, and otherwise says what to stop.
 
-**Not fixed:** Two copies of one profile directory still acknowledge as one device, and split the mail. Two designs
-were considered and neither was built. Drawing a new device ID when the file's identity changes also fires for a moved
-directory or a restored disk, where the old ID then stays linked and holds all mail for 180 days. Drawing one when the
-relay's cursor is ahead needs a new API field and has the same ambiguity at its first occurrence; only a second
-occurrence shows a live copy, which is the design left to try.
+[Copies of a profile directory](copied-profile-splits-mail.md) have their own entry.
 
 **Tests:** `TestImportRefusesAFileThatIsCutInItsLastPage`, `TestOpenRefusesToUpgradeBesideAWatcher`.
 

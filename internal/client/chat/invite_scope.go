@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/profile"
@@ -17,7 +18,7 @@ import (
 // that made it answers, so that a joiner is admitted once. Retiring the locator withdraws all
 // links, since each would hand out the new addresses.
 func (c *Service) formatInvitationScope(state *account.State, groupID string) string {
-	return fmt.Sprintf("%s %s %d", c.DeviceID, state.LocatorEpoch(), state.InviteRevisions[groupID])
+	return fmt.Sprintf("%s %s %d", c.GetDeviceID(), state.LocatorEpoch(), state.InviteRevisions[groupID])
 }
 
 // listInvitations returns the valid links of this device.
@@ -36,13 +37,25 @@ func (c *Service) listInvitations(tx *store.Tx) ([]store.Invitation, error) {
 	var legacyScopes []string
 	for _, key := range []record.Key{current.Key, {}} {
 		if key != (record.Key{}) || stored.State.LocatorEpoch() == "" {
-			legacyScopes = append(legacyScopes, fmt.Sprint(c.DeviceID, key))
+			legacyScopes = append(legacyScopes, fmt.Sprint(c.GetDeviceID(), key))
 		}
 	}
 	return slices.DeleteFunc(invitations, func(entry store.Invitation) bool {
 		isLegacy := stored.State.InviteRevisions[entry.Group] == 0 && slices.Contains(legacyScopes, entry.Scope)
 		return !isLegacy && entry.Scope != c.formatInvitationScope(stored.State, entry.Group)
 	}), nil
+}
+
+// TransferInvitations keeps the links of a device valid when newID replaces its previousID.
+func TransferInvitations(tx *store.Tx, previousID, newID profile.DeviceID) error {
+	invitations, err := tx.ListInvitations()
+	for _, entry := range invitations {
+		if rest, found := strings.CutPrefix(entry.Scope, string(previousID)); found {
+			entry.Scope = string(newID) + rest
+			err = errors.Join(err, tx.PutInvitation(entry))
+		}
+	}
+	return err
 }
 
 // withdrawInvitations withdraws the links to groupID on all devices.

@@ -57,7 +57,7 @@ func (c *Service) resumeTimer(tx *store.Tx, row *store.Message, incoming *Incomi
 	if !incoming.IsAcknowledged || incoming.ArrivedAt.IsZero() || row.ExpiresAt.IsZero() || row.Kind != store.KindShown {
 		return nil
 	}
-	if restored, err := profile.LoadJSONState[string](tx, restoredDeviceStateName); err != nil || restored != string(c.DeviceID) {
+	if restored, err := profile.LoadJSONState[string](tx, restoredDeviceStateName); err != nil || restored != string(c.GetDeviceID()) {
 		return err
 	}
 	stored, err := records.LoadAccount(tx)
@@ -65,7 +65,7 @@ func (c *Service) resumeTimer(tx *store.Tx, row *store.Message, incoming *Incomi
 		return err
 	}
 	for _, device := range stored.State.Devices {
-		if device.ID == c.DeviceID && incoming.ArrivedAt.Before(device.LinkedAt.Time().Truncate(time.Second)) {
+		if device.ID == c.GetDeviceID() && incoming.ArrivedAt.Before(device.LinkedAt.Time().Truncate(time.Second)) {
 			row.ExpiresAt = row.ExpiresAt.Add(min(incoming.ArrivedAt.Sub(row.StoredAt), 0))
 		}
 	}

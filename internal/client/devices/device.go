@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/siblings"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
 )
@@ -62,7 +63,7 @@ func (c *Service) ListDevices() ([]Device, error) {
 		if !device.Unlinked {
 			devices = append(devices, Device{
 				ID: device.ID, Name: device.Name, LinkedAt: device.LinkedAt.Time(),
-				Current: device.ID == c.DeviceID, Reserved: device.Reserved,
+				Current: device.ID == c.GetDeviceID(), Reserved: device.Reserved,
 			})
 		}
 	}
@@ -183,7 +184,7 @@ func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error
 // updateDevices refuses to edit the devices of an account that this one has left.
 func (c *Service) updateDevices(ctx context.Context, edit func(*account.State) error) error {
 	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
-		if !slices.Contains(a.State.ListLinkedDevices(), c.DeviceID) {
+		if !slices.Contains(a.State.ListLinkedDevices(), c.GetDeviceID()) {
 			return ErrDeviceRemoved
 		}
 		return edit(a.State)
@@ -241,22 +242,17 @@ func findDevice(state *account.State, id profile.DeviceID) account.Device {
 // CheckDeviceLinked returns ErrDeviceRemoved if this device was removed. It then
 // also withdraws the links that it renewed before it knew.
 //
-// If devices have removed each other and none is left, it links this one again.
+// It links this device again if a copy of its profile has unlinked it, or if devices have removed
+// each other and none is left.
 func (c *Service) CheckDeviceLinked(ctx context.Context) error {
 	a, err := c.Records.ReadAccount()
-	if err != nil || slices.Contains(a.State.ListLinkedDevices(), c.DeviceID) {
+	if err != nil || slices.Contains(a.State.ListLinkedDevices(), c.GetDeviceID()) {
 		return err
 	}
 	isRelinked := false
-	err = c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
-		if !slices.ContainsFunc(a.State.Devices, func(device account.Device) bool { return !device.Unlinked && !device.Reserved }) {
-			self := findDevice(a.State, c.DeviceID)
-			self.Unlinked, self.RelinkCount = false, self.RelinkCount+1
-			a.State.PutDevice(self)
-			c.Logger.Warn("your devices have removed each other, so this one stays linked")
-		}
-		isRelinked = slices.Contains(a.State.ListLinkedDevices(), c.DeviceID)
-		return nil
+	err = c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) (err error) {
+		isRelinked, err = c.relinkDevice(tx, a.State)
+		return err
 	})
 	switch {
 	case err != nil:
@@ -267,6 +263,27 @@ func (c *Service) CheckDeviceLinked(ctx context.Context) error {
 	}
 	c.linkDevicesOnAllMailboxes(ctx)
 	return ErrDeviceRemoved
+}
+
+// relinkDevice is the transaction of CheckDeviceLinked.
+func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked bool, err error) {
+	id, err := c.ReloadDeviceID(tx)
+	if err != nil || slices.Contains(state.ListLinkedDevices(), id) {
+		return err == nil, err
+	}
+	self := findDevice(state, id)
+	switch {
+	case hasSuccessor(state, self):
+		c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")
+		err = errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))
+	case slices.ContainsFunc(state.Devices, func(device account.Device) bool { return !device.Unlinked && !device.Reserved }):
+		return false, nil
+	default:
+		c.Logger.Warn("your devices have removed each other, so this one stays linked")
+	}
+	self.Unlinked, self.RelinkCount = false, self.RelinkCount+1
+	state.PutDevice(self)
+	return true, err
 }
 
 // ApplyDeviceLinks makes the relay of mailbox keep mail for exactly the linked
@@ -295,7 +312,7 @@ func (c *Service) ApplyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (
 	var entries []string
 	for _, id := range linked {
 		// The first acknowledgement links an only device.
-		if id != c.DeviceID || len(stored.State.Devices) > 1 {
+		if id != c.GetDeviceID() || len(stored.State.Devices) > 1 {
 			entries = append(entries, string(id))
 		}
 	}
@@ -309,10 +326,10 @@ func (c *Service) ApplyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (
 			return nil, nil, fmt.Errorf("link devices on %s: %w", mailbox.Address.Domain(), err)
 		}
 	}
-	if !slices.Contains(linked, c.DeviceID) {
+	if !slices.Contains(linked, c.GetDeviceID()) {
 		return nil, nil, nil
 	}
-	return &progress, slices.DeleteFunc(linked, func(id profile.DeviceID) bool { return id == c.DeviceID }), nil
+	return &progress, slices.DeleteFunc(linked, func(id profile.DeviceID) bool { return id == c.GetDeviceID() }), nil
 }
 
 func (c *Service) sendDeviceLinks(ctx context.Context, mailbox store.Mailbox, entries, confirmed []string) error {

@@ -61,7 +61,10 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	}
 	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
-	if err := c.detectRestore(ctx, reader, progress); err != nil {
+	if err = c.detectRestore(ctx, reader, progress); err == nil {
+		err = c.detectProfileCopy(ctx, reader)
+	}
+	if err != nil {
 		session.Close()
 		return nil, err
 	}
@@ -82,7 +85,7 @@ func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progr
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
 		state, err := tx.GetRelayState(reader.owner)
 		if !isCursorValid {
-			reader.lastUID, err = 0, errors.Join(err, tx.ResetMailboxProgress(reader.owner))
+			reader.lastUID, err = 0, errors.Join(err, resetMailboxProgress(tx, reader.owner))
 		}
 		if !isCursorValid || state.Epoch != "" && state.Epoch != reader.Epoch() {
 			err = errors.Join(err, c.handleRestore(tx, reader.owner))
@@ -221,7 +224,7 @@ func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, int
 		return progress.AcknowledgedAt.Add(interval), nil
 	}
 	err = devices.CallDeviceAPI(ctx, func(ctx context.Context) error {
-		return c.API.AcknowledgeMail(ctx, profile.GetCredentials(mailbox), c.DeviceID, api.DeviceRequest{
+		return c.API.AcknowledgeMail(ctx, profile.GetCredentials(mailbox), c.GetDeviceID(), api.DeviceRequest{
 			DeviceCursor: api.DeviceCursor(progress.Stored), AccountRequest: api.AccountRequest{Devices: siblings}, IsDeferrable: isDeferrable,
 		})
 	})

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -192,16 +191,6 @@ func TestCardWithTheSameNameWinsOverLaterMessages(t *testing.T) {
 	if name := d.mustGetContact(bob).Name; name != "Bob" {
 		t.Errorf("name = %q, expected Bob", name)
 	}
-}
-
-func TestKnownIssueCopiedProfileMissesMail(t *testing.T) {
-	relays, alice, bob := startChat(t, 2)
-	copied := &testDevice{t: t, relays: relays, directory: t.TempDir()}
-	requireNoError(t, errors.Join(bob.Close(), os.CopyFS(copied.directory, os.DirFS(bob.directory))))
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	original, copied := bob.openSameProfile(), copied.openSameProfile()
-	syncInTurn(original, copied, original, copied, original, copied)
-	knownissue.ExpectFailure(t, len(copied.listInbox()) == 1, "the copy has the messages %q, expected 1", copied.listInbox())
 }
 
 func TestSiblingKeepsALinkThatWasMadeAfterARemoval(t *testing.T) {

@@ -175,7 +175,7 @@ func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, 
 			status.Problem, status.WaitingFor = problem, WaitSync
 		}
 	}
-	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.DeviceID))
+	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.GetDeviceID()))
 	status.Shutdowns, err = c.ListShutdownNotices()
 	return status, err
 }

@@ -74,6 +74,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	fetchedCount := len(pass.errors)
 	mailboxes, listErr := pass.syncNewMailboxes(ctx)
 	submitter.Wait()
+	linkErr := c.Devices.CheckDeviceLinked(ctx) // It may request a comparison.
 	_, siblingErr := c.Siblings.Reconcile(ctx)
 	reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "compare with siblings", siblingErr))
 	// The steps above may have queued more, or found a relay that works.
@@ -81,7 +82,7 @@ func (c *Client) Sync(ctx context.Context) error {
 		submitErr = c.Outgoing.SubmitOutgoing(ctx)
 	}
 
-	syncErrors := []error{c.Devices.CheckDeviceLinked(ctx), c.syncChat(ctx), reconcileErr, listErr, submitErr, ctx.Err()}
+	syncErrors := []error{linkErr, c.syncChat(ctx), reconcileErr, listErr, submitErr, ctx.Err()}
 	for _, mailbox := range mailboxes {
 		if mailbox.Draining {
 			c.LogFailure(ctx, "fetch draining mailbox", *pass.errors[mailbox])

@@ -61,8 +61,10 @@ type Session struct {
 	// uidNext is 0 if the server did not report it.
 	uidValidity, uidNext uint32
 	acknowledgedUID      uint32
-	epoch                string
-	listing              listing
+	// deviceCursors has the arguments of XCURSORS.
+	deviceCursors string
+	epoch         string
+	listing       listing
 }
 
 // Dial logs in as owner and selects the INBOX.
@@ -146,6 +148,8 @@ func (s *Session) applyCode(name, arguments string) {
 		s.uidNext = uint32(number)
 	case "XACKNOWLEDGED":
 		s.acknowledgedUID = uint32(number)
+	case "XCURSORS":
+		s.deviceCursors = arguments
 	case "XEPOCH":
 		s.epoch = arguments
 	}
@@ -181,6 +185,18 @@ func (s *Session) UIDValidity() uint32 { return readLocked(s, &s.uidValidity) }
 
 // Epoch changes when a Vostok relay may have lost state. Other relays have none.
 func (s *Session) Epoch() string { return readLocked(s, &s.epoch) }
+
+// GetDeviceCursor returns the UID that deviceID had acknowledged when the mailbox was selected, or 0
+// if the server did not say.
+func (s *Session) GetDeviceCursor(deviceID string) uint32 {
+	for entry := range strings.FieldsSeq(readLocked(s, &s.deviceCursors)) {
+		id, text, _ := strings.Cut(entry, "=")
+		if uid, err := strconv.ParseUint(text, 10, 32); err == nil && id == deviceID {
+			return uint32(uid)
+		}
+	}
+	return 0
+}
 
 // Close drops the connection.
 func (s *Session) Close() {

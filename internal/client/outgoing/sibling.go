@@ -96,7 +96,7 @@ func (c *Service) HasSiblings(tx *store.Tx) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(stored.State.ListLinkedDevices(), func(id profile.DeviceID) bool { return id != c.DeviceID }), nil
+	return slices.ContainsFunc(stored.State.ListLinkedDevices(), func(id profile.DeviceID) bool { return id != c.GetDeviceID() }), nil
 }
 
 // QueueContactChanges is called for the changes of contacts that only this device

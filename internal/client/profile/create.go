@@ -46,7 +46,7 @@ var (
 	ErrProfileExists = store.ErrProfileExists
 )
 
-// profileState is the part of a profile that never changes.
+// profileState identifies the user and the device.
 type profileState struct {
 	Identity []byte `json:"identity"`
 	DeviceID api.ID `json:"device_id"`

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -66,6 +67,7 @@ type Profile struct {
 
 	Store    *store.Store
 	Identity *cert.Identity
+	// DeviceID is the ID under which the profile was opened. GetDeviceID returns the current one.
 	DeviceID api.ID
 	Name     string
 
@@ -74,6 +76,7 @@ type Profile struct {
 	API           *api.Client
 	Submitter     *submit.Submitter
 
+	currentDeviceID atomic.Pointer[api.ID]
 	// eventMutex is held during Options.OnEvent.
 	eventMutex sync.Mutex
 }

@@ -77,7 +77,7 @@ func (t transfer) joinFragments(tx *store.Tx, sizes []int) (attachments []pgpmim
 }
 
 func (s *Service) submitFragments(ctx context.Context, document []byte, files []pgpmime.Attachment) error {
-	content, next := document, fragment{Device: s.DeviceID, Transfer: rand.Text(), Sizes: []int{len(document)}}
+	content, next := document, fragment{Device: s.GetDeviceID(), Transfer: rand.Text(), Sizes: []int{len(document)}}
 	for _, file := range files {
 		content, next.Sizes = append(content, file.Data...), append(next.Sizes, len(file.Data))
 	}
@@ -98,7 +98,7 @@ func (s *Service) submitFragments(ctx context.Context, document []byte, files []
 // applyFragment keeps a fragment, and applies the history that it completes.
 func (s *Service) applyFragment(tx *store.Tx, incoming *chat.IncomingMail) error {
 	var received fragment
-	if incoming.Err = json.Unmarshal(incoming.Received.Attachments[0].Data, &received); incoming.Err != nil || received.Device == s.DeviceID {
+	if incoming.Err = json.Unmarshal(incoming.Received.Attachments[0].Data, &received); incoming.Err != nil || received.Device == s.GetDeviceID() {
 		return nil //nolint:nilerr // The fault is that of the mail.
 	}
 	if received.Index < 0 || received.Index >= received.Count || received.Count > maxFragmentCount || len(received.Sizes) == 0 {

@@ -64,7 +64,7 @@ type historyMessage struct {
 
 func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
 	for roundSize := 0; len(entries) > 0 && roundSize < maxRoundSize; {
-		mail := history{Device: s.DeviceID, hasContact: make(map[profile.Fingerprint]bool)}
+		mail := history{Device: s.GetDeviceID(), hasContact: make(map[profile.Fingerprint]bool)}
 		err := s.Store.View(ctx, func(tx *store.Tx) error {
 			for ; len(entries) > 0; entries = entries[1:] {
 				if isAdded, err := mail.addEntry(tx, entries[0], s.Clock.Now()); err != nil || !isAdded {
@@ -182,7 +182,7 @@ func (h *history) addContact(tx *store.Tx, fingerprint profile.Fingerprint, incl
 func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attachments []pgpmime.Attachment) error {
 	var received history
 	files := attachments[1:]
-	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.DeviceID {
+	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.GetDeviceID() {
 		return nil //nolint:nilerr // The fault is that of the mail.
 	}
 	for _, message := range received.Messages {

@@ -83,6 +83,11 @@ func (s *Service) RequestComparison(tx *store.Tx) error {
 	if hasSiblings, err := s.Outgoing.HasSiblings(tx); err != nil || !hasSiblings {
 		return err
 	}
+	return ScheduleComparison(tx)
+}
+
+// ScheduleComparison is RequestComparison for a transaction that has yet to store the first sibling.
+func ScheduleComparison(tx *store.Tx) error {
 	tx.Notify(store.TopicSiblings)
 	return editSchedule(tx, func(current *schedule) { current.RequestCount++ })
 }
@@ -100,7 +105,7 @@ func (s *Service) ApplyMail(tx *store.Tx, incoming *chat.IncomingMail) error {
 		return s.Outgoing.ApplyContactSync(tx, incoming)
 	}
 	var received summary
-	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.DeviceID {
+	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.GetDeviceID() {
 		return nil //nolint:nilerr // The fault is that of the mail.
 	}
 	// The answer waits until the rest of the waiting mail is stored.
@@ -261,7 +266,7 @@ func (s *Service) sendInventory(ctx context.Context, isAnswer bool) error {
 }
 
 func (s *Service) sendSummary(ctx context.Context, format string, sent summary) error {
-	sent.Device = s.DeviceID
+	sent.Device = s.GetDeviceID()
 	encoded, err := json.Marshal(sent)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package imapd
 
 import (
 	"slices"
+	"strings"
 
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/mailbox"
@@ -61,7 +62,11 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 		return err
 	}
 	var highestCursor uint32
+	var devices []mailbox.Device
 	err = s.Store.ViewLocal(s.ctx, func(reader store.Reader) (err error) {
+		if devices, err = s.Mailboxes.ListDevices(reader, s.owner); err != nil {
+			return err
+		}
 		highestCursor, err = s.Mailboxes.GetHighestCursor(reader, s.owner)
 		return err
 	})
@@ -89,7 +94,21 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	if highestCursor != 0 {
 		s.conn.Print("* OK [XACKNOWLEDGED ", formatNumber(highestCursor), "] by a device\r\n")
 	}
+	if cursors := formatCursors(devices); cursors != "" {
+		s.conn.Print("* OK [XCURSORS ", cursors, "] by device\r\n")
+	}
 	return nil
+}
+
+// formatCursors leaves out the devices that have acknowledged nothing.
+func formatCursors(devices []mailbox.Device) string {
+	var entries []string
+	for _, device := range devices {
+		if device.Cursor != 0 {
+			entries = append(entries, device.ID+"="+formatNumber(device.Cursor))
+		}
+	}
+	return strings.Join(entries, " ")
 }
 
 func (s *session) runUnselect(c *command) error {

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/devices"
+	"example.org/vostok/internal/client/store"
+)
+
+// copyProfile closes d, and opens its directory and a copy of that.
+func (d *testDevice) copyProfile() (original, copied *testDevice) {
+	copied = &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
+	requireNoError(d.t, errors.Join(d.Close(), os.CopyFS(copied.directory, os.DirFS(d.directory))))
+	return d.openSameProfile(), copied.openSameProfile()
+}
+
+func (d *testDevice) expectDeviceCount(expected int) {
+	d.t.Helper()
+	if linked, err := d.ListDevices(); err != nil || len(linked) != expected {
+		d.t.Errorf("ListDevices = %v, %v; expected %d devices", linked, err, expected)
+	}
+}
+
+func TestCopiesOfAProfileBecomeSiblings(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	original, copied := bob.copyProfile()
+	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	syncInTurn(original)
+	alice.sendText(original, "2", chat.MessageStateSubmitted)
+	for range 3 {
+		syncInTurn(copied, original)
+	}
+	alice.sendText(original, "3", chat.MessageStateSubmitted)
+	for _, device := range []*testDevice{original, copied} {
+		if syncInTurn(device); len(device.listInbox()) != 3 {
+			t.Fatalf("inbox = %q, expected 3 messages", device.listInbox())
+		}
+		device.expectDeviceCount(2)
+	}
+	_, err := copied.RemoveDevice(t.Context(), string(original.GetDeviceID()))
+	requireNoError(t, err)
+	if err := original.Sync(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
+		t.Errorf("Sync of the removed copy = %v, expected ErrDeviceRemoved", err)
+	}
+}
+
+func TestCopyGetsMailFromARunningOriginal(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	original, copied := bob.copyProfile()
+	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	syncInTurn(original)
+	original.startRun()
+	copied.startRun()
+	copied.waitForInbox("1")
+}
+
+func TestCopyGetsMailThatTheOriginalHasAcknowledged(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	original, copied := bob.copyProfile()
+	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	syncInTurn(original, copied, original, copied, original)
+	copied.syncAndExpectInbox("1")
+}
+
+func TestRolledBackProfileStaysOneDevice(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	link, err := bob.GetInviteLink("")
+	requireNoError(t, err)
+	lost, rolledBack := bob.copyProfile()
+	otherProcess := rolledBack.openSameProfile()
+	alice.sendText(lost, "1", chat.MessageStateSubmitted)
+	syncInTurn(lost, rolledBack, otherProcess, rolledBack)
+	rolledBack.expectDeviceCount(1)
+	if id := rolledBack.GetDeviceID(); id == lost.GetDeviceID() || id != otherProcess.GetDeviceID() {
+		t.Errorf("the processes have the IDs %s and %s, expected one successor of %s", id, otherProcess.GetDeviceID(), lost.GetDeviceID())
+	}
+	if current, err := rolledBack.GetInviteLink(""); err != nil || current != link {
+		t.Errorf("GetInviteLink returned a new link, or the error %v", err)
+	}
+}
+
+func TestResetCursorIsNoSignOfACopy(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	syncInTurn(bob)
+	owner := bob.getFirstLogin().Address
+	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return resetMailboxProgress(tx, owner) }))
+	if syncInTurn(bob, bob); bob.GetDeviceID() != bob.DeviceID {
+		t.Errorf("GetDeviceID = %s, expected %s", bob.GetDeviceID(), bob.DeviceID)
+	}
+}

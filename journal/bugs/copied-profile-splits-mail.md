@@ -1,0 +1,31 @@
+# Two copies of a profile directory split the mail
+
+**Found by:** A model's review of the documented limits. It is part of K56.
+
+**Symptom:** Each copy silently missed the mail that the other had fetched first.
+
+**Cause:** Both acknowledged under one device ID, so the relay deleted the mail, and neither knew of a sibling to ask.
+
+**Fix:** A device stores mail before it acknowledges, so the relay's cursor for its ID never exceeds the greatest UID
+that the profile has stored. `SELECT` now reports each device's cursor. A profile that finds a greater one takes a new
+ID and unlinks the shared one. A copy that still exists finds its ID unlinked by a successor, links it again and starts a
+comparison. If none exists, because the directory was rolled back, the account still has one device, and the relay
+keeps mail for no other. The successor's ID starts with a hash of the shared ID and its relink count, which tells
+this from `device remove`. Invite links stay valid on both.
+
+**Rejected, without being built:**
+
+- A new ID when the file's identity changes. It misses a cloned disk, and fires at each mount where inode numbers are unstable.
+- Keeping the shared ID linked. After a rollback, the relay would keep all mail for 180 days.
+- A new field in the account state for the reason of the unlink. An earlier release drops it when it merges, and the other copy would then stop as removed.
+
+**Remaining:** Mail that one copy has fetched before both are linked exists only there, until both have synced. A copy that
+is discarded after it became a device stays linked, and the warning names `device remove`; so does the first successor
+if a directory is rolled back twice to one state. A copy that runs an earlier release stops as removed until it is
+upgraded. Stock and older relays report no cursors. An account with 16 devices splits no copy.
+
+**Tests:** `TestCopiesOfAProfileBecomeSiblings`, `TestCopyGetsMailThatTheOriginalHasAcknowledged`,
+`TestCopyGetsMailFromARunningOriginal` and `TestRolledBackProfileStaysOneDevice` fail without the relay's cursors.
+`TestResetCursorIsNoSignOfACopy` guards against a false detection after a relay's rollback.
+
+**Cost:** One more row read and one more response line per `SELECT`. One state mail and one comparison per copy.
