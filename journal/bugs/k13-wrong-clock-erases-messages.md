@@ -42,7 +42,4 @@ offline, erases that message with a warning. All wall clock readings equal those
 expired offline, which must not be sent. The boot-time clock could tell them apart within one boot; it was not
 tried, because it is specific to each system and does not follow the injected clock.
 
-**A cost of naming the messages:** If the deleting device lacks part of the chat, as just after a restore, a sibling
-keeps that part and sends it back, and the contact is listed again; deleting once more erases it. The comparison of
-times erased it. It was not brought back, because the sibling cannot tell such a message from a later one without
-comparing two devices' clocks, and erasing a later one cannot be undone.
+Naming the messages caused [a bug of its own](contact-deletion-undone-by-history.md).

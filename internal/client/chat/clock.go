@@ -98,6 +98,15 @@ func (c *Service) addClockStep(expiresAt time.Time, timerSeconds uint32, step ti
 	return clock.Earliest(expiresAt.Add(step), limit)
 }
 
+// ComputeClockLag returns an upper bound of how far the sender's clock is behind the relay's, or 0 if
+// that is within offsetTolerance.
+func (m *IncomingMail) ComputeClockLag() time.Duration {
+	if lag := m.ArrivedAt.Sub(m.Received.Date); lag >= offsetTolerance {
+		return lag + time.Second // Both dates have whole seconds.
+	}
+	return 0
+}
+
 // NewExpiryConverter returns a function that converts an expiry from the clock of the sibling
 // that has sent incoming to that of this device.
 func (c *Service) NewExpiryConverter(tx *store.Tx, incoming *IncomingMail) (func(expiresAt time.Time, timerSeconds uint32) time.Time, error) {

@@ -25,7 +25,8 @@ func (c *Service) DeleteContact(fingerprint profile.Fingerprint) error {
 		if err := c.eraseChat(tx, fingerprint, deletedAt, func(store.Message) bool { return true }); err != nil {
 			return err
 		}
-		return c.Contacts.Hooks.QueueContactChanges(tx, fingerprint)
+		deletion := ownDeletion{Device: c.GetDeviceID(), DeletedAt: deletedAt.Truncate(time.Millisecond), Cutoff: c.Clock.Now()}
+		return errors.Join(profile.SaveJSONState(tx, formatDeletionStateName(fingerprint), deletion), c.Contacts.Hooks.QueueContactChanges(tx, fingerprint))
 	})
 }
 

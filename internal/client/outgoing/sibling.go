@@ -221,6 +221,9 @@ func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synce
 		if contact.DeletedAt.IsZero() {
 			continue
 		}
+		if err := chat.LimitDeletionCutoff(tx, certificates[index].Fingerprint(), contact.DeletedAt, incoming.ArrivedAt); err != nil {
+			return err
+		}
 		// The sibling may have seen the contact again since.
 		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, merge); err != nil {
 			return err

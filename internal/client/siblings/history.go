@@ -60,6 +60,8 @@ type historyMessage struct {
 	Kind      store.MessageKind    `json:"kind,omitempty"`
 	Target    string               `json:"target,omitempty"`
 	ExpiresAt time.Time            `json:"expires_at,omitzero"`
+	// StoredAt is that of the sending device, and zero from an earlier release.
+	StoredAt time.Time `json:"stored_at,omitzero"`
 }
 
 func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
@@ -130,6 +132,7 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	size := rowSize
 	if !row.IsDeleted(now) {
 		message.Kind, message.Text, message.Details, message.Target, message.ExpiresAt = row.Kind, row.Text, row.Details, row.Target, row.ExpiresAt
+		message.StoredAt = row.StoredAt
 		size += len(row.Text)
 	}
 	if added.isKnownToSibling {
@@ -201,6 +204,9 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 			return err
 		}
 	}
+	if err := s.eraseDeletedChats(tx, incoming, received.Messages); err != nil {
+		return err
+	}
 	convertExpiry, err := s.Chat.NewExpiryConverter(tx, incoming)
 	if err != nil {
 		return err
@@ -222,6 +228,30 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 	}
 	if received.HasMore {
 		return s.RequestComparison(tx)
+	}
+	return nil
+}
+
+// eraseDeletedChats leaves tombstones of the messages that precede this device's deletion of their contact.
+func (s *Service) eraseDeletedChats(tx *store.Tx, incoming *chat.IncomingMail, messages []historyMessage) error {
+	clockLag := incoming.ComputeClockLag()
+	var deleted []profile.Fingerprint
+	for _, message := range messages {
+		if message.StoredAt.IsZero() {
+			continue
+		}
+		isErased, err := s.Chat.EraseMissedMessage(tx, message.buildRow(s.Clock.Now()), message.StoredAt.Add(clockLag))
+		if err != nil {
+			return err
+		}
+		if isErased && !slices.Contains(deleted, message.Contact) {
+			deleted = append(deleted, message.Contact)
+		}
+	}
+	for _, contact := range deleted {
+		if err := s.Chat.RepeatContactDeletion(tx, contact); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/store"
+)
+
+// runComparison syncs both devices until a comparison, and the mail that it causes, has ended.
+func runComparison(first, second *testDevice) {
+	requireNoError(first.t, first.Store.Update(first.t.Context(), first.Siblings.RequestComparison))
+	for range 4 {
+		syncInTurn(first, second)
+	}
+}
+
+func TestContactDeletionCoversMessagesThatTheDeviceLacked(t *testing.T) {
+	for syncCount := range 5 {
+		t.Run(fmt.Sprint("after ", syncCount, " steps of the comparison"), func(t *testing.T) {
+			_, laptop, bob := startChat(t, 2)
+			laptop.sendText(bob, "1", chat.MessageStateSubmitted)
+			backup := laptop.writeBackup()
+			laptop.sendText(bob, "2", chat.MessageStateSubmitted)
+			syncInTurn(bob)
+			bob.sendText(laptop, "3", chat.MessageStateSubmitted)
+			syncInTurn(laptop)
+			phone := laptop.restoreFrom(backup, true)
+			syncInTurn([]*testDevice{phone, laptop, phone, laptop}[:syncCount]...)
+			requireNoError(t, phone.DeleteContact(bob.Fingerprint()))
+			runComparison(phone, laptop)
+			for _, device := range []*testDevice{phone, laptop} {
+				device.expectTexts()
+				device.expectContactCount(0)
+			}
+		})
+	}
+}
+
+func TestContactDeletionKeepsALaterMessageThatArrivesAsHistory(t *testing.T) {
+	for name, offsets := range map[string][2]time.Duration{"equal clocks": {}, "fast deleting device": {time.Hour, 0}, "slow sibling": {0, -5 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			relays, laptop, bob := startChat(t, 2)
+			phone := laptop.linkSibling()
+			requireNoError(t, phone.openWithClockOffset(offsets[0]).DeleteContact(bob.Fingerprint()))
+			syncInTurn(phone, laptop, phone)
+			relays.Clock().Jump(time.Minute)
+			// This is the state after a relay has lost the mail that only the laptop had fetched.
+			now := relays.Clock().Now().Add(offsets[1])
+			requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
+				return laptop.InsertMessage(tx, &store.Message{Contact: bob.Fingerprint(), MessageID: "1@localhost", State: store.MessageReceived, SentAt: now, StoredAt: now, Text: "1"}, nil)
+			}))
+			runComparison(phone, laptop.openWithClockOffset(time.Minute+offsets[1]))
+			phone.expectTexts("1")
+			laptop.expectTexts("1")
+		})
+	}
+}
