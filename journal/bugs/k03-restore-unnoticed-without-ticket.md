@@ -20,9 +20,19 @@ An independent tester (a model) then lost chat in two more ways. A mark confirme
 since it was stored (`TestSiblingNoticesARollbackThatACleanRestartFollows`). A sibling dated a message from its writing; the period now extends to the arrival of its
 copy, if the sender still has that address (`TestSiblingNoticesTheLossOfAMessageThatWasWrittenOffline`).
 
-**Open.** An attempt without a ticket is known only to within 10 minutes. If a rollback comes sooner than that, and no surviving relay has a mark from
-the lost period, it goes unnoticed. A relay of an earlier release has no gaps. Nothing tells that rollback from a restart, and resending at each restart floods.
-`TestKnownIssueEarlyRollbackLosesChatWithoutATicketOrMark` shows it.
+**An early rollback.** The arrival of an attempt without a ticket is known only to within 10 minutes, so it was never certainly inside a gap
+that ended sooner. If no surviving relay had a mark either, the message was lost. Once the relay that it went through does not work, such an attempt now
+counts as lost if its submission is inside a gap (`TestSiblingNoticesAnEarlyRollbackAfterTheDeathOfItsRelay`). That also repeats what was submitted in the
+last 10 minutes of a harmless outage: of four messages around a 2-minute restart, a sibling repeats 0 while its relay works and 1 after its death, against 0
+and 0 before (`TestDeathOfTheOwnRelayRepeatsOnlyChatFromAnOutage`). A clean shutdown of the recipient's relay still causes 0.
+
+**Open.** A message that was submitted before the old disk's last write, and arrived after it, is still lost in that case
+(`TestKnownIssueRollbackLosesChatInTransitWithoutATicketOrMark`). Every surviving party then has the same state as after a restart that followed its
+delivery, except the recipient's mailbox. Repeating all such messages is a resend without evidence; asking the mailbox needs receipts.
+
+**An older relay.** A relay of an earlier release records no gaps, so only the device with the ticket notices its restore. The sender's relay could
+derive a gap from its marks, but only while it lives and only for its own mail, which needs a time beside each mark in its store. The older relay's
+restore epoch has no date, so it would repeat 30 days of chat. Neither was built: the case ends when that relay is upgraded.
 
 **Tests.** `TestSenderWhoHasMovedSendsOnlyLostChatAgain`, `TestLossIsNoticedAfterTheDeathOfTheSendersRelay`, `TestSiblingSendsOnlyLostChatAgain`, each with a restore and a rollback.
 

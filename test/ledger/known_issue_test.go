@@ -10,13 +10,14 @@ import (
 	"example.org/vostok/internal/simtest/schedule"
 )
 
-func TestKnownIssueEarlyRollbackLosesChatWithoutATicketOrMark(t *testing.T) {
-	parsed, err := schedule.Parse(relays + senderWithASibling)
+func TestKnownIssueRollbackLosesChatInTransitWithoutATicketOrMark(t *testing.T) {
+	parsed, err := schedule.Parse(relays + senderWithASibling + "\nuser carol three\ncontacts carol bob\n")
 	if err != nil {
 		t.Fatal(err)
 	}
 	violations := simtest.Run(t, parsed, buildOptions(t, func(r *run) {
-		r.runSteps("backup two", "10s", "send alice.0 bob", "1m", "destroy alice.0", "partition one from=two for=1h", "rollback two", "20m", "destroy one", "move alice.1 three now", "40m", "sync bob")
+		r.runSteps("partition one from=two for=2m", "send alice.0 bob", "10s", "send carol bob", "1m", "backup two", "3m")
+		r.runSteps("destroy alice.0", "partition one from=two for=1h", "rollback two", "20m", "destroy one", "move alice.1 three now", "40m", "sync bob")
 	})).Violations
 	knownissue.ExpectFailure(t, !strings.Contains(fmt.Sprint(violations), "is on bob.0: never"), "the violations are %v, expected none", violations)
 }

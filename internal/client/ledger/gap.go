@@ -18,6 +18,9 @@ func (f Facts) IsLostInGap(attempt Attempt, gap api.Gap, now time.Time) bool {
 	// The mark of a working relay confirms every gap in which its mail was lost.
 	hasMark := f.IsWorking(attempt.Via) && now.Sub(attempt.SubmittedAt) < ReopenWindow
 	switch {
+	case !gap.IsLoss && attempt.Ticket == "" && !f.IsWorking(attempt.Via):
+		// The arrival is known only to within ReportDelay, so the submission decides.
+		return overlapsGap && attempt.SubmittedAt.After(start) && attempt.getLatestArrival().Add(-ReportDelay).Before(end)
 	case !gap.IsLoss:
 		return isInsideGap && !hasMark
 	case hasMark && attempt.Ticket != "":
