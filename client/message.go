@@ -118,6 +118,12 @@ func (c *Client) SendDraft(ctx context.Context, draft Draft) (Message, error) {
 	return c.device.SendDraft(ctx, draft)
 }
 
+// SendDrafts is like SendDraft, but saves all drafts before it submits any. With an error, it
+// returns the messages that it has saved, which stay queued.
+func (c *Client) SendDrafts(ctx context.Context, drafts []Draft) ([]Message, error) {
+	return c.device.SendDrafts(ctx, drafts)
+}
+
 // QueueDraft is like SendDraft, but leaves the submission to Sync or Run.
 func (c *Client) QueueDraft(ctx context.Context, draft Draft) (message Message, err error) {
 	return c.device.QueueDraft(ctx, draft)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -54,7 +53,7 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 			if err != nil {
 				return err
 			}
-			messages, err := sendDrafts(command.Context(), device, drafts)
+			messages, err := device.SendDrafts(command.Context(), drafts)
 			if errors.Is(err, client.ErrContactBlocked) {
 				return addHint(err, "run 'vostok contact unblock %s' first", draft.Contact)
 			}
@@ -96,28 +95,6 @@ func attachFiles(draft client.Draft, paths []string) ([]client.Draft, error) {
 		}
 	}
 	return drafts, nil
-}
-
-// sendDrafts submits drafts, and returns the messages that were saved.
-func sendDrafts(ctx context.Context, device *client.Client, drafts []client.Draft) (messages []client.Message, err error) {
-	for index, draft := range drafts {
-		send := device.QueueDraft
-		// The first SendDraft reads the waiting mail, which decides the members and the timer.
-		if index == 0 || index == len(drafts)-1 {
-			send = device.SendDraft
-		}
-		message, err := send(ctx, draft)
-		if err != nil {
-			return messages, err
-		}
-		messages = append(messages, message)
-	}
-	for index, queued := range messages[:len(messages)-1] {
-		if current, err := device.GetMessage(queued.ID); err == nil {
-			messages[index] = current
-		}
-	}
-	return messages, nil
 }
 
 func (app *application) printSendResult(message client.Message, chatName string) error {

@@ -34,7 +34,7 @@ func TestEveryFileOfASendUsesTheWaitingTimer(t *testing.T) {
 	requireNoError(bob.SetTimer(t.Context(), client.Chat{Contact: alice.Fingerprint()}, time.Hour))
 	relays.WaitUntilSettled()
 
-	messages, err := sendDrafts(t.Context(), alice, slices.Repeat([]client.Draft{{Contact: bob.Fingerprint(), File: &client.File{Name: "a"}}}, 3))
+	messages, err := alice.SendDrafts(t.Context(), slices.Repeat([]client.Draft{{Contact: bob.Fingerprint(), File: &client.File{Name: "a"}}}, 3))
 	requireNoError(err)
 	for index, message := range messages {
 		if message.ExpiresAt.IsZero() {

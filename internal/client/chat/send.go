@@ -76,17 +76,31 @@ func (c *Service) Send(ctx context.Context, contact profile.Fingerprint, text st
 // to the addresses that its recipients have then. If they all fail and the device
 // learns of another, the message is sent there too.
 func (c *Service) SendDraft(ctx context.Context, draft Draft) (Message, error) {
-	message, err := c.QueueDraft(ctx, draft)
+	messages, err := c.SendDrafts(ctx, []Draft{draft})
 	if err != nil {
 		return Message{}, err
 	}
-	c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
-	submitted, err := c.GetMessage(message.ID)
-	if err != nil {
-		c.LogFailure(ctx, "read message state", err)
-		return message, nil
+	return messages[0], nil
+}
+
+// SendDrafts is like SendDraft, but saves all drafts before it submits any. With an error, it
+// returns the messages that it has saved, which stay queued.
+func (c *Service) SendDrafts(ctx context.Context, drafts []Draft) (messages []Message, err error) {
+	for _, draft := range drafts {
+		message, err := c.QueueDraft(ctx, draft)
+		if err != nil {
+			return messages, err
+		}
+		messages = append(messages, message)
 	}
-	return submitted, nil
+	c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
+	for index, queued := range messages {
+		submitted, err := c.GetMessage(queued.ID)
+		if c.LogFailure(ctx, "read message state", err); err == nil {
+			messages[index] = submitted
+		}
+	}
+	return messages, nil
 }
 
 // QueueDraft is like SendDraft, but leaves the submission to Sync or Run.

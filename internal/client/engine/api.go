@@ -60,6 +60,17 @@ func (c *Client) SendDraft(ctx context.Context, draft chat.Draft) (chat.Message,
 	return c.Chat.SendDraft(ctx, draft)
 }
 
+// SendDrafts is the method of package client, which reads before it acts.
+func (c *Client) SendDrafts(ctx context.Context, drafts []chat.Draft) ([]chat.Message, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ctx, err := c.refresh(ctx, sendRefreshTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return c.Chat.SendDrafts(ctx, drafts)
+}
+
 // Move is the method of package client, which also confirms the drains.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
 	return c.changeList(ctx, relay, func(ctx context.Context) (move.ChangeResult, error) { return c.Moves.Move(ctx, relay, options) })

@@ -229,13 +229,15 @@ func (f *follower) connectNow(ctx context.Context) bool {
 }
 
 // fetchNow reports whether the connection still works, and returns once the mail that preceded
-// the call is stored. After a suspension or a change of network, a connection is dead long
-// before it fails.
-func (f *follower) fetchNow(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, sendRefreshTimeout)
+// the call is stored, or after timeout. After a suspension or a change of network, a connection is
+// dead long before it fails.
+func (f *follower) fetchNow(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	pingCtx, cancelPing := context.WithTimeout(ctx, sendRefreshTimeout)
+	defer cancelPing()
 	reader := f.reader.Load()
-	if reader.Ping(ctx) != nil {
+	if reader.Ping(pingCtx) != nil {
 		return false
 	}
 	round := f.nextFetch.Load()
@@ -244,6 +246,8 @@ func (f *follower) fetchNow(ctx context.Context) bool {
 	select {
 	case <-round.done:
 		return round.err == nil
+	case <-reader.Done():
+		return false
 	case <-ctx.Done():
 		return true // A second connection would only repeat the download in progress.
 	}

@@ -243,7 +243,7 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 					mailboxCtx = stragglerCtx
 				}
 				switch {
-				case isFollowed && followed.(*follower).fetchNow(mailboxCtx),
+				case isFollowed && followed.(*follower).fetchNow(mailboxCtx, timeout),
 					!isFollowed && timeout == backgroundRefreshTimeout && c.waitForFollower(mailboxCtx, mailbox.Address):
 					isRunning.Store(true)
 				case pass.refreshMailbox(mailboxCtx, mailbox, timeout):

@@ -198,6 +198,9 @@ func (s *Session) GetDeviceCursor(deviceID string) uint32 {
 	return 0
 }
 
+// Done is closed when the connection has ended. It is safe for concurrent use with the other methods.
+func (s *Session) Done() <-chan struct{} { return s.connection.closed }
+
 // Close drops the connection.
 func (s *Session) Close() {
 	if s.onClose != nil {

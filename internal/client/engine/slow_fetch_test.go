@@ -1,0 +1,28 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/profile"
+)
+
+func TestRunFinishesASlowFetchBeforeItSubmits(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	isDownloaded := make(chan struct{})
+	options := bob.buildOptions()
+	recordEvent := options.OnEvent
+	options.OnEvent = func(event profile.Event) {
+		if _, isDownload := event.(profile.MessageDownloaded); isDownload {
+			close(isDownloaded)
+			time.Sleep(sendRefreshTimeout + time.Second)
+		}
+		recordEvent(event)
+	}
+	bob.adoptClient(Open(bob.directory, options)).startRun()
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	<-isDownloaded
+	requireNoError(t, bob.readBeforeSending(t.Context()))
+	bob.expectTexts("1")
+}
