@@ -127,7 +127,7 @@ func (c *Checker) newSurplus(mover, recipient *user, updates []update) surplus {
 	s := surplus{Checker: c, mover: mover, recipient: recipient, firstArrival: interval{forever, forever}}
 	s.period.start = max(mover.findList(updates[0].version).earliest, 0)
 	for _, current := range updates {
-		latest := cmp.Or(current.arrival, current.fetched) + arrivalPrecision
+		latest := current.getLatestArrival()
 		s.firstArrival = interval{min(s.firstArrival.start, cmp.Or(current.arrival, s.period.start)), min(s.firstArrival.end, latest)}
 		s.period.end = max(s.period.end, latest)
 	}

@@ -49,14 +49,16 @@ func (c *Checker) addFirstCopy(mover, recipient *user, copies []update) {
 	if eligibility, since := c.plan.GetEligibility(mover.index, recipient.index); eligibility != Eligible || since > 0 || len(recipient.lists) > 1 {
 		return
 	}
-	if slices.ContainsFunc(mover.contactEvents, func(event history.Event) bool { return event.Peer == recipient.index }) {
-		return // The contact may have been deleted, and added again later.
-	}
 	first := &copies[0]
 	for index := range copies {
 		if copies[index].fetched < first.fetched {
 			first = &copies[index]
 		}
+	}
+	if slices.ContainsFunc(mover.contactEvents, func(event history.Event) bool {
+		return event.Peer == recipient.index && event.At <= first.getLatestArrival()
+	}) {
+		return // The contact may have been deleted at the change, and added again since.
 	}
 	setEntry(&mover.firstCopies, first.version, append(mover.firstCopies[first.version], firstCopy{recipient, first}))
 }

@@ -114,3 +114,35 @@ func TestStandbyNeedsThreeRecordRelays(t *testing.T) {
 		{"one, and no fault", addAddress("x.test"), "reach"},
 	})
 }
+
+func TestIsolationDoesNotExemptAnEarlierSession(t *testing.T) {
+	restore := history.Event{Kind: history.DeviceRestored, At: 6 * time.Hour, User: alice, Device: 1}
+	runCases(t, slices.Concat(nameRecordRelays(moveAlice(), "x.test"), events{
+		deliverUpdate(13*time.Minute, movedVersion, 1), auditDevice(alice, 1), removeRelay("a.test", 5*time.Hour), removeRelay("x.test", 5*time.Hour),
+	}), []testCase{
+		{"online before the removals", events{goOnline(0, alice, 1)}, "devices_agree"},
+		{"online after the removals", events{goOnline(6*time.Hour, alice, 1)}, "own_list_missing_device_without_relay"},
+		{"restored after the removals", events{goOnline(0, alice, 1), restore}, "own_list_missing_device_without_relay"},
+	})
+}
+
+func TestRemovedRelayIsNoHolderWithoutAStandby(t *testing.T) {
+	runCases(t, append(nameRecordRelays(moveAlice(), "x.test"), auditDevice(carol, 0)), []testCase{
+		{"removed relay dies", events{removeRelay("a.test", 5*time.Minute)}, "reach"},
+		{"new relay dies", events{removeRelay("n.test", 5*time.Minute)}, "update_missing_sender_offline"},
+		{"first holder of the burst dies", append(changeList(3*time.Minute, alice, movedList, movedVersion+1, "alice@m.test"), removeRelay("n.test", 5*time.Minute)), "update_missing_sender_offline"},
+	})
+}
+
+func TestOnlyAnEarlierImportExcludesAContactFromASet(t *testing.T) {
+	ownMessage := deliverUpdate(13*time.Minute, movedVersion, 1)
+	ownMessage.User, ownMessage.SessionKey, ownMessage.At = carol, 1, 2*time.Hour
+	for importedAt, expected := range map[time.Duration]string{5 * time.Minute: "", time.Hour: "budget"} {
+		checker := New(latePlan{fixedPlan: fixedPlan{[]uint32{alice, bob, carol}}}, Options{})
+		imported := history.Event{Kind: history.ContactImported, At: importedAt, User: alice, Peer: carol}
+		for _, event := range append(moveAlice(), deliverUpdate(13*time.Minute, movedVersion, 1), ownMessage, imported) {
+			checker.Add(event)
+		}
+		requireVerdict(t, checker.Finish(), expected)
+	}
+}

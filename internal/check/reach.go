@@ -21,6 +21,11 @@ type update struct {
 	flags history.Flags
 }
 
+// getLatestArrival returns a time by which the update was in its mailbox.
+func (u update) getLatestArrival() time.Duration {
+	return cmp.Or(u.arrival, u.fetched) + arrivalPrecision
+}
+
 // addUpdate judges the bytes of an update, and keeps it for the other checks.
 func (c *Checker) addUpdate(event history.Event) {
 	if event.Flags&history.Injected != 0 {
@@ -164,9 +169,11 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 				held.relays = append(held.relays, candidate)
 			}
 		}
-		// Without three record relays there is no standby, and any earlier holder of the burst may have it.
-		if count := len(mover.listKnownRecordRelays(list)); held.relays == nil || 0 < count && count < 3 {
+		if count := len(mover.listKnownRecordRelays(list)); held.relays == nil {
 			held.relays, held.isAmbiguous = c.listRemaining(mover.relays, upload.start), true
+		} else if 0 < count && count < 3 {
+			// Without three record relays there is no standby, and any earlier holder of the burst may have it.
+			held.relays, held.isAmbiguous = c.listRemaining(c.listHolders(mover, upload), upload.start), true
 		}
 		if held.relays != nil {
 			d.holdings = append(d.holdings, held)

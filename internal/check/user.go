@@ -244,13 +244,21 @@ func (c *Checker) findIsolation(target *device) intervals {
 	if !target.isAudited() || known == owner.getFinalList() {
 		return nil
 	}
-	start := -forever
-	for _, own := range slices.Concat(known.relays, owner.listKnownRecordRelays(known)) {
+	start, sources := -forever, slices.Concat(known.relays, owner.listKnownRecordRelays(known))
+	for _, own := range sources {
 		outages := c.faults.get(own).outages
 		if len(outages) == 0 || outages[len(outages)-1].end != forever {
 			return nil
 		}
 		start = max(start, outages[len(outages)-1].start)
+	}
+	// A session since the next list's publication and the last restore must have read that list.
+	since := owner.lists[slices.Index(owner.lists, known)+1].published
+	for _, loss := range target.losses {
+		since = max(since, loss.end)
+	}
+	if since < start && c.findSessionEnd([]*device{target}, sources, since) < start {
+		return nil
 	}
 	return intervals{{start, forever}}
 }

@@ -19,6 +19,9 @@ import (
 
 // This file keeps a working address in the relay list when a change or a merge removes others.
 
+// ErrNoReachableAddress refuses a change that would remove the last working address.
+var ErrNoReachableAddress = errors.New("no remaining address is reachable")
+
 // probeAddress returns nil if the relay of login answers and still accepts mail for it.
 func (c *Service) probeAddress(ctx context.Context, login api.Credentials) error {
 	return c.repeatWhileOverloaded(ctx, func() error {
@@ -63,7 +66,7 @@ func (c *Service) checkKeptAddresses(ctx context.Context, state *account.State, 
 	if err = c.requireWorkingAddress(ctx, state, kept...); err == nil || c.requireWorkingAddress(ctx, state, removed...) != nil {
 		return err == nil, ctx.Err()
 	}
-	return false, fmt.Errorf("no remaining address (%s) is reachable; try again later, or move to another relay: %w", address.Join(kept, ", "), err)
+	return false, fmt.Errorf("%w (%s); try again later, or move to another relay: %w", ErrNoReachableAddress, address.Join(kept, ", "), err)
 }
 
 // RepairList checks a list that no device has seen working: the result of a removal without a

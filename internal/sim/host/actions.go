@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
@@ -121,13 +122,18 @@ func (d *device) requestChange(ctx context.Context, change population.Change) (c
 		result, err = d.client.AddAddress(ctx, domain)
 	case change.Action == scenario.ActionRemove && exists && count > 1:
 		result, err = d.client.RemoveAddress(ctx, own.String())
-		if err != nil && !slices.ContainsFunc(list.Addresses, func(kept client.Address) bool {
-			return kept != own && !d.host.users.IsStopped(kept.Domain()) && !d.host.isRelayLost(kept.Domain())
-		}) {
-			return "", nil // The client refuses to remove the last working address.
+		if isExpectedRefusal(err, list.Addresses, own, func(domain string) bool { return d.host.users.IsStopped(domain) || d.host.isRelayLost(domain) }) {
+			return "", nil
 		}
 	}
 	return result.State, err
+}
+
+// isExpectedRefusal reports whether err refuses to remove the last working address, and
+// isRelayGone is true for all of addresses but removed.
+func isExpectedRefusal(err error, addresses []client.Address, removed client.Address, isRelayGone func(domain string) bool) bool {
+	return errors.Is(err, move.ErrNoReachableAddress) &&
+		!slices.ContainsFunc(addresses, func(kept client.Address) bool { return kept != removed && !isRelayGone(kept.Domain()) })
 }
 
 // sendMessage sends without fetching first, so an offline user writes to the
