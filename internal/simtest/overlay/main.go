@@ -25,6 +25,8 @@ type edit struct {
 var edits = []edit{
 	// The keys of the map hash are equal in all processes.
 	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})", 1},
+	// Limits that packages derive from GOMAXPROCS at their initialization are equal on all machines.
+	{"runtime/proc.go", `gogetenv("GOMAXPROCS")`, `"1"`, 1},
 	// The seed determines map order, math/rand, the choice of select, and the order of simultaneous timers.
 	{"runtime/rand.go", "func rand() uint64 {", "func rand() uint64 {\nif simulation.isEnabled {\nreturn getMapRandom()\n}", 1},
 	{"math/rand/v2/rand.go", "runtime_rand runtime.rand", "runtime_rand runtime.drawUserRandom", 1},
