@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/simtest/schedule"
 )
 
@@ -47,6 +48,8 @@ func (d *device) callClient(run *deviceRun, step schedule.Line) (isUnfinished bo
 		return d.sendMessage(run, step)
 	case "sync":
 		return false, run.client.Sync(run.ctx)
+	case "status":
+		return d.readStatus(run)
 	}
 	peer := w.getAccount(step.Arguments[1])
 	switch step.Verb {
@@ -94,6 +97,16 @@ func (d *device) changeList(run *deviceRun, step schedule.Line) (isUnfinished bo
 	}
 	finish(result)
 	return result.State == client.ChangeStateSaved, err
+}
+
+// readStatus records a state past saved as the promise that the change needs no device.
+func (d *device) readStatus(run *deviceRun) (isUnfinished bool, err error) {
+	requestedAt := d.world.getElapsed()
+	status, err := run.client.GetStatus(run.ctx)
+	if isUnfinished = status.State == client.ChangeStateSaved; err == nil && !isUnfinished && run.process.isRunning() {
+		d.recorder.Record(history.Event{Kind: history.ChangeQueued, Version: status.Version, Reference: requestedAt})
+	}
+	return isUnfinished, err
 }
 
 func (d *device) sendMessage(run *deviceRun, step schedule.Line) (isUnfinished bool, err error) {

@@ -25,7 +25,7 @@ const (
 func (w *World) runStep(step schedule.Line) error {
 	w.trace.recordEvent("step %v", step)
 	switch step.Verb {
-	case "move", "add", "remove", "send", "import", "block", "unblock", "sync":
+	case "move", "add", "remove", "send", "import", "block", "unblock", "sync", "status":
 		return w.runAction(step)
 	case "notice":
 		return w.publishNotice(step)

@@ -12,6 +12,7 @@
 | Any `move --now` that changed nothing allowed a further set | Only one within a burst | The same test of exemptions |
 | Deliveries could end as missing under causes that the final phase ends | The soak reports them as `final_phase`. All 5 in the first 500 seeds were users without a surviving record relay, which is now a cause of its own. | Those seeds |
 | `change_published_late` also covers a device that returns in time | A test forbids that second set | `TestInterruptedChangeThatResumesInTimeCostsNoSecondSet` |
+| A crash between two uploads passed as `update_late_sender_offline`, even if `status` said `queued` | After the step `status` has read such a state, both uploads are owed. The generator does not use that step. | `queued-without-a-standby` |
 
 The generator now also makes domains leave DNS, second losses on one relay, blocks during a hold, changes at its end, senders who stay away past day 30,
 and networks without record relays. With the earlier generator and checker, 0 of 600 fresh seeds failed; the first run with the new ones failed 15 of 500, of which

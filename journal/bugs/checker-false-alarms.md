@@ -20,6 +20,11 @@ are idle, usually before the deadlines, so that would hide every lost update.
 `TestHostOfRelaysResumesAfterItIsKilled` hung once on a busy machine: its host was killed after about 90 s instead of 3, too late to resume. We infer
 that `sync(2)` delayed the first checkpoint. The simulator now syncs only its own directory.
 
-**Open.** An independent review (a model) found that four corrections excuse too much. `device_without_relay` also covers a device that was online and
-ignored its sibling's list. Without a standby, a relay that the mover has left counts as a possible holder. A later import of a contact drops them from the
-count of every earlier set. A simulated user drops any error of a removal whose other addresses are on stopped relays.
+An independent review (a model) found that four of the corrections excused too much:
+
+| It excused | Rule now | Test |
+|---|---|---|
+| A device that was online and ignored its sibling's list, as `device_without_relay` | No session may lie between the list's publication, or a later restore, and the last removal | `TestIsolationDoesNotExemptAnEarlierSession` |
+| Without a standby, a missing update after the death of a relay that the mover had left | Only the relays of the burst can be its holder, unless a fault hit one of them or a record relay at the upload | `TestRemovedRelayIsNoHolderWithoutAStandby` |
+| A further message for a contact who was imported again at any time | Only an import before the message arrived | `TestOnlyAnEarlierImportExcludesAContactFromASet` |
+| Any error of a simulated user's removal whose other addresses are on stopped relays | Only `move.ErrNoReachableAddress` | `TestOnlyTheRefusalToRemoveTheLastWorkingAddressIsExpected` |

@@ -31,6 +31,9 @@ var mutations = []mutation{
 	{"no-standby", "reach", "mutation-holder-dies", []edit{
 		{"client/announce/plan.go", "len(preferred) < 2", "OLD && !(MUTANT && len(preferred) == 1)"},
 	}},
+	{"queued-without-a-standby", "reach", "mutation-crash-between-uploads", []edit{
+		{"client/announce/assess.go", "lacksUpload := ", "OLD !MUTANT && "},
+	}},
 	{"claims-never-expire", "reach", "mutation-holder-dies", []edit{
 		{"relay/holder/lease.go", "now.Sub(seen.since) < r.timers.takeover", "(OLD || MUTANT)"},
 	}},

@@ -33,6 +33,7 @@ var stepGrammars = map[string]string{
 	"block":   "DEVICE USER stay=DURATION",
 	"unblock": "DEVICE USER stay=DURATION",
 	"sync":    "DEVICE stay=DURATION",
+	"status":  "DEVICE stay=DURATION",
 	"online":  "DEVICE for=DURATION",
 
 	"notice": "RELAY in=DURATION suggest=RELAY",
