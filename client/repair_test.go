@@ -108,6 +108,14 @@ func TestLateWriterGetsOneMoreUpdate(t *testing.T) {
 		f.Clock().Jump(2 * day)
 		writeAndRequireUpdates([]staleContact{onStock, onStock, onVostok, stranger}, 1)
 	}
+	stockStranger := f.createStaleContact("stranger@relay3.test")
+	for range 2 {
+		writeAndRequireUpdates([]staleContact{stockStranger}, 1)
+		if count := len(f.FetchMail(stockStranger.login)); count != 1 {
+			t.Fatalf("the stranger on the stock relay has %d updates, expected 1", count)
+		}
+		f.Clock().Jump(2 * day)
+	}
 	repair, err := pgpmime.Decrypt(onStock.Identity, f.FetchMail(onStock.login)[1], nil)
 	if err != nil || repair.KeyPacketCount != 1 || repair.Certificate.RelayList().Version != moved.Version {
 		t.Fatalf("repair is %+v, %v; expected version %d for one recipient", repair, err, moved.Version)
