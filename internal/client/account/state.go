@@ -38,6 +38,9 @@ type State struct {
 	Release       Release        `json:"release,omitzero"`
 	// Blocks is never modified in place.
 	Blocks []Block `json:"blocks,omitempty"`
+	// Deletions is like Blocks. The Revision of a deleted contact is the time of the deletion in
+	// Unix milliseconds. One who has returned has the next Revision, without IsBlocked.
+	Deletions []Block `json:"deletions,omitempty"`
 	// InviteRevisions is by group ID, or "" for the one-to-one link. A greater revision withdraws
 	// the invite links of all devices.
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
@@ -79,6 +82,7 @@ func (s *State) Clone() *State {
 		Announcements:   slices.Clone(s.Announcements),
 		Release:         s.Release,
 		Blocks:          s.Blocks,
+		Deletions:       s.Deletions,
 		InviteRevisions: maps.Clone(s.InviteRevisions),
 	}
 }
@@ -90,7 +94,8 @@ func (s *State) Merge(other *State) bool {
 	hasNewRelease := s.Release.merge(other.Release)
 	hasNewRevision := s.mergeInviteRevisions(other.InviteRevisions)
 	hasNewBlocks := s.PutBlocks(other.Blocks)
-	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewBlocks || hasNewRevision
+	hasNewDeletions := mergeBlocks(&s.Deletions, other.Deletions)
+	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.
@@ -121,6 +126,9 @@ func (s *State) Digest() string {
 	}
 	for _, block := range s.Blocks {
 		data = strconv.AppendBool(strconv.AppendInt(append(append(data, block.Contact...), 4), block.Revision, 10), block.IsBlocked)
+	}
+	for _, deletion := range s.Deletions {
+		data = strconv.AppendBool(strconv.AppendInt(append(append(data, deletion.Contact...), 5), deletion.Revision, 10), deletion.IsBlocked)
 	}
 	sum := sha256.Sum256(s.Release.appendDigest(data))
 	return hex.EncodeToString(sum[:12])

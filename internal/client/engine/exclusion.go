@@ -21,7 +21,7 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
-	if a.State.RequiredVersion() != 0 {
+	if a.NeedsAccountRecord() {
 		_, reconcileErr := c.Moves.ReconcileAnnouncements(ctx, false)
 		view, err := c.Moves.GetProgress(ctx, false)
 		if err = cmp.Or(reconcileErr, err); err != nil {

@@ -132,18 +132,18 @@ func (p *pass) markUpgraded(ctx context.Context) error {
 	})
 }
 
-// shareBlocks adds the edits of blocks since the last change of the list to the account state.
+// shareBlocks adds the new blocks and deletions to the account state, if that has a record.
 func (p *pass) shareBlocks(ctx context.Context) error {
 	a, err := p.Records.ReadAccount()
-	if err != nil || a.State.RequiredVersion() == 0 {
+	if err != nil || !a.NeedsAccountRecord() {
 		return err
 	}
-	blocks, err := profile.Read(p.Profile, records.ListBlocks)
-	if err != nil || !a.State.PutBlocks(blocks) {
+	exclusions, err := profile.Read(p.Profile, records.ReadExclusions)
+	if err != nil || !a.State.Merge(exclusions) {
 		return err
 	}
 	return p.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
-		stored.State.PutBlocks(blocks)
+		stored.State.Merge(exclusions)
 		return nil
 	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -77,19 +76,7 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 
 func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact, err error) {
 	err = c.Store.View(ctx, func(tx *store.Tx) error {
-		stored, err := records.LoadAccount(tx)
-		if err != nil {
-			return err
-		}
-		blocks := map[cert.Fingerprint]account.Block{}
-		for _, block := range stored.State.Blocks {
-			blocks[block.Contact] = block
-		}
-		return tx.ScanContacts(func(row store.Contact) error {
-			// The row may be younger than a sibling's block.
-			if block := blocks[row.Fingerprint]; block.Overrides(row.BlockRevision) {
-				row.Blocked, row.BlockRevision = block.IsBlocked, block.Revision
-			}
+		return records.ScanContactsWithExclusions(tx, func(row store.Contact) error {
 			contacts = append(contacts, announce.Contact{
 				Contact: keyupdate.Contact{
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,

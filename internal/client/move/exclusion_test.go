@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/simtest"
+	"example.org/vostok/internal/simtest/schedule"
 )
 
 func TestSiblingSendsNoUpdateToABlockedContact(t *testing.T) {
@@ -61,4 +62,41 @@ func TestContactDeletedDuringTheHoldGetsNoUpdateUntilImportedAgain(t *testing.T)
 func TestUnblockBeforeTheFirstUploadTakesEffect(t *testing.T) {
 	requireUpdateAt(t, offlineMover+"user dave second offline\ncontacts alice dave\nblocks alice dave\n"+
 		"0s crash alice client.move.after-save for=1s\n1s move alice new stay=0s\n1m unblock alice dave stay=0s\n2m sync alice", 30*time.Minute)
+}
+
+// alice.1 never gets the mail that tells of the exclusion, because its relay dies first.
+func TestExclusionSurvivesTheDeathOfTheRelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		exclude        func(*client.Client, client.Fingerprint) error
+		laterSteps     []string
+		expectedDomain string
+	}{
+		"block":                {(*client.Client).Block, nil, "old"},
+		"deletion":             {(*client.Client).DeleteContact, nil, "old"},
+		"block that is lifted": {(*client.Client).Block, []string{"unblock alice.0 carol", "sync alice.0"}, "new"},
+		"import on the first":  {(*client.Client).DeleteContact, []string{"import alice.0 carol", "sync alice.0"}, "new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			parsed, err := schedule.Parse(twoDevices)
+			if err != nil {
+				t.Fatal(err)
+			}
+			// The checker does not know of calls through UseClient, so its verdict is not used.
+			simtest.Run(t, parsed, simtest.Options{Script: func(w *simtest.World) {
+				err := w.UseClient("alice.0", func(ctx context.Context, profile *client.Client) error {
+					contact, err := profile.FindContact("carol")
+					return errors.Join(err, test.exclude(profile, contact.Fingerprint), profile.PublishContactChanges(ctx))
+				})
+				if err != nil {
+					t.Error(err)
+				}
+				runSteps(t, w, test.laterSteps...)
+				runSteps(t, w, "destroy alice.0", "destroy old", "move alice.1 new retire_locator")
+				time.Sleep(30 * time.Minute)
+				runSteps(t, w, "sync carol")
+				requireContactDomain(t, w, "bob", "new")
+				requireContactDomain(t, w, "carol", test.expectedDomain)
+			}})
+		})
+	}
 }

@@ -308,11 +308,11 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	if err := changed.State.AddChange(change); err != nil {
 		return saved, err
 	}
-	blocks, err := profile.Read(c.Profile, records.ListBlocks)
+	exclusions, err := profile.Read(c.Profile, records.ReadExclusions)
 	if err != nil {
 		return saved, err
 	}
-	changed.State.PutBlocks(blocks)
+	changed.State.Merge(exclusions)
 	saved = ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
 	locatorKey, err := p.attachRecords(ctx, changed)
 	if err != nil {

@@ -1,15 +1,55 @@
 package records
 
 import (
+	"time"
+
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
 )
 
-// ListBlocks returns the address book's edits of blocks.
-func ListBlocks(tx *store.Tx) (blocks []account.Block, err error) {
-	err = tx.ScanBlockEdits(func(contact store.Contact) error {
-		blocks = append(blocks, account.Block{Contact: contact.Fingerprint, Revision: contact.BlockRevision, IsBlocked: contact.Blocked})
+// ReadExclusions returns a state that has only the address book's blocks and deletions.
+func ReadExclusions(tx *store.Tx) (*account.State, error) {
+	state := &account.State{}
+	return state, tx.ScanBlockEdits(func(contact store.Contact) error {
+		if contact.BlockRevision != 0 {
+			state.Blocks = append(state.Blocks, account.Block{Contact: contact.Fingerprint, Revision: contact.BlockRevision, IsBlocked: contact.Blocked})
+		}
+		if !contact.DeletedAt.IsZero() {
+			deletion := account.Block{Contact: contact.Fingerprint, Revision: contact.DeletedAt.UnixMilli(), IsBlocked: contact.IsDeleted()}
+			if !deletion.IsBlocked {
+				deletion.Revision++
+			}
+			state.Deletions = append(state.Deletions, deletion)
+		}
 		return nil
 	})
-	return blocks, err
+}
+
+// ScanContactsWithExclusions is Tx.ScanContacts with the blocks and deletions of the account
+// state applied, which the address book lacks until a sibling's mail arrives.
+func ScanContactsWithExclusions(tx *store.Tx, visit func(store.Contact) error) error {
+	stored, err := LoadAccount(tx)
+	if err != nil {
+		return err
+	}
+	blocks, deletions := indexByContact(stored.State.Blocks), indexByContact(stored.State.Deletions)
+	return tx.ScanContacts(func(row store.Contact) error {
+		if block := blocks[row.Fingerprint]; block.Overrides(row.BlockRevision) {
+			row.Blocked, row.BlockRevision = block.IsBlocked, block.Revision
+		}
+		deletion := deletions[row.Fingerprint]
+		if deletedAt := time.UnixMilli(deletion.Revision); deletion.IsBlocked && deletedAt.After(row.DeletedAt) && !row.LastSeen.After(deletedAt) {
+			row.DeletedAt, row.LastSeen = deletedAt, time.Time{}
+		}
+		return visit(row)
+	})
+}
+
+func indexByContact(blocks []account.Block) map[cert.Fingerprint]account.Block {
+	index := make(map[cert.Fingerprint]account.Block, len(blocks))
+	for _, block := range blocks {
+		index[block.Contact] = block
+	}
+	return index
 }
