@@ -52,6 +52,14 @@ func (s *State) HasLease() bool {
 		slices.ContainsFunc(s.Changes, func(change Change) bool { return len(change.RecordRelays) == api.LeaseRelayCount })
 }
 
+// HadIndependentRecordRelay reports whether the account was created with a record relay on which
+// it had no address. Every device knows that one, however long it has been offline.
+func (s *State) HadIndependentRecordRelay() bool {
+	return slices.ContainsFunc(s.Changes[0].RecordRelays, func(host string) bool {
+		return !slices.ContainsFunc(s.Changes[0].Added, func(login api.Credentials) bool { return login.Address.Domain() == host })
+	})
+}
+
 // CanReplaceRecordRelays is false once the remaining changes are reserved for
 // those that the user asks for.
 func (s *State) CanReplaceRecordRelays() bool { return len(s.Changes) < MaxChanges/2 }

@@ -239,7 +239,11 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 	}
 	p.evidence.Finish(p.assessment, failure, p.GetTimers(), p.getTime())
 	p.assess()
-	return p.evidence.NextCheck, p.save(ctx)
+	if err = p.save(ctx); err == nil && slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil }) {
+		// This follows the uploads, so that a contact's relay cannot delay them.
+		err = p.Records.MergeFallbackRecord(ctx, p.account, p.contacts)
+	}
+	return p.evidence.NextCheck, err
 }
 
 // hasLostHolder reports whether a holder has begun to fail since the last requests.

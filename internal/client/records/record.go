@@ -52,6 +52,9 @@ type RecordProxy struct {
 	// hasSignedUp and signUpLatency are set by NoteSignUp.
 	hasSignedUp   bool
 	signUpLatency time.Duration
+	// isFallback selects the fallback record instead of the account record. That is never read
+	// directly, which would show the device's IP address to a contact's relay.
+	isFallback bool
 }
 
 // NoteSignUp tells the proxy that the first relay has just created the address, in latency of

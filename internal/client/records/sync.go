@@ -63,6 +63,9 @@ func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, host
 		proxy: p, keys: p.client.deriveAccountRecord(), account: a, hosts: hosts, reports: make(chan syncReport),
 		results: make(map[string]syncReport), failed: make(map[profile.Address]bool), ended: make(map[profile.Address]bool),
 	}
+	if p.isFallback {
+		s.keys = p.client.deriveFallbackRecord()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.requests.Wait()
 	defer cancel()
@@ -78,7 +81,7 @@ func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, host
 	for isHedgeDue, hasReadDirectly := false, false; len(s.listUnresolved()) > 0; {
 		if isHedgeDue || s.runningCount == 0 {
 			waiting = s.startNextRelay(ctx, waiting)
-			if !hasReadDirectly && (s.runningCount == 0 || !p.hasSignedUp) {
+			if !hasReadDirectly && !p.isFallback && (s.runningCount == 0 || !p.hasSignedUp) {
 				s.startDirectReads(ctx)
 				hasReadDirectly = true
 			}
