@@ -13,8 +13,11 @@ them again. Reopening before day 20: the mover cannot tell a restored sender fro
 Our first mark was an ordinary reopening. An independent tester (a model) showed that a returning sibling then voided the delivery that
 another device had made (`TestSiblingThatReturnsAfterTheDrainRepeatsNoSendersUpdate`).
 
-**Open.** A sibling that has been off since before the move, and returns after day 30, fetches the message before it learns of the
-move, and sets no mark. We tried accepting missing evidence for the version, which was not enough.
+**A sibling that has been off since before the move** and returns after day 30 fetches the message before it learns of the move, and so set
+no mark. Accepting missing evidence for the version was not enough, and the date of a sighting is that of the fetch. Now the contacts that a
+device has when it adopts a sibling's change are never too late, unless that change retired the locator. That also serves a contact whom only
+this device knew. Those who have the update are in the summary or the holder's listing, and get no second one
+(`TestSiblingThatLearnsOfAMoveAfterTheDrainUpdatesItsContacts`).
 
 **Cost.** Up to three record reads per contact after a restore. The stale clock correction itself stays until the next change, so a
 contact who is only imported in that time is still left out. A profile that is put back by copying its files makes no lookups.

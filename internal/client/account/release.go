@@ -19,6 +19,8 @@ const MaxSummaryTags = 8000
 type Release struct {
 	// Version is the RequiredVersion that the other fields are about.
 	Version uint32 `json:"version"`
+	// IsVerified means that the list was in doubt, and that a device has seen it working.
+	IsVerified bool `json:"is_verified,omitempty"`
 	// Summary, if set, keeps a device that finds no evidence from sending the set again.
 	Summary *Summary `json:"summary,omitempty"`
 	// Reopenings is sorted.
@@ -60,6 +62,9 @@ func (r *Release) merge(other Release) (hasChanged bool) {
 	if other.Version > r.Version {
 		*r, hasChanged = Release{Version: other.Version}, true
 	}
+	if other.IsVerified && !r.IsVerified {
+		r.IsVerified, hasChanged = true, true
+	}
 	if other.Summary != nil && (r.Summary == nil || compareSummaries(*other.Summary, *r.Summary) > 0) {
 		r.Summary, hasChanged = other.Summary, true
 	}
@@ -74,6 +79,9 @@ func (r *Release) merge(other Release) (hasChanged bool) {
 
 func (r Release) appendDigest(data []byte) []byte {
 	data = binary.BigEndian.AppendUint32(data, r.Version)
+	if r.IsVerified {
+		data = append(data, 1)
+	}
 	for _, reopening := range r.Reopenings {
 		data = release.AppendTag(release.AppendTag(data, reopening.Scope), reopening.Incident)
 	}

@@ -110,9 +110,10 @@ type Progress struct {
 	// OwnChange is the last change of the list that this device has begun to save.
 	OwnChange api.ID `json:"own_change,omitempty"`
 	// UnverifiedChange is a removal that this device saved while none of its relays answered.
-	// VerifiedVersion is the last RequiredVersion whose list was in doubt and has answered.
 	UnverifiedChange api.ID `json:"unverified_change,omitempty"`
-	VerifiedVersion  uint32 `json:"verified_version,omitempty"`
+	// AdoptionContactCount is the size of the address book when the device last adopted a sibling's
+	// change. It may have given those contacts the former list, so they are never too late for an update.
+	AdoptionContactCount int `json:"adoption_contact_count,omitempty"`
 	// Copies has an entry for each relay that keeps the account record.
 	Copies map[string]Copy `json:"copies,omitempty"`
 	// Locators has an entry for each record relay, and RecordRelaysCheckedAt is

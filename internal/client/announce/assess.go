@@ -263,7 +263,8 @@ func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact
 	isHidden := len(e.Offered)+len(e.Delivered) > 0 &&
 		slices.ContainsFunc(a.State.ListChangesSince(changedAt.Add(-giveUpAfter)), func(change account.Change) bool { return change.RetiresLocator })
 	return func(contact taggedContact) bool {
-		if !isExpired && (!isHidden || !contact.LastSeen.After(changedAt)) {
+		isTooLate := isExpired && contact.index >= a.Progress.AdoptionContactCount
+		if !isTooLate && (!isHidden || !contact.LastSeen.After(changedAt)) {
 			return true
 		}
 		return contact.hasTarget(func(target Target) bool {

@@ -48,6 +48,8 @@ type Book struct {
 type taggedContact struct {
 	*Contact
 	current, former []Target
+	// index is the position in the address book, which only grows at its end.
+	index int
 }
 
 // NewBook tags contacts, whose ages count from eligibilityTime.
@@ -78,7 +80,7 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 		}
 		candidates[index] = contact.Contact
 		current := contact.Addresses[:min(len(contact.Addresses), cert.MaxAddresses)]
-		tagged[contact.Fingerprint] = taggedContact{contact, tagAddresses(current), tagAddresses(contact.FormerAddresses)}
+		tagged[contact.Fingerprint] = taggedContact{contact, tagAddresses(current), tagAddresses(contact.FormerAddresses), index}
 	}
 	book := &Book{excluded: excluded, contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
 	for _, contact := range keyupdate.SelectEligible(candidates, eligibilityTime) {

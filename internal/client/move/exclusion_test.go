@@ -77,12 +77,8 @@ func TestExclusionSurvivesTheDeathOfTheRelay(t *testing.T) {
 		"import on the first":  {(*client.Client).DeleteContact, []string{"import alice.0 carol", "sync alice.0"}, "new"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			parsed, err := schedule.Parse(twoDevices)
-			if err != nil {
-				t.Fatal(err)
-			}
 			// The checker does not know of calls through UseClient, so its verdict is not used.
-			simtest.Run(t, parsed, simtest.Options{Script: func(w *simtest.World) {
+			runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
 				err := w.UseClient("alice.0", func(ctx context.Context, profile *client.Client) error {
 					contact, err := profile.FindContact("carol")
 					return errors.Join(err, test.exclude(profile, contact.Fingerprint), profile.PublishContactChanges(ctx))
@@ -96,7 +92,15 @@ func TestExclusionSurvivesTheDeathOfTheRelay(t *testing.T) {
 				runSteps(t, w, "sync carol")
 				requireContactDomain(t, w, "bob", "new")
 				requireContactDomain(t, w, "carol", test.expectedDomain)
-			}})
+			})
 		})
 	}
+}
+
+func runScriptWithoutVerdict(t *testing.T, text string, script func(*simtest.World)) simtest.Result {
+	parsed, err := schedule.Parse(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return simtest.Run(t, parsed, simtest.Options{Script: script})
 }

@@ -79,13 +79,13 @@ func (c *Service) RepairList(ctx context.Context) error {
 		return err
 	}
 	revived, alternatives := listAlternatives(a)
-	if len(alternatives) == 0 || a.Progress.VerifiedVersion == a.State.RequiredVersion() || len(a.State.Changes) >= account.MaxChanges {
+	if len(alternatives) == 0 || a.State.GetRelease().IsVerified || len(a.State.Changes) >= account.MaxChanges {
 		return nil
 	}
 	probeErr := c.requireWorkingAddress(ctx, a.State, a.State.ListAddresses()...)
 	if probeErr == nil {
 		return c.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
-			stored.Progress.VerifiedVersion = a.State.RequiredVersion()
+			stored.State.PutRelease(account.Release{Version: a.State.RequiredVersion(), IsVerified: true})
 			if stored.Progress.UnverifiedChange == a.Progress.UnverifiedChange {
 				stored.Progress.UnverifiedChange = ""
 			}

@@ -118,3 +118,17 @@ func TestNoForwardWithinARelayLeavesItsLaterDrainForwarding(t *testing.T) {
 		}
 	}})
 }
+
+// alice.1 has merged, verified and announced the list before alice.0 sees it.
+func TestShortOutageRevertsNoMergeThatASiblingHasVerified(t *testing.T) {
+	simtest.RunText(t, twoDevices, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "add alice.0 new", "sync alice.1", "partition alice.1 for=3m", "remove alice.1 new stay=0s")
+		time.Sleep(4 * time.Minute)
+		runSteps(t, w, "remove alice.0 old stay=0s", "sync alice.1")
+		time.Sleep(20 * time.Minute)
+		runSteps(t, w, "kill old for=2m")
+		_ = w.Do("sync alice.0") // The stopped relay fails it.
+		time.Sleep(20 * time.Minute)
+		requireContactDomain(t, w, "bob", "old")
+	}})
+}

@@ -61,6 +61,9 @@ func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
 // SaveAccount writes what changed since loadAccount, and keeps the published
 // certificate and mailboxes in step with it.
 func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
+	if err := stored.countContactsAtAdoption(tx); err != nil {
+		return err
+	}
 	encodedState, stateErr := stored.State.Marshal()
 	encodedProgress, progressErr := json.Marshal(stored.Progress)
 	if err := errors.Join(stateErr, progressErr); err != nil {
@@ -93,6 +96,20 @@ func (s *StoredAccount) hasAdoptedAddresses() bool {
 	loaded := account.State{Changes: s.changes}
 	return !slices.Equal(loaded.ListAddresses(), s.State.ListAddresses()) && slices.ContainsFunc(s.State.Changes, func(change account.Change) bool {
 		return change.ID != s.Progress.OwnChange && !slices.ContainsFunc(s.changes, func(known account.Change) bool { return known.ID == change.ID })
+	})
+}
+
+// countContactsAtAdoption sets Progress.AdoptionContactCount. A change that retires the locator
+// does not, because the device may have taken strangers who wrote to an old address for contacts.
+func (s *StoredAccount) countContactsAtAdoption(tx *store.Tx) error {
+	loaded := account.State{Changes: s.changes}
+	if s.State.Version() == s.version || !s.hasAdoptedAddresses() || loaded.LocatorEpoch() != s.State.LocatorEpoch() {
+		return nil
+	}
+	s.Progress.AdoptionContactCount = 0
+	return tx.ScanContacts(func(store.Contact) error {
+		s.Progress.AdoptionContactCount++
+		return nil
 	})
 }
 
