@@ -140,7 +140,7 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 		exceptions: map[address.Address]api.UndeliveredRecipient{},
 	}
 	for domain, outage := range e.Outages {
-		if all.addOutage(domain, outage.ObservedAt, api.Duration(outage.ObservedAt.Sub(outage.Since))); outage.ForwardedAt.After(e.DeliveredAt) {
+		if all.addOutage(domain, outage.ObservedAt, api.Duration(outage.ObservedAt.Sub(outage.Since))); outage.ForwardedAt.After(e.getDeliveryTime(now)) {
 			all.forwardedAt[domain] = outage.ForwardedAt
 		}
 	}

@@ -50,6 +50,8 @@ type Evidence struct {
 	Reports map[address.Address]Report `json:"reports,omitempty"`
 	// Outages has the unreachable domains among those on which no holder reports.
 	Outages map[string]Outage `json:"outages,omitempty"`
+	// ObservedAt is when Outages was last replaced.
+	ObservedAt time.Time `json:"observed_at,omitzero"`
 	// Announcement is set while an announcement from before uploads covers the version.
 	Announcement address.Address `json:"announcement,omitempty"`
 

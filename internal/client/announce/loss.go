@@ -183,7 +183,7 @@ func (e *Evidence) ApplyObservations(destinations map[string]api.Destination, no
 		}
 		outages[domain] = outage
 	}
-	e.Outages = outages
+	e.Outages, e.ObservedAt = outages, now
 }
 
 // ListDeliveriesInGaps returns the unmonitored first deliveries that may have ended in a period

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
@@ -64,6 +65,8 @@ func (p *pass) applyLocalLosses(ctx context.Context) {
 // holder reports. The device's own failed requests alone do not show a death.
 func (p *pass) observeUnmonitoredDomains(ctx context.Context) {
 	domains, candidates := p.evidence.ListUnmonitoredDomains(p.book), p.account.ListHolderCandidates()
+	expired := slices.DeleteFunc(p.evidence.ListDomainsAfterExpiry(p.account, p.book, p.getTime()), func(domain string) bool { return slices.Contains(domains, domain) })
+	domains = append(domains, expired...)
 	var observer *announce.Answer
 	for _, answer := range p.answers {
 		if answer.Err == nil && slices.Contains(candidates, answer.Mailbox) && (observer == nil || observer.IsCutOff && !answer.IsCutOff) {
@@ -95,6 +98,12 @@ func (p *pass) observeUnmonitoredDomains(ctx context.Context) {
 		}
 	default:
 		return
+	}
+	for _, domain := range expired {
+		// Otherwise the end of a relay would repeat the updates of all past moves.
+		if age := report.Destinations[domain].ConnectedAgo; age != nil && p.account.HaveUploadsExpired(p.getTime().Add(-time.Duration(*age))) {
+			delete(report.Destinations, domain)
+		}
 	}
 	p.evidence.ApplyObservations(report.Destinations, p.getTime())
 	p.reopenTargets(p.evidence.ListDeliveriesInGaps(p.account, p.book, report.Gaps, p.GetTimers(), p.getTime()))

@@ -1,0 +1,22 @@
+# An update stayed in a dead relay, and counted as reached
+
+**Found by** the soak, seed 22. The relay of one of a contact's two addresses closed with the update unread. The mover's devices returned after 100 days.
+
+**Cause.** A device relied on the holder to report the death of any relay to which it had delivered. After 30 days the holder still lists
+those deliveries, but no longer their relays' outages.
+
+**Fix.** At its first check after the expiry, a device asks one of its relays about all domains with deliveries, as it does when a holder is gone.
+It follows those that are down, and the usual 10 minutes decide their death.
+
+Two rules keep this from repeating the updates of past moves. A relay that is known to have run after the expiry is ignored. A closing relay's
+statement that it had forwarded everything is compared with the version's date, not with the time at which the returning device first saw the delivery.
+
+**Rejected, by argument.** Watching for the three years that an update may wait: the end of one large relay would repeat every past move.
+
+**Tests.** `TestDeathOfAContactsRelayIsNoticedAfterTheUploadHasExpired` and the schedule `update-in-closed-relay-is-sent-again`.
+`TestCleanShutdownCausesNoUpdateAfterTheUploadHasExpired` counts no repeat, before and after the fix.
+
+**Cost.** One more request per device and version, and one per `sync` while such a relay is down. A contact on a dead relay now stays pending in
+`status`, and is looked up.
+
+**Remains.** A relay that dies after day 30 causes no update. Its users find the mover through the locator when they write.
