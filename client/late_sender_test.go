@@ -19,7 +19,6 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
-	"example.org/vostok/internal/knownissue"
 )
 
 // requireUpdateCount lets user fetch and upload before it counts the mail of contact.
@@ -115,8 +114,8 @@ func TestRestoredProfileFindsAMoveThatItHadFetchedBefore(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSeventeenContactsShareAnAddress(t *testing.T) {
-	const contactCount = 17
+func TestEveryContactAtASharedAddressIsReached(t *testing.T) {
+	const contactCount = 33
 	f := startMoveFixture(t, 3)
 	user, shared := f.createUser(0), f.createStaleContact("shared@relay3.test")
 	for index := range contactCount {
@@ -127,6 +126,7 @@ func TestKnownIssueSeventeenContactsShareAnAddress(t *testing.T) {
 	}
 	f.requireQueued(user.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
 	f.WaitUntil("the update is served", func() bool { return user.requireStatus().State == client.ChangeStateServed })
-	count := len(f.FetchMail(shared.login))
-	knownissue.ExpectFailure(t, count == contactCount, "the mailbox has %d updates, expected %d", count, contactCount)
+	if count, reachedCount := len(f.FetchMail(shared.login)), user.requireStatus().Contacts.Reached; count != contactCount || reachedCount != contactCount {
+		t.Errorf("the mailbox has %d updates and %d contacts are reached, expected %d", count, reachedCount, contactCount)
+	}
 }

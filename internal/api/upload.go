@@ -266,3 +266,7 @@ func (c *Client) ListUploads(ctx context.Context, login Credentials, includesGro
 	err = c.send(ctx, newRequest(login, http.MethodGet, path, nil), &list)
 	return list, err
 }
+
+// MaxKeyPacketsPerAddress is how many slices of one update message a mailbox accepts, and so how many
+// recipients of a group can share an address.
+const MaxKeyPacketsPerAddress = 16

@@ -123,20 +123,42 @@ func (p *pass) buildPayloads(sessionKey keyupdate.SessionKey, sender address.Add
 	return keyupdate.BuildPayloads(sessionKey, certificate, sender, rand.Reader)
 }
 
-// buildGroups returns one group per SEIPD version for the recipients of plan, under a
-// fresh session key, and the groups of its sources. None has a payload yet.
-func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []api.Group, err error) {
-	var id api.KeyID
-	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
-	chunks, err := p.buildChunks(p.keys.deriveSessionKey(id), plan.Recipients)
-	if err != nil {
-		return nil, err
-	}
-	for _, chunk := range chunks {
-		if len(groups) == 0 || groups[len(groups)-1].SEIPDVersion != chunk.SEIPDVersion {
-			groups = append(groups, api.Group{KeyID: id, SEIPDVersion: chunk.SEIPDVersion})
+// partitionRecipients returns sets in which at most api.MaxKeyPacketsPerAddress recipients share an address.
+func partitionRecipients(recipients []announce.Recipient) (partitions [][]announce.Recipient) {
+	for len(recipients) > 0 {
+		var partition, remaining []announce.Recipient
+		counts := map[address.Address]int{}
+		for _, recipient := range recipients {
+			if slices.ContainsFunc(recipient.Addresses, func(mailbox address.Address) bool { return counts[mailbox] >= api.MaxKeyPacketsPerAddress }) {
+				remaining = append(remaining, recipient)
+				continue
+			}
+			partition = append(partition, recipient)
+			for _, mailbox := range recipient.Addresses {
+				counts[mailbox]++
+			}
 		}
-		groups[len(groups)-1].Recipients = append(groups[len(groups)-1].Recipients, chunk.Recipients...)
+		partitions, recipients = append(partitions, partition), remaining
+	}
+	return partitions
+}
+
+// buildGroups returns one group per partition and SEIPD version for the recipients of plan, under
+// fresh session keys, and the groups of its sources. None has a payload yet.
+func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []api.Group, err error) {
+	for _, partition := range partitionRecipients(plan.Recipients) {
+		var id api.KeyID
+		_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
+		chunks, err := p.buildChunks(p.keys.deriveSessionKey(id), partition)
+		if err != nil {
+			return nil, err
+		}
+		for index, chunk := range chunks {
+			if index == 0 || chunks[index-1].SEIPDVersion != chunk.SEIPDVersion {
+				groups = append(groups, api.Group{KeyID: id, SEIPDVersion: chunk.SEIPDVersion})
+			}
+			groups[len(groups)-1].Recipients = append(groups[len(groups)-1].Recipients, chunk.Recipients...)
+		}
 	}
 	for _, group := range groups {
 		slices.SortStableFunc(group.Recipients, func(a, b api.TaggedRecipient) int { return cmp.Compare(a.Address.Domain(), b.Address.Domain()) })

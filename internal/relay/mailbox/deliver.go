@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// maxSlicesPerRecipient bounds the keys that can share an address in one update.
-	maxSlicesPerRecipient = 16
+	maxSlicesPerRecipient = api.MaxKeyPacketsPerAddress
 	// hookPrefixBytes is the part of a large message that a ChatHook gets.
 	hookPrefixBytes = 16 << 10
 )
