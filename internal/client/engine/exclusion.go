@@ -21,6 +21,12 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
+	hasSiblings := len(a.State.ListLinkedDevices()) > 1
+	if hasSiblings {
+		if err := c.Moves.ReadBeforeExclusion(ctx); err != nil {
+			return err
+		}
+	}
 	if a.NeedsAccountRecord() {
 		_, reconcileErr := c.Moves.ReconcileAnnouncements(ctx, false)
 		view, err := c.Moves.GetProgress(ctx, false)
@@ -30,7 +36,7 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 			return errors.New(cmp.Or(view.Problem, "a relay that holds your updates has not confirmed the change"))
 		}
 	}
-	if len(a.State.ListLinkedDevices()) < 2 {
+	if !hasSiblings {
 		return nil
 	}
 	return c.submitAfterRefresh(ctx)

@@ -104,3 +104,23 @@ func runScriptWithoutVerdict(t *testing.T, text string, script func(*simtest.Wor
 	}
 	return simtest.Run(t, parsed, simtest.Options{Script: script})
 }
+
+// The upload has carol's new address, which alice.1 learns only from the mail that waits.
+func TestBlockOnAStaleSiblingCoversTheContactsNewAddress(t *testing.T) {
+	runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
+		runSteps(t, w, "move carol spare now")
+		time.Sleep(5 * time.Minute)
+		runSteps(t, w, "move alice.0 new retire_locator")
+		err := w.UseClient("alice.1", func(ctx context.Context, profile *client.Client) error {
+			contact, err := profile.FindContact("carol")
+			return errors.Join(err, profile.Block(contact.Fingerprint), profile.PublishContactChanges(ctx))
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		time.Sleep(30 * time.Minute)
+		runSteps(t, w, "sync carol")
+		requireContactDomain(t, w, "bob", "new")
+		requireContactDomain(t, w, "carol", "old")
+	})
+}

@@ -172,6 +172,19 @@ func (c *Service) readBeforeChange(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// ReadBeforeExclusion precedes the publication of a block or deletion. A sibling may have uploaded
+// an address of that contact which this device learns only from the waiting mail.
+func (c *Service) ReadBeforeExclusion(ctx context.Context) error {
+	if err := c.MergeAccountRecord(ctx); err != nil {
+		return err
+	}
+	a, err := c.Records.ReadAccount()
+	if err != nil || a.State.RequiredVersion() == 0 || c.Hooks.Refresh == nil {
+		return err
+	}
+	return c.Hooks.Refresh(ctx)
+}
+
 // MergeAccountRecord learns what other devices have saved, within a short deadline.
 // It returns an error only if the profile fails.
 func (c *Service) MergeAccountRecord(ctx context.Context) error {
