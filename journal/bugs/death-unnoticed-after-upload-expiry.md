@@ -14,7 +14,8 @@ statement that it had forwarded everything is compared with the version's date, 
 **Rejected, by argument.** Watching for the three years that an update may wait: the end of one large relay would repeat every past move.
 
 **Tests.** `TestDeathOfAContactsRelayIsNoticedAfterTheUploadHasExpired` and the schedule `update-in-closed-relay-is-sent-again`.
-`TestCleanShutdownCausesNoUpdateAfterTheUploadHasExpired` counts no repeat, before and after the fix.
+`TestCleanShutdownCausesNoUpdateAfterTheUploadHasExpired` counts no repeat, before and after the fix. The second rule also removes the repeat of the soak's
+seed 682 (`no-repeat-after-clean-shutdown`).
 
 **Cost.** One more request per device and version, and one per `sync` while such a relay is down. A contact on a dead relay now stays pending in
 `status`, and is looked up.
