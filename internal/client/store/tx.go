@@ -21,6 +21,7 @@ type Tx struct {
 	commitCallbacks []func()
 	notified        Topics
 	hasWritten      bool
+	failure         error
 }
 
 // OnCommit registers a callback that Update calls once the transaction is
@@ -52,16 +53,29 @@ func wrapDatabaseError(err error) error {
 	return fmt.Errorf("%w: %w", ErrDatabase, err)
 }
 
+// recordFailure wraps err. After a full disk or an I/O error, SQLite may have rolled back by
+// itself and would commit each further statement alone, so tx then refuses all.
+func (tx *Tx) recordFailure(err error) error {
+	_, isSQLite := errors.AsType[*sqlite.Error](err)
+	if err = wrapDatabaseError(err); isSQLite && errors.Is(err, ErrDatabase) {
+		tx.failure = err
+	}
+	return err
+}
+
 // prepare returns the cached statement for query, which must hold no data.
 // Statements run without a context: they are short, and the driver starts a
 // goroutine for each one that can be cancelled.
 func (tx *Tx) prepare(query string) (*sql.Stmt, error) {
+	if tx.failure != nil {
+		return nil, tx.failure
+	}
 	if statement, found := tx.store.statements[query]; found {
 		return statement, nil
 	}
 	statement, err := tx.store.connection.PrepareContext(context.Background(), query)
 	if err != nil {
-		return nil, wrapDatabaseError(err)
+		return nil, tx.recordFailure(err)
 	}
 	tx.store.statements[query] = statement
 	return statement, nil
@@ -74,7 +88,7 @@ func (tx *Tx) execute(query string, arguments ...any) (sql.Result, error) {
 	}
 	tx.hasWritten = true
 	result, err := statement.Exec(arguments...)
-	return result, wrapDatabaseError(err)
+	return result, tx.recordFailure(err)
 }
 
 // scanRows calls visit for each row of query. visit must not run query again.
@@ -85,19 +99,19 @@ func scanRows[Row any](tx *Tx, decode func(rowScanner) (Row, error), visit func(
 	}
 	rows, err := statement.Query(arguments...)
 	if err != nil {
-		return wrapDatabaseError(err)
+		return tx.recordFailure(err)
 	}
 	defer rows.Close()
 	for rows.Next() {
 		row, err := decode(rows)
 		if err != nil {
-			return wrapDatabaseError(err)
+			return tx.recordFailure(err)
 		}
 		if err := visit(row); err != nil {
 			return err
 		}
 	}
-	return wrapDatabaseError(rows.Err())
+	return tx.recordFailure(rows.Err())
 }
 
 func listRows[Row any](tx *Tx, decode func(rowScanner) (Row, error), query string, arguments ...any) ([]Row, error) {
@@ -118,7 +132,7 @@ func getRow[Row any](tx *Tx, decode func(rowScanner) (Row, error), query string,
 	if errors.Is(err, sql.ErrNoRows) {
 		return row, false, nil
 	}
-	return row, err == nil, wrapDatabaseError(err)
+	return row, err == nil, tx.recordFailure(err)
 }
 
 // decodeColumn decodes a row of one column.
