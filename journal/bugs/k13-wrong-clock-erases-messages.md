@@ -38,8 +38,16 @@ Deletions made before the upgrade named no messages, so the migration marks thei
 and kept a deleted contact (`TestMessageDeletionKeepsNoDeletedContact`).
 
 **Still open:** A clock that stood still while the device was off, and is corrected after the user has written
-offline, erases that message with a warning. All wall clock readings equal those of a message that really
-expired offline, which must not be sent. The boot-time clock could tell them apart within one boot; it was not
-tried, because it is specific to each system and does not follow the injected clock.
+offline, erases that message with a warning (`test/known/stopped_clock_expires_unsent_message.py`). Two histories give the device the same input:
+
+| Under a 1-hour timer | Last sync | `send`, offline | Next sync | Required |
+|---|---|---|---|---|
+| The device's clock, in both | 10:00 | 10:01 | 12:02 | |
+| True time, if the clock stood still | 10:00 | 12:01 | 12:02 | Send it (D11) |
+| True time, if the clock was right | 10:00 | 10:01 | 12:02 | Erase it, unsent (D13, D19) |
+
+The profile and every answer of a relay are equal, so no rule on them meets both. The system's uptime separates the two only if no reboot
+lies between `send` and the sync. Starting the timer at the submission would save the first message, but sends the second
+after its documented expiry. That is another meaning of the timer, and was not built.
 
 Naming the messages caused [a bug of its own](contact-deletion-undone-by-history.md).

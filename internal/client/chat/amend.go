@@ -173,6 +173,21 @@ func (c *Service) amendMessage(target *store.Message, referring []store.Message)
 	return isChanged
 }
 
+// isAmendmentSuperseded reports whether the user has replaced the outgoing edit or reaction row with
+// a later one. Delta Chat applies them in their order of arrival.
+func (c *Service) isAmendmentSuperseded(tx *store.Tx, row store.Message) (bool, error) {
+	if row.Kind != store.KindEdit && row.Kind != store.KindReaction {
+		return false, nil
+	}
+	targets, err := tx.ListMessagesByID(row.GetChat(), row.Target)
+	return slices.ContainsFunc(targets, func(target store.Message) bool {
+		if row.Kind == store.KindEdit {
+			return target.Outgoing && target.Details.EditedAt.After(row.SentAt)
+		}
+		return target.Details.Reactions[c.Fingerprint()].SentAt.After(row.SentAt)
+	}), err
+}
+
 // deleteByReference deletes the message under referenceID that has the author and the chat of
 // template. If it has not arrived, a tombstone awaits it.
 func (c *Service) deleteByReference(tx *store.Tx, template store.Message, referenceID string) error {

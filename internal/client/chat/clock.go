@@ -42,6 +42,9 @@ func (c *Service) ApplyClockOffset(tx *store.Tx, offset time.Duration) error {
 		return err
 	}
 	next := clockHistory{Offset: offset, MeasuredAt: c.Clock.Now()}
+	if previous.MeasuredAt.IsZero() {
+		previous.Offset = offset // One measurement shows no step.
+	}
 	var afterID int64
 	for _, covered := range previous.Ranges {
 		if step := covered.Offset - offset; step >= offsetTolerance {

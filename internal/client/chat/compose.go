@@ -20,11 +20,14 @@ import (
 const headerMilliseconds = "vostok-date-milliseconds"
 
 // FilterRecipients returns those of recipients to whom the outgoing message may still go: none
-// once it is deleted or has expired, and nobody who is blocked or has left its group.
+// once it is deleted, superseded or expired, and nobody who is blocked or has left its group.
 // A recipient whose key has not arrived may get it.
 func (c *Service) FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, now time.Time) (allowed []profile.Fingerprint, err error) {
 	if message.IsDeleted(now) {
 		return nil, nil
+	}
+	if isSuperseded, err := c.isAmendmentSuperseded(tx, message); err != nil || isSuperseded {
+		return nil, err
 	}
 	var state *group.Group
 	if message.Group != "" {
@@ -116,6 +119,10 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 	isRemoval := group.GetRemovedMember(message.Details.Headers) != ""
 	if written := message.Details.GroupState; written != nil {
 		state = written.Clone()
+	}
+	if self := state.FindMember(c.Fingerprint()); self != nil && self.Removed && !isRemoval && !state.IsRemovedByOther(self.Fingerprint) {
+		// The user wrote message before leaving. The oldest timestamp undoes no departure.
+		self.Removed, self.ChangedAt = false, 0
 	}
 	isGossiped := make(map[profile.Fingerprint]bool)
 	for _, member := range message.Details.Gossip {

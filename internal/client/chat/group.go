@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 )
 
 // MaxGroupMembers is the greatest size of a group, the user included.
@@ -226,17 +227,33 @@ func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, i
 		}
 		view.LatestSeenAt = max(seenAt.Unix(), 0)
 	}
+	isRemovedAfterLeaving := false
 	err = c.updateGroup(tx, view.ID, view.Sender, func(state *group.Group) {
+		subject := state.FindMember(view.Subject)
+		hasLeft := subject != nil && subject.Removed && subject.Origin.Sender == view.Subject
 		isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
 		state.Merge(view, c.Fingerprint(), c.Clock.Now(), isNew)
+		isRemovedAfterLeaving = hasLeft && isNew && isMember && view.Subject != view.Sender && !view.HasMember(view.Subject)
 	})
+	if err == nil && isRemovedAfterLeaving {
+		err = tx.DeleteInvitation(view.ID)
+	}
 	return isMember, err
 }
 
-// MergeSiblingGroup stores the view of a group that another of the user's devices has.
-func (c *Service) MergeSiblingGroup(tx *store.Tx, received *group.Group) error {
+// MergeSiblingGroup stores the view of a group that another of the user's devices has. A group
+// that is new to this device also gets its entry of timers, which no stored message may carry.
+func (c *Service) MergeSiblingGroup(tx *store.Tx, received *group.Group, timers map[string]store.Timer) error {
 	if received == nil {
 		return nil
+	}
+	_, isKnown, err := tx.GetGroup(received.ID)
+	if timer, found := timers[received.ID]; err == nil && found && !isKnown {
+		timer.ChangedAt = clock.Earliest(timer.ChangedAt, c.Clock.Now())
+		err = tx.PutTimer(received.ID, timer)
+	}
+	if err != nil {
+		return err
 	}
 	return c.updateGroup(tx, received.ID, "", func(state *group.Group) { state.MergeSibling(received) })
 }

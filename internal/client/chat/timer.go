@@ -108,18 +108,46 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 	return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: changedAt})
 }
 
-// hasTimerNoticeSince reports whether the chat of row has a change that is dated from changedAt to
-// row.StoredAt. Timer.ChangedAt does not show that, because it is clamped to the device's clock.
+// hasTimerNoticeSince reports whether the chat of row has a change to another timer that was made
+// from changedAt to row.StoredAt. Timer.ChangedAt does not show that, because it is clamped to the
+// device's clock.
 func hasTimerNoticeSince(tx *store.Tx, row store.Message, changedAt time.Time) (bool, error) {
 	rows, err := tx.ListChatRows(row.GetChat())
-	return slices.ContainsFunc(rows, func(notice store.Message) bool {
-		return isTimerChange(notice) && !notice.Details.IsFromNonMember && !notice.SentAt.Before(changedAt) && !notice.SentAt.After(row.StoredAt)
+	var newest store.Message
+	for _, notice := range rows {
+		if !isTimerChange(notice) || notice.Details.IsFromNonMember || notice.Details.Timer == row.Details.Timer || notice.SentAt.After(row.StoredAt) {
+			continue
+		}
+		if !notice.SentAt.Before(changedAt) {
+			return true, err
+		}
+		if notice.ID > newest.ID {
+			newest = notice
+		}
+	}
+	// Delta Chat dates a change by its own clock, which may be slow.
+	seenAt, seenErr := findLatestSeenDate(tx, newest)
+	return !seenAt.Before(changedAt) && !seenAt.After(row.StoredAt), errors.Join(err, seenErr)
+}
+
+// followsDiscardedMessage reports whether a block has discarded a message, which may have changed
+// the timer, between changedAt and row.
+func followsDiscardedMessage(tx *store.Tx, row store.Message, changedAt time.Time) (bool, error) {
+	rows, err := tx.ListChatRows(row.GetChat())
+	return slices.ContainsFunc(rows, func(other store.Message) bool {
+		return other.Details.IsDiscarded && other.SentAt.After(changedAt) && !other.SentAt.After(row.SentAt)
 	}), err
 }
 
 // revealsTimerChange reports whether row, which neither announces nor dates its timer, shows a change that the device
-// has missed. Its sender may be the one who has missed a change, so it can only shorten the timer.
+// has missed. Its sender may be the one who has missed a change, so it can only shorten the timer,
+// unless the device has discarded their messages. In a group, their changes apply in spite of a block.
 func revealsTimerChange(tx *store.Tx, row store.Message, stored store.Timer) (bool, error) {
+	if row.Group == "" && !row.Outgoing && row.Details.Timer != stored.Seconds {
+		if isMissed, err := followsDiscardedMessage(tx, row, stored.ChangedAt); err != nil || isMissed {
+			return isMissed, err
+		}
+	}
 	if row.Details.Timer == 0 || stored.Seconds != 0 && row.Details.Timer >= stored.Seconds {
 		return false, nil
 	}

@@ -35,6 +35,8 @@ type history struct {
 	Contacts []outgoing.SyncedContact `json:"contacts,omitempty"`
 	Groups   []*group.Group           `json:"groups,omitempty"`
 	Messages []historyMessage         `json:"messages,omitempty"`
+	// Timers has the timers of Groups that are on, by ID.
+	Timers map[string]store.Timer `json:"timers,omitempty"`
 	// Revisions are messages, without their files, that the sibling has in another state.
 	Revisions []historyMessage `json:"revisions,omitempty"`
 	// HasMore asks the sibling for another comparison.
@@ -66,7 +68,7 @@ type historyMessage struct {
 
 func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
 	for roundSize := 0; len(entries) > 0 && roundSize < maxRoundSize; {
-		mail := history{Device: s.GetDeviceID(), hasContact: make(map[profile.Fingerprint]bool)}
+		mail := history{Device: s.GetDeviceID(), Timers: make(map[string]store.Timer), hasContact: make(map[profile.Fingerprint]bool)}
 		err := s.Store.View(ctx, func(tx *store.Tx) error {
 			for ; len(entries) > 0; entries = entries[1:] {
 				if isAdded, err := mail.addEntry(tx, entries[0], s.Clock.Now()); err != nil || !isAdded {
@@ -118,11 +120,7 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	case added.contact != "":
 		return true, h.addContact(tx, added.contact, true)
 	case added.group != "":
-		state, found, err := tx.GetGroup(added.group)
-		if found {
-			h.Groups, h.size = append(h.Groups, state), h.size+rowSize*len(state.Members)
-		}
-		return true, err
+		return true, h.addGroup(tx, added.group)
 	}
 	row, found, err := tx.GetMessage(added.message)
 	if err != nil || !found {
@@ -165,6 +163,19 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	return true, h.addContact(tx, row.Contact, false)
 }
 
+func (h *history) addGroup(tx *store.Tx, id string) error {
+	state, found, err := tx.GetGroup(id)
+	if !found {
+		return err
+	}
+	h.Groups, h.size = append(h.Groups, state), h.size+rowSize*len(state.Members)
+	timer, err := tx.GetTimer(id)
+	if timer.Seconds != 0 {
+		h.Timers[id] = timer
+	}
+	return err
+}
+
 func (h *history) addContact(tx *store.Tx, fingerprint profile.Fingerprint, includesDeletion bool) error {
 	if h.hasContact[fingerprint] {
 		return nil
@@ -200,7 +211,7 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 		return err
 	}
 	for _, state := range received.Groups {
-		if err := s.Chat.MergeSiblingGroup(tx, state); err != nil {
+		if err := s.Chat.MergeSiblingGroup(tx, state, received.Timers); err != nil {
 			return err
 		}
 	}

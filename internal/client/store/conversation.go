@@ -116,8 +116,8 @@ func (tx *Tx) ListChatRows(chat string) ([]Message, error) {
 // Timer is a chat's time after which messages disappear.
 type Timer struct {
 	// Seconds is 0 if they stay.
-	Seconds   uint32
-	ChangedAt time.Time
+	Seconds   uint32    `json:"seconds"`
+	ChangedAt time.Time `json:"changed_at"`
 }
 
 // GetTimer returns the zero value for a chat that never had a timer.

@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/profile"
+)
+
+func TestSupersededAmendmentIsNotSent(t *testing.T) {
+	relays, laptop, bob := startChat(t, 2)
+	sent, err := laptop.Send(t.Context(), bob.Fingerprint(), "7")
+	requireNoError(t, err)
+	syncInTurn(laptop)
+	phone := laptop.linkSibling()
+	offline := phone.openOfflineChat()
+	requireNoError(t, errors.Join(offline.EditMessage(t.Context(), sent.ID, "8"), offline.ReactToMessage(t.Context(), sent.ID, "a")))
+	relays.Clock().Jump(time.Minute)
+	requireNoError(t, errors.Join(laptop.EditMessage(t.Context(), sent.ID, "9"), laptop.ReactToMessage(t.Context(), sent.ID, "b")))
+	syncInTurn(phone, bob)
+	if count := len(listEvents[profile.MessageFetched](bob)); count != 3 {
+		t.Errorf("the recipient has fetched %d mails, expected the message and 2 amendments", count)
+	}
+	bob.expectTexts("9")
+}
+
+func TestMessagesBeforeAnOfflineDepartureAreFromAMember(t *testing.T) {
+	group, alice, bob, _ := startGroup(t)
+	offline := alice.openOfflineChat()
+	_, err := offline.SendDraft(t.Context(), chat.Draft{Group: group.ID, Text: "2"})
+	requireNoError(t, errors.Join(err, offline.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour)))
+	alice.requireGroup(offline.RemoveGroupMember(t.Context(), group.ID, alice.Fingerprint()))
+	syncInTurn(alice, bob)
+	expectChatTimer(t, bob.Client, chat.Chat{Group: group.ID}, time.Hour)
+	bob.expectMembership(group.ID, alice, false)
+}
+
+func TestRemovalOfAMemberWhoHasLeftWithdrawsTheLink(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	link, err := alice.GetInviteLink(group.ID)
+	requireNoError(t, err)
+	carol.requireGroup(carol.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+	syncInTurn(alice)
+	bob.requireGroup(bob.openOfflineChat().RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+	syncInTurn(bob, alice)
+	if current, err := alice.GetInviteLink(group.ID); err != nil || current == link {
+		t.Errorf("GetInviteLink returned the earlier link, or the error %v", err)
+	}
+}

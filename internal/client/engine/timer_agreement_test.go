@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
+)
+
+func expectChatTimer(t *testing.T, device *Client, target chat.Chat, expected time.Duration) {
+	t.Helper()
+	if timer, err := device.GetTimer(target); err != nil || timer != expected {
+		t.Errorf("GetTimer = %v, %v; expected %v", timer, err, expected)
+	}
+}
+
+func buildTimerNotice(seconds uint32) pgpmime.Message {
+	return pgpmime.Message{Headers: map[string]string{"chat-content": "ephemeral-timer-changed"}, Timer: seconds}
+}
+
+func TestMessageAfterAnUnblockRevealsTheTimer(t *testing.T) {
+	for _, seconds := range []uint32{0, 60, 7200} {
+		now, bob := time.Now(), certtest.NewUser(t, "bob@relay2.test")
+		d, target := newOfflineDevice(t, bob), chat.Chat{Contact: bob.Identity.Fingerprint()}
+		d.receiveDated(bob, now.Add(-time.Minute), buildTimerNotice(3600))
+		requireNoError(t, d.Block(target.Contact))
+		notice := buildTimerNotice(seconds)
+		notice.MessageID = "a"
+		d.receiveDated(bob, now.Add(-30*time.Second), notice)
+		requireNoError(t, d.Unblock(target.Contact))
+		expectChatTimer(t, d.Client, target, time.Hour)
+		d.receiveDated(bob, now, pgpmime.Message{Previous: "a", Timer: seconds}, pgpmime.Message{Previous: "a", Timer: 9000})
+		expectChatTimer(t, d.Client, target, time.Duration(seconds)*time.Second)
+	}
+}
+
+func TestMessageSettlesCrossedTimerChanges(t *testing.T) {
+	second, bob := time.Now().Add(-time.Minute).Truncate(time.Second), certtest.NewUser(t, "bob@relay2.test")
+	d := newOfflineDevice(t, bob)
+	earlier, later := buildTimerNotice(60), buildTimerNotice(3600)
+	earlier.Headers["vostok-date-milliseconds"], later.Headers["vostok-date-milliseconds"] = "100", "200"
+	changedAt := strconv.FormatInt(second.UnixMilli()+200, 10)
+	d.receiveDated(bob, second, later, earlier, pgpmime.Message{Timer: 3600, Headers: map[string]string{"vostok-timer-changed-at": changedAt}})
+	expectChatTimer(t, d.Client, chat.Chat{Contact: bob.Identity.Fingerprint()}, time.Hour)
+}
+
+func TestConstantClockOffsetRevivesNoMessage(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	fast := alice.openWithClockOffset(5 * time.Minute).Chat
+	offline := alice.openOfflineChat().Hooks
+	fast.Hooks.Refresh, fast.Hooks.SubmitOutgoing = offline.Refresh, offline.SubmitOutgoing
+	requireNoError(t, fast.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
+	requireNoError(t, err)
+	relays.Clock().Jump(time.Hour)
+	syncInTurn(alice.openWithClockOffset(time.Hour+5*time.Minute), bob)
+	bob.expectTexts(hourTimerText)
+}
+
+func TestHistoryBringsTheTimerOfANewGroup(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	phone := laptop.linkSibling()
+	group := laptop.requireGroup(laptop.CreateGroup("Hiking", bob.Fingerprint()))
+	// Delta Chat sends no notice of the timer with which it creates a group.
+	requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
+		return tx.PutTimer(group.ID, store.Timer{Seconds: 3600, ChangedAt: laptop.Clock.Now()})
+	}))
+	runComparison(phone, laptop)
+	expectChatTimer(t, phone.Client, chat.Chat{Group: group.ID}, time.Hour)
+}

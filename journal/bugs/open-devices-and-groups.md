@@ -1,0 +1,31 @@
+# Open bugs of devices, groups and timers
+
+Independent testers (models) found these on real processes, except the first, which the soak found. Each has an expected-failure test.
+
+## Tried and undone
+
+**A message that a block cancels before its submission reaches no sibling** (`cancelled-message-misses-siblings.txt`). Requesting a comparison
+at the cancellation changed nothing: the digest was sent and was equal, because comparisons leave out unsent messages. Including them, or
+mailing a copy, makes the sibling show as submitted what nobody got. It needs a state of a message that siblings share.
+
+## Argued, not tried
+
+| Bug | Cause | Why no small rule fixes it |
+|---|---|---|
+| A restored device shows a failed message as submitted | History has no state, and adopts no deliveries | A copied `failed` would stay after the sibling's retry has succeeded. It needs the shared state too. |
+| A restore sends a message that was cancelled after the backup | The queue is submitted before the comparison | Waiting for a sibling stops the queue for as long as that is off, and an only device has nobody to ask |
+| A local deletion reaches a restored device | History sends each tombstone, and the first answer wins | Stored tombstones do not say whether they are local. One that history can replace would revive text that was deleted for everyone. |
+| A late group message undoes a contact's deletion on a sibling | A sighting is dated at the fetch, and a deletion names only the one-to-one chat | Comparing the message's date with the deletion leaves a contact with a slow clock without updates. The deletion must name the group messages that it has seen. |
+| A change that overtakes its author's addition is dropped | A non-member's view is not stored | It needs a store of views that strangers can fill, and their replay. The next message of an informed member brings the change. |
+| An addition by a blocked member is ignored | Only their removals and timer changes apply | Applying it lets a blocked contact add a second key, without any notice, and read on |
+| [A restore ends invite links](k52-invite-link-lifetime.md) | A link is valid for one device ID | A lost device may have withdrawn the link offline. The restored one sees the same backup and record either way. |
+| [Mutual removals, and a change that was passed on](k53-removed-member-changes-group.md) | A removed member's mail is ignored from the removal's arrival | A concurrent change equals, byte for byte, one that the removed member backdates. Accepting it breaks C20, and reverting it expelled valid members. |
+| [A restore restarts timers on stock relays](k51-expired-text-returns.md) | They report no acknowledgements | Fetched and unfetched mail look alike, and expiring the latter loses it. Devices would have to flag all mail that they fetch. |
+| [The first reply after an upgrade from 7266670 turns off a timer](k50-timer-missed.md) | That release stored no timer | The value survives only in a notice's text, in the contact's language, and Delta Chat reads a missing header as off |
+
+## A lead that stays
+
+`ApplyObservations` counts a domain that the observing relay has not probed yet as down. A test of that function confirmed that two such answers 10 minutes apart
+make it dead, which can repeat updates; it was not shown on real processes. The relay must have forgotten the domain between the two, and its probe must outlast the
+device's second request. Ignoring such answers would let a silent relay count as reached for good if the observer forgets it between syncs, which was
+[K18](k18-lost-update-counts-as-reached.md).

@@ -1,0 +1,14 @@
+# A timer change during a block was lost
+
+**Found by:** An independent tester (a model), on real processes.
+
+**Symptom:** A Delta Chat contact changed the timer while blocked. After the unblocking, the reply to their next message reset it. No release had the bug.
+
+**Cause:** Since [K50](k50-timer-missed.md), an ordinary message changes the timer only if its parent is unknown, and the tombstone of the discarded notice counted as known.
+
+**Fix:** In a one-to-one chat, a message sets the timer if a block has discarded another since the last change. Applying the discarded notice, as in
+groups, was rejected: a blocked contact would turn the timer off without any message being shown.
+
+**Test:** `TestMessageAfterAnUnblockRevealsTheTimer`.
+
+**Cost:** A message without `Vostok-Timer-Changed-At` whose timer differs from the chat's reads the whole chat.
