@@ -6,9 +6,11 @@
 
 **Cause:** A block from the account record was copied to the address book at once, out of order with the mailbox.
 
-**Fix:** The copy is removed. The record decides only who gets an update. The address book follows the sibling's mail,
-as in dcdf494.
+**First fix:** The copy was removed, so that the address book followed only the sibling's mail. Another independent tester (a model) showed
+that this mail never comes to a restored sole device: it showed the contact as unblocked, chatted with them, and sent them no update.
 
-**Test:** `TestBlockInTheAccountRecordDoesNotApplyToWaitingMail`.
+**Fix:** The record decides at once who gets an update. `sync` and `run` copy its blocks to the address book after they have read a current mailbox.
 
-**Cost:** Until that mail arrives, a sibling still sends chat to the contact, which shows its addresses.
+**Tests:** `TestBlockInTheAccountRecordDoesNotApplyToWaitingMail`, `TestBlockInTheAccountRecordReachesTheAddressBook`.
+
+**Cost:** Until then, a device still shows the contact's waiting messages, and a `send` still goes to them.

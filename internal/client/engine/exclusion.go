@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
 )
 
 // publicationTimeout limits PublishContactChanges, in real time.
@@ -40,4 +43,22 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 		return nil
 	}
 	return c.submitAfterRefresh(ctx)
+}
+
+// fetchAndAdoptBlocks is the step of Run that calls AdoptBlocks, once it has read the waiting mail.
+func (c *Client) fetchAndAdoptBlocks(ctx context.Context) (time.Time, error) {
+	if changed, err := profile.Read(c.Profile, records.ListUnadoptedBlocks); err != nil || len(changed) == 0 {
+		return time.Time{}, err
+	}
+	mailboxes, err := profile.Read(c.Profile, (*store.Tx).ListMailboxes)
+	hasReadCurrent := false
+	for _, mailbox := range mailboxes {
+		if followed, isFollowed := c.followedMailboxes.Load(mailbox.Address); isFollowed && followed.(*follower).fetchNow(ctx, backgroundRefreshTimeout) {
+			hasReadCurrent = hasReadCurrent || !mailbox.Draining
+		}
+	}
+	if err != nil || !hasReadCurrent {
+		return c.Clock.Now().Add(refreshLoginTimeout), err
+	}
+	return time.Time{}, c.Records.AdoptBlocks(ctx)
 }

@@ -105,6 +105,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"answer invitations", store.TopicChat, c.submitHandshakes},
 		{"report messages", store.TopicChat, c.newMessageReporter()},
 		{"compare with siblings", store.TopicOther | store.TopicSiblings, c.reconcileSiblings},
+		{"adopt blocks", store.TopicOther | store.TopicContact, c.fetchAndAdoptBlocks},
 		{"watch account record", store.TopicOther, watcher.Reconcile},
 	}
 }

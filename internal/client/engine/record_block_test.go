@@ -30,3 +30,29 @@ func TestBlockInTheAccountRecordDoesNotApplyToWaitingMail(t *testing.T) {
 		})
 	}
 }
+
+// No sibling's mail follows if the profile is restored, or that mail is lost with its relay.
+func TestBlockInTheAccountRecordReachesTheAddressBook(t *testing.T) {
+	for name, isRunning := range map[string]bool{"sync": false, "run": true} {
+		t.Run(name, func(t *testing.T) {
+			relays, alice, bob := startChat(t, 2)
+			if bob.importDevice(alice); isRunning {
+				alice.startRun()
+				bob.sendText(alice, "1", chat.MessageStateSubmitted)
+				alice.waitForInbox("1")
+			}
+			requireNoError(t, alice.Records.UpdateAccount(t.Context(), func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
+				tx.NotifyWatcher()
+				stored.State.PutBlocks([]account.Block{{Contact: bob.Fingerprint(), Revision: 1 << 62, IsBlocked: true}})
+				return nil
+			}))
+			if !isRunning {
+				syncInTurn(alice)
+			}
+			relays.WaitUntil("the contact is blocked", func() bool {
+				contact, err := alice.GetContact(bob.Fingerprint())
+				return err == nil && contact.Blocked
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,9 @@ func (c *Client) Sync(ctx context.Context) error {
 		} else {
 			syncErrors = append(syncErrors, *pass.errors[mailbox])
 		}
+	}
+	if slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return !mailbox.Draining && *pass.errors[mailbox] == nil }) {
+		syncErrors = append(syncErrors, c.Records.AdoptBlocks(ctx))
 	}
 	return errors.Join(syncErrors...)
 }

@@ -1,9 +1,11 @@
 package records
 
 import (
+	"context"
 	"time"
 
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 )
@@ -52,4 +54,38 @@ func indexByContact(blocks []account.Block) map[cert.Fingerprint]account.Block {
 		index[block.Contact] = block
 	}
 	return index
+}
+
+// ListUnadoptedBlocks returns the contacts whose block the account state changes, with that change.
+func ListUnadoptedBlocks(tx *store.Tx) (changed []store.Contact, err error) {
+	stored, err := LoadAccount(tx)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range stored.State.Blocks {
+		contact, found, err := tx.GetContact(block.Contact)
+		if err != nil {
+			return nil, err
+		}
+		if found && block.Overrides(contact.BlockRevision) && (contact.Blocked != block.IsBlocked || contact.BlockRevision != block.Revision) {
+			contact.Blocked, contact.BlockRevision = block.IsBlocked, block.Revision
+			changed = append(changed, contact)
+		}
+	}
+	return changed, nil
+}
+
+// AdoptBlocks copies the blocks of the account state to the address book, because the sibling's mail
+// may never arrive. Call it after a fetch, so that no block applies to mail that preceded it.
+func (c *Service) AdoptBlocks(ctx context.Context) error {
+	if changed, err := profile.Read(c.Profile, ListUnadoptedBlocks); err != nil || len(changed) == 0 {
+		return err
+	}
+	return c.Store.Update(ctx, func(tx *store.Tx) error {
+		changed, err := ListUnadoptedBlocks(tx)
+		for index := 0; err == nil && index < len(changed); index++ {
+			err = tx.PutContact(changed[index])
+		}
+		return err
+	})
 }
