@@ -7,7 +7,7 @@
 | The messages of a set were counted only within one upload | The session keys of the fetched copies count them over all uploads | `set-split-over-two-uploads`, `one-contact-per-chunk` |
 | Virtual time made no `forwarding` check | Mail that is first fetched 30 minutes after its forward could start needs a copy in a current mailbox: 52 checks in 1,000 seeds | `chat-stays-in-removed-mailbox` |
 | A contact who was blocked during a run could get anything | Without a fault, no update may arrive 3 minutes after the block | `holder-ignores-blocks` |
-| An outage of 3 minutes exempted a repeat or second set | The documented 6 minutes. On a fast clock it is still 3, because timeouts keep real time. | `TestOnlyDocumentedLimitsExemptASurplus` |
+| An outage of 3 minutes exempted a repeat or second set | The documented 6 minutes. On a fast clock it is still 3, because timeouts keep real time. A test forbids a repeat after a holder has been stopped for 10 minutes. | `TestOnlyDocumentedLimitsExemptASurplus`, `TestStoppedHolderCausesNoRepeatBeforeTheTakeover` |
 | A contact whom the mover first saw after day 30 was owed nothing, even if they had written to the removed address before | They are owed the list. This had hidden a bug of the product (seed 16). | `TestSecondContact` |
 | Any `move --now` that changed nothing allowed a further set | Only one within a burst | The same test of exemptions |
 | Deliveries could end as missing under causes that the final phase ends | The soak reports them as `final_phase`. All 5 in the first 500 seeds were users without a surviving record relay, which is now a cause of its own. | Those seeds |
