@@ -121,8 +121,10 @@ func (e *entry) takeLocalRecipients(domain string) (local envelope.Envelope) {
 }
 
 // AppendStored is Append for the recipients that stored selects, and the other fields of message.
-// It copies no recipient: the log keeps a reference to the blob.
+// It copies no recipient: the log keeps a reference to the blob. The relay has accepted that blob
+// already, and sending frees it, so this may use half of the disk's reserve.
 func (q *Queue) AppendStored(tx *store.Tx, message envelope.Envelope, stored StoredUpdate, terms Terms) (Ticket, error) {
+	defer tx.UseReserve(store.HalfReserve)()
 	e := q.newEntry(message, terms)
 	e.IsSliced = true
 	if err := e.selectContents(stored); err != nil {

@@ -3,10 +3,12 @@ package replica
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/store/segment"
 )
 
@@ -102,7 +104,9 @@ func (n *Node) finishReplacement() error {
 
 func listStoreEntries(files vfs.FS, directory string) ([]string, error) {
 	names, err := files.List(directory)
-	return slices.DeleteFunc(names, func(name string) bool { return name == workDirectoryName || name == "lost+found" }), err
+	return slices.DeleteFunc(names, func(name string) bool {
+		return name == workDirectoryName || name == "lost+found" || strings.HasPrefix(name, store.CheckpointPrefix)
+	}), err
 }
 
 // moveEntries durably moves the files of a store from one directory to another.

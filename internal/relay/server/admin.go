@@ -57,10 +57,10 @@ func writeAdminResponse(writer http.ResponseWriter, result any, err error) {
 	_ = json.NewEncoder(writer).Encode(result) // It fails only if the client is gone.
 }
 
-// listenAdmin replaces the socket that an earlier process left behind.
+// listenAdmin replaces the socket, and removes the checkpoints, that an earlier process left behind.
 func listenAdmin(directory string) (net.Listener, error) {
 	adminDirectory := filepath.Join(directory, adminDirectoryName)
-	if err := errors.Join(os.RemoveAll(adminDirectory), os.Mkdir(adminDirectory, 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(adminDirectory), os.Mkdir(adminDirectory, 0o700), removeCheckpointDirectories(directory)); err != nil {
 		return nil, err
 	}
 	socket, err := openAdminSocket(directory, func(path string) (*net.UnixListener, error) {

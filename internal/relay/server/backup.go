@@ -114,13 +114,20 @@ func (w *watchedWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// createCheckpointDirectory uses the admin directory, where hard links to the store
-// work and the next start removes what a crash leaves.
+// createCheckpointDirectory uses the store's directory, which may be on a file system of its
+// own. Elsewhere the checkpoint would be a copy instead of hard links.
 func createCheckpointDirectory(config Config) (string, error) {
-	if err := os.MkdirAll(config.resolvePath(adminDirectoryName), 0o700); err != nil {
-		return "", err
+	return os.MkdirTemp(config.resolvePath(storeDirectoryName), store.CheckpointPrefix)
+}
+
+// removeCheckpointDirectories removes those that a crash has left in the relay in directory.
+func removeCheckpointDirectories(directory string) error {
+	storeDirectory := filepath.Join(directory, storeDirectoryName)
+	names, err := fs.Glob(os.DirFS(storeDirectory), store.CheckpointPrefix+"*")
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(storeDirectory, name)))
 	}
-	return os.MkdirTemp(config.resolvePath(adminDirectoryName), "backup")
+	return err
 }
 
 func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io.Writer) (err error) {

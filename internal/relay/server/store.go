@@ -49,6 +49,9 @@ func openUnconvertedStore(ctx context.Context, config Config, options Options) (
 	_, err := storeOptions.FS.Stat(marker)
 	storeOptions.MustExist = !errors.Is(err, fs.ErrNotExist)
 	database, err := store.Open(config.resolvePath(storeDirectoryName), storeOptions)
+	if errors.Is(err, store.ErrUnreadable) {
+		return nil, fmt.Errorf("%w; start again, and if the error persists, copy the store to another disk with a tool that skips unreadable sectors, or restore a backup", err)
+	}
 	if errors.Is(err, store.ErrCorrupt) {
 		return nil, fmt.Errorf("%w; mount the store or restore a backup, or, to start with no accounts and let anyone take their addresses, delete %s and %s",
 			err, config.resolvePath(storeDirectoryName), marker)

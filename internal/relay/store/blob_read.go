@@ -12,6 +12,8 @@ var (
 	// ErrCorrupt means that stored data failed its checksum or is missing. For a
 	// blob, it affects that blob alone. A three-node relay repairs it.
 	ErrCorrupt = segment.ErrCorrupt
+	// ErrUnreadable is the ErrCorrupt of a read that the device failed, and that may succeed later.
+	ErrUnreadable = segment.ErrUnreadable
 	// ErrBlobLost is the ErrCorrupt of a blob that no other node can repair, or that the
 	// operator has given up. Only this error justifies giving up what the blob held.
 	ErrBlobLost      = fmt.Errorf("%w beyond repair", ErrCorrupt)
@@ -138,7 +140,7 @@ func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64) ([]byte, 
 			_, isAbandoned, err := d.getRows().Get(buildAbandonedKey(blob.id))
 			if isAbandoned {
 				return nil, fmt.Errorf("blob %d: %w", blob.id, errBlobAbandoned)
-			} else if err == nil && d.reportDamagedBlob(blob.id, readErr) {
+			} else if err == nil && d.reportDamagedBlob(blob.id, readErr) && !errors.Is(readErr, ErrUnreadable) {
 				return nil, fmt.Errorf("%w: %w", ErrBlobLost, readErr)
 			}
 			return nil, errors.Join(readErr, err)

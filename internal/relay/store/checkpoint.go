@@ -11,6 +11,10 @@ import (
 // copyMemoryBytes is the memory of a checkpoint while it is verified.
 const copyMemoryBytes = 20 << 20
 
+// CheckpointPrefix starts the names of the temporary directories inside a store's directory
+// that hold checkpoints. They are no part of the store.
+const CheckpointPrefix = "checkpoint-"
+
 // Checkpoint writes a consistent, durable copy with an empty log to directory,
 // which must not exist. It holds every completed Update and Apply. On the same file
 // system, most of its files are hard links.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,10 @@ func (d *Disk) recoverLog(mode diskMode) (err error) {
 		}
 		return applyErr
 	})
+	// After a failed read, the end of the log may only have looked like a torn write.
+	if err = cmp.Or(applyErr, d.files.GetReadFailure(), err); errors.Is(err, ErrUnreadable) && mode != modeNode {
+		return err // No leader would resend the rest of the log.
+	}
 	if errors.Is(err, ErrCorrupt) && applyErr == nil && mode != modeCopy {
 		if d.logDamage, err = err, nil; !d.isReplicated {
 			err = d.RecordLoss(d.logDamage)

@@ -22,8 +22,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrCorrupt means that stored data failed its checksum or is missing.
-var ErrCorrupt = errors.New("stored data is damaged")
+var (
+	// ErrCorrupt means that stored data failed its checksum, is missing or cannot be read.
+	ErrCorrupt = errors.New("stored data is damaged")
+	// ErrUnreadable is the ErrCorrupt of a read that the device failed. A later read may
+	// succeed, so it never justifies giving data up.
+	ErrUnreadable = fmt.Errorf("%w, or the device cannot read it now", ErrCorrupt)
+)
 
 const (
 	directoryName    = "segments"
@@ -70,6 +75,7 @@ type Files struct {
 	maxOpenCount   int
 	// lastArchiveNumber is the highest one that this process has seen.
 	lastArchiveNumber atomic.Uint64
+	readFailure       atomic.Pointer[error]
 
 	mutex   sync.Mutex
 	handles map[FileID]*handle
@@ -125,7 +131,7 @@ func (f *Files) List() (ids []FileID, err error) {
 func (f *Files) GetSize(id FileID) (int64, error) {
 	info, err := f.fs.Stat(f.buildPath(id))
 	if err != nil {
-		return 0, describeReadError(id, err)
+		return 0, f.describeReadError(id, err)
 	}
 	return info.Size(), nil
 }
@@ -135,24 +141,34 @@ func (f *Files) GetSize(id FileID) (int64, error) {
 func (f *Files) ReadAt(id FileID, buffer []byte, offset int64) error {
 	file, err := f.acquireHandle(id)
 	if err != nil {
-		return describeReadError(id, err)
+		return f.describeReadError(id, err)
 	}
 	defer file.release()
 	if count, err := file.ReadAt(buffer, offset); count < len(buffer) {
-		return describeReadError(id, err)
+		return f.describeReadError(id, err)
+	}
+	return nil
+}
+
+// GetReadFailure returns the last ErrUnreadable of any method, or nil.
+func (f *Files) GetReadFailure() error {
+	if failure := f.readFailure.Load(); failure != nil {
+		return *failure
 	}
 	return nil
 }
 
 // describeReadError tells damage from failures such as a lack of descriptors.
-func describeReadError(id FileID, err error) error {
+func (f *Files) describeReadError(id FileID, err error) error {
 	switch {
 	case err == nil, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return fmt.Errorf("%w: %s/%s is truncated", ErrCorrupt, directoryName, id)
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: %s/%s is missing", ErrCorrupt, directoryName, id)
 	case errors.Is(err, syscall.EIO):
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		failure := fmt.Errorf("%w: %w", ErrUnreadable, err)
+		f.readFailure.Store(&failure)
+		return failure
 	}
 	return err
 }
