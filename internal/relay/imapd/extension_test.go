@@ -176,5 +176,5 @@ func TestSuspensionAppliesToAnOpenSession(t *testing.T) {
 	s := startServer(t, 1)
 	c := s.connect(loginCommand, "SELECT INBOX")
 	s.Update(func(tx *store.Tx) error { return s.Accounts.Restrict(tx, alice, account.Suspended) })
-	c.expectReply("FETCH 1 BODY[]", "tag NO [AUTHENTICATIONFAILED]", "disabled the account")
+	c.expectAbort("FETCH 1 BODY[]", "[AUTHENTICATIONFAILED] login denied: the operator of this relay has disabled the account")
 }

@@ -35,6 +35,7 @@ func (s *session) runLogout(c *command) error {
 		return err
 	}
 	s.logOut("", "logging out")
+	s.isAborted = false
 	return nil
 }
 

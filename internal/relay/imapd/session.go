@@ -58,6 +58,8 @@ type session struct {
 	// idleTag is the tag of the IDLE command in progress, or "".
 	idleTag        string
 	malformedCount int
+	// isAborted is set if the server, not the client, has ended a session with a selected mailbox.
+	isAborted bool
 	// rowCount counts the messages that were scanned since the last command.
 	rowCount int
 	// sentUIDs has the unfetched chat that was sent whole, and may not have arrived yet.
@@ -172,6 +174,10 @@ func (s *session) Resume() (isOpen bool) {
 			s.lastInputAt = time.Now()
 		}
 		if s.state == stateLogout {
+			if s.isAborted {
+				// Delta Chat takes the end of the stream after a whole line for the end of a FETCH.
+				s.conn.Print("* ")
+			}
 			return false
 		}
 		s.completeAsyncRequests()
@@ -191,7 +197,7 @@ func (s *session) Close() {
 // logOut ends the session after the current command.
 func (s *session) logOut(code, text string) {
 	s.writeStatus("*", "BYE", code, text)
-	s.state = stateLogout
+	s.state, s.isAborted = stateLogout, s.isAborted || s.state == stateSelected
 }
 
 // runCommand reads and runs a command. isPipelined means that it was read with the previous one.
@@ -237,6 +243,13 @@ func (s *session) runCommand(isPipelined bool) {
 	if s.rowCount = 0; err == nil && s.state == stateSelected {
 		if s.reportChanges(c.isUID || !selected.forbidsExpunge); s.state == stateLogout {
 			return // An OK would say that the client is current.
+		}
+	}
+	if err != nil && name == "FETCH" {
+		cause := s.translateError(err)
+		if cause.status == "NO" { // Delta Chat ignores the status, and skips the missing messages for good.
+			s.logOut(cause.code, cause.text)
+			return
 		}
 	}
 	if !c.isPending {

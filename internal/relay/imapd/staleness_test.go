@@ -3,6 +3,7 @@ package imapd_test
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -47,8 +48,21 @@ func TestDeposedLeaderReportsNothingAboutTheMailbox(t *testing.T) {
 	})
 	c := (&testServer{t: t, endpoint: listener.Addr().String()}).connect(loginCommand, "SELECT INBOX")
 	log.isDeposed.Store(true)
-	for _, command := range []string{"NOOP", "UID SEARCH ALL", "UID FETCH 1:* FLAGS", `GETQUOTA ""`, "UID EXPUNGE 1", "XVOSTOK PUSH 1", "IDLE"} {
+	for _, command := range []string{"NOOP", "UID SEARCH ALL", `GETQUOTA ""`, "UID EXPUNGE 1", "XVOSTOK PUSH 1", "IDLE"} {
 		c.expectReply(command, "tag NO [UNAVAILABLE]")
+	}
+	c.expectAbort("UID FETCH 1:* FLAGS", "[UNAVAILABLE] temporary failure, try again later")
+}
+
+// expectAbort expects command to end in a way that no client can take for an empty result.
+func (c *testConnection) expectAbort(command, reason string) {
+	c.t.Helper()
+	if _, err := io.WriteString(c.conn, "tag "+command+"\r\n"); err != nil {
+		c.t.Fatal(err)
+	}
+	expected := "* BYE " + reason + "\r\n* "
+	if reply, err := io.ReadAll(c.reader); string(reply) != expected {
+		c.t.Errorf("%s got %q and %v, expected %q", command, reply, err, expected)
 	}
 }
 

@@ -43,15 +43,18 @@ func allocateCopy[Value any](tls *libc.TLS, value Value) uintptr {
 }
 
 // InstallSQLite puts every database that the process opens afterwards on the
-// faulty disk. Call it once, before any database is open.
+// faulty disk. Call it while no database is open.
 func (m *Machine) InstallSQLite() error {
+	if sqliteShim.machine = m; sqliteShim.original != nil {
+		return nil
+	}
 	tls := libc.NewTLS()
 	defer tls.Close()
 	name, err := libc.CString("vostok-faults")
 	if err != nil {
 		return err
 	}
-	sqliteShim.machine, sqliteShim.original = m, reinterpret[*sqlite3.Tsqlite3_vfs](sqlite3.Xsqlite3_vfs_find(tls, 0))
+	sqliteShim.original = reinterpret[*sqlite3.Tsqlite3_vfs](sqlite3.Xsqlite3_vfs_find(tls, 0))
 	shim := *sqliteShim.original
 	shim.FzName, shim.FxOpen, shim.FxDelete = name, reinterpret[uintptr](openSQLiteFile), reinterpret[uintptr](deleteSQLiteFile)
 	if sqlite3.Xsqlite3_vfs_register(tls, allocateCopy(tls, shim), 1) != sqlite3.SQLITE_OK {
