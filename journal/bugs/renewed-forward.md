@@ -8,16 +8,20 @@ in that form, and the drain showed no problem. A DNS outage of 30 s was enough t
 **Cause.** The deduplication key and the block use the outer `From`, which had been replaced. The queue took the target's 250 for the delivery of the original.
 
 **Fix.** The forward names its earlier author and Message-ID. Nothing authenticates them, so they only count against the forward itself: sharing the original's
-key would let any holder of the ciphertext suppress the original. The transport turns the 250 into a 554, or into a 451 while the key is only unavailable.
+key would let any holder of the ciphertext suppress the original. The relay turns the 250 into a 554, or into a 451 while the key is only unavailable.
 So the drain reports it and keeps its copy, and a retry delivers the original once DNS answers.
 
 **What failed.** With the retry alone, Delta Chat still kept the old list: it skips a Message-ID that it has discarded. With a new outer Message-ID it applies
 the original, and shows chat that arrives in both forms once. Sparing updates is not possible, since their outer header is that of chat.
 
-**Open.** If the key never returns, Delta Chat does not get the update from the forward. A target of dcdf494 ignores the new fields. If the reply to the batch is lost,
-the mark confirms the forward as delivered.
+**Two more faults,** found by reading and confirmed by the first two tests below. The sender replaced the 250 from memory, so after a lost reply the mark confirmed the forward.
+Now a flag asks the receiver to record the result, which the mark then carries. Storing the state in the sender's queue would have needed a write before each such batch.
+And a target of dcdf494 ignores the fields and the flag. It now gets the original, and refuses it as it would from its own release; the drain reports that and keeps its copy.
+The request for the gaps tells the releases apart, at one round trip per batch that has such a forward.
 
-**Tests.** `TestRenewedForwardIsNotStoredBesideItsOriginalAndNotConfirmed`, `TestRenewedForwardOfABlockedDomainIsRefused`,
+Stock relays still get this form. They have no marks, store a validly signed repeat too, and have no `domain block`, so withholding it would only lose chat.
+
+**Tests.** `TestMarkDoesNotConfirmARenewedForward`, `TestEarlierReleaseGetsNoRenewedForward`, `TestRenewedForwardIsNotStoredBesideItsOriginalAndNotConfirmed`, `TestRenewedForwardOfABlockedDomainIsRefused`,
 `TestOriginalFollowsARenewedForwardOnceItsKeyIsAvailable`, `TestForwardThatWasSignedAnewKeepsItsMessageID`.
 
 **Cost.** An original that comes second is stored too. While a name server stays dead, the forward is repeated about every 10 minutes, as at dcdf494, and the target drops the repeats.

@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -40,8 +39,6 @@ type outgoing struct {
 	results [][]envelope.Result
 	// isForeign is as in queue.Reply.
 	isForeign bool
-	// renewals has, by the ticket of each message that was signed anew, the envelope.Result that replaces its acceptance.
-	renewals sync.Map
 }
 
 // bodyReader keeps its first error, which the protocols would report as their own.
@@ -86,6 +83,8 @@ type signedMessage struct {
 	// data is the rest, unless it is in body.
 	data []byte
 	body *io.SectionReader
+	// renewalFlags is the argument of withholdConfirmation.
+	renewalFlags uint64
 }
 
 func (m signedMessage) getSize() int64 {
@@ -113,8 +112,8 @@ type messageBuilder struct {
 
 // buildSignedMessage signs part, which is queued for some of its recipients. A sliced
 // update becomes one message with the key packets of all of them, because each message
-// costs a signature. enforcesExpiry says that the destination refuses an expired signature.
-func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoing, queued queue.Message, part envelope.Envelope, enforcesExpiry bool) (signedMessage, error) {
+// costs a signature. A forward from another domain gets none; see renewSignature.
+func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoing, queued queue.Message, part envelope.Envelope) (signedMessage, error) {
 	// Signing fails only for a malformed header. The message then goes unsigned, and the
 	// destination refuses it.
 	message := signedMessage{from: part.From, recipients: part.Recipients, data: part.Data}
@@ -139,9 +138,6 @@ func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoi
 		}
 		return signature, request.body.err
 	})
-	if err == nil && message.signature == "" {
-		return b.renewSignature(ctx, request, queued, message, enforcesExpiry)
-	}
 	return message, err
 }
 
@@ -165,11 +161,15 @@ func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVo
 			partSize = maxJoinedSlices
 		}
 		return sendInParts(queued.Unpack(request.Domain), partSize, func(part envelope.Envelope) ([]envelope.Result, error) {
-			message, err := b.buildSignedMessage(ctx, request, queued, part, true)
+			message, err := b.buildSignedMessage(ctx, request, queued, part)
+			if err == nil && !isVostok { // Without a link, the release of a Vostok relay is unknown.
+				message, err = b.renewSignature(ctx, queued, message, true)
+			}
 			if err != nil {
 				return nil, err
 			}
-			return send(message)
+			results, err := send(message)
+			return withholdConfirmation(results, message.renewalFlags), err
 		})
 	})
 }

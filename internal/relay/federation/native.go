@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/dsn"
@@ -74,7 +75,7 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	} else {
 		probeCount.Add(1)
 	}
-	kind, payload, err := t.encodeStreamBatch(ctx, request, header, byteCount)
+	kind, payload, err := t.encodeStreamBatch(ctx, host, request, header, byteCount)
 	if err != nil {
 		return queue.Reply{}, err
 	}
@@ -93,8 +94,9 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	return reply, nil
 }
 
-func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, header streamHeader, sizeHint int) (peer.Kind, peer.Payload, error) {
+func (t *Transport) encodeStreamBatch(ctx context.Context, host string, request *outgoing, header streamHeader, sizeHint int) (peer.Kind, peer.Payload, error) {
 	fields, updateSender := header.encode(sizeHint), address.UpdateSender(t.options.Domain)
+	supportsRenewals := sync.OnceValues(func() (bool, error) { return t.checkRenewalSupport(ctx, host) })
 	var sequence uint64
 	for _, queued := range request.Messages[:header.messageCount] {
 		step, content := queued.Ticket.Sequence-sequence, &queued.Envelope
@@ -111,7 +113,7 @@ func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, he
 			continue
 		}
 		// A whole message is signed here too, so that it can be forwarded.
-		message, err := t.selectLinkBuilder(ctx).buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain), false)
+		message, err := t.buildLinkMessage(ctx, request, queued, supportsRenewals)
 		if err != nil {
 			return 0, peer.Payload{}, err
 		}
@@ -119,7 +121,7 @@ func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, he
 		if queued.IsSliced {
 			packed = queue.PackRecipients(nil, envelope.Envelope{Recipients: message.recipients}, nil)
 		}
-		encodeStreamMessage(fields, step, 0, message.from, nil, queued.RecipientCount, packed)
+		encodeStreamMessage(fields, step, message.renewalFlags, message.from, nil, queued.RecipientCount, packed)
 		if message.body != nil {
 			// The batch has empty data, and the message follows it.
 			encoded := fields.PutBytes(nil).Bytes()

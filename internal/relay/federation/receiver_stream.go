@@ -203,7 +203,7 @@ func (r *Receiver) deliverMessages(tx *store.Tx, received *streamBatch, refusals
 		if results == nil {
 			results, delivered = delivered[0], delivered[1:]
 		}
-		exceptions = queue.AppendExceptions(exceptions, received.sequences[index], results)
+		exceptions = queue.AppendExceptions(exceptions, received.sequences[index], withholdConfirmation(results, received.flags[index]))
 	}
 	return exceptions, nil
 }

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 )
 
@@ -19,12 +20,41 @@ const reasonRenewed = "stored only as mail from noreply@, in which form Delta Ch
 // maxKeyWait is how long a deferred forward waits for the name server of its author.
 const maxKeyWait = 30 * time.Second
 
+// buildLinkMessage returns a whole message for the native protocol. A relay of an earlier release
+// gets the original, because it would apply neither its blocks nor its deduplication to a renewed forward.
+func (t *Transport) buildLinkMessage(ctx context.Context, request *outgoing, queued queue.Message, supportsRenewals func() (bool, error)) (signedMessage, error) {
+	builder := t.selectLinkBuilder(ctx)
+	original, err := builder.buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain))
+	if err != nil {
+		return original, err
+	}
+	renewed, err := builder.renewSignature(ctx, queued, original, false)
+	if err != nil || renewed.signature == original.signature {
+		return original, err
+	}
+	if isSupported, err := supportsRenewals(); !isSupported {
+		return original, err
+	}
+	return renewed, nil
+}
+
+// checkRenewalSupport makes a request that was introduced together with renewed forwards.
+func (t *Transport) checkRenewalSupport(ctx context.Context, host string) (isSupported bool, err error) {
+	if _, err = t.callPeer(ctx, host, peer.KindGaps, peer.Payload{}); errors.Is(err, errUnsupported) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // renewSignature returns a forwarded message as the destination accepts it. If the author's
 // signature has expired or its key is withdrawn, a reserved address of this relay becomes the
 // outer author. Chat programs take the author from the encrypted part. This signs nothing
 // forged, because a drain forwards only mail whose author was verified on arrival.
-func (b *messageBuilder) renewSignature(ctx context.Context, request *outgoing, queued queue.Message, message signedMessage, enforcesExpiry bool) (signedMessage, error) {
+func (b *messageBuilder) renewSignature(ctx context.Context, queued queue.Message, message signedMessage, enforcesExpiry bool) (signedMessage, error) {
 	const maxClockError, keyLookupTimeout = time.Hour, 2 * time.Second
+	if message.signature != "" {
+		return message, nil
+	}
 	content := message.body
 	if content == nil {
 		content = io.NewSectionReader(bytes.NewReader(message.data), 0, int64(len(message.data)))
@@ -48,45 +78,38 @@ func (b *messageBuilder) renewSignature(ctx context.Context, request *outgoing, 
 	case errors.Is(err, mailauth.ErrUnreadable):
 		return message, err
 	case !errors.Is(err, mailauth.ErrKeyUnavailable):
-		request.renewals.Store(queued.Ticket, envelope.NewResult(554, "5.7.1 "+reasonRenewed+"the author's DKIM signature is no longer valid"))
+		message.renewalFlags = flagSignatureInvalid
 	case enforcesExpiry || queued.Ticket == queued.FirstTicket || b.clock.Now().Sub(queued.Date) < maxKeyWait:
 		// One failed lookup must not replace the author, and a stock relay would store each retry.
 		return message, nil
 	default:
 		// The name server may be dead. If it returns, a retry delivers the original.
-		request.renewals.Store(queued.Ticket, envelope.NewResult(451, "4.7.5 "+reasonRenewed+"the author's DKIM key is unavailable"))
+		message.renewalFlags = flagKeyUnavailable
 	}
 	replaced, section, body := header.ReplaceAuthor(address.Address(address.ForwardLocalPart + "@" + b.domain))
 	signature, err := b.signer.SignParsed(replaced)
-	return signedMessage{from: message.from, recipients: message.recipients, signature: signature + section, body: body}, err
+	message.signature, message.data, message.body = signature+section, nil, body
+	return message, err
 }
 
-// reportRenewals withholds the confirmation of each message that was accepted only with another
-// author. The drain then reports it and keeps its copy.
-func (o *outgoing) reportRenewals(reply *queue.Reply) {
-	sent := o.Messages[:reply.MessageCount]
-	if len(sent) == 0 || reply.HasMark && reply.Mark != sent[len(sent)-1].Ticket {
-		return
+// withholdConfirmation replaces each delivery in results if flags says that the author was
+// replaced. The drain then reports the forward and keeps its copy. On a link the receiver
+// calls it, so that the mark has the result if the reply is lost.
+func withholdConfirmation(results []envelope.Result, flags uint64) []envelope.Result {
+	var replacement envelope.Result
+	switch {
+	case flags&flagSignatureInvalid != 0:
+		replacement = envelope.NewResult(554, "5.7.1 "+reasonRenewed+"the author's DKIM signature is no longer valid")
+	case flags&flagKeyUnavailable != 0:
+		replacement = envelope.NewResult(451, "4.7.5 "+reasonRenewed+"the author's DKIM key is unavailable")
+	default:
+		return results
 	}
-	for _, message := range sent {
-		renewal, isRenewed := o.renewals.Load(message.Ticket)
-		if !isRenewed {
-			continue
+	results = slices.Clone(results)
+	for index := range results {
+		if results[index].Status == envelope.Delivered {
+			results[index] = replacement
 		}
-		sequence, results := message.Ticket.Sequence, slices.Repeat([]envelope.Result{renewal.(envelope.Result)}, message.RecipientCount)
-		var earlier, later []queue.Exception
-		for _, exception := range reply.Exceptions {
-			switch {
-			case exception.Sequence < sequence:
-				earlier = append(earlier, exception)
-			case exception.Sequence > sequence:
-				later = append(later, exception)
-			default:
-				for index := exception.Index; index < min(exception.Index+exception.Count, len(results)); index++ {
-					results[index] = exception.Result
-				}
-			}
-		}
-		reply.Exceptions = append(queue.AppendExceptions(earlier, sequence, results), later...)
 	}
+	return results
 }

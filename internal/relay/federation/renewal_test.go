@@ -30,7 +30,9 @@ func TestForwardIsSignedAnewOnlyIfTheKeyOfItsAuthorStaysUnavailable(t *testing.T
 		if queued.Date = time.Now().Add(-time.Hour); !isRetry {
 			queued.FirstTicket = queued.Ticket
 		}
-		message, err := builder.buildSignedMessage(t.Context(), request, queued, forward, false)
+		message, err := builder.buildSignedMessage(t.Context(), request, queued, forward)
+		requireNoError(t, err)
+		message, err = builder.renewSignature(t.Context(), queued, message, false)
 		if err != nil || strings.Contains(message.signature, "noreply@") != isRetry || strings.Contains(message.signature, "\nMessage-ID: <id@localhost>") {
 			t.Errorf("with isRetry %t, the signature is %q and the error %v", isRetry, message.signature, err)
 		}

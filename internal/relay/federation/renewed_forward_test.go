@@ -24,6 +24,8 @@ type renewalFixture struct {
 	lookupErr     error
 	blockedDomain string
 	mark          queue.Ticket
+	// isEarlierRelease makes the target refuse the request for its gaps, as dcdf494 does.
+	isEarlierRelease bool
 }
 
 var errKeyWithdrawn, errNameServerDown = &net.DNSError{IsNotFound: true}, &net.DNSError{IsTimeout: true}
@@ -52,6 +54,11 @@ func newRenewalFixture(t *testing.T) *renewalFixture {
 	receiver.Register(func(kind peer.Kind, handler peer.Handler) { handlers[kind] = handler })
 	f.transport.messages.lookupTXT = receiver.options.LookupTXT
 	f.transport.options.Peers = callFunc(func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error) {
+		if kind == peer.KindGaps && f.isEarlierRelease {
+			return peer.Response{Status: peer.StatusUnsupported}, nil
+		} else if kind == peer.KindGaps {
+			return peer.Response{Status: peer.StatusOK, Body: []byte("[]")}, nil
+		}
 		return handlers[kind](ctx, peer.Request{Sender: "local.test", Length: len(body), Body: bytes.NewReader(body)}), nil
 	})
 	return f
@@ -110,4 +117,23 @@ func TestOriginalFollowsARenewedForwardOnceItsKeyIsAvailable(t *testing.T) {
 	f.lookupErr = nil
 	f.checkReplyCodes([]address.Address{alice}, 250)
 	f.checkMessageCount(alice, 2)
+}
+
+func TestMarkDoesNotConfirmARenewedForward(t *testing.T) {
+	for lookupErr, expectedCode := range map[error]int{errKeyWithdrawn: 554, errNameServerDown: 451} {
+		f := newRenewalFixture(t)
+		f.lookupErr = lookupErr
+		f.sendForward([]address.Address{alice})
+		reply, err := f.transport.Deliver(t.Context(), queue.Batch{Domain: mailboxtest.Domain})
+		if err != nil || reply.Mark != f.mark || len(reply.Exceptions) != 1 || reply.Exceptions[0].Result.Code != expectedCode {
+			t.Errorf("the probe after a lost reply returned %+v and %v, expected an exception with code %d", reply, err, expectedCode)
+		}
+	}
+}
+
+func TestEarlierReleaseGetsNoRenewedForward(t *testing.T) {
+	f := newRenewalFixture(t)
+	f.lookupErr, f.isEarlierRelease = errKeyWithdrawn, true
+	f.checkReplyCodes([]address.Address{alice}, 554)
+	f.checkMessageCount(alice, 0)
 }

@@ -103,7 +103,7 @@ func TestLargeMessageIsStreamedByEveryProtocol(t *testing.T) {
 func TestStreamFormatIsStable(t *testing.T) {
 	request := buildBatch("b", envelope.Envelope{From: "keyupdate@a", Recipients: []address.Address{"u@b"}, Data: []byte("P"), KeyPackets: [][]byte{[]byte("K")}})
 	header := streamHeader{domain: "b", stream: queue.StreamUpdate, hasBacklog: true, incarnation: 9, previous: queue.Ticket{Epoch: 4, Sequence: 5}, epoch: 6, settleVersion: 7, messageCount: 1}
-	_, payload, err := (&Transport{options: Options{Domain: "a"}}).encodeStreamBatch(t.Context(), &outgoing{Batch: request}, header, 0)
+	_, payload, err := (&Transport{options: Options{Domain: "a"}}).encodeStreamBatch(t.Context(), "", &outgoing{Batch: request}, header, 0)
 	if expected := "\x03\x01b\x01\x01\x00\x09\x04\x05\x06\x07\x01" + "\x01\x01\x00\x00" + "\x01\x04\x01u\x01K" + "\x01P"; err != nil || string(payload.Head) != expected {
 		t.Errorf("request is %q with the error %v, expected %q", payload.Head, err, expected)
 	}
@@ -120,7 +120,7 @@ func FuzzStreamReceiver(f *testing.F) {
 	fixture := newNativeFixture(f, startTransport(f, newScriptedServer()))
 	request := buildBatch(mailboxtest.Domain, buildSlices("text", alice, unknown), buildChat("carol@local.test", "text", bob))
 	header := streamHeader{domain: mailboxtest.Domain, stream: queue.StreamUpdate, messageCount: 2}
-	_, payload, err := fixture.transport.encodeStreamBatch(f.Context(), &outgoing{Batch: request}, header, 0)
+	_, payload, err := fixture.transport.encodeStreamBatch(f.Context(), "", &outgoing{Batch: request}, header, 0)
 	requireNoError(f, err)
 	f.Add(payload.Head)
 	f.Add(append(binary.BigEndian.AppendUint32(nil, uint32(len(payload.Head))), payload.Head...))

@@ -118,7 +118,6 @@ func (t *Transport) Close() { t.smtp.idle.Close() }
 // Deliver implements queue.Transport.
 func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue.Reply, err error) {
 	request := &outgoing{Batch: batch}
-	defer request.reportRenewals(&reply)
 	if len(batch.Messages) == 1 && batch.Messages[0].Envelope.HasBody() {
 		request.body = &bodyReader{}
 		request.body.source, err = batch.Messages[0].Envelope.OpenData(ctx, t.options.Store)

@@ -29,7 +29,7 @@ func (t *Transport) deliverByVersion2(ctx context.Context, host string, request 
 			}
 			message := queued.Unpack(request.Domain)
 			if !queued.IsSliced || queued.SendsWhole {
-				signed, err := t.selectLinkBuilder(ctx).buildSignedMessage(ctx, request, queued, message, true)
+				signed, err := t.selectLinkBuilder(ctx).buildSignedMessage(ctx, request, queued, message)
 				if err != nil {
 					return err
 				}

@@ -24,6 +24,8 @@ const (
 	maxReasonBytes = 200
 
 	flagSliced, flagForwarded = 1, 2
+	// A forward that was signed anew has the flag of the cause; see withholdConfirmation.
+	flagSignatureInvalid, flagKeyUnavailable = 4, 8
 )
 
 // streamHeader starts a request.
@@ -57,6 +59,7 @@ type streamBatch struct {
 	streamHeader
 	messages  []envelope.Envelope
 	sequences []uint64
+	flags     []uint64
 }
 
 func (b *streamBatch) getMark() queue.Ticket {
@@ -74,7 +77,7 @@ func decodeStreamBatch(body []byte) (*streamBatch, error) {
 	if b.messageCount > queue.MaxBatchRecipients || len(b.domain) > address.MaxLength || b.stream == queue.StreamCount {
 		return nil, fmt.Errorf("batch has more than %d messages, a domain that is too long, or an unknown stream", queue.MaxBatchRecipients)
 	}
-	b.messages, b.sequences = make([]envelope.Envelope, b.messageCount), make([]uint64, b.messageCount)
+	b.messages, b.sequences, b.flags = make([]envelope.Envelope, b.messageCount), make([]uint64, b.messageCount), make([]uint64, b.messageCount)
 	type packedRecipients struct {
 		isSliced bool
 		count    int
@@ -89,7 +92,7 @@ func decodeStreamBatch(body []byte) (*streamBatch, error) {
 			IsForwarded: flags&flagForwarded != 0, From: address.Address(fields.ReadString()), DeduplicationKey: fields.ReadSharedBytes(),
 		}
 		lists[index] = packedRecipients{flags&flagSliced != 0, fields.ReadCount(), fields.ReadSharedBytes()}
-		b.messages[index].Data, b.sequences[index] = fields.ReadSharedBytes(), sequence+step
+		b.messages[index].Data, b.sequences[index], b.flags[index] = fields.ReadSharedBytes(), sequence+step, flags
 		if flags&flagSliced == 0 {
 			wholeCount++
 		}
