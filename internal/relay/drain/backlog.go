@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
@@ -178,8 +179,11 @@ func (s *Service) forwardBatch(tx *store.Tx, current *state, targets []*target, 
 // forwardStored sends message to those of targets that lack it, tracked unless
 // trackedBytes is zero. It skips a message that no relay would take.
 func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target, message mailbox.Message, trackedBytes int64, prefetched prefetchedMail) (err error) {
-	targets = slices.DeleteFunc(slices.Clone(targets), func(entry *target) bool { return !entry.needsFromBacklog(message.UID, message.IsSlice()) })
-	if len(targets) == 0 || !message.IsForwardable() {
+	targets = slices.DeleteFunc(slices.Clone(targets), func(entry *target) bool {
+		// A local delivery would keep the unverified author of imported mail.
+		return !entry.needsFromBacklog(message.UID, message.IsSlice()) || message.IsImported() && entry.address.Domain() == current.owner.Domain()
+	})
+	if len(targets) == 0 || !message.IsImported() && !message.IsForwardable() {
 		return nil
 	}
 	stored, found := prefetched[message.UID]
@@ -190,7 +194,11 @@ func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target,
 			return err
 		}
 	}
-	if !stored.IsSliced() && len(stored.DeduplicationKey) == 0 && !s.identifyMessage(current.owner, &stored) {
+	if message.IsImported() {
+		if stored.SourceDomain = envelope.UnverifiedSource; !stored.HasBody() && pgpmime.CheckEncrypted(stored.Data) != nil {
+			return nil //nolint:nilerr // A stock relay stores its notifications in cleartext.
+		}
+	} else if !stored.IsSliced() && len(stored.DeduplicationKey) == 0 && !s.identifyMessage(current.owner, &stored) {
 		return nil
 	}
 	if trackedBytes > 0 {

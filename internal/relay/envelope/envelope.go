@@ -74,6 +74,10 @@ type Envelope struct {
 	Original *Original
 }
 
+// UnverifiedSource is the SourceDomain of a forward whose author this relay has not verified.
+// It is never signed in the name of that author.
+const UnverifiedSource = "[unverified]"
+
 // Original identifies a forward as it was before its author was replaced. It is not
 // authenticated, so it may only cause that forward to be dropped or refused.
 type Original struct {

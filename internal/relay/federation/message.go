@@ -112,7 +112,7 @@ type messageBuilder struct {
 
 // buildSignedMessage signs part, which is queued for some of its recipients. A sliced
 // update becomes one message with the key packets of all of them, because each message
-// costs a signature. A forward from another domain gets none; see renewSignature.
+// costs a signature. A forward from another domain, or an unverified one, gets none; see renewSignature.
 func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoing, queued queue.Message, part envelope.Envelope) (signedMessage, error) {
 	// Signing fails only for a malformed header. The message then goes unsigned, and the
 	// destination refuses it.
@@ -126,6 +126,9 @@ func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoi
 	}
 	if request.body != nil {
 		message.body = io.NewSectionReader(request.body, 0, request.body.source.Size())
+	}
+	if part.SourceDomain == envelope.UnverifiedSource {
+		return message, nil
 	}
 	var err error
 	message.signature, err = b.signatures.getSignature(ctx, queued.FirstTicket, func() (signature string, _ error) {

@@ -47,11 +47,9 @@ func (t *Transport) checkRenewalSupport(ctx context.Context, host string) (isSup
 }
 
 // renewSignature returns a forwarded message as the destination accepts it. If the author's
-// signature has expired or its key is withdrawn, a reserved address of this relay becomes the
-// outer author. Chat programs take the author from the encrypted part. This signs nothing
-// forged, because a drain forwards only mail whose author was verified on arrival.
+// signature has expired, its key is withdrawn or the message was imported, a reserved address of
+// this relay becomes the outer author. Chat programs take the author from the encrypted part.
 func (b *messageBuilder) renewSignature(ctx context.Context, queued queue.Message, message signedMessage, enforcesExpiry bool) (signedMessage, error) {
-	const maxClockError, keyLookupTimeout = time.Hour, 2 * time.Second
 	if message.signature != "" {
 		return message, nil
 	}
@@ -65,31 +63,41 @@ func (b *messageBuilder) renewSignature(ctx context.Context, queued queue.Messag
 	} else if err != nil {
 		return message, nil // The destination refuses it.
 	}
+	// Imported mail needs no flags: it counts as unfetched in its mailbox whatever the result.
+	if queued.Envelope.SourceDomain != envelope.UnverifiedSource {
+		if message.renewalFlags, err = b.checkAuthorSignature(ctx, queued, header, enforcesExpiry); message.renewalFlags == 0 {
+			return message, err
+		}
+	}
+	replaced, section, body := header.ReplaceAuthor(address.Address(address.ForwardLocalPart + "@" + b.domain))
+	signature, err := b.signer.SignParsed(replaced)
+	message.signature, message.data, message.body = signature+section, nil, body
+	return message, err
+}
+
+// checkAuthorSignature returns the flag of the cause for which a forward must be signed anew, or 0.
+func (b *messageBuilder) checkAuthorSignature(ctx context.Context, queued queue.Message, header mailauth.Header, enforcesExpiry bool) (flags uint64, _ error) {
+	const maxClockError, keyLookupTimeout = time.Hour, 2 * time.Second
 	var arrivalTime time.Time
 	if enforcesExpiry {
 		arrivalTime = time.Now().Add(maxClockError)
 	}
 	ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
 	defer cancel()
-	err = header.VerifyAt(ctx, header.From.Domain(), b.lookupTXT, arrivalTime)
-	switch {
+	switch err := header.VerifyAt(ctx, header.From.Domain(), b.lookupTXT, arrivalTime); {
 	case err == nil || errors.Is(err, mailauth.ErrUnsigned):
-		return message, nil
+		return 0, nil
 	case errors.Is(err, mailauth.ErrUnreadable):
-		return message, err
+		return 0, err
 	case !errors.Is(err, mailauth.ErrKeyUnavailable):
-		message.renewalFlags = flagSignatureInvalid
+		return flagSignatureInvalid, nil
 	case enforcesExpiry || queued.Ticket == queued.FirstTicket || b.clock.Now().Sub(queued.Date) < maxKeyWait:
 		// One failed lookup must not replace the author, and a stock relay would store each retry.
-		return message, nil
+		return 0, nil
 	default:
 		// The name server may be dead. If it returns, a retry delivers the original.
-		message.renewalFlags = flagKeyUnavailable
+		return flagKeyUnavailable, nil
 	}
-	replaced, section, body := header.ReplaceAuthor(address.Address(address.ForwardLocalPart + "@" + b.domain))
-	signature, err := b.signer.SignParsed(replaced)
-	message.signature, message.data, message.body = signature+section, nil, body
-	return message, err
 }
 
 // withholdConfirmation replaces each delivery in results if flags says that the author was

@@ -139,7 +139,7 @@ func (m *mailboxImport) planAccount() {
 
 func (m *mailboxImport) copyMail(source maildir.Mailbox) error {
 	if len(source.OtherFolders) > 0 {
-		m.recordProblem("the mail in the folders %q is missing: this relay has only INBOX", source.OtherFolders)
+		m.recordProblem("the mail in the folders %q is missing: they hold drafts or discarded mail, or are not readable directories", source.OtherFolders)
 	}
 	if m.cursor.uidValidity != source.UIDValidity && source.UIDValidity != 0 {
 		if m.cursor.uidValidity, m.cursor.skippedUID = source.UIDValidity, 0; m.isUnused() {

@@ -184,7 +184,7 @@ func (m *Message) deriveMessageID() string {
 // has its Body and its deduplication key, except that one from store format 2 has
 // its Data and no key.
 func (s *Service) ReadEnvelope(reader store.Reader, message Message) (result envelope.Envelope, err error) {
-	if message.IsSlice() || len(message.deduplicationKey) == 0 {
+	if isLargeImport := message.IsImported() && message.Size > store.ChunkBytes; message.IsSlice() || len(message.deduplicationKey) == 0 && !isLargeImport {
 		result.Data, err = s.readBody(reader, &message)
 	} else {
 		result.Body = store.Body{ID: message.blob, Size: message.Size}

@@ -86,10 +86,13 @@ func (m *Message) isPacked() bool { return m.pack.id != 0 }
 
 func (m *Message) hasPackLocation() bool { return m.isPacked() || m.isInCountedPack() }
 
-// IsForwardable reports whether a drain passes the message on. It does not for the
+// IsForwardable reports whether a drain passes the message on unchanged. It does not for the
 // relay's own notifications, which are not encrypted, nor for a copy that a device has
 // uploaded or that was imported. Devices fetch those from this mailbox.
 func (m Message) IsForwardable() bool { return m.hasPackLocation() || m.From != "" && !m.isLocalOnly }
+
+// IsImported reports whether the message is mail from others that Import has stored.
+func (m Message) IsImported() bool { return m.isLocalOnly && m.From != "" && m.From != m.owner }
 
 // getBodySize returns the length of the message without its key packet.
 func (m *Message) getBodySize() int64 {

@@ -68,7 +68,7 @@ func (m Message) UseContent(use func(content io.Reader, receivedAt time.Time) er
 func (m Message) findRenamedPath() string {
 	var current Mailbox
 	baseName, _, _ := strings.Cut(filepath.Base(m.path), ":2,")
-	if current.addFiles(filepath.Dir(filepath.Dir(m.path)), map[string]uint32{baseName: 1}) == nil {
+	if current.addFiles(filepath.Dir(filepath.Dir(m.path)), "", map[string]uint32{baseName: 1}) == nil {
 		for _, candidate := range current.Messages {
 			if candidate.UID == 1 {
 				return candidate.path

@@ -23,12 +23,12 @@ import (
 	"time"
 )
 
-const (
-	// movedMailFolder is where older Delta Chat versions move chat to.
-	movedMailFolder = ".DeltaChat"
-	// maxSmallFileBytes limits the password and the metadata.
-	maxSmallFileBytes = 1 << 20
-)
+// maxSmallFileBytes limits the password and the metadata.
+const maxSmallFileBytes = 1 << 20
+
+// omittedFolders, with their subfolders, hold what the user has discarded or never sent.
+// In the INBOX, apps would show that as new mail.
+var omittedFolders = []string{"drafts", "junk", "trash"}
 
 // Login is the account of one directory.
 type Login struct {
@@ -100,15 +100,15 @@ type Mailbox struct {
 	// UIDValidity is zero if Dovecot has never opened the mailbox.
 	UIDValidity, NextUID uint32
 	// Messages has those with a UID in ascending order, then the others of the INBOX
-	// by age, and then those of movedMailFolder.
+	// by age, and then those of each folder.
 	Messages []Message
-	// OtherFolders names the folders whose mail is not in Messages.
+	// OtherFolders names the folders whose mail is not in Messages: omittedFolders, links and unreadable ones.
 	OtherFolders []string
 }
 
 // Message is one file.
 type Message struct {
-	// UID is zero for a file that Dovecot has not listed yet, or of movedMailFolder.
+	// UID is zero for a file that Dovecot has not listed yet, or outside the INBOX.
 	UID uint32
 	// Flags has a letter for each flag: D, F, R, S and T.
 	Flags string
@@ -123,29 +123,29 @@ func Read(directory string) (mailbox Mailbox, err error) {
 	if err != nil {
 		return mailbox, err
 	}
-	if err := mailbox.addFiles(directory, uids); err != nil {
+	if err := mailbox.addFiles(directory, "", uids); err != nil {
 		return mailbox, err
 	}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if name := entry.Name(); name == movedMailFolder {
-			err = errors.Join(err, mailbox.addFiles(filepath.Join(directory, name), nil))
-		} else if entry.IsDir() && strings.HasPrefix(name, ".") {
-			var other Mailbox
-			if other.addFiles(filepath.Join(directory, name), nil) != nil || len(other.Messages) > 0 {
-				mailbox.OtherFolders = append(mailbox.OtherFolders, name[1:])
-			}
+		name, isFolder := strings.CutPrefix(entry.Name(), ".")
+		if !isFolder || entry.Type().IsRegular() {
+			continue
+		}
+		var listed Mailbox
+		listErr := listed.addFiles(filepath.Join(directory, entry.Name()), entry.Name()+"/", nil)
+		if rootName, _, _ := strings.Cut(name, "."); listErr != nil || !entry.IsDir() || len(listed.Messages) > 0 && slices.Contains(omittedFolders, strings.ToLower(rootName)) {
+			mailbox.OtherFolders = append(mailbox.OtherFolders, name)
+		} else {
+			mailbox.Messages = append(mailbox.Messages, listed.Messages...)
 		}
 	}
 	return mailbox, err
 }
 
 // addFiles lists new before cur, the order in which a file moves.
-func (m *Mailbox) addFiles(directory string, uids map[string]uint32) error {
-	files, namePrefix := map[string]Message{}, ""
-	if filepath.Base(directory) == movedMailFolder {
-		namePrefix = movedMailFolder + "/"
-	}
+func (m *Mailbox) addFiles(directory, namePrefix string, uids map[string]uint32) error {
+	files := map[string]Message{}
 	for _, part := range []string{"new", "cur"} {
 		entries, err := os.ReadDir(filepath.Join(directory, part))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
