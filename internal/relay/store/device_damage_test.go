@@ -61,25 +61,44 @@ func TestVerificationReadsPastThePageCache(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDamageJustBeforeAPowerLossIsReported(t *testing.T) {
-	fileSystem, data := vfs.NewCrashableMem(), buildRandomBytes(1, 100)
+// isDamageBeforePowerLossReported stores a blob, cuts the power, and calls damage with the blob's segment from the blob on.
+func isDamageBeforePowerLossReported(t *testing.T, damage func(tail []byte)) (isReported bool) {
+	fileSystem, data := vfs.NewCrashableMem(), buildRandomBytes(1, 2000)
 	id := putBlob(t, openTestStore(t, fileSystem), data)
 	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
-	flipFirstBit(t, fileSystem, data)
+	editSegments(t, fileSystem, data, damage)
 	requireNoError(t, openTestStore(t, fileSystem).View(t.Context(), func(reader Reader) error {
 		_, readErr := reader.GetBlob(id)
 		loss, err := GetLoss(reader)
-		knownissue.ExpectFailure(t, loss != "" || errors.Is(readErr, ErrCorrupt), "a confirmed blob returned %v, and no loss is reported", readErr)
+		isReported = loss != "" || errors.Is(readErr, ErrCorrupt)
 		return err
 	}))
+	return isReported
+}
+
+func TestFlipJustBeforeAPowerLossIsReported(t *testing.T) {
+	if !isDamageBeforePowerLossReported(t, func(tail []byte) { tail[0] ^= 1 }) {
+		t.Error("a confirmed blob is missing, and no loss is reported")
+	}
+}
+
+func TestKnownIssueErasedLastWriteBeforeAPowerLossIsReported(t *testing.T) {
+	isReported := isDamageBeforePowerLossReported(t, func(tail []byte) { clear(tail) })
+	knownissue.ExpectFailure(t, isReported, "a confirmed blob is missing, and no loss is reported")
 }
 
 // flipFirstBit damages data where the segments hold it.
 func flipFirstBit(t *testing.T, fileSystem vfs.FS, data []byte) {
+	editSegments(t, fileSystem, data, func(tail []byte) { tail[0] ^= 1 })
+}
+
+// editSegments lets edit change each segment that holds data, from there on.
+func editSegments(t *testing.T, fileSystem vfs.FS, data []byte, edit func(tail []byte)) {
 	for path, content := range readAllFiles(t, fileSystem, "store/segments") {
 		if offset := bytes.Index(content, data); offset >= 0 {
+			edit(content[offset:])
 			file := must(fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
-			must(file.WriteAt([]byte{data[0] ^ 1}, int64(offset)))
+			must(file.WriteAt(content[offset:], int64(offset)))
 			requireNoError(t, file.Close())
 		}
 	}

@@ -95,19 +95,25 @@ func appendRecord(output []byte, record Record, isFirstOfWrite bool) []byte {
 type readFunc func(buffer []byte, offset int64) error
 
 func readHeader(read readFunc, start Position) (header, error) {
-	encoded, order := make([]byte, headerBytes), binary.LittleEndian
+	encoded := make([]byte, headerBytes)
 	if err := read(encoded, start.Offset); err != nil {
 		return header{}, err
 	}
-	result := header{
-		Kind(encoded[4]), encoded[5] == 1, order.Uint32(encoded[6:]), order.Uint32(encoded[10:]),
-		order.Uint32(encoded[14:]), order.Uint32(encoded[18:]), order.Uint64(encoded[22:]), order.Uint64(encoded[30:]),
-	}
-	if order.Uint32(encoded) != computeChecksum(start.Segment, uint64(start.Offset), encoded[checksumBytes:]) ||
-		result.payloadBytes > result.dataBytes || result.dataBytes > maxDataBytes {
+	result, isValid := decodeHeader(encoded, start)
+	if !isValid {
 		return header{}, fmt.Errorf("%w: the record header at %s fails its checksum", ErrCorrupt, start)
 	}
 	return result, nil
+}
+
+func decodeHeader(encoded []byte, start Position) (result header, isValid bool) {
+	order := binary.LittleEndian
+	result = header{
+		Kind(encoded[4]), encoded[5] == 1, order.Uint32(encoded[6:]), order.Uint32(encoded[10:]),
+		order.Uint32(encoded[14:]), order.Uint32(encoded[18:]), order.Uint64(encoded[22:]), order.Uint64(encoded[30:]),
+	}
+	return result, result.payloadBytes <= result.dataBytes && result.dataBytes <= maxDataBytes &&
+		order.Uint32(encoded) == computeChecksum(start.Segment, uint64(start.Offset), encoded[checksumBytes:])
 }
 
 // maxDataBytes is above the largest entry that the previous release wrote.

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -9,6 +10,9 @@ import (
 
 // scanWindowBytes is the unit in which a scan reads small records.
 const scanWindowBytes = 256 << 10
+
+// sectorBytes is the smallest unit that a device writes.
+const sectorBytes = 512
 
 // Scan calls visit for each record from start to end, which must both be record
 // boundaries. The record's data is valid only during the call. Scan returns the
@@ -130,13 +134,13 @@ func (f *Files) findEnd(durable Position) (end Position, err error) {
 	}
 	start := end
 	end, err = f.scanSegment(start, size, func(record Record) error {
-		if record.IsPayloadDamaged && !f.hasLaterWrite(record.Start) {
+		if record.IsPayloadDamaged && !f.wasWrittenWhole(record.Start, size) {
 			return ErrCorrupt
 		}
 		return nil
 	})
 	switch {
-	case errors.Is(err, ErrCorrupt) && f.hasLaterWrite(end), err != nil && !errors.Is(err, ErrCorrupt):
+	case errors.Is(err, ErrCorrupt) && f.wasWrittenWhole(end, size), err != nil && !errors.Is(err, ErrCorrupt):
 		return end, err
 	case end.Offset == 0 && size <= headerBytes:
 		// The crash came while the segment was being created.
@@ -150,16 +154,43 @@ func (f *Files) findEnd(durable Position) (end Position, err error) {
 	return end, f.rewriteRange(start, end.Offset)
 }
 
-// hasLaterWrite reports whether a write follows the one that holds the record at
-// position, which was therefore durable.
-func (f *Files) hasLaterWrite(position Position) bool {
-	for isFirst := true; ; isFirst = false {
-		fields, err := readHeader(f.bindSegment(position.Segment), position)
-		if err != nil || fields.isFirstOfWrite && !isFirst {
-			return err == nil
-		}
-		position.Offset += headerBytes + int64(fields.dataBytes)
+// wasWrittenWhole reports whether the record at position, which fails a checksum, cannot be
+// part of an interrupted write. Such a write is the last one, and leaves a short file or sectors of zeros.
+func (f *Files) wasWrittenWhole(position Position, fileSize int64) bool {
+	read, end := f.bindWindow(position.Segment, fileSize), position.Offset+headerBytes
+	if fields, err := readHeader(read, position); err == nil {
+		end += int64(fields.dataBytes)
 	}
+	return end <= fileSize && (!hasUnwrittenSector(read, position.Offset, end, fileSize) || hasLaterWrite(read, Position{position.Segment, end}, fileSize))
+}
+
+// hasUnwrittenSector reports whether a sector that overlaps [start, end) is unreadable, or has only zeros from start on.
+func hasUnwrittenSector(read readFunc, start, end, fileSize int64) bool {
+	var sector, zeros [sectorBytes]byte
+	for start < end {
+		length := min(sectorBytes-start%sectorBytes, fileSize-start)
+		if read(sector[:length], start) != nil || bytes.Equal(sector[:length], zeros[:length]) {
+			return true
+		}
+		start += length
+	}
+	return false
+}
+
+// hasLaterWrite reports whether a write starts at or after position, so that all earlier
+// records were durable. After a damaged header, it searches for the next one.
+func hasLaterWrite(read readFunc, position Position, fileSize int64) bool {
+	encoded := make([]byte, headerBytes)
+	for position.Offset+headerBytes <= fileSize && read(encoded, position.Offset) == nil {
+		if fields, isValid := decodeHeader(encoded, position); !isValid {
+			position.Offset++
+		} else if fields.isFirstOfWrite {
+			return true
+		} else {
+			position.Offset += headerBytes + int64(fields.dataBytes)
+		}
+	}
+	return false
 }
 
 // rewriteRange makes records durable that a crashed process has written. An fsync
