@@ -33,19 +33,26 @@ type blobHeader struct {
 
 // runRepairs repairs the blobs of disk until ctx ends.
 func (n *Node) runRepairs(ctx context.Context, disk *store.Disk) {
+	retryRepairs(ctx, disk.DamageFound(), n.options.TickInterval, func() bool {
+		n.repairFromPeers(ctx, disk)
+		return disk.GetDamage().BlobCount == 0
+	})
+}
+
+// retryRepairs calls repair after each value of damageFound, and then with a backoff until it returns true.
+func retryRepairs(ctx context.Context, damageFound <-chan struct{}, initialDelay time.Duration, repair func() (isIntact bool)) {
 	var retry <-chan time.Time
-	for delay := n.options.TickInterval; ; {
+	for delay := initialDelay; ; {
 		select {
-		case <-disk.DamageFound():
+		case <-damageFound:
 			// New damage starts the backoff again. It is often found before a peer has connected.
-			delay = n.options.TickInterval
+			delay = initialDelay
 		case <-retry:
 		case <-ctx.Done():
 			return
 		}
-		n.repairFromPeers(ctx, disk)
-		if disk.GetDamage().BlobCount == 0 {
-			retry, delay = nil, n.options.TickInterval
+		if repair() {
+			retry, delay = nil, initialDelay
 		} else {
 			retry, delay = time.After(delay), min(2*delay, maxRepairDelay)
 		}
