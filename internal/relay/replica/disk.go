@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 
@@ -46,6 +47,11 @@ func IsReplicated(database *store.Store) (bool, error) {
 func Detach(options Options) (err error) {
 	options.applyDefaults()
 	n := &Node{options: options, logger: options.Store.Logger}
+	lock, err := n.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	log, err := n.openFiles()
 	if err != nil {
 		return err
@@ -99,7 +105,18 @@ func (n *Node) hasPath(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// openFiles opens the store and its log.
+// lockDirectory excludes other processes. The store's own lock does not while the store is being replaced.
+func (n *Node) lockDirectory() (lock io.Closer, err error) {
+	if err = n.options.Store.FS.MkdirAll(n.options.Directory, 0o700); err == nil {
+		lock, err = n.options.Store.FS.Lock(n.buildPath("LOCK"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", n.options.Directory, err)
+	}
+	return lock, nil
+}
+
+// openFiles opens the store and its log. The caller has called lockDirectory.
 func (n *Node) openFiles() (log *diskLog, err error) {
 	files, replaced := n.options.Store.FS, n.buildPath(replacedDirectoryName)
 	// A crash may have interrupted an earlier release between its two renames.
@@ -118,7 +135,7 @@ func (n *Node) openFiles() (log *diskLog, err error) {
 	// With the store's lock, the first call discards the snapshots of an earlier process.
 	if n.GetDisk() == nil {
 		err = errors.Join(files.RemoveAll(n.buildWorkPath(transitDirectoryName)), n.createWorkDirectory(transitDirectoryName),
-			files.RemoveAll(n.buildPath(transitDirectoryName)), files.MkdirAll(n.options.Directory, 0o700))
+			files.RemoveAll(n.buildPath(transitDirectoryName)))
 	}
 	if err = errors.Join(err, files.RemoveAll(replaced)); err == nil {
 		err = n.importLegacyLog(disk)

@@ -133,15 +133,20 @@ func Start(options Options) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	context.AfterFunc(n.ctx, func() { options.Listener.Close() })
 	n.tlsConfig = n.buildTLSConfig()
-	raftLoop, err := openLoop(n)
+	lock, err := n.lockDirectory()
 	if err != nil {
 		n.cancel(err)
 		return nil, err
 	}
+	raftLoop, err := openLoop(n)
+	if err != nil {
+		n.cancel(err)
+		return nil, errors.Join(err, lock.Close())
+	}
 	n.goroutines.Go(func() {
 		err := raftLoop.run()
 		n.cancel(err)
-		n.closeErr = errors.Join(err, raftLoop.close())
+		n.closeErr = errors.Join(err, raftLoop.close(), lock.Close())
 	})
 	n.goroutines.Go(n.acceptPeers)
 	for _, remote := range n.peers {

@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+)
+
+func TestSecondProcessLeavesAReplacementInProgressAlone(t *testing.T) {
+	c := startCluster(t, nil)
+	node, files := c.getNode(2), c.machines[2].files
+	requireNoError(t, node.call(func(l *loop) error {
+		return l.restartEmpty(func() error {
+			deleteErr := node.deleteStore()
+			if err := Detach(buildDetachOptions(files)); !errors.Is(err, syscall.EAGAIN) || !node.hasPath(node.buildWorkPath(acceptedDirectoryName)) {
+				t.Errorf("Detach returned %v, expected EAGAIN and no change to the store", err)
+			}
+			return deleteErr
+		})
+	}))
+}
