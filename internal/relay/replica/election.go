@@ -17,6 +17,10 @@ const (
 	// campaignStaggerTicks separates the early campaigns of the nodes, which would
 	// otherwise split the vote.
 	campaignStaggerTicks = 2
+	// ordinaryTermCount terms can pass without a commit on fast links, as after a split vote.
+	ordinaryTermCount = 3
+	// maxTimeoutFactor makes the election timeout longer than peerTimeout.
+	maxTimeoutFactor = 4
 )
 
 // step passes a peer's message to Raft.
@@ -74,8 +78,17 @@ func (l *loop) tickElection() error {
 	case l.abstains():
 	case isCampaignDue && status.Lead == raft.None && status.RaftState != raft.StateCandidate:
 		return l.raft.Campaign()
-	default:
+	case l.node.tickCount.Load()%computeTimeoutFactor(status, l.log.applied.GetTerm()) == 0:
 		l.raft.Tick()
 	}
 	return nil
+}
+
+// computeTimeoutFactor returns by how much Raft's timeouts are lengthened. Terms without a commit
+// show that a round trip takes longer than they do. A partition causes none, because its pre-votes fail.
+func computeTimeoutFactor(status raft.BasicStatus, appliedTerm uint64) uint64 {
+	if status.RaftState == raft.StateFollower && status.Lead != raft.None || status.GetTerm() <= appliedTerm+ordinaryTermCount {
+		return 1
+	}
+	return min(1+status.GetTerm()-appliedTerm-ordinaryTermCount, maxTimeoutFactor)
 }
