@@ -70,7 +70,7 @@ func (c *relayCommands) newRestoreCommand() *cobra.Command {
 				return err
 			}
 			defer input.Close() //nolint:errcheck // Nothing was written.
-			directory, historyDirectories := c.directory, []string{filepath.Dir(arguments[0]), filepath.Join(c.directory, "..")}
+			directory, historyDirectories := c.directory, append([]string{filepath.Dir(arguments[0])}, server.ListHistoryDirectories(c.directory)...)
 			if verifyOnly {
 				historyDirectories = nil
 				if directory, err = os.MkdirTemp("", "vostok-restore"); err != nil {

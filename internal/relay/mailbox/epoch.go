@@ -65,8 +65,12 @@ func (e *epoch) saveWithNewID(tx *store.Tx) error {
 		e.nonce = rand.Uint32()
 	}
 	e.id = rand.Uint64() | 1
-	tx.Set(store.NewKey(tableEpoch), store.NewEncoder(1).PutUint(e.id).PutUint(uint64(e.nonce)).PutUint(e.uidSkip).PutTime(e.recoveredAt).Bytes())
+	e.saveRow(tx)
 	return err
+}
+
+func (e *epoch) saveRow(tx *store.Tx) {
+	tx.Set(store.NewKey(tableEpoch), store.NewEncoder(1).PutUint(e.id).PutUint(uint64(e.nonce)).PutUint(e.uidSkip).PutTime(e.recoveredAt).Bytes())
 }
 
 // BeginEpoch prepares a store that may have lost commits, such as one from a backup.
@@ -97,6 +101,17 @@ func BeginEpochAfter(tx *store.Tx, lostSkip uint64) (uidSkip uint64, err error) 
 	}
 	current.uidSkip = max(current.uidSkip, lostSkip) + minUIDSkip + uint64(uidSkipFactor*math.Sqrt(min(time.Since(last.SavedAt).Abs(), maxLostTime).Seconds()))
 	return current.uidSkip, current.saveWithNewID(tx)
+}
+
+// RaiseUIDSkip makes every mailbox continue as if the epochs had skipped at least uidSkip UIDs.
+// No Service may be using the store.
+func RaiseUIDSkip(tx *store.Tx, uidSkip uint64) error {
+	current, err := loadEpoch(tx)
+	if err == nil && current.uidSkip < uidSkip {
+		current.uidSkip = uidSkip
+		current.saveRow(tx)
+	}
+	return err
 }
 
 // Load reads what the service keeps in memory. It first converts the mailboxes of store

@@ -20,17 +20,15 @@ type fetchRecord struct {
 
 // IsUnfetchedChat reports whether the message is chat that no IMAP client is known to
 // have. In a mailbox with linked devices, their cursors decide instead.
-func (m Message) IsUnfetchedChat() bool {
-	return m.Class == envelope.Chat && !m.isFetched && m.Flags&(FlagSeen|FlagDeleted) == 0
-}
+func (m Message) IsUnfetchedChat() bool { return m.Class == envelope.Chat && m.isUnfetched() }
 
-// scanUnfetched visits the chat that a linked device lacks or, without one, that no client has fetched.
+func (m *Message) isUnfetched() bool { return !m.isFetched && m.Flags&(FlagSeen|FlagDeleted) == 0 }
+
+// scanUnfetched visits the chat and the updates that a linked device lacks or, without one, that
+// no client is known to have.
 func (s *Service) scanUnfetched(reader store.Reader, current *state, visit func(*Message) error) error {
-	if current.chatBytes == 0 {
-		return nil
-	}
 	return s.scanMessages(reader, current.handle, current.getFetchedUID()+1, func(message *Message) (bool, error) {
-		if message.From == "" || message.Class != envelope.Chat || len(current.devices) == 0 && !message.IsUnfetchedChat() {
+		if message.Class == envelope.Chat && message.From == "" || len(current.devices) == 0 && !message.isUnfetched() {
 			return true, nil
 		}
 		return true, visit(message)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -33,8 +34,11 @@ func (s *Service) Summarize(reader store.Reader, holder account.Account, forward
 		IsFull: current.isFull, IsConnected: s.watchers.contains(holder.Address), LastLogin: s.ConvertToWallTime(holder.LastLogin),
 		IsDormant: s.isDormant(holder.Address, s.accounts.GetAbsenceStart(holder), s.expiryClock.Now()),
 	}
+	if current.chatBytes == 0 {
+		return summary, nil
+	}
 	err = s.scanUnfetched(reader, current, func(message *Message) error {
-		if message.From != holder.Address && (message.UID > forwardedUID || !message.IsForwardable()) {
+		if message.Class == envelope.Chat && message.From != holder.Address && (message.UID > forwardedUID || !message.IsForwardable()) {
 			summary.UnfetchedCount++
 		}
 		return nil
@@ -42,8 +46,8 @@ func (s *Service) Summarize(reader store.Reader, holder account.Account, forward
 	return summary, err
 }
 
-// VisitUnfetched visits the messages that [Summary.UnfetchedCount] counts, and also the
-// unfetched ones whose other copy may be lost: at a new address, or on the device that wrote them.
+// VisitUnfetched visits the messages that [Summary.UnfetchedCount] counts, the unfetched updates, and the
+// unfetched chat whose other copy may be lost: at a new address, or on the device that wrote them.
 func (s *Service) VisitUnfetched(reader store.Reader, holder account.Account, visit func(Message) error) error {
 	current, err := s.loadState(reader, holder.Address)
 	if err != nil {

@@ -26,6 +26,9 @@ import (
 // minimalRetention is how long a minimal relay waits for a user to return.
 const minimalRetention = Duration(3650 * day)
 
+// minimalUIDCount UIDs of each mailbox are reserved for the notices of a minimal relay.
+const minimalUIDCount = 256
+
 // MinimizeSummary is the result of Minimize.
 type MinimizeSummary struct {
 	// Accounts counts those that can still log in.
@@ -41,7 +44,7 @@ type MinimizeSummary struct {
 
 // Minimize writes to target, which must be empty or absent, the smallest relay that
 // tells returning users of the shutdown. All its accounts are retired: they can log in,
-// and find the notice and the chat that they never fetched. It accepts no mail.
+// and find the notice and the chat and updates that they never fetched. It accepts no mail.
 //
 // directory must hold a stopped one-node relay with a shutdown notice, and keeps all its
 // data. After an error, target holds no relay.
@@ -70,7 +73,9 @@ func Minimize(ctx context.Context, directory, target string) (summary MinimizeSu
 		if err == nil {
 			err = useOfflineRelay(ctx, minimal, job.run)
 		}
-		summary = job.summary
+		if summary = job.summary; err == nil && !(restoreHistory{directory}).saveUIDSkip(config.Domain, source.mailboxes.GetUIDSkip()+minimalUIDCount) {
+			err = fmt.Errorf("cannot write %s", formatRestoreRecordPath(directory, config.Domain))
+		}
 		return err
 	})
 	if err != nil {
@@ -176,10 +181,10 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 		if err != nil {
 			return err
 		}
-		if copied.GetSize() != message.Size {
+		if !message.IsSlice() && copied.GetSize() != message.Size {
 			m.summary.DamagedMessages++
 		}
-		if copied.From = message.From; message.From != holder.Address {
+		if copied.From, copied.Class = message.From, message.Class; message.Class == envelope.Chat && message.From != holder.Address {
 			m.summary.Messages, m.summary.Bytes = m.summary.Messages+1, m.summary.Bytes+message.Size
 		}
 		return m.addMessage(holder, mailbox.Imported{Envelope: copied, UID: message.UID, Received: message.Received})

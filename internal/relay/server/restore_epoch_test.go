@@ -103,3 +103,13 @@ func TestRestoreContinuesAboveTheSkipsOfOtherLosses(t *testing.T) {
 	relays.Restart(0)
 	requireCursorContinues(t, relays, alice, func() { restore(filepath.Dir(directory)) })
 }
+
+func TestRelayRecordsItsSkipInTheHistoryDirectory(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	historyDirectory := relays.Config(0).Directory + "-history"
+	requireNoError(t, os.Mkdir(historyDirectory, 0o700))
+	backUpRelay(t, relays)()
+	_, err := os.Stat(filepath.Join(historyDirectory, "vostok-restored-relay1.test"))
+	requireNoError(t, err)
+}

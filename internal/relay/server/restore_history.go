@@ -1,17 +1,29 @@
 package server
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/store"
 )
 
 // restoreHistory lists directories outside a relay, in which each restore records how
 // far it has skipped the UIDs. No backup knows of a restore that happened after it.
 type restoreHistory []string
+
+// ListHistoryDirectories returns the directories that outlive the relay directory at path and can
+// have its UID skip. The systemd unit creates the first, and makes the second read-only.
+func ListHistoryDirectories(path string) []string {
+	if absolutePath, err := filepath.Abs(path); err == nil {
+		path = absolutePath
+	}
+	return []string{path + "-history", filepath.Join(path, "..")}
+}
 
 func formatRestoreRecordPath(directory, domain string) string {
 	return filepath.Join(directory, "vostok-restored-"+domain)
@@ -42,10 +54,19 @@ func (h restoreHistory) saveUIDSkip(domain string, uidSkip uint64) (isSaved bool
 // skips after damage or a detach. If the relay cannot write beside its directory, it
 // writes inside.
 func (s *Server) recordUIDSkip(uidSkip uint64) {
-	for _, directory := range []string{s.config.resolvePath(".."), s.config.Directory} {
+	for _, directory := range append(ListHistoryDirectories(s.config.Directory), s.config.Directory) {
 		if history := (restoreHistory{directory}); history.loadUIDSkip(s.config.Domain) >= uidSkip || history.saveUIDSkip(s.config.Domain, uidSkip) {
 			return
 		}
 	}
 	s.options.Logger.Warn("cannot record the UID skip for a later restore", "path", formatRestoreRecordPath(s.config.Directory, s.config.Domain))
+}
+
+// skipReservedUIDs continues above the UIDs that Minimize has given to a copy of this relay.
+func (s *Server) skipReservedUIDs(ctx context.Context) error {
+	uidSkip := restoreHistory{s.config.Directory}.loadUIDSkip(s.config.Domain)
+	if uidSkip == 0 {
+		return nil
+	}
+	return s.store.Update(ctx, func(tx *store.Tx) error { return mailbox.RaiseUIDSkip(tx, uidSkip) })
 }

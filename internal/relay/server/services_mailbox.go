@@ -33,7 +33,7 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 		Limits: s.config.getMailboxLimits(), GetClosingDate: shutdown.GetClosingDate, MemoryBytes: s.config.Limits.GetMemoryBytes() / mailboxMemoryDivisor,
 	}
 	set.mailboxes = mailbox.New(dependencies)
-	if err := errors.Join(s.store.View(ctx, importer.CheckFinished), set.mailboxes.Load(ctx)); err != nil {
+	if err := errors.Join(s.store.View(ctx, importer.CheckFinished), s.skipReservedUIDs(ctx), set.mailboxes.Load(ctx)); err != nil {
 		return err
 	}
 	s.recordUIDSkip(set.mailboxes.GetUIDSkip())

@@ -1,0 +1,59 @@
+package server_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay/relaytest"
+)
+
+// deliverUpdate returns the update as the owner fetches it.
+func (n closingNetwork) deliverUpdate(id api.ID, version uint32) []byte {
+	upload := relaytest.NewAnnouncer(n.t, n.sender.Address).BuildUpload(version, 0, n.owner.Address)
+	_, err := n.API().PutAnnouncement(n.t.Context(), n.sender, id, upload)
+	requireNoError(n.t, err)
+	n.WaitUntilSettled()
+	messages := n.FetchMail(n.owner)
+	return messages[len(messages)-1]
+}
+
+func TestMinimalRelayKeepsUnfetchedUpdates(t *testing.T) {
+	for name, hasDevice := range map[string]bool{"with a linked device": true, "without one": false} {
+		t.Run(name, func(t *testing.T) {
+			n := startClosingNetwork(t, 40*day)
+			earlier := n.deliverUpdate("announcement-1", certtest.InitialVersion+1)
+			if hasDevice {
+				requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
+			}
+			later := n.deliverUpdate("announcement-2", certtest.InitialVersion+2)
+			if !bytes.Contains(later, []byte("keyupdate@")) || slices.Equal(earlier, later) {
+				t.Fatalf("the last message is %q, expected the second update", later)
+			}
+			summary := n.switchToMinimalRelay()
+			if !n.containsMail(later) || n.containsMail(earlier) == hasDevice || summary.DamagedMessages != 0 {
+				t.Errorf("the summary is %+v, expected the minimal relay to have exactly the unacknowledged updates", summary)
+			}
+		})
+	}
+}
+
+func TestOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	original := n.Config(0)
+	n.switchToMinimalRelay()
+	before := n.GetLastCursor(n.owner)
+	n.Reconfigure(0, func(config *server.Config) { *config = original })
+	n.submitChat(n.sender)
+	n.WaitUntilSettled()
+	after := n.GetLastCursor(n.owner)
+	if after.UIDValidity != before.UIDValidity || after.UID <= before.UID {
+		t.Errorf("the cursor went from %+v to %+v, expected only a greater UID", before, after)
+	}
+	if n.Restart(0); n.GetLastCursor(n.owner) != after {
+		t.Errorf("a restart has changed the cursor %+v", after)
+	}
+}
