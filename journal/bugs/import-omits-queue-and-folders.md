@@ -1,7 +1,12 @@
-# The import omits other folders and the outgoing queue (open)
+# The import omitted other folders and the outgoing queue
 
 **Found by** a review of the documented limits.
 
-**Folders.** `TestKnownIssueImportOmitsOtherFolders` shows it. The import reports them, and exits with 1. Merging them into the only mailbox, as for `.DeltaChat`, was considered and rejected: apps would show trash, spam and drafts as new mail.
+**Folders.** Only `.DeltaChat` was merged into the INBOX. Now every folder is, except `Drafts`, `Junk` and `Trash`: apps would show what the user has discarded
+or never sent as new mail. Those are still reported, and stay in the source. Importing them as `\Deleted` was rejected, since the next `EXPUNGE` would drop them without a report.
 
-**The queue.** The import gets only the mailbox directory, often as a copy on another machine, so it can neither read Postfix's queue nor refuse while that has mail. For the same reason no test of the importer can show it. `docs/switching.md` has the step that empties the queue first.
+**The queue.** The import often gets only a copy of the mailboxes, so it cannot read Postfix's queue. The loss came from the documented step that stopped Postfix.
+The step now closes only its ports. With real Postfix and a deferred message, `master_service_disable=inet` and a reload freed the port, and Postfix then delivered the message.
+That was one scripted run, without a stock relay's filter.
+
+**Test.** `TestImportMergesFoldersAndReportsDiscardedMail`. **Cost.** Archived and sent mail appears in the INBOX.

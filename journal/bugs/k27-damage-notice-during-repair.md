@@ -13,7 +13,7 @@ asks the running ones first.
 A second tester showed that a growing relay then waited for nodes that had never joined. It now counts only on running ones.
 
 Skipping unreachable peers also let each blob that a starting node found double the backoff, up to a minute, before any peer had connected.
-`TestThreeNodesRepairEachKindOfDamage` timed out once under the race detector; the cause is from its log and the code. New damage now resets the backoff.
+`TestThreeNodesRepairEachKindOfDamage` timed out once under the race detector; the cause is from its log and the code. New damage now resets the backoff (`TestNewDamageResetsTheBackoffOfTheRepair`).
 
 **Tests.** `TestSoleVoterWaitsForNoRepairByAbsentNodes`, `TestDamagedBodyBecomesANoticeOnlyIfNoNodeCanRepairIt`, which replaces the test that required the timer, and
 `TestBlobIsIrreparableOnlyOnceBothPeersHaveItDamaged`.

@@ -20,3 +20,7 @@ ones refuse each other. Without IDs to compare, node 1 exits and names both caus
 
 **Open.** A copy from before the growth knows no peers, and one from during it cannot tell absent peers from peers that never
 joined. Both serve alone meanwhile.
+
+**Tried: a restarted sole voter waits for both peers,** like any other node. A copy from during the growth then serves nothing. But neither does a node 1 that merely restarts
+before its peers have joined, which has the same disk, and `node cancel` needs it to lead. `TestGrowingRelayRestartsAloneAndCanCancel` and three tests of `replica` failed,
+so it was undone: it turns an ordinary restart into an outage. A copy from before the growth is a one-node relay, and no rule can stop it without stopping those.

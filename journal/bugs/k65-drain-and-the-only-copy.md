@@ -6,8 +6,7 @@
 |---|---|
 | A draining mailbox deletes unfetched mail | By reading, the document was wrong. A full mailbox deletes only what a target or every linked device has, and the end of a drain only what every device has |
 | A refused forward is reported to nobody | `status` shows refused chat. Refused updates went unnoticed, and are now shown and repeated: `TestRetryIncludesSlicesOnlyIfOneWasRefused` |
-| A forward needs the author's DKIM signature | For a withdrawn key the relay signs in the author's place. Open for imported mail: the relay never verified its author, so signing it would vouch for any forgery in the source |
+| A forward needs the author's DKIM signature | For a withdrawn key the relay signs in the author's place. It does so for [imported mail](imported-mail-not-forwarded.md) too |
 | A restore loses a drain | Open while no device of the owner is online. Vostok senders repeat what the restore lost, and later mail waits at the old address. Repeating the order from the new relay would be a new protocol, and was not attempted |
 
-`TestKnownIssueImportedMailIsNotForwarded` and `TestKnownIssueRestoreLosesADrain` show the two open ones. Signing imported mail as `noreply@` was considered and not built:
-each such forward [counts as refused](renewed-forward.md). A closing relay [no longer claims](closing-relay-claims.md) to have forwarded the mail of a lost drain.
+`TestKnownIssueRestoreLosesADrain` shows the open one. A closing relay [no longer claims](closing-relay-claims.md) to have forwarded the mail of a lost drain.

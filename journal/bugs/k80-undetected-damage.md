@@ -10,5 +10,17 @@
 
 **Cost.** Each pass reads from the device, and so does a fetch that comes just before the scrubber.
 
-**Open.** Damage to the last writes before a power loss passes as an interrupted write (`TestKnownIssueDamageJustBeforeAPowerLossIsReported`).
-Syncing `HEAD` with each commit would report it, at twice the fsyncs. That was not tried.
+## Damage to the last writes before a power loss
+
+`HEAD` has no fsync, so any bad record after it passed as an interrupted write, and a bad header hid all later writes too.
+
+**Tried: syncing `HEAD` with each commit of one node.** It reports every such loss. In three alternating runs of `BenchmarkUpdate` on a loaded machine, one writer's commit took
+1.5, 2.5 and 2.8 ms instead of 0.9, 1.2 and 1.7 ms. It fails `TestCommitIsOneWriteAndOneSync` and saves no data, so it was undone.
+
+**Fix.** An interrupted write is the last one, and leaves a short file or sectors of zeros. Any other bad record is now damage, and the search for a later write continues past a bad header.
+
+**Tests.** `TestEveryFlipIsReportedWithoutTheHead`, `TestZeroedSectorIsDamageOnlyBeforeALaterWrite`, `TestFlipJustBeforeAPowerLossIsReported`.
+
+**Cost.** A file system that shows stale data after a power loss, such as ext4 with `data=writeback`, can cause a false report.
+
+**Open.** A truncation, or zeros in the last write, leave exactly the bytes of an interrupted write: `TestKnownIssueErasedLastWriteBeforeAPowerLossIsReported`.

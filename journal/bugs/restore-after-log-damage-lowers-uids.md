@@ -6,6 +6,7 @@
 
 **Fix.** Whenever a node begins to serve, it raises the record beside its directory to the store's skip. That one place covers every cause of a skip, and those of earlier releases.
 
-**What remains.** The systemd unit lets the relay write only inside its directory. The record goes there then, and the operator has to copy it beside the backup.
+**The systemd unit** let the relay write only inside its directory, which a restore empties, so the default set-up lost the record. The unit now has a second state directory,
+which the relay and the restore both use (`TestRelayRecordsItsSkipInTheHistoryDirectory`). The unit itself was not run. A restore on [another machine](k31-second-restore.md) still needs the file.
 
 **Test.** `TestRestoreContinuesAboveTheSkipsOfOtherLosses`. **Cost.** One small file is read at each start.

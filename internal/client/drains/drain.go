@@ -197,10 +197,11 @@ func (c *Service) CheckDrain(ctx context.Context, owner profile.Address) error {
 	})
 }
 
-// ReopenOrders is for a current relay that may have lost the orders that it was to deliver.
+// ReopenOrders is for a current relay that may have lost the orders that it was to deliver,
+// or the end of a drain.
 func ReopenOrders(a *announce.Account) {
 	for _, obligation := range ListObligations(a) {
-		if obligation.Drain.Failure.Reason != "" {
+		if obligation.Drain.Failure.Reason != "" || obligation.Goal.Stop {
 			editDrain(a, obligation.Login.Address, func(drain *ledger.Drain) { drain.Version, drain.OrderedVersion = 0, 0 })
 		}
 	}

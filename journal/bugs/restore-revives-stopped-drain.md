@@ -1,0 +1,14 @@
+# A restore revived a stopped drain, which retired the user's only address
+
+**Found by** a model's reading, and then shown in virtual time: two devices remove each other's address, the merge keeps one that is draining, and its relay is restored
+from a backup that has the drain. A month later chat was refused permanently, in four of four seeds that kept that address.
+
+**Cause.** A device sent the request that stops a drain once per list version.
+
+**Fix.** It sends it again when it notices a restore or a rollback. Checking at each login was rejected: it would also undo an operator's `relay forward`,
+and fight a sibling that has another list with the same version.
+
+**What remains.** The relay cannot know of the stop if no device connects before the drain ends, or if the operator had stopped it. This is the converse of
+a [lost drain](k65-drain-and-the-only-copy.md).
+
+**Test.** The schedule `restore-revives-stopped-drain`. **Cost.** One request per restore and address that may have drained.
