@@ -15,3 +15,9 @@ Always repeating the slices stores them twice, because a first forward has no de
 **Tests.** `TestDrainOfRowVersion3Continues`, `TestRetryIncludesSlicesOnlyIfOneWasRefused`.
 
 **Cost.** The two format versions, one table and one kind of origin. After one refused slice, all unfetched ones go out again, so the target can store some twice.
+
+## Their lost forwards were not repeated
+
+An independent tester (a model) read that a row of version 3 has no sequences, so no loss at its target overlapped it. Such a row now covers all sequences, until its first loss.
+`TestChatThatRowVersion3HasForwardedIsRepeatedOnceAfterALoss` counts no repeat without a loss, one of the unfetched chat after it, and none after a second report.
+The cost is that one repeat also for a loss of other mail; the target drops it.

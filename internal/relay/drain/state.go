@@ -237,7 +237,8 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	for index := range result.targets {
 		entry := &result.targets[index]
 		entry.generation, entry.isReplay, entry.pendingCount, entry.pendingBytes = uint32(row.ReadUint()), row.ReadBool(), uint32(row.ReadUint()), row.ReadInt()
-		// Version 3 does not say what was refused.
+		// Version 3 says neither what was refused, nor which sequences were confirmed.
+		entry.firstSequence, entry.lastSequence = 1, math.MaxUint64
 		if entry.confirmedUID, entry.hasRefusedSlice, entry.problem = uint32(row.ReadUint()), row.ReadBool(), row.ReadString(); entry.hasRefusedSlice {
 			entry.missingChat = uidRanges{allUIDs}
 		}
