@@ -164,6 +164,7 @@ func (h *Handler) runRoute(ctx context.Context, route Route, request *http.Reque
 	defer func() {
 		memory.reservation.Release()
 		memory.values.Release()
+		memory.results.Release()
 	}()
 	result, err := route.Serve(request.WithContext(context.WithValue(ctx, requestMemoryKey{}, memory)), owner)
 	if err != nil || result == nil {

@@ -1,12 +1,14 @@
 package httpd
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/records"
 )
 
@@ -45,8 +47,10 @@ func (h RecordAPI) postRecordExchange(request *http.Request, owner address.Addre
 	if err != nil {
 		return nil, err
 	}
-	results, err := h.Records.Exchange(request.Context(), owner, operations)
-	return api.RecordResults{Results: results}, err
+	ctx, meter := h.Records.MeterResults(request.Context(), budget.GetOwner(request.Context()))
+	ctx.Value(requestMemoryKey{}).(*requestMemory).results = meter
+	results, err := h.Records.Exchange(ctx, owner, operations)
+	return api.RecordResults{Results: results}, cmp.Or(err, meter.GetError())
 }
 
 func decodeOperations(request *http.Request) ([]api.RecordOperation, error) {

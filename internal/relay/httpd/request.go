@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/records"
 )
 
 func parseID(request *http.Request) (api.ID, error) {
@@ -77,6 +78,7 @@ type requestMemory struct {
 	budget              *budget.Budget
 	gate                *admission.Gate
 	reservation, values *budget.Reservation
+	results             *records.ResultMeter
 }
 
 // reserveCopies charges the request of ctx for a body of byteCount bytes, until its route has returned.

@@ -76,6 +76,7 @@ func (m *mixer) lookUp(ctx context.Context, owner address.Address, reads []api.R
 		select {
 		case <-batch.done:
 			results[index] = batch.results[reads[index].Key]
+			chargeResults(ctx, results[index:index+1])
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

@@ -84,6 +84,7 @@ func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.
 	if response.IsRepeat {
 		api.ReplaceAmbiguousConflicts(operations, decoded.Results)
 	}
+	chargeResults(ctx, decoded.Results)
 	return decoded.Results, nil
 }
 
@@ -92,9 +93,10 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	if request.Length > api.MaxBodySize {
 		return peer.Response{Status: peer.StatusTooLarge, Body: fmt.Appendf(nil, "request exceeds %d bytes", api.MaxBodySize)}
 	}
+	// Records do not wait behind their operator's mail.
+	owner := budget.IdentifyPeer("records of " + address.GetRegisteredDomain(request.Sender))
 	if request.Length > peer.MaxSmallBytes {
-		// The body, its decoded form and the transaction. Records do not wait behind their operator's mail.
-		owner := budget.IdentifyPeer("records of " + address.GetRegisteredDomain(request.Sender))
+		// The body, its decoded form and the transaction.
 		memory, err := s.options.Memory.Reserve(ctx, owner, 3*int64(request.Length))
 		if err != nil {
 			return peer.Response{Status: peer.StatusUnavailable, Body: []byte(budget.ErrBusy.Error())}
@@ -118,7 +120,12 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	if exchange.IsGreeting && s.directory != nil {
 		s.directory.handleGreeting(request.Sender)
 	}
+	ctx, meter := s.MeterResults(ctx, owner)
+	defer meter.Release()
 	results, err := s.Apply(store.WithOwner(ctx, store.Owner("peer:"+request.Sender)), request.Sender, exchange.Operations)
+	if meter.GetError() != nil {
+		return peer.Response{Status: peer.StatusUnavailable, Body: []byte(budget.ErrBusy.Error())}
+	}
 	if err == nil && isBinary(body) {
 		body = encodeResults(results)
 	} else if err == nil {

@@ -195,6 +195,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 			if err != nil {
 				return err
 			}
+			chargeResults(ctx, results[index:index+1])
 		}
 		return nil
 	}
