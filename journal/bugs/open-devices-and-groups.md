@@ -12,10 +12,8 @@ mailing a copy, makes the sibling show as submitted what nobody got. It needs a 
 
 | Bug | Cause | Why no small rule fixes it |
 |---|---|---|
-| A restored device shows a failed message as submitted | History has no state, and adopts no deliveries | A copied `failed` would stay after the sibling's retry has succeeded. It needs the shared state too. |
 | A restore sends a message that was cancelled after the backup | The queue is submitted before the comparison | Waiting for a sibling stops the queue for as long as that is off, and an only device has nobody to ask |
 | A local deletion reaches a restored device | History sends each tombstone, and the first answer wins | Stored tombstones do not say whether they are local. One that history can replace would revive text that was deleted for everyone. |
-| A late group message undoes a contact's deletion on a sibling | A sighting is dated at the fetch, and a deletion names only the one-to-one chat | Comparing the message's date with the deletion leaves a contact with a slow clock without updates. The deletion must name the group messages that it has seen. |
 | A change that overtakes its author's addition is dropped | A non-member's view is not stored | It needs a store of views that strangers can fill, and their replay. The next message of an informed member brings the change. |
 | An addition by a blocked member is ignored | Only their removals and timer changes apply | Applying it lets a blocked contact add a second key, without any notice, and read on |
 | [A restore ends invite links](k52-invite-link-lifetime.md) | A link is valid for one device ID | A lost device may have withdrawn the link offline. The restored one sees the same backup and record either way. |

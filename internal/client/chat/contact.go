@@ -38,6 +38,8 @@ type ErasedMessages struct {
 	Incoming []string `json:"incoming,omitempty"`
 	// Outgoing is by the address that they were sent from, which is empty if they were not.
 	Outgoing map[string][]string `json:"outgoing,omitempty"`
+	// LastInGroups is the contact's newest group message that the device has. It is not erased.
+	LastInGroups string `json:"last_in_groups,omitempty"`
 }
 
 // ListErasedMessages returns the value for ApplyContactDeletion on a sibling, and its size in
@@ -50,7 +52,11 @@ func ListErasedMessages(tx *store.Tx, contact store.Contact) (erased *ErasedMess
 	if err != nil {
 		return nil, 0, err
 	}
-	erased = &ErasedMessages{Outgoing: make(map[string][]string)}
+	last, err := tx.GetLastGroupMessage(contact.Fingerprint)
+	if err != nil {
+		return nil, 0, err
+	}
+	erased = &ErasedMessages{Outgoing: make(map[string][]string), LastInGroups: last.MessageID}
 	for _, row := range rows {
 		switch from := row.From.String(); {
 		case !row.Details.IsErasedWithContact:
@@ -80,6 +86,9 @@ func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerp
 			return row.State != store.MessageQueued && !row.StoredAt.After(deletedAt)
 		})
 	}
+	if err := backdateGroupSighting(tx, contact, deletedAt, erased.LastInGroups); err != nil {
+		return err
+	}
 	type messageKey struct {
 		messageID  string
 		isOutgoing bool
@@ -107,11 +116,26 @@ func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerp
 	return c.eraseChat(tx, fingerprint, deletedAt, func(row store.Message) bool { return tombstones[messageKey{row.MessageID, row.Outgoing}] })
 }
 
+// sightingDelay is above the time from storing a message to recording its sighting.
+const sightingDelay = time.Minute
+
+// backdateGroupSighting moves the sighting of contact before a new deletion, if it comes from the group
+// message messageID, which the deleting device had too.
+func backdateGroupSighting(tx *store.Tx, contact store.Contact, deletedAt time.Time, messageID string) error {
+	if messageID == "" || !deletedAt.After(contact.DeletedAt) || !contact.LastSeen.After(deletedAt) {
+		return nil
+	}
+	last, err := tx.GetLastGroupMessage(contact.Fingerprint)
+	if err != nil || last.MessageID != messageID || contact.LastSeen.Sub(last.StoredAt).Abs() > sightingDelay {
+		return err
+	}
+	contact.LastSeen = deletedAt
+	return tx.PutContact(contact)
+}
+
 // eraseChat erases the rows of a one-to-one chat that isErased selects. If the deletion is new to
 // this device, the contact counts as deleted unless something that remains has shown them since.
 func (c *Service) eraseChat(tx *store.Tx, fingerprint profile.Fingerprint, deletedAt time.Time, isErased func(store.Message) bool) error {
-	// sightingDelay is above the time from storing a message to recording its sighting.
-	const sightingDelay = time.Minute
 	contact, contactErr := contacts.RequireContact(tx, fingerprint)
 	rows, err := tx.ListChatRows(fingerprint.String())
 	if err := errors.Join(contactErr, err); err != nil {

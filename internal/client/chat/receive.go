@@ -267,7 +267,33 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err := c.recordWriting(tx, row, recipients); err != nil || c.Hooks.AdoptMessage == nil {
 		return row, err
 	}
-	return row, c.Hooks.AdoptMessage(tx, row, recipients, incoming.ArrivedAt)
+	firstAddresses, err := readFirstAddresses(tx, row, received.To, view)
+	if err != nil {
+		return row, err
+	}
+	return row, c.Hooks.AdoptMessage(tx, row, recipients, firstAddresses, incoming.ArrivedAt)
+}
+
+// readFirstAddresses returns the start of the relay list that a sibling has used for each recipient of
+// row. to and view are from its mail. See addGroupHeaders for the members that it names otherwise.
+func readFirstAddresses(tx *store.Tx, row store.Message, to []profile.Address, view *group.View) (map[profile.Fingerprint]profile.Address, error) {
+	addresses := make(map[profile.Fingerprint]profile.Address)
+	if view == nil && len(to) == 1 {
+		addresses[row.Contact] = to[0]
+	}
+	if view == nil || group.GetRemovedMember(row.Details.Headers) != "" {
+		return addresses, nil
+	}
+	state, err := RequireGroup(tx, view.ID)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range view.Members {
+		if stored := state.FindMember(member.Fingerprint); stored != nil && stored.PinnedCertificate == nil {
+			addresses[member.Fingerprint] = member.Address
+		}
+	}
+	return addresses, nil
 }
 
 // maxBioSize is in bytes.

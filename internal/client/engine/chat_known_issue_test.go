@@ -4,10 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
 )
 
@@ -22,19 +20,6 @@ func TestKnownIssueRestoreSendsACancelledMessage(t *testing.T) {
 	knownissue.ExpectFailure(t, len(bob.listInbox()) == 0, "the recipient has %q, expected nothing", bob.listInbox())
 }
 
-func TestKnownIssueLateGroupMessageUndoesAContactDeletion(t *testing.T) {
-	group, alice, laptop, _ := startGroup(t)
-	phone := laptop.linkSibling()
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
-	syncInTurn(laptop)
-	requireNoError(t, laptop.DeleteContact(alice.Fingerprint()))
-	alice.relays.Clock().Jump(time.Minute)
-	syncInTurn(laptop, phone)
-	contact, err := phone.GetContact(alice.Fingerprint())
-	requireNoError(t, err)
-	knownissue.ExpectFailure(t, contact.LastSeen.IsZero(), "the sibling counts the deleted contact as seen")
-}
-
 func TestKnownIssueAdditionByABlockedMemberIsIgnored(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
 	dave := createTestDevice(t, alice.relays, 1)
@@ -43,22 +28,6 @@ func TestKnownIssueAdditionByABlockedMemberIsIgnored(t *testing.T) {
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	syncInTurn(alice)
 	knownissue.ExpectFailure(t, slices.Contains(alice.requireGroup(alice.GetGroup(group.ID)).Members, dave.Fingerprint()), "the new member is not listed")
-}
-
-func TestKnownIssueHistoryShowsAFailedMessageAsSubmitted(t *testing.T) {
-	_, laptop, bob := startChat(t, 2)
-	phone := laptop.linkSibling()
-	now, from := laptop.Clock.Now(), laptop.getFirstLogin().Address
-	requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
-		row := store.Message{Contact: bob.Fingerprint(), Outgoing: true, From: from, MessageID: "1@localhost", State: store.MessageFailed, SentAt: now, StoredAt: now, Text: "1"}
-		return laptop.InsertMessage(tx, &row, nil)
-	}))
-	runComparison(phone, laptop)
-	messages, err := phone.ListMessages(chat.MessageQuery{})
-	if err != nil || len(messages) != 1 {
-		t.Fatalf("ListMessages = %v, %v; expected 1 message", messages, err)
-	}
-	knownissue.ExpectFailure(t, messages[0].State == chat.MessageStateFailed, "state = %s, expected failed", messages[0].State)
 }
 
 func TestKnownIssueLocalDeletionReachesARestoredDevice(t *testing.T) {

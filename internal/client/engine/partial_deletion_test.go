@@ -58,3 +58,23 @@ func TestContactDeletionKeepsALaterMessageThatArrivesAsHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALaterGroupMessageUndoesAContactDeletion(t *testing.T) {
+	for _, hasLaterMessage := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasLaterMessage), func(t *testing.T) {
+			group, alice, laptop, _ := startGroup(t)
+			phone := laptop.linkSibling()
+			alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			syncInTurn(laptop)
+			requireNoError(t, laptop.DeleteContact(alice.Fingerprint()))
+			syncInTurn(laptop)
+			if alice.relays.Clock().Jump(time.Minute); hasLaterMessage {
+				alice.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+			}
+			syncInTurn(phone)
+			if contact, err := phone.GetContact(alice.Fingerprint()); err != nil || contact.LastSeen.IsZero() == hasLaterMessage {
+				t.Errorf("LastSeen = %v, %v; expected a time only after a later message", contact.LastSeen, err)
+			}
+		})
+	}
+}

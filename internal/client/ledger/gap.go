@@ -22,7 +22,8 @@ func (f Facts) IsLostInGap(attempt Attempt, gap api.Gap, now time.Time) bool {
 		// The arrival is known only to within ReportDelay, so the submission decides.
 		return overlapsGap && attempt.SubmittedAt.After(start) && attempt.getLatestArrival().Add(-ReportDelay).Before(end)
 	case !gap.IsLoss:
-		return isInsideGap && !hasMark
+		// No mark covers the mail between two users of one relay. Only its ticket does.
+		return isInsideGap && (!hasMark || attempt.Ticket == "" && attempt.To.Domain() == attempt.Via.Domain())
 	case hasMark && attempt.Ticket != "":
 		// The ticket is exact, unless the message went over SMTP or its receipt was lost too.
 		return isInsideGap && attempt.To.Domain() != attempt.Via.Domain()

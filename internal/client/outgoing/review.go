@@ -214,9 +214,9 @@ func editAttempts(tx *store.Tx, attempts []store.Attempt, edit func(*ledger.Atte
 }
 
 // AdoptMessage takes on the deliveries of a message that a sibling has sent, so that
-// this device can finish them. It assumes that the sibling used the addresses that this
-// device knows. arrivedAt is when the mailbox got the sibling's copy.
-func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, arrivedAt time.Time) error {
+// this device can finish them. firstAddresses has the address by which the message names a
+// recipient, if that is the first one that it went to. arrivedAt is when the mailbox got the sibling's copy.
+func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, firstAddresses map[profile.Fingerprint]profile.Address, arrivedAt time.Time) error {
 	submittedAt := message.SentAt
 	if submittedAt.After(message.StoredAt) {
 		submittedAt = message.StoredAt
@@ -227,7 +227,8 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 	}
 	// A message that was written offline was submitted when its copy arrived, unless a drain has forwarded that.
 	latestSubmission := clock.Earliest(arrivedAt, message.StoredAt)
-	if arrivedAt.Before(submittedAt) || !slices.Contains(facts.ListRoutes(""), message.From) {
+	isDraining := slices.ContainsFunc(facts.Relays, func(relay ledger.Relay) bool { return relay.Address == message.From && !relay.IsCurrent })
+	if arrivedAt.Before(submittedAt) || isDraining {
 		latestSubmission = submittedAt
 	}
 	for _, fingerprint := range recipients {
@@ -235,17 +236,33 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 			continue
 		}
 		key := store.DeliveryKey{Message: message.ID, Contact: fingerprint}
-		contact, _, err := tx.GetContact(fingerprint)
-		for _, to := range contact.Addresses {
+		addresses, err := findUsedAddresses(tx, fingerprint, firstAddresses[fingerprint])
+		for _, to := range addresses {
 			attempt := ledger.NewAttempt(ledger.Attempt{}, to, message.From, "", submittedAt)
 			attempt.OutcomeAt = latestSubmission
 			err = errors.Join(err, tx.PutAttempt(store.Attempt{DeliveryKey: key, Attempt: attempt}))
 		}
-		if err := errors.Join(err, tx.PutVerdict(key, ledger.Verdict{State: ledger.StatePending}), tx.RequestReview(key)); err != nil {
+		if err := errors.Join(err, tx.AdoptDelivery(key)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findUsedAddresses returns the newest relay list of a recipient that starts with first, which may be
+// empty for the current one. Of an unknown list it returns only first.
+func findUsedAddresses(tx *store.Tx, fingerprint profile.Fingerprint, first profile.Address) ([]profile.Address, error) {
+	contact, _, err := tx.GetContact(fingerprint)
+	if err != nil || first == "" || slices.Index(contact.Addresses, first) == 0 {
+		return contact.Addresses, err
+	}
+	lists, err := tx.ListEarlierLists(fingerprint)
+	for _, list := range slices.Backward(lists) {
+		if slices.Index(list.Addresses, first) == 0 {
+			return list.Addresses, err
+		}
+	}
+	return []profile.Address{first}, err
 }
 
 // ApplyReport records a delivery status notification.

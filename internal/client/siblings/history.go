@@ -62,6 +62,7 @@ type historyMessage struct {
 	Kind      store.MessageKind    `json:"kind,omitempty"`
 	Target    string               `json:"target,omitempty"`
 	ExpiresAt time.Time            `json:"expires_at,omitzero"`
+	Attempts  []historyAttempt     `json:"attempts,omitempty"`
 	// StoredAt is that of the sending device, and zero from an earlier release.
 	StoredAt time.Time `json:"stored_at,omitzero"`
 }
@@ -138,6 +139,10 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		h.Revisions, h.size = append(h.Revisions, message), h.size+size
 		return true, nil
 	}
+	if message.Attempts, err = exportAttempts(tx, row, now); err != nil {
+		return false, err
+	}
+	size += rowSize * len(message.Attempts)
 	for _, attachment := range message.Details.Attachments {
 		size += attachment.Size
 	}
@@ -279,7 +284,6 @@ func (m historyMessage) buildRow(now time.Time) store.Message {
 	return row
 }
 
-// insertMessage adopts no deliveries: the sibling that has the message is running.
 func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pgpmime.Attachment) error {
 	row := message.buildRow(s.Clock.Now())
 	for index, described := range message.Details.Attachments {
@@ -293,6 +297,9 @@ func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pg
 	}
 	if row.ID == 0 {
 		return s.Chat.MergeSiblingRevision(tx, row)
+	}
+	if err := adoptAttempts(tx, row.ID, message.Attempts); err != nil {
+		return err
 	}
 	if row.Kind != store.KindShown || row.IsDeleted(s.Clock.Now()) {
 		return nil

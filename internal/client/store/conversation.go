@@ -113,6 +113,12 @@ func (tx *Tx) ListChatRows(chat string) ([]Message, error) {
 	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE chat = ?", chat)
 }
 
+// GetLastGroupMessage returns the newest row that sender has written in any group, or the zero value.
+func (tx *Tx) GetLastGroupMessage(sender cert.Fingerprint) (Message, error) {
+	message, _, err := getRow(tx, newMessageDecoder(), selectMessages+"WHERE contact = ? AND group_id != '' ORDER BY id DESC LIMIT 1", sender.String())
+	return message, err
+}
+
 // Timer is a chat's time after which messages disappear.
 type Timer struct {
 	// Seconds is 0 if they stay.

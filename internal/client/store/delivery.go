@@ -32,6 +32,14 @@ func (tx *Tx) AddDelivery(message int64, recipient cert.Fingerprint) error {
 	return err
 }
 
+// AdoptDelivery stores a delivery that a sibling has begun, and requests its review.
+func (tx *Tx) AdoptDelivery(key DeliveryKey) error {
+	if err := tx.PutVerdict(key, ledger.Verdict{State: ledger.StatePending}); err != nil {
+		return err
+	}
+	return tx.RequestReview(key)
+}
+
 // PutVerdict stores the verdict on a delivery, which ends its review.
 func (tx *Tx) PutVerdict(key DeliveryKey, verdict ledger.Verdict) error {
 	_, err := tx.execute(`INSERT OR REPLACE INTO deliveries (message, contact, state, reason, is_queued, needs_lookup, review_at)
