@@ -8,4 +8,4 @@
 
 **Test.** `TestCheckNamesEachFault`. **Cost.** Two connections per known relay.
 
-**What remains.** A firewall that blocks only other hosts: `TestKnownIssueCheckMissesAFirewallForOtherHosts`. Another relay would have to connect back on request. That is a new protocol request with its own limits against abuse, and was not built.
+**What remains.** A firewall that blocks only other hosts: `TestKnownIssueCheckMissesAFirewallForOtherHosts`. Another relay would have to connect back on request. That is a new protocol request with its own limits against abuse, and was not built. The greeting of record relays is no substitute: it tests only port 443, and its result shows only in a random sample of 12.

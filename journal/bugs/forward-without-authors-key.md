@@ -15,3 +15,7 @@ put mail with any author into any mailbox, unless the target knew which relays f
 **Test.** `TestForwardIsSignedAnewOnlyIfTheKeyOfItsAuthorStaysUnavailable`.
 
 **Cost.** See [the faults of such forwards](renewed-forward.md).
+
+**Why no fix exists without a new feature.** The app accepts an unsigned update only if the outer `From` equals the inner one, and a target accepts that `From` only with a valid signature of its domain.
+Once the key is gone, a real forward and a forgery by the forwarding relay are the same bytes to the target. Sending the old key along proves nothing, and a cached key may have been withdrawn because it was stolen.
+The owner would have to tell the new relay to trust the old one, and Delta Chat has no such request.

@@ -17,3 +17,8 @@ The MAC's key derives from the DKIM key. A key in the store would be missing fro
 **Tests.** `TestOnlyItsOwnerCreatesALostAccountAgain`, `TestRepeatedSignUpCreatesOneAccount`.
 
 **Cost.** New local parts have 14 characters instead of 9 or 12, and passwords 39 instead of 26.
+
+**Why no fix exists for chosen names.** Take two histories after one backup: in one, password A creates the name; in the other, password B does. The restored relay is the same in both, and so is a first login with B.
+It must refuse that login in the first history and accept it in the second. With sign-up closed, the same holds for a history in which nobody had the name. Only a copy of each sign-up outside the relay separates them, which three nodes keep.
+
+**The link with real Delta Chat.** The app refuses a test CA, so the relay ran as `_relay1.test`, behind a local proxy. With `dcaccount:https://_relay1.test/new` the app signed up and logged in.

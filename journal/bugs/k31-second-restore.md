@@ -13,3 +13,6 @@
 **Test.** `TestUIDsAscendAcrossRestoresOfDifferentBackups`.
 
 **Cost.** Up to two small files.
+
+**Why the rest stays open.** Without the file, a restore has only the backup and the time, whatever the number of restores before it, and those can have used any number of UIDs.
+A new `UIDVALIDITY` is the standard answer, and makes Delta Chat skip all waiting mail after every restore.

@@ -14,4 +14,4 @@ The notification now leaves when the last recipient who accepts the message has 
 
 **Cost.** The delivery record is read twice more per message over SMTP or `/mxdeliv`.
 
-**Open.** `POST /progress` still tells any account which relays its relay is connected to. No fix was tried.
+**Open.** `POST /progress` still tells any account which relays its relay is connected to. See [the attempt](progress-reveals-peer-relays.md).

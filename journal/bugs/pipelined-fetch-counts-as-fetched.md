@@ -11,3 +11,11 @@
 **Test.** `TestFurtherFetchConfirmsNoDownload`.
 
 **Cost.** A session lists up to 16,384 UIDs (64 KiB) instead of 2,048.
+
+**Why the rest stays open.** `TestKnownIssueCommandPipelinedBehindAFetchConfirmsIt` sends `FETCH` and `LOGOUT` without reading the message. `TestOnlyADownloadCountsAsAFetch` sends the same two commands, has read it,
+and requires the opposite result. The kernel acknowledges the bytes in both, so no rule passes both. Counting only `\Seen` and `\Deleted` would keep every unread message from "safe to stop" for ever.
+
+## The converse: chat that Delta Chat has from another relay
+
+With `bcc_self` and two relays, real Delta Chat downloads only the first copy and deletes neither. The second relay counted one unfetched message until the user had read it, and then none.
+Without `bcc_self` it counted none. That errs on the safe side and stays: reading only a header is also what an app does just before it crashes.

@@ -142,7 +142,8 @@ func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue
 		return reply, nil
 	case err != nil && request.body != nil && isDamage(request.body.err):
 		// A replicated store repairs the body, and until then it blocks nothing.
-		request.results, err = append(request.results[:0], repeatResult(batch.Messages[0].RecipientCount, 451, queue.ReasonDamaged)), nil
+		result := queue.NewDamageResult(request.body.err)
+		request.results, err = append(request.results[:0], repeatResult(batch.Messages[0].RecipientCount, result.Code, result.Reason)), nil
 	case errors.Is(err, network.ErrUnknownDomain) && !batch.IsKnownDomain:
 		for _, message := range batch.Messages[len(request.results):] {
 			request.results = append(request.results, repeatResult(message.RecipientCount, 550, "5.1.2 domain does not exist or accepts no mail"))

@@ -150,7 +150,7 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	// A replicated store repairs the body, and until then it blocks nothing.
 	q.logStoreError(ctx, err)
-	return a.settleAll(ctx, a.sections[:1], envelope.NewResult(451, ReasonDamaged))
+	return a.settleAll(ctx, a.sections[:1], NewDamageResult(err))
 }
 
 func getLastSequence(sections []*section) uint64 {

@@ -155,7 +155,7 @@ func (a *attempt) recordSections(tx *store.Tx, t *settlement) (changed []*entry,
 func (q *Queue) deliverLocally(tx *store.Tx, message envelope.Envelope) (_ []envelope.Result, err error) {
 	if message.IsSliced() && message.HasBody() {
 		if message.Data, err = tx.GetBlob(message.Body.ID); errors.Is(err, store.ErrCorrupt) {
-			return slices.Repeat([]envelope.Result{envelope.NewResult(451, ReasonDamaged)}, len(message.Recipients)), nil
+			return slices.Repeat([]envelope.Result{NewDamageResult(err)}, len(message.Recipients)), nil
 		} else if err != nil {
 			return nil, err
 		}

@@ -3,12 +3,14 @@ package queue
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
 )
 
 // Stream is a kind of mail that is sent in order, one batch at a time, and delays
@@ -47,6 +49,15 @@ const (
 	ReasonDamaged    = "4.3.0 the message is damaged on the sending relay"
 	ReasonLeaseEnded = "4.4.7 the lease ended before the message was sent"
 )
+
+// NewDamageResult returns the result for a message whose body has failed with err. It waits only
+// while a repair is possible. A refusal frees its quota, and makes its sender use their own copy.
+func NewDamageResult(err error) envelope.Result {
+	if errors.Is(err, store.ErrBlobLost) {
+		return envelope.NewResult(554, "5.3.0 the message is damaged beyond repair on the sending relay")
+	}
+	return envelope.NewResult(451, ReasonDamaged)
+}
 
 // streamLimits has the limits of each Stream.
 var streamLimits = [StreamCount]struct {

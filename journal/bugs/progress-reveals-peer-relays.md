@@ -1,0 +1,13 @@
+# `POST /progress` shows to which relays other users write (open)
+
+**Found by** an independent tester (a model). A new account named several domains, and only the one that another user had written to was connected.
+
+**Cause.** The state of a destination belongs to the relay, and the reply does not wait for the probe that the request starts.
+
+**Tried: hiding a domain from an account for 5 s after it first asks.** By then every domain has been probed. The script passed, but a single `sync` no longer learned of a relay's clean shutdown:
+`TestSenderWhoLearnsOfTheDeliveryAfterACleanShutdownSendsNothingAgain` and `TestSenderWhoReadsTheUpdateAfterACleanShutdownSendsNothingAgain` failed. It was undone.
+
+**Rejected on paper.** Answering only for domains that the account has written to: anyone can write to any domain. Waiting for the probe: the time of the reply then tells the same.
+Probing anew for every request: one probe per `sync` and domain. And the time at which a dead relay last answered comes only from others' mail, while the ledger needs it to repeat lost chat.
+
+**Test.** `test/known/progress_reveals_peer_relays.py`.
