@@ -373,6 +373,7 @@ func TestPurgeAndBlockRefuseWhatIsQueued(t *testing.T) {
 		}
 		f.requireNoError(f.queue.SetBlocked(t.Context(), "test", true))
 		f.restart()
+		f.queue.Probe(two) // The refusal may have ended before the restart, and then nothing else watches that domain.
 		f.requireEmpty()
 		f.requireProgress(deferred, "down[one.test]exceptions[alice@one.test:554]")
 		f.requireProgress(waiting, "down[one.test two.test]exceptions[bob@one.test:554 carol@two.test:550]")

@@ -168,8 +168,8 @@ func (n *Node) serveBlobs(connection net.Conn) error {
 		stream.socket.readTimeout, stream.socket.writeTimeout = snapshotTimeout, snapshotTimeout
 		for _, id := range request {
 			data, err := n.GetDisk().ReadBlob(id)
-			header := blobHeader{len(data), errors.Is(err, store.ErrCorrupt)}
-			if header.IsDamaged || errors.Is(err, store.ErrBlobNotFound) {
+			header := blobHeader{len(data), errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrUnreadable)}
+			if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobNotFound) {
 				header.Size = -1
 			} else if err != nil {
 				return err

@@ -4,24 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"example.org/vostok/internal/testnet"
 )
 
 // reserveAddresses returns loopback addresses with distinct free ports.
 func reserveAddresses(t *testing.T, count int) (hosts []Address) {
 	t.Helper()
 	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		port, err := testnet.ReservePort()
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer listener.Close()
-		hosts = append(hosts, Address{Host: "127.0.0.1", Port: listener.Addr().(*net.TCPAddr).Port})
+		hosts = append(hosts, Address{Host: "127.0.0.1", Port: port})
 	}
 	return hosts
 }

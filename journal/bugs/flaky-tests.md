@@ -1,0 +1,8 @@
+# Tests that failed now and then
+
+**Found by** repeating each test up to 1,000 times on an overloaded machine, with and without `-race`.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestPurgeAndBlockRefuseWhatIsQueued` | 18 of 718 | If the refusal ended before the restart, nothing watched the blocked domain | The test asks for the domain, as a device does |
+| `TestSurvivorsAgreeOnLostHostsAndExchangeEvents` | 1 of 8 | Another process took a lost host's port | `testnet.ReservePort` |
