@@ -8,5 +8,6 @@
 | Two removals, offline or concurrent, left only a dead third address | Only one change's addresses were candidates | All removals since the last addition are, if one of them was unverified or concurrent | `TestRemovalsThatLeaveOnlyADeadAddressAreUndone`. Its case with two devices passed before; the tester's run failed before and passes now. |
 | A plain move forwarded nothing after an earlier `--no-forward` within that relay | Any hidden removal counted as leaving the relay | It counts only if no address remains there | `TestNoForwardWithinARelayLeavesItsLaterDrainForwarding` |
 | The device of one conflicting removal first saw the merged list during a restart of its relay, and took the other address back | That a sibling had seen the list working was in that sibling's profile only | It is the optional field `is_verified` of the account state, which costs one write of the record | `TestShortOutageRevertsNoMergeThatASiblingHasVerified` |
+| Another independent tester (a model): an unverified removal left only a dead address for good | A draining relay took the upload, and an announced list was not checked | A device whose check has had no result keeps checking | `TestUnverifiedRemovalIsUndoneAlthoughADrainingRelayHoldsIt` |
 
 If no device has ever seen the list working, an outage cannot be told from a death. The device then takes the address back, because waiting could lose mail.

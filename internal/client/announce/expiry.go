@@ -12,12 +12,9 @@ func (e *Evidence) ListDomainsAfterExpiry(a *Account, book *Book, now time.Time)
 		return nil
 	}
 	isFirstObservation := !a.HaveUploadsExpired(e.ObservedAt)
-	for _, contact := range book.eligible {
-		for _, target := range slices.Concat(contact.current, contact.former) {
-			tag, domain := target.getDeliveryTag(), target.Address.Domain()
-			if _, isDown := e.Outages[domain]; (isDown || isFirstObservation) && e.Delivered.Contains(tag) && !e.Assumed.Contains(tag) {
-				domains = append(domains, domain)
-			}
+	for _, target := range book.selectTargets(e.Delivered.Subtract(e.Assumed)) {
+		if _, isDown := e.Outages[target.Address.Domain()]; isDown || isFirstObservation {
+			domains = append(domains, target.Address.Domain())
 		}
 	}
 	slices.Sort(domains)

@@ -36,15 +36,20 @@ func listOwnDeliveries(status api.UploadStatus) release.TagSet {
 }
 
 // listUnmonitored returns the delivered targets that no answering holder has sent itself.
-func (e *Evidence) listUnmonitored(book *Book) (targets []Target) {
+func (e *Evidence) listUnmonitored(book *Book) []Target {
 	tags := e.Delivered.Subtract(e.Assumed)
 	for _, report := range e.Reports {
 		if report.Failure.Since.IsZero() {
 			tags = tags.Subtract(report.Sent)
 		}
 	}
-	for index := 0; index < len(book.eligible) && len(tags) > 0; index++ {
-		for _, target := range slices.Concat(book.eligible[index].current, book.eligible[index].former) {
+	return book.selectTargets(tags)
+}
+
+// selectTargets returns the eligible contacts' targets whose delivery tag is in tags.
+func (b *Book) selectTargets(tags release.TagSet) (targets []Target) {
+	for index := 0; index < len(b.eligible) && len(tags) > 0; index++ {
+		for _, target := range slices.Concat(b.eligible[index].current, b.eligible[index].former) {
 			if tags.Contains(target.getDeliveryTag()) {
 				targets = append(targets, target)
 			}
@@ -190,7 +195,11 @@ func (e *Evidence) ApplyObservations(destinations map[string]api.Destination, no
 // whose mail their relay has lost.
 func (e *Evidence) ListDeliveriesInGaps(a *Account, book *Book, gaps map[string][]api.Gap, timers Timers, now time.Time) []Target {
 	dueAt := clock.Earliest(e.HoldEnd, computeDueTime(a.State, timers.withDefaults()))
-	return slices.DeleteFunc(e.listUnmonitored(book), func(target Target) bool {
+	targets := e.listUnmonitored(book)
+	if a.HaveUploadsExpired(now) {
+		targets = book.selectTargets(e.Delivered.Subtract(e.Assumed))
+	}
+	return slices.DeleteFunc(targets, func(target Target) bool {
 		return target.Counter > 0 || !slices.ContainsFunc(gaps[target.Address.Domain()], func(gap api.Gap) bool {
 			return gap.IsLoss && now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.DeliveredAt) < time.Duration(gap.StartAgo)
 		})

@@ -84,9 +84,11 @@ func ApplySiblingWrite(a *Account, result CopyResult, now time.Time) bool {
 
 // NeedsStateMail reports whether the account has a mailbox on a stock relay, and
 // the siblings have not had the state by mail. A copy of the record elsewhere is
-// not enough: a sibling may know no relay but the stock one.
+// not enough: a sibling may know no relay but the stock one. So may a backup, for which
+// the mail is sent unless it would show the list to a relay that it is hidden from.
 func NeedsStateMail(a *Account) bool {
-	hasStockMailbox := a.State.HasSiblings() && slices.ContainsFunc(a.ListMailboxes(), func(mailbox Mailbox) bool {
+	isForBackup := a.State.RequiredVersion() != 0 && !a.State.HadIndependentRecordRelay() && len(a.ListHolderCandidates()) == len(a.ListMailboxes())
+	hasStockMailbox := (a.State.HasSiblings() || isForBackup) && slices.ContainsFunc(a.ListMailboxes(), func(mailbox Mailbox) bool {
 		return a.Progress.Copies[mailbox.Address.Domain()].IsUnsupported
 	})
 	return hasStockMailbox && a.Progress.MailedDigest != a.State.Digest()

@@ -52,6 +52,22 @@ func ListObligations(a *announce.Account) (obligations []Obligation) {
 		}
 		obligations = append(obligations, Obligation{mailbox.Credentials, goal, a.Progress.Drains[mailbox.Address]})
 	}
+	return append(obligations, listForgottenObligations(a)...)
+}
+
+// listForgottenObligations returns the drains that the device no longer fetches, and that would
+// go on forwarding to a former list. Each lasts until its relay answers, or an order is mailed.
+func listForgottenObligations(a *announce.Account) (obligations []Obligation) {
+	for _, owner := range a.State.ListRemovedAddresses() {
+		drain, version := a.Progress.Drains[owner], a.State.RequiredVersion()
+		isOutdated := drain.OrderedVersion < version && (drain.Version < version || drain.Failure.Reason != "")
+		if !drain.Ended || !isOutdated || !drain.EndsAt.After(a.State.GetLatestListTime()) || a.State.IsUnforwarded(owner) {
+			continue
+		}
+		login, _ := a.State.FindCredentials(owner)
+		drain.Ended = false
+		obligations = append(obligations, Obligation{login, ledger.DrainGoal{Request: api.DrainRequest{Version: version, ForwardTo: a.State.ListAddresses()}}, drain})
+	}
 	return obligations
 }
 
@@ -223,7 +239,7 @@ func (c *Service) ForgetAddress(ctx context.Context, text string) error {
 		if !slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Address == owner && mailbox.Draining }) {
 			return fmt.Errorf("%s is %w", owner, ErrNotDraining)
 		}
-		editDrain(&stored.Account, owner, func(drain *ledger.Drain) { drain.Ended = true })
+		editDrain(&stored.Account, owner, func(drain *ledger.Drain) { drain.StopFetching(c.Records.GetCorrectedTime(&stored.Account)) })
 		return errors.Join(c.Records.SaveAccount(tx, stored), tx.DeleteClosingMailbox(owner))
 	})
 }

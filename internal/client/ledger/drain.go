@@ -170,3 +170,10 @@ func (d *Drain) ApplyCheck(goal DrainGoal, status api.DrainStatus, err error, no
 	d.Unanswered, d.Failure = 0, DrainFailure{}
 	return nil
 }
+
+// StopFetching sets Ended. A drain that was ordered only by mail is taken to last drainDuration from now.
+func (d *Drain) StopFetching(now time.Time) {
+	if d.Ended = true; d.EndsAt.IsZero() && d.OrderedVersion != 0 {
+		d.EndsAt = now.Add(drainDuration)
+	}
+}

@@ -26,3 +26,12 @@ func TestDeathOfAContactsRelayIsNoticedAfterTheUploadHasExpired(t *testing.T) {
 func TestCleanShutdownCausesNoUpdateAfterTheUploadHasExpired(t *testing.T) {
 	runStrictly(t, offlineMover+"0s notice far in=2h suggest=spare\n1m move alice new\n5m move carol spare\n2h close far\n3h jump 100d", simtest.Options{})
 }
+
+func TestRestoreOfAContactsRelayIsNoticedAfterTheUploadHasExpired(t *testing.T) {
+	const steps = "0s backup far\n1m move alice new\n30m sync alice\n1h restore far\n3h jump 33d\n+1m online alice for=30m"
+	simtest.RunText(t, offlineMover+steps, simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(4 * time.Hour)
+		runSteps(t, w, "sync carol")
+		requireContactDomain(t, w, "carol", "new")
+	}})
+}

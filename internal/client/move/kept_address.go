@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -98,16 +99,23 @@ func (c *Service) RepairList(ctx context.Context) error {
 			return c.restoreAddress(ctx, a, alternative, revived)
 		}
 	}
-	return nil
+	if a.Progress.UnverifiedChange != "" {
+		return nil
+	}
+	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+		stored.Progress.UnverifiedChange = cmp.Or(stored.Progress.UnverifiedChange, a.Progress.OwnChange)
+		return nil
+	})
 }
 
 // listAlternatives returns the removed addresses that may replace the list, if this device has to
-// check it. Only the device of a conflicting or unverified change does, and only until the list is
-// announced. Any other would take a short outage of a list that has long worked for its failure.
+// check it. Only the device of a conflicting or unverified change does, and it begins only before the list
+// is announced. Any other would take a short outage of a list that has long worked for its failure.
 func listAlternatives(a *announce.Account) (revived address.Address, alternatives []address.Address) {
 	changes := a.State.Changes
 	ownIndex := slices.IndexFunc(changes, func(change account.Change) bool { return change.ID == a.Progress.OwnChange })
-	if ownIndex < 1 || a.GetStage() != announce.StageSaved || a.State.GetRelease().Summary != nil {
+	isAnnounced := a.GetStage() != announce.StageSaved || a.State.GetRelease().Summary != nil
+	if ownIndex < 1 || isAnnounced && a.Progress.UnverifiedChange == "" {
 		return "", nil
 	}
 	if revived, alternatives = a.State.FindRevivedAddress(); revived != "" {

@@ -132,3 +132,11 @@ func TestShortOutageRevertsNoMergeThatASiblingHasVerified(t *testing.T) {
 		requireContactDomain(t, w, "bob", "old")
 	}})
 }
+
+func TestUnverifiedRemovalIsUndoneAlthoughADrainingRelayHoldsIt(t *testing.T) {
+	simtest.RunText(t, offlineMover+"0s move alice new\n1m add alice second\n30m destroy second\n31m kill new for=5m\n32m remove alice new stay=0s\n40m online alice",
+		simtest.Options{Script: func(w *simtest.World) {
+			time.Sleep(80 * time.Minute)
+			requireContactDomain(t, w, "bob", "new")
+		}})
+}
