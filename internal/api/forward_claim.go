@@ -35,6 +35,10 @@ func BuildExceptions(addresses []address.Address) []byte {
 	return filter
 }
 
+// FormatUpdateException returns the entry of ForwardClaim.Exceptions which says that the updates
+// of owner are not forwarded. It is no valid address.
+func FormatUpdateException(owner address.Address) address.Address { return "updates " + owner }
+
 // HasException reports whether filter, a ForwardClaim.Exceptions, may have owner.
 func HasException[Bytes string | []byte](filter Bytes, owner address.Address) bool {
 	if len(filter) == 0 {

@@ -40,6 +40,8 @@ type Evidence struct {
 	Withdrawn map[string]release.TagSet `json:"withdrawn_by_domain,omitempty"`
 	// Excluded has the tags that this device has ever skipped as blocked or deleted.
 	Excluded release.TagSet `json:"excluded,omitempty"`
+	// Claimed has the delivery tags that a closed relay's claim has shown to be forwarded.
+	Claimed release.TagSet `json:"claimed,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
 	Refused release.TagSet `json:"refused,omitempty"`
 	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no

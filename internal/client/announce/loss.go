@@ -65,7 +65,7 @@ func (e *Evidence) HasUnmonitoredDeliveries(book *Book) bool { return len(e.list
 // the relay of a current address gives one, and only for its own deliveries.
 func (e *Evidence) needsPolling(a *Account, book *Book) bool {
 	for holder, report := range e.Reports {
-		if len(report.Sent) > 0 && !slices.Contains(a.State.ListAddresses(), holder) {
+		if len(report.Sent) > 0 && !slices.Contains(a.State.ListAddresses(), holder) || report.Upload != nil && len(report.Upload.Forwarded) > 0 {
 			return true
 		}
 	}

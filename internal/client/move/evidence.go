@@ -39,6 +39,7 @@ func (p *pass) gatherAnswers(ctx context.Context) {
 		p.evidence.UseSummary(p.account, p.book, p.getTime())
 	}
 	p.observeUnmonitoredDomains(ctx)
+	p.reopenLostForwards(ctx)
 }
 
 // askRetiredHolders reads the deliveries of holders whose drains ended while the device was off.

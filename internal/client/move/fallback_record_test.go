@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
@@ -41,4 +42,13 @@ func requireAddressCount(t *testing.T, w *simtest.World, device string, expected
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestKnownIssueDeviceMissesAMoveOffAClosedRelay(t *testing.T) {
+	simtest.RunText(t, siblingsWithoutRecordRelays, simtest.Options{Script: func(w *simtest.World) {
+		runSteps(t, w, "move alice.0 new", "destroy old")
+		err := w.Do("sync alice.1")
+		addresses := getStatus(t, w, "alice.1").Addresses
+		knownissue.ExpectFailure(t, addresses[0].Domain() == w.GetDomain("new"), "alice.1 has %v after a sync that returned %v", addresses, err)
+	}})
 }

@@ -84,7 +84,14 @@ func (s *Service) renewClaim(ctx context.Context) error {
 		return err
 	}
 	if err := s.options.Mailboxes.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
-		isException, err := s.hasUnforwardedChat(reader, holder, wasException[holder.Address])
+		current, err := s.loadState(reader, holder.Address)
+		if err != nil || holder.State == account.Deleted {
+			return err
+		}
+		if current.isActive() && len(current.targets) == 0 {
+			next.isException[api.FormatUpdateException(holder.Address)] = true
+		}
+		isException, err := s.hasUnforwardedChat(reader, holder, current, wasException[holder.Address])
 		if isException {
 			next.isException[holder.Address] = true
 		}
@@ -99,11 +106,7 @@ func (s *Service) renewClaim(ctx context.Context) error {
 
 // hasUnforwardedChat reports whether holder has unfetched chat that a target lacks, or that has no
 // target. With wasException, a fetch does not change the result.
-func (s *Service) hasUnforwardedChat(reader store.Reader, holder account.Account, wasException bool) (bool, error) {
-	current, err := s.loadState(reader, holder.Address)
-	if err != nil || holder.State == account.Deleted {
-		return false, err
-	}
+func (s *Service) hasUnforwardedChat(reader store.Reader, holder account.Account, current *state, wasException bool) (bool, error) {
 	var forwardedUID uint32
 	if !current.hasUnconfirmedMail() && !slices.ContainsFunc(current.targets, s.hasLostChat) && !slices.ContainsFunc(current.targets, s.isDown) {
 		if forwardedUID = current.forwardedUID; len(current.targets) > 0 {

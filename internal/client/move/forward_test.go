@@ -1,0 +1,25 @@
+package move_test
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/simtest"
+)
+
+// Both move within one hold, so the update is stored on the relay that carol has left, which then closes.
+func TestUpdateThatAClosedRelayDidNotPassOnIsSentAgain(t *testing.T) {
+	const closing = onlineMover + "0s notice far in=1h suggest=spare\n1m move alice new\n"
+	for name, steps := range map[string]string{
+		"no forwarding":         "5m move carol spare no_forward\n1h close far",
+		"restore of the target": "5m move carol spare\n6m backup spare\n1h close far\n90m restore spare\n2h sync alice",
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunText(t, closing+steps, simtest.Options{Script: func(w *simtest.World) {
+				time.Sleep(150 * time.Minute)
+				runSteps(t, w, "sync carol")
+				requireContactDomain(t, w, "carol", "new")
+			}})
+		})
+	}
+}
