@@ -132,7 +132,20 @@ func (c *Service) submitBatch(ctx context.Context, preferred profile.Address, ma
 			break
 		}
 	}
+	for _, route := range routes {
+		if _, wasTried := failures[route.Address]; err == nil && !wasTried && result.isLocalFailure() {
+			if next, nextErr := c.submitThrough(routeCtx, route, mails); nextErr == nil {
+				result = next
+			}
+		}
+	}
 	return result, err
+}
+
+// isLocalFailure reports whether the relay has answered, but could store none of the mails.
+func (r batchResult) isLocalFailure() bool {
+	transactions := slices.Concat(r.transactions...)
+	return len(transactions) > 0 && !slices.ContainsFunc(transactions, func(sent transaction) bool { return !submit.IsLocalFailure(sent.Err) })
 }
 
 // cancelOnRemoval ends a submission that hangs on relays which the user has left meanwhile.

@@ -150,6 +150,12 @@ func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result
 	return results, err
 }
 
+// IsLocalFailure reports whether err defers a mail because the relay cannot store it.
+func IsLocalFailure(err error) bool {
+	reply, isReply := errors.AsType[*replyError](err)
+	return isReply && errors.Is(err, ErrDeferred) && strings.HasPrefix(reply.text, "4.3.0 ")
+}
+
 func isRateLimit(err error) bool {
 	reply, isReply := errors.AsType[*replyError](err)
 	return isReply && errors.Is(err, ErrDeferred) && reply.code != codeInsufficientStorage
