@@ -15,7 +15,9 @@ import (
 func (p *pass) reopenLostForwards(ctx context.Context) {
 	forwards, domains := p.evidence.ListForwards(p.book, p.GetTimers(), p.getTime())
 	candidates := p.account.ListHolderCandidates()
-	index := slices.IndexFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil && slices.Contains(candidates, answer.Mailbox) })
+	index := slices.IndexFunc(p.answers, func(answer announce.Answer) bool {
+		return answer.Err == nil && slices.Contains(candidates, answer.Mailbox)
+	})
 	if len(forwards) == 0 || index < 0 {
 		return
 	}
