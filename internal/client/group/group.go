@@ -38,6 +38,9 @@ type Member struct {
 	ChangedAt int64  `json:"changed_at"`
 	Removed   bool   `json:"removed,omitempty"`
 	Origin    Origin `json:"origin,omitzero"`
+	// ContradictedAt is when a message last listed the removed member under an earlier timestamp,
+	// in Unix seconds.
+	ContradictedAt int64 `json:"contradicted_at,omitempty"`
 	// GossipedVersion is the version of the member's relay list that this device
 	// last gossiped, or nil if it has not since the member was added.
 	GossipedVersion *uint32 `json:"gossiped_version,omitempty"`
@@ -136,6 +139,9 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bo
 	for _, member := range view.Members {
 		wasListed := g.HasMember(member.Fingerprint)
 		g.mergeMember(g.resolveTimestamp(view, member, origin))
+		if stored := g.FindMember(member.Fingerprint); stored != nil && stored.Removed && !member.Removed && member.ChangedAt > 0 && member.ChangedAt < stored.ChangedAt {
+			stored.ContradictedAt = now.Unix()
+		}
 		if wasListed && !g.HasMember(member.Fingerprint) && member.Fingerprint != view.Sender {
 			removals = append(removals, *g.FindMember(member.Fingerprint))
 		}

@@ -35,7 +35,7 @@ const (
 )
 
 const (
-	// pastMemberLifetime is how long messages name a removed member.
+	// pastMemberLifetime is how long messages name a removed member, after the removal or Member.ContradictedAt.
 	pastMemberLifetime = 60 * 24 * time.Hour
 	// timestampBits leaves room above any received timestamp for later changes.
 	timestampBits = 62
@@ -60,7 +60,7 @@ func (g *Group) EncodeHeaders(message *pgpmime.Message) {
 	var fingerprints, timestamps []string
 	for _, removed := range []bool{false, true} {
 		for _, member := range g.Members {
-			isExpired := member.Removed && member.ChangedAt < message.Date.Add(-pastMemberLifetime).Unix()
+			isExpired := member.Removed && max(member.ChangedAt, member.ContradictedAt) < message.Date.Add(-pastMemberLifetime).Unix()
 			if member.Removed != removed || isExpired {
 				continue
 			}

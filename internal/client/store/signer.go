@@ -33,9 +33,15 @@ type UnverifiedMail struct {
 	Raw       []byte
 }
 
-// PutUnverifiedMail keeps mail under a new ID, and evicts the oldest beyond the bounds.
+// PutUnverifiedMail keeps mail under a new ID unless a kept one has its body, and evicts the oldest
+// beyond the bounds.
 func (tx *Tx) PutUnverifiedMail(mail UnverifiedMail) error {
-	_, err := tx.execute("INSERT INTO unverified_mail (key_id, arrived_at, raw) VALUES (?, ?, ?)", int64(mail.KeyID), encodeTime(mail.ArrivedAt), mail.Raw)
+	// maxAddedHeaderSize is above what relays add to one copy, in bytes.
+	const maxAddedHeaderSize = 4 << 10
+	_, err := tx.execute(`INSERT INTO unverified_mail (key_id, arrived_at, raw) SELECT ?1, ?2, ?3
+		WHERE NOT EXISTS (SELECT 1 FROM unverified_mail WHERE key_id = ?1 AND abs(length(raw) - length(?3)) <= ?4
+			AND substr(raw, instr(raw, x'0d0a0d0a')) = substr(?3, instr(?3, x'0d0a0d0a')))`,
+		int64(mail.KeyID), encodeTime(mail.ArrivedAt), mail.Raw, maxAddedHeaderSize)
 	if err != nil {
 		return err
 	}
