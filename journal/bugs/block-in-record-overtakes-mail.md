@@ -9,8 +9,10 @@
 **First fix:** The copy was removed, so that the address book followed only the sibling's mail. Another independent tester (a model) showed
 that this mail never comes to a restored sole device: it showed the contact as unblocked, chatted with them, and sent them no update.
 
-**Fix:** The record decides at once who gets an update. `sync` and `run` copy its blocks to the address book after they have read a current mailbox.
+**Fix:** The record decides at once who gets an update. `sync` and `run` copy its blocks to the address book after they have read a current mailbox,
+and before each submission: the same tester showed that a queued message took the new address to the blocked contact.
 
-**Tests:** `TestBlockInTheAccountRecordDoesNotApplyToWaitingMail`, `TestBlockInTheAccountRecordReachesTheAddressBook`.
+**Tests:** `TestBlockInTheAccountRecordDoesNotApplyToWaitingMail`, `TestBlockInTheAccountRecordReachesTheAddressBook`,
+`TestQueuedMessageDoesNotGoToAContactWhomTheAccountRecordBlocks`.
 
-**Cost:** Until then, a device still shows the contact's waiting messages, and a `send` still goes to them.
+**Cost:** A `send` that cannot read the whole backlog first applies the block to the rest of it.

@@ -124,3 +124,17 @@ func TestBlockOnAStaleSiblingCoversTheContactsNewAddress(t *testing.T) {
 		requireContactDomain(t, w, "carol", "old")
 	})
 }
+
+func TestQueuedMessageDoesNotGoToAContactWhomTheAccountRecordBlocks(t *testing.T) {
+	for _, command := range []string{"sync alice.1", "online alice.1 for=20m"} {
+		t.Run(command, func(t *testing.T) {
+			runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
+				runSteps(t, w, "block alice.0 carol stay=0s", "sync alice.0", "destroy old", "send alice.1 carol stay=0s", "move alice.0 new retire_locator stay=0s", "destroy alice.0")
+				_ = w.Do(command) // The dead relay can fail it.
+				time.Sleep(30 * time.Minute)
+				runSteps(t, w, "sync carol")
+				requireContactDomain(t, w, "carol", "old")
+			})
+		})
+	}
+}
