@@ -63,8 +63,17 @@ type Upload struct {
 	// IfStored, unless nil, makes the request fail with CodeConflict if the version's
 	// counts on the relay differ. Both are 0 if the relay lacks the version.
 	IfStored *UploadCounts `json:"if_stored,omitempty"`
+	// Redirects name the recipients that replace an address which another holder may still deliver.
+	Redirects []Redirect `json:"redirects,omitempty"`
 	// Groups follow the JSON document in binary form.
 	Groups []Group `json:"-"`
+}
+
+// Redirect makes recipients of an upload conditional: the holder discards Successors once all
+// of Former are delivered. Both have delivery tags. It does not say which replaces which.
+type Redirect struct {
+	Former     release.TagSet `json:"former"`
+	Successors release.TagSet `json:"successors"`
 }
 
 // UploadCounts are the fields of an [UploadStatus] that grow when a device adds recipients,

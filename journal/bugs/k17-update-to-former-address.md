@@ -13,12 +13,10 @@ field `unsent`. The upload that replaces one is conditional, so it cannot race t
 does not answer at the release, every held address counts as in flight until the failover.
 
 That was not enough. `scenarios/faults`, seed 1, failed three times with repeats: one holder sent to the former address
-while another got the new one. From 3 minutes before the release, a held address is therefore replaced only if its relay is down.
-A move that is learned in those minutes still depends on the former relay's drain, or on a device.
+while another got the new one. From 3 minutes before the release, a held address was then replaced only if its relay was down.
+That did not end the [repeats](repeat-to-a-contact-who-moves.md), and an independent tester (a model) showed K17 again in those minutes.
+The period now starts 30 seconds before the release, and the state is `saved` while a new address waits.
 
-**Tests.** `TestUpdateGoesToTheAddressThatTheDeviceKnows`, `TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt`.
+**Tests.** `TestMoveThatIsLearnedNearTheReleaseIsUploaded`, `TestUpdateGoesToTheAddressThatTheDeviceKnows`, `TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt`.
 
 **Cost.** One more upload to each holder when an online device learns of a contact's move during the hold.
-
-**Open.** With that rule, seed 1 still failed 1 of 9 runs on a busy machine with such a repeat (user 18, who has four devices, to user 73). It was not
-traced. The failures began at 1221499, so `listTagsWithoutSuccessor` is a suspect; six runs without it were too overloaded to tell.

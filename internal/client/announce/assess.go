@@ -102,11 +102,13 @@ type pendingContact struct {
 	taggedContact
 	targets []Target
 	// isHeld means that a holder has some address of the contact.
-	isHeld bool
+	isHeld     bool
+	heldFormer heldAddresses
 }
 
 // holdings is the union of the reports that can be relied on.
 type holdings struct {
+	uploads              []*api.UploadStatus
 	held, skip, replaced release.TagSet
 	// inFlight has the held tags that a destination may have stored, or may still get.
 	inFlight release.TagSet
@@ -145,7 +147,8 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 		}
 	}
 	var standbys []string
-	var revision uint32
+	revision := e.Published.Revision
+	all.skip, all.replaced = e.Published.Skip, e.Published.Replaced
 	for _, holder := range slices.Sorted(maps.Keys(e.Reports)) {
 		report := e.Reports[holder]
 		status := report.Upload
@@ -173,7 +176,7 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 		} else if report.IsCutOff {
 			view.Problem = holder.Domain() + " cannot reach your record relays"
 		}
-		all.held = all.held.Union(status.Held)
+		all.uploads, all.held = append(all.uploads, status), all.held.Union(status.Held)
 		for _, exception := range status.Exceptions {
 			all.exceptions[exception.Address] = exception
 		}
@@ -209,7 +212,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	timers = timers.withDefaults()
 	result := &Assessment{book: book, View: View{Version: e.Version}}
 	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
-	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.HoldEnd.Sub(now) < timers.Hold/4
+	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.HoldEnd.Sub(now) < timers.uploadTime()
 	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
 	all.skip = all.skip.Subtract(e.Excluded) // book.blocked has those that are still excluded.
 	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(book, all))
@@ -224,7 +227,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		view := ContactView{Fingerprint: contact.Fingerprint, Addresses: contact.Addresses, IsRedirected: e.Redirected[contact.Fingerprint]}
 		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return shared.CountReopenings(target.Tag) > 0 })
 		if targets := e.assessContact(result, &view, contact, all, now); len(targets) > 0 {
-			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded})
+			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded, e.findHeldFormerAddresses(contact, all)})
 			result.replaceFormerAddresses(contact, targets, release.MaxTags-len(skip))
 		}
 		result.Contacts = append(result.Contacts, view)
@@ -301,11 +304,9 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 		return nil
 	}
 	index := slices.IndexFunc(contact.former, mayArrive)
-	if index >= 0 && !slices.ContainsFunc(contact.current, isOnItsWay) {
-		if former := contact.former[index]; !isOnItsWay(former) {
-			result.awaitedDomain = former.Address.Domain()
-		}
-		view.State = ContactHeld
+	isNew := func(target Target) bool { return !all.held.Contains(target.getDeliveryTag()) }
+	if index >= 0 && (!slices.ContainsFunc(contact.current, isOnItsWay) || slices.ContainsFunc(contact.current, isNew)) {
+		view.State, result.awaitedDomain = ContactHeld, contact.former[index].Address.Domain()
 		return nil
 	}
 	view.FailingSince = now
@@ -409,7 +410,7 @@ func (s *Assessment) DescribeAwaitedRedirect() error {
 	if s.awaitedDomain == "" {
 		return nil
 	}
-	return fmt.Errorf("%s, which a contact has left, does not answer; a device must be online to send to their new address", s.awaitedDomain)
+	return fmt.Errorf("%s, which a contact has left, has not confirmed their update; a device must be online to send to their new address", s.awaitedDomain)
 }
 
 // HasNewRecipients reports whether a pending contact is in no holder's upload.

@@ -89,6 +89,9 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 	return book
 }
 
+// Contains reports whether tag is that of an address of any contact.
+func (b *Book) Contains(tag release.Tag) bool { return b.known.Contains(tag) }
+
 // hasTarget reports whether a current or former address satisfies matches.
 func (c taggedContact) hasTarget(matches func(Target) bool) bool {
 	return slices.ContainsFunc(c.current, matches) || slices.ContainsFunc(c.former, matches)

@@ -50,6 +50,9 @@ type Evidence struct {
 	Assumed        release.TagSet `json:"assumed,omitempty"`
 	// Reports has the last answer about the version from each of the account's relays.
 	Reports map[address.Address]Report `json:"reports,omitempty"`
+	// Published is the greatest release record of the version that the device has read. It shows
+	// what a sibling has uploaded to a holder that does not answer.
+	Published SkipList `json:"published,omitzero"`
 	// Outages has the unreachable domains among those on which no holder reports.
 	Outages map[string]Outage `json:"outages,omitempty"`
 	// ObservedAt is when Outages was last replaced.
@@ -71,6 +74,20 @@ type Evidence struct {
 	Digest    string    `json:"digest,omitempty"`
 	// Failure is set while something that is pending cannot be handed to a relay.
 	Failure Failure `json:"failure,omitzero"`
+}
+
+// SkipList is the part of a release record that changes within one version.
+type SkipList struct {
+	Revision uint32         `json:"revision,omitempty"`
+	Skip     release.TagSet `json:"skip,omitempty"`
+	Replaced release.TagSet `json:"replaced,omitempty"`
+}
+
+// Merge replaces s with other if that has a greater revision.
+func (s *SkipList) Merge(other SkipList) {
+	if other.Revision > s.Revision {
+		*s = other
+	}
 }
 
 // UnusableKey is the failure of an encryption to one version of a certificate.
@@ -101,8 +118,9 @@ type Report struct {
 type Answer struct {
 	Mailbox Mailbox
 	Uploads []api.UploadStatus
-	// Delivered is from the progress records that were read through the relay.
+	// Delivered and Published are from the progress and release records that were read through the relay.
 	Delivered release.TagSet
+	Published SkipList
 	IsCutOff  bool
 	Err       error
 	// IsUploadLost means that Err is that of an upload without a reply.
@@ -141,7 +159,11 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		e.Reports = map[address.Address]Report{}
 	}
 	e.addDelivered(answer.Delivered, now)
+	e.Published.Merge(answer.Published)
 	report := e.Reports[answer.Mailbox.Address]
+	if answer.Err == nil {
+		delete(e.Outages, answer.Mailbox.Address.Domain()) // Otherwise two short outages could count as a death.
+	}
 	switch listed := answer.findUpload(e.Version); {
 	case answer.IsUnsupported():
 		report = Report{At: now, IsUnsupported: true}
@@ -187,7 +209,7 @@ func (e *Evidence) SetHold(a *Account, answers []Answer, isImmediate bool, timer
 		e.HoldEnd, e.IsMisdated = e.HoldEnd.Add(step), true
 	}
 	e.ClockOffset = a.Progress.ClockOffset
-	hold := min(max(cmp.Or(e.HoldEnd, computeDueTime(a.State, timers)).Sub(now), 0), timers.Hold)
+	hold := e.limitHold(cmp.Or(e.HoldEnd, computeDueTime(a.State, timers)).Sub(now), timers)
 	switch {
 	case isImmediate || len(e.Delivered) > 0:
 		hold = 0
@@ -201,10 +223,22 @@ func (e *Evidence) SetHold(a *Account, answers []Answer, isImmediate bool, timer
 	}
 }
 
+// limitHold bounds a hold that follows from the device's clock, which may have been set back,
+// by the holds that relays have listed earlier.
+func (e *Evidence) limitHold(hold time.Duration, timers Timers) time.Duration {
+	for _, report := range e.Reports {
+		if report.Upload != nil {
+			hold = min(hold, time.Duration(report.Upload.ReleaseIn))
+		}
+	}
+	return min(max(hold, 0), timers.Hold)
+}
+
 // ComputeHold returns Upload.Hold.
 func (e *Evidence) ComputeHold(isImmediate bool, timers Timers, now time.Time) time.Duration {
-	hold := max(e.HoldEnd.Sub(now), 0)
-	if timers = timers.withDefaults(); hold == 0 && !isImmediate && !e.IsConfirmed && len(e.Delivered) == 0 {
+	timers = timers.withDefaults()
+	hold := e.limitHold(e.HoldEnd.Sub(now), timers)
+	if hold == 0 && !isImmediate && !e.IsConfirmed && len(e.Delivered) == 0 {
 		return timers.minHold()
 	}
 	return hold

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/release"
 )
 
@@ -19,6 +20,65 @@ func (s *Assessment) replaceFormerAddresses(contact taggedContact, pending []Tar
 	for index := 0; index < len(pending) && len(contact.former) > 0; index++ {
 		s.successors = append(s.successors, pending[index].getDeliveryTag())
 	}
+}
+
+// heldAddresses are those of one contact that a holder may still deliver.
+type heldAddresses struct {
+	deliveryTags []release.Tag
+	// isReachable is false if each holder lists the relays of those that it has as down.
+	isReachable bool
+}
+
+// findHeldFormerAddresses includes the holders that have stopped answering, because they may return.
+// A delivery to a dead relay replaces no other, unless it is certain to follow the device's verdict.
+func (e *Evidence) findHeldFormerAddresses(contact taggedContact, all holdings) (held heldAddresses) {
+	for _, former := range contact.former {
+		tag, domain := former.getDeliveryTag(), former.Address.Domain()
+		for _, report := range e.Reports {
+			if report.Upload == nil || !report.Upload.Held.Contains(tag) || e.Delivered.Contains(tag) {
+				continue
+			}
+			if _, isDown := report.Upload.Down[domain]; !all.dead[domain] || !isDown && e.hasReadProgress() {
+				held = heldAddresses{append(held.deliveryTags, tag), held.isReachable || !isDown}
+			}
+		}
+	}
+	return held
+}
+
+// hasReadProgress reports whether a relay has reached a majority of the record relays for the device.
+func (e *Evidence) hasReadProgress() bool {
+	for _, report := range e.Reports {
+		if report.Failure.Since.IsZero() && !report.IsCutOff && !report.IsUnsupported {
+			return true
+		}
+	}
+	return false
+}
+
+// buildRedirects returns the conditions under which those of missing that replace a held address would
+// repeat the update. Contacts share them, so that they pair no addresses. Those whose former relay
+// is down have their own, because it may never be met.
+func (s *Assessment) buildRedirects(missing release.TagSet) (redirects []api.Redirect) {
+	for _, isReachable := range []bool{true, false} {
+		var former, successors []release.Tag
+		for _, contact := range s.pending {
+			for _, target := range contact.targets {
+				if tag, held := target.getDeliveryTag(), contact.heldFormer; len(held.deliveryTags) > 0 && held.isReachable == isReachable && missing.Contains(tag) {
+					former, successors = append(former, held.deliveryTags...), append(successors, tag)
+				}
+			}
+		}
+		if len(successors) > 0 {
+			redirects = append(redirects, api.Redirect{Former: release.NewTagSet(former), Successors: release.NewTagSet(successors)})
+		}
+	}
+	return redirects
+}
+
+// HasNewSuccessors reports whether a pending contact who has moved is in no holder's upload.
+func (s *Assessment) HasNewSuccessors() bool {
+	return slices.ContainsFunc(s.pending, func(contact pendingContact) bool { return !contact.isHeld && len(contact.former) > 0 })
 }
 
 // listRevivedTags returns the skipped addresses to which a contact has returned: the version was
@@ -76,6 +136,8 @@ func (e *Evidence) listTagsWithoutSuccessor(book *Book, all holdings) release.Ta
 // maySendTo reports whether a holder may send to target although the device skips it now. An upload
 // is conditional only on its own holder, so near the release it could race another one.
 func (h holdings) maySendTo(target Target) bool {
-	_, isDown := h.down[target.Address.Domain()]
-	return h.inFlight.Contains(target.getDeliveryTag()) || h.isReleaseNear && !isDown && h.held.Contains(target.getDeliveryTag())
+	return h.inFlight.Contains(target.getDeliveryTag()) || h.isReleaseNear && slices.ContainsFunc(h.uploads, func(status *api.UploadStatus) bool {
+		_, isDown := status.Down[target.Address.Domain()]
+		return !isDown && status.Held.Contains(target.getDeliveryTag())
+	})
 }

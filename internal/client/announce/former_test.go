@@ -74,10 +74,11 @@ func TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt(t *testing.T) {
 		down       map[string]api.Duration
 		isReplaced bool
 	}{
-		"early in the hold":    {10 * time.Minute, nil, true},
-		"late in the hold":     {time.Minute, nil, false},
-		"overdue":              {-time.Minute, nil, false},
-		"former relay is down": {-time.Minute, map[string]api.Duration{"a.test": api.Duration(5 * time.Minute)}, true},
+		"early in the hold":      {10 * time.Minute, nil, true},
+		"late in the hold":       {time.Minute, nil, true},
+		"at the end of the hold": {10 * time.Second, nil, false},
+		"overdue":                {-time.Minute, nil, false},
+		"former relay is down":   {-time.Minute, map[string]api.Duration{"a.test": api.Duration(5 * time.Minute)}, true},
 	} {
 		evidence := Evidence{Version: a.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(test.releaseIn)}
 		evidence.ApplyAnswer(Answer{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{{

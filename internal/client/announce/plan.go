@@ -74,6 +74,8 @@ type Step struct {
 	// IfStored is set if Missing has a contact's new address. Whether that is needed depends on
 	// what the holder has done with the former one.
 	IfStored *api.UploadCounts
+	// Redirects cover what the other holders do with it.
+	Redirects []api.Redirect
 	// IsOptional marks an upload that only keeps an older version from being sent.
 	IsOptional bool
 }
@@ -91,6 +93,8 @@ type Plan struct {
 	// Sources are the uploads with recipients that only a sibling knows. Their key
 	// packets are reused with the new payload.
 	Sources []Source
+	// IsAddition means that the set is uploaded, and that no holder has had any of Recipients.
+	IsAddition bool
 	// HasHolder is false if no relay can take the upload.
 	HasHolder bool
 }
@@ -117,7 +121,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		template.DueAt = e.HoldEnd
 	}
 	template.Replaced = a.listSparedTags(assessment.replaced, answers, timers)
-	template.Revision = e.computeRevision(answers, template.Skip)
+	template.Revision = computeRevision(template.Skip, e.listSkipLists()...)
 	var missing release.TagSet
 	for _, answer := range answers {
 		step, status := template, answer.findUpload(e.Version)
@@ -139,6 +143,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 				step.Missing = pending.Subtract(status.Held)
 			}
 			if slices.ContainsFunc(assessment.successors, step.Missing.Contains) {
+				step.Redirects = assessment.buildRedirects(step.Missing)
 				if step.IfStored = new(api.UploadCounts); status != nil {
 					step.IfStored = &api.UploadCounts{RecipientCount: status.RecipientCount, LeaseCount: status.LeaseCount}
 				}
@@ -162,10 +167,11 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 				continue
 			}
 			step.Skip = release.TagSet{supersededTag}.Union(step.Skip[:min(len(step.Skip), release.MaxTags-1)])
-			step.Revision = e.computeRevision([]Answer{answer}, step.Skip)
+			step.Revision = computeRevision(step.Skip, getSkipList(status))
 		}
 		plan.Steps, missing = append(plan.Steps, step), missing.Union(step.Missing)
 	}
+	plan.IsAddition = e.IsConfirmed && !slices.ContainsFunc(missing, e.Offered.Contains)
 	plan.HasHolder, plan.Recipients = len(holders) > 0, assessment.ListRecipients(missing)
 	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.book.known.Contains(tag) }) {
 		plan.Sources = sources
@@ -182,15 +188,32 @@ func PlanFirstRelease(contacts []Contact, tagger *release.Tagger) Step {
 	return Step{Revision: uint32(len(skip)), Skip: skip}
 }
 
-// computeRevision returns the revision under which skip replaces the listed ones.
-func (e *Evidence) computeRevision(answers []Answer, skip release.TagSet) uint32 {
+// listSkipLists returns the published list and that of each holder, whether or not it still answers.
+func (e *Evidence) listSkipLists() []SkipList {
+	lists := []SkipList{e.Published}
+	for _, report := range e.Reports {
+		lists = append(lists, getSkipList(report.Upload))
+	}
+	return lists
+}
+
+// getSkipList returns the zero value if status is nil.
+func getSkipList(status *api.UploadStatus) SkipList {
+	if status == nil {
+		return SkipList{}
+	}
+	return SkipList{status.Revision, status.Skip, status.Replaced}
+}
+
+// computeRevision returns the revision under which skip replaces the known lists.
+func computeRevision(skip release.TagSet, known ...SkipList) uint32 {
 	// Of two devices that upload at once, the one that knows more blocks prevails.
 	revision := uint32(len(skip))
-	for _, answer := range answers {
-		if status := answer.findUpload(e.Version); status != nil && slices.Equal(status.Skip, skip) {
-			revision = max(revision, status.Revision)
-		} else if status != nil {
-			revision = max(revision, status.Revision+1)
+	for _, list := range known {
+		if slices.Equal(list.Skip, skip) {
+			revision = max(revision, list.Revision)
+		} else {
+			revision = max(revision, list.Revision+1)
 		}
 	}
 	return revision

@@ -48,6 +48,7 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 		c.Logger.Warn("certificate not merged", "source", source, "error", err)
 		merged, changed = stored, false
 	}
+	hasNewFormerAddress := err == nil && isContact && addSupersededAddresses(&contact, incoming.RelayList())
 
 	if !isContact {
 		if edit, err = extendForAwaitedKey(tx, merged, edit); err != nil {
@@ -61,7 +62,7 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	}
 
 	switch {
-	case edit == nil && !changed:
+	case edit == nil && !changed && !hasNewFormerAddress:
 		return contact, nil
 	case edit == nil && !isContact:
 		return contact, tx.PutCachedCertificate(fingerprint, merged.Bytes())
@@ -116,6 +117,18 @@ func setCertificate(contact *store.Contact, certificate *cert.Certificate) {
 	if len(list.Addresses) > 0 {
 		setAddresses(contact, list.Addresses)
 	}
+}
+
+// addSupersededAddresses records the addresses of a list that arrives after a newer one, because a
+// sibling may have sent an update there. It reports whether it has added any.
+func addSupersededAddresses(contact *store.Contact, list cert.RelayList) (hasAdded bool) {
+	for _, entry := range list.Addresses {
+		if list.Version < contact.Version && len(contact.FormerAddresses) < maxFormerAddresses && !contact.IsDeleted() &&
+			!slices.Contains(contact.Addresses, entry) && !slices.Contains(contact.FormerAddresses, entry) {
+			contact.FormerAddresses, hasAdded = append(contact.FormerAddresses, entry), true
+		}
+	}
+	return hasAdded
 }
 
 func setAddresses(contact *store.Contact, addresses []profile.Address) {

@@ -271,6 +271,17 @@ func (p *pass) save(ctx context.Context) error {
 	})
 }
 
+// reloadContacts reports whether that has changed the pending addresses.
+func (p *pass) reloadContacts(ctx context.Context) (hasChanged bool, err error) {
+	pending := p.assessment.ListPendingTags()
+	if p.contacts, err = p.readContacts(ctx); err != nil {
+		return false, err
+	}
+	p.tagContacts()
+	p.assess()
+	return !slices.Equal(pending, p.assessment.ListPendingTags()), nil
+}
+
 // uploadPending uploads until the holders have everything. failure says why they do not.
 func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 	if p.evidence.Announcement != "" {

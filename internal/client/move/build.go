@@ -39,6 +39,10 @@ func (k releaseKeys) deriveEncryptionKey() [32]byte {
 	return k.identity.DeriveSecret("release encryption " + k.epoch)
 }
 
+func (k releaseKeys) deriveReleaseSigner() record.Signer {
+	return record.NewSigner(k.identity.DeriveSecret("release signing " + k.epoch))
+}
+
 func (k releaseKeys) deriveProgressSeed(version uint32) [32]byte {
 	return k.identity.DeriveSecret("progress signing " + strconv.FormatUint(uint64(version), 10))
 }
@@ -47,6 +51,14 @@ func (k releaseKeys) deriveSessionKey(id api.KeyID) (key keyupdate.SessionKey) {
 	secret := k.identity.DeriveSecret("update session " + hex.EncodeToString(id[:]))
 	copy(key[:], secret[:])
 	return key
+}
+
+// deriveSetKeyID gives a failover and a sibling's concurrent upload the session key of the
+// first upload, as a standby has it. Holders that divide the recipients then send one set.
+func (k releaseKeys) deriveSetKeyID(version uint32, addresses []address.Address, partitionIndex int) (id api.KeyID) {
+	secret := k.identity.DeriveSecret(fmt.Sprintf("update key ID %d %d %s", version, partitionIndex, addresses))
+	copy(id[:], secret[:])
+	return id
 }
 
 func (k releaseKeys) buildReferences(versions []announce.DueVersion) (references []release.Reference) {
@@ -60,11 +72,11 @@ func (k releaseKeys) buildReferences(versions []announce.DueVersion) (references
 // newUpload returns the upload of step without its groups and its hold.
 func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api.Upload, err error) {
 	k, version := c.deriveKeys(a), a.State.RequiredVersion()
-	signer := record.NewSigner(k.identity.DeriveSecret("release signing " + k.epoch))
+	signer := k.deriveReleaseSigner()
 	progressSeed, encryptionKey := k.deriveProgressSeed(version), k.deriveEncryptionKey()
 	upload = api.Upload{
 		Version: version, IsStandby: step.IsStandby, RecordRelays: step.RecordRelays, AdvisoryRelays: step.AdvisoryRelays,
-		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:], IfStored: step.IfStored,
+		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:], IfStored: step.IfStored, Redirects: step.Redirects,
 	}
 	versions := a.ListRecentVersions(c.GetTimers())
 	versions[0].DueAt = cmp.Or(step.DueAt, versions[0].DueAt)
@@ -143,12 +155,14 @@ func partitionRecipients(recipients []announce.Recipient) (partitions [][]announ
 	return partitions
 }
 
-// buildGroups returns one group per partition and SEIPD version for the recipients of plan, under
-// fresh session keys, and the groups of its sources. None has a payload yet.
+// buildGroups returns one group per partition and SEIPD version for the recipients of plan,
+// and the groups of its sources. None has a payload yet.
 func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []api.Group, err error) {
-	for _, partition := range partitionRecipients(plan.Recipients) {
-		var id api.KeyID
-		_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
+	for partitionIndex, partition := range partitionRecipients(plan.Recipients) {
+		id := p.keys.deriveSetKeyID(p.evidence.Version, p.account.State.ListAddresses(), partitionIndex)
+		if plan.IsAddition {
+			_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
+		}
 		chunks, err := p.buildChunks(p.keys.deriveSessionKey(id), partition)
 		if err != nil {
 			return nil, err
@@ -181,6 +195,10 @@ func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups 
 			if err != nil {
 				return nil, fmt.Errorf("relay %s: %w", source.Mailbox.Address.Domain(), err)
 			}
+			// An older version's counter can make a known address seem to be one that only a sibling has.
+			group.Recipients = slices.DeleteFunc(group.Recipients, func(recipient api.TaggedRecipient) bool {
+				return source.Version != p.evidence.Version && p.book.Contains(recipient.Tag)
+			})
 			groups = append(groups, group)
 		}
 	}

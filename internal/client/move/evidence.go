@@ -73,17 +73,37 @@ func (p *pass) gatherEvidence(ctx context.Context) error {
 	if p.applyHold(); !p.hasSaved && p.Hooks.Refresh != nil && p.assessment.HasNewRecipients() {
 		// A device that was off may know a contact only at an address that they have left,
 		// while another device has reached them at the new one.
-		var err error
-		if err = p.Hooks.Refresh(ctx); err == nil {
-			p.contacts, err = p.readContacts(ctx)
-		}
-		if err != nil {
+		if err := p.Hooks.Refresh(ctx); err != nil {
 			return err
 		}
-		p.tagContacts()
-		p.assess()
+		if _, err := p.reloadContacts(ctx); err != nil {
+			return err
+		}
+		if p.assessment.HasNewSuccessors() {
+			// A holder may have sent to the former address during the refresh.
+			p.askAgain(ctx, func(first announce.Answer) bool { return first.Err == nil })
+			p.applyHold()
+		}
 	}
 	return nil
+}
+
+// askAgain concurrently repeats the requests of the selected answers.
+func (p *pass) askAgain(ctx context.Context, isSelected func(announce.Answer) bool) {
+	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
+	defer cancel()
+	answers := slices.DeleteFunc(slices.Clone(p.answers), func(first announce.Answer) bool { return !isSelected(first) })
+	var requests sync.WaitGroup
+	for index, first := range answers {
+		requests.Go(func() {
+			answers[index] = p.askRelay(ctx, first.Mailbox)
+			answers[index].HadUpload = first.HadUpload
+		})
+	}
+	requests.Wait()
+	for _, answer := range answers {
+		p.applyAnswer(answer)
+	}
 }
 
 // isSettled reports whether the answers so far leave nothing to upload anywhere.
@@ -154,7 +174,7 @@ func (p *pass) askRelays(ctx context.Context, mailboxes []announce.Mailbox) {
 }
 
 // askRelay lists the relay's uploads. Unless they are all delivered, it also reads the
-// version's progress record through the relay, which shows whether it can connect out.
+// version's progress and release records through the relay, which shows whether it can connect out.
 func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.Answer {
 	answer := announce.Answer{Mailbox: mailbox, HadUpload: p.evidence.HasUpload(mailbox)}
 	if mailbox.Address != p.created {
@@ -176,21 +196,28 @@ func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.
 	}
 
 	key := record.NewSigner(p.keys.deriveProgressSeed(p.evidence.Version)).Key()
-	operations := make([]api.RecordOperation, len(relays))
-	for index, domain := range relays {
-		operations[index] = api.RecordOperation{Relay: domain, Key: key}
+	releaseKey := p.keys.deriveReleaseSigner().Key()
+	var operations []api.RecordOperation
+	for _, domain := range relays {
+		operations = append(operations, api.RecordOperation{Relay: domain, Key: key}, api.RecordOperation{Relay: domain, Key: releaseKey})
 	}
 	// After an error the relay counts as cut off, and may still take the upload.
 	results, _ := p.API.ExchangeRecords(ctx, mailbox.Credentials, operations)
-	for _, result := range results {
-		if result.Error == nil {
+	for index, result := range results {
+		isProgress := operations[index].Key == key
+		if isProgress && result.Error == nil {
 			requiredCount--
 		}
-		if result.Record == nil {
-			continue
-		}
-		if progress, err := release.OpenProgress(*result.Record, key, p.keys.deriveEncryptionKey()); err == nil {
-			answer.Delivered = answer.Delivered.Union(progress.Delivered)
+		switch {
+		case result.Record == nil:
+		case isProgress:
+			if progress, err := release.OpenProgress(*result.Record, key, p.keys.deriveEncryptionKey()); err == nil {
+				answer.Delivered = answer.Delivered.Union(progress.Delivered)
+			}
+		default:
+			if content, err := release.OpenRelease(*result.Record, releaseKey, p.keys.deriveEncryptionKey()); err == nil && content.Version == p.evidence.Version {
+				answer.Published.Merge(announce.SkipList{Revision: content.Revision, Skip: content.Skip, Replaced: content.Replaced})
+			}
 		}
 	}
 	answer.IsCutOff = requiredCount > 0

@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -49,15 +50,8 @@ func (p *pass) applyLocalLosses(ctx context.Context) {
 	if len(isSuspected) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
-	defer cancel()
-	for _, first := range slices.Clone(p.answers) {
-		if first.Err == nil {
-			second := p.askRelay(ctx, first.Mailbox)
-			second.HadUpload = first.HadUpload
-			p.applyAnswer(second)
-		}
-	}
+	// A draining relay that got only the hedge delay may have made those deliveries for a sibling.
+	p.askAgain(ctx, func(first announce.Answer) bool { return first.Err == nil || errors.Is(first.Err, context.Canceled) })
 	p.reopenTargets(slices.DeleteFunc(listLost(), func(target announce.Target) bool { return !isSuspected[target] }))
 }
 
@@ -106,7 +100,19 @@ func (p *pass) observeUnmonitoredDomains(ctx context.Context) {
 		}
 	}
 	p.evidence.ApplyObservations(report.Destinations, p.getTime())
-	p.reopenTargets(p.evidence.ListDeliveriesInGaps(p.account, p.book, report.Gaps, p.GetTimers(), p.getTime()))
+	p.applyGaps(ctx, report.Gaps)
+}
+
+// applyGaps reopens the deliveries that overlap a loss. It verifies the clock first: on one that
+// has been set forward, every past loss seems to follow the release.
+func (p *pass) applyGaps(ctx context.Context, gaps map[string][]api.Gap) {
+	if len(p.evidence.ListDeliveriesInGaps(p.account, p.book, gaps, p.GetTimers(), p.getTime())) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
+	defer cancel()
+	offset := p.Records.SelectClockOffset(ctx, p.account, map[string]time.Duration{})
+	p.reopenTargets(p.evidence.ListDeliveriesInGaps(p.account, p.book, gaps, p.GetTimers(), p.Clock.Now().Add(offset)))
 }
 
 // requestDestinations copies what the relay of observer knows about domains into the maps of merged.

@@ -3,6 +3,7 @@ package move
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -140,6 +141,13 @@ func (c *Service) changeList(ctx context.Context, options Options, plan func(cur
 		_, err := announcement.run(ctx)
 		return err
 	})
+	if err == nil && announcement.assessment != nil {
+		// Run may have learned an address since, and the device may go offline once the change is queued.
+		var hasChanged bool
+		if hasChanged, err = announcement.reloadContacts(ctx); hasChanged {
+			err = errors.New("your contacts have changed since the updates were uploaded")
+		}
+	}
 
 	result.State = records.ChangeStateSaved
 	switch view := announcement.getView(); {

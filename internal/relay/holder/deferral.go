@@ -160,7 +160,8 @@ func (r *round) applyRevision() {
 	}
 }
 
-// awaitsSuccessors lets the holder that has the contacts' new addresses send first.
+// awaitsSuccessors lets the holder that has the contacts' new addresses send first. That is usually
+// a failover from this holder, so the time for which it was overdue before does not count.
 func (r *round) awaitsSuccessors(now time.Time) bool {
-	return r.lacksSuccessors && now.Sub(r.upload.waits.readySince) < r.timers.forcedRelease
+	return r.lacksSuccessors && r.startWait(&r.upload.waits.replacedSince, now) < r.timers.forcedRelease
 }

@@ -228,11 +228,12 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	}
 	u.rebaseHold(now)
 	u.applyEvidence(evidence{sealedRelease: request.Release, skip: content.Skip}, now)
-	hadRecipients := u.hasRecipients()
+	hadRecipients, previouslyHeld := u.hasRecipients(), u.listHeldTags()
 	addedCount, err := addGroups(tx, u, groups)
 	if err != nil {
 		return err
 	}
+	u.addRedirects(request.Redirects, previouslyHeld)
 	if holdEnd := now.Add(time.Duration(request.Hold)); isNew || holdEnd.Before(u.holdEnd) || addedCount > 0 && !hadRecipients {
 		u.uploadedAt, u.holdEnd = now, holdEnd
 	}

@@ -50,7 +50,8 @@ func TestUploadRowRoundTrips(t *testing.T) {
 	u.groups = []group{packed.group}
 	u.deleteRecipients(func(held recipient) bool { return held.index%3 == 0 })
 	u.holdEnd, u.isStandby, u.skip, u.delivered, u.leaseCount = now, true, release.TagSet{5}, release.TagSet{6, 8}, 2
-	u.hasNewer, u.publishedSequence, u.isAdvisory, u.waits = true, 11, true, waitTimes{now, now.Add(time.Hour), now.Add(time.Second), seenProgress{12, 13, now.Add(time.Minute)}}
+	u.hasNewer, u.publishedSequence, u.isAdvisory, u.waits = true, 11, true, waitTimes{now, now.Add(time.Hour), now.Add(time.Second), now.Add(2 * time.Second), seenProgress{12, 13, now.Add(time.Minute)}}
+	u.redirects = []api.Redirect{{Former: release.TagSet{21}, Successors: release.TagSet{22, 23}}}
 	u.groups[0].destinations[1].ticket, u.groups[0].destinations[2].retryAt = queue.Ticket{Epoch: 3, Sequence: 4}, now
 	u.attempts = []attempt{{queue.Ticket{Epoch: 3, Sequence: 4}, []string{"d1.test"}}}
 	u.exceptions = map[release.Tag]api.UndeliveredRecipient{3: {Address: "user@d2.test", Refused: true, Reason: "no"}}

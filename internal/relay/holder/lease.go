@@ -49,6 +49,8 @@ type waitTimes struct {
 	pausedSince time.Time
 	// failingSince is when a recipient was first ready since a majority last answered.
 	failingSince time.Time
+	// replacedSince is when a round first found that another holder has the successors of held addresses.
+	replacedSince time.Time
 	// claim is the latest claim of another upload that the holder has seen.
 	claim seenProgress
 }
@@ -381,7 +383,8 @@ func (r *round) noteMajority() {
 // shouldYield is for a round that has ready recipients.
 func (r *round) shouldYield(now time.Time) bool {
 	r.noteReady(now)
-	r.isYielding = r.isDeferring(now) || r.awaitsSuccessors(now) || r.awaitsConfirmation(now)
+	awaitsSuccessors := r.awaitsSuccessors(now) // That wait also runs during a deferral.
+	r.isYielding = r.isDeferring(now) || awaitsSuccessors || r.awaitsConfirmation(now)
 	return r.isYielding
 }
 

@@ -170,6 +170,7 @@ func encodeUpload(u *upload) []byte {
 	// A row of legacyRowVersion has the same fields up to here.
 	row.PutUint(u.publishedSequence).PutBool(u.hasNewer).PutTime(u.waits.readySince).PutTime(u.waits.failingSince)
 	row.PutUint(u.waits.claim.sequence).PutUint(u.waits.claim.claimant).PutTime(u.waits.claim.since).PutBool(u.isAdvisory).PutTime(u.waits.pausedSince)
+	encodeRedirects(row.PutTime(u.waits.replacedSince), u.redirects)
 	row.PutBytes(u.adopted.Append(nil)).PutUint(uint64(len(u.groups)))
 	for _, entry := range u.groups {
 		entry.encodeState(row)
@@ -207,7 +208,9 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 	}
 	u.publishedSequence, u.hasNewer, u.waits.readySince, u.waits.failingSince = row.ReadUint(), row.ReadBool(), row.ReadTime(), row.ReadTime()
 	u.waits.claim, u.isAdvisory, u.waits.pausedSince = seenProgress{row.ReadUint(), row.ReadUint(), row.ReadTime()}, row.ReadBool(), row.ReadTime()
-	var adoptedErr error
+	u.waits.replacedSince = row.ReadTime()
+	var redirectsErr, adoptedErr error
+	u.redirects, redirectsErr = decodeRedirects(row)
 	u.adopted, adoptedErr = release.ParseTagSet(row.ReadSharedBytes())
 	for range row.ReadCount() {
 		entry, err := decodeGroup(row, readIndex)
@@ -216,5 +219,5 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 		}
 		u.groups = append(u.groups, entry)
 	}
-	return u, cmp.Or(row.Finish(), skipErr, deliveredErr, adoptedErr)
+	return u, cmp.Or(row.Finish(), skipErr, deliveredErr, redirectsErr, adoptedErr)
 }

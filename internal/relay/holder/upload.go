@@ -31,8 +31,8 @@ type identifier struct {
 // upload is the durable state of one version, apart from the payloads, addresses
 // and key packets, which stay in the blobs of its groups. Its methods do no I/O.
 //
-// A recipient leaves an upload only in applyEvidence: when it is skipped, or has
-// this or a newer version.
+// A recipient leaves an upload only when it is skipped, has this or a newer
+// version, or its contact has this version at a former address.
 type upload struct {
 	identifier
 	// nonce is random, and identifies the upload's claims.
@@ -60,7 +60,8 @@ type upload struct {
 	recipientCount int
 	delivered      release.TagSet
 	// adopted has the delivered tags that no attempt of this upload accounts for.
-	adopted release.TagSet
+	adopted   release.TagSet
+	redirects []api.Redirect
 	// exceptions has the last failure of each held recipient that has one, by delivery tag.
 	exceptions map[release.Tag]api.UndeliveredRecipient
 	// attempts has one entry per ticket, for the losses that the queue finds later.
@@ -245,6 +246,7 @@ func (u *upload) applyEvidence(known evidence, now time.Time) (hasChanged bool) 
 			u.adopted = u.adopted.Union(known.delivered.Subtract(u.delivered))
 		}
 		u.delivered, u.progressAt, hasChanged = u.delivered.Union(known.delivered), now, true
+		u.deleteRedundantSuccessors()
 	}
 	if !hasChanged && len(known.newerDelivered) == 0 && len(known.newerSkip) == 0 {
 		return false

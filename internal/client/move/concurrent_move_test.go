@@ -1,0 +1,139 @@
+package move_test
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/engine"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/simtest"
+	"example.org/vostok/relay/relaytest"
+)
+
+// concurrentMove has a mover who knows a contact only at the address that they have just left.
+// It is the mover's HTTP transport.
+type concurrentMove struct {
+	*upgradeFixture
+	mover, contact *engine.Client
+	next           http.RoundTripper
+	uploadCount    atomic.Int32
+	beforeUpload   func()
+}
+
+func newConcurrentMove(t *testing.T) *concurrentMove {
+	f := &concurrentMove{upgradeFixture: &upgradeFixture{Network: relaytest.Start(t, 4, relaytest.Options{}), t: t}, beforeUpload: func() {}}
+	createClient := func(wrapTransport func(http.RoundTripper) http.RoundTripper) *engine.Client {
+		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), profile.Options{Network: f.Network.Network(), WrapHTTPTransport: wrapTransport})
+		f.requireSuccess(err)
+		t.Cleanup(func() { f.requireSuccess(created.Close()) })
+		return created
+	}
+	f.contact, f.mover = createClient(nil), createClient(func(next http.RoundTripper) http.RoundTripper {
+		f.next = next
+		return f
+	})
+	f.importContact()
+	_, err := f.contact.Move(t.Context(), f.Domain(2), move.Options{})
+	f.requireSuccess(err)
+	return f
+}
+
+func (f *concurrentMove) importContact() {
+	card, err := f.contact.ExportContact()
+	f.requireSuccess(err)
+	_, err = f.mover.ImportContacts(bytes.NewReader(card))
+	f.requireSuccess(err)
+}
+
+func (f *concurrentMove) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == api.PathUploads && request.Method == http.MethodPut {
+		f.uploadCount.Add(1)
+		f.beforeUpload()
+	}
+	return f.next.RoundTrip(request)
+}
+
+func TestChangeIsNotQueuedIfAnAddressIsLearnedDuringItsUpload(t *testing.T) {
+	f := newConcurrentMove(t)
+	f.beforeUpload = f.importContact
+	moved, err := f.mover.Move(t.Context(), f.Domain(1), move.Options{})
+	if f.requireSuccess(err); moved.State != records.ChangeStateSaved {
+		t.Errorf("the state is %q, expected saved", moved.State)
+	}
+}
+
+func TestDeliveryDuringTheFetchOfANewAddressNeedsNoUpload(t *testing.T) {
+	f := newConcurrentMove(t)
+	_, err := f.mover.Move(t.Context(), f.Domain(1), move.Options{})
+	f.requireSuccess(err)
+	f.importContact()
+	stale := &staleListingTransport{next: f.next}
+	f.next = stale
+	stale.isArmed.Store(true)
+	f.mover.Moves.Hooks.Refresh = func(context.Context) error {
+		stale.isArmed.Store(false)
+		f.Clock().Jump(13 * time.Minute)
+		f.WaitUntilSettled()
+		return nil
+	}
+	f.uploadCount.Store(0)
+	_, err = f.mover.Moves.ReconcileAnnouncements(t.Context(), false)
+	if f.requireSuccess(err); f.uploadCount.Load() != 0 {
+		t.Errorf("the device made %d uploads, expected none", f.uploadCount.Load())
+	}
+}
+
+func TestFailoverRepeatsNoUpdate(t *testing.T) {
+	const siblings = network + "user alice old devices=2 offline\nuser dave new offline\n"
+	for name, text := range map[string]string{
+		"a sibling sends to the former address": siblings + "knows alice carol\n0s move alice new\n1m move carol second now\n" +
+			"2m import alice carol stay=1m\n11m kill new for=170s\n11m10s online alice.1 for=30s\n1h sync carol",
+		"two holders divide the recipients": siblings + "contacts alice bob dave\n0s move alice new\n9m20s kill new for=175s\n9m25s sync alice\n" +
+			"12m12s kill old for=170s\n1h sync dave",
+		"a slow draining relay has delivered": siblings + "contacts alice dave\n0s move alice new\n11m kill new for=2m\n11m10s sync alice\n" +
+			"12m59s no_outbound new for=2m\n19m latency old 1s for=2m\n20m online alice.1 for=1m\n1h sync dave",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, text, simtest.Options{}) })
+	}
+}
+
+func TestMoveThatIsLearnedNearTheReleaseIsUploaded(t *testing.T) {
+	requireUpdateAt(t, offlineMover+"user dave second offline\ncontacts alice dave\n0s move alice new\n1m move dave spare now\n10m sync alice\n11m destroy second", 30*time.Minute)
+}
+
+func TestReopenedAddressIsUploadedOnceInTheNextVersion(t *testing.T) {
+	f := newConcurrentMove(t)
+	getUpload := func(result move.ChangeResult, err error) api.UploadStatus {
+		f.requireSuccess(err)
+		stored, err := f.mover.Records.ReadAccount()
+		f.requireSuccess(err)
+		login, _ := stored.State.FindCredentials(result.Address)
+		list, err := f.API().ListUploads(t.Context(), login, false)
+		f.requireSuccess(err)
+		return list.Uploads[0]
+	}
+	first := getUpload(f.mover.Move(t.Context(), f.Domain(1), move.Options{}))
+	f.requireSuccess(f.mover.Records.UpdateAccount(t.Context(), func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+		a.State.PutRelease(account.Release{Version: first.Version, Reopenings: []account.Reopening{{Scope: first.Held[0], Incident: 1}}})
+		return nil
+	}))
+	f.requireSuccess(f.mover.Sync(t.Context()))
+	if second := getUpload(f.mover.AddAddress(t.Context(), f.Domain(3))); second.RecipientCount != 1 {
+		t.Errorf("the next version has %d recipients, expected 1", second.RecipientCount)
+	}
+}
+
+func TestClockThatIsAheadVoidsNoDeliveryAfterALoss(t *testing.T) {
+	runStrictly(t, offlineMover+"0s backup far\n1m restore far\n5m move alice new\n21m wrong_clock alice 72h for=5m\n"+
+		"22m kill new for=2m\n22m10s sync alice\n23m sync alice\n1h sync carol", simtest.Options{})
+}
