@@ -93,7 +93,7 @@ var mutations = []mutation{
 	}},
 	{"one-contact-per-chunk", "budget", "mutation-move", []edit{
 		{"format/keyupdate/chunk.go", "slices.Chunk(members, ChunkSize)", "slices.Chunk(members, map[bool]int{false: ChunkSize, true: 1}[MUTANT])"},
-		{"client/move/build.go", "len(groups) == 0 || groups[len(groups)-1].SEIPDVersion", "MUTANT || OLD"},
+		{"client/move/build.go", "index == 0 || chunks[index-1].SEIPDVersion", "MUTANT || OLD"},
 	}},
 	{"set-split-over-two-uploads", "budget", "mutation-move", []edit{
 		{"client/move/build.go", "contacts := make([]keyupdate.Contact, len(recipients))", "if MUTANT && len(recipients) > 1 { recipients = recipients[1:] }\nOLD"},
