@@ -3,13 +3,16 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
@@ -85,6 +88,12 @@ func (c *Client) queueMailCopies(tx *store.Tx, mailbox profile.Address, mails []
 // applyContent is applyMail without its handling of failures.
 func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *chat.IncomingMail) error {
 	if errors.Is(incoming.Err, pgpmime.ErrNotEncrypted) {
+		if text, isDamage := notice.ParseDamage(mailbox.Domain(), incoming.Raw); isDamage {
+			// The mail may have been an update, which names no contact and is not sent again.
+			incoming.Err = fmt.Errorf("the relay reports %q", text)
+			tx.Notify(store.TopicLookup)
+			return locate.RequestAllLookups(tx)
+		}
 		isNotice, err := c.applyNotice(tx, mailbox, incoming.Raw)
 		if isNotice {
 			incoming.Err, incoming.IsNotice = nil, true
