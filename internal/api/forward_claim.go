@@ -39,6 +39,10 @@ func BuildExceptions(addresses []address.Address) []byte {
 // of owner are not forwarded. It is no valid address.
 func FormatUpdateException(owner address.Address) address.Address { return "updates " + owner }
 
+// FormatSenderException returns the entry of ForwardClaim.Exceptions which says that chat from owner
+// is not delivered. It is no valid address.
+func FormatSenderException(owner address.Address) address.Address { return "sender " + owner }
+
 // HasException reports whether filter, a ForwardClaim.Exceptions, may have owner.
 func HasException[Bytes string | []byte](filter Bytes, owner address.Address) bool {
 	if len(filter) == 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"example.org/vostok/internal/address"
 )
@@ -88,6 +89,8 @@ func (r ProgressRequest) Validate() error {
 
 // ProgressReport answers a ProgressRequest.
 type ProgressReport struct {
+	// Time is the relay's clock. It is zero from an earlier release.
+	Time time.Time `json:"time,omitzero"`
 	// IsMailboxFull is as in Info. It is set only in answer to IncludesMailbox.
 	IsMailboxFull bool `json:"is_mailbox_full,omitempty"`
 	// Messages has an entry for each requested ticket.

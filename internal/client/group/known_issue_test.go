@@ -38,3 +38,13 @@ func TestKnownIssueChangeThatOvertakesItsAuthorsAdditionIsDropped(t *testing.T) 
 	}
 	knownissue.ExpectFailure(t, !receiver.HasMember(formatFingerprint(1)), "members are %v, expected none whom the new member removed", receiver.ListMembers())
 }
+
+func TestKnownIssueRemovedMembersAdditionStays(t *testing.T) {
+	now, receiver := start.Add(time.Hour), newTestGroup(0, 1, 2)
+	removal := announceMember(newTestGroup(0, 1, 2), 0, 1, true, start.Add(time.Minute))
+	addition := announceMember(newTestGroup(0, 1, 2), 1, 3, false, start.Add(2*time.Minute))
+	for _, view := range []*View{addition, removal} {
+		receiver.Merge(view, formatFingerprint(2), now, true)
+	}
+	knownissue.ExpectFailure(t, !receiver.HasMember(formatFingerprint(3)), "members are %v, expected none whom the removed member added", receiver.ListMembers())
+}

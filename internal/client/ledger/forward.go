@@ -15,8 +15,12 @@ type Claim struct {
 	Exceptions string
 }
 
-// getLastClaimTime returns when the relay last said what it had forwarded, or zero.
-func (d Destination) getLastClaimTime() time.Time {
+// getLastClaimTime returns when the relay last said what it had forwarded, or zero. That is also
+// the result if it had undelivered chat from sender then.
+func (d Destination) getLastClaimTime(sender address.Address) time.Time {
+	if api.HasException(d.Claim.Exceptions, api.FormatSenderException(sender)) {
+		return time.Time{}
+	}
 	if d.Claim.At.After(d.ForwardedAllAt) {
 		return d.Claim.At
 	}

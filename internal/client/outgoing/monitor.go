@@ -271,6 +271,7 @@ func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressRep
 		if err != nil {
 			return api.ProgressReport{}, fmt.Errorf("ask for progress: %w", err)
 		}
+		merged.Time = report.Time
 		merged.Incidents, merged.Losses, merged.IsMailboxFull = report.Incidents, report.Losses, report.IsMailboxFull
 		for _, domain := range request.Domains {
 			merged.Destinations[domain] = report.Destinations[domain]
@@ -323,6 +324,8 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 		destination := previous
 		if reported.Claim != nil { // The transfer of a large claim must not make it cover later mail.
 			reported.Claim.Age += api.Duration(max(now.Sub(m.askedAt), 0))
+			// Nor must a fast clock make it cover a later relay list.
+			reported.Claim.Age += api.Duration(m.computeClockLead(report))
 		}
 		destination.Apply(reported, now)
 		if destination == previous && (found || !reported.IsConnected) {
@@ -345,18 +348,29 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 	return nil
 }
 
+// computeClockLead returns how far the device's clock is at least ahead of the relay's, or 0 if that
+// is under a minute.
+func (m *Monitor) computeClockLead(report api.ProgressReport) time.Duration {
+	if lead := m.askedAt.Sub(report.Time); !report.Time.IsZero() && lead >= time.Minute {
+		return lead
+	}
+	return 0
+}
+
 // applyGaps finds the losses that no ticket reveals, whichever relay the mail went through.
 func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
-	now := m.service.Clock.Now()
+	now, lead := m.service.Clock.Now(), m.computeClockLead(report)
 	facts, err := tx.LoadFacts()
 	if err != nil {
 		return err
 	}
 	for domain, gaps := range report.Gaps {
 		for _, gap := range gaps {
-			attempts, err := tx.ListAttemptsInPeriod(domain, now.Add(-time.Duration(gap.StartAgo)-ledger.ReportDelay), now.Add(-time.Duration(gap.EndAgo)))
+			attempts, err := tx.ListAttemptsInPeriod(domain, now.Add(-time.Duration(gap.StartAgo)-ledger.ReportDelay-lead), now.Add(-time.Duration(gap.EndAgo)))
 			err = errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
-				if facts.IsLostInGap(*attempt, gap, now) {
+				// Other clocks than the device's date the first attempt of a sibling.
+				mayBeAdopted := gap.IsLoss && attempt.Ticket == "" && attempt.Count == 1
+				if facts.IsLostInGap(*attempt, gap, now) || mayBeAdopted && facts.IsLostInGap(*attempt, gap, now.Add(-lead)) {
 					attempt.SetOutcome(ledger.OutcomeLost, "", now)
 				}
 			}))

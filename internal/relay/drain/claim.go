@@ -91,6 +91,11 @@ func (s *Service) renewClaim(ctx context.Context) error {
 		if current.isActive() && len(current.targets) == 0 {
 			next.isException[api.FormatUpdateException(holder.Address)] = true
 		}
+		if isUndelivered, err := s.options.Queue.HasUndeliveredChat(reader, holder.Address); err != nil {
+			return err
+		} else if isUndelivered {
+			next.isException[api.FormatSenderException(holder.Address)] = true
+		}
 		isException, err := s.hasUnforwardedChat(reader, holder, current, wasException[holder.Address])
 		if isException {
 			next.isException[holder.Address] = true

@@ -42,6 +42,7 @@ const timerBatchSize = 256
 
 // Queue is the part of [queue.Queue] that the drain uses.
 type Queue interface {
+	HasUndeliveredChat(reader store.Reader, owner address.Address) (bool, error)
 	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
 	HandleResults(kind queue.Kind, handler queue.ResultHandler)
 	GetDestination(domain string) queue.Destination

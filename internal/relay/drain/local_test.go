@@ -115,3 +115,5 @@ func TestForwardsGrowInProportionToTheMoves(t *testing.T) {
 		}
 	})
 }
+
+func (*localQueue) HasUndeliveredChat(store.Reader, address.Address) (bool, error) { return false, nil }

@@ -262,3 +262,7 @@ func TestDrainOfRowVersion3Continues(t *testing.T) {
 		d.requireForwards(nil, "text")
 	})
 }
+
+func (*scriptedDrain) HasUndeliveredChat(store.Reader, address.Address) (bool, error) {
+	return false, nil
+}

@@ -44,7 +44,7 @@ func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) 
 	if err := query.Validate(); err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
-	report := api.ProgressReport{Messages: make(map[api.Ticket]api.MessageProgress)}
+	report := api.ProgressReport{Time: h.Clock.Now().UTC(), Messages: make(map[api.Ticket]api.MessageProgress)}
 	report.Destinations, report.Gaps = h.describeDestinations(query.Domains, owner.Domain())
 	if query.IncludesClaims {
 		addClaims(report.Destinations, query.KnownClaims, h.Queue.GetClaim)
