@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
 )
 
@@ -44,4 +45,17 @@ func TestKnownIssueLocalDeletionReachesARestoredDevice(t *testing.T) {
 	runComparison(phone, laptop)
 	runComparison(phone, tablet)
 	knownissue.ExpectFailure(t, len(phone.listInbox()) == 1, "the restored device lacks a message that the tablet has")
+}
+
+func TestKnownIssueReactionThatWasStoredAsTextStaysText(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	phone, now := laptop.linkSibling(), laptop.Clock.Now()
+	for device, kind := range map[*testDevice]store.MessageKind{laptop: store.KindReaction, phone: store.KindShown} {
+		requireNoError(t, device.Store.Update(t.Context(), func(tx *store.Tx) error {
+			_, _, err := tx.InsertMessage(store.Message{Kind: kind, Contact: bob.Fingerprint(), MessageID: "1@localhost", State: store.MessageReceived, SentAt: now, StoredAt: now, Text: "a"})
+			return err
+		}))
+	}
+	runComparison(phone, laptop)
+	knownissue.ExpectFailure(t, len(phone.listInbox()) == 0, "inbox = %q, expected no reaction", phone.listInbox())
 }
