@@ -137,3 +137,22 @@ func TestClockThatIsAheadVoidsNoDeliveryAfterALoss(t *testing.T) {
 	runStrictly(t, offlineMover+"0s backup far\n1m restore far\n5m move alice new\n21m wrong_clock alice 72h for=5m\n"+
 		"22m kill new for=2m\n22m10s sync alice\n23m sync alice\n1h sync carol", simtest.Options{})
 }
+
+func TestStandbyKeepsAFormerAddressUntilItsSuccessorIsDelivered(t *testing.T) {
+	requireUpdateAt(t, withStandby+"user dave second offline\ncontacts alice dave\n1m move dave spare now\n2m kill old for=3m\n"+
+		"3m import alice dave stay=30s\n6m partition new from=spare\n7m send dave alice\n14m destroy new", 40*time.Minute)
+}
+
+// The relay second has lost dave's account, and defers the update until his next login.
+func TestOnlineDeviceShortensTheBackoffOfADeferredUpdate(t *testing.T) {
+	simtest.RunText(t, offlineMover+"user dave far offline\ncontacts alice dave\n", simtest.Options{Script: func(w *simtest.World) {
+		for _, step := range []string{"backup second", "move dave second now stay=0s", "rollback second", "move alice new now no_forward stay=0s",
+			"sync alice", "jump 10d", "sync dave", "online alice"} {
+			runSteps(t, w, step)
+			time.Sleep(6 * time.Minute)
+		}
+		time.Sleep(18 * time.Minute)
+		runSteps(t, w, "sync dave")
+		requireContactDomain(t, w, "dave", "new")
+	}})
+}

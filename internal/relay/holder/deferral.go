@@ -147,12 +147,14 @@ func (r *round) computeDeferralStart(newer newerVersion) time.Time {
 	return readySince.Add(-min(credit, max(readySince.Sub(holdEnd), 0)))
 }
 
-// applyRevision adopts a release record that another holder got from a device. Until the version
-// has a delivery, the upload keeps the replaced addresses, because that holder may never send.
+// applyRevision adopts a release record that another holder got from a device. Until a tag that
+// the upload does not know is delivered, it keeps the replaced addresses, because their successors may never be.
 func (r *round) applyRevision() {
 	content := r.revision.release
-	r.lacksSuccessors = len(content.Replaced) > 0 && len(r.upload.delivered)+len(r.known.delivered) == 0 &&
-		slices.ContainsFunc(content.Replaced, r.upload.listHeldTags().Contains)
+	if r.lacksSuccessors = len(content.Replaced) > 0; r.lacksSuccessors {
+		held := r.upload.listHeldTags()
+		r.lacksSuccessors = slices.ContainsFunc(content.Replaced, held.Contains) && held.Union(r.upload.delivered).Includes(r.known.delivered)
+	}
 	if r.lacksSuccessors {
 		r.known.newerSkip = r.known.newerSkip.Union(content.Skip.Subtract(content.Replaced))
 	} else {

@@ -234,6 +234,11 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 		return err
 	}
 	u.addRedirects(request.Redirects, previouslyHeld)
+	for target := range u.iterateDestinations {
+		if retryAt := u.sentAt.Add(firstDayDelay); target.retryAt.After(retryAt) {
+			target.retryAt = retryAt
+		}
+	}
 	if holdEnd := now.Add(time.Duration(request.Hold)); isNew || holdEnd.Before(u.holdEnd) || addedCount > 0 && !hadRecipients {
 		u.uploadedAt, u.holdEnd = now, holdEnd
 	}

@@ -36,6 +36,8 @@ const (
 	maxUnconfirmedRounds = 10
 	// maxRetryDelay bounds the backoff for refused recipients and for reports.
 	maxRetryDelay = 6 * time.Hour
+	// firstDayDelay bounds it on the first day, and while a device repeats the upload.
+	firstDayDelay = 25 * time.Minute
 	// batchInterval aligns the work that nobody waits for, so that the uploads of a
 	// busy relay share record requests and commits.
 	batchInterval = 5 * time.Second
@@ -60,7 +62,7 @@ func newTimers(timeSource *clock.Clock) timers {
 // computeRetryDelay backs off in proportion to the time without progress. On the first
 // day it meets the deadline for reach, unless failedCount makes that too expensive.
 func (t timers) computeRetryDelay(idle time.Duration, failedCount int) time.Duration {
-	const firstDayDelay, delayPerRecipient = 25 * time.Minute, 100 * time.Millisecond
+	const delayPerRecipient = 100 * time.Millisecond
 	delay := idle / 4
 	if idle < 24*time.Hour {
 		delay = min(delay, firstDayDelay)
