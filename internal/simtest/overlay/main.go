@@ -34,11 +34,20 @@ var edits = []edit{
 	{"os/tempfile.go", "runtime_rand runtime.rand", "runtime_rand runtime.drawUserRandom", 1},
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "drawOrderRandom() % uint32(norder+1)", 1},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = drawOrderRandom()", 1},
+	// A select starts its timers in the order of its polls, not of their addresses.
+	{"runtime/select.go", "\t\tif c.timer != nil {\n\t\t\tblockTimerChan(c)", "}\nfor _, index := range pollorder {\nif c = scases[index].c; c.timer != nil {\nblockTimerChan(c)", 1},
 	// Real time preempts no goroutine, and goroutines outside the bubble do not reorder those inside.
 	{"runtime/proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 {\nif simulation.isEnabled {\nreturn 0\n}", 1},
 	{"runtime/proc.go", "pp.schedtick%61 == 0 &&", "!simulation.isEnabled && pp.schedtick%61 == 0 &&", 1},
 	{"runtime/proc.go", "func runqput(pp *p, gp *g, next bool) {", "func runqput(pp *p, gp *g, next bool) {\nif simulation.isEnabled && gp.bubble == nil {\nnext = false\n}", 1},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "func internal_sync_nanotime() int64 {\nif simulation.isEnabled {\nreturn time_runtimeNano()\n}", 1},
+	// The order of a map does not depend on the addresses in its keys; see hashSource.
+	{"internal/runtime/maps/map.go", "typ.Hasher(", "typ.HashKey(", 5},
+	{"internal/runtime/maps/runtime.go", "typ.Hasher(", "typ.HashKey(", 3},
+	{"internal/runtime/maps/runtime_fast32.go", "typ.Hasher(", "typ.HashKey(", 4},
+	{"internal/runtime/maps/runtime_fast64.go", "typ.Hasher(", "typ.HashKey(", 4},
+	{"internal/runtime/maps/table.go", "typ.Hasher(", "typ.HashKey(", 4},
+	{"internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192", 1},
 	// A context cancels its children in the order of their creation, not of their addresses.
 	{"context/context.go", "map[canceler]struct{}", "map[canceler]uint64", 2},
 	{"context/context.go", "p.children[child] = struct{}{}", "p.children[child] = childCount.Add(1)", 1},
@@ -108,6 +117,21 @@ func drawOrderRandom() uint32 {
 		return cheaprand()
 	}
 	return uint32(mixBits(simulation.order.drawValue()))
+}
+`
+
+// hashSource gives all pointers, channels and interfaces one hash. A table of such keys cannot
+// be split, so their map holds at most 7/8 of maxTableCapacity.
+const hashSource = `package abi
+
+import "unsafe"
+
+func (t *MapType) HashKey(key unsafe.Pointer, seed uintptr) uintptr {
+	switch t.Key.Kind() {
+	case Pointer, UnsafePointer, Chan, Interface:
+		return seed
+	}
+	return t.Hasher(key, seed)
 }
 `
 
@@ -184,6 +208,7 @@ func buildSources() (map[string]string, error) {
 	root := filepath.Dir(runtimeDirectory)
 	sources := map[string]string{
 		filepath.Join(root, "runtime", "simulation.go"):     runtimeSource,
+		filepath.Join(root, "internal/abi", "hash_key.go"):  hashSource,
 		filepath.Join(root, "context", "simulation.go"):     contextSource,
 		filepath.Join(simtestDirectory, "overlay_hooks.go"): simtestSource,
 	}
