@@ -87,6 +87,11 @@ func FormatWelcome(domain string) string {
 	return "If " + domain + " is going to shut down, it will tell you in this chat. Nobody reads your replies."
 }
 
+// FormatFurtherAddress returns the text for a subscriber's further address on the same relay.
+func FormatFurtherAddress(owner address.Address) string {
+	return "These notices also concern your address " + owner.String() + "."
+}
+
 // Format returns the mail with the text of [FormatText].
 func Format(domain string, shutdown *api.ShutdownNotice, now time.Time) []byte {
 	subject := domain + " stays open"

@@ -55,10 +55,13 @@ func (s *Service) readMail(key *senderKey, login address.Address, raw []byte) ef
 	if received.Kind == pgpmime.KindChat && received.Headers[stepField] == "vc-request-with-auth" {
 		return s.answerSubscription(key, login, header.From, received.Sender)
 	}
-	if owner, isProof := s.findProof(key, received); isProof {
-		return func(tx *store.Tx) error { return s.addSubscriber(tx, owner, received.Certificate) }
+	owners := s.listProvedAddresses(key, received)
+	return func(tx *store.Tx) (err error) {
+		for _, owner := range owners {
+			err = errors.Join(err, s.addSubscriber(tx, owner, received.Certificate))
+		}
+		return errors.Join(err, s.followSubscriber(tx, received.Certificate))
 	}
-	return func(tx *store.Tx) error { return s.followSubscriber(tx, received.Certificate) }
 }
 
 // admitAnswer reports whether the postmaster may answer author. Its answer to a key

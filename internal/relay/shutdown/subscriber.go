@@ -105,7 +105,7 @@ func (s *Service) answerKeyRequest(key *senderKey, from address.Address) effect 
 }
 
 // answerSubscription confirms the contact. It subscribes login, or challenges the
-// first address on this relay that certificate lists.
+// first address on this relay that certificate lists, and challenges the other ones.
 func (s *Service) answerSubscription(key *senderKey, login, from address.Address, certificate *cert.Certificate) effect {
 	if !s.admitAnswer(from) {
 		return nil
@@ -128,11 +128,14 @@ func (s *Service) answerSubscription(key *senderKey, login, from address.Address
 			message.Text = notice.FormatText(domain, state.Notice)
 		}
 		listed := certificate.RelayList().Addresses
+		first := login
 		if login != "" {
 			err = s.addSubscriber(tx, login, certificate)
 		} else if index := slices.IndexFunc(listed, func(entry address.Address) bool { return entry.Domain() == domain }); index >= 0 {
-			message.To, message.MessageID = listed[index:index+1], key.formatChallenge(listed[index], certificate)
-			message.Headers = map[string]string{"Chat-Disposition-Notification-To": s.getSender().String()}
+			first, message = listed[index], s.buildChallenge(key, listed[index], certificate, message.Text)
+		}
+		if err == nil && slices.Contains(listed, first) {
+			err = s.challengeAddresses(tx, first, certificate, nil)
 		}
 		if err != nil {
 			return err
@@ -143,6 +146,37 @@ func (s *Service) answerSubscription(key *senderKey, login, from address.Address
 		}
 		return s.enqueueReply(tx, raw, message.To[0])
 	}
+}
+
+func (s *Service) buildChallenge(key *senderKey, owner address.Address, certificate *cert.Certificate, text string) pgpmime.Message {
+	message := s.buildMessage(owner, text)
+	message.MessageID, message.Headers = key.formatChallenge(owner, certificate), map[string]string{"Chat-Disposition-Notification-To": s.getSender().String()}
+	return message
+}
+
+// challengeAddresses challenges each address on this relay that certificate lists, except
+// subscriber and those in known. Each needs its own proof before it gets a drain.
+func (s *Service) challengeAddresses(tx *store.Tx, subscriber address.Address, certificate *cert.Certificate, known []address.Address) error {
+	for _, owner := range certificate.RelayList().Addresses {
+		if owner.Domain() != subscriber.Domain() || owner == subscriber || slices.Contains(known, owner) || !s.admitAnswer(subscriber) {
+			continue
+		}
+		key, err := s.getSenderKey(tx) // It is older than every subscription.
+		if err != nil {
+			return err
+		}
+		message := s.buildChallenge(key, owner, certificate, notice.FormatFurtherAddress(owner))
+		raw, err := key.encrypt(certificate, message)
+		if err != nil {
+			return nil //nolint:nilerr // One unusable key must not stop the postmaster.
+		}
+		challenge := s.buildEnvelope(raw, owner)
+		challenge.DeduplicationKey = []byte(message.MessageID) // Each subscribed address of the key gets the same list.
+		if _, err := s.options.Queue.Append(tx, challenge, queue.Terms{}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (k *senderKey) encrypt(recipient *cert.Certificate, message pgpmime.Message) ([]byte, error) {
@@ -157,16 +191,16 @@ func (k *senderKey) formatChallenge(owner address.Address, certificate *cert.Cer
 	return hex.EncodeToString(secret[:challengeBytes]) + "." + owner.Local() + "@localhost"
 }
 
-// findProof returns the address whose challenge received answers.
-func (s *Service) findProof(key *senderKey, received *pgpmime.Received) (owner address.Address, isProof bool) {
+// listProvedAddresses returns the addresses whose challenges received answers. One read receipt can name several.
+func (s *Service) listProvedAddresses(key *senderKey, received *pgpmime.Received) (owners []address.Address) {
 	const maxCandidates = 16
 	for _, match := range challengePattern.FindAllStringSubmatch(received.InReplyTo+" "+received.Previous+" "+string(received.Report), maxCandidates) {
-		owner = address.Address(match[1] + "@" + s.options.Accounts.Domain())
-		if hmac.Equal([]byte(match[0]), []byte(key.formatChallenge(owner, received.Certificate))) {
-			return owner, true
+		owner := address.Address(match[1] + "@" + s.options.Accounts.Domain())
+		if hmac.Equal([]byte(match[0]), []byte(key.formatChallenge(owner, received.Certificate))) && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
 		}
 	}
-	return "", false
+	return owners
 }
 
 // addSubscriber binds owner to certificate, which is proved to be theirs.
@@ -211,7 +245,7 @@ func (s *Service) applyCertificate(tx *store.Tx, owner address.Address, certific
 	}
 	saveSubscriber(tx, owner, merged)
 	if list := merged.RelayList(); list.Version > stored.RelayList().Version && len(list.Addresses) > 0 && !merged.HasRevocation() {
-		return s.options.Drains.FollowRelayList(tx, owner, list.Addresses)
+		return errors.Join(s.options.Drains.FollowRelayList(tx, owner, list.Addresses), s.challengeAddresses(tx, owner, merged, stored.RelayList().Addresses))
 	}
 	return nil
 }
