@@ -9,3 +9,7 @@ forgets its deliveries to the standby, which still has them.
 A device that never saw that listing cannot tell, and still sends again.
 
 **Test.** `TestRestoreOfAHolderRepeatsNothingOnTheStandby`. **Cost.** None.
+
+**Open.** An independent tester (a model) then rolled back the standby too, which loses that update unnoticed: the holder's mark of it is gone.
+Undoing this fix would cover only mailboxes on the standby, and repeat updates after every single restore, so we kept it.
+`TestKnownIssueRollbackOfBothHoldersLosesAnUpdate` shows it. `relay restore` publishes its gap, and is not affected.

@@ -10,3 +10,5 @@ A relay behind such a proxy also no longer counts as replaced by another server.
 **Test.** `TestVostokRelayWithoutALinkGetsOneKeyPacketPerMessage`. It replaces a case that expected both packets.
 
 **Cost.** One RSA signature per recipient on these paths, and one `/mxdeliv` request. They have no marks, so a lost reply can still repeat an update.
+The retry has the same bytes, which a Vostok relay drops and a stock relay stores: `TestKnownIssueLostReplyOfAStockRelayRepeatsAnUpdate`.
+No sender can avoid that, since without a retry it could lose the update.

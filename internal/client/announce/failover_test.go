@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/knownissue"
 )
 
 var failoverTagger = release.NewTagger([32]byte{})
@@ -121,4 +122,15 @@ func TestNewAddressBesideAKeptOneWaitsForTheFormerOne(t *testing.T) {
 	if steps := f.planUploads(contact).Steps; len(steps) > 0 {
 		t.Errorf("the uploads are %+v, expected none", steps)
 	}
+}
+
+func TestKnownIssueRestartOfAHolderHidesADeadRelay(t *testing.T) {
+	contact, redirect := newMovedContact("first")
+	listed := api.UploadStatus{Delivered: redirect.Successors, Down: map[string]api.Duration{"current.test": api.Duration(deathThreshold)}}
+	f := newFailover(t, &listed, SkipList{})
+	listed.Down = map[string]api.Duration{"current.test": api.Duration(time.Minute)}
+	f.evidence.ApplyAnswer(Answer{Mailbox: f.answers[0].Mailbox, Uploads: []api.UploadStatus{listed}}, f.now)
+	assessment := f.evidence.Assess(f.account, NewBook([]Contact{contact}, failoverTagger, account.Release{}, firstMoveAt), nil, Timers{}, f.now)
+	state := assessment.Contacts[0].State
+	knownissue.ExpectFailure(t, state == ContactFailing, "the contact is %s, expected failing", state)
 }

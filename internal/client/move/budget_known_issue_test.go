@@ -35,11 +35,11 @@ func TestKnownIssueSecondUpdateInABurst(t *testing.T) {
 	}
 }
 
-// The holder, which is also the contact's former relay, stops at the release. The second
-// change comes before the failover, so the contact's new address waits for another hold.
+// The contact's former relay becomes silent at the release. The second
+// change comes before it counts as dead, so the contact's new address waits for another hold.
 func TestKnownIssueFurtherChangeDelaysARedirect(t *testing.T) {
 	result := runWithoutVerdict(t, network+"user alice old\nuser dave new\nknows alice dave\n"+
-		"0s move dave spare now\n1m add alice new\n12m58s power_loss new for=29m\n20m30s remove alice new")
+		"0s move dave spare now\n1m move alice second\n12m58s partition new for=29m\n21m add alice other")
 	knownissue.ExpectFailure(t, len(result.Violations) == 0, "%q", result.Violations)
 }
 
