@@ -156,14 +156,9 @@ func assembleSlices(from address.Address, date time.Time, message envelope.Envel
 // sendSigned passes each message of request to send as one or more signed messages. A user of
 // a Vostok relay gets no key packet but their own.
 func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVostok bool, send func(signedMessage) ([]envelope.Result, error)) error {
+	connections := make(chan struct{}, maxUpdateConnections)
 	return request.sendEach(func(queued queue.Message) ([]envelope.Result, error) {
-		partSize := queue.MaxMessageRecipients
-		if queued.IsSliced && isVostok {
-			partSize = 1
-		} else if queued.IsSliced {
-			partSize = maxJoinedSlices
-		}
-		return sendInParts(queued.Unpack(request.Domain), partSize, func(part envelope.Envelope) ([]envelope.Result, error) {
+		sendPart := func(part envelope.Envelope) ([]envelope.Result, error) {
 			message, err := b.buildSignedMessage(ctx, request, queued, part)
 			if err == nil && !isVostok { // Without a link, the release of a Vostok relay is unknown.
 				message, err = b.renewSignature(ctx, queued, message, true)
@@ -173,7 +168,15 @@ func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVo
 			}
 			results, err := send(message)
 			return withholdConfirmation(results, message.renewalFlags), err
-		})
+		}
+		switch message := queued.Unpack(request.Domain); {
+		case queued.IsSliced && isVostok:
+			return sendSeparateSlices(message, connections, sendPart)
+		case queued.IsSliced:
+			return sendInParts(message, maxJoinedSlices, sendPart)
+		default:
+			return sendInParts(message, queue.MaxMessageRecipients, sendPart)
+		}
 	})
 }
 

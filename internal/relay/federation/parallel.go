@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/relay/envelope"
@@ -99,4 +100,32 @@ func (p *parallelSend) collectResults() ([][]envelope.Result, error) {
 		}
 	}
 	return p.results, p.err
+}
+
+// sendSeparateSlices passes each recipient of message to send, in parallel up to the capacity of
+// connections. After an error it returns no results, because one for an untried recipient would pass
+// as the destination's answer. The destination must drop the repeats.
+func sendSeparateSlices(message envelope.Envelope, connections chan struct{}, send func(envelope.Envelope) ([]envelope.Result, error)) ([]envelope.Result, error) {
+	results := make([]envelope.Result, len(message.Recipients))
+	var requests sync.WaitGroup
+	var failure atomic.Pointer[error]
+	for index := 0; index < len(results) && failure.Load() == nil; index++ {
+		part := message
+		part.Recipients, part.KeyPackets = message.Recipients[index:index+1], message.KeyPackets[index:index+1]
+		connections <- struct{}{}
+		requests.Go(func() {
+			defer func() { <-connections }()
+			partResults, err := send(part)
+			if copy(results[index:index+1], partResults); err != nil {
+				failure.CompareAndSwap(nil, &err)
+			}
+		})
+		if index == 0 {
+			requests.Wait() // As in sendEach, the first must have had a reply.
+		}
+	}
+	if requests.Wait(); failure.Load() != nil {
+		return nil, *failure.Load()
+	}
+	return results, nil
 }

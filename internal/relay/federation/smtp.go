@@ -47,13 +47,17 @@ func (s *smtpTransport) connect(ctx context.Context, domain string) (protocol, e
 func (s *smtpTransport) deliver(ctx context.Context, request *outgoing) error {
 	if len(request.Messages) == 0 {
 		_, err := s.useConnection(ctx, request, func(connection *smtpConnection) error {
+			request.isForeign = !connection.isVostok
 			_, err := connection.runCommand("RSET", 250)
 			return err
 		})
 		return err
 	}
 	// The greeting decides the form of an update.
-	if _, err := s.useConnection(ctx, request, func(*smtpConnection) error { return nil }); err != nil {
+	if _, err := s.useConnection(ctx, request, func(connection *smtpConnection) error {
+		request.isForeign = !connection.isVostok
+		return nil
+	}); err != nil {
 		return err
 	}
 	return s.messages.sendSigned(ctx, request, !request.isForeign, func(message signedMessage) (results []envelope.Result, _ error) {
@@ -81,7 +85,6 @@ func (s *smtpTransport) useConnection(ctx context.Context, request *outgoing, us
 		}
 		stop := context.AfterFunc(ctx, connection.close)
 		connection.setMemory(request.Memory)
-		request.isForeign = !connection.isVostok
 		err = use(connection)
 		if connection.setMemory(nil); stop() && err == nil {
 			s.idle.Put(request.Domain, connection)

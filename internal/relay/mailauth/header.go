@@ -98,7 +98,10 @@ func ParseHeader(message []byte) (Header, error) {
 	if err != nil {
 		return Header{}, fmt.Errorf("the From field: %w", err)
 	}
-	header := Header{From: from, MessageID: fields.Get("Message-Id"), section: section, body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))}
+	header := Header{From: from, section: section, body: io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))}
+	if values := fields["Message-Id"]; len(values) > 0 {
+		header.MessageID = values[len(values)-1] // A signature covers the last one.
+	}
 	for _, text := range fields[address.ReplacedAuthorField] {
 		if replaced, err := address.Parse(text); err == nil && from.Local() == address.ForwardLocalPart {
 			header.ReplacedAuthors, header.MessageID = append(header.ReplacedAuthors, replaced), fields.Get(address.ReplacedMessageIDField)

@@ -57,3 +57,19 @@ func TestOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
 		t.Errorf("a restart has changed the cursor %+v", after)
 	}
 }
+
+func TestMinimalRelayReportsALossOnlyIfItsOriginalHadOne(t *testing.T) {
+	for name, isRestored := range map[string]bool{"restored": true, "intact": false} {
+		t.Run(name, func(t *testing.T) {
+			n := startClosingNetwork(t, 40*day)
+			if isRestored {
+				backUpRelay(t, n.Network)()
+			}
+			n.switchToMinimalRelay()
+			report, err := n.API().GetProgress(t.Context(), n.owner, api.ProgressRequest{Domains: []string{n.Domain(0)}})
+			if err != nil || slices.ContainsFunc(report.Gaps[n.Domain(0)], func(gap api.Gap) bool { return gap.IsLoss }) != isRestored {
+				t.Errorf("the gaps are %+v, with the error %v", report.Gaps, err)
+			}
+		})
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 // minimalRetention is how long a minimal relay waits for a user to return.
@@ -122,7 +123,8 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	err = m.source.store.View(m.ctx, func(reader store.Reader) error {
 		return target.store.Update(m.ctx, func(tx *store.Tx) error {
 			account.RetireUnknownAddresses(tx)
-			return errors.Join(shutdown.CopyNotice(reader, tx), federation.CopyMarks(reader, tx))
+			epoch, err := mailbox.LoadEpochID(reader)
+			return errors.Join(err, shutdown.CopyNotice(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyHistory(reader, epoch, tx))
 		})
 	})
 	if err != nil {

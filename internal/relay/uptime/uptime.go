@@ -78,6 +78,21 @@ func saveReading(tx *store.Tx, reading Reading) {
 	tx.Set(buildHistoryKey(), row.Bytes())
 }
 
+// CopyHistory gives the store of tx the clock and the gaps of the store that it replaces, whose epoch is sourceEpoch.
+func CopyHistory(source store.Reader, sourceEpoch string, tx *store.Tx) error {
+	last, err := Load(source)
+	if err != nil || last.SavedAt.IsZero() {
+		return err
+	}
+	// The new store is in its first epoch. Only a restore since the reading must look like a change.
+	if last.epoch == "" || last.epoch == sourceEpoch {
+		sourceEpoch = ""
+	}
+	last.epoch = sourceEpoch
+	saveReading(tx, last)
+	return nil
+}
+
 // measureOutage returns how far wall has advanced since the reading.
 func (r Reading) measureOutage(wall *clock.Clock) time.Duration {
 	switch {

@@ -1,0 +1,12 @@
+# Updates to a Vostok relay without a link were slow, and a failure looked like its answer
+
+**Found by** an independent tester (a model), in the unreleased [fix of the recipient count](k74-fallback-shows-recipient-count.md). After a restart of that relay, `status` said `served` with 1 of 50 reached.
+At a round trip of 200 ms, all movers together delivered 4.5 updates a second.
+
+**Cause.** The slices of one message went one after the other, and after an error the untried ones got an invented 451.
+
+**Fix.** They share the eight connections. After an error the message has no results, and stays queued. The destination drops the repeats, whose bytes are the same.
+
+**Tests.** `TestSeparateSlicesShareTheParallelConnections`, `TestFailedSliceGivesUntriedRecipientsNoResult`.
+
+**Cost.** If the retry finds a link instead, or the standby sends it, the recipients before the error get the update twice.
