@@ -146,3 +146,10 @@ func TestOnlyAnEarlierImportExcludesAContactFromASet(t *testing.T) {
 		requireVerdict(t, checker.Finish(), expected)
 	}
 }
+
+func TestRemovedHolderIsNotReportedAsDown(t *testing.T) {
+	change := changeList(time.Minute, alice, initialAddresses[alice], movedVersion, movedList)
+	change[0].At, change[2].Reference = 30*time.Second, 30*time.Second
+	faults := events{removeRelay("a.test", 40*time.Second), removeRelay("n.test", time.Minute+time.Millisecond), auditDevice(carol, 0)}
+	requireVerdict(t, judgeEvents(slices.Concat(change, faults)), "update_missing_sender_offline")
+}

@@ -247,7 +247,7 @@ func (d *delivery) findHeldCause(at time.Duration, current *ownList, targets []r
 		openCount := 0
 		for _, holder := range held.relays {
 			switch {
-			case d.faults.hasLoss(holder, since):
+			case d.faults.hasLoss(holder, since) || len(d.listRemaining([]relay{holder}, at)) == 0:
 			case !d.faults.isUp(holder, at):
 				result = causeHolderDown
 			case d.hasRoute(holder, held.known, current, usable, at):

@@ -11,6 +11,7 @@
 | A crash hides that a list was published, and the sender has it | That list is the current one, whether its relays are dead or only down | None | `list-published-before-a-crash.txt` |
 | A device misses a move, and every relay and record relay that it knows is removed | `device_without_relay` | None | `TestDeviceIsIsolatedOnlyWithoutAnyRelay` |
 | An account without three record relays has no standby | Any one of its relays may be the only holder | None | `TestStandbyNeedsThreeRecordRelays` |
+| A relay is removed during a change, and the soak reports a missing update as `holder_down` | A removed relay is not down, so the update gets its real cause | None; no deadline moves | `TestRemovedHolderIsNotReportedAsDown` |
 
 Two errors were the simulators'. In virtual time, a killed process recorded a list that its profile never got (seed 853).
 On real processes, `settle_timeout` counted from the last scheduled action, so the audit could begin in the hold of a late move; it now counts
