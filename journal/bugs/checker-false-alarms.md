@@ -29,3 +29,6 @@ An independent review (a model) found that four of the corrections excused too m
 | Without a standby, a missing update after the death of a relay that the mover had left | Only the relays of the burst can be its holder, unless a fault hit one of them or a record relay at the upload | `TestRemovedRelayIsNoHolderWithoutAStandby` |
 | A further message for a contact who was imported again at any time | Only an import before the message arrived | `TestOnlyAnEarlierImportExcludesAContactFromASet` |
 | Any error of a simulated user's removal whose other addresses are on stopped relays | Only `move.ErrNoReachableAddress` | `TestOnlyTheRefusalToRemoveTheLastWorkingAddressIsExpected` |
+
+**Open.** If a contact moves with an update unread, fetches only its forward, and the old relay then closes, the checker takes the forward's arrival for
+the update's (`-profile long`, seed 770123). Virtual time reads no mailbox but through a device, and a rule without that evidence would also excuse a late update.
