@@ -8,9 +8,9 @@ relies on exact replay: about 1 fresh seed in 400 fails through an open bug.
 | 1 of 150 seeds differed between 2 and 32 processors | We infer the relays' admission limits, which follow `GOMAXPROCS` at initialization | The process starts with one processor |
 | 1 of 300 seeds had two traces, about equally often | A `select` starts its timers in the order of their channels' addresses, and each start draws the rank among simultaneous timers | It starts them in the order of its polls |
 | 4 of 150 seeds drew random numbers in another order, with equal segments | Maps of over eight pointers, such as a server's connections, are ordered by address | All pointer, channel and interface keys have one hash |
+| 2 of 254 seeds still did, at the shutdown after the verdict | We infer that the run queue of 256 goroutines overflows, at a point that the runtime's own goroutines shift | It holds 1,024 |
 
-`TestSameSeedGivesSameTrace` asserts the first two. The third fix removed the difference in two of the three seeds that we reran. The other, seed 86,
-still differs, at what appears to be the shutdown after its verdict; we did not find why.
+`TestSameSeedGivesSameTrace` asserts the first two. The others have no test; each removed the difference in two seeds (17 and 117; 86 and 269).
 
 We first suspected the garbage collector and the watchdog; other heap goals and pauses changed nothing. Printing the segments hid the second cause.
 What found it was a static array in the runtime with the call stack of every random draw, compared between runs per instant.

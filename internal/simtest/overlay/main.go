@@ -41,6 +41,9 @@ var edits = []edit{
 	{"runtime/proc.go", "pp.schedtick%61 == 0 &&", "!simulation.isEnabled && pp.schedtick%61 == 0 &&", 1},
 	{"runtime/proc.go", "func runqput(pp *p, gp *g, next bool) {", "func runqput(pp *p, gp *g, next bool) {\nif simulation.isEnabled && gp.bubble == nil {\nnext = false\n}", 1},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "func internal_sync_nanotime() int64 {\nif simulation.isEnabled {\nreturn time_runtimeNano()\n}", 1},
+	// A full run queue moves half of its goroutines to the end, and those outside the bubble decide when it is full.
+	{"runtime/runtime2.go", "[256]guintptr", "[1024]guintptr", 1},
+	{"runtime/proc.go", "[256]guintptr", "[1024]guintptr", 1},
 	// The order of a map does not depend on the addresses in its keys; see hashSource.
 	{"internal/runtime/maps/map.go", "typ.Hasher(", "typ.HashKey(", 5},
 	{"internal/runtime/maps/runtime.go", "typ.Hasher(", "typ.HashKey(", 3},
