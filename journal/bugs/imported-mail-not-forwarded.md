@@ -9,7 +9,11 @@ Its acceptance counts as a delivery, unlike that of [other such forwards](renewe
 and senders would repeat their chat. The mailbox counts imported mail as unfetched whatever the result.
 
 **Left out.** Unencrypted mail, which no relay takes. The owner's own mail, which the store cannot tell from uploads. Targets on the same relay, since a local delivery keeps the `From`;
-they close together with the old mailbox. A target of dcdf494 refuses the forward, and the drain reports that.
+they close together with the old mailbox. A target of dcdf494 refuses the forward.
+
+**The first fix stalled drains.** An independent tester (a model) showed that one such refusal made all later forwards count as unconfirmed, so a full mailbox deferred new chat, and that cleartext
+over 256 KiB was sent unchecked. A refusal of imported mail now leaves the drain as if it had not been sent, and the first chunk of a large message is checked
+(`TestRefusedImportedMailFailsNoDrain`, `TestLargeImportedCleartextIsNotForwarded`).
 
 **Tests.** `TestDrainForwardsImportedMailWithoutVouchingForItsAuthor`, and `TestDeltaChatShowsForwardedImportedChatOnce` with the real app.
 

@@ -1,8 +1,10 @@
 package drain
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math"
 	"slices"
 	"time"
@@ -195,8 +197,9 @@ func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target,
 		}
 	}
 	if message.IsImported() {
-		if stored.SourceDomain = envelope.UnverifiedSource; !stored.HasBody() && pgpmime.CheckEncrypted(stored.Data) != nil {
-			return nil //nolint:nilerr // A stock relay stores its notifications in cleartext.
+		stored.SourceDomain = envelope.UnverifiedSource
+		if isEncrypted, err := startsEncrypted(tx, stored); !isEncrypted {
+			return err
 		}
 	} else if !stored.IsSliced() && len(stored.DeduplicationKey) == 0 && !s.identifyMessage(current.owner, &stored) {
 		return nil
@@ -205,6 +208,23 @@ func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target,
 		return s.appendTracked(tx, current, targets, stored, message.UID, trackedBytes)
 	}
 	return s.appendForward(tx, addressTo(stored, current.owner, targets), queue.Terms{Owner: current.owner, Origin: sliceOrigin})
+}
+
+// startsEncrypted reports whether message is encrypted, as far as the first chunk of a Body shows.
+// A stock relay also stores cleartext. A lost Body counts as that.
+func startsEncrypted(reader store.Reader, message envelope.Envelope) (bool, error) {
+	if !message.HasBody() {
+		return pgpmime.CheckEncrypted(message.Data) == nil, nil
+	}
+	start, err := reader.GetBlobRange(message.Body.ID, 0, min(message.Body.Size, store.ChunkBytes))
+	if errors.Is(err, store.ErrBlobLost) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	rest, _ := io.Pipe()
+	_ = rest.Close() // It never fails.
+	return errors.Is(pgpmime.CheckEncryptedStream(io.MultiReader(bytes.NewReader(start), rest)), io.ErrClosedPipe), nil
 }
 
 // identifyMessage sets the deduplication key of a message from store format 2. That

@@ -224,6 +224,9 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 		}
 		entry.pendingCount, entry.pendingBytes = entry.pendingCount+1, entry.pendingBytes+byteCount
 	}
+	if message.SourceDomain == envelope.UnverifiedSource {
+		uid = 0
+	}
 	reference := forwardReference{current.owner, current.generation, byteCount, message.IsSliced(), uidRange{uid, uid}}.encode()
 	terms := queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}
 	err := s.appendForward(tx, addressTo(message, current.owner, targets), terms)
@@ -244,7 +247,7 @@ type forwardReference struct {
 	generation uint32
 	byteCount  int64
 	isSlice    bool
-	// uids has the UID of the message.
+	// uids has the UID of the message, or 0 if that was imported.
 	uids uidRange
 }
 
@@ -296,6 +299,10 @@ func formatProblem(result envelope.Result) string {
 }
 
 func (t *target) applyResult(outcome queue.Outcome, forward forwardReference) {
+	// Earlier releases refuse all imported mail. It counts as unfetched here whatever its result.
+	if forward.uids.first == 0 && outcome.Result.Status == envelope.Refused {
+		outcome.Result.Status = envelope.Delivered
+	}
 	if outcome.Result.Status != envelope.Deferred && t.pendingCount > 0 {
 		t.pendingCount, t.pendingBytes = t.pendingCount-1, max(t.pendingBytes-forward.byteCount, 0)
 	}

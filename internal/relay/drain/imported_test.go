@@ -1,0 +1,36 @@
+package drain_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/store"
+)
+
+func (d *scriptedDrain) importMessage(data []byte) {
+	d.Update(func(tx *store.Tx) error {
+		_, err := d.Mailboxes.Import(tx, drainedAddress, []mailbox.Imported{{Envelope: envelope.Envelope{From: "author@other.test", Data: data}, Received: time.Now()}})
+		return err
+	})
+}
+
+func TestRefusedImportedMailFailsNoDrain(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.importMessage(pgpmime.Envelope{From: "author@other.test", MessageID: "id@localhost", KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: []byte{0xd2, 1, 1}}.Encode())
+		d.requestDrain(firstTarget)
+		d.requireForwards(map[string]int{"": 554}, "") // It has no deduplication key.
+		d.requireForwardedAll(true)
+	})
+}
+
+func TestLargeImportedCleartextIsNotForwarded(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.importMessage(append([]byte("From: <author@other.test>\r\n\r\n"), bytes.Repeat([]byte("text\r\n"), store.ChunkBytes)...))
+		d.requestDrain(firstTarget)
+		d.requireForwards(nil)
+	})
+}
