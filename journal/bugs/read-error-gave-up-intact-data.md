@@ -9,4 +9,6 @@ and a peer does not call its copy damaged. Recovery counts every failed read, al
 
 **Tests.** `TestUnreadableBlobIsLostOnlyOnceAbandoned`, `TestFailedReadsDuringAStartLoseNothing`. The peer's answer has none.
 
-**Cost.** On one node, a permanently unreadable sector blocks its message until `accept-damage`. In the unflushed log or a queued update, it stops the start until the store is copied or restored.
+**Cost.** On one node, a permanently unreadable sector blocks its message until `accept-damage`. In the unflushed log, it stops the start until the store is copied or restored.
+
+A second tester (a model) showed that such a sector in a queued update also prevented every start. One node now drops that entry after 30 s of failed reads, and its ticket becomes unknown (`TestUnreadableLogEntryIsDroppedOnlyOnRequest`).

@@ -81,7 +81,7 @@ func deleteLogRow(tx *store.Tx, item *logItem) error {
 func (q *Queue) loadLog(reader store.Reader, now time.Time) (damaged []*entry, err error) {
 	err = scanTable(reader, tableLog, func(key *store.KeyDecoder, value []byte) error {
 		e, blob, err := q.decodeLogRow(slices.Clone(value), reader.GetBlob)
-		if errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrBlobNotFound) {
+		if errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrBlobNotFound) || q.options.DropsUnreadable && errors.Is(err, store.ErrUnreadable) {
 			e.Ticket.Sequence = key.ReadUint64()
 			e.item, damaged = newLogItem(e, blob), append(damaged, e)
 			return nil

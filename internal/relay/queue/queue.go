@@ -109,6 +109,8 @@ type Options struct {
 	Slots *Slots
 	// Memory is charged for each batch that is not small, and its size scales the windows.
 	Memory *budget.Budget
+	// DropsUnreadable makes New treat a log entry that the device cannot read like a lost one.
+	DropsUnreadable bool
 }
 
 // Queue is the relay's outgoing mail. Its methods are safe for concurrent use,

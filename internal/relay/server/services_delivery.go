@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -45,11 +46,18 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	return nil
 }
 
-// loadQueue gives the other nodes bodyRepairTimeout to repair a damaged message.
+// loadQueue gives the other nodes bodyRepairTimeout to repair a damaged message. One node
+// gives its device as long, and then drops the message: accept-damage needs a running relay.
 func loadQueue(ctx context.Context, options queue.Options) (*queue.Queue, error) {
+	isReplicated, err := replica.IsReplicated(options.Store)
+	if err != nil {
+		return nil, err
+	}
 	for deadline := time.Now().Add(bodyRepairTimeout); ; {
+		isLastAttempt := time.Now().After(deadline)
+		options.DropsUnreadable = isLastAttempt && !isReplicated
 		loaded, err := queue.New(ctx, options)
-		if !errors.Is(err, store.ErrCorrupt) || options.Store.GetDisk().GetDamage().Rows != "" || time.Now().After(deadline) {
+		if !errors.Is(err, store.ErrCorrupt) || options.Store.GetDisk().GetDamage().Rows != "" || isLastAttempt {
 			return loaded, err
 		}
 		select {
