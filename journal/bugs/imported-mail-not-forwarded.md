@@ -15,6 +15,9 @@ they close together with the old mailbox. A target of dcdf494 refuses the forwar
 over 256 KiB was sent unchecked. A refusal of imported mail now leaves the drain as if it had not been sent, and the first chunk of a large message is checked
 (`TestRefusedImportedMailFailsNoDrain`, `TestLargeImportedCleartextIsNotForwarded`).
 
+The tester also showed that a small message that was signed anew was encoded like a streamed one, which made any batch with a later message malformed. The first tests had passed because
+the queue halves a failing batch. Such a message now stays in memory (`TestRenewedForwardsShareABatch`).
+
 **Tests.** `TestDrainForwardsImportedMailWithoutVouchingForItsAuthor`, and `TestDeltaChatShowsForwardedImportedChatOnce` with the real app.
 
 **Cost.** One signature per message and target.

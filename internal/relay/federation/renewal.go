@@ -71,7 +71,11 @@ func (b *messageBuilder) renewSignature(ctx context.Context, queued queue.Messag
 	}
 	replaced, section, body := header.ReplaceAuthor(address.Address(address.ForwardLocalPart + "@" + b.domain))
 	signature, err := b.signer.SignParsed(replaced)
-	message.signature, message.data, message.body = signature+section, nil, body
+	if message.signature = signature + section; message.body != nil {
+		message.body = body
+	} else { // Only the single message of a batch may have a body.
+		message.data = message.data[int64(len(message.data))-body.Size():]
+	}
 	return message, err
 }
 

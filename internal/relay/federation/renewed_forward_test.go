@@ -137,3 +137,13 @@ func TestEarlierReleaseGetsNoRenewedForward(t *testing.T) {
 	f.checkReplyCodes([]address.Address{alice}, 554)
 	f.checkMessageCount(alice, 0)
 }
+
+func TestRenewedForwardsShareABatch(t *testing.T) {
+	f := newRenewalFixture(t)
+	first, second := f.forward, f.forward
+	f.lookupErr, first.Recipients, second.Recipients = errKeyWithdrawn, []address.Address{alice}, []address.Address{bob}
+	_, err := f.transport.Deliver(t.Context(), buildBatch(mailboxtest.Domain, first, second))
+	requireNoError(t, err)
+	f.checkMessageCount(alice, 1)
+	f.checkMessageCount(bob, 1)
+}
