@@ -28,6 +28,7 @@ const (
 	maxUnmarkedDuration = 2 * time.Second
 
 	reasonTooLarge = "5.3.4 message exceeds the size limit"
+	reasonNotTried = "4.4.2 a request failed before this recipient"
 )
 
 // outgoing is a batch that is being sent.
@@ -71,7 +72,7 @@ func sendInParts(message envelope.Envelope, partSize int, send func(envelope.Env
 	if len(results) == 0 {
 		return nil, err
 	}
-	return append(results, repeatResult(len(message.Recipients)-len(results), 451, "4.4.2 a request failed before this recipient")...), err
+	return append(results, repeatResult(len(message.Recipients)-len(results), 451, reasonNotTried)...), err
 }
 
 // signedMessage is an RFC 5322 message, in two parts.
@@ -171,7 +172,12 @@ func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVo
 		}
 		switch message := queued.Unpack(request.Domain); {
 		case queued.IsSliced && isVostok:
-			return sendSeparateSlices(message, connections, sendPart)
+			results, err := sendSeparateSlices(message, connections, sendPart)
+			// A deferral would pass as the destination's answer, so the message is first sent once more. The destination drops the repeats.
+			if err != nil && results != nil && !b.signatures.getEntry(queued.Ticket).wasInterrupted.Swap(true) {
+				results = nil
+			}
+			return results, err
 		case queued.IsSliced:
 			return sendInParts(message, maxJoinedSlices, sendPart)
 		default:

@@ -103,29 +103,41 @@ func (p *parallelSend) collectResults() ([][]envelope.Result, error) {
 }
 
 // sendSeparateSlices passes each recipient of message to send, in parallel up to the capacity of
-// connections. After an error it returns no results, because one for an untried recipient would pass
-// as the destination's answer. The destination must drop the repeats.
+// connections. After an error it continues one at a time, since the server may limit connections.
+// A further error defers the remaining recipients, or returns no results if none has one.
 func sendSeparateSlices(message envelope.Envelope, connections chan struct{}, send func(envelope.Envelope) ([]envelope.Result, error)) ([]envelope.Result, error) {
-	results := make([]envelope.Result, len(message.Recipients))
-	var requests sync.WaitGroup
-	var failure atomic.Pointer[error]
-	for index := 0; index < len(results) && failure.Load() == nil; index++ {
+	results, isAnswered := repeatResult(len(message.Recipients), 451, reasonNotTried), make([]bool, len(message.Recipients))
+	sendSlice := func(index int) error {
 		part := message
 		part.Recipients, part.KeyPackets = message.Recipients[index:index+1], message.KeyPackets[index:index+1]
+		partResults, err := send(part)
+		copy(results[index:index+1], partResults)
+		isAnswered[index] = err == nil
+		<-connections
+		return err
+	}
+	connections <- struct{}{}
+	if err := sendSlice(0); err != nil {
+		return nil, err
+	}
+	var requests sync.WaitGroup
+	var hasFailed atomic.Bool
+	for index := 1; index < len(results) && !hasFailed.Load(); index++ {
 		connections <- struct{}{}
 		requests.Go(func() {
-			defer func() { <-connections }()
-			partResults, err := send(part)
-			if copy(results[index:index+1], partResults); err != nil {
-				failure.CompareAndSwap(nil, &err)
+			if sendSlice(index) != nil {
+				hasFailed.Store(true)
 			}
 		})
-		if index == 0 {
-			requests.Wait() // As in sendEach, the first must have had a reply.
-		}
 	}
-	if requests.Wait(); failure.Load() != nil {
-		return nil, *failure.Load()
+	requests.Wait()
+	for index := range results {
+		if !isAnswered[index] {
+			connections <- struct{}{}
+			if err := sendSlice(index); err != nil {
+				return results, err
+			}
+		}
 	}
 	return results, nil
 }

@@ -54,3 +54,30 @@ func TestFailedSliceGivesUntriedRecipientsNoResult(t *testing.T) {
 		t.Errorf("%d messages have results, with the error %v; expected only an error", len(request.results), err)
 	}
 }
+
+func TestSeparateSlicesPassAConnectionLimit(t *testing.T) {
+	builder := startTransport(t, newScriptedServer()).messages
+	synctest.Test(t, func(t *testing.T) {
+		server, request := &slowServer{connectionLimit: 2}, buildSlicedRequest(1)
+		err := builder.sendSigned(t.Context(), request, true, func(signedMessage) ([]envelope.Result, error) { return server.sendMessage(request.Messages[0]) })
+		if err != nil || len(server.sequences) != separateSliceCount {
+			t.Errorf("%d of %d slices were accepted, with the error %v", len(server.sequences), separateSliceCount, err)
+		}
+	})
+}
+
+func TestSecondFailureOfSeparateSlicesKeepsTheirResults(t *testing.T) {
+	builder, request := startTransport(t, newScriptedServer()).messages, buildSlicedRequest(1)
+	for range 2 {
+		var requestCount atomic.Int32
+		_ = builder.sendSigned(t.Context(), request, true, func(signedMessage) ([]envelope.Result, error) {
+			if requestCount.Add(1) > 1 {
+				return nil, errors.New("connection reset")
+			}
+			return repeatResult(1, 250, ""), nil
+		})
+	}
+	if len(request.results) != 1 || request.results[0][0].Code != 250 || request.results[0][1].Code != 451 {
+		t.Errorf("the results are %v, expected one delivery and deferrals", request.results)
+	}
+}

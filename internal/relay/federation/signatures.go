@@ -3,6 +3,7 @@ package federation
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"example.org/vostok/internal/relay/queue"
 )
@@ -24,6 +25,8 @@ type cachedSignature struct {
 	lock     chan struct{}
 	field    string
 	isSigned bool
+	// wasInterrupted is set once a request has failed after some of the message's slices were sent.
+	wasInterrupted atomic.Bool
 }
 
 // getSignature calls sign unless an earlier call for ticket has succeeded.
