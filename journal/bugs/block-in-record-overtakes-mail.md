@@ -9,10 +9,11 @@
 **First fix:** The copy was removed, so that the address book followed only the sibling's mail. Another independent tester (a model) showed
 that this mail never comes to a restored sole device: it showed the contact as unblocked, chatted with them, and sent them no update.
 
-**Fix:** The record decides at once who gets an update. `sync` and `run` copy its blocks to the address book after they have read a current mailbox,
-and before each submission: the same tester showed that a queued message took the new address to the blocked contact.
+**Fix:** The record decides at once who gets an update. `sync` and `run` copy its blocks to the address book after they have read a current mailbox.
+It also decides at once who gets chat: the same tester showed that a queued message took the new address to the blocked contact. Copying the blocks before each
+submission was tried for that, and a third tester (a model) showed that a `send` then discarded earlier mail in an unread mailbox (`TestSendAppliesNoBlockToUnreadMail`).
 
 **Tests:** `TestBlockInTheAccountRecordDoesNotApplyToWaitingMail`, `TestBlockInTheAccountRecordReachesTheAddressBook`,
 `TestQueuedMessageDoesNotGoToAContactWhomTheAccountRecordBlocks`.
 
-**Cost:** A `send` that cannot read the whole backlog first applies the block to the rest of it.
+**Cost:** Each review of deliveries reads the account state.

@@ -28,4 +28,8 @@ upgraded. Stock and older relays report no cursors. An account with 16 devices s
 `TestCopyGetsMailFromARunningOriginal` and `TestRolledBackProfileStaysOneDevice` fail without the relay's cursors.
 `TestResetCursorIsNoSignOfACopy` guards against a false detection after a relay's rollback.
 
+**Found in the review of this fix,** by an independent tester (a model): `restore` of a backup from before the split no longer removed the original,
+which had a successor ID or a greater relink count. Its removal now raises that count by 65,536, and every device extends it to the successors since the backup
+(`TestRestoreRemovesTheCopiesThatSharedTheBackupsID`).
+
 **Cost:** One more row read and one more response line per `SELECT`. One state mail and one comparison per copy.

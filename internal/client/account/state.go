@@ -226,7 +226,7 @@ type Device struct {
 	// device imports the file and unlinks it.
 	Reserved bool `json:"reserved,omitempty"`
 	// Unlinked is final for one value of RelinkCount, which a device raises only if no
-	// device is left.
+	// device is left or a copy of its profile has unlinked it. A restore raises that of its original.
 	Unlinked    bool `json:"unlinked,omitempty"`
 	RelinkCount int  `json:"relink_count,omitempty"`
 	// Protocol is below CurrentProtocol for a device that does not know uploads.

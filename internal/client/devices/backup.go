@@ -93,7 +93,8 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 		return ErrNotBackup
 	}
 	return c.createDevice(ctx, directory, damageReporter{message.UnverifiedBody}, func(tx *store.Tx, state *account.State, original account.Device) (string, error) {
-		if original.Unlinked = true; !options.KeepOriginal {
+		if !options.KeepOriginal {
+			original.Unlinked, original.RelinkCount = true, original.RelinkCount+restoreRelinkIncrement
 			state.PutDevice(original)
 		}
 		return cmp.Or(options.DeviceName, original.Name), errors.Join(move.RequestStateMail(tx), chat.MarkRestored(tx, c.DeviceID), prepare(tx))

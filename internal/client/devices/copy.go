@@ -33,6 +33,32 @@ func hasSuccessor(state *account.State, device account.Device) bool {
 	return slices.ContainsFunc(state.Devices, func(other account.Device) bool { return strings.HasPrefix(string(other.ID), prefix) })
 }
 
+// restoreRelinkIncrement is added to the RelinkCount of the device that a restore removes. The removal
+// then outranks the relinks since the backup, and the remainder is the count at the backup.
+const restoreRelinkIncrement = 1 << 16
+
+// listReplacedSuccessors returns the removals that follow from a restore and that state lacks: those of
+// the IDs that have succeeded the original since its backup.
+func listReplacedSuccessors(state *account.State) (removals []account.Device) {
+	isReplaced := func(device account.Device) bool { return device.RelinkCount >= restoreRelinkIncrement }
+	for _, original := range state.Devices {
+		if !original.Unlinked || !isReplaced(original) {
+			continue
+		}
+		// Each relink has followed the addition of an entry.
+		for offset := range state.Devices {
+			prefix := computeSuccessorPrefix(account.Device{ID: original.ID, RelinkCount: original.RelinkCount%restoreRelinkIncrement + offset})
+			for _, device := range state.Devices {
+				if strings.HasPrefix(string(device.ID), prefix) && !isReplaced(device) {
+					device.Unlinked, device.RelinkCount = true, restoreRelinkIncrement
+					removals = append(removals, device)
+				}
+			}
+		}
+	}
+	return removals
+}
+
 // ReplaceSharedID replaces sharedID with a successor in the profile and in state, and returns that.
 // It returns "" if sharedID is replaced or unlinked already, or if the account has no room.
 func (c *Service) ReplaceSharedID(tx *store.Tx, state *account.State, sharedID profile.DeviceID) (profile.DeviceID, error) {

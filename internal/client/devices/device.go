@@ -246,7 +246,7 @@ func findDevice(state *account.State, id profile.DeviceID) account.Device {
 // each other and none is left.
 func (c *Service) CheckDeviceLinked(ctx context.Context) error {
 	a, err := c.Records.ReadAccount()
-	if err != nil || slices.Contains(a.State.ListLinkedDevices(), c.GetDeviceID()) {
+	if err != nil || slices.Contains(a.State.ListLinkedDevices(), c.GetDeviceID()) && len(listReplacedSuccessors(a.State)) == 0 {
 		return err
 	}
 	isRelinked := false
@@ -267,6 +267,9 @@ func (c *Service) CheckDeviceLinked(ctx context.Context) error {
 
 // relinkDevice is the transaction of CheckDeviceLinked.
 func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked bool, err error) {
+	for state.Merge(&account.State{Devices: listReplacedSuccessors(state)}) {
+		tx.NotifyWatcher()
+	}
 	id, err := c.ReloadDeviceID(tx)
 	if err != nil || slices.Contains(state.ListLinkedDevices(), id) {
 		return err == nil, err

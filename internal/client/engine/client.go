@@ -67,7 +67,7 @@ func newClient(options profile.Options) *Client {
 	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
 	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts, ListUnreached: c.listUnreached}
 	c.Siblings = &siblings.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Outgoing: c.Outgoing}
-	c.Outgoing.Hooks = outgoing.Hooks{ReadBeforeSending: c.readAndAdoptBlocks, HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
+	c.Outgoing.Hooks = outgoing.Hooks{ReadBeforeSending: c.readBeforeSending, HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
 	c.Contacts.Hooks = contacts.Hooks{
 		QueueContactChanges: c.Outgoing.QueueContactChanges,
 	}

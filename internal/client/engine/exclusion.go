@@ -62,11 +62,3 @@ func (c *Client) fetchAndAdoptBlocks(ctx context.Context) (time.Time, error) {
 	}
 	return time.Time{}, c.Records.AdoptBlocks(ctx)
 }
-
-// readAndAdoptBlocks precedes a submission, whose sender address would show the list to a blocked contact.
-func (c *Client) readAndAdoptBlocks(ctx context.Context) error {
-	if err := c.readBeforeSending(ctx); err != nil {
-		return err
-	}
-	return c.Records.AdoptBlocks(ctx)
-}

@@ -92,3 +92,23 @@ func TestResetCursorIsNoSignOfACopy(t *testing.T) {
 		t.Errorf("GetDeviceID = %s, expected %s", bob.GetDeviceID(), bob.DeviceID)
 	}
 }
+
+func TestRestoreRemovesTheCopiesThatSharedTheBackupsID(t *testing.T) {
+	for name, isBackupEarlier := range map[string]bool{"earlier backup": true, "later backup": false} {
+		t.Run(name, func(t *testing.T) {
+			_, alice, bob := startChat(t, 2)
+			backup := bob.writeBackup()
+			original, copied := bob.copyProfile()
+			alice.sendText(original, "1", chat.MessageStateSubmitted)
+			if syncInTurn(original, copied, original); !isBackupEarlier {
+				backup = original.writeBackup()
+			}
+			syncInTurn(original.restoreFrom(backup, false))
+			for device, isRemoved := range map[*testDevice]bool{original: true, copied: isBackupEarlier} {
+				if err := device.Sync(t.Context()); errors.Is(err, devices.ErrDeviceRemoved) != isRemoved {
+					t.Errorf("Sync = %v, expected the removal to be %t", err, isRemoved)
+				}
+			}
+		})
+	}
+}

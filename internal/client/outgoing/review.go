@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
@@ -28,6 +30,8 @@ type reviewer struct {
 	now      time.Time
 	facts    ledger.Facts
 	contacts map[profile.Fingerprint]recipient
+	// blocks is from the account state. The address book follows it only once the waiting mail is read.
+	blocks []account.Block
 }
 
 // recipient is a contact with their parsed certificate, which is nil for KeyMissing.
@@ -37,8 +41,12 @@ type recipient struct {
 }
 
 func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return nil, err
+	}
 	facts, err := tx.LoadFacts()
-	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, contacts: make(map[profile.Fingerprint]recipient)}, err
+	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, blocks: stored.State.Blocks, contacts: make(map[profile.Fingerprint]recipient)}, err
 }
 
 func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, error) {
@@ -52,6 +60,9 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 			return known, err
 		}
 		known.Key, known.Addresses = ledger.KeyUsable, contact.Addresses
+		known.IsExcluded = slices.ContainsFunc(r.blocks, func(block account.Block) bool {
+			return block.Contact == fingerprint && block.IsBlocked && block.Overrides(contact.BlockRevision)
+		})
 		if !r.service.Chat.CanEncryptTo(known.certificate, r.now) {
 			known.Key = ledger.KeyUnusable
 		}
@@ -84,7 +95,9 @@ func (r *reviewer) judge(message store.Message, keys []store.DeliveryKey) ([]led
 			return nil, err
 		}
 		// allowed is in the order of keys.
-		if known.IsExcluded = len(allowed) == 0 || allowed[0] != key.Contact; !known.IsExcluded {
+		if len(allowed) == 0 || allowed[0] != key.Contact {
+			known.IsExcluded = true
+		} else {
 			allowed = allowed[1:]
 		}
 		verdicts[index] = ledger.Judge(known.Recipient, attempts, r.facts, r.now)

@@ -1,0 +1,23 @@
+package engine
+
+import (
+	"errors"
+	"testing"
+
+	"example.org/vostok/internal/client/chat"
+)
+
+func TestSendAppliesNoBlockToUnreadMail(t *testing.T) {
+	relays, laptop, bob := startChat(t, 4)
+	carol := createTestDevice(t, relays, 1)
+	laptop.importDevice(carol)
+	phone := laptop.linkSibling()
+	laptop.moveTo(2)
+	bob.importDevice(laptop)
+	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	laptop.syncAndExpectInbox("1")
+	requireNoError(t, errors.Join(laptop.Block(bob.Fingerprint()), laptop.PublishContactChanges(t.Context())))
+	syncInTurn(laptop)
+	phone.sendText(carol, "2", chat.MessageStateSubmitted)
+	phone.syncAndExpectInbox("1")
+}
