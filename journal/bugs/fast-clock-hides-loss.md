@@ -7,9 +7,9 @@ an address that the recipient got only later.
 
 **Cause:** Gaps and claims cross as ages, and so are on the device's clock. They were compared with the dates of a sibling's copy and of a relay list, which are not.
 
-**Fix:** `/progress` states the relay's time. A sibling's attempt is compared with a confirmed loss on both clocks, and a claim is dated by the earlier one.
-Either can only add a resend.
+**Fix:** `/progress` states the relay's time. A sibling's attempt is compared with a confirmed loss on both clocks, and the dates of lists are converted to the device's.
+Dating the claim by the relay's clock was tried first: another tester (a model) counted 12 of 12 resends after a clean shutdown.
 
 **Tests:** `TestSiblingWithAFastClockNoticesARestore`, `TestFastClockCountsNoForwardAtALaterAddress`.
 
-**Cost:** The optional field `time`. A device that is ahead of its relay can repeat the chat of that much time before a clean shutdown; that was not measured.
+**Cost:** The optional field `time`. A fast device repeats 0 messages after a clean shutdown, as before (`TestFastClockRepeatsNothingAfterACleanShutdown`).

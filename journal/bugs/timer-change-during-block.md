@@ -6,7 +6,8 @@
 
 **Cause:** Since [K50](k50-timer-missed.md), an ordinary message changes the timer only if its parent is unknown, and the tombstone of the discarded notice counted as known.
 
-**Fix:** In a one-to-one chat, a message sets the timer if a block has discarded another since the last change. Applying the discarded notice, as in
+**Fix:** In a one-to-one chat, a message sets the timer if a block has discarded a notice since the last change.
+The first version took any discarded message, so a contact who had missed the timer turned it off (another tester, a model; `TestMessageAfterAnUnblockRevertsNoTimer`). Applying the discarded notice, as in
 groups, was rejected: a blocked contact would turn the timer off without any message being shown.
 
 **Test:** `TestMessageAfterAnUnblockRevealsTheTimer`.

@@ -30,3 +30,10 @@ func TestFastClockCountsNoForwardAtALaterAddress(t *testing.T) {
 		r.checkReceivedCount("bob", 1)
 	})
 }
+
+func TestFastClockRepeatsNothingAfterACleanShutdown(t *testing.T) {
+	simulate(t, offlineRecipient, func(r *run) {
+		r.runSteps("wrong_clock alice 1h for=4h", "send alice bob", "2m", "notice two in=2h suggest=three", "move bob three", "30m", "close two", "40m")
+		r.checkSubmissionCount("alice.0", 1)
+	})
+}

@@ -193,7 +193,7 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received) error {
 	row, view := c.decodeRowAndView(received)
 	tombstone := newTombstone(row, row.MessageID)
-	tombstone.Details.IsDiscarded = true
+	tombstone.Details.IsDiscarded, tombstone.Details.WasTimerChange = true, isTimerChange(row)
 	if err := c.InsertMessage(tx, &tombstone, nil); err != nil || view == nil {
 		return err
 	}

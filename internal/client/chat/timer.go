@@ -130,18 +130,18 @@ func hasTimerNoticeSince(tx *store.Tx, row store.Message, changedAt time.Time) (
 	return !seenAt.Before(changedAt) && !seenAt.After(row.StoredAt), errors.Join(err, seenErr)
 }
 
-// followsDiscardedMessage reports whether a block has discarded a message, which may have changed
-// the timer, between changedAt and row.
+// followsDiscardedMessage reports whether a block has discarded a change of the timer
+// between changedAt and row.
 func followsDiscardedMessage(tx *store.Tx, row store.Message, changedAt time.Time) (bool, error) {
 	rows, err := tx.ListChatRows(row.GetChat())
 	return slices.ContainsFunc(rows, func(other store.Message) bool {
-		return other.Details.IsDiscarded && other.SentAt.After(changedAt) && !other.SentAt.After(row.SentAt)
+		return other.Details.WasTimerChange && other.SentAt.After(changedAt) && !other.SentAt.After(row.SentAt)
 	}), err
 }
 
 // revealsTimerChange reports whether row, which neither announces nor dates its timer, shows a change that the device
 // has missed. Its sender may be the one who has missed a change, so it can only shorten the timer,
-// unless the device has discarded their messages. In a group, their changes apply in spite of a block.
+// unless the device has discarded their change. In a group, their changes apply in spite of a block.
 func revealsTimerChange(tx *store.Tx, row store.Message, stored store.Timer) (bool, error) {
 	if row.Group == "" && !row.Outgoing && row.Details.Timer != stored.Seconds {
 		if isMissed, err := followsDiscardedMessage(tx, row, stored.ChangedAt); err != nil || isMissed {

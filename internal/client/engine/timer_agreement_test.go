@@ -72,3 +72,14 @@ func TestHistoryBringsTheTimerOfANewGroup(t *testing.T) {
 	runComparison(phone, laptop)
 	expectChatTimer(t, phone.Client, chat.Chat{Group: group.ID}, time.Hour)
 }
+
+func TestMessageAfterAnUnblockRevertsNoTimer(t *testing.T) {
+	now, bob := time.Now(), certtest.NewUser(t, "bob@relay2.test")
+	d, target := newOfflineDevice(t, bob), chat.Chat{Contact: bob.Identity.Fingerprint()}
+	d.receiveDated(bob, now.Add(-time.Minute), buildTimerNotice(3600))
+	requireNoError(t, d.Block(target.Contact))
+	d.receiveDated(bob, now.Add(-30*time.Second), pgpmime.Message{MessageID: "a"})
+	requireNoError(t, d.Unblock(target.Contact))
+	d.receiveDated(bob, now, pgpmime.Message{Previous: "a"})
+	expectChatTimer(t, d.Client, target, time.Hour)
+}

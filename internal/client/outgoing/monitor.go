@@ -324,8 +324,9 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 		destination := previous
 		if reported.Claim != nil { // The transfer of a large claim must not make it cover later mail.
 			reported.Claim.Age += api.Duration(max(now.Sub(m.askedAt), 0))
-			// Nor must a fast clock make it cover a later relay list.
-			reported.Claim.Age += api.Duration(m.computeClockLead(report))
+			if err := profile.SaveJSONState(tx, clockLeadStateName, m.computeClockLead(report)); err != nil {
+				return err
+			}
 		}
 		destination.Apply(reported, now)
 		if destination == previous && (found || !reported.IsConnected) {
@@ -347,6 +348,9 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 	}
 	return nil
 }
+
+// clockLeadStateName holds the result of computeClockLead at the last claim.
+const clockLeadStateName = "claim_clock_lead"
 
 // computeClockLead returns how far the device's clock is at least ahead of the relay's, or 0 if that
 // is under a minute.

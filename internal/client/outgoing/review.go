@@ -70,11 +70,25 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 			known.ListedAt, known.MovedAt = time.Unix(int64(contact.Version), 0), contact.GetMoveTime()
 		}
 		if len(contact.FormerAddresses) > 0 && len(r.facts.Destinations) > 0 {
-			known.EarlierLists, err = r.tx.ListEarlierLists(fingerprint)
+			err = r.loadListHistory(&known.Recipient, fingerprint)
 		}
 	}
 	r.contacts[fingerprint] = known
 	return known, err
+}
+
+// loadListHistory sets the EarlierLists of known, and converts the dates of all its lists to the
+// device's clock, which dates the claims that they are compared with.
+func (r *reviewer) loadListHistory(known *ledger.Recipient, fingerprint profile.Fingerprint) error {
+	lead, leadErr := profile.LoadJSONState[time.Duration](r.tx, clockLeadStateName)
+	lists, err := r.tx.ListEarlierLists(fingerprint)
+	for index := range lists {
+		lists[index].At = lists[index].At.Add(lead)
+	}
+	if known.EarlierLists = lists; !known.ListedAt.IsZero() {
+		known.ListedAt = known.ListedAt.Add(lead)
+	}
+	return errors.Join(leadErr, err)
 }
 
 // judge returns the verdicts on deliveries of one message, from the present facts.
