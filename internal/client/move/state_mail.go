@@ -3,6 +3,7 @@ package move
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/account"
@@ -65,6 +66,9 @@ func (c *Service) mailAccountState(ctx context.Context, a *announce.Account) err
 	}
 	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
 		stored.Progress.MailedDigest = a.State.Digest()
+		if !slices.Equal(stored.State.Devices, a.State.Devices) {
+			return nil // The request may be for a change that a lacks, which starts another reconciliation.
+		}
 		return tx.DeleteState(stateMailRequestName)
 	})
 }
