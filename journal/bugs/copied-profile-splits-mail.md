@@ -32,4 +32,10 @@ upgraded. Stock and older relays report no cursors. An account with 16 devices s
 which had a successor ID or a greater relink count. Its removal now raises that count by 65,536, and every device extends it to the successors since the backup
 (`TestRestoreRemovesTheCopiesThatSharedTheBackupsID`).
 
+`TestCopyGetsMailFromARunningOriginal` failed once under load. A reconciliation that had loaded the state before the split mailed it, and took the request for
+served. The request now stays until the mailed state has the current devices. With random delays injected, 15 of 24 runs failed before, and 0 of 150 after.
+
+That tester also showed two of the remaining cases (`test/known/copy_removes_released_original.py`, `TestKnownIssueRepeatedRollbackAddsADevice`). The fix stays,
+because both print a message and have a remedy, and the bug lost mail silently.
+
 **Cost:** One more row read and one more response line per `SELECT`. One state mail and one comparison per copy.

@@ -6,7 +6,8 @@
 
 **Cause:** A message has the group's state at its submission, so the first one already carried the departure.
 
-**Fix:** Only the notice carries the user's own departure. Other messages list the user as a member with timestamp 0, which undoes no departure if they are sent again.
+**Fix:** While a later message to the group is queued, a message lists the user as a member with timestamp 0, which undoes no departure.
+The first version did that for all but the notice, so a member whom an offline sibling had added never learned of it (another tester, a model; `TestQueuedAdditionShowsASiblingsDeparture`).
 
 **Test:** `TestMessagesBeforeAnOfflineDepartureAreFromAMember`.
 

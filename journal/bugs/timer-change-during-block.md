@@ -12,4 +12,4 @@ groups, was rejected: a blocked contact would turn the timer off without any mes
 
 **Test:** `TestMessageAfterAnUnblockRevealsTheTimer`.
 
-**Cost:** A message without `Vostok-Timer-Changed-At` whose timer differs from the chat's reads the whole chat.
+**Cost:** One row per such contact. Searching the chat for the tombstone instead took that tester 71 s for 4,000 messages, against 3.8 s before.

@@ -121,8 +121,12 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 		state = written.Clone()
 	}
 	if self := state.FindMember(c.Fingerprint()); self != nil && self.Removed && !isRemoval && !state.IsRemovedByOther(self.Fingerprint) {
-		// The user wrote message before leaving. The oldest timestamp undoes no departure.
-		self.Removed, self.ChangedAt = false, 0
+		// The departure must not precede what the user wrote as a member. The oldest timestamp undoes none.
+		if hasLater, err := tx.HasLaterQueuedMessage(message); err != nil {
+			return err
+		} else if hasLater {
+			self.Removed, self.ChangedAt = false, 0
+		}
 	}
 	isGossiped := make(map[profile.Fingerprint]bool)
 	for _, member := range message.Details.Gossip {

@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/pgpmime"
 )
@@ -193,9 +194,15 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received) error {
 	row, view := c.decodeRowAndView(received)
 	tombstone := newTombstone(row, row.MessageID)
-	tombstone.Details.IsDiscarded, tombstone.Details.WasTimerChange = true, isTimerChange(row)
-	if err := c.InsertMessage(tx, &tombstone, nil); err != nil || view == nil {
+	tombstone.Details.IsDiscarded = true
+	if err := c.InsertMessage(tx, &tombstone, nil); err != nil {
 		return err
+	}
+	if view == nil {
+		if tombstone.ID == 0 || !isTimerChange(row) {
+			return nil
+		}
+		return profile.SaveJSONState(tx, discardedChangeStatePrefix+row.GetChat(), clock.Earliest(row.SentAt, row.StoredAt).UnixMilli())
 	}
 	state, found, err := tx.GetGroup(view.ID)
 	if err != nil || !found || !state.HasMember(c.Fingerprint()) {

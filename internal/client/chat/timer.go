@@ -130,13 +130,15 @@ func hasTimerNoticeSince(tx *store.Tx, row store.Message, changedAt time.Time) (
 	return !seenAt.Before(changedAt) && !seenAt.After(row.StoredAt), errors.Join(err, seenErr)
 }
 
+// discardedChangeStatePrefix and a fingerprint name the date, in Unix milliseconds, of the last change
+// of the timer that a block of that contact has discarded.
+const discardedChangeStatePrefix = "discarded_timer_change "
+
 // followsDiscardedMessage reports whether a block has discarded a change of the timer
 // between changedAt and row.
 func followsDiscardedMessage(tx *store.Tx, row store.Message, changedAt time.Time) (bool, error) {
-	rows, err := tx.ListChatRows(row.GetChat())
-	return slices.ContainsFunc(rows, func(other store.Message) bool {
-		return other.Details.WasTimerChange && other.SentAt.After(changedAt) && !other.SentAt.After(row.SentAt)
-	}), err
+	discardedAt, err := profile.LoadJSONState[int64](tx, discardedChangeStatePrefix+row.GetChat())
+	return discardedAt > max(changedAt.UnixMilli(), 0) && discardedAt <= row.SentAt.UnixMilli(), err
 }
 
 // revealsTimerChange reports whether row, which neither announces nor dates its timer, shows a change that the device

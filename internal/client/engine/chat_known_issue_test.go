@@ -59,3 +59,16 @@ func TestKnownIssueReactionThatWasStoredAsTextStaysText(t *testing.T) {
 	runComparison(phone, laptop)
 	knownissue.ExpectFailure(t, len(phone.listInbox()) == 0, "inbox = %q, expected no reaction", phone.listInbox())
 }
+
+func TestKnownIssueRepeatedRollbackAddsADevice(t *testing.T) {
+	_, alice, image := startChat(t, 2)
+	var started *testDevice
+	for range 4 {
+		image, started = image.copyProfile()
+		alice.sendText(started, "1", chat.MessageStateSubmitted)
+		syncInTurn(started)
+	}
+	linked, err := started.ListDevices()
+	requireNoError(t, err)
+	knownissue.ExpectFailure(t, len(linked) == 1, "the account has %d devices, expected 1", len(linked))
+}

@@ -49,3 +49,14 @@ func TestRemovalOfAMemberWhoHasLeftWithdrawsTheLink(t *testing.T) {
 		t.Errorf("GetInviteLink returned the earlier link, or the error %v", err)
 	}
 }
+
+func TestQueuedAdditionShowsASiblingsDeparture(t *testing.T) {
+	group, laptop, _, _ := startGroup(t)
+	dave := createTestDevice(t, laptop.relays, 1)
+	laptop.importDevice(dave)
+	phone := laptop.linkSibling()
+	phone.requireGroup(phone.openOfflineChat().AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
+	laptop.requireGroup(laptop.RemoveGroupMember(t.Context(), group.ID, laptop.Fingerprint()))
+	syncInTurn(phone, dave)
+	dave.expectMembership(group.ID, laptop, false)
+}

@@ -119,6 +119,13 @@ func (tx *Tx) GetLastGroupMessage(sender cert.Fingerprint) (Message, error) {
 	return message, err
 }
 
+// HasLaterQueuedMessage reports whether a message after the given one, in its group, awaits its first submission.
+func (tx *Tx) HasLaterQueuedMessage(message Message) (bool, error) {
+	_, found, err := getRow(tx, decodeColumn[int], `SELECT 1 FROM messages INDEXED BY queued_messages
+		WHERE state = 'queued' AND id > ? AND group_id = ? AND from_address = '' AND kind != ? LIMIT 1`, message.ID, message.Group, int(KindTombstone))
+	return found, err
+}
+
 // Timer is a chat's time after which messages disappear.
 type Timer struct {
 	// Seconds is 0 if they stay.

@@ -111,8 +111,6 @@ type MessageDetails struct {
 	TimerChangedAt int64 `json:"timer_changed_at,omitempty"`
 	// IsDiscarded marks the tombstone of a message that arrived while its sender was blocked.
 	IsDiscarded bool `json:"discarded,omitempty"`
-	// WasTimerChange means that this discarded message announced a change of the timer.
-	WasTimerChange bool `json:"was_timer_change,omitempty"`
 	// IsErasedWithContact marks a tombstone that the deletion of its contact has left.
 	IsErasedWithContact bool `json:"erased_with_contact,omitempty"`
 	// IsExpiryPostponed means that ExpiresAt has followed a correction of the device's clock.
