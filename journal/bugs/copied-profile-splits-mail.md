@@ -39,3 +39,6 @@ That tester also showed two of the remaining cases (`test/known/copy_removes_rel
 because both print a message and have a remedy, and the bug lost mail silently.
 
 **Cost:** One more row read and one more response line per `SELECT`. One state mail and one comparison per copy.
+
+A cursor that an earlier release has reset after a relay's rollback causes one false warning and a new ID (`TestKnownIssueCursorThatAnEarlierReleaseResetLooksLikeACopy`).
+Ignoring the empty cursors of upgraded profiles would hide real copies, and was not built.

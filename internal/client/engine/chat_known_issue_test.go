@@ -72,3 +72,14 @@ func TestKnownIssueRepeatedRollbackAddsADevice(t *testing.T) {
 	requireNoError(t, err)
 	knownissue.ExpectFailure(t, len(linked) == 1, "the account has %d devices, expected 1", len(linked))
 }
+
+func TestKnownIssueCursorThatAnEarlierReleaseResetLooksLikeACopy(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	syncInTurn(bob)
+	owner := bob.getFirstLogin().Address
+	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.ResetMailboxProgress(owner) }))
+	syncInTurn(bob)
+	bob.expectDeviceCount(1)
+	knownissue.ExpectFailure(t, bob.GetDeviceID() == bob.DeviceID, "the device has a new ID, expected the earlier one")
+}
