@@ -10,7 +10,10 @@ outside the first device was a mail on the relay that died.
 a deletion in the record decides only who gets an update; the chat is erased by the sibling's mail. It does not apply to a contact whom
 either device has seen since.
 
-**Test.** `TestExclusionSurvivesTheDeathOfTheRelay`.
+An independent tester (a model) showed that this first version left out a contact whom a restored profile listed, even after a message to them:
+writing renews a sighting only once a day. A deletion now also ends with a later message, and does not apply to a device that was created after it.
+
+**Tests.** `TestExclusionSurvivesTheDeathOfTheRelay`, `TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice`.
 
 **Cost.** The optional field `deletions`, and one write of the account record per block or deletion.
 

@@ -13,7 +13,6 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
@@ -88,7 +87,7 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 
 func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact, err error) {
 	err = c.Store.View(ctx, func(tx *store.Tx) error {
-		return records.ScanContactsWithExclusions(tx, func(row store.Contact) error {
+		return c.Records.ScanContactsWithExclusions(tx, func(row store.Contact) error {
 			contacts = append(contacts, announce.Contact{
 				Contact: keyupdate.Contact{
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,

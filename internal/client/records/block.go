@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/account"
@@ -30,12 +31,15 @@ func ReadExclusions(tx *store.Tx) (*account.State, error) {
 
 // ScanContactsWithExclusions is Tx.ScanContacts with the blocks and deletions of the account
 // state applied, which the address book lacks until a sibling's mail arrives.
-func ScanContactsWithExclusions(tx *store.Tx, visit func(store.Contact) error) error {
+func (c *Service) ScanContactsWithExclusions(tx *store.Tx, visit func(store.Contact) error) error {
 	stored, err := LoadAccount(tx)
 	if err != nil {
 		return err
 	}
 	blocks, deletions := indexByContact(stored.State.Blocks), indexByContact(stored.State.Deletions)
+	if err := c.dropUndoneDeletions(tx, stored.State, deletions); err != nil {
+		return err
+	}
 	return tx.ScanContacts(func(row store.Contact) error {
 		if block := blocks[row.Fingerprint]; block.Overrides(row.BlockRevision) {
 			row.Blocked, row.BlockRevision = block.IsBlocked, block.Revision
@@ -46,6 +50,22 @@ func ScanContactsWithExclusions(tx *store.Tx, visit func(store.Contact) error) e
 		}
 		return visit(row)
 	})
+}
+
+// dropUndoneDeletions removes those that precede a message in the contact's chat, or this device. A
+// restored profile lists the contacts of its backup, so it must update them.
+func (c *Service) dropUndoneDeletions(tx *store.Tx, state *account.State, deletions map[cert.Fingerprint]account.Block) error {
+	index := slices.IndexFunc(state.Devices, func(device account.Device) bool { return device.ID == c.GetDeviceID() })
+	for contact, deletion := range deletions {
+		last, found, err := tx.GetLastShownMessage(contact.String())
+		if err != nil {
+			return err
+		}
+		if found && last.StoredAt.UnixMilli() > deletion.Revision || index >= 0 && int64(state.Devices[index].LinkedAt) > deletion.Revision {
+			delete(deletions, contact)
+		}
+	}
+	return nil
 }
 
 func indexByContact(blocks []account.Block) map[cert.Fingerprint]account.Block {
