@@ -8,7 +8,9 @@ those deliveries, but no longer their relays' outages.
 **Fix.** At its first check after the expiry, a device asks one of its relays about all domains with deliveries, as it does when a holder is gone.
 It follows those that are down, and the usual 10 minutes decide their death.
 The same answer has the periods whose mail a relay has lost. An independent tester (a model) showed that a restore went unnoticed too
-(`TestRestoreOfAContactsRelayIsNoticedAfterTheUploadHasExpired`).
+(`TestRestoreOfAContactsRelayIsNoticedAfterTheUploadHasExpired`). Our first version took every restore during the device's absence for a loss, as
+another tester showed (`TestLaterRestoreCausesNoUpdateAfterTheUploadHasExpired`). The device now assumes a delivery within 30 minutes of the release, or
+of that relay's return. It misses the loss of a delivery that was later than that.
 
 Two rules keep this from repeating the updates of past moves. A relay that is known to have run after the expiry is ignored. A closing relay's
 statement that it had forwarded everything is compared with the version's date, not with the time at which the returning device first saw the delivery.

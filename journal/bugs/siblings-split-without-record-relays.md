@@ -9,6 +9,9 @@ device got no more mail.
 relay merges each version with a fallback record on up to eight of its contacts' relays. The merge is the compare-and-swap of the account
 record, so the later device sees the earlier one's change, and then writes to its relay. Nobody polls.
 
+Each host has its own key. With one for all, an independent tester (a model) found a user's other contacts' relays by reading that key there
+(`TestFallbackRecordHasAKeyPerHost`).
+
 **Rejected, by argument.**
 
 - A contact reports the split: it cannot tell two concurrent lists from two successive moves.

@@ -1,8 +1,11 @@
 package announce
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"example.org/vostok/internal/api"
 )
 
 // ListDomainsAfterExpiry returns the domains with deliveries whose death an expired upload no
@@ -28,4 +31,20 @@ func (e *Evidence) getDeliveryTime(now time.Time) time.Time {
 		return changedAt
 	}
 	return e.DeliveredAt
+}
+
+// estimateDeliveryTime returns by when the relay with gaps had its first delivery. A device that has first
+// seen that after the expiry assumes reachDeadline from dueAt, or from the end of that relay's downtime.
+func (e *Evidence) estimateDeliveryTime(a *Account, dueAt time.Time, gaps []api.Gap, now time.Time) time.Time {
+	const reachDeadline = 30 * time.Minute
+	if !a.HaveUploadsExpired(e.DeliveredAt) {
+		return e.DeliveredAt
+	}
+	latest := dueAt.Add(reachDeadline)
+	for _, gap := range slices.SortedFunc(slices.Values(gaps), func(first, second api.Gap) int { return cmp.Compare(second.StartAgo, first.StartAgo) }) {
+		if end := now.Add(reachDeadline - time.Duration(gap.EndAgo)); now.Sub(latest) < time.Duration(gap.StartAgo) && end.After(latest) {
+			latest = end
+		}
+	}
+	return latest
 }

@@ -201,7 +201,7 @@ func (e *Evidence) ListDeliveriesInGaps(a *Account, book *Book, gaps map[string]
 	}
 	return slices.DeleteFunc(targets, func(target Target) bool {
 		return target.Counter > 0 || !slices.ContainsFunc(gaps[target.Address.Domain()], func(gap api.Gap) bool {
-			return gap.IsLoss && now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.DeliveredAt) < time.Duration(gap.StartAgo)
+			return gap.IsLoss && now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.estimateDeliveryTime(a, dueAt, gaps[target.Address.Domain()], now)) < time.Duration(gap.StartAgo)
 		})
 	})
 }

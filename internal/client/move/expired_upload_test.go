@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
@@ -34,4 +35,21 @@ func TestRestoreOfAContactsRelayIsNoticedAfterTheUploadHasExpired(t *testing.T) 
 		runSteps(t, w, "sync carol")
 		requireContactDomain(t, w, "carol", "new")
 	}})
+}
+
+// Dave's message makes alice's relay learn of the restore.
+func TestLaterRestoreCausesNoUpdateAfterTheUploadHasExpired(t *testing.T) {
+	runStrictly(t, offlineMover+"user dave new\nknows dave carol\n"+
+		"1m move alice new\n3h jump 33d\n+10m backup far\n+2m restore far\n+5m send dave carol\n+20m online alice for=30m", simtest.Options{})
+}
+
+// No relay of alice has seen carol's running after the expiry, so it may have died with the update.
+func TestKnownIssueDeathAfterTheExpiryRepeatsAnUpdate(t *testing.T) {
+	runScriptWithoutVerdict(t, offlineMover+"1m move alice new\n1h sync carol\n3h jump 34d\n+1m move carol spare now\n+20m destroy far", func(w *simtest.World) {
+		time.Sleep(4 * time.Hour)
+		runSteps(t, w, "online alice for=40m")
+		time.Sleep(time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+	})
 }

@@ -87,10 +87,10 @@ func (c *Service) selectFallbackHosts(state *account.State, contacts []announce.
 	return hosts[:min(len(hosts), maxFallbackHosts)]
 }
 
-// deriveFallbackRecord has keys of its own, so that no relay can link it to the account record.
-func (c *Service) deriveFallbackRecord() accountRecord {
+// deriveFallbackRecord has keys for each host, which could otherwise find the other contacts' relays by reading its key there.
+func (c *Service) deriveFallbackRecord(host string) accountRecord {
 	return accountRecord{
-		signer:        record.NewSigner(c.Identity.DeriveSecret("fallback record signing")),
-		encryptionKey: c.Identity.DeriveSecret("fallback record encryption"),
+		signer:        record.NewSigner(c.Identity.DeriveSecret("fallback record signing " + host)),
+		encryptionKey: c.Identity.DeriveSecret("fallback record encryption " + host),
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/record"
 )
 
 // maxSwapAttempts bounds the compare-and-swap loop on one copy.
@@ -62,9 +63,6 @@ func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, host
 	s := &recordSync{
 		proxy: p, keys: p.client.deriveAccountRecord(), account: a, hosts: hosts, reports: make(chan syncReport),
 		results: make(map[string]syncReport), failed: make(map[profile.Address]bool), ended: make(map[profile.Address]bool),
-	}
-	if p.isFallback {
-		s.keys = p.client.deriveFallbackRecord()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.requests.Wait()
@@ -215,7 +213,7 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 	digest := state.Digest()
 	var operations []api.RecordOperation
 	for _, host := range hosts {
-		operation := api.RecordOperation{Relay: host, Key: s.keys.signer.Key()}
+		operation := api.RecordOperation{Relay: host, Key: s.getKeys(host).signer.Key()}
 		if known := s.account.Progress.Copies[host]; known.Digest != digest && s.account.NeedsAccountRecord() {
 			operation.IfSequence = &known.Sequence
 		} else if known.Digest == digest {
@@ -247,7 +245,7 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 			case result.Unchanged && operation.KnownSequence != 0:
 				outcome.State, outcome.Sequence = written, operation.KnownSequence
 			default:
-				if outcome = s.keys.open(operation.Relay, result.Record); outcome.Err == nil && s.lacksState(outcome.State, written) {
+				if outcome = s.getKeys(operation.Relay).open(operation.Relay, result.Record); outcome.Err == nil && s.lacksState(outcome.State, written) {
 					// What was read stays useful if the write fails or is slow.
 					report(announce.CopyResult{Host: operation.Relay, State: outcome.State, Err: errRecordNotWritten})
 					state.Merge(outcome.State)
@@ -270,7 +268,7 @@ func (s *recordSync) lacksState(stored, state *account.State) bool {
 	return s.account.NeedsAccountRecord() && !stored.Includes(state)
 }
 
-// attachWrites seals state once for all operations that have a condition.
+// attachWrites seals state, once per key, for all operations that have a condition.
 func (s *recordSync) attachWrites(operations []api.RecordOperation, state *account.State) error {
 	// Starting from the time keeps a relay that was restored from a backup from
 	// reusing a sequence number for other content.
@@ -282,14 +280,25 @@ func (s *recordSync) attachWrites(operations []api.RecordOperation, state *accou
 			writes = append(writes, operation)
 		}
 	}
-	if len(writes) == 0 {
-		return nil
-	}
-	sealed, err := s.keys.seal(state, sequence)
+	var sealed *record.Record
 	for _, operation := range writes {
-		operation.Write = &sealed
+		if sealed == nil || s.proxy.isFallback {
+			next, err := s.getKeys(operation.Relay).seal(state, sequence)
+			if err != nil {
+				return err
+			}
+			sealed = &next
+		}
+		operation.Write = sealed
 	}
-	return err
+	return nil
+}
+
+func (s *recordSync) getKeys(host string) accountRecord {
+	if s.proxy.isFallback {
+		return s.proxy.client.deriveFallbackRecord(host)
+	}
+	return s.keys
 }
 
 // startDirectReads is for a device whose own relays may all be gone. It cannot
