@@ -24,4 +24,6 @@ seed 682 (`no-repeat-after-clean-shutdown`).
 **Cost.** One more request per device and version, and one per `sync` while such a relay is down. A contact on a dead relay now stays pending in
 `status`, and is looked up.
 
-**Remains.** A relay that dies after day 30 causes no update. Its users find the mover through the locator when they write.
+**Remains.** A relay that dies after that first check causes no update. Its users find the mover through the locator when they write.
+One that dies between day 30 and that check causes one needless update unless the mover's relay has seen it run since, as an independent tester
+(a model) showed (`TestKnownIssueDeathAfterTheExpiryRepeatsAnUpdate`). We kept the fix, since the missed update was worse.

@@ -45,7 +45,7 @@ func TestLaterRestoreCausesNoUpdateAfterTheUploadHasExpired(t *testing.T) {
 
 // No relay of alice has seen carol's running after the expiry, so it may have died with the update.
 func TestKnownIssueDeathAfterTheExpiryRepeatsAnUpdate(t *testing.T) {
-	runScriptWithoutVerdict(t, offlineMover+"1m move alice new\n1h sync carol\n3h jump 34d\n+1m move carol spare now\n+20m destroy far", func(w *simtest.World) {
+	runScriptWithoutVerdict(t, offlineMover+"1m move alice new\n1h sync carol\n3h jump 100d\n+1m move carol spare now\n+20m destroy far", func(w *simtest.World) {
 		time.Sleep(4 * time.Hour)
 		runSteps(t, w, "online alice for=40m")
 		time.Sleep(time.Hour)
