@@ -15,3 +15,4 @@ nothing about the outgoing queue, and the report of the delay stayed in the old 
 
 **Cost:** The scan for a claim also reads each account's receipts; it keeps its share of 2% of the time. One undelivered message repeats all of a sibling's unconfirmed
 ones. Anybody can test whether a known address of a closing relay has undelivered chat.
+Another tester (a model) used that to see who writes to a relay that is down (`TestKnownIssueClaimShowsWhoWritesToARelayThatIsDown`). Keeping the entry until the full hour would only blur it, and was not tried.
