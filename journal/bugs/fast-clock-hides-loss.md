@@ -10,6 +10,9 @@ an address that the recipient got only later.
 **Fix:** `/progress` states the relay's time. A sibling's attempt is compared with a confirmed loss on both clocks, and the dates of lists are converted to the device's.
 Dating the claim by the relay's clock was tried first: another tester (a model) counted 12 of 12 resends after a clean shutdown.
 
+That tester also counted resends without a loss under a slow relay and a slow sibling. A list that arrived before its date now reduces the conversion
+(`TestSlowRelayClockRepeatsNothingAfterACleanShutdown`), and while the own relay works, an unconfirmed gap must contain an attempt on its clock too (`TestSlowSiblingRepeatsNoLocalChatAfterAnOutage`).
+
 **Tests:** `TestSiblingWithAFastClockNoticesARestore`, `TestFastClockCountsNoForwardAtALaterAddress`.
 
 **Cost:** The optional field `time`. A fast device repeats 0 messages after a clean shutdown, as before (`TestFastClockRepeatsNothingAfterACleanShutdown`).

@@ -18,3 +18,4 @@ before a crash, so a looser rule would repeat those minutes after each one.
 
 **Cost:** The optional field `attempts`. A late sibling repeats 0 messages after a clean shutdown, as before (`TestLateSiblingRepeatsNothingAfterACleanShutdown`).
 After a loss, a device that has a message from history now repeats it too, as one with the ordinary copy does.
+After a crash and an outage of over 5 minutes, a sibling can repeat the local mail of up to 5 minutes before it. One of six runs of a tester's case repeated 9 of 30 messages, probably for that reason.

@@ -37,3 +37,17 @@ func TestFastClockRepeatsNothingAfterACleanShutdown(t *testing.T) {
 		r.checkSubmissionCount("alice.0", 1)
 	})
 }
+
+func TestSlowRelayClockRepeatsNothingAfterACleanShutdown(t *testing.T) {
+	simulate(t, offlineRecipient, func(r *run) {
+		r.runSteps("wrong_clock one -1h for=4h", "send alice bob", "2m", "notice two in=2h suggest=three", "move bob three", "40m", "close two", "40m")
+		r.checkSubmissionCount("alice.0", 1)
+	})
+}
+
+func TestSlowSiblingRepeatsNoLocalChatAfterAnOutage(t *testing.T) {
+	simulate(t, "user alice one devices=2 offline\nuser bob one offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("wrong_clock alice.1 -10m for=4h", "20m", "send alice.0 bob stay=0s", "6m", "kill one for=25m", "30m", "online alice.1 for=30m", "35m")
+		r.checkSubmissionCount("alice.1", 0)
+	})
+}

@@ -374,6 +374,10 @@ func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
 			err = errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
 				// Other clocks than the device's date the first attempt of a sibling.
 				mayBeAdopted := gap.IsLoss && attempt.Ticket == "" && attempt.Count == 1
+				// On a slow clock, such an attempt from before a harmless outage seems to be inside it.
+				if !gap.IsLoss && facts.IsWorking(attempt.Via) && report.Time.After(now) && !facts.IsLostInGap(*attempt, gap, report.Time) {
+					return
+				}
 				if facts.IsLostInGap(*attempt, gap, now) || mayBeAdopted && facts.IsLostInGap(*attempt, gap, now.Add(-lead)) {
 					attempt.SetOutcome(ledger.OutcomeLost, "", now)
 				}

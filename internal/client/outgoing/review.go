@@ -70,7 +70,7 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 			known.ListedAt, known.MovedAt = time.Unix(int64(contact.Version), 0), contact.GetMoveTime()
 		}
 		if len(contact.FormerAddresses) > 0 && len(r.facts.Destinations) > 0 {
-			err = r.loadListHistory(&known.Recipient, fingerprint)
+			err = r.loadListHistory(&known.Recipient, contact)
 		}
 	}
 	r.contacts[fingerprint] = known
@@ -79,9 +79,13 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 
 // loadListHistory sets the EarlierLists of known, and converts the dates of all its lists to the
 // device's clock, which dates the claims that they are compared with.
-func (r *reviewer) loadListHistory(known *ledger.Recipient, fingerprint profile.Fingerprint) error {
+func (r *reviewer) loadListHistory(known *ledger.Recipient, contact store.Contact) error {
 	lead, leadErr := profile.LoadJSONState[time.Duration](r.tx, clockLeadStateName)
-	lists, err := r.tx.ListEarlierLists(fingerprint)
+	if !contact.ListReceivedAt.IsZero() {
+		// A list that has arrived before its date shows that the relay's clock is the wrong one.
+		lead = max(lead-max(known.ListedAt.Sub(contact.ListReceivedAt), 0), 0)
+	}
+	lists, err := r.tx.ListEarlierLists(contact.Fingerprint)
 	for index := range lists {
 		lists[index].At = lists[index].At.Add(lead)
 	}
