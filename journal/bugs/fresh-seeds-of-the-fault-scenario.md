@@ -1,0 +1,14 @@
+# Three of 45 fresh seeds of the fault scenario failed
+
+**Found by** `scenarios/faults`, with five overlapping runs on ten cores, after the fix of the [repeats](repeat-to-a-contact-who-moves.md).
+Each seed ran once, on the main branch of that time, built with added logging. The longest series without a violation was 32. **Not fixed.**
+
+| Seed | Violation | Trace |
+|---|---|---|
+| 1421420 | `no_repeats` | The change replaced a record relay with a dead one, which left one of three. Two holders forced their releases within 13 seconds. That is a limit of the protocol, but the simulator reports a user's seeded record relays to the checker, which therefore saw two that worked. |
+| 1344272 | `no_repeats` | Two forced releases within 40 seconds, after a move onto one of the record relays. We infer the same cause; that run did not log the failed requests. |
+| 1350051 | `budget` | A device crashed in its second change, and uploaded it 18 minutes later. The standby's deferral had ended, and it sent the first version two seconds after the holder sent the second. |
+
+Seed 1 failed 6 of 28 such runs before the fixes, and none of 53 after the last. With eight runs at once the clock falls behind, and most fail.
+
+**Leads.** A device could ask a record relay before it chooses it. Forced releases could claim on the one record relay that answers, as holders without a lease do.
