@@ -13,3 +13,12 @@ have repeated 30 days of that user's chat.
 
 **Cost.** One more request per check while such a contact exists, and a running device checks every 10 minutes for up to 30 days. A claim shows
 that a known address was left with `--no-forward`. Its owner gets the update again even if they had fetched it.
+
+## A later change of the contact repeats the update
+
+An independent tester (a model) found that a forward counts only until the contact's next list. Since devices [follow a closed relay beyond
+day 30](death-unnoticed-after-upload-expiry.md), that had no end. A list from after the expiry now leaves a claimed forward valid
+(`TestContactsChangeAfterTheExpiryRepeatsNoForwardedUpdate`).
+
+**Open** before day 30, as in dcdf494 (`TestKnownIssueContactsChangeRepeatsAForwardedUpdate`); no fix was tried. The same rule repairs a forward
+whose target has died, and the device does not record that target.

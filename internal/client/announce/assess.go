@@ -287,7 +287,9 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	isReadable := func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }
 	// A closing relay forwards only for the users who have left by then.
 	isForwarded := func(target Target) bool {
-		return isDelivered(target) && all.forwardedAt[target.Address.Domain()].After(contact.MovedAt)
+		// A change after the upload's expiry is no sign that the forward was lost.
+		isSettled := e.Claimed.Contains(target.getDeliveryTag()) && contact.MovedAt.Sub(time.Unix(int64(e.Version), 0)) > giveUpAfter
+		return isDelivered(target) && (isSettled || all.forwardedAt[target.Address.Domain()].After(contact.MovedAt))
 	}
 	if contact.hasTarget(isReadable) || slices.ContainsFunc(contact.former, isForwarded) {
 		view.State = ContactReached

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
@@ -22,4 +23,23 @@ func TestUpdateThatAClosedRelayDidNotPassOnIsSentAgain(t *testing.T) {
 			}})
 		})
 	}
+}
+
+func TestContactsChangeAfterTheExpiryRepeatsNoForwardedUpdate(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n2h jump 35d\n+30m add carol second"
+	simtest.RunText(t, onlineMover+steps, simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(4 * time.Hour)
+		if counts := getStatus(t, w, "alice").Contacts; counts.Redirected != 0 {
+			t.Errorf("the contacts are %+v, expected no redirected one", counts)
+		}
+	}})
+}
+
+func TestKnownIssueContactsChangeRepeatsAForwardedUpdate(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n2h add carol second"
+	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
+		time.Sleep(3 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+	})
 }
