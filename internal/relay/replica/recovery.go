@@ -81,12 +81,6 @@ func (l *loop) replaceOutdatedStore(peerID uint64) error {
 		return fmt.Errorf("either this disk is from before the other nodes got their votes, or the store of node %d is from an earlier growth; empty the outdated store and start again", peerID)
 	}
 	l.node.logger.Error("this disk is from before the other nodes got their votes; copying their store, which lacks whatever this node has accepted alone")
-	if previous := l.leadership; previous != nil {
-		l.leadership = nil
-		if err := previous.end(); err != nil {
-			return err
-		}
-	}
 	return l.restartEmpty(l.node.setStoreAside)
 }
 

@@ -205,6 +205,12 @@ func (l *loop) replaceDamagedRows() error {
 
 // restartEmpty calls removeStore, and then does what a start with an empty disk does.
 func (l *loop) restartEmpty(removeStore func() error) error {
+	if previous := l.leadership; previous != nil {
+		l.leadership = nil
+		if err := previous.end(); err != nil {
+			return err
+		}
+	}
 	l.raft, l.peerLogs, l.floor, l.damage = nil, map[uint64]peerLog{}, voteFloor{}, store.Damage{}
 	for _, remote := range l.node.peers {
 		remote.inbound.replace(nil)
