@@ -23,4 +23,4 @@ These were argued from the code, and none was tried unless its entry says so.
 | Four floods can cut a bystander below half their rate | It costs time, and no answer; see [the attempts](bounds.md#the-bystanders-share). |
 | A stock sender reports a failure for chat that a closing relay has stored | SMTP has no reply for "stored, but may be lost", and 250 would confirm mail that nobody may fetch. |
 | `relay check` passes behind a firewall for other hosts | Nothing that the host can do alone differs between the two cases. [Another relay would have to connect back](bugs/check-misses-blocked-port-25.md). |
-| A client of dcdf494 with over 16 contacts at one address makes its holder store repeats there | Results are recorded by address, so all of them are retried. Current clients split such a group. |
+| A client of dcdf494 with over 16 contacts at one address makes its holder store repeats there | Results are recorded by address, so all of them are retried. Current clients split such a group. `TestKnownIssueUnpartitionedUploadFailsAtASharedAddress` shows the refusal, but not the repeats. |

@@ -9,4 +9,4 @@ relay died. The first relay accepted chat and forwarded it there.
 order's confirmation, since the user has said that the relay may be gone.
 
 **Test.** `TestFurtherMoveRetargetsTheDrainOfAForgottenAddress`. **Cost.** One request per forgotten address and change, for 30 days.
-If that relay hangs, `move` takes 15 s instead of 0.1 s, as a tester measured.
+If that relay hangs, `move` takes 15 s instead of 0.1 s, as a tester measured (`TestKnownIssueMoveWaitsForTheHungRelayOfAForgottenAddress`).

@@ -23,7 +23,7 @@ mailing a copy, makes the sibling show as submitted what nobody got. It needs a 
 
 ## A lead that stays
 
-`ApplyObservations` counts a domain that the observing relay has not probed yet as down. A test of that function confirmed that two such answers 10 minutes apart
+`ApplyObservations` counts a domain that the observing relay has not probed yet as down. A test of that function (`TestKnownIssueUnprobedDomainCountsAsDead`) confirmed that two such answers 10 minutes apart
 make it dead, which can repeat updates; it was not shown on real processes. The relay must have forgotten the domain between the two, and its probe must outlast the
 device's second request. Ignoring such answers would let a silent relay count as reached for good if the observer forgets it between syncs, which was
 [K18](k18-lost-update-counts-as-reached.md).

@@ -134,3 +134,15 @@ func TestKnownIssueRestartOfAHolderHidesADeadRelay(t *testing.T) {
 	state := assessment.Contacts[0].State
 	knownissue.ExpectFailure(t, state == ContactFailing, "the contact is %s, expected failing", state)
 }
+
+// An empty api.Destination is the answer of an observer whose first probe has not ended.
+func TestKnownIssueUnprobedDomainCountsAsDead(t *testing.T) {
+	contact, redirect := newMovedContact("first")
+	f := newFailover(t, &api.UploadStatus{Delivered: redirect.Successors}, SkipList{})
+	destinations := map[string]api.Destination{"current.test": {}}
+	f.evidence.ApplyObservations(destinations, f.now.Add(-deathThreshold))
+	f.evidence.ApplyObservations(destinations, f.now)
+	assessment := f.evidence.Assess(f.account, NewBook([]Contact{contact}, failoverTagger, account.Release{}, firstMoveAt), nil, Timers{}, f.now)
+	state := assessment.Contacts[0].State
+	knownissue.ExpectFailure(t, state == ContactReached, "the contact is %s, expected reached", state)
+}

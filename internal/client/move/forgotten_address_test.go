@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
@@ -37,4 +38,25 @@ func TestFurtherMoveRetargetsTheDrainOfAForgottenAddress(t *testing.T) {
 			}})
 		})
 	}
+}
+
+// The duration is in virtual time, so it does not depend on the machine.
+func TestKnownIssueMoveWaitsForTheHungRelayOfAForgottenAddress(t *testing.T) {
+	const maxDuration = 5 * time.Second
+	runScriptWithoutVerdict(t, offlineMover, func(w *simtest.World) {
+		runSteps(t, w, "move alice new")
+		time.Sleep(30 * time.Minute)
+		forgotten := getStatus(t, w, "alice").Drains[0].Address
+		err := w.UseClient("alice", func(ctx context.Context, profile *client.Client) error {
+			return profile.ForgetAddress(ctx, forgotten.String())
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		runSteps(t, w, "pause old")
+		start := time.Now()
+		runSteps(t, w, "move alice second stay=0s")
+		elapsed := time.Since(start)
+		knownissue.ExpectFailure(t, elapsed <= maxDuration, "the move took %v, expected at most %v", elapsed, maxDuration)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,4 +67,39 @@ func TestKnownIssueBouncedUpdateCountsAsDelivered(t *testing.T) {
 	status, err := relays.API().GetAnnouncement(t.Context(), mover, "announcement", api.DetailUndelivered)
 	requireNoError(t, err)
 	knownissue.ExpectFailure(t, status.Delivered == 0, "%d updates count as delivered after a bounce that got status %d, expected 0", status.Delivered, response.StatusCode)
+}
+
+// No device connects after the restore, so none repeats the request that stops the drain.
+func TestKnownIssueRestoreRevivesAStoppedDrain(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	owner, target := relays.CreateAccount(0), relays.CreateAccount(1)
+	_, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	requireNoError(t, err)
+	restore := backUpRelay(t, relays)
+	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
+	restore()
+	drainCount := relays.GetStatus(0).Drains
+	relays.Clock().Jump(31 * 24 * time.Hour)
+	relays.WaitUntil("every drain has ended", func() bool { return relays.GetStatus(0).RetiredAddresses == drainCount })
+	retiredCount := relays.GetStatus(0).RetiredAddresses
+	knownissue.ExpectFailure(t, retiredCount == 0, "%d addresses are retired, expected 0", retiredCount)
+}
+
+// Like a client of dcdf494, BuildUpload puts all recipients into one group.
+func TestKnownIssueUnpartitionedUploadFailsAtASharedAddress(t *testing.T) {
+	t.Parallel()
+	const contactCount = api.MaxKeyPacketsPerAddress + 1
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	mover, shared := relays.CreateAccount(0), relays.CreateAccount(1)
+	upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, slices.Repeat([]address.Address{shared.Address}, contactCount)...)
+	status, err := relays.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+	requireNoError(t, err)
+	relays.WaitUntil("every recipient has a result", func() bool {
+		status, err = relays.API().GetAnnouncement(t.Context(), mover, "announcement", api.DetailUndelivered)
+		requireNoError(t, err)
+		return status.Delivered+status.Refused == contactCount
+	})
+	count := len(relays.FetchMail(shared))
+	knownissue.ExpectFailure(t, count == contactCount, "the mailbox has %d updates and %d count as refused, expected %d and 0", count, status.Refused, contactCount)
 }
