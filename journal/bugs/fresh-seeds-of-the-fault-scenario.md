@@ -9,7 +9,7 @@ Each seed ran once, on the main branch of that time, built with added logging. T
 | 1344272 | `no_repeats` | Two forced releases within 40 seconds, after a move onto one of the record relays. We infer the same cause; that run did not log the failed requests. |
 | 1350051 | `budget` | A device crashed in its second change, and uploaded it 18 minutes later. The standby's deferral had ended, and it sent the first version two seconds after the holder sent the second. |
 
-Seed 1 failed 6 of 28 such runs before the fixes, and none of 53 while every failover shared the session key. After that was narrowed, 1 of 15 failed
-for a set in two messages. With eight runs at once the clock falls behind, and most fail.
+Seed 1 failed 6 of 28 such runs before the fixes, and none of 53 while every failover shared the session key. After that was narrowed, 3 of 34 failed:
+one for a set in two messages, and two for `no_repeats`, one of them traced to the cause of seed 1421420. With eight runs at once the clock falls behind, and most fail.
 
 **Leads.** A device could ask a record relay before it chooses it. Forced releases could claim on the one record relay that answers, as holders without a lease do.

@@ -7,3 +7,5 @@
 **Fix.** It takes the last. Refusing a second field could lose mail that is accepted today.
 
 **Test.** `TestPrependedMessageIDKeepsTheDeduplicationKey`. **Cost.** None.
+
+The load generators of `test/bounds` and `test/imapload` made distinct mail in just this way. They now send one field.

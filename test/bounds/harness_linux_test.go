@@ -242,13 +242,14 @@ func (s source) logInToSMTP(ctx context.Context, login api.Credentials) *dialog 
 	return s.dial(ctx, network.Submission).exchange("EHLO client.test\r\nAUTH PLAIN "+response+"\r\n", "235")
 }
 
-// buildMail returns a message that has the structure of encrypted mail. submitMail puts a
-// new Message-ID before its own.
+// buildMail returns a message that has the structure of encrypted mail. submitMail adds a
+// new Message-ID.
 func buildMail(from address.Address, size int) string {
 	payload := make([]byte, size*72/100)
 	_, _ = rand.Read(payload) // It never fails.
 	packet := append(binary.BigEndian.AppendUint32([]byte{0xd2, 0xff}, uint32(len(payload))), payload...)
-	return string(pgpmime.Envelope{From: from, MessageID: "replaced", KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: packet}.Encode())
+	encoded := pgpmime.Envelope{From: from, MessageID: "replaced", KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: packet}.Encode()
+	return strings.Replace(string(encoded), "Message-ID: <replaced>\r\n", "", 1)
 }
 
 func (d *dialog) submitMail(from, to address.Address, data string) *dialog {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ func (r *testRelay) startChat() *chat {
 
 func (c *chat) formatTransaction() string {
 	c.sentCount++
-	data := fmt.Sprintf("Message-ID: <%d@localhost>\r\n%s", c.sentCount, c.message)
+	data := strings.Replace(string(c.message), "Message-ID: <", fmt.Sprintf("Message-ID: <%d.", c.sentCount), 1)
 	return fmt.Sprintf("MAIL FROM:<%s>\r\nRCPT TO:<%s>\r\nBDAT %d LAST\r\n%s", formatAddress(0), formatAddress(1), len(data), data)
 }
 

@@ -80,7 +80,11 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 		return err
 	}
 	list := d.reloadOwnList()
-	d.recorder.Record(observe.NewListEvent(history.OwnListSeen, list))
+	if certificate, err := observe.ReadOwnCertificate(d.client); err == nil && certificate.RelayList().Version == list.Version {
+		d.recorder.RecordOwnCertificate(history.OwnListSeen, certificate, 0) // The change may have replaced a record relay.
+	} else {
+		d.recorder.Record(observe.NewListEvent(history.OwnListSeen, list))
+	}
 	if state != client.ChangeStateSaved {
 		d.recorder.Record(history.Event{Kind: history.ChangeQueued, Version: list.Version, Reference: requestedAt})
 	}
