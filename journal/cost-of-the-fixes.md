@@ -11,3 +11,16 @@
 
 The slowest run of dcdf494 waited most for its host's processors. Its other two beat every run of d5748a6, by up to 13%, so a loss is not
 ruled out. The smaller store and memory come from 26255ff, whose own gain in this scenario was not measured apart.
+
+## `scenarios/flood` at 216d8c3
+
+Three alternating runs against `dcdf494`, on 32 cores of a shared host, which was busy during the first three runs.
+
+| | `dcdf494` | 216d8c3 |
+|---|---|---|
+| Deliveries per relay CPU-second | 3,963, 6,635, 8,294 | 5,390, 7,633, 7,709 |
+| Stored bytes per delivery | 737, 751, 749 | 672, 650, 649 |
+| Largest relay's peak memory, MB | 1,151, 505, 503 | 1,235, 349, 356 |
+| Violations | 233 repeats, 0, 0 | 0, 0, 0 |
+
+The quiet runs suggest a loss of 7 to 8% per CPU-second. We took no profile.

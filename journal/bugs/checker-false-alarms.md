@@ -33,6 +33,9 @@ An independent review (a model) found that four of the corrections excused too m
 **Open.** If a contact moves with an update unread, fetches only its forward, and the old relay then closes, the checker takes the forward's arrival for
 the update's (`-profile long`, seed 770123). Virtual time reads no mailbox but through a device, and a rule without that evidence would also excuse a late update.
 
-On real processes, `performChange` recorded only the seeded record relays, so the checker learned of a replacement only at the audit.
+**Open.** On real processes, `performChange` recorded only the seeded record relays, so the checker learned of a replacement only at the audit.
 Seed 1421420 of `scenarios/faults` failed `no_repeats` for forced releases with two of the three actual record relays dead.
-It now also records those of the new certificate. No rule changed, and this has no test of its own.
+It now also records those of the new certificate. No rule changed, and this has no test of its own. It helps only if the audit
+misses the replacement, which we have not confirmed for that seed.
+
+**Open.** A second reader (a model) found that `listRecordOutages` accepts any two record relays that the user ever had, although each list may have kept a quorum.
