@@ -35,6 +35,8 @@ type Settings struct {
 	Offset time.Duration
 	// Jumps are applied as real time passes them.
 	Jumps []Jump
+	// ReadUptime, unless nil, replaces the system's uptime.
+	ReadUptime func() Uptime
 }
 
 // Clock is safe for concurrent use.
@@ -44,6 +46,9 @@ type Clock struct {
 	offset atomic.Int64
 	// steps is the part of offset that Step has added.
 	steps atomic.Int64
+	// initialOffset is Settings.Offset.
+	initialOffset time.Duration
+	readUptime    func() Uptime
 	// source is set in a clock from NewSteady, and start is then its first reading.
 	source *Clock
 	start  Mark
@@ -64,6 +69,10 @@ func New(settings Settings) *Clock {
 	if c.origin.IsZero() {
 		c.origin = time.Now().Round(0)
 	}
+	if c.readUptime = settings.ReadUptime; c.readUptime == nil {
+		c.readUptime = readSystemUptime
+	}
+	c.initialOffset = settings.Offset
 	c.offset.Store(int64(settings.Offset))
 	for _, jump := range settings.Jumps {
 		if delay := time.Until(jump.At); delay > 0 {

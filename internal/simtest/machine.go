@@ -46,7 +46,9 @@ func getProfileLabel() unsafe.Pointer
 func (m *machine) startProcess() (*process, *clock.Clock) {
 	m.clockMutex.Lock()
 	defer m.clockMutex.Unlock()
-	m.clock = clock.New(clock.Settings{Offset: m.clockOffset})
+	m.clock = clock.New(clock.Settings{Offset: m.clockOffset, ReadUptime: func() clock.Uptime {
+		return clock.Uptime{BootID: "virtual", Elapsed: time.Since(time.Unix(0, 0))}
+	}})
 	return &process{network: m.world.network, host: m.address, machine: m}, m.clock
 }
 

@@ -37,8 +37,8 @@ Deletions made before the upgrade named no messages, so the migration marks thei
 (`TestUpgradeMarksTheTombstonesOfADeletedContact`). A sibling's copy of a message deletion counted as writing,
 and kept a deleted contact (`TestMessageDeletionKeepsNoDeletedContact`).
 
-**Still open:** A clock that stood still while the device was off, and is corrected after the user has written
-offline, erases that message with a warning (`test/known/stopped_clock_expires_unsent_message.py`). Two histories give the device the same input:
+**Open only across a reboot** ([the fix](stopped-clock-expires-unsent-message.md)): A clock that stood still while the device was off, and is corrected after the user has written
+offline, erases that message with a warning. Two histories give the device the same input:
 
 | Under a 1-hour timer | Last sync | `send`, offline | Next sync | Required |
 |---|---|---|---|---|

@@ -283,6 +283,9 @@ func (c *Service) buildAmendment(tx *store.Tx, id int64, kind store.MessageKind,
 	case store.KindReaction:
 		row.SentAt, row.ExpiresAt = target.Details.Reactions[c.Fingerprint()].SentAt.Add(time.Millisecond), target.ExpiresAt
 	}
+	if target.From == "" {
+		row.Details.UptimeAtExpiry = target.Details.UptimeAtExpiry
+	}
 	return row, err
 }
 

@@ -221,6 +221,7 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 	row.Details.Timer, row.Details.TimerChangedAt = timer.Seconds, max(timer.ChangedAt.UnixMilli(), 0)
 	if row.Target == "" { // An amendment has the expiry of its target.
 		row.ExpiresAt = computeExpiry(*row)
+		c.recordUptimeAtExpiry(row)
 	}
 	if state != nil {
 		if err := c.planGossip(tx, row, state, len(files) == 0); err != nil {

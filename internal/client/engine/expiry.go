@@ -13,11 +13,14 @@ import (
 	"example.org/vostok/internal/client/store"
 )
 
-// checkExpiryClock compares the device's clock with its relays', if the profile has disappearing
+// checkExpiryClock compares the device's clock with the uptime and its relays' clocks, if the profile has disappearing
 // messages: once, and again after each step of the clock. A relay's failure is no error.
 func (c *Client) checkExpiryClock(ctx context.Context) error {
 	if last := c.clockCheckedAt.Load(); last != nil && !c.Records.HasClockStepped(new(*last)) {
 		return nil
+	}
+	if err := c.Chat.PostponeUnsentExpiries(ctx); err != nil {
+		return err
 	}
 	facts, err := profile.Read(c.Profile, func(tx *store.Tx) (ledger.Facts, error) {
 		if hasTimers, err := tx.HasTimers(); !hasTimers {

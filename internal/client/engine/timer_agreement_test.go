@@ -57,7 +57,9 @@ func TestConstantClockOffsetRevivesNoMessage(t *testing.T) {
 	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
 	requireNoError(t, err)
 	relays.Clock().Jump(time.Hour)
-	syncInTurn(alice.openWithClockOffset(time.Hour+5*time.Minute), bob)
+	later := alice.openWithClockOffset(5 * time.Minute)
+	later.Clock.Jump(time.Hour)
+	syncInTurn(later, bob)
 	bob.expectTexts(hourTimerText)
 }
 

@@ -25,6 +25,11 @@ func (tx *Tx) ListExpiringRange(afterID, lastID int64) ([]Message, error) {
 	return listRows(tx, newMessageDecoder(), selectMessages+"WHERE id > ? AND id <= ? AND expires_at != 0 ORDER BY id", afterID, lastID)
 }
 
+// ListUnsentExpiringMessages returns the outgoing rows with an expiry that were never submitted.
+func (tx *Tx) ListUnsentExpiringMessages() ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"INDEXED BY expiring_messages WHERE expires_at != 0 AND outgoing AND from_address = ''")
+}
+
 // SetExpiry stores the ExpiresAt and the content of message, and requests the review of its
 // deliveries, which the previous expiry may have cancelled.
 func (tx *Tx) SetExpiry(message Message) error {

@@ -13,6 +13,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 )
 
@@ -115,6 +116,8 @@ type MessageDetails struct {
 	IsErasedWithContact bool `json:"erased_with_contact,omitempty"`
 	// IsExpiryPostponed means that ExpiresAt has followed a correction of the device's clock.
 	IsExpiryPostponed bool `json:"expiry_postponed,omitempty"`
+	// UptimeAtExpiry is ExpiresAt by the uptime of the system that queued the message.
+	UptimeAtExpiry clock.Uptime `json:"uptime_at_expiry,omitzero"`
 	// EditedAt is the SentAt of the newest edit.
 	EditedAt time.Time `json:"edited_at,omitzero"`
 	// Reactions has the newest reaction of each user, withdrawn ones included.
