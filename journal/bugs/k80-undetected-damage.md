@@ -15,7 +15,7 @@
 `HEAD` has no fsync, so any bad record after it passed as an interrupted write, and a bad header hid all later writes too.
 
 **Tried: syncing `HEAD` with each commit of one node.** It reports every such loss. In three alternating runs of `BenchmarkUpdate` on a loaded machine, one writer's commit took
-1.5, 2.5 and 2.8 ms instead of 0.9, 1.2 and 1.7 ms. It fails `TestCommitIsOneWriteAndOneSync` and saves no data, so it was undone.
+1.5, 2.5 and 2.8 ms instead of 0.9, 1.2 and 1.7 ms. It was undone for that cost, and [later restored](erased-last-write.md).
 
 **Fix.** An interrupted write is the last one, and leaves a short file or sectors of zeros. Any other bad record is now damage, and the search for a later write continues past a bad header.
 
@@ -23,4 +23,4 @@
 
 **Cost.** A file system that shows stale data after a power loss, such as ext4 with `data=writeback`, can cause a false report.
 
-**Open.** A truncation, or zeros in the last write, leave exactly the bytes of an interrupted write: `TestKnownIssueErasedLastWriteBeforeAPowerLossIsReported`.
+A truncation, or zeros in the last write, leave exactly the bytes of an interrupted write, and [need the second fsync](erased-last-write.md).

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"example.org/vostok/internal/knownissue"
 )
 
 // pageCacheFS models files with suffix that the device has damaged, and that stay intact in
@@ -82,9 +80,10 @@ func TestFlipJustBeforeAPowerLossIsReported(t *testing.T) {
 	}
 }
 
-func TestKnownIssueErasedLastWriteBeforeAPowerLossIsReported(t *testing.T) {
-	isReported := isDamageBeforePowerLossReported(t, func(tail []byte) { clear(tail) })
-	knownissue.ExpectFailure(t, isReported, "a confirmed blob is missing, and no loss is reported")
+func TestErasedLastWriteBeforeAPowerLossIsReported(t *testing.T) {
+	if !isDamageBeforePowerLossReported(t, func(tail []byte) { clear(tail) }) {
+		t.Error("a confirmed blob is missing, and no loss is reported")
+	}
 }
 
 // flipFirstBit damages data where the segments hold it.

@@ -58,7 +58,7 @@ func requireBlobs(t testingT, s *Store, expected map[BlobID][]byte) {
 	requireNoError(t, s.Verify(s.disk.ctx))
 }
 
-func TestCommitIsOneWriteAndOneSync(t *testing.T) {
+func TestCommitSyncsItsRecordAndThenTheHead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var operations []string
 		s := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -72,7 +72,10 @@ func TestCommitIsOneWriteAndOneSync(t *testing.T) {
 		putBlob(t, s, make([]byte, 100<<10))
 		synctest.Wait()
 		const path = " store/segments/00000001.seg"
-		expected := []string{fmt.Sprint(errorfs.OpFileWrite, path), fmt.Sprint(errorfs.OpFileSyncData, path), fmt.Sprint(errorfs.OpFileWriteAt, " store/HEAD")}
+		expected := []string{
+			fmt.Sprint(errorfs.OpFileWrite, path), fmt.Sprint(errorfs.OpFileSyncData, path),
+			fmt.Sprint(errorfs.OpFileWriteAt, " store/HEAD"), fmt.Sprint(errorfs.OpFileSyncData, " store/HEAD"),
+		}
 		if !slices.Equal(operations, expected) {
 			t.Errorf("a commit made the operations %q, expected %q", operations, expected)
 		}

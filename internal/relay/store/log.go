@@ -98,6 +98,10 @@ func (l localLog) Commit(changes []byte) error {
 		if err := l.disk.log.Append(records); err != nil {
 			return err
 		}
+		// No other node could reveal that this record is missing.
+		if err := l.disk.log.SyncHead(); err != nil {
+			return err
+		}
 		crashpoint.Reach("relay.store.after-sync")
 		return l.disk.applyRecord(records[0], nil)
 	})

@@ -60,6 +60,16 @@ func (l *Log) Append(records []Record) error {
 	return l.writeRecords(l.GetEnd(), records)
 }
 
+// SyncHead makes the end of the log durable, so that Recover reports the loss of any appended
+// record also after a power loss. It cannot overlap the fsync of Append: a head that became
+// durable before its records would make an interrupted write look like damage.
+func (l *Log) SyncHead() error {
+	if err := l.head.SyncData(); err != nil {
+		return fmt.Errorf("sync %s: %w", headFileName, err)
+	}
+	return nil
+}
+
 // Rotate ends the current segment.
 func (l *Log) Rotate() error {
 	if err := l.segment.Close(); err != nil {
@@ -114,8 +124,7 @@ func (l *Log) Close() (err error) {
 
 // The head file holds a position up to which the log is known to be durable. It
 // tells a truncated or missing last segment from one that ended there. It is
-// overwritten after each fsync and has none of its own, so it is exact unless
-// power was lost.
+// overwritten after each fsync, so it is exact unless power was lost before SyncHead.
 const (
 	headFileName = "HEAD"
 	headBytes    = 2*8 + checksumBytes
