@@ -15,6 +15,12 @@
 **Why the rest stays open.** `TestKnownIssueCommandPipelinedBehindAFetchConfirmsIt` sends `FETCH` and `LOGOUT` without reading the message. `TestOnlyADownloadCountsAsAFetch` sends the same two commands, has read it,
 and requires the opposite result. The kernel acknowledges the bytes in both, so no rule passes both. Counting only `\Seen` and `\Deleted` would keep every unread message from "safe to stop" for ever.
 
+## `relay minimize` no longer relies on the guess
+
+Leaving a message out is irreversible once the original is deleted, so the command now trusts only `\Seen`, `\Deleted` and the cursors of linked devices. The copy has the same UID, so an app that has it fetches nothing again.
+Only the status and its verdict still count a download. `TestOnlyADownloadCountsAsAFetch` now requires a downloaded message without a flag on the minimal relay, and the absence of a seen one.
+The cost is the size of the mail that was downloaded, but neither read nor deleted.
+
 ## The converse: chat that Delta Chat has from another relay
 
 With `bcc_self` and two relays, real Delta Chat downloads only the first copy and deletes neither. The second relay counted one unfetched message until the user had read it, and then none.

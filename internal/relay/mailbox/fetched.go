@@ -20,15 +20,18 @@ type fetchRecord struct {
 
 // IsUnfetchedChat reports whether the message is chat that no IMAP client is known to
 // have. In a mailbox with linked devices, their cursors decide instead.
-func (m Message) IsUnfetchedChat() bool { return m.Class == envelope.Chat && m.isUnfetched() }
+func (m Message) IsUnfetchedChat() bool {
+	return m.Class == envelope.Chat && !m.isFetched && !m.isAcknowledged()
+}
 
-func (m *Message) isUnfetched() bool { return !m.isFetched && m.Flags&(FlagSeen|FlagDeleted) == 0 }
+// isAcknowledged reports whether a client has set a flag that shows that it needs no copy.
+func (m *Message) isAcknowledged() bool { return m.Flags&(FlagSeen|FlagDeleted) != 0 }
 
-// scanUnfetched visits the chat and the updates that a linked device lacks or, without one, that
-// no client is known to have.
-func (s *Service) scanUnfetched(reader store.Reader, current *state, visit func(*Message) error) error {
+// scanUnacknowledged visits the chat and the updates that a linked device lacks or, without one,
+// that no client has marked as seen or deleted.
+func (s *Service) scanUnacknowledged(reader store.Reader, current *state, visit func(*Message) error) error {
 	return s.scanMessages(reader, current.handle, current.getFetchedUID()+1, func(message *Message) (bool, error) {
-		if message.Class == envelope.Chat && message.From == "" || len(current.devices) == 0 && !message.isUnfetched() {
+		if message.Class == envelope.Chat && message.From == "" || len(current.devices) == 0 && message.isAcknowledged() {
 			return true, nil
 		}
 		return true, visit(message)

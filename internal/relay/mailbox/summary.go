@@ -37,8 +37,9 @@ func (s *Service) Summarize(reader store.Reader, holder account.Account, forward
 	if current.chatBytes == 0 {
 		return summary, nil
 	}
-	err = s.scanUnfetched(reader, current, func(message *Message) error {
-		if message.Class == envelope.Chat && message.From != holder.Address && (message.UID > forwardedUID || !message.IsForwardable()) {
+	err = s.scanUnacknowledged(reader, current, func(message *Message) error {
+		isFetched := message.isFetched && len(current.devices) == 0
+		if !isFetched && message.Class == envelope.Chat && message.From != holder.Address && (message.UID > forwardedUID || !message.IsForwardable()) {
 			summary.UnfetchedCount++
 		}
 		return nil
@@ -48,10 +49,11 @@ func (s *Service) Summarize(reader store.Reader, holder account.Account, forward
 
 // VisitUnfetched visits the messages that [Summary.UnfetchedCount] counts, the unfetched updates, and the
 // unfetched chat whose other copy may be lost: at a new address, or on the device that wrote them.
+// It also visits the chat that only RecordFetch has noted, since IMAP acknowledges no response.
 func (s *Service) VisitUnfetched(reader store.Reader, holder account.Account, visit func(Message) error) error {
 	current, err := s.loadState(reader, holder.Address)
 	if err != nil {
 		return err
 	}
-	return s.scanUnfetched(reader, current, func(message *Message) error { return visit(*message) })
+	return s.scanUnacknowledged(reader, current, func(message *Message) error { return visit(*message) })
 }

@@ -70,6 +70,10 @@ func (n closingNetwork) getFullStatus() server.Status {
 
 // fetchAndLogOut downloads a section of each message of owner, and sets no flag.
 func (n closingNetwork) fetchAndLogOut(specifier imap.PartSpecifier) {
+	n.fetchSection(imap.FetchItemBodySection{Peek: true, Specifier: specifier})
+}
+
+func (n closingNetwork) fetchSection(section imap.FetchItemBodySection) {
 	connection, err := n.Network.Network().DialTLS(n.t.Context(), n.Domain(0), network.IMAP)
 	requireNoError(n.t, err)
 	defer connection.Close()
@@ -77,7 +81,7 @@ func (n closingNetwork) fetchAndLogOut(specifier imap.PartSpecifier) {
 	requireNoError(n.t, session.Login(n.owner.Address.String(), n.owner.Password).Wait())
 	_, err = session.Select("INBOX", nil).Wait()
 	requireNoError(n.t, err)
-	sections := []*imap.FetchItemBodySection{{Peek: true, Specifier: specifier}}
+	sections := []*imap.FetchItemBodySection{&section}
 	requireNoError(n.t, session.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{BodySection: sections}).Close())
 	requireNoError(n.t, session.Logout().Wait())
 }
@@ -99,6 +103,9 @@ func (n closingNetwork) containsMail(message []byte) bool {
 
 func TestOnlyADownloadCountsAsAFetch(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
+	seen := n.submitChat(n.sender)
+	n.WaitUntilSettled()
+	n.fetchSection(imap.FetchItemBodySection{})
 	fetched := n.submitChat(n.sender)
 	n.WaitUntilSettled()
 	n.Clock().Jump(2 * day)
@@ -113,8 +120,9 @@ func TestOnlyADownloadCountsAsAFetch(t *testing.T) {
 	if status := n.getFullStatus(); status.Verdict.IsSafeToStop || status.Census.UnfetchedMessages != 1 {
 		t.Errorf("the verdict is %+v for the census %+v, expected 1 unfetched message", status.Verdict, status.Census)
 	}
-	if summary := n.switchToMinimalRelay(); !n.containsMail(unfetched) || n.containsMail(fetched) {
-		t.Errorf("the summary is %+v, expected only the unfetched message on the minimal relay", summary)
+	// A client that pipelines LOGOUT sends the same commands without having read the message.
+	if summary := n.switchToMinimalRelay(); !n.containsMail(unfetched) || !n.containsMail(fetched) || n.containsMail(seen) {
+		t.Errorf("the summary is %+v, expected only the 2 messages without a flag on the minimal relay", summary)
 	}
 }
 
