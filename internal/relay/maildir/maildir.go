@@ -28,7 +28,13 @@ const maxSmallFileBytes = 1 << 20
 
 // omittedFolders, with their subfolders, hold what the user has discarded or never sent.
 // In the INBOX, apps would show that as new mail.
-var omittedFolders = []string{"drafts", "junk", "trash"}
+var omittedFolders = []string{"deleted items", "deleted messages", "drafts", "junk", "junk e-mail", "junk email", "spam", "trash"}
+
+// isOmittedFolder ignores the prefix of a folder that a client has created inside the INBOX.
+func isOmittedFolder(name string) bool {
+	rootName, _, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(name), "inbox."), ".")
+	return slices.Contains(omittedFolders, rootName)
+}
 
 // Login is the account of one directory.
 type Login struct {
@@ -134,7 +140,7 @@ func Read(directory string) (mailbox Mailbox, err error) {
 		}
 		var listed Mailbox
 		listErr := listed.addFiles(filepath.Join(directory, entry.Name()), entry.Name()+"/", nil)
-		if rootName, _, _ := strings.Cut(name, "."); listErr != nil || !entry.IsDir() || len(listed.Messages) > 0 && slices.Contains(omittedFolders, strings.ToLower(rootName)) {
+		if listErr != nil || !entry.IsDir() || len(listed.Messages) > 0 && isOmittedFolder(name) {
 			mailbox.OtherFolders = append(mailbox.OtherFolders, name)
 		} else {
 			mailbox.Messages = append(mailbox.Messages, listed.Messages...)
