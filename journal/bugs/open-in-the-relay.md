@@ -5,5 +5,4 @@
 | Symptom | Cause | A possible fix | Test |
 |---|---|---|---|
 | After an announcement, its withdrawal and a new one, at most 1 of 12 clients with full mailboxes warned of the current date | Each deferred notice has its own backoff, and the client keeps the last to arrive | The client asks the relay after any notice | `TestKnownIssueLateWithdrawalHidesANewerShutdownNotice` |
-| A backup from before the first start restores with another `UIDVALIDITY` | That store has no epoch, so the nonce is drawn twice | The backup starts the first epoch | `TestKnownIssueBackupBeforeTheFirstStartChangesUIDValidity` |
 | Behind a proxy that passes only `/mxdeliv`, users of a Vostok relay get all 200 key packets | Nothing on that port tells it from a stock relay | Read the SMTP greeting too | `TestKnownIssueProxyForOnlyMXDelivShowsTheRecipientCount` |

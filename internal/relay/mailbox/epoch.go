@@ -73,6 +73,16 @@ func (e *epoch) saveRow(tx *store.Tx) {
 	tx.Set(store.NewKey(tableEpoch), store.NewEncoder(1).PutUint(e.id).PutUint(uint64(e.nonce)).PutUint(e.uidSkip).PutTime(e.recoveredAt).Bytes())
 }
 
+// EnsureEpoch starts the first epoch of a store that has none, so that its copies share the
+// UIDVALIDITY of new accounts. No Service may be using the store.
+func EnsureEpoch(tx *store.Tx) error {
+	current, err := loadEpoch(tx)
+	if err != nil || current.id != 0 {
+		return err
+	}
+	return current.saveWithNewID(tx)
+}
+
 // BeginEpoch prepares a store that may have lost commits, such as one from a backup.
 // No Service may be using it.
 //

@@ -75,7 +75,10 @@ func writeOfflineBackup(ctx context.Context, directory string, output io.Writer)
 	if err != nil {
 		return err
 	}
-	if err = database.View(ctx, checkNoLoss); err == nil {
+	if err = database.View(ctx, checkNoLoss); err == nil && !database.GetDisk().HasPreviousFormat() {
+		err = database.Update(ctx, mailbox.EnsureEpoch)
+	}
+	if err == nil {
 		err = writeBackup(ctx, config, database.GetDisk(), output)
 	}
 	return errors.Join(err, database.Close())
