@@ -188,8 +188,8 @@ func (f *follower) followSession(ctx context.Context) error {
 			if err := f.goOnline(ctx); err != nil {
 				return err
 			}
-			c.LogFailure(ctx, "ask for the shutdown notice", c.recoverNotice(ctx, f.mailbox.Address))
 		}
+		c.LogFailure(ctx, "ask for the shutdown notice", c.recoverNotice(ctx, f.mailbox.Address))
 		if f.unacknowledgedSize.Add(size) >= acknowledgementSize || !f.isScheduled.Load() {
 			f.acknowledger.Wake()
 		}

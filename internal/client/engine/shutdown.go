@@ -41,13 +41,20 @@ type ShutdownAnnounced struct{ Notice ShutdownNotice }
 func (ShutdownAnnounced) IsEvent() {}
 
 // applyNotice stores the effect of a cleartext mail if it is a shutdown notice
-// or its withdrawal.
+// or its withdrawal. Notices that a full mailbox has deferred arrive in any order, so
+// recoverNotice then confirms the result.
 func (c *Client) applyNotice(tx *store.Tx, mailbox profile.Address, raw []byte) (isNotice bool, err error) {
 	shutdown, isNotice := notice.Parse(mailbox.Domain(), raw)
 	if !isNotice {
 		return false, nil
 	}
-	return true, c.saveNotice(tx, mailbox, shutdown)
+	state, err := loadNoticeRecovery(tx)
+	if err != nil {
+		return true, err
+	}
+	state.FetchedCounts[mailbox.Domain()]++
+	state.AskedDomains = slices.DeleteFunc(state.AskedDomains, func(domain string) bool { return domain == mailbox.Domain() })
+	return true, errors.Join(profile.SaveJSONState(tx, noticeRecoveryStateName, state), c.saveNotice(tx, mailbox, shutdown))
 }
 
 // saveNotice replaces the notice of the relay of mailbox. Nil withdraws it.
@@ -71,31 +78,57 @@ func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api
 	return profile.SaveJSONState(tx, noticesStateName, notices)
 }
 
-// noticeRecovery is the state of a restored device. A relay mails its notice once, and the
-// original may have acknowledged that after the backup.
+// noticeRecovery says which relays must be asked for their current notice: those that have mailed one
+// and, on a restored device, all. The original may have acknowledged a notice after the backup.
 type noticeRecovery struct {
-	IsRestored   bool     `json:"is_restored"`
+	IsRestored bool `json:"is_restored"`
+	// FetchedCounts has the number of fetched notices by domain.
+	FetchedCounts map[string]int `json:"fetched_counts,omitempty"`
+	// AskedDomains have answered since their last notice was fetched.
 	AskedDomains []string `json:"asked_domains"`
 }
 
-// recoverNotice makes a restored device ask the relay of mailbox for its notice, once.
-func (c *Client) recoverNotice(ctx context.Context, mailbox profile.Address) error {
-	loadState := func(tx *store.Tx) (noticeRecovery, error) {
-		return profile.LoadJSONState[noticeRecovery](tx, noticeRecoveryStateName)
+func loadNoticeRecovery(tx *store.Tx) (noticeRecovery, error) {
+	state, err := profile.LoadJSONState[noticeRecovery](tx, noticeRecoveryStateName)
+	if state.FetchedCounts == nil {
+		state.FetchedCounts = map[string]int{}
 	}
-	state, err := profile.Read(c.Profile, loadState)
-	if err != nil || !state.IsRestored || slices.Contains(state.AskedDomains, mailbox.Domain()) {
+	return state, err
+}
+
+// recoverNotice asks the relay of mailbox for its current notice, if noticeRecovery requires it.
+func (c *Client) recoverNotice(ctx context.Context, mailbox profile.Address) error {
+	domain := mailbox.Domain()
+	before, err := profile.Read(c.Profile, loadNoticeRecovery)
+	if err != nil || !before.IsRestored && before.FetchedCounts[domain] == 0 || slices.Contains(before.AskedDomains, domain) {
 		return err
 	}
-	answer := c.fetchInfos(ctx, []string{mailbox.Domain()})[0]
+	answer := c.fetchInfos(ctx, []string{domain})[0]
 	if answer.err != nil && !errors.Is(answer.err, api.ErrUnsupported) {
 		return answer.err
 	}
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
-		state, err := loadState(tx)
-		state.AskedDomains = append(state.AskedDomains, mailbox.Domain())
-		return errors.Join(err, profile.SaveJSONState(tx, noticeRecoveryStateName, state), c.saveNotice(tx, mailbox, answer.info.Shutdown))
+		state, err := loadNoticeRecovery(tx)
+		if err != nil || state.FetchedCounts[domain] != before.FetchedCounts[domain] {
+			return err // The answer may be older than the last notice.
+		}
+		if state.AskedDomains = append(state.AskedDomains, domain); answer.err == nil {
+			err = c.correctNotice(tx, mailbox, answer.info.Shutdown)
+		}
+		return errors.Join(err, profile.SaveJSONState(tx, noticeRecoveryStateName, state))
 	})
+}
+
+// correctNotice is saveNotice, except that a notice that is already stored causes no second event.
+func (c *Client) correctNotice(tx *store.Tx, mailbox profile.Address, shutdown *api.ShutdownNotice) error {
+	notices, err := profile.LoadJSONState[[]ShutdownNotice](tx, noticesStateName)
+	if err != nil || shutdown != nil && slices.ContainsFunc(notices, func(stored ShutdownNotice) bool {
+		return stored.Relay == mailbox.Domain() && stored.Date.Unix() == shutdown.Date.Unix() &&
+			slices.Equal(stored.SuggestedRelays, appendDomains(nil, shutdown.SuggestedRelays))
+	}) {
+		return err
+	}
+	return c.saveNotice(tx, mailbox, shutdown)
 }
 
 // appendDomains adds the valid ones of a relay's suggestions that domains lacks.

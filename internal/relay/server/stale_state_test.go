@@ -11,7 +11,6 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
@@ -20,7 +19,7 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-func TestKnownIssueBackupBeforeTheFirstStartChangesUIDValidity(t *testing.T) {
+func TestBackupBeforeTheFirstStartKeepsUIDValidity(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	directory := relays.Config(0).Directory
@@ -38,11 +37,13 @@ func TestKnownIssueBackupBeforeTheFirstStartChangesUIDValidity(t *testing.T) {
 	requireNoError(t, err)
 	relays.Restart(0)
 	after := relays.GetLastCursor(alice)
-	knownissue.ExpectFailure(t, after.UIDValidity == before.UIDValidity, "the cursor went from %+v to %+v", before, after)
+	if after.UIDValidity != before.UIDValidity {
+		t.Errorf("the cursor went from %+v to %+v", before, after)
+	}
 }
 
 // The test stores the notices in an order that their retries to a full mailbox can have.
-func TestKnownIssueLateWithdrawalHidesANewerShutdownNotice(t *testing.T) {
+func TestLateWithdrawalKeepsANewerShutdownNotice(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	domain, now := relays.Domain(0), time.Now()
@@ -68,5 +69,7 @@ func TestKnownIssueLateWithdrawalHidesANewerShutdownNotice(t *testing.T) {
 	requireNoError(t, device.Sync(t.Context()))
 	notices, err := device.ListShutdownNotices()
 	requireNoError(t, err)
-	knownissue.ExpectFailure(t, len(notices) == 1, "the device has the notices %v, expected 1", notices)
+	if len(notices) != 1 {
+		t.Errorf("the device has the notices %v, expected 1", notices)
+	}
 }
