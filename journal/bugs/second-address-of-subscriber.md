@@ -7,10 +7,12 @@
 **Fix.** The postmaster challenges every other address on its relay that the key lists, at the subscription and whenever a newer list adds one, and accepts all proofs in a message.
 Binding them without a proof would let any subscriber list a stranger's address, and then drain it.
 
-**Open.** Delta Chat leaves its key out of a receipt that soon follows another, or that it retries, and the postmaster cannot attribute that one. The tester's script adds a relay while the receipt
-is being sent, and still failed in 8 of 16 runs. Accepting such a receipt safely needs its signature checked against a stored key for each open challenge, which was not built.
-Asking for a reply failed in 20 of 20 runs, in which the unproved challenge was the older message. `TestKnownIssueReadReceiptWithoutAKeyProvesNoAddress` shows it.
+**Receipts without a key.** Delta Chat leaves its key out of a receipt that soon follows another, or that it retries, and the postmaster could not attribute that one. The tester's script adds a relay while the receipt
+is being sent, and still failed in 8 of 16 runs.
+Asking for a reply failed in 20 of 20 runs, in which the unproved challenge was the older message.
+The postmaster now keeps the certificate of each account's latest open challenge, up to 16 KiB, follows its relay list, and verifies the receipt's signature with it or with that of a subscriber.
+An unsigned receipt proves nothing, since the mailbox's owner can answer a stranger's challenge. Such a challenge replaces the stored certificate, and the owner's first receipt then needs its key, as before.
 
-**Tests.** `TestEachAddressOfADeltaChatSubscriberGetsADrain`, with the real app.
+**Tests.** `TestEachAddressOfADeltaChatSubscriberGetsADrain` and `TestReadReceiptWithoutAKeyProvesAnAddress`, with the real app, and `TestKeylessReceiptProvesAnAddressOnlyWithTheChallengedSignature`.
 
 **Cost.** One more message in that chat per address, which the user must open. A user who had both addresses before the upgrade must subscribe again.

@@ -2,10 +2,8 @@ package interop
 
 import (
 	"testing"
-	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -44,7 +42,7 @@ func TestEachAddressOfADeltaChatSubscriberGetsADrain(t *testing.T) {
 }
 
 // The user subscribes through another relay, removes both addresses, and opens the postmaster's two messages separately.
-func TestKnownIssueReadReceiptWithoutAKeyProvesNoAddress(t *testing.T) {
+func TestReadReceiptWithoutAKeyProvesAnAddress(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	bob := newDeltaChatUser(t, relays, 0, "Bob")
@@ -62,7 +60,5 @@ func TestKnownIssueReadReceiptWithoutAKeyProvesNoAddress(t *testing.T) {
 	bob.callMethod(nil, "markseen_msgs", messageIDs[:1])
 	relays.WaitUntil("an address drains", func() bool { return relays.GetStatus(0).Drains > 0 })
 	bob.callMethod(nil, "markseen_msgs", messageIDs)
-	time.Sleep(3 * time.Second) // The app reports no sent receipt.
-	count := relays.GetStatus(0).Drains
-	knownissue.ExpectFailure(t, count == 2, "%d addresses drain, expected 2", count)
+	relays.WaitUntil("both addresses drain", func() bool { return relays.GetStatus(0).Drains == 2 })
 }

@@ -64,7 +64,8 @@ type Received struct {
 	Message
 	// UnprotectedTo is from the outer header, if the inner one has no To. Any relay can alter it.
 	UnprotectedTo []address.Address
-	// Sender is the certificate that verified the signature, for KindChat only.
+	// Sender is the certificate that verified the signature, for KindChat only,
+	// unless DecryptOptions.VerifiesReports is set.
 	Sender *cert.Certificate
 	// Certificate is the verified certificate from the Autocrypt header,
 	// or nil. It is safe to merge for every Kind, being signed by its own key.
@@ -112,18 +113,14 @@ type DecryptOptions struct {
 	MaxSize int
 	// Passwords are tried on a message that is encrypted to a password.
 	Passwords []string
+	// VerifiesReports also sets Received.Sender for a KindUpdate with a valid signature.
+	VerifiesReports bool
 }
 
 // Decrypt reads a chat message, a whole chunk or a slice. lookup may be nil.
 // Every error is permanent: it depends on the arguments alone.
 func Decrypt(identity *cert.Identity, raw []byte, lookup LookupFunc) (*Received, error) {
 	return DecryptWithOptions(identity, raw, DecryptOptions{Lookup: lookup})
-}
-
-// DecryptSmall is Decrypt without a lookup, and fails if the content decompresses
-// to more than maxSize bytes.
-func DecryptSmall(identity *cert.Identity, raw []byte, maxSize int) (*Received, error) {
-	return DecryptWithOptions(identity, raw, DecryptOptions{MaxSize: maxSize})
 }
 
 // DecryptWithOptions is the general form of Decrypt.
@@ -155,7 +152,7 @@ func DecryptWithOptions(identity *cert.Identity, raw []byte, options DecryptOpti
 		lookup:        options.Lookup,
 		budget:        new(min(cert.CertificateBudget+cert.Budget(len(raw)/bytesPerBudgetUnit), maxBudget)),
 	}
-	if received, err = readPlaintext(packets, envelope.header, search); err != nil {
+	if received, err = readPlaintext(packets, envelope.header, search, options.VerifiesReports); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadableContent, err)
 	}
 	received.KeyPacketCount = len(envelope.keyPackets)
@@ -183,7 +180,7 @@ func (s *signedContent) readEntity(packets []byte) (header gomessage.Header, bod
 	return header, body, wrapper, err
 }
 
-func readPlaintext(packets []byte, outer textproto.Header, search signerSearch) (*Received, error) {
+func readPlaintext(packets []byte, outer textproto.Header, search signerSearch, verifiesReports bool) (*Received, error) {
 	header, body, wrapper, err := search.readEntity(packets)
 	if err != nil {
 		return nil, err
@@ -208,7 +205,9 @@ func readPlaintext(packets []byte, outer textproto.Header, search signerSearch) 
 		if certificateError != nil {
 			return nil, fmt.Errorf("update has an unusable Autocrypt header: %w", certificateError)
 		}
-		received.Kind, received.Report = KindUpdate, body
+		if received.Kind, received.Report = KindUpdate, body; verifiesReports {
+			received.Sender, received.signature, _ = search.findSigner() // A report need not be signed.
+		}
 		return received, nil
 	}
 

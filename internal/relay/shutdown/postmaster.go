@@ -1,11 +1,13 @@
 package shutdown
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/mailauth"
@@ -31,7 +33,7 @@ func (s *Service) HandleMail(ctx context.Context, from address.Address, raw []by
 	if err != nil {
 		return err
 	}
-	if apply := s.readMail(key, from, raw); apply != nil {
+	if apply := s.readMail(ctx, key, from, raw); apply != nil {
 		return s.options.Store.Update(ctx, apply)
 	}
 	return nil
@@ -40,7 +42,7 @@ func (s *Service) HandleMail(ctx context.Context, from address.Address, raw []by
 // readMail does the cryptography for one message. login is the account that has
 // submitted it, or empty. All but the steps of a subscription, and the certificates of
 // subscribers, is discarded.
-func (s *Service) readMail(key *senderKey, login address.Address, raw []byte) effect {
+func (s *Service) readMail(ctx context.Context, key *senderKey, login address.Address, raw []byte) effect {
 	header, err := mailauth.ParseHeader(raw)
 	if err != nil || len(raw) > maxRequestBytes {
 		return nil
@@ -48,19 +50,32 @@ func (s *Service) readMail(key *senderKey, login address.Address, raw []byte) ef
 	if pgpmime.IsPasswordEncrypted(raw) {
 		return s.answerKeyRequest(key, header.From)
 	}
-	received, err := pgpmime.DecryptSmall(key.identity, raw, maxRequestBytes)
-	if err != nil || received.Certificate == nil {
+	var lookupErr error
+	received, err := pgpmime.DecryptWithOptions(key.identity, raw, pgpmime.DecryptOptions{
+		MaxSize: maxRequestBytes, VerifiesReports: true,
+		Lookup: func(issuer pgpmime.Issuer) (certificates []*cert.Certificate) {
+			certificates, lookupErr = s.findCertificates(ctx, issuer.Fingerprint)
+			return certificates
+		},
+	})
+	if lookupErr != nil {
+		return func(*store.Tx) error { return lookupErr }
+	} else if err != nil {
+		return nil
+	}
+	certificate := cmp.Or(received.Certificate, received.Sender)
+	if certificate == nil {
 		return nil
 	}
 	if received.Kind == pgpmime.KindChat && received.Headers[stepField] == "vc-request-with-auth" {
 		return s.answerSubscription(key, login, header.From, received.Sender)
 	}
-	owners := s.listProvedAddresses(key, received)
+	owners := s.listProvedAddresses(key, received, certificate)
 	return func(tx *store.Tx) (err error) {
 		for _, owner := range owners {
-			err = errors.Join(err, s.addSubscriber(tx, owner, received.Certificate))
+			err = errors.Join(err, s.addSubscriber(tx, owner, certificate))
 		}
-		return errors.Join(err, s.followSubscriber(tx, received.Certificate))
+		return errors.Join(err, s.followCandidate(tx, certificate), s.followSubscriber(tx, certificate))
 	}
 }
 
@@ -108,7 +123,7 @@ func (s *Service) readInboxPage(ctx context.Context) (count int, err error) {
 	}
 	var effects []effect
 	for _, raw := range page {
-		if apply := s.readMail(key, "", raw); apply != nil {
+		if apply := s.readMail(ctx, key, "", raw); apply != nil {
 			effects = append(effects, apply)
 		}
 	}

@@ -31,9 +31,11 @@ const (
 	tableState = store.TableShutdown + iota
 	tableTimers
 	tableSenderKey
-	tableSubscribers  // local part -> certificate
-	tableFingerprints // fingerprint, local part -> nothing
-	tableUnnotified   // local part -> nothing
+	tableSubscribers           // local part -> certificate
+	tableFingerprints          // fingerprint, local part -> nothing
+	tableUnnotified            // local part -> nothing
+	tableCandidates            // local part -> certificate
+	tableCandidateFingerprints // fingerprint, local part -> nothing
 )
 
 // A transaction of a mailing ends at either limit. Each subscriber costs a
@@ -86,7 +88,8 @@ func New(options Options) *Service {
 	options.Accounts.OnCreate(s.handleNewAccount)
 	options.Accounts.OnStateChange(func(tx *store.Tx, owner address.Address) {
 		if holder, _, _ := options.Accounts.Get(tx, owner); holder.State == account.Deleted { // The caller has just read the row.
-			removeSubscriber(tx, owner)
+			subscribers.removeCertificate(tx, owner)
+			candidates.removeCertificate(tx, owner)
 			tx.Delete(buildUnnotifiedKey(owner))
 		} else if holder.IsReceiving() {
 			s.scheduleLateNotice(tx, owner)

@@ -32,45 +32,6 @@ const (
 // challengePattern matches the Message-ID of a challenge, and captures the local part.
 var challengePattern = regexp.MustCompile(`[0-9a-f]{32}\.([a-z0-9._-]{1,64})@localhost`)
 
-func buildSubscriberKey(owner address.Address) store.Key {
-	return store.NewKey(tableSubscribers).AppendString(owner.Local())
-}
-
-func buildFingerprintKey(certificate *cert.Certificate) store.Key {
-	return store.NewKey(tableFingerprints).AppendString(certificate.Fingerprint().String())
-}
-
-func decodeSubscriber(value []byte) (*cert.Certificate, error) {
-	row := store.NewDecoder(value, 1)
-	encoded := row.ReadBytes()
-	if err := row.Finish(); err != nil {
-		return nil, err
-	}
-	return cert.ParseTrusted(encoded)
-}
-
-// loadSubscriber returns nil if owner has not subscribed.
-func loadSubscriber(reader store.Reader, owner address.Address) (*cert.Certificate, error) {
-	value, found, err := reader.Get(buildSubscriberKey(owner))
-	if err != nil || !found {
-		return nil, err
-	}
-	return decodeSubscriber(value)
-}
-
-func saveSubscriber(tx *store.Tx, owner address.Address, certificate *cert.Certificate) {
-	tx.Set(buildSubscriberKey(owner), store.NewEncoder(1).PutBytes(certificate.CompactBytes()).Bytes())
-	tx.Set(buildFingerprintKey(certificate).AppendString(owner.Local()), nil)
-}
-
-func removeSubscriber(tx *store.Tx, owner address.Address) {
-	// An index row that stays is harmless: followSubscriber checks the certificate.
-	if stored, _ := loadSubscriber(tx, owner); stored != nil {
-		tx.Delete(buildFingerprintKey(stored).AppendString(owner.Local()))
-	}
-	tx.Delete(buildSubscriberKey(owner))
-}
-
 // IndexSubscribers is a step of the migration that indexes subscribers by fingerprint.
 func IndexSubscribers(tx *store.Tx, cursor []byte) (next []byte, err error) {
 	table, count := store.NewKey(tableSubscribers), 0
@@ -83,7 +44,7 @@ func IndexSubscribers(tx *store.Tx, cursor []byte) (next []byte, err error) {
 			return false, nil
 		}
 		if certificate, err := decodeSubscriber(value); err == nil { // A key that is no longer accepted starts no drain.
-			tx.Set(buildFingerprintKey(certificate).AppendString(store.NewKeyDecoder(key).ReadString()), nil)
+			tx.Set(subscribers.buildIndexPrefix(certificate.Fingerprint()).AppendString(store.NewKeyDecoder(key).ReadString()), nil)
 		}
 		return true, nil
 	})
@@ -133,6 +94,7 @@ func (s *Service) answerSubscription(key *senderKey, login, from address.Address
 			err = s.addSubscriber(tx, login, certificate)
 		} else if index := slices.IndexFunc(listed, func(entry address.Address) bool { return entry.Domain() == domain }); index >= 0 {
 			first, message = listed[index], s.buildChallenge(key, listed[index], certificate, message.Text)
+			err = s.addCandidate(tx, first, certificate)
 		}
 		if err == nil && slices.Contains(listed, first) {
 			err = s.challengeAddresses(tx, first, certificate, nil)
@@ -172,7 +134,8 @@ func (s *Service) challengeAddresses(tx *store.Tx, subscriber address.Address, c
 		}
 		challenge := s.buildEnvelope(raw, owner)
 		challenge.DeduplicationKey = []byte(message.MessageID) // Each subscribed address of the key gets the same list.
-		if _, err := s.options.Queue.Append(tx, challenge, queue.Terms{}); err != nil {
+		_, err = s.options.Queue.Append(tx, challenge, queue.Terms{})
+		if err := errors.Join(err, s.addCandidate(tx, owner, certificate)); err != nil {
 			return err
 		}
 	}
@@ -191,12 +154,12 @@ func (k *senderKey) formatChallenge(owner address.Address, certificate *cert.Cer
 	return hex.EncodeToString(secret[:challengeBytes]) + "." + owner.Local() + "@localhost"
 }
 
-// listProvedAddresses returns the addresses whose challenges received answers. One read receipt can name several.
-func (s *Service) listProvedAddresses(key *senderKey, received *pgpmime.Received) (owners []address.Address) {
+// listProvedAddresses returns the addresses whose challenges for certificate received answers. One read receipt can name several.
+func (s *Service) listProvedAddresses(key *senderKey, received *pgpmime.Received, certificate *cert.Certificate) (owners []address.Address) {
 	const maxCandidates = 16
 	for _, match := range challengePattern.FindAllStringSubmatch(received.InReplyTo+" "+received.Previous+" "+string(received.Report), maxCandidates) {
 		owner := address.Address(match[1] + "@" + s.options.Accounts.Domain())
-		if hmac.Equal([]byte(match[0]), []byte(key.formatChallenge(owner, received.Certificate))) && !slices.Contains(owners, owner) {
+		if hmac.Equal([]byte(match[0]), []byte(key.formatChallenge(owner, certificate))) && !slices.Contains(owners, owner) {
 			owners = append(owners, owner)
 		}
 	}
@@ -209,12 +172,14 @@ func (s *Service) addSubscriber(tx *store.Tx, owner address.Address, certificate
 	if err != nil || !found || !holder.IsReceiving() {
 		return err
 	}
-	stored, err := loadSubscriber(tx, owner)
+	certificate = mergeCandidate(tx, owner, certificate)
+	candidates.removeCertificate(tx, owner)
+	stored, err := subscribers.loadCertificate(tx, owner)
 	if err == nil && stored != nil && stored.Fingerprint() == certificate.Fingerprint() {
 		return s.followSubscriber(tx, certificate)
 	}
-	removeSubscriber(tx, owner)
-	saveSubscriber(tx, owner, certificate)
+	subscribers.removeCertificate(tx, owner)
+	subscribers.saveCertificate(tx, owner, certificate)
 	if listed := certificate.RelayList().Addresses; len(listed) > 0 && !slices.Contains(listed, owner) {
 		return s.options.Drains.FollowRelayList(tx, owner, listed)
 	}
@@ -224,18 +189,15 @@ func (s *Service) addSubscriber(tx *store.Tx, owner address.Address, certificate
 // followSubscriber applies a certificate to the accounts that are bound to its key.
 // It is signed by that key and has a version, so it does not matter who has sent it.
 func (s *Service) followSubscriber(tx *store.Tx, certificate *cert.Certificate) error {
-	prefix, count := buildFingerprintKey(certificate), 0
-	return tx.Scan(prefix, prefix.End(), func(key, _ []byte) (bool, error) {
-		fields := store.NewKeyDecoder(key)
-		fields.ReadString()
-		owner := address.Address(fields.ReadString() + "@" + s.options.Accounts.Domain())
-		count++
-		return count < cert.MaxAddresses, s.applyCertificate(tx, owner, certificate)
-	})
+	owners, err := subscribers.listOwners(tx, certificate.Fingerprint(), s.options.Accounts.Domain())
+	for _, owner := range owners {
+		err = errors.Join(err, s.applyCertificate(tx, owner, certificate))
+	}
+	return err
 }
 
 func (s *Service) applyCertificate(tx *store.Tx, owner address.Address, certificate *cert.Certificate) error {
-	stored, err := loadSubscriber(tx, owner)
+	stored, err := subscribers.loadCertificate(tx, owner)
 	if err != nil || stored == nil {
 		return nil //nolint:nilerr // One unusable subscriber must not stop the postmaster.
 	}
@@ -243,7 +205,7 @@ func (s *Service) applyCertificate(tx *store.Tx, owner address.Address, certific
 	if err != nil || !isChanged {
 		return nil //nolint:nilerr // The certificate is of another key.
 	}
-	saveSubscriber(tx, owner, merged)
+	subscribers.saveCertificate(tx, owner, merged)
 	if list := merged.RelayList(); list.Version > stored.RelayList().Version && len(list.Addresses) > 0 && !merged.HasRevocation() {
 		return errors.Join(s.options.Drains.FollowRelayList(tx, owner, list.Addresses), s.challengeAddresses(tx, owner, merged, stored.RelayList().Addresses))
 	}
@@ -253,7 +215,7 @@ func (s *Service) applyCertificate(tx *store.Tx, owner address.Address, certific
 // EncryptForSubscriber returns text as a chat message, or nil if owner has not
 // subscribed or their key is no longer usable.
 func (s *Service) EncryptForSubscriber(reader store.Reader, owner address.Address, text string) ([]byte, error) {
-	certificate, err := loadSubscriber(reader, owner)
+	certificate, err := subscribers.loadCertificate(reader, owner)
 	if err != nil || certificate == nil {
 		return nil, nil //nolint:nilerr // They still get the cleartext mail.
 	}
