@@ -118,6 +118,8 @@ type surplus struct {
 	*Checker
 	mover, recipient *user
 	holders          []relay
+	// firstList is the list of the update with the lowest version.
+	firstList *ownList
 	// period lasts from the save of the first update to the arrival of the last, and the
 	// first copy arrived in firstArrival.
 	period, firstArrival interval
@@ -125,7 +127,8 @@ type surplus struct {
 
 func (c *Checker) newSurplus(mover, recipient *user, updates []update) surplus {
 	s := surplus{Checker: c, mover: mover, recipient: recipient, firstArrival: interval{forever, forever}}
-	s.period.start = max(mover.findList(updates[0].version).earliest, 0)
+	s.firstList = mover.findList(updates[0].version)
+	s.period.start = max(s.firstList.earliest, 0)
 	for _, current := range updates {
 		latest := current.getLatestArrival()
 		s.firstArrival = interval{min(s.firstArrival.start, cmp.Or(current.arrival, s.period.start)), min(s.firstArrival.end, latest)}
@@ -175,8 +178,10 @@ func (s surplus) findLeaseCause() string {
 		if faults := s.faults.get(holder); s.hasLongOutage(slices.Concat(faults.outages, faults.outboundOutages)) {
 			return causeLongOutage
 		}
-		if s.hasLongOutage(s.listRecordOutages(s.mover, holder)) {
-			return causeRecordRelaysDown
+		for _, list := range s.mover.lists[slices.Index(s.mover.lists, s.firstList):] {
+			if list.earliest <= s.period.end && s.hasLongOutage(s.listRecordOutages(s.mover, list, holder)) {
+				return causeRecordRelaysDown
+			}
 		}
 	}
 	return ""

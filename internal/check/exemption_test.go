@@ -153,3 +153,33 @@ func TestRemovedHolderIsNotReportedAsDown(t *testing.T) {
 	faults := events{removeRelay("a.test", 40*time.Second), removeRelay("n.test", time.Minute+time.Millisecond), auditDevice(carol, 0)}
 	requireVerdict(t, judgeEvents(slices.Concat(change, faults)), "update_missing_sender_offline")
 }
+
+// A short outage of the new relay makes the holder ambiguous, and no device is left to send again.
+func TestRelayThatIsRemovedBeforeTheSaveIsNoHolder(t *testing.T) {
+	change := moveAlice()
+	change[0].At, change[2].Reference = 30*time.Second, 30*time.Second
+	runCases(t, append(change, failRelay("n.test", 0, time.Second, history.Outage), history.Event{Kind: history.DeviceLost, At: 2 * time.Minute}, auditDevice(carol, 0)), []testCase{
+		{"before the request", events{removeRelay("a.test", 20*time.Second)}, "reach"},
+		{"before the save", events{removeRelay("a.test", 40*time.Second)}, "reach"},
+		{"after the upload", events{removeRelay("a.test", 2*time.Minute)}, "update_missing_all_copies_destroyed"},
+	})
+}
+
+func TestOutageOfRecordRelaysCountsWithinOneCertificate(t *testing.T) {
+	seeList := func(at time.Duration, version uint32, list, recordRelays string) events {
+		return events{describeList(history.OwnListSeen, at, alice, version, list), {Kind: history.RecordRelaysSeen, Text: recordRelays}}
+	}
+	removeRelays := func(first, second string) events { return events{removeRelay(first, 0), removeRelay(second, 0)} }
+	runCases(t, slices.Concat(
+		nameRecordRelays(moveAlice(), "u.test,v.test,x.test"), seeList(2*time.Minute, movedVersion, movedList, "x.test,y.test,z.test"),
+		seeList(15*time.Minute, movedVersion+1, movedList, "x.test,y.test,w.test"),
+		changeList(5*time.Hour, alice, movedList, movedVersion+2, "alice@m.test"), seeList(5*time.Hour, movedVersion+2, "alice@m.test", "x.test,s.test,t.test"),
+		events{deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(20*time.Minute, movedVersion, 2), deliverUpdate(5*time.Hour+13*time.Minute, movedVersion+2, 3)},
+	), []testCase{
+		{"two of the change", removeRelays("y.test", "z.test"), "repeat_" + causeRecordRelaysDown},
+		{"two after a replacement", removeRelays("y.test", "w.test"), "repeat_" + causeRecordRelaysDown},
+		{"one and its replacement", removeRelays("z.test", "w.test"), "no_repeats"},
+		{"two of the list before", removeRelays("u.test", "v.test"), "no_repeats"},
+		{"two of a later list", removeRelays("s.test", "t.test"), "no_repeats"},
+	})
+}

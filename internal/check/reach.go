@@ -165,15 +165,16 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 		}
 		upload := interval{min(list.call.start, list.at), list.published}
 		for _, candidate := range list.relays[:min(len(list.relays), 2)] {
-			if !c.hasFaultOnUpload(list.origin, candidate, upload) {
+			if !c.hasFaultOnUpload(list, candidate, upload) {
 				held.relays = append(held.relays, candidate)
 			}
 		}
+		earliestSave := max(upload.start, list.earliest)
 		if count := len(mover.listKnownRecordRelays(list)); held.relays == nil {
-			held.relays, held.isAmbiguous = c.listRemaining(mover.relays, upload.start), true
+			held.relays, held.isAmbiguous = c.listRemaining(mover.relays, earliestSave), true
 		} else if 0 < count && count < 3 {
 			// Without three record relays there is no standby, and any earlier holder of the burst may have it.
-			held.relays, held.isAmbiguous = c.listRemaining(c.listHolders(mover, upload), upload.start), true
+			held.relays, held.isAmbiguous = c.listRemaining(c.listHolders(mover, upload), earliestSave), true
 		}
 		if held.relays != nil {
 			d.holdings = append(d.holdings, held)
@@ -187,7 +188,7 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 		}
 		// Any device can read a published change from the account record.
 		if owed.published != forever && !c.faults.hasAnyLoss(mover.recordRelays, interval{owed.at, forever}) &&
-			!c.hasFaultOnUpload(owed.origin, owed.relays[0], interval{owed.at, owed.published}) && eligibleSince <= 0 {
+			!c.hasFaultOnUpload(owed, owed.relays[0], interval{owed.at, owed.published}) && eligibleSince <= 0 {
 			d.addSource(current, owed.published)
 		}
 	}
@@ -195,21 +196,30 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 	return d
 }
 
-// hasFaultOnUpload reports whether target may have been no usable holder for source in period.
-func (c *Checker) hasFaultOnUpload(source *device, target relay, period interval) bool {
+// hasFaultOnUpload reports whether target may have been no usable holder of list in period.
+func (c *Checker) hasFaultOnUpload(list *ownList, target relay, period interval) bool {
 	// A relay needs some time to connect again after an outage.
 	period.start -= toleratedOutage
-	return c.faults.get(target).outages.overlap(period) || source.outages[target].overlap(period) ||
-		c.listRecordOutages(source.owner, target).overlap(period)
+	return c.faults.get(target).outages.overlap(period) || list.origin.outages[target].overlap(period) ||
+		c.listRecordOutages(list.origin.owner, list, target).overlap(period)
 }
 
-// listRecordOutages returns when holder cannot reach two of the user's record relays.
-func (c *Checker) listRecordOutages(owner *user, holder relay) intervals {
-	var outages []intervals
-	for _, target := range owner.recordRelays {
-		outages = append(outages, c.faults.listLinkOutages(holder, target))
+// listRecordOutages returns when holder cannot reach two record relays of one certificate
+// with list. If a crash hid those certificates, each of the owner's counts.
+func (c *Checker) listRecordOutages(owner *user, list *ownList, holder relay) (result intervals) {
+	isOfList := func(set recordRelaySet) bool { return set.listDigest == list.digest }
+	isObserved := slices.ContainsFunc(owner.recordRelaySets, isOfList)
+	for _, set := range owner.recordRelaySets {
+		if isObserved && !isOfList(set) {
+			continue
+		}
+		var outages []intervals
+		for _, target := range set.relays {
+			outages = append(outages, c.faults.listLinkOutages(holder, target))
+		}
+		result = append(result, findOverlaps(outages)...)
 	}
-	return findOverlaps(outages)
+	return result
 }
 
 // checkReach counts at most one violation or exemption for a mover and a contact.

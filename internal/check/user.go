@@ -30,9 +30,16 @@ type user struct {
 	lists []*ownList
 	// relays holds those of all lists.
 	relays, recordRelays []relay
+	recordRelaySets      []recordRelaySet
 	// signed holds every version and list that a device of the user had.
 	signed     []signedList
 	burstCount int
+}
+
+// recordRelaySet has the record relays of one certificate, and the digest of its list.
+type recordRelaySet struct {
+	listDigest uint64
+	relays     []relay
 }
 
 // signedList is one version of a relay list, and when it was observed.
@@ -284,9 +291,11 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 			for domain := range strings.SplitSeq(event.Text, ",") {
 				named = append(named, history.Digest(domain))
 			}
+			set := recordRelaySet{relays: named}
 			if source.owner.recordRelays = append(source.owner.recordRelays, named...); len(lists) > 0 && lists[len(lists)-1].origin == source {
-				lists[len(lists)-1].recordRelays = named
+				lists[len(lists)-1].recordRelays, set.listDigest = named, lists[len(lists)-1].digest
 			}
+			source.owner.recordRelaySets = append(source.owner.recordRelaySets, set)
 			continue
 		case history.ChangeQueued:
 			for _, list := range lists {

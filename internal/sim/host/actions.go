@@ -42,15 +42,27 @@ func (d *device) retry(ctx context.Context, operation string, attempt func() err
 	}
 }
 
-// performChange returns once a relay has queued the announcement.
-func (d *device) performChange(ctx context.Context, change population.Change) error {
-	requestedAt, plannedRelay := d.host.GetElapsed(), change.Relay
+// recordChangeRequest records the list before change, with its record relays. Those of the
+// initial list are the seeded ones, which the contacts know.
+func (d *device) recordChangeRequest(change population.Change) {
 	request := observe.NewListEvent(history.ChangeRequested, d.getOwnList())
 	if change.Now {
 		request.Flags = history.Immediate
 	}
-	d.recorder.Record(request)
-	d.recorder.Record(history.Event{Kind: history.RecordRelaysSeen, Text: history.FormatList(d.host.users.ListRecordRelays(d.id.User))})
+	if request.List == history.DigestList(d.host.users.GetInitialList(d.id.User).Addresses) {
+		d.recorder.Record(request)
+		d.recorder.Record(history.Event{Kind: history.RecordRelaysSeen, Text: history.FormatList(d.host.users.ListRecordRelays(d.id.User))})
+	} else if certificate, err := observe.ReadOwnCertificate(d.client); err == nil {
+		d.recorder.RecordOwnCertificate(history.ChangeRequested, certificate, request.Flags)
+	} else {
+		d.recorder.Record(request)
+	}
+}
+
+// performChange returns once a relay has queued the announcement.
+func (d *device) performChange(ctx context.Context, change population.Change) error {
+	requestedAt, plannedRelay := d.host.GetElapsed(), change.Relay
+	d.recordChangeRequest(change)
 	var state client.ChangeState
 	chosenAt := requestedAt
 	err := d.retry(ctx, fmt.Sprintf("%s on relay %d", change.Action, change.Relay), func() (err error) {
