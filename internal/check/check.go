@@ -92,7 +92,8 @@ type Options struct {
 	// real time. It is added to the deadline of a delivery if a fault hit one of its
 	// relays, record relays or devices.
 	TimeoutSkew time.Duration
-	// HasFinalPhase says that devices run again after the audit of the mailboxes.
+	// HasFinalPhase says that the audit reads all mailboxes before any device syncs, and that
+	// all devices then run and are audited again. Both audits are judged.
 	HasFinalPhase bool
 	// HasAllFetches says that no audit reads the mailboxes, because every surviving device
 	// runs at the end and records all mail that it fetches.
@@ -119,6 +120,8 @@ type Checker struct {
 	// isUserLost and lostRelays describe the hosts whose events are missing.
 	isUserLost func(user uint32) bool
 	lostRelays []relay
+	// beforeFinalPhase judges the events without InFinalPhase. It is nil without Options.HasFinalPhase.
+	beforeFinalPhase *Checker
 }
 
 // New returns a checker with no events.
@@ -128,6 +131,14 @@ func New(plan Plan, options Options) *Checker {
 	if options.NameUser == nil {
 		options.NameUser = func(user uint32) string { return fmt.Sprint("user ", user) }
 	}
+	checker := newChecker(plan, options)
+	if options.HasFinalPhase {
+		checker.beforeFinalPhase = newChecker(plan, options)
+	}
+	return checker
+}
+
+func newChecker(plan Plan, options Options) *Checker {
 	return &Checker{
 		plan: plan, options: options, summary: NewSummary(), users: map[uint32]*user{}, faults: newFaultIndex(),
 		end: forever, isUserLost: func(uint32) bool { return false },
@@ -136,18 +147,22 @@ func New(plan Plan, options Options) *Checker {
 
 // Add takes one event of a local user, or of a fault on this host. The events that a
 // running device records must arrive in their order; all others may arrive in any order.
-func (c *Checker) Add(event history.Event) {
-	if event.Kind == history.AccountAudited || event.Flags&history.Audited != 0 && !c.options.HasFinalPhase {
+func (c *Checker) Add(event history.Event) { c.addToBothPhases(event, (*Checker).addLocalEvent) }
+
+func (c *Checker) addLocalEvent(event history.Event) {
+	if event.Kind == history.AccountAudited || event.Flags&history.Audited != 0 && c.beforeFinalPhase == nil {
 		c.end = min(c.end, event.At)
 	}
 	if event.Kind == history.FaultFired && event.Flags&history.Effective != 0 {
 		c.summary.FaultsFired[event.Text]++
 	}
-	c.Import(event)
+	c.addEvent(event)
 }
 
 // Import takes one event that another host has exported.
-func (c *Checker) Import(event history.Event) {
+func (c *Checker) Import(event history.Event) { c.addToBothPhases(event, (*Checker).addEvent) }
+
+func (c *Checker) addEvent(event history.Event) {
 	switch event.Kind {
 	case history.FaultFired:
 		c.addFault(event)
@@ -224,6 +239,7 @@ func (c *Checker) Finish() *Summary {
 	for _, index := range indexes {
 		c.checkReceivedChunks(c.users[index])
 	}
+	c.addViolationsBeforeFinalPhase()
 	return c.summary
 }
 

@@ -342,7 +342,7 @@ func (d *delivery) judge(actual time.Duration, due deadline) outcome {
 	case actual != forever && actual > due.at && actual-due.at <= d.options.TimeoutSkew &&
 		d.isDisturbed(slices.Concat(d.listRelays(), d.sender.recordRelays), interval{d.start, due.at}):
 		return outcome{exemption: "late_real_time_timeouts"}
-	case actual > due.at || actual == forever && due.blockedAt >= d.end:
+	case actual > due.at || actual == forever && (due.blockedAt >= d.end || d.isEndedByFinalPhase(due.cause)):
 		isLost := d.isOnLostHost()
 		return outcome{isViolated: !isLost, isUnjudged: isLost, due: due.at}
 	case due.cause == "" || due.cause == causeDeviceOffline && actual != forever:

@@ -153,6 +153,8 @@ const (
 	OutboundOnly
 	// StepsClock marks a fault that sets a clock wrong at its start, and right at its end.
 	StepsClock
+	// InFinalPhase marks every event of the phase that follows the first audit on real processes.
+	InFinalPhase
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take

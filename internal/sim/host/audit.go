@@ -89,13 +89,18 @@ func (h *Host) hasUsedLostRelay(user int) bool {
 func (h *Host) selectAuditedDevices(user int, hasTime bool) (devices []DeviceID) {
 	switch changes := h.users.ListChanges(user); {
 	case h.needsClientAudit(user):
-		for index := range h.users.GetDeviceCount(user) {
-			devices = append(devices, DeviceID{user, index})
-		}
+		devices = h.listDevices(user)
 	case hasTime && len(changes) > 0:
 		devices = append(devices, DeviceID{user, changes[0].Device})
 	case hasTime:
 		devices = append(devices, DeviceID{user, 0})
+	}
+	return devices
+}
+
+func (h *Host) listDevices(user int) (devices []DeviceID) {
+	for index := range h.users.GetDeviceCount(user) {
+		devices = append(devices, DeviceID{user, index})
 	}
 	return devices
 }
@@ -132,15 +137,18 @@ func (h *Host) archiveProfiles(user int) (err error) {
 // auditDevices runs a real client on devices of one user, and records the result.
 func (h *Host) auditDevices(ctx context.Context, user int, ids []DeviceID) (err error) {
 	var devices []*device
+	hasFinalPhase := h.settings.Scenario.Audit.FinalPhase.Duration > 0
 	for _, id := range ids {
 		openClient := h.openProfile
 		if !h.users.IsActive(user, id.Device) {
-			defer func() { err = errors.Join(err, os.RemoveAll(h.settings.GetProfileDirectory(id))) }()
+			if !hasFinalPhase {
+				defer func() { err = errors.Join(err, os.RemoveAll(h.settings.GetProfileDirectory(id))) }()
+			}
 			openClient = h.createProfile
 		} else if h.isLost(id) {
 			continue
 		}
-		d, openErr := h.newDevice(id, h.users.IsOnline(user), openClient)
+		d, openErr := h.newDevice(id, h.users.IsOnline(user) || hasFinalPhase, openClient)
 		if openErr != nil {
 			return openErr
 		}

@@ -27,7 +27,12 @@ func (h *Host) newRecorder(id DeviceID, addresses []address.Address) (*observe.R
 }
 
 // Append adds an event to the history.
-func (h *Host) Append(event history.Event) { h.history.Append(event) }
+func (h *Host) Append(event history.Event) {
+	if h.isInFinalPhase {
+		event.Flags |= history.InFinalPhase
+	}
+	h.history.Append(event)
+}
 
 // GetElapsed returns the simulated time since the start of the run.
 func (h *Host) GetElapsed() time.Duration { return h.network.Clock().Now().Sub(h.start) }

@@ -10,9 +10,21 @@ import (
 	"example.org/vostok/internal/sim/population"
 )
 
+// auditAllDevices syncs every surviving device of this process's users once, and records
+// its state before the final phase. start is the origin of the schedule.
+func (h *Host) auditAllDevices(ctx context.Context, start time.Time) error {
+	users := slices.DeleteFunc(h.startAudit(start), h.hasUsedLostRelay)
+	return processConcurrently(ctx, slices.Values(users), maxConcurrentSyncs, func(ctx context.Context, user int) error {
+		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
+		defer cancel()
+		return h.auditDevices(ctx, user, h.listDevices(user))
+	})
+}
+
 // runFinalPhase runs every surviving device of this process's users for the scenario's
 // audit.final_phase, and then records its state. start is the origin of the schedule.
 func (h *Host) runFinalPhase(ctx context.Context, start time.Time) (err error) {
+	h.isInFinalPhase = true
 	var ids []DeviceID
 	for _, user := range h.startAudit(start) {
 		for index := range h.users.GetDeviceCount(user) {
@@ -29,11 +41,7 @@ func (h *Host) runFinalPhase(ctx context.Context, start time.Time) (err error) {
 		}
 	}()
 	err = processConcurrently(ctx, slices.Values(ids), CoresPerProcess, func(_ context.Context, id DeviceID) error {
-		openClient := h.openProfile
-		if !h.users.IsActive(id.User, id.Device) {
-			openClient = h.createProfile
-		}
-		d, err := h.newDevice(id, true, openClient)
+		d, err := h.newDevice(id, true, h.openProfile)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -92,6 +92,8 @@ type Host struct {
 
 	// start is the origin of the schedule and of the history's times.
 	start time.Time
+	// isInFinalPhase is set before the process opens a device.
+	isInFinalPhase bool
 	// scheduleOnce starts the schedule, and keeps scheduleErr for later requests.
 	scheduleOnce sync.Once
 	scheduleErr  error

@@ -162,7 +162,12 @@ func (p *Process) Audit(ctx context.Context, start time.Time) error {
 	return p.call(ctx, request{Operation: operationAudit, Start: start})
 }
 
-// RunFinalPhase is like Audit, but runs all surviving devices before it records their state.
+// AuditAllDevices follows Audit in a scenario with a final phase, and syncs all surviving devices.
+func (p *Process) AuditAllDevices(ctx context.Context, start time.Time) error {
+	return p.call(ctx, request{Operation: operationAuditDevices, Start: start})
+}
+
+// RunFinalPhase follows AuditAllDevices, and runs all surviving devices before it records their state.
 func (p *Process) RunFinalPhase(ctx context.Context, start time.Time) error {
 	return p.call(ctx, request{Operation: operationFinal, Start: start})
 }

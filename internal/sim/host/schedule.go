@@ -208,7 +208,7 @@ func (h *Host) runVisit(ctx context.Context, id DeviceID, current visit, briefVi
 func (h *Host) finishDevices(ctx context.Context) error {
 	return processConcurrently(ctx, slices.Values(h.onlineDevices), maxConcurrentSyncs, func(ctx context.Context, d *device) error {
 		if h.settings.Scenario.Audit.FinalPhase.Duration > 0 {
-			return describeDeviceError(d.id, errors.Join(d.goOffline(ctx), d.close()))
+			return describeDeviceError(d.id, errors.Join(d.goOffline(ctx), d.stopRunning(), d.recordStatus(ctx), d.close()))
 		}
 		return describeDeviceError(d.id, errors.Join(d.stopRunning(), d.catchUp(ctx), d.recordStatus(ctx), d.close()))
 	})

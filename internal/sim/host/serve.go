@@ -18,11 +18,12 @@ const reportInterval = 200 * time.Millisecond
 type operation string
 
 const (
-	operationSeed   operation = "seed"
-	operationRun    operation = "run"
-	operationFinish operation = "finish"
-	operationAudit  operation = "audit"
-	operationFinal  operation = "final"
+	operationSeed         operation = "seed"
+	operationRun          operation = "run"
+	operationFinish       operation = "finish"
+	operationAudit        operation = "audit"
+	operationAuditDevices operation = "audit-devices"
+	operationFinal        operation = "final"
 )
 
 // request and reply are JSON lines between two processes of one executable.
@@ -127,6 +128,8 @@ func (h *Host) execute(ctx context.Context, received request) error {
 		return errors.Join(h.waitForSchedule(ctx, h.settings.ResumedStart), h.finishDevices(ctx), h.Close())
 	case operationAudit:
 		return errors.Join(lowerPriority(h.settings), h.auditUsers(ctx, received.Start), h.Close())
+	case operationAuditDevices:
+		return errors.Join(h.auditAllDevices(ctx, received.Start), h.Close())
 	case operationFinal:
 		return errors.Join(h.runFinalPhase(ctx, received.Start), h.Close())
 	}

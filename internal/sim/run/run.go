@@ -264,13 +264,24 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	before, beforeErr := r.takeReading(ctx, report.PhaseAudit)
 	err = r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx, (*host.Process).Audit)) })
 	if err == nil && r.settings.Scenario.Audit.FinalPhase.Duration > 0 {
-		err = r.runBesidePeers(ctx, func() error {
-			return r.recordFailure(ctx, "run the final phase", r.audit(ctx, (*host.Process).RunFinalPhase))
-		})
+		err = r.runFinalPhase(ctx)
 	}
 	after, afterErr := r.takeReading(ctx, "")
 	r.result.Usage.Phases = append(r.result.Usage.Phases, describePhase(before, after))
 	return errors.Join(err, r.tolerateFailure(ctx, "measure the audit", errors.Join(beforeErr, afterErr)))
+}
+
+// runFinalPhase audits the devices first, so that the phase gives no check more time.
+func (r *runner) runFinalPhase(ctx context.Context) error {
+	err := r.runBesidePeers(ctx, func() error {
+		return r.recordFailure(ctx, "audit the devices", r.audit(ctx, (*host.Process).AuditAllDevices))
+	})
+	if err != nil {
+		return err
+	}
+	return r.runBesidePeers(ctx, func() error {
+		return r.recordFailure(ctx, "run the final phase", r.audit(ctx, (*host.Process).RunFinalPhase))
+	})
 }
 
 func (r *runner) startRelays(ctx context.Context) error {

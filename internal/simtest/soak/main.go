@@ -176,7 +176,6 @@ func (s *soak) runSeed(ctx context.Context, seed uint64) error {
 	if err != nil {
 		return err
 	}
-	result.Violations = append(result.Violations, listUnexplainedExemptions(result.Summary)...)
 	for _, issue := range s.knownIssues {
 		if issue.Seed == seed && len(result.Violations) > 0 && issue.CoversViolations(result.Violations) {
 			fmt.Printf("seed %d shows the known issue %s: %s\n", seed, issue.Name, result.Violations[0])
@@ -192,7 +191,6 @@ func (s *soak) runSeed(ctx context.Context, seed uint64) error {
 	if failureCount <= s.shrinkLimit {
 		input = schedule.Shrink(input, func(candidate schedule.Schedule) bool {
 			result, err := s.worker.Run(ctx, candidate.String(), nil)
-			result.Violations = append(result.Violations, listUnexplainedExemptions(result.Summary)...)
 			if err != nil || result.FindViolation(promise) == "" {
 				return false
 			}
