@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/knownissue"
 )
 
 // requireUpdateCount lets user fetch and upload before it counts the mail of contact.
@@ -114,7 +115,23 @@ func TestRestoredProfileFindsAMoveThatItHadFetchedBefore(t *testing.T) {
 	}
 }
 
-func TestEveryContactAtASharedAddressIsReached(t *testing.T) {
+func TestEveryContactAtASharedAddressIsReached(t *testing.T) { requireUpdatesAtASharedAddress(t) }
+
+// A message reaches at most 16 contacts at one address.
+func TestKnownIssueContactsAtASharedAddressExceedTheBudget(t *testing.T) {
+	payloads := map[string]bool{}
+	for _, raw := range requireUpdatesAtASharedAddress(t) {
+		_, payload, err := pgpmime.SplitPackets(raw)
+		if err != nil {
+			t.Fatal(err)
+		}
+		payloads[string(payload)] = true
+	}
+	knownissue.ExpectFailure(t, len(payloads) == 1, "the set has %d messages, expected 1", len(payloads))
+}
+
+// requireUpdatesAtASharedAddress moves a user with 33 contacts at one address, and returns its mail.
+func requireUpdatesAtASharedAddress(t *testing.T) [][]byte {
 	const contactCount = 33
 	f := startMoveFixture(t, 3)
 	user, shared := f.createUser(0), f.createStaleContact("shared@relay3.test")
@@ -126,7 +143,9 @@ func TestEveryContactAtASharedAddressIsReached(t *testing.T) {
 	}
 	f.requireQueued(user.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
 	f.WaitUntil("the update is served", func() bool { return user.requireStatus().State == client.ChangeStateServed })
-	if count, reachedCount := len(f.FetchMail(shared.login)), user.requireStatus().Contacts.Reached; count != contactCount || reachedCount != contactCount {
+	updates := f.FetchMail(shared.login)
+	if count, reachedCount := len(updates), user.requireStatus().Contacts.Reached; count != contactCount || reachedCount != contactCount {
 		t.Errorf("the mailbox has %d updates and %d contacts are reached, expected %d", count, reachedCount, contactCount)
 	}
+	return updates
 }

@@ -3,6 +3,7 @@ package move_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,8 +78,12 @@ func TestExclusionSurvivesTheDeathOfTheRelay(t *testing.T) {
 		"import on the first":  {(*client.Client).DeleteContact, []string{"import alice.0 carol", "sync alice.0"}, "new"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The checker does not know of calls through UseClient, so its verdict is not used.
-			runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
+			// The checker does not know of calls through UseClient.
+			unreachedContact := ""
+			if test.expectedDomain == "old" {
+				unreachedContact = "carol"
+			}
+			runScriptExemptingReach(t, twoDevices, unreachedContact, func(w *simtest.World) {
 				err := w.UseClient("alice.0", func(ctx context.Context, profile *client.Client) error {
 					contact, err := profile.FindContact("carol")
 					return errors.Join(err, test.exclude(profile, contact.Fingerprint), profile.PublishContactChanges(ctx))
@@ -105,9 +110,22 @@ func runScriptWithoutVerdict(t *testing.T, text string, script func(*simtest.Wor
 	return simtest.Run(t, parsed, simtest.Options{Script: script})
 }
 
+// runScriptExemptingReach fails t for each violation, except that alice's update reaches
+// unreachedContact late or never. If that is empty, nothing is exempt.
+func runScriptExemptingReach(t *testing.T, text, unreachedContact string, script func(*simtest.World)) simtest.Result {
+	t.Helper()
+	result := runScriptWithoutVerdict(t, text, script)
+	for _, violation := range result.Violations {
+		if !strings.HasPrefix(violation, "reach: alice to "+unreachedContact+":") {
+			t.Error(violation)
+		}
+	}
+	return result
+}
+
 // The upload has carol's new address, which alice.1 learns only from the mail that waits.
 func TestBlockOnAStaleSiblingCoversTheContactsNewAddress(t *testing.T) {
-	runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
+	runScriptExemptingReach(t, twoDevices, "carol", func(w *simtest.World) {
 		runSteps(t, w, "move carol spare now")
 		time.Sleep(5 * time.Minute)
 		runSteps(t, w, "move alice.0 new retire_locator")
@@ -128,7 +146,7 @@ func TestBlockOnAStaleSiblingCoversTheContactsNewAddress(t *testing.T) {
 func TestQueuedMessageDoesNotGoToAContactWhomTheAccountRecordBlocks(t *testing.T) {
 	for _, command := range []string{"sync alice.1", "online alice.1 for=20m"} {
 		t.Run(command, func(t *testing.T) {
-			runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
+			runScriptExemptingReach(t, twoDevices, "", func(w *simtest.World) {
 				runSteps(t, w, "block alice.0 carol stay=0s", "sync alice.0", "destroy old", "send alice.1 carol stay=0s", "move alice.0 new retire_locator stay=0s", "destroy alice.0")
 				_ = w.Do(command) // The dead relay can fail it.
 				time.Sleep(30 * time.Minute)

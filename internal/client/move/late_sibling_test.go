@@ -18,14 +18,14 @@ func TestSiblingThatReturnsAfterTheDrainRepeatsNoSendersUpdate(t *testing.T) {
 // alice.1 has been off since before the move, so it takes the removed address for a current one.
 func TestSiblingThatLearnsOfAMoveAfterTheDrainUpdatesItsContacts(t *testing.T) {
 	const users = twoDevices + "user dave second offline\nknows dave alice\n"
-	for name, test := range map[string]struct{ steps, expectedDomain string }{
-		"sender to the removed address":  {"1m move alice.0 new\n2h sync alice.0\n3h send dave alice stay=0s", "new"},
-		"contact of the sibling alone":   {"0s import alice.1 dave stay=0s\n1m move alice.0 new\n2h sync alice.0", "new"},
-		"sender after a retired locator": {"1m move alice.0 new retire_locator\n2h sync alice.0\n3h send dave alice stay=0s", "old"},
+	for name, test := range map[string]struct{ steps, expectedDomain, unreachedContact string }{
+		"sender to the removed address":  {"1m move alice.0 new\n2h sync alice.0\n3h send dave alice stay=0s", "new", ""},
+		"contact of the sibling alone":   {"0s import alice.1 dave stay=0s\n1m move alice.0 new\n2h sync alice.0", "new", "dave"},
+		"sender after a retired locator": {"1m move alice.0 new retire_locator\n2h sync alice.0\n3h send dave alice stay=0s", "old", "dave"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The checker knows neither that an import stayed on one device, nor that a sender is left out.
-			result := runScriptWithoutVerdict(t, users+test.steps, func(w *simtest.World) {
+			result := runScriptExemptingReach(t, users+test.steps, test.unreachedContact, func(w *simtest.World) {
 				time.Sleep(4 * time.Hour)
 				runSteps(t, w, "jump 32d", "sync alice.1", "sync alice.1")
 				time.Sleep(20 * time.Minute)
