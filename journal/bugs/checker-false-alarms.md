@@ -37,5 +37,3 @@ the update's (`-profile long`, seed 770123). Virtual time reads no mailbox but t
 Seed 1421420 of `scenarios/faults` failed `no_repeats` for forced releases with two of the three actual record relays dead.
 It now also records those of the new certificate. No rule changed, and this has no test of its own. It helps only if the audit
 misses the replacement, which we have not confirmed for that seed.
-
-**Open.** A second reader (a model) found that `listRecordOutages` accepts any two record relays that the user ever had, although each list may have kept a quorum.

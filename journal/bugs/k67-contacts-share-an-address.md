@@ -13,4 +13,4 @@ without a measurement. It sends one copy per contact, which the retries exceeded
 
 **Test.** `TestEveryContactAtASharedAddressIsReached`.
 
-**Cost.** One more message for each further 16 such contacts.
+**Cost.** One more message for each further 16 such contacts. That exceeds the budget, and is **open**: `TestKnownIssueContactsAtASharedAddressExceedTheBudget`.
