@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	"example.org/vostok/internal/address"
 )
@@ -39,9 +40,15 @@ func BuildExceptions(addresses []address.Address) []byte {
 // of owner are not forwarded. It is no valid address.
 func FormatUpdateException(owner address.Address) address.Address { return "updates " + owner }
 
-// FormatSenderException returns the entry of ForwardClaim.Exceptions which says that chat from owner
-// is not delivered. It is no valid address.
-func FormatSenderException(owner address.Address) address.Address { return "sender " + owner }
+// FormatSenderException returns the entry of the claim claimID which says that chat from owner is not
+// delivered. Only those who have key, the owner's drain order key, can test it or recognize it in another
+// claim. It is no valid address.
+func FormatSenderException(owner address.Address, key []byte, claimID int64) address.Address {
+	if len(key) == 0 {
+		return "sender " + owner
+	}
+	return address.Address(fmt.Sprintf("sender %s %x %d", owner, key, claimID))
+}
 
 // HasException reports whether filter, a ForwardClaim.Exceptions, may have owner.
 func HasException[Bytes string | []byte](filter Bytes, owner address.Address) bool {

@@ -14,5 +14,18 @@ nothing about the outgoing queue, and the report of the delay stayed in the old 
 **Test:** `TestSiblingRepeatsWhatItsClosingRelayHasNotSent`: 1 resend if the message was queued, and 0, as before, if it had left.
 
 **Cost:** The scan for a claim also reads each account's receipts; it keeps its share of 2% of the time. One undelivered message repeats all of a sibling's unconfirmed
-ones. Anybody can test whether a known address of a closing relay has undelivered chat.
-Another tester (a model) used that to see who writes to a relay that is down (`TestKnownIssueClaimShowsWhoWritesToARelayThatIsDown`). Keeping the entry until the full hour would only blur it, and was not tried.
+ones.
+
+## The fix showed who writes to a relay that is down
+
+**Found by:** Another tester (a model). Anybody could test the entry `sender ADDRESS`, and compare its times with another relay's outage.
+
+**Fix:** The entry includes the account's drain order key, which the relay and the devices derive from the password, and the claim's ID. Without the ID, a contact
+who once deferred the user's mail would recognize the same bits later.
+
+**Rejected:** Device IDs as the secret: a sibling that was linked after the move has none at the old relay.
+
+**Test:** `TestClaimShowsUndeliveredChatOnlyToItsSender`.
+
+**Cost:** The filter's size still shows the number of entries. A client that knows only the unkeyed entry misses the exception, and so needs an upgrade.
+The relay has no key for a password that does not look generated, so such an account keeps the public entry if it has a linked device.

@@ -87,6 +87,8 @@ type Facts struct {
 	// Destinations has, for each domain that is down or closing for one of the user's relays,
 	// the reports of all of them.
 	Destinations map[string][]Destination
+	// DrainOrderKeys has the key of each present or former address whose relay has a claim with exceptions.
+	DrainOrderKeys map[address.Address][]byte
 }
 
 // IsWorking reports whether the relay of via answers. It is false for an address that the device no longer has.

@@ -15,11 +15,14 @@ type Claim struct {
 	Exceptions string
 }
 
-// getLastClaimTime returns when the relay last said what it had forwarded, or zero. That is also
+// getLastClaimTime returns when the relay of sender last said what it had forwarded, or zero. That is also
 // the result if it had undelivered chat from sender then.
-func (d Destination) getLastClaimTime(sender address.Address) time.Time {
-	if api.HasException(d.Claim.Exceptions, api.FormatSenderException(sender)) {
-		return time.Time{}
+func (f Facts) getLastClaimTime(sender address.Address) time.Time {
+	d := f.SummarizeDestination(sender.Domain())
+	for _, key := range [][]byte{f.DrainOrderKeys[sender], nil} { // The relay may lack the key.
+		if api.HasException(d.Claim.Exceptions, api.FormatSenderException(sender, key, d.Claim.ID)) {
+			return time.Time{}
+		}
 	}
 	if d.Claim.At.After(d.ForwardedAllAt) {
 		return d.Claim.At

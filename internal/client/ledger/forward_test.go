@@ -12,7 +12,7 @@ func TestClosingRelayHasForwardedOnlyWhatItHadStoredBeforeItSaidSo(t *testing.T)
 	report := api.Destination{DownFor: new(api.Duration(time.Hour)), ForwardedAllAgo: new(api.Duration(2 * time.Hour))}
 	closed := Destination{Via: first}
 	closed.Apply(report, now)
-	facts := Facts{[]Relay{{Address: first, IsCurrent: true}}, map[string][]Destination{old.Domain(): {closed}}}
+	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}, Destinations: map[string][]Destination{old.Domain(): {closed}}}
 	for expected, forwarded := range map[State][]string{StatePending: nil, StateDelivered: {old.Domain()}} {
 		attempt := newAttempt(old, OutcomeDelayed, day)
 		attempt.ApplyProgress(api.MessageProgress{Forwarded: forwarded}, report, time.Minute, now)

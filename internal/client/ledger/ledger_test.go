@@ -33,7 +33,7 @@ func TestJudge(t *testing.T) {
 	healthy := []Relay{{Address: first, IsCurrent: true}, {Address: second, IsCurrent: true}}
 	firstFails := []Relay{{Address: first, IsCurrent: true, FailingSince: now}, {Address: second, IsCurrent: true}}
 	describeOld := func(destinations ...Destination) Facts {
-		return Facts{healthy, map[string][]Destination{"old.test": destinations}}
+		return Facts{Relays: healthy, Destinations: map[string][]Destination{"old.test": destinations}}
 	}
 	dead := Destination{Via: first, DownSince: now.Add(-time.Hour), ConnectedAt: now.Add(-time.Hour), IsDead: true}
 	closed := dead

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/format/dsn"
 )
 
@@ -46,7 +47,20 @@ func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
 		return nil, err
 	}
 	facts, err := tx.LoadFacts()
+	facts.DrainOrderKeys = deriveDrainOrderKeys(stored.State, facts)
 	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, blocks: stored.State.Blocks, contacts: make(map[profile.Fingerprint]recipient)}, err
+}
+
+func deriveDrainOrderKeys(state *account.State, facts ledger.Facts) map[profile.Address][]byte {
+	keys := make(map[profile.Address][]byte)
+	for _, change := range state.Changes {
+		for _, login := range change.Added {
+			if facts.SummarizeDestination(login.Address.Domain()).Claim.Exceptions != "" {
+				keys[login.Address] = drainorder.DerivePublicKey(login)
+			}
+		}
+	}
+	return keys
 }
 
 func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, error) {

@@ -75,6 +75,7 @@ func (s *Service) runClaimScans(ctx context.Context) {
 
 func (s *Service) renewClaim(ctx context.Context) error {
 	next := &datedClaim{takenAt: s.options.Clock.Now(), isException: map[address.Address]bool{}}
+	next.ID = next.takenAt.UnixMilli()
 	var wasException map[address.Address]bool
 	if previous := s.claim.Load(); previous != nil && previous.takenAt.Truncate(fetchResolution).Equal(next.takenAt.Truncate(fetchResolution)) {
 		wasException = previous.isException
@@ -91,10 +92,10 @@ func (s *Service) renewClaim(ctx context.Context) error {
 		if current.isActive() && len(current.targets) == 0 {
 			next.isException[api.FormatUpdateException(holder.Address)] = true
 		}
-		if isUndelivered, err := s.options.Queue.HasUndeliveredChat(reader, holder.Address); err != nil {
+		if isException, err := s.needsSenderException(reader, holder); err != nil {
 			return err
-		} else if isUndelivered {
-			next.isException[api.FormatSenderException(holder.Address)] = true
+		} else if isException {
+			next.isException[api.FormatSenderException(holder.Address, holder.GetDrainOrderKey(), next.ID)] = true
 		}
 		isException, err := s.hasUnforwardedChat(reader, holder, current, wasException[holder.Address])
 		if isException {
@@ -104,9 +105,20 @@ func (s *Service) renewClaim(ctx context.Context) error {
 	}, nil); err != nil {
 		return err
 	}
-	next.ID, next.Exceptions = next.takenAt.UnixMilli(), api.BuildExceptions(slices.Collect(maps.Keys(next.isException)))
+	next.Exceptions = api.BuildExceptions(slices.Collect(maps.Keys(next.isException)))
 	s.claim.Store(next)
 	return nil
+}
+
+// needsSenderException reports whether holder has undelivered chat, and may have a device that reads
+// claims. Without a drain order key the entry is public, so it then takes a linked device.
+func (s *Service) needsSenderException(reader store.Reader, holder account.Account) (bool, error) {
+	isUndelivered, err := s.options.Queue.HasUndeliveredChat(reader, holder.Address)
+	if err != nil || !isUndelivered || len(holder.GetDrainOrderKey()) > 0 {
+		return isUndelivered, err
+	}
+	devices, err := s.options.Mailboxes.ListDevices(reader, holder.Address)
+	return len(devices) > 0, err
 }
 
 // hasUnforwardedChat reports whether holder has unfetched chat that a target lacks, or that has no
