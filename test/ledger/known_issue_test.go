@@ -21,12 +21,3 @@ func TestKnownIssueRollbackLosesChatInTransitWithoutATicketOrMark(t *testing.T) 
 	})).Violations
 	knownissue.ExpectFailure(t, !strings.Contains(fmt.Sprint(violations), "is on bob.0: never"), "the violations are %v, expected none", violations)
 }
-
-func TestKnownIssueEarlyRollbackLosesLocalChatOfASibling(t *testing.T) {
-	parsed, err := schedule.Parse(relays + offlineSenderWithASibling)
-	if err != nil {
-		t.Fatal(err)
-	}
-	violations := simtest.Run(t, parsed, buildOptions(t, func(r *run) { r.rollBackLocalChat("1m") })).Violations
-	knownissue.ExpectFailure(t, !strings.Contains(fmt.Sprint(violations), "is on bob.0: never"), "the violations are %v, expected none", violations)
-}

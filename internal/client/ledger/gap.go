@@ -18,12 +18,12 @@ func (f Facts) IsLostInGap(attempt Attempt, gap api.Gap, now time.Time) bool {
 	// The mark of a working relay confirms every gap in which its mail was lost.
 	hasMark := f.IsWorking(attempt.Via) && now.Sub(attempt.SubmittedAt) < ReopenWindow
 	switch {
-	case !gap.IsLoss && attempt.Ticket == "" && !f.IsWorking(attempt.Via):
-		// The arrival is known only to within ReportDelay, so the submission decides.
-		return overlapsGap && attempt.SubmittedAt.After(start) && attempt.getLatestArrival().Add(-ReportDelay).Before(end)
+	case !gap.IsLoss && attempt.Ticket == "" && (!f.IsWorking(attempt.Via) || attempt.To.Domain() == attempt.Via.Domain()):
+		// No mark covers the mail between two users of one relay.
+		// The arrival is known only to within ReportDelay, so the submission decides. Its date has whole seconds.
+		return overlapsGap && attempt.SubmittedAt.After(start) && attempt.getLatestArrival().Add(2*latencyMargin-ReportDelay).Before(end)
 	case !gap.IsLoss:
-		// No mark covers the mail between two users of one relay. Only its ticket does.
-		return isInsideGap && (!hasMark || attempt.Ticket == "" && attempt.To.Domain() == attempt.Via.Domain())
+		return isInsideGap && !hasMark
 	case hasMark && attempt.Ticket != "":
 		// The ticket is exact, unless the message went over SMTP or its receipt was lost too.
 		return isInsideGap && attempt.To.Domain() != attempt.Via.Domain()

@@ -169,6 +169,9 @@ func (q *Queue) deliverAtOnce(tx *store.Tx, e *entry, message envelope.Envelope)
 	if err != nil {
 		return err
 	}
+	if e.terms.IsTracked {
+		saveLocalDeliveryTime(tx, e.createdAt)
+	}
 	return q.recordResults(tx, e, message, results, e.createdAt)
 }
 

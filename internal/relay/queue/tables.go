@@ -38,6 +38,8 @@ const (
 	tableBanned
 	// tableClaims has a storedClaim by domain.
 	tableClaims
+	// tableLocalDeliveryTime has the result of GetLocalDeliveryTime.
+	tableLocalDeliveryTime
 )
 
 // entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.

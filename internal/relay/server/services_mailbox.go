@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
 )
@@ -81,6 +82,9 @@ func loadHistory(ctx context.Context, database *store.Store, wall *clock.Clock) 
 		// A damaged mark only makes the gap start earlier, and must not prevent the start.
 		if startup.LastMailAt, _ = federation.GetLastMarkTime(reader); last.SavedAt.IsZero() {
 			startup.IsEmpty, accountsErr = account.IsTableEmpty(reader)
+		}
+		if deliveredAt, err := queue.GetLocalDeliveryTime(reader); err == nil && deliveredAt.After(startup.LastMailAt) {
+			startup.LastMailAt = deliveredAt
 		}
 		return errors.Join(err, epochErr, accountsErr)
 	})

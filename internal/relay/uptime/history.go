@@ -23,7 +23,7 @@ type gap struct {
 type Startup struct {
 	// Epoch changes when the store is restored.
 	Epoch string
-	// LastMailAt is when it last stored mail from another relay, on the expiry clock.
+	// LastMailAt is when it last stored mail from another relay or from its own users, on the expiry clock.
 	LastMailAt time.Time
 	// IsEmpty is true if it has no accounts.
 	IsEmpty bool
