@@ -12,8 +12,8 @@ import (
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
 )

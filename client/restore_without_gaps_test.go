@@ -1,0 +1,72 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/server"
+)
+
+// omitGaps makes the relay of domain look like one of an earlier release, which records no gaps.
+func (d *recordingDevice) omitGaps(domain string) {
+	d.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		response, err := next.RoundTrip(request)
+		if err != nil || request.URL.Path != api.PathProgress || response.StatusCode != http.StatusOK {
+			return response, err
+		}
+		var report api.ProgressReport
+		if err := errors.Join(json.NewDecoder(response.Body).Decode(&report), response.Body.Close()); err != nil {
+			return nil, err
+		}
+		delete(report.Gaps, domain)
+		body, err := json.Marshal(report)
+		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		return response, err
+	})
+}
+
+func TestSiblingNoticesTheRestoreOfAnEarlierRelease(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	sender, observer := f.createUser(0), f.CreateAccount(0)
+	recipient := f.createContactOf(sender, 1)
+	sibling := f.linkSibling(sender)
+	sibling.omitGaps(f.Domain(1))
+	var archive bytes.Buffer
+	directory := f.Config(1).Directory
+	_, err := server.Backup(t.Context(), directory, &archive)
+	f.requireSuccess(err)
+	_, err = sender.Send(t.Context(), recipient.requireStatus().Fingerprint, "text")
+	f.requireSuccess(err)
+	f.WaitUntilSettled()
+	sibling.requireSync()
+
+	f.Stop(1)
+	f.requireSuccess(os.RemoveAll(directory))
+	_, err = server.Restore(t.Context(), directory, &archive)
+	f.requireSuccess(err)
+	f.Restart(1)
+	for range 3 {
+		f.Clock().Jump(10 * time.Minute)
+		f.WaitUntil("the sender's relay has reached the restored one", func() bool {
+			report, err := f.API().GetProgress(t.Context(), observer, api.ProgressRequest{Domains: []string{f.Domain(1)}})
+			return err == nil && report.Destinations[f.Domain(1)].IsConnected && slices.ContainsFunc(report.Gaps[f.Domain(1)], func(gap api.Gap) bool { return gap.IsLoss })
+		})
+		sibling.requireSync()
+		f.WaitUntilSettled()
+	}
+	recipient.requireSync()
+	messages, err := recipient.ListMessages(client.MessageQuery{IncomingOnly: true})
+	f.requireSuccess(err)
+	if len(messages) != 1 {
+		t.Errorf("the recipient has %d messages, expected 1", len(messages))
+	}
+}
