@@ -7,7 +7,7 @@
 **Fix.** `ErrUnreadable` is reported and repaired like damage, but nothing is given up for it. A start of one node fails, a node of three asks its leader for the rest of the log,
 and a peer does not call its copy damaged. Recovery counts every failed read, also those that only made the log's end look torn. Retrying the read would only have moved the limit.
 
-**Tests.** `TestUnreadableBlobIsLostOnlyOnceAbandoned`, `TestFailedReadsDuringAStartLoseNothing`. The peer's answer has none.
+**Tests.** `TestUnreadableBlobIsLostOnlyOnceAbandoned`, `TestFailedReadsDuringAStartLoseNothing`, `TestPeersUnreadableCopyDoesNotCountAsDamaged`.
 
 **Cost.** On one node, a permanently unreadable sector blocks its message until `accept-damage`. In the unflushed log, it stops the start until the store is copied or restored.
 

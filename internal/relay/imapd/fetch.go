@@ -185,10 +185,13 @@ func (s *session) writePage(page []entry, items []fetchItem) error {
 	return nil
 }
 
-// openMessage reports a message that was deleted after its page was read as not found.
+// openMessage reports a message that was deleted after its page was read as not found,
+// and also one that it has quarantined.
 func (s *session) openMessage(message entry) (content *io.SectionReader, found bool, err error) {
 	if content, err = s.Mailboxes.OpenMessage(s.ctx, message.Message); errors.Is(err, store.ErrBlobNotFound) {
 		return nil, false, nil
+	} else if errors.Is(err, store.ErrUnreadable) {
+		return nil, false, s.Mailboxes.QuarantineMessage(s.ctx, message.Message)
 	}
 	return content, err == nil, err
 }

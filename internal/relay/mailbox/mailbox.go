@@ -42,6 +42,7 @@ const (
 	tableDeletedSlices                             // sequence number -> entries whose bytes are still in their packs
 	tableRelocations                               // pack -> relocation
 	tableConversion                                // -> 1 once every mailbox has its header row
+	tableQuarantine                                // local part, former UID -> run of one entry
 )
 
 // maxMemoryBytes holds the headers of 800,000 mailboxes, and up to 12 million slices.
@@ -157,6 +158,7 @@ type Service struct {
 	// deletedBytes estimates what CollectPacks would free.
 	deletedBytes                               atomic.Int64
 	journalGrown, cleanupNeeded, slicesDeleted chan struct{}
+	quarantineGrown                            chan struct{}
 
 	// The remaining fields belong to the transaction that is running.
 	headers           *keytable.Cache[header] // by local part
@@ -186,6 +188,7 @@ func New(dependencies Dependencies) *Service {
 		slicesDeleted:    make(chan struct{}, 1),
 		journalGrown:     make(chan struct{}, 1),
 		cleanupNeeded:    make(chan struct{}, 1),
+		quarantineGrown:  make(chan struct{}, 1),
 		fetches:          make(chan fetchRecord, maxPendingFetches),
 	}
 	s.headers = keytable.NewCache[header](s.headerCacheBytes)

@@ -34,6 +34,7 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { s.runIndexer(ctx) })
 	tasks.Go(func() { s.runCleanups(ctx) })
 	tasks.Go(func() { s.runFetchRecorder(ctx) })
+	tasks.Go(func() { s.runQuarantine(ctx) })
 	for {
 		next, err := s.sweepIfDue(ctx)
 		if err != nil {

@@ -34,8 +34,14 @@ func (s *Service) Summarize(reader store.Reader, holder account.Account, forward
 		IsFull: current.isFull, IsConnected: s.watchers.contains(holder.Address), LastLogin: s.ConvertToWallTime(holder.LastLogin),
 		IsDormant: s.isDormant(holder.Address, s.accounts.GetAbsenceStart(holder), s.expiryClock.Now()),
 	}
-	if current.chatBytes == 0 {
-		return summary, nil
+	quarantined, err := s.listQuarantined(reader, buildOwnerKey(tableQuarantine, holder.Address))
+	for _, message := range quarantined {
+		if message.Class == envelope.Chat {
+			summary.UnfetchedCount++
+		}
+	}
+	if err != nil || current.chatBytes == 0 {
+		return summary, err
 	}
 	err = s.scanUnacknowledged(reader, current, func(message *Message) error {
 		isFetched := message.isFetched && len(current.devices) == 0
@@ -55,5 +61,13 @@ func (s *Service) VisitUnfetched(reader store.Reader, holder account.Account, vi
 	if err != nil {
 		return err
 	}
-	return s.scanUnacknowledged(reader, current, func(message *Message) error { return visit(*message) })
+	quarantined, err := s.listQuarantined(reader, buildOwnerKey(tableQuarantine, holder.Address))
+	if err == nil {
+		err = s.scanUnacknowledged(reader, current, func(message *Message) error { return visit(*message) })
+	}
+	for index := 0; index < len(quarantined) && err == nil; index++ {
+		quarantined[index].UID = current.nextUID + uint32(index) // Clients have passed its former UID.
+		err = visit(quarantined[index])
+	}
+	return err
 }

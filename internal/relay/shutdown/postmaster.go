@@ -103,17 +103,20 @@ func (s *Service) readInbox(ctx context.Context) {
 func (s *Service) readInboxPage(ctx context.Context) (count int, err error) {
 	mailboxes := s.options.Mailboxes
 	var page [][]byte
-	var lastUID uint32
+	var last mailbox.Message
 	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		return mailboxes.Scan(reader, s.getSender(), 0, func(message mailbox.Message) (_ bool, err error) {
 			var raw []byte
 			if message.Size <= maxRequestBytes && message.IsForwardable() {
 				raw, err = mailboxes.ReadMessage(reader, message)
 			}
-			page, lastUID = append(page, raw), message.UID
+			page, last = append(page, raw), message
 			return len(page) < maxInboxPage, err
 		})
 	})
+	if errors.Is(err, store.ErrUnreadable) && len(page) > 0 {
+		return len(page), mailboxes.QuarantineMessage(ctx, last)
+	}
 	if err != nil || len(page) == 0 {
 		return 0, err
 	}
@@ -131,6 +134,6 @@ func (s *Service) readInboxPage(ctx context.Context) (count int, err error) {
 		for _, apply := range effects {
 			err = errors.Join(err, apply(tx))
 		}
-		return errors.Join(err, mailboxes.DeleteThrough(tx, s.getSender(), lastUID))
+		return errors.Join(err, mailboxes.DeleteThrough(tx, s.getSender(), last.UID))
 	})
 }

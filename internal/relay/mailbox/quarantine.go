@@ -1,0 +1,121 @@
+package mailbox
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/store"
+)
+
+// A read error says nothing about a message's bytes, so the message must not be given up.
+// But clients fetch in the order of UIDs, and never return to one that they have skipped.
+// The entry therefore leaves its mailbox, keeps its body, and returns under a new UID.
+
+// initialQuarantineDelay doubles up to retryInterval while a message stays unreadable.
+const initialQuarantineDelay = time.Second
+
+func buildQuarantineKey(message *Message) store.Key {
+	return buildOwnerKey(tableQuarantine, message.owner).AppendUint32(message.UID)
+}
+
+// QuarantineMessage removes a message whose read gave store.ErrUnreadable from its mailbox.
+// Run appends it again once it is readable, or permanently damaged.
+func (s *Service) QuarantineMessage(ctx context.Context, message Message) error {
+	return s.store.Update(ctx, func(tx *store.Tx) error {
+		current, err := s.openMailbox(tx, message.owner)
+		if err == nil {
+			err = s.writeTail(tx, current)
+		}
+		if err != nil {
+			return err
+		}
+		err = editMessages(tx, current, []uint32{message.UID}, func(stored *Message) (isKept bool, err error) {
+			var codec entryCodec
+			tx.Set(buildQuarantineKey(stored), codec.appendMessage(startRun(nil, 1), stored))
+			current.addTotals(stored, -1)
+			return false, nil
+		})
+		tx.OnCommit(func() { signal(s.quarantineGrown) })
+		return errors.Join(err, s.saveAndNotify(tx, current))
+	})
+}
+
+// listQuarantined returns the quarantined messages whose keys start with prefix.
+func (s *Service) listQuarantined(reader store.Reader, prefix store.Key) (messages []Message, err error) {
+	err = reader.Scan(prefix, prefix.End(), func(key, value []byte) (_ bool, err error) {
+		messages, err = decodeRun(messages, address.Address(store.NewKeyDecoder(key).ReadString()+s.addressSuffix), 0, value)
+		return true, err
+	})
+	return messages, err
+}
+
+// runQuarantine reads the quarantined messages with a backoff, until ctx ends.
+func (s *Service) runQuarantine(ctx context.Context) {
+	for delay := initialQuarantineDelay; ctx.Err() == nil; delay = min(2*delay, retryInterval) {
+		var messages []Message
+		err := s.store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+			messages, err = s.listQuarantined(reader, store.NewKey(tableQuarantine))
+			return err
+		})
+		s.logError(ctx, "cannot list the quarantined messages", err)
+		for _, message := range messages {
+			s.logError(ctx, "cannot release a quarantined message", s.retryQuarantined(ctx, message))
+		}
+		if err == nil && len(messages) == 0 {
+			delay = initialQuarantineDelay
+			_ = s.clock.WaitUntil(ctx, time.Time{}, s.quarantineGrown) // The loop condition checks ctx.
+		}
+		_ = s.clock.Sleep(ctx, delay) // The loop condition checks ctx.
+	}
+}
+
+// retryQuarantined releases message if it can be read, as itself or as a damage notice.
+func (s *Service) retryQuarantined(ctx context.Context, message Message) error {
+	content, err := s.OpenMessage(ctx, message)
+	if err == nil {
+		_, err = io.Copy(io.Discard, content)
+	}
+	switch {
+	case err == nil || errors.Is(err, ErrDamaged):
+		return s.store.Update(ctx, func(tx *store.Tx) error { return s.releaseQuarantined(tx, message) })
+	case errors.Is(err, store.ErrCorrupt):
+		return nil // The store reports it.
+	}
+	return err
+}
+
+// releaseQuarantined appends message to its mailbox, whatever the quota.
+func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
+	owner := message.owner
+	current, err := s.openMailbox(tx, owner)
+	if err != nil || current.nextUID == math.MaxUint32 {
+		return err
+	}
+	tx.Delete(buildQuarantineKey(&message))
+	message.UID, message.storedAt = current.nextUID, s.expiryClock.Now()
+	current.nextUID++
+	current.addTotals(&message, 1)
+	tx.OnCommit(func() { s.watchers.notify(ChangeChat, owner) })
+	holder, found, err := s.accounts.Get(tx, owner)
+	if err := errors.Join(err, s.appendRun(tx, current, message)); err != nil {
+		return err
+	}
+	if found && holder.State == account.Deleted {
+		return s.DeleteThrough(tx, owner, math.MaxUint32)
+	}
+	if !current.isDraining || s.forwarder == nil || !message.IsForwardable() {
+		return nil
+	}
+	stored, err := s.ReadEnvelope(tx, message)
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil || !stored.IsSliced() && !stored.HasBody() {
+		return err
+	}
+	return s.forwarder.ForwardNewMail(tx, []Drained{{stored, []uint32{message.UID}}})
+}
