@@ -138,4 +138,7 @@ func printClusterStatus(w io.Writer, status server.ClusterStatus) {
 	} else {
 		fmt.Fprintln(w, "The relay is not redundant: stop no further node.")
 	}
+	if status.IsRecovering() {
+		fmt.Fprintln(w, "This node waits for its peers. Start them, or see `vostok relay node continue`.")
+	}
 }

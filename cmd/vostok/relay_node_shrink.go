@@ -79,7 +79,8 @@ func (c *relayCommands) newNodeContinueCommand() *cobra.Command {
 		Short: "Serve with the two running nodes, although the third has not started",
 		Long: `A node that starts waits for both peers, because it cannot tell whether its own
 disk was restored from an older image. If neither running node's was, this loses
-nothing. Otherwise it loses the writes that only that node and the third had.`,
+nothing. Otherwise it loses the writes that only that node and the third had.
+Node 1 of a relay that has not finished growing can also continue alone.`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !acceptsRisk {
@@ -90,6 +91,10 @@ nothing. Otherwise it loses the writes that only that node and the third had.`,
 				return c.addStartHint(err)
 			}
 			return c.app.printResult(map[string]uint64{"missing_node": missing}, func(w io.Writer) {
+				if missing == 0 {
+					fmt.Fprintln(w, "Node 1 continues alone. Start the other nodes, or run `vostok relay node cancel`.")
+					return
+				}
 				fmt.Fprintf(w, "The relay continues without node %d. Start or replace that node soon: the loss of another stops the relay.\n", missing)
 			})
 		},

@@ -18,9 +18,14 @@ ones refuse each other. Without IDs to compare, node 1 exits and names both caus
 
 **Cost.** What such a node accepted while it was alone is dropped, as the former advice to delete its store did.
 
-**Open.** A copy from before the growth knows no peers, and one from during it cannot tell absent peers from peers that never
-joined. Both serve alone meanwhile.
+**Open.** A copy from before the growth knows no peers, and serves alone: `TestKnownIssueCopyFromBeforeTheGrowthServesAlone`.
 
 **Tried: a restarted sole voter waits for both peers,** like any other node. A copy from during the growth then serves nothing. But neither does a node 1 that merely restarts
 before its peers have joined, which has the same disk, and `node cancel` needs it to lead. `TestGrowingRelayRestartsAloneAndCanCancel` and three tests of `replica` failed,
 so it was undone: it turns an ordinary restart into an outage. A copy from before the growth is a one-node relay, and no rule can stop it without stopping those.
+
+**Second fix: a restarted sole voter waits for one peer.** Both learners get their votes in one entry, and only once both have caught up, so either knows of the promotion or has a longer log than an earlier copy.
+With no peer, `node continue --disks-are-current` starts it, as it does two nodes without the third. `TestGrowingRelayRestartsAloneAndCanCancel` passes unchanged, and three tests of `replica` now use that command.
+`TestOutdatedFounderDoesNotServeAlone` shows the fix. It does not cover a copy whose only reachable peer has lost its disk too, or has stopped before the promotion with nothing newer than the copy.
+
+**Its cost.** A restart of node 1 before any peer has joined, or its start after an offline `grow`, is an outage until one joins or the operator continues.

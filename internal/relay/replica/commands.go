@@ -193,7 +193,8 @@ func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable
 
 // ContinueWithout ends the wait of this node and its running peer for the third
 // node, whose number it returns. If the disk of either is outdated, writes that
-// only it and the third node had are lost.
+// only it and the third node had are lost. It returns 0 for node 1 of a growing
+// relay, which continues without both peers.
 func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) {
 	status := n.GetStatus()
 	absent := slices.DeleteFunc(n.ListPeers(), func(id uint64) bool { return status.Nodes[id-1].Role != RoleUnreachable })
@@ -201,7 +202,7 @@ func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) 
 	case 0:
 		return 0, errors.New("all three nodes are running, so none is waiting")
 	case NodeCount - 1:
-		return 0, errors.New("both other nodes are unreachable; start one, or see `vostok relay node detach`")
+		return 0, n.continueAlone()
 	}
 	missing = absent[0]
 	remaining := getThirdNode(n.id, missing)
@@ -215,6 +216,19 @@ func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) 
 	}
 	_, err = n.skipPeer(ctx, missing)
 	return missing, err
+}
+
+// continueAlone ends the recovery of a sole voter.
+func (n *Node) continueAlone() (refusal error) {
+	err := n.call(func(l *loop) error {
+		if !l.isSoleVoter() {
+			refusal = errors.New("both other nodes are unreachable; start one, or see `vostok relay node detach`")
+		} else if l.raft == nil {
+			return l.startRaft()
+		}
+		return nil
+	})
+	return errors.Join(err, refusal)
 }
 
 // skipPeer makes the recovery assume that node id has nothing that the others lack.

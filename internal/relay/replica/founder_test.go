@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -19,6 +18,14 @@ func (c *cluster) restoreFounder() {
 	c.machines[1].files = c.founderImage
 }
 
+// startFounderAlone starts node 1 of a growing relay, and confirms its disk as its operator would.
+func (c *cluster) startFounderAlone() {
+	c.start(1)
+	_, err := c.getNode(1).ContinueWithout(c.t.Context())
+	requireNoError(c.t, err)
+	c.waitForRole(1, 1, RoleLeader)
+}
+
 func TestOutdatedFounderCopiesTheStoreOfItsPeers(t *testing.T) {
 	c := startCluster(t, nil)
 	c.put("key", "value")
@@ -26,8 +33,7 @@ func TestOutdatedFounderCopiesTheStoreOfItsPeers(t *testing.T) {
 	c.restoreFounder()
 	for range 3 { // Each start alone gains a term.
 		c.cutPower(1)
-		c.start(1)
-		c.waitForRole(1, 1, RoleLeader)
+		c.startFounderAlone()
 	}
 	c.start(2)
 	c.start(3)
@@ -38,13 +44,15 @@ func TestOutdatedFounderCopiesTheStoreOfItsPeers(t *testing.T) {
 	c.requireValue("key", "value")
 }
 
-func TestKnownIssueOutdatedFounderDoesNotServeAlone(t *testing.T) {
+func TestOutdatedFounderDoesNotServeAlone(t *testing.T) {
 	c := startCluster(t, nil)
 	c.put("key", "value")
 	c.restoreFounder()
 	c.start(1)
 	c.waitUntil("node 1 has waited for its peers", func() bool { return c.getNode(1).tickCount.Load() > 5*electionTicks })
-	knownissue.ExpectFailure(t, c.getReport(1).Role != RoleLeader, "node 1 leads without a confirmed write")
+	if role := c.getReport(1).Role; role != RoleRecovering {
+		t.Fatalf("node 1 has the role %q without a confirmed write, expected %q", role, RoleRecovering)
+	}
 }
 
 func TestReplaceRefusesToRemoveTheOnlyVoter(t *testing.T) {
@@ -77,9 +85,9 @@ func TestNodeWithTheStoreOfAnEarlierClusterIsRefused(t *testing.T) {
 		c.cutPower(id)
 	}
 	c.growAgain()
-	for id := range c.machines {
-		c.start(id)
-	}
+	c.start(2)
+	c.start(3)
+	c.startFounderAlone()
 	c.requireValue("key", "written alone")
 	for _, id := range []uint64{2, 3} {
 		c.waitUntil("node 1 names the cause", func() bool {
@@ -101,8 +109,7 @@ func TestSoleVoterWaitsForNoRepairByAbsentNodes(t *testing.T) {
 	}
 	c.growAgain()
 	c.removeFirstSegment(1)
-	c.start(1)
-	c.waitForRole(1, 1, RoleLeader)
+	c.startFounderAlone()
 	_, err := c.getNode(1).RetirePeers(t.Context(), true)
 	requireNoError(t, err)
 	disk := c.getNode(1).GetDisk()

@@ -45,7 +45,7 @@ type loop struct {
 	raft     *raft.RawNode
 	peerLogs map[uint64]peerLog
 	floor    voteFloor
-	// recoveryTicks counts the ticks before Raft has started.
+	// recoveryTicks counts the ticks from the first peer's answer until Raft has started.
 	recoveryTicks int
 	// silentTicks counts the ticks since the last message from the leader.
 	silentTicks int

@@ -98,9 +98,13 @@ func (l *loop) isSoleVoter() bool {
 	return true
 }
 
-// tickSoleVoter ends the recovery of a sole voter, whose learners may not exist
-// yet. Those that run get an election timeout to show that its disk is outdated.
+// tickSoleVoter ends the recovery of a sole voter that only one peer has answered. Both
+// get their votes in one entry, so either can show that its disk is outdated. The other
+// may not exist yet, and gets an election timeout to answer.
 func (l *loop) tickSoleVoter() error {
+	if len(l.peerLogs) == 0 {
+		return nil
+	}
 	if l.recoveryTicks++; l.recoveryTicks != electionTicks || !l.isSoleVoter() {
 		return nil
 	}

@@ -87,6 +87,9 @@ func (s Status) areAllCurrent() bool {
 	return roleCounts[RoleLeader] == 1 && roleCounts[RoleFollower] == NodeCount-1
 }
 
+// IsRecovering reports whether the node that gave the status waits for its peers.
+func (s Status) IsRecovering() bool { return s.Nodes[s.Node-1].Role == RoleRecovering }
+
 // GetStatus returns this node's state and the last reports of its peers.
 func (n *Node) GetStatus() Status {
 	status := Status{Node: n.id}

@@ -132,8 +132,8 @@ func (s *Server) Grow(addresses [NodeCount]string) ([]JoinFile, error) {
 }
 
 // Grow is Server.Grow for the relay in directory, which may be running in
-// another process or be stopped. A stopped relay serves again once all three
-// nodes have started.
+// another process or be stopped. A stopped relay serves again once node 1 and
+// another have started.
 func Grow(ctx context.Context, directory string, addresses [NodeCount]string) ([]JoinFile, error) {
 	var files []JoinFile
 	err := callAdmin(ctx, directory, http.MethodPost, adminGrowPath+"?"+url.Values{"address": addresses[:]}.Encode(), &files)

@@ -1,6 +1,9 @@
 package server_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -64,4 +67,17 @@ func TestKnownIssueCheckMissesAFirewallForOtherHosts(t *testing.T) {
 	findings := server.Check(t.Context(), relays.Config(0), relays.Network())
 	hasError := slices.ContainsFunc(findings, func(finding server.Finding) bool { return finding.Severity == server.SeverityError })
 	knownissue.ExpectFailure(t, hasError, "no other relay can connect, but no check has failed")
+}
+
+func TestKnownIssueCopyFromBeforeTheGrowthServesAlone(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	login, directory, copyDirectory := relays.CreateAccount(0), relays.Config(0).Directory, t.TempDir()
+	relays.Stop(0)
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
+	_, err := server.Grow(t.Context(), directory, [server.NodeCount]string{"node1.test:7400", "node2.test:7400", "node3.test:7400"})
+	requireNoError(t, errors.Join(err, os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
+	relays.Restart(0)
+	err = relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address)
+	knownissue.ExpectFailure(t, err != nil, "the copy accepts mail without the other nodes")
 }
