@@ -169,7 +169,7 @@ func (o outcome) updateCounters() {
 
 // sendReady appends the ready recipients of the groups in blobs to the queue, under the lease of t.
 func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, blobs map[store.BlobID][]byte, canQueue isOpenFunc, now time.Time) error {
-	u.needsReport = u.needsReport || u.usesRecords() && !t.outcome.isForced
+	u.needsReport = u.needsReport || t.outcome.hasClaim || u.usesRecords() && !t.outcome.isForced
 	if !now.Before(t.leaseEnd) {
 		return nil
 	}

@@ -95,6 +95,8 @@ type round struct {
 	// isClaiming means that the round wants to send, under a lease that ends at leaseEnd.
 	isClaiming bool
 	leaseEnd   time.Time
+	// isForcing means that the claim needs no majority.
+	isForcing bool
 
 	outcome outcome
 }
@@ -102,6 +104,8 @@ type round struct {
 // outcome is what a round has to make durable, besides its evidence.
 type outcome struct {
 	maySend, isForced, isTakeover bool
+	// hasClaim means that a record relay may have the round's claim.
+	hasClaim bool
 	// isReported means that two record relays have reported, and no claim of this holder.
 	isReported bool
 	reported   release.TagSet
@@ -367,12 +371,21 @@ func (r *round) endWait(since *time.Time) {
 	*since, r.hasNewWaits = time.Time{}, r.hasNewWaits || !since.IsZero()
 }
 
-// noteFailure records a ready round without a majority, and reports whether the release is
-// forced. One failed round never suffices, because its requests may have spanned a pause.
-func (r *round) noteFailure(now time.Time) (isForced bool) {
-	isForced = r.startWait(&r.upload.waits.failingSince, now) >= r.timers.forcedRelease && r.memory.isFailing
+// noteFailure records a ready round without a majority.
+func (r *round) noteFailure(now time.Time) {
+	r.startWait(&r.upload.waits.failingSince, now)
 	r.memory.isFailing = true
-	return isForced
+}
+
+// mayForceRelease reports whether the wait for a majority is over. One failed round never
+// suffices, because its requests may have spanned a pause. Another holder's claim, which may
+// be that of a forced release, gets the same timeout. Without a lease it has started the wait.
+func (r *round) mayForceRelease(now time.Time) bool {
+	waits := r.upload.waits
+	if r.upload.isLeased() && r.isContested(now) && now.Sub(waits.claim.since).Abs() < r.timers.forcedRelease {
+		return false
+	}
+	return r.memory.isFailing && !waits.failingSince.IsZero() && now.Sub(waits.failingSince) >= r.timers.forcedRelease
 }
 
 func (r *round) noteMajority() {
@@ -409,6 +422,8 @@ func (r *round) listUnclaimed(now time.Time) []string {
 	return slices.DeleteFunc(slices.Clone(r.answered), func(domain string) bool { return r.isClaimedByOther(domain, now) })
 }
 
+func (r *round) isContested(now time.Time) bool { return len(r.listUnclaimed(now)) < len(r.answered) }
+
 // shouldWithdraw reports whether the holder gives up an unused claim that lacks a majority. Two
 // such claims would block each other until they expire, so the one with the lower nonce goes.
 func (r *round) shouldWithdraw(now time.Time) bool {
@@ -429,7 +444,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	case now.Sub(state.failedAt).Abs() < r.timers.lease:
 		// Another holder gets its turn.
 	case !r.shouldYield(now):
-		r.isClaiming, r.leaseEnd = true, now.Add(r.timers.lease)
+		r.isClaiming, r.isForcing, r.leaseEnd = true, r.mayForceRelease(now), now.Add(r.timers.lease)
 	case r.upload.isLeased() && len(r.answered) < majority:
 		r.noteFailure(now)
 	default:
@@ -450,6 +465,9 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	unclaimed, requiredCount := r.listUnclaimed(now), majority
 	if !r.upload.isLeased() {
 		requiredCount = len(r.answered)
+	} else if r.isClaiming && r.isForcing && len(r.answered) < majority {
+		// Two forced releases exclude each other if they reach the same record relay.
+		unclaimed, requiredCount = r.answered, 0
 	}
 	// A holder that is sending records its deliveries wherever it can, also after a forced release.
 	if r.isClaiming && len(unclaimed) < requiredCount {
@@ -495,7 +513,7 @@ func (r *round) applyWrite(operations []api.RecordOperation, results []api.Recor
 			hasConflict = true
 		}
 	}
-	isContested := len(r.listUnclaimed(now)) < len(r.answered)
+	isContested := r.isContested(now)
 	isAccepted, isBlocked := len(accepted) >= majority, len(r.answered) >= majority && isContested
 	if !r.upload.isLeased() {
 		// No record relay has to answer, and a competing claim delays only until the forced release.
@@ -517,9 +535,11 @@ func (r *round) applyWrite(operations []api.RecordOperation, results []api.Recor
 	case isAccepted:
 		r.outcome.maySend, r.outcome.isTakeover = true, replacesClaim
 	case !isBlocked:
-		r.outcome.isForced = r.noteFailure(now)
+		r.noteFailure(now)
+		r.outcome.isForced = r.isForcing && r.mayForceRelease(now) // A conflict may have shown a claim.
 		r.outcome.maySend = r.outcome.isForced
 	}
+	r.outcome.hasClaim = r.isClaiming && len(operations) > 0
 	if r.outcome.maySend && r.isFirstAttempt {
 		r.endWait(&r.upload.waits.readySince)
 	}

@@ -81,3 +81,28 @@ func TestForcedReleaseRecordsItsDeliveriesWhileAnAttemptIsOpen(t *testing.T) {
 		t.Errorf("the remaining record relay has %+v and %v, expected a delivery", progress, err)
 	}
 }
+
+func TestForcedReleasesExcludeEachOtherOnTheRemainingRecordRelay(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newModel(t, seed)
+		m.deadRelays = modelRelays[1:]
+		for _, nonce := range []uint64{3, 5} {
+			m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1, nonce, m.now)})
+		}
+		for m.now.Sub(modelStart) < 2*forcedReleaseTimeout {
+			m.runSteps(100, false)
+		}
+		m.requireOneDelivery(1)
+	}
+}
+
+func TestAbandonedClaimDelaysAForcedReleaseByOneTimeout(t *testing.T) {
+	m := newModel(t, 0)
+	m.addVersion(1, m.now, true)
+	for m.deadRelays = modelRelays[1:]; m.now.Sub(modelStart) < 2*forcedReleaseTimeout+2*RoundInterval; m.runInterval() {
+		if m.now.Sub(modelStart) == forcedReleaseTimeout {
+			m.putClaim(9, modelRelays[0])
+		}
+	}
+	m.requireOneDelivery(1)
+}
