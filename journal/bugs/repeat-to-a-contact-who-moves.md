@@ -32,7 +32,7 @@ an address until 30 seconds before the release; [3 minutes](k17-update-to-former
 | A clock that was set back restarted the hold, once with a year, which the relay refused | No hold exceeds one that was listed | `TestClockThatIsSetBackRestartsNoHold` |
 | On a clock that was ahead, an earlier loss seemed to follow the release | The device verifies its clock first | `TestClockThatIsAheadVoidsNoDeliveryAfterALoss` |
 | An older version's reopened tag looked like a sibling's contact, and was uploaded as well | Only unknown addresses are inherited | `TestReopenedAddressIsUploadedOnceInTheNextVersion` |
-| `budget`: a failover had a fresh session key, so two holders that divided the contacts sent two messages | After the first delivery it has the key of the first upload, as a standby does. With that key for every failover, `test/blackbox` reported one set that arrived twice; we infer that it was an exempt second set. | `TestFailoverRepeatsNoUpdate` |
+| `budget`: a failover had a fresh session key, so two holders that divided the contacts sent two messages | It has [the key of the first upload](failover-divides-a-set.md), as a standby does | `TestFailoverRepeatsNoUpdate` |
 | `reach`: a lookup ended just before `move` returned `queued`, and the device went offline | `move` reads the contacts again, and returns `saved` | `TestChangeIsNotQueuedIfAnAddressIsLearnedDuringItsUpload` |
 
 ## Rejected
@@ -45,7 +45,6 @@ an address until 30 seconds before the release; [3 minutes](k17-update-to-former
 
 - A condition fails if only some of its former addresses are delivered, and there is none if the device never saw the other holder's
   upload. Holders of `dcdf494` ignore it.
-- Two holders that divide the contacts after a failover before the release still send two messages.
 - A device reopens a delivery if the draining relay that made it for a sibling is unreachable: `repeat-while-failover-holder-is-silent.txt`.
   Waiting for that relay would delay the repair of a real loss.
 

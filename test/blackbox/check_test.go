@@ -344,13 +344,14 @@ func (h *history) findSecondSetCause(user *userHistory) string {
 	return ""
 }
 
-// checkBudget tells sets apart by their session keys.
+// checkBudget tells sets apart by their key packets. A holder and its standby have the same
+// ones, and a device that fails over encrypts the session key again.
 func checkBudget(h *history, v *verdict) {
 	updateCounts, copyCounts := map[string]int{}, map[[3]string]int{}
 	for key, received := range h.groupUpdates() {
 		updateCounts[key[0]] = max(updateCounts[key[0]], len(received))
 		for _, update := range received {
-			copyCounts[[3]string{key[0], key[1], update.SessionKey}]++
+			copyCounts[[3]string{key[0], key[1], update.KeyPacket}]++
 		}
 	}
 	for key, count := range copyCounts {

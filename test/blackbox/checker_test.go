@@ -60,7 +60,7 @@ func buildValidHistory() *history {
 	h.Observers = map[string]bool{"one": true, "two": true, "blocked": false}
 	for _, address := range []string{"one", "two"} {
 		h.Updates = append(h.Updates, observedUpdate{
-			Observer: address, User: "A", List: newList, FetchedAt: atSecond(15), SessionKey: "key", MessageID: address, KeyPacketCount: 1,
+			Observer: address, User: "A", List: newList, FetchedAt: atSecond(15), KeyPacket: "key", MessageID: address, KeyPacketCount: 1,
 		})
 	}
 	return h
@@ -72,9 +72,9 @@ func editMailbox(address string, edit func([]storedMail) []storedMail) func(*his
 	}
 }
 
-func addUpdate(h *history, observer, sessionKey string) {
+func addUpdate(h *history, observer, keyPacket string) {
 	update := h.Updates[0]
-	update.Observer, update.SessionKey, update.MessageID = observer, sessionKey, "another"
+	update.Observer, update.KeyPacket, update.MessageID = observer, keyPacket, "another"
 	h.Updates = append(h.Updates, update)
 }
 

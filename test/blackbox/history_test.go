@@ -193,13 +193,13 @@ type drainOrder struct {
 }
 
 type observedUpdate struct {
-	Observer, User        string
-	List                  relayList
-	FetchedAt             time.Time
-	SessionKey, MessageID string
-	KeyPacketCount        int
-	HasKeyID, HasGossip   bool
-	NamedObservers        []string
+	Observer, User       string
+	List                 relayList
+	FetchedAt            time.Time
+	KeyPacket, MessageID string
+	KeyPacketCount       int
+	HasKeyID, HasGossip  bool
+	NamedObservers       []string
 	// Defect says why the mail is no valid update.
 	Defect string
 }

@@ -185,11 +185,6 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 	e.Reports[answer.Mailbox.Address] = report
 }
 
-// MayBeUploaded reports whether a relay has had the version, or an upload of it got no reply.
-func (e *Evidence) MayBeUploaded() bool {
-	return e.IsConfirmed || slices.ContainsFunc(slices.Collect(maps.Values(e.Reports)), func(report Report) bool { return report.MayHold })
-}
-
 // IsListed reports whether one of answers has the version, so that the hold does not
 // depend on the device's clock.
 func (e *Evidence) IsListed(answers []Answer) bool {

@@ -93,8 +93,8 @@ type Plan struct {
 	// Sources are the uploads with recipients that only a sibling knows. Their key
 	// packets are reused with the new payload.
 	Sources []Source
-	// ContinuesSet means that Recipients are left over from a set that a holder has begun to deliver.
-	ContinuesSet bool
+	// IsAddition means that the set is uploaded, and that no holder has had any of Recipients.
+	IsAddition bool
 	// HasHolder is false if no relay can take the upload.
 	HasHolder bool
 }
@@ -171,7 +171,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		}
 		plan.Steps, missing = append(plan.Steps, step), missing.Union(step.Missing)
 	}
-	plan.ContinuesSet = len(e.Delivered) > 0 && slices.ContainsFunc(missing, e.Offered.Contains)
+	plan.IsAddition = e.IsConfirmed && !slices.ContainsFunc(missing, e.Offered.Contains)
 	plan.HasHolder, plan.Recipients = len(holders) > 0, assessment.ListRecipients(missing)
 	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.book.known.Contains(tag) }) {
 		plan.Sources = sources

@@ -48,9 +48,3 @@ func TestKnownIssueOnlyHolderStopsWhileAllDevicesAreOff(t *testing.T) {
 	exemptions := runWithoutVerdict(t, offlineMover+"0s move alice new\n5m kill new for=2h").Summary.Exemptions
 	knownissue.ExpectFailure(t, len(exemptions) == 0, "the updates are late: %v", exemptions)
 }
-
-func TestKnownIssueFailoverDuringTheHoldSplitsASet(t *testing.T) {
-	result := runWithoutVerdict(t, network+"user alice old offline\nuser dave new offline\ncontacts alice bob dave\n"+
-		"0s move alice new\n9m20s kill new for=175s\n9m25s sync alice\n12m12s kill old for=170s\n1h sync dave")
-	knownissue.ExpectFailure(t, len(result.Violations) == 0, "%q", result.Violations)
-}

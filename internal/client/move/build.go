@@ -52,8 +52,8 @@ func (k releaseKeys) deriveSessionKey(id api.KeyID) (key keyupdate.SessionKey) {
 	return key
 }
 
-// deriveSetKeyID gives the holder that finishes a set the session key of its first upload, as a
-// standby has it. A failover before any delivery may become a second set, and gets a random key.
+// deriveSetKeyID gives a failover and a sibling's concurrent upload the session key of the
+// first upload, as a standby has it. Holders that divide the recipients then send one set.
 func (k releaseKeys) deriveSetKeyID(version uint32, addresses []address.Address, partitionIndex int) (id api.KeyID) {
 	secret := k.identity.DeriveSecret(fmt.Sprintf("update key ID %d %d %s", version, partitionIndex, addresses))
 	copy(id[:], secret[:])
@@ -159,7 +159,7 @@ func partitionRecipients(recipients []announce.Recipient) (partitions [][]announ
 func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []api.Group, err error) {
 	for partitionIndex, partition := range partitionRecipients(plan.Recipients) {
 		id := p.keys.deriveSetKeyID(p.evidence.Version, p.account.State.ListAddresses(), partitionIndex)
-		if isFirstUpload := p.account.State.GetLastListChange().ID == p.account.Progress.OwnChange && !p.evidence.MayBeUploaded(); !isFirstUpload && !plan.ContinuesSet {
+		if plan.IsAddition {
 			_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
 		}
 		chunks, err := p.buildChunks(p.keys.deriveSessionKey(id), partition)

@@ -98,6 +98,8 @@ func TestFailoverRepeatsNoUpdate(t *testing.T) {
 	for name, text := range map[string]string{
 		"a sibling sends to the former address": siblings + "knows alice carol\n0s move alice new\n1m move carol second now\n" +
 			"2m import alice carol stay=1m\n11m kill new for=170s\n11m10s online alice.1 for=30s\n1h sync carol",
+		"two holders divide the recipients": siblings + "contacts alice bob dave\n0s move alice new\n9m20s kill new for=175s\n9m25s sync alice\n" +
+			"12m12s kill old for=170s\n1h sync dave",
 		"another holder finishes the set": offlineMover + "0s move alice new\n10m kill far for=230s\n10m5s send alice carol stay=0s\n" +
 			"13m30s kill new for=170s\n14m sync alice\n1h sync carol",
 		"a slow draining relay has delivered": siblings + "contacts alice dave\n0s move alice new\n11m kill new for=2m\n11m10s sync alice\n" +
