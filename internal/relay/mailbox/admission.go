@@ -117,15 +117,48 @@ func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Messag
 		}
 	}
 	lastUID = min(max(lastUID, current.getFetchedUID()), firstKeptUID-1)
+	isCandidate := func(message *Message) bool {
+		if entry.Class == envelope.Update {
+			return message.UID <= lastUID && current.updateBytes+entry.Size > s.limits.UpdateQuotaBytes/2
+		}
+		return message.UID <= lastUID && current.chatBytes+entry.Size > s.limits.ChatQuotaBytes
+	}
+	var isBlocked bool
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = s.deleteOldest(tx, current.handle, func(oldest *Message) bool {
-			if entry.Class == envelope.Update {
-				return oldest.UID <= lastUID && current.updateBytes+entry.Size > s.limits.UpdateQuotaBytes/2
-			}
-			return oldest.UID <= lastUID && current.chatBytes+entry.Size > s.limits.ChatQuotaBytes
+			isBlocked = current.mayBeSoleCopy(oldest)
+			return !isBlocked && isCandidate(oldest)
 		})
 	}
-	return err
+	if err != nil || !isBlocked {
+		return err
+	}
+	return s.evictPastSoleCopies(tx, current, isCandidate)
+}
+
+// mayBeSoleCopy reports whether message is imported or uploaded mail that a device lacks. A
+// drain's cursor passes such mail whether or not a target takes it.
+func (current *state) mayBeSoleCopy(message *Message) bool {
+	return message.isLocalOnly && message.From != "" && message.UID > current.getFetchedUID() && (len(current.devices) > 0 || !message.isAcknowledged())
+}
+
+// evictPastSoleCopies deletes messages from the runs while isCandidate selects them, except possible sole copies.
+func (s *Service) evictPastSoleCopies(tx *store.Tx, current *state, isCandidate func(*Message) bool) error {
+	var deleted deletion
+	isDone := false
+	err := scanRuns(tx, current.owner, current.firstUID, func(lastUID uint32, run []Message) (bool, error) {
+		err := editRun(tx, current.owner, lastUID, run, func(message *Message) (isKept bool, err error) {
+			if isDone = isDone || !isCandidate(message); isDone || current.mayBeSoleCopy(message) {
+				return true, nil
+			}
+			return false, deleted.add(tx, current.handle, message)
+		})
+		return !isDone, err
+	})
+	if err != nil || deleted.messageCount == 0 {
+		return err
+	}
+	return s.saveDeletion(tx, current.handle, &deleted)
 }
 
 // isDormant reports whether the owner of a mailbox has stopped using it.
