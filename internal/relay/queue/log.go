@@ -97,14 +97,18 @@ func isDamage(err error) bool {
 	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobNotFound)
 }
 
-// dropDamaged deletes entries with their receipts. Their owners then get ErrUnknownTicket,
-// and send again.
+// dropDamaged removes entries from the log, with their receipts. Their owners then get ErrUnknownTicket,
+// and send again. Only a holder is certain to ask, so all other entries are quarantined.
 func (q *Queue) dropDamaged(ctx context.Context, entries []*entry) error {
 	q.options.Logger.Error("queued messages are damaged on disk", "count", len(entries))
 	return q.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
 		for _, e := range entries {
 			tx.Delete(buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence))
-			err = errors.Join(err, deleteLogRow(tx, e.item))
+			if isHeld := e.terms.IsTracked && e.terms.Origin.Kind != KindSubmission; isHeld {
+				err = errors.Join(err, deleteLogRow(tx, e.item))
+			} else {
+				err = errors.Join(err, quarantineLogRow(tx, e.item.sequence))
+			}
 		}
 		return err
 	})

@@ -288,7 +288,7 @@ func (q *Queue) Run(ctx context.Context) error {
 		q.schedule(d, now)
 	}
 	q.mutex.Unlock()
-	for _, run := range []func(context.Context){q.runCheckpoints, q.runRetries, q.runReceiptScans} {
+	for _, run := range []func(context.Context){q.runCheckpoints, q.runRetries, q.runReceiptScans, q.runQuarantine} {
 		running.Go(func() { run(ctx) })
 	}
 

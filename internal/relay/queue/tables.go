@@ -40,6 +40,8 @@ const (
 	tableClaims
 	// tableLocalDeliveryTime has the result of GetLocalDeliveryTime.
 	tableLocalDeliveryTime
+	// tableQuarantine has the rows of tableLog whose blobs a start could not read, by sequence.
+	tableQuarantine
 )
 
 // entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.

@@ -6,37 +6,70 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
+
+// reopenWithUnreadableSegments returns the options for New, and a function that ends the read errors.
+func (f *fixture) reopenWithUnreadableSegments() (_ Options, repair func()) {
+	f.close()
+	var isFailing atomic.Bool
+	var err error
+	f.store, err = store.Open("store", store.Options{FS: errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".seg") && isFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))})
+	f.requireNoError(err)
+	isFailing.Store(true)
+	options := f.queue.options
+	options.Store = f.store
+	return options, func() { isFailing.Store(false) }
+}
 
 func TestUnreadableLogEntryIsDroppedOnlyOnRequest(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.stop()
 		ticket := f.enqueueLeased("unreadable", buildRecipients(999, "user%d@"+one)...)
-		f.close()
-		var isFailing atomic.Bool
-		var err error
-		f.store, err = store.Open("store", store.Options{FS: errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".seg") && isFailing.Load() {
-				return syscall.EIO
-			}
-			return nil
-		}))})
-		f.requireNoError(err)
-		isFailing.Store(true)
-		options := f.queue.options
-		options.Store = f.store
+		options, _ := f.reopenWithUnreadableSegments()
 		if _, err := New(t.Context(), options); !errors.Is(err, store.ErrUnreadable) {
 			t.Errorf("New returned %v, expected ErrUnreadable", err)
 		}
 		options.DropsUnreadable = true
+		var err error
 		f.queue, err = New(t.Context(), options)
 		f.requireNoError(err)
 		if _, err := f.tryGetProgress(ticket); !errors.Is(err, ErrUnknownTicket) {
 			t.Errorf("GetProgress returned %v, expected ErrUnknownTicket", err)
+		}
+	})
+}
+
+func TestChatThatIsUnreadableAtAStartIsReportedAndSentLater(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.stop()
+		recipients := buildRecipients(1, "user%d@"+one)
+		_, err := f.tryAppend(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, recipients...),
+			Terms{Owner: sender, IsTracked: true, Origin: Origin{KindSubmission, []byte("unreadable")}})
+		f.requireNoError(err)
+		options, repair := f.reopenWithUnreadableSegments()
+		options.DropsUnreadable = true
+		_, err = New(t.Context(), options)
+		f.requireNoError(err)
+		f.startQueue()
+		if time.Sleep(time.Hour); f.store.GetDisk().GetDamage().BlobCount != 1 {
+			t.Errorf("the damage is %q, expected 1 blob", f.store.GetDisk().GetDamage())
+		}
+		repair()
+		time.Sleep(time.Hour)
+		f.requireCopies("unreadable", 1, recipients...)
+		if f.requireEmpty(); f.countRows(tableQuarantine) > 0 {
+			t.Error("the entry is still quarantined")
 		}
 	})
 }

@@ -16,8 +16,9 @@ var (
 	ErrUnreadable = segment.ErrUnreadable
 	// ErrBlobLost is the ErrCorrupt of a blob that no other node can repair, or that the
 	// operator has given up. Only this error justifies giving up what the blob held.
-	ErrBlobLost      = fmt.Errorf("%w beyond repair", ErrCorrupt)
-	errBlobAbandoned = fmt.Errorf("%w, and given up", ErrBlobLost)
+	ErrBlobLost = fmt.Errorf("%w beyond repair", ErrCorrupt)
+	// ErrBlobAbandoned is the ErrBlobLost of a blob that the operator has given up.
+	ErrBlobAbandoned = fmt.Errorf("%w, and given up", ErrBlobLost)
 	// ErrBlobNotFound means that a blob has been deleted or has expired.
 	ErrBlobNotFound = errors.New("blob does not exist")
 )
@@ -139,7 +140,7 @@ func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64) ([]byte, 
 		case current == blob.Location:
 			_, isAbandoned, err := d.getRows().Get(buildAbandonedKey(blob.id))
 			if isAbandoned {
-				return nil, fmt.Errorf("blob %d: %w", blob.id, errBlobAbandoned)
+				return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobAbandoned)
 			} else if err == nil && d.reportDamagedBlob(blob.id, readErr) && !errors.Is(readErr, ErrUnreadable) {
 				return nil, fmt.Errorf("%w: %w", ErrBlobLost, readErr)
 			}
@@ -147,7 +148,7 @@ func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64) ([]byte, 
 		}
 		blob.Location = current
 	}
-	return nil, fmt.Errorf("blob %d: %w", blob.id, errBlobAbandoned)
+	return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobAbandoned)
 }
 
 func sliceRange(data []byte, offset, length int64) ([]byte, error) {

@@ -168,9 +168,9 @@ func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
 			if !verifier.IsIntact(uint64(blob.id), blob.Location, findAdjacentEnd(page[index:])) {
 				_, err = d.readLocatedBlob(blob, 0, blob.Size) // This tells damage from a move.
 			}
-			if errors.Is(err, ErrCorrupt) && !errors.Is(err, errBlobAbandoned) {
+			if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrBlobAbandoned) {
 				delete(suspects, blob.id)
-			} else if err != nil && !errors.Is(err, errBlobAbandoned) && !errors.Is(err, ErrBlobNotFound) {
+			} else if err != nil && !errors.Is(err, ErrBlobAbandoned) && !errors.Is(err, ErrBlobNotFound) {
 				return err
 			}
 			if err := progress(blob.Size); err != nil {

@@ -1,0 +1,81 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/store"
+)
+
+// The recipients of a log entry are in its blob, so an entry with a damaged blob can be in no
+// window. In tableQuarantine it keeps the blob, which the store reports until the operator gives it up.
+
+func buildQuarantineKey(sequence uint64) store.Key {
+	return store.NewKey(tableQuarantine).AppendUint64(sequence)
+}
+
+func quarantineLogRow(tx *store.Tx, sequence uint64) error {
+	value, _, err := tx.Get(buildLogKey(sequence))
+	tx.Set(buildQuarantineKey(sequence), slices.Clone(value))
+	tx.Delete(buildLogKey(sequence))
+	return err
+}
+
+// runQuarantine reads the quarantined entries with a backoff, until none is left or ctx ends.
+func (q *Queue) runQuarantine(ctx context.Context) {
+	for attemptCount := 0; ; attemptCount++ {
+		var sequences []uint64
+		err := q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+			return scanTable(reader, tableQuarantine, func(key *store.KeyDecoder, _ []byte) error {
+				sequences = append(sequences, key.ReadUint64())
+				return nil
+			})
+		})
+		if err == nil && len(sequences) == 0 {
+			return
+		}
+		for _, sequence := range sequences {
+			err = errors.Join(err, q.retryQuarantined(ctx, sequence))
+		}
+		if err != nil {
+			q.logStoreError(ctx, err)
+		}
+		if q.options.ExpiryClock.Sleep(ctx, clock.Backoff{Initial: time.Second, Max: time.Minute}.Delay(attemptCount)) != nil {
+			return
+		}
+	}
+}
+
+// retryQuarantined appends an entry to the log if it is readable, and deletes it if it has been given up.
+func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
+	var e *entry
+	var blob store.BlobID
+	readErr := q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		value, _, err := reader.Get(buildQuarantineKey(sequence))
+		if err == nil {
+			e, blob, err = q.decodeLogRow(slices.Clone(value), reader.GetBlob)
+		}
+		return err
+	})
+	switch {
+	case readErr == nil || errors.Is(readErr, store.ErrBlobAbandoned) || errors.Is(readErr, store.ErrBlobNotFound):
+	case isDamage(readErr):
+		return nil
+	default:
+		return readErr
+	}
+	return q.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+		if tx.Delete(buildQuarantineKey(sequence)); readErr != nil {
+			return errors.Join(releaseBlob(tx, blob), e.releaseBody(tx))
+		}
+		if e.Ticket, err = q.allocateTickets(tx, 1); err != nil {
+			return err
+		}
+		// Its receipt is gone, so it continues as a new, untracked message.
+		e.FirstTicket, e.sectionSequence, e.isSplit, e.terms.IsTracked, e.queuedAt = e.Ticket, 0, false, false, q.options.ExpiryClock.Now()
+		return errors.Join(q.appendToLog(tx, e), releaseBlob(tx, blob))
+	})
+}

@@ -1,0 +1,12 @@
+# A start dropped damaged chat from the queue without a report
+
+**Found by** an independent tester (a model). One sector of a queued message of 8 to 48 KiB failed for the first 30 s of a start. It was never delivered, and `relay status` showed no problem.
+
+**Cause.** The start deleted every damaged log entry, and relied on its owner to notice the unknown ticket. Delta Chat, other SMTP senders and drains never ask. Releasing the blob also removed the report.
+
+**Fix.** Only a holder's entries are deleted. The others move to a quarantine table with their blobs, are read again with a backoff, and return to the log under a new ticket. `accept-damage` gives them up.
+The sender gets no failure notification, because the recipients are in the damaged blob.
+
+**Test.** `TestChatThatIsUnreadableAtAStartIsReportedAndSentLater`.
+
+**Cost.** Recipients that already had the message are sent it again. A quarantined entry is missing from the queue's counts, and stops backups like other damage.
