@@ -99,6 +99,9 @@ type ProgressReport struct {
 	Destinations map[string]Destination `json:"destinations,omitempty"`
 	// Gaps has the gaps of those domains, as far as they are known.
 	Gaps map[string][]Gap `json:"gaps,omitempty"`
+	// LostPeriods has, by domain, the periods from the submission of the account's lost mail to the
+	// detection of its loss. They replace the Gaps of an earlier release, which records none.
+	LostPeriods map[string][]Gap `json:"lost_periods,omitempty"`
 	// Incidents changes when a loss or a long outage affects other mail of the
 	// account than before. It is empty while none is affected.
 	Incidents string `json:"incidents,omitempty"`

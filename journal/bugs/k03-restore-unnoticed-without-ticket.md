@@ -30,9 +30,10 @@ and 0 before (`TestDeathOfTheOwnRelayRepeatsOnlyChatFromAnOutage`). A clean shut
 (`TestKnownIssueRollbackLosesChatInTransitWithoutATicketOrMark`). Every surviving party then has the same state as after a restart that followed its
 delivery, except the recipient's mailbox. Repeating all such messages is a resend without evidence; asking the mailbox needs receipts.
 
-**An older relay.** A relay of an earlier release records no gaps, so only the device with the ticket notices its restore (`TestKnownIssueSiblingMissesTheRestoreOfAnEarlierRelease`). The sender's relay could
-derive a gap from its marks, but only while it lives and only for its own mail, which needs a time beside each mark in its store. The older relay's
-restore epoch has no date, so it would repeat 30 days of chat. Neither was built: the case ends when that relay is upgraded.
+**An older relay.** A relay of an earlier release records no gaps, so only the device with the ticket noticed its restore. Its restore epoch has no date, and would
+repeat 30 days of chat. But the sender's relay has the time of each lost message in its receipt, and that of the detection. It reports those periods as `lost_periods`,
+which a device uses where it has no gaps (`TestSiblingNoticesTheRestoreOfAnEarlierRelease`). That takes a living sender's relay, as the ticket does. If a lost message had been
+deferred for long, the account's other chat to that domain since then is repeated once.
 
 **Tests.** `TestSenderWhoHasMovedSendsOnlyLostChatAgain`, `TestLossIsNoticedAfterTheDeathOfTheSendersRelay`, `TestSiblingSendsOnlyLostChatAgain`, each with a restore and a rollback.
 

@@ -276,6 +276,11 @@ func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressRep
 		for _, domain := range request.Domains {
 			merged.Destinations[domain] = report.Destinations[domain]
 		}
+		for domain, periods := range report.LostPeriods {
+			if merged.Gaps[domain] == nil {
+				merged.Gaps[domain] = periods
+			}
+		}
 		maps.Copy(merged.Messages, report.Messages)
 		maps.Copy(merged.Gaps, report.Gaps)
 	}

@@ -64,8 +64,7 @@ func (h ProgressAPI) postProgress(request *http.Request, owner address.Address) 
 			}
 			report.IsMailboxFull = status.IsFull
 		}
-		report.Incidents, report.Losses, err = h.listLosses(reader, owner)
-		return err
+		return h.addLosses(reader, owner, &report)
 	}
 	// What a deposed leader knows was true a moment ago, and the device asks again. Only
 	// an unknown ticket, which makes it send again, needs a confirmed leadership.
@@ -97,24 +96,32 @@ func (h ProgressAPI) describeMessage(reader store.Reader, owner address.Address,
 	return described, err
 }
 
-// listLosses also returns a digest of the affected tickets and their losses.
-func (h ProgressAPI) listLosses(reader store.Reader, owner address.Address) (incidents string, losses map[api.Ticket][]string, err error) {
+// addLosses sets the Losses and LostPeriods of report, and its Incidents to a digest of the affected tickets.
+func (h ProgressAPI) addLosses(reader store.Reader, owner address.Address, report *api.ProgressReport) error {
 	tickets, err := h.Queue.ListAffected(reader, owner)
 	if err != nil || len(tickets) == 0 {
-		return "", nil, err
+		return err
 	}
-	digest, losses := sha256.New(), make(map[api.Ticket][]string)
+	digest, losses, periods := sha256.New(), make(map[api.Ticket][]string), make(map[string][]api.Gap)
 	for _, ticket := range tickets {
 		progress, err := h.Queue.GetProgress(reader, owner, ticket)
 		if err != nil && !errors.Is(err, queue.ErrUnknownTicket) {
-			return "", nil, err
+			return err
 		}
 		fmt.Fprintln(digest, ticket, progress.Lost, len(progress.Down))
 		if len(progress.Lost) > 0 {
 			losses[api.Ticket(ticket.String())] = progress.Lost
 		}
+		for index, domain := range progress.Lost {
+			// The tickets are oldest first, so the first period of a loss covers its others.
+			period, known := progress.LostPeriods[index], periods[domain]
+			if len(known) == 0 || known[len(known)-1].EndAgo > period.EndAgo {
+				periods[domain] = append(known, period)
+			}
+		}
 	}
-	return fmt.Sprintf("%.12x", digest.Sum(nil)), losses, nil
+	report.Incidents, report.Losses, report.LostPeriods = fmt.Sprintf("%.12x", digest.Sum(nil)), losses, periods
+	return nil
 }
 
 func (h ProgressAPI) describeDestinations(domains []string, ownDomain string) (map[string]api.Destination, map[string][]api.Gap) {

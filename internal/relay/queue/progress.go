@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -236,8 +237,11 @@ func (m *trackedMessage) getLastSequence(domain string, sequence uint64) uint64 
 }
 
 // hasLost reports whether the destination has lost a sequence in [first, last].
-func (p *position) hasLost(first, last uint64) bool {
-	return slices.ContainsFunc(p.losses, func(each loss) bool { return each.after < last && first <= each.through })
+func (p *position) hasLost(first, last uint64) bool { return p.findLoss(first, last) >= 0 }
+
+// findLoss returns the index of the first loss with a sequence in [first, last], or -1.
+func (p *position) findLoss(first, last uint64) int {
+	return slices.IndexFunc(p.losses, func(each loss) bool { return each.after < last && first <= each.through })
 }
 
 // GetProgress returns the state of a tracked message of owner, or ErrUnknownTicket.
@@ -273,8 +277,10 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 				unseen[domain] = lastSequence
 			}
 			lastSequence = message.getLastSequence(domain, lastSequence)
-			if !isSkipped && s.hasLost(ticket.Sequence, lastSequence) {
-				progress.Lost = append(progress.Lost, domain)
+			if index := s.findLoss(ticket.Sequence, lastSequence); !isSkipped && index >= 0 {
+				now := q.options.ExpiryClock.Now()
+				period := api.Gap{StartAgo: api.Duration(now.Sub(message.createdAt)), EndAgo: api.Duration(now.Sub(s.losses[index].detectedAt)), IsLoss: true}
+				progress.Lost, progress.LostPeriods = append(progress.Lost, domain), append(progress.LostPeriods, period)
 			} else if !isPending && !isSkipped && lastSequence <= s.forwardedThrough {
 				setTime(&progress.Forwarded, domain, s.forwardedAt)
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 )
 
@@ -81,6 +82,8 @@ type Progress struct {
 	Skipped []string
 	// Lost domains confirmed the message, and later showed a mark from before it.
 	Lost []string
+	// LostPeriods has, for each of Lost, the period from the acceptance of the message to the detection of its loss.
+	LostPeriods []api.Gap
 	// Down has the unreachable domains, pending or not, with the start of the outage.
 	Down map[string]time.Time
 	// Forwarded has the closing relays whose drains have passed the message on, with
