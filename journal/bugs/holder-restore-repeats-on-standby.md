@@ -10,6 +10,13 @@ A device that never saw that listing cannot tell, and still sends again.
 
 **Test.** `TestRestoreOfAHolderRepeatsNothingOnTheStandby`. **Cost.** None.
 
-**Open.** An independent tester (a model) then rolled back the standby too, which loses that update unnoticed: the holder's mark of it is gone.
+**A second rollback.** An independent tester (a model) then rolled back the standby too, which lost that update unnoticed: the holder's mark of it is gone.
 Undoing this fix would cover only mailboxes on the standby, and repeat updates after every single restore, so we kept it.
-`TestKnownIssueRollbackOfBothHoldersLosesAnUpdate` shows it. `relay restore` publishes its gap, and is not affected.
+`relay restore` publishes its gap as a loss, and is not affected.
+
+A withdrawn delivery is now also void if any gap of its relay contains it: from a minute before the release until the device saw it
+(`TestUpdateIsSentAgainAfterARollbackOfBothHolders`). A lossless restart repeats nothing (`TestRestartAfterARollbackOfTheHolderRepeatsNoUpdate`).
+The rule does not cover every unmonitored delivery, because one without a mark can follow the start of a harmless gap by 5 minutes.
+
+**Open** if no device has seen the holder list the delivery (`TestKnownIssueRollbackOfBothHoldersLosesAnUpdate`). A device that returns after both rollbacks
+finds the same state as if the contact's relay had been down at the release, and had got the update afterwards.

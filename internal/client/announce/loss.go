@@ -19,6 +19,9 @@ import (
 // domain is reopened, which bounds the account record.
 const maxAddressReopenings = 100
 
+// dueTimeMargin is how much earlier than the device expects a holder may release.
+const dueTimeMargin = time.Minute
+
 // Outage is a series of observations in which a domain was unreachable.
 type Outage struct {
 	Since      time.Time `json:"since"`
@@ -110,10 +113,8 @@ func (e *Evidence) ListLostLocalDeliveries(a *Account, book *Book, answers []Ans
 	return slices.DeleteFunc(e.listUnmonitored(book), func(target Target) bool {
 		tag, domain := target.getDeliveryTag(), target.Address.Domain()
 		isCertain := slices.Contains(erased, domain) || e.Withdrawn[domain].Contains(tag)
-		for _, withdrawn := range e.Withdrawn {
-			if !isCertain && withdrawn.Contains(tag) {
-				return true // Another holder has made that delivery, and has lost only its record of it.
-			}
+		if !isCertain && e.isWithdrawn(tag) {
+			return true // Another holder has made that delivery, and has lost only its record of it.
 		}
 		return !slices.Contains(suspected, domain) || held.Contains(tag) || slices.ContainsFunc(silent, func(report Report) bool {
 			return report.Sent.Contains(tag) || !isCertain && (report.Upload == nil || !report.Upload.Adopted.Contains(tag))
@@ -201,7 +202,12 @@ func (e *Evidence) ListDeliveriesInGaps(a *Account, book *Book, gaps map[string]
 	}
 	return slices.DeleteFunc(targets, func(target Target) bool {
 		return target.Counter > 0 || !slices.ContainsFunc(gaps[target.Address.Domain()], func(gap api.Gap) bool {
-			return gap.IsLoss && now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.estimateDeliveryTime(a, dueAt, gaps[target.Address.Domain()], now)) < time.Duration(gap.StartAgo)
+			if !gap.IsLoss {
+				// The holder has lost the mark that would show a loss, but a relay that is only down confirms nothing.
+				return e.isWithdrawn(target.getDeliveryTag()) && !e.DeliveredAt.Before(dueAt) &&
+					now.Sub(dueAt)+dueTimeMargin < time.Duration(gap.StartAgo) && now.Sub(e.DeliveredAt) > time.Duration(gap.EndAgo)
+			}
+			return now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.estimateDeliveryTime(a, dueAt, gaps[target.Address.Domain()], now)) < time.Duration(gap.StartAgo)
 		})
 	})
 }
@@ -212,6 +218,15 @@ func (e *Evidence) addDelivered(tags release.TagSet, now time.Time) {
 		e.Delivered, e.DeliveredAt = e.Delivered.Union(tags), now
 	}
 	e.Assumed = e.Assumed.Subtract(tags)
+}
+
+func (e *Evidence) isWithdrawn(tag release.Tag) bool {
+	for _, withdrawn := range e.Withdrawn {
+		if withdrawn.Contains(tag) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Evidence) addWithdrawn(domain string, tags release.TagSet) {

@@ -6,9 +6,9 @@ import (
 	"example.org/vostok/internal/knownissue"
 )
 
-// The holder delivers to a mailbox on the standby, and both then return to an old disk.
-func TestKnownIssueRollbackOfBothHoldersLosesAnUpdate(t *testing.T) {
-	result := runWithoutVerdict(t, network+"user alice old\nuser dave old offline\ncontacts alice dave\n"+
-		"0s add alice new\n5m backup new\n6m backup old\n20m rollback new\n25m sync alice\n30m rollback old\n35m sync alice")
+// No device has seen the holder list the delivery.
+func TestKnownIssueTwoUnobservedRollbacksLoseAnUpdate(t *testing.T) {
+	result := runWithoutVerdict(t, network+"user alice old offline\nuser dave far offline\ncontacts alice dave\n"+
+		"0s add alice new\n5m backup new\n6m backup far\n20m rollback new\n30m rollback far\n35m sync alice")
 	knownissue.ExpectFailure(t, result.Summary.ContactDeliveries > 0, "no mailbox has the update: %q", result.Violations)
 }
