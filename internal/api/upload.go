@@ -121,6 +121,8 @@ type UploadStatus struct {
 	// OverdueBy is how long the upload has been due with held recipients and
 	// without a new delivery.
 	OverdueBy Duration `json:"overdue_by,omitempty"`
+	// ProgressAgo is the time since a recipient was last added, delivered or discarded. Earlier releases omit it.
+	ProgressAgo Duration `json:"progress_ago,omitempty"`
 	// Revision and Skip are from the greatest known release record of Version.
 	Revision uint32         `json:"revision,omitempty"`
 	Skip     release.TagSet `json:"skip,omitempty"`

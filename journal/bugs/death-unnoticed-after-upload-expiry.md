@@ -9,8 +9,10 @@ those deliveries, but no longer their relays' outages.
 It follows those that are down, and the usual 10 minutes decide their death.
 The same answer has the periods whose mail a relay has lost. An independent tester (a model) showed that a restore went unnoticed too
 (`TestRestoreOfAContactsRelayIsNoticedAfterTheUploadHasExpired`). Our first version took every restore during the device's absence for a loss, as
-another tester showed (`TestLaterRestoreCausesNoUpdateAfterTheUploadHasExpired`). The device now assumes a delivery within 30 minutes of the release, or
-of that relay's return. It misses the loss of a delivery that was later than that.
+another tester showed (`TestLaterRestoreCausesNoUpdateAfterTheUploadHasExpired`). Our second assumed a delivery within 30 minutes of the release,
+and a third tester lost one that a holder's outage had delayed (`TestRestoreAfterALateDeliveryIsNoticedAfterTheUploadHasExpired`).
+The holder now states the time of its last progress, in the optional field `progress_ago`. Without it, the bound is the expiry, so a restore to a backup
+from those 30 days repeats the update. So does one to a backup from before the holder's last delivery to anybody (`TestKnownIssueRestoreRepeatsAnExpiredUpdate`).
 
 Two rules keep this from repeating the updates of past moves. A relay that is known to have run after the expiry is ignored. A closing relay's
 statement that it had forwarded everything is compared with the version's date, not with the time at which the returning device first saw the delivery.

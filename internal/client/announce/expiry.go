@@ -1,11 +1,10 @@
 package announce
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 )
 
 // ListDomainsAfterExpiry returns the domains with deliveries whose death an expired upload no
@@ -33,18 +32,20 @@ func (e *Evidence) getDeliveryTime(now time.Time) time.Time {
 	return e.DeliveredAt
 }
 
-// estimateDeliveryTime returns by when the relay with gaps had its first delivery. A device that has first
-// seen that after the expiry assumes reachDeadline from dueAt, or from the end of that relay's downtime.
-func (e *Evidence) estimateDeliveryTime(a *Account, dueAt time.Time, gaps []api.Gap, now time.Time) time.Time {
-	const reachDeadline = 30 * time.Minute
+// getLatestDeliveryTime returns a time by which the delivery to target had ended. A device that has first
+// seen it after the expiry relies on its holder's last progress, or else on the expiry.
+func (e *Evidence) getLatestDeliveryTime(a *Account, target Target, dueAt time.Time) time.Time {
 	if !a.HaveUploadsExpired(e.DeliveredAt) {
 		return e.DeliveredAt
 	}
-	latest := dueAt.Add(reachDeadline)
-	for _, gap := range slices.SortedFunc(slices.Values(gaps), func(first, second api.Gap) int { return cmp.Compare(second.StartAgo, first.StartAgo) }) {
-		if end := now.Add(reachDeadline - time.Duration(gap.EndAgo)); now.Sub(latest) < time.Duration(gap.StartAgo) && end.After(latest) {
-			latest = end
+	latest := a.State.GetLatestListTime().Add(giveUpAfter)
+	for _, report := range e.Reports {
+		if report.Upload != nil && report.Sent.Contains(target.getDeliveryTag()) {
+			latest = clock.Earliest(latest, report.At.Add(-time.Duration(report.Upload.ProgressAgo)))
 		}
+	}
+	if latest.Before(dueAt) {
+		return dueAt // The holder's clock has been set forward since.
 	}
 	return latest
 }

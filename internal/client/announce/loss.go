@@ -207,7 +207,7 @@ func (e *Evidence) ListDeliveriesInGaps(a *Account, book *Book, gaps map[string]
 				return e.isWithdrawn(target.getDeliveryTag()) && !e.DeliveredAt.Before(dueAt) &&
 					now.Sub(dueAt)+dueTimeMargin < time.Duration(gap.StartAgo) && now.Sub(e.DeliveredAt) > time.Duration(gap.EndAgo)
 			}
-			return now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.estimateDeliveryTime(a, dueAt, gaps[target.Address.Domain()], now)) < time.Duration(gap.StartAgo)
+			return now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.getLatestDeliveryTime(a, target, dueAt)) < time.Duration(gap.StartAgo)
 		})
 	})
 }

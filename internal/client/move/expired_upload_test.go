@@ -37,10 +37,40 @@ func TestRestoreOfAContactsRelayIsNoticedAfterTheUploadHasExpired(t *testing.T) 
 	}})
 }
 
+func TestRestoreAfterALateDeliveryIsNoticedAfterTheUploadHasExpired(t *testing.T) {
+	const steps = "1m move alice new\n5m kill new for=70m\n1h backup far\n2h restore far\n3h jump 33d\n+1m online alice for=30m"
+	simtest.RunText(t, offlineMover+steps, simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(4 * time.Hour)
+		runSteps(t, w, "sync carol")
+		requireContactDomain(t, w, "carol", "new")
+	}})
+}
+
+func TestRestoreOfABackupWithTheUpdateRepeatsNothingAfterTheUploadHasExpired(t *testing.T) {
+	const steps = "1m move alice new\n1h backup far\n2h restore far\n3h jump 33d\n+1m online alice for=30m"
+	simtest.RunText(t, offlineMover+steps, simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(4 * time.Hour)
+		if counts := getStatus(t, w, "alice").Contacts; counts.Repaired != 0 {
+			t.Errorf("the contacts are %+v, expected no repaired one", counts)
+		}
+	}})
+}
+
 // Dave's message makes alice's relay learn of the restore.
 func TestLaterRestoreCausesNoUpdateAfterTheUploadHasExpired(t *testing.T) {
 	runStrictly(t, offlineMover+"user dave new\nknows dave carol\n"+
 		"1m move alice new\n3h jump 33d\n+10m backup far\n+2m restore far\n+5m send dave carol\n+20m online alice for=30m", simtest.Options{})
+}
+
+// The late delivery to dave is the holder's last progress, so that to carol may follow the backup.
+func TestKnownIssueRestoreRepeatsAnExpiredUpdate(t *testing.T) {
+	const steps = "user dave spare offline\nknows alice dave\n" +
+		"1m move alice new\n5m kill spare for=80m\n1h backup far\n150m restore far\n3h jump 33d\n+1m online alice for=30m"
+	runScriptWithoutVerdict(t, offlineMover+steps, func(w *simtest.World) {
+		time.Sleep(4 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Repaired == 0, "the contacts are %+v, expected no repaired one", counts)
+	})
 }
 
 // No relay of alice has seen carol's running after the expiry, so it may have died with the update.

@@ -98,6 +98,9 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	if status.Held, status.Delivered = u.listHeldTags(), u.delivered; len(status.Held) > 0 {
 		status.OverdueBy = api.Duration(max(now.Sub(u.getIdleStart()), 0))
 	}
+	if len(u.delivered) > 0 {
+		status.ProgressAgo = api.Duration(max(now.Sub(u.progressAt), 0))
+	}
 	if len(u.skip) > 0 {
 		content, _ := release.OpenRelease(u.sealedRelease, u.releaseKey, u.encryptionKey) // It was opened before it was stored.
 		status.Replaced = content.Replaced
