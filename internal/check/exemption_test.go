@@ -183,3 +183,18 @@ func TestOutageOfRecordRelaysCountsWithinOneCertificate(t *testing.T) {
 		{"two of a later list", removeRelays("s.test", "t.test"), "no_repeats"},
 	})
 }
+
+// A crash hides the second save, and a sibling sees its list before the restarted device does.
+func TestInterruptedChangeThatASiblingSeesFirst(t *testing.T) {
+	const secondList = "alice@m.test"
+	seenBySibling := describeList(history.OwnListSeen, time.Hour, alice, movedVersion+1, secondList)
+	seenBySibling.Device = 1
+	runCases(t, append(moveAlice(),
+		goOnline(0, alice, 0), goOnline(time.Hour, alice, 1), describeList(history.ChangeRequested, 7*time.Minute, alice, movedVersion, movedList),
+		seenBySibling, describeList(history.OwnListSeen, time.Hour+time.Second, alice, movedVersion+1, secondList),
+		deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(time.Hour+time.Minute, movedVersion+1, 2),
+	), []testCase{
+		{"its device stays off", events{{Kind: history.DeviceOffline, At: 7*time.Minute + time.Second}, goOnline(time.Hour, alice, 0)}, causePublishedLate},
+		{"its device runs", nil, "budget"},
+	})
+}

@@ -68,6 +68,8 @@ type ownList struct {
 	flags  history.Flags
 	// isRequested is true if the list is the first after a request of origin.
 	isRequested bool
+	// interrupted is the list as the device that requested it saw it, if that was after origin.
+	interrupted *ownList
 	// call is the command that said that origin may go offline. Its end is forever without one.
 	call interval
 	// published is when the user's relays must have known of the change.
@@ -218,13 +220,20 @@ func (c *Checker) resolveUser(owner *user) {
 	slices.SortStableFunc(changes, func(a, b *ownList) int { return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.at, b.at)) })
 	for _, next := range changes {
 		owner.signed = append(owner.signed, next.signedList)
-		if last := owner.lists[len(owner.lists)-1]; next.digest != last.digest {
+		last := owner.lists[len(owner.lists)-1]
+		// A sibling has read the change from the account record before its own device reported the save.
+		isReadBySibling := len(owner.lists) > 1 && next.version == last.version && last.call.end == forever && next.isRequested && !last.isRequested
+		switch {
+		case next.digest != last.digest:
 			owner.lists = append(owner.lists, next)
-		} else if len(owner.lists) > 1 && next.version == last.version && last.call.end == forever && next.call.end != forever && next.isRequested && !last.isRequested {
-			// A sibling has read the change from the account record before its own device reported the save.
+			continue
+		case isReadBySibling && next.call.end != forever:
 			next.at, next.earliest, next.recordRelays = last.at, last.earliest, last.recordRelays
 			*last = *next
-		} else if last.recordRelays == nil {
+		case isReadBySibling:
+			last.interrupted = next
+		}
+		if last.recordRelays == nil {
 			last.recordRelays = next.recordRelays
 		}
 	}

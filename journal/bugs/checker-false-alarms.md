@@ -12,6 +12,7 @@
 | A device misses a move, and every relay and record relay that it knows is removed | `device_without_relay` | None | `TestDeviceIsIsolatedOnlyWithoutAnyRelay` |
 | An account without three record relays has no standby | Any one of its relays may be the only holder | None | `TestStandbyNeedsThreeRecordRelays` |
 | A relay is removed during a change, and the soak reports a missing update as `holder_down` | A removed relay is not down, so the update gets its real cause | None; no deadline moves | `TestRemovedHolderIsNotReportedAsDown` |
+| A device is killed in a second change and stays off, and a sibling sees that list first (seed 1799510979437) | `change_published_late` is about the device that requested it | None; the test has a device that keeps running | `TestInterruptedChangeThatASiblingSeesFirst` |
 
 Two errors were the simulators'. In virtual time, a killed process recorded a list that its profile never got (seed 853).
 On real processes, `settle_timeout` counted from the last scheduled action, so the audit could begin in the hold of a late move; it now counts
@@ -32,6 +33,7 @@ An independent review (a model) found that four of the corrections excused too m
 
 **Open.** If a contact moves with an update unread, fetches only its forward, and the old relay then closes, the checker takes the forward's arrival for
 the update's (`-profile long`, seed 770123). Virtual time reads no mailbox but through a device, and a rule without that evidence would also excuse a late update.
+With a `sync` before the move, that schedule passes, and shows the update in the mailbox 12.5 minutes after its save.
 
 **Open.** On real processes, `performChange` recorded only the seeded record relays, so the checker learned of a replacement only at the audit.
 Seed 1421420 of `scenarios/faults` failed `no_repeats` for forced releases with two of the three actual record relays dead.
