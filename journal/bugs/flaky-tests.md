@@ -8,5 +8,8 @@
 | `TestSurvivorsAgreeOnLostHostsAndExchangeEvents` | 1 of 8 | Another process took a lost host's port | `testnet.ReservePort` |
 | `TestGuaranteesHoldUnderFaults` | Once, in CI under load | Not traced. We infer a second set that shared the first one's session key. | Only a holder that finishes a set shares its key |
 
-**Open.** Two expected failures do not show their bug in every run, which fails only the strict mode: the schedule `immediate-move-beside-sibling-change`
-without the overlay, and `TestKnownIssueFirstReplyAfterAnUpgradeTurnsOffDeltaChatsTimer`.
+The schedule `immediate-move-beside-sibling-change` depended on a race of milliseconds, and sometimes passed without the overlay. One device
+now has a latency of 1.5 seconds, and the other saves within it. 100 of 100 runs show the bug.
+
+**Open.** One expected failure does not show its bug in every run, which fails only the strict mode:
+`TestKnownIssueFirstReplyAfterAnUpgradeTurnsOffDeltaChatsTimer`.
