@@ -126,7 +126,7 @@ func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
 		d.applyStatus(reply.Status, now)
 		d.Ended = d.Ended || reply.Status.EndsIn == 0
 	case api.HasCode(err, api.CodeRetired):
-		d.Ended = true
+		d.Ended, d.Unanswered = true, 0
 	case errors.Is(err, api.ErrUnsupported):
 		// The relay cannot forward, so the device only keeps fetching.
 		d.Unanswered = max(d.Unanswered, time.Nanosecond)
