@@ -1,18 +1,11 @@
 # Open bugs of devices, groups and timers
 
-Independent testers (models) found these on real processes, except the first, which the soak found. Each has an expected-failure test.
-
-## Tried and undone
-
-**A message that a block cancels before its submission reaches no sibling** (`cancelled-message-misses-siblings.txt`). Requesting a comparison
-at the cancellation changed nothing: the digest was sent and was equal, because comparisons leave out unsent messages. Including them, or
-mailing a copy, makes the sibling show as submitted what nobody got. It needs a state of a message that siblings share.
+Independent testers (models) found these on real processes. Each has an expected-failure test.
 
 ## Argued, not tried
 
 | Bug | Cause | Why no small rule fixes it |
 |---|---|---|
-| A restore sends a message that was cancelled after the backup | The queue is submitted before the comparison | Waiting for a sibling stops the queue for as long as that is off, and an only device has nobody to ask |
 | A local deletion reaches a restored device | History sends each tombstone, and the first answer wins | Stored tombstones do not say whether they are local. One that history can replace would revive text that was deleted for everyone. |
 | A change that overtakes its author's addition is dropped | A non-member's view is not stored | It needs a store of views that strangers can fill, and their replay. The next message of an informed member brings the change. |
 | An addition by a blocked member is ignored | Only their removals and timer changes apply | Applying it lets a blocked contact add a second key, without any notice, and read on |

@@ -41,6 +41,8 @@ type State struct {
 	// Deletions is like Blocks. The Revision of a deleted contact is the time of the deletion in
 	// Unix milliseconds. One who has returned has the next Revision, without IsBlocked.
 	Deletions []Block `json:"deletions,omitempty"`
+	// Cancellations is never modified in place.
+	Cancellations []Cancellation `json:"cancellations,omitempty"`
 	// InviteRevisions is by group ID, or "" for the one-to-one link. A greater revision withdraws
 	// the invite links of all devices.
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
@@ -83,6 +85,7 @@ func (s *State) Clone() *State {
 		Release:         s.Release,
 		Blocks:          s.Blocks,
 		Deletions:       s.Deletions,
+		Cancellations:   s.Cancellations,
 		InviteRevisions: maps.Clone(s.InviteRevisions),
 	}
 }
@@ -95,7 +98,8 @@ func (s *State) Merge(other *State) bool {
 	hasNewRevision := s.mergeInviteRevisions(other.InviteRevisions)
 	hasNewBlocks := s.PutBlocks(other.Blocks)
 	hasNewDeletions := mergeBlocks(&s.Deletions, other.Deletions)
-	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewRevision
+	hasNewCancellations := s.PutCancellations(other.Cancellations...)
+	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.
@@ -129,6 +133,9 @@ func (s *State) Digest() string {
 	}
 	for _, deletion := range s.Deletions {
 		data = strconv.AppendBool(strconv.AppendInt(append(append(data, deletion.Contact...), 5), deletion.Revision, 10), deletion.IsBlocked)
+	}
+	for _, cancellation := range s.Cancellations {
+		data = append(append(data, cancellation.MessageID...), 6)
 	}
 	sum := sha256.Sum256(s.Release.appendDigest(data))
 	return hex.EncodeToString(sum[:12])

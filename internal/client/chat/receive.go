@@ -250,7 +250,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	row.Details.IsFromNonMember = !isMember && !row.Outgoing
 	isEmpty := row.Kind == store.KindShown && strings.TrimSpace(row.Text+row.Details.Quote) == "" && len(received.Attachments) == 0
 	if isDuplicate || isEmpty {
-		return row, nil
+		return row, tx.RevokeCancellation(row)
 	}
 	if err := c.resumeTimer(tx, &row, incoming); err != nil {
 		return row, err

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -9,17 +8,6 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
 )
-
-func TestKnownIssueRestoreSendsACancelledMessage(t *testing.T) {
-	_, laptop, bob := startChat(t, 2)
-	phone := laptop.linkSibling()
-	_, err := laptop.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
-	backup := laptop.writeBackup()
-	requireNoError(t, errors.Join(err, laptop.DeleteContact(bob.Fingerprint())))
-	syncInTurn(laptop, phone, laptop)
-	syncInTurn(laptop.restoreFrom(backup, false), bob)
-	knownissue.ExpectFailure(t, len(bob.listInbox()) == 0, "the recipient has %q, expected nothing", bob.listInbox())
-}
 
 func TestKnownIssueAdditionByABlockedMemberIsIgnored(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)

@@ -17,6 +17,10 @@ const publicationTimeout = 30 * time.Second
 
 // PublishContactChanges is the method of package client.
 func (c *Client) PublishContactChanges(ctx context.Context) error {
+	// This adds the messages that the changes have cancelled to the account state.
+	if err := c.Outgoing.Review(ctx); err != nil {
+		return err
+	}
 	a, err := c.Records.ReadAccount()
 	if err != nil {
 		return err

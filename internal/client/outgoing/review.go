@@ -32,7 +32,8 @@ type reviewer struct {
 	facts    ledger.Facts
 	contacts map[profile.Fingerprint]recipient
 	// blocks is from the account state. The address book follows it only once the waiting mail is read.
-	blocks []account.Block
+	blocks  []account.Block
+	account *records.StoredAccount
 }
 
 // recipient is a contact with their parsed certificate, which is nil for KeyMissing.
@@ -48,7 +49,7 @@ func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
 	}
 	facts, err := tx.LoadFacts()
 	facts.DrainOrderKeys = deriveDrainOrderKeys(stored.State, facts)
-	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, blocks: stored.State.Blocks, contacts: make(map[profile.Fingerprint]recipient)}, err
+	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, blocks: stored.State.Blocks, account: stored, contacts: make(map[profile.Fingerprint]recipient)}, err
 }
 
 func deriveDrainOrderKeys(state *account.State, facts ledger.Facts) map[profile.Address][]byte {
@@ -119,6 +120,9 @@ func (r *reviewer) judge(message store.Message, keys []store.DeliveryKey) ([]led
 	if err != nil {
 		return nil, err
 	}
+	if message.From == "" && r.account.State.IsCancelled(message.MessageID) {
+		allowed = nil
+	}
 	verdicts := make([]ledger.Verdict, len(keys))
 	for index, key := range keys {
 		known, recipientErr := r.getRecipient(key.Contact)
@@ -185,6 +189,11 @@ func (r *reviewer) updateState(message *store.Message) error {
 	}
 	if hasFailed && previous.State != store.MessageFailed && r.isShown(*message) {
 		r.service.EmitOnCommit(r.tx, chat.MessageFailed{Message: chat.NewMessage(*message)})
+	}
+	if message.From == "" && summary.Count > 0 && summary.CancelledCount == summary.Count {
+		if err := r.publishCancellation(*message); err != nil {
+			return err
+		}
 	}
 	if message.State == previous.State && message.Failure == previous.Failure {
 		return nil

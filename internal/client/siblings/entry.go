@@ -62,7 +62,7 @@ func newInventory(entries []entry) ledger.Inventory {
 }
 
 // listRevisions returns the entries for what those of listEntries do not cover: the certificate and
-// the address of a contact, and the amendments of a message. Earlier releases compare none of them.
+// the address of a contact, the amendments of a message, and cancelled messages. Earlier releases compare none of them.
 func listRevisions(tx *store.Tx) (entries []entry, err error) {
 	contactsErr := tx.ScanContacts(func(c store.Contact) error {
 		entries = append(entries, entry{item: ledger.NewItem("certificate", sha256.Sum256(c.Certificate), c.Addresses), contact: c.Fingerprint})
@@ -79,7 +79,11 @@ func listRevisions(tx *store.Tx) (entries []entry, err error) {
 		entries = append(entries, entry{item: item, message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt, isKnownToSibling: true, mayDiffer: !isUnappliedAmendment})
 		return nil
 	})
-	return entries, errors.Join(contactsErr, err)
+	cancelled, cancelledErr := tx.ListCancelledMessages()
+	for _, m := range cancelled {
+		entries = append(entries, entry{item: ledger.NewItem("cancelled", m.Contact, m.MessageID), message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt, mayDiffer: true})
+	}
+	return entries, errors.Join(contactsErr, cancelledErr, err)
 }
 
 // catalog is everything that a device compares.

@@ -3,6 +3,7 @@ package siblings
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,9 @@ type history struct {
 	Contacts []outgoing.SyncedContact `json:"contacts,omitempty"`
 	Groups   []*group.Group           `json:"groups,omitempty"`
 	Messages []historyMessage         `json:"messages,omitempty"`
+	// Cancelled has the messages that were never submitted, which an earlier release would show as
+	// submitted. Their files follow those of Messages.
+	Cancelled []historyMessage `json:"cancelled,omitempty"`
 	// Timers has the timers of Groups that are on, by ID.
 	Timers map[string]store.Timer `json:"timers,omitempty"`
 	// Revisions are messages, without their files, that the sibling has in another state.
@@ -42,9 +46,11 @@ type history struct {
 	// HasMore asks the sibling for another comparison.
 	HasMore bool `json:"has_more,omitempty"`
 
-	files      []pgpmime.Attachment
-	size       int
-	hasContact map[profile.Fingerprint]bool
+	files []pgpmime.Attachment
+	// cancelledFileCount counts the last of files, which belong to Cancelled.
+	cancelledFileCount int
+	size               int
+	hasContact         map[profile.Fingerprint]bool
 	// postponed has the entries that addEntry has left for the end.
 	postponed []entry
 }
@@ -63,6 +69,8 @@ type historyMessage struct {
 	Target    string               `json:"target,omitempty"`
 	ExpiresAt time.Time            `json:"expires_at,omitzero"`
 	Attempts  []historyAttempt     `json:"attempts,omitempty"`
+	// Failure is the reason for a cancellation.
+	Failure string `json:"failure,omitempty"`
 	// StoredAt is that of the sending device, and zero from an earlier release.
 	StoredAt time.Time `json:"stored_at,omitzero"`
 }
@@ -84,8 +92,8 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
 		if entries = append(entries, mail.postponed...); mail.size == 0 {
 			continue
 		}
-		// A sibling ignores the revisions of what it has deleted, so those alone start no round.
-		mail.HasMore = roundSize+mail.size >= maxRoundSize && slices.ContainsFunc(entries, func(e entry) bool { return !e.isKnownToSibling })
+		// A sibling ignores the revisions and cancelled messages that it has deleted, so those alone start no round.
+		mail.HasMore = roundSize+mail.size >= maxRoundSize && slices.ContainsFunc(entries, func(e entry) bool { return !e.isKnownToSibling && !e.mayDiffer })
 		// A refused mail fills no mailbox, and must not end the round.
 		if err := s.submitHistory(ctx, mail); err == nil {
 			roundSize += mail.size
@@ -124,7 +132,8 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		return true, h.addGroup(tx, added.group)
 	}
 	row, found, err := tx.GetMessage(added.message)
-	if err != nil || !found {
+	isCancelled := row.Outgoing && row.From == ""
+	if err != nil || !found || isCancelled && row.IsDeleted(now) {
 		return true, err
 	}
 	message := historyMessage{Contact: row.Contact, Group: row.Group, Outgoing: row.Outgoing, MessageID: row.MessageID, From: row.From, SentAt: row.SentAt, Kind: store.KindTombstone}
@@ -156,14 +165,20 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	if h.size > 0 && (h.size+size > maxMailSize || len(h.files)+fileCount > maxFileCount) {
 		return false, nil
 	}
+	var files []pgpmime.Attachment
 	for index := range message.Details.Attachments {
 		data, _, err := tx.GetAttachmentData(row.ID, index)
 		if err != nil {
 			return false, err
 		}
-		h.files = append(h.files, pgpmime.Attachment{FileName: "file", MediaType: "application/octet-stream", Data: data})
+		files = append(files, pgpmime.Attachment{FileName: "file", MediaType: "application/octet-stream", Data: data})
 	}
-	h.Messages, h.size = append(h.Messages, message), h.size+size
+	if h.size += size; isCancelled {
+		message.Failure = row.Failure
+		h.Cancelled, h.files, h.cancelledFileCount = append(h.Cancelled, message), append(h.files, files...), h.cancelledFileCount+fileCount
+	} else {
+		h.Messages, h.files = append(h.Messages, message), slices.Insert(h.files, len(h.files)-h.cancelledFileCount, files...)
+	}
 	// The contact brings the time of the sighting.
 	return true, h.addContact(tx, row.Contact, false)
 }
@@ -204,6 +219,7 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.GetDeviceID() {
 		return nil //nolint:nilerr // The fault is that of the mail.
 	}
+	received.Messages = append(received.Messages, received.Cancelled...)
 	for _, message := range received.Messages {
 		fileCount := len(message.Details.Attachments)
 		if fileCount > len(files) {
@@ -281,6 +297,9 @@ func (m historyMessage) buildRow(now time.Time) store.Message {
 	if row.Details.Attachments = nil; row.Outgoing {
 		row.State = store.MessageSubmitted
 	}
+	if row.Outgoing && row.From == "" {
+		row.State, row.Failure = store.MessageFailed, m.Failure
+	}
 	return row
 }
 
@@ -296,7 +315,7 @@ func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pg
 		return err
 	}
 	if row.ID == 0 {
-		return s.Chat.MergeSiblingRevision(tx, row)
+		return errors.Join(tx.RevokeCancellation(row), s.Chat.MergeSiblingRevision(tx, row))
 	}
 	if err := adoptAttempts(tx, row.ID, message.Attempts); err != nil {
 		return err

@@ -120,11 +120,13 @@ func (s *Service) GetDueTime() (time.Time, error) {
 		}
 		_, hasRequest, requestErr := tx.GetNextSiblingRequest()
 		current, scheduleErr := profile.LoadJSONState[schedule](tx, stateName)
+		cancelled, cancelledErr := tx.ListQueuedCancelledMessages()
 		facts, err := tx.LoadFacts()
-		if hasRequest || current.ComparedAt.IsZero() {
-			return s.Clock.Now(), errors.Join(requestErr, scheduleErr, err)
+		err = errors.Join(requestErr, scheduleErr, cancelledErr, err)
+		if hasRequest || len(cancelled) > 0 || current.ComparedAt.IsZero() {
+			return s.Clock.Now(), err
 		}
-		return current.computeDigestTime(facts, s.Clock.Now()), errors.Join(requestErr, scheduleErr, err)
+		return current.computeDigestTime(facts, s.Clock.Now()), err
 	})
 }
 
@@ -155,7 +157,7 @@ func (s *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
 		return time.Time{}, err
 	}
 	defer unlock()
-	if err := errors.Join(s.deleteStaleTransfers(ctx), s.answerRequests(ctx)); err != nil {
+	if err := errors.Join(s.deleteStaleTransfers(ctx), s.sendCancelledMessages(ctx), s.answerRequests(ctx)); err != nil {
 		return time.Time{}, err
 	}
 	if err := s.sendDigestIfDue(ctx); err != nil {

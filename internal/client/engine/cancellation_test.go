@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+func (d *testDevice) expectStates(expected ...chat.MessageState) {
+	d.t.Helper()
+	messages, err := d.ListMessages(chat.MessageQuery{})
+	var states []chat.MessageState
+	for _, message := range messages {
+		states = append(states, message.State)
+	}
+	if err != nil || !reflect.DeepEqual(states, expected) {
+		d.t.Errorf("states = %q, expected %q; error %v", states, expected, err)
+	}
+}
+
+func TestRestoreSendsNoCancelledMessage(t *testing.T) {
+	for name, cancel := range map[string]func(*testDevice, chat.Message) error{
+		"contact deleted": func(d *testDevice, message chat.Message) error { return d.DeleteContact(message.Contact) },
+		"contact blocked": func(d *testDevice, message chat.Message) error { return d.Block(message.Contact) },
+		"message deleted": func(d *testDevice, message chat.Message) error {
+			_, err := d.DeleteMessage(d.t.Context(), message.ID)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relays, laptop, bob := startChat(t, 2)
+			carol := createTestDevice(t, relays, 1)
+			laptop.importDevice(carol)
+			message, bobErr := laptop.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+			_, err := laptop.QueueDraft(t.Context(), chat.Draft{Contact: carol.Fingerprint(), Text: "2"})
+			backup := laptop.writeBackup()
+			requireNoError(t, errors.Join(bobErr, err, cancel(laptop, message), laptop.PublishContactChanges(t.Context())))
+			restored := laptop.restoreFrom(backup, false)
+			syncInTurn(restored)
+			carol.syncAndExpectInbox("2")
+			row, err := profile.Read(restored.Profile, func(tx *store.Tx) (store.Message, error) {
+				row, _, err := tx.GetMessage(message.ID)
+				return row, err
+			})
+			if err != nil || row.From != "" || row.State != chat.MessageStateFailed {
+				t.Errorf("the message is %s from %q, expected it to fail unsent; error %v", row.State, row.From, err)
+			}
+		})
+	}
+}
+
+func TestCancelledMessageReachesSiblingsAsFailed(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	phone, backup := laptop.linkSibling(), laptop.writeBackup()
+	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1", File: &chat.File{Name: "a", Data: []byte("a")}})
+	_, err := laptop.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "2", File: &chat.File{Name: "b", Data: []byte("b")}})
+	requireNoError(t, errors.Join(err, laptop.Block(bob.Fingerprint())))
+	syncInTurn(laptop, phone)
+	phone.expectStates(chat.MessageStateSubmitted, chat.MessageStateFailed)
+	expectConvergence(laptop, phone)
+
+	requireNoError(t, phone.Unblock(bob.Fingerprint()))
+	restored := laptop.restoreFrom(backup, false)
+	runComparison(restored, phone)
+	restored.expectStates(chat.MessageStateSubmitted, chat.MessageStateFailed)
+	if actual, expected := restored.readAllFiles(), laptop.readAllFiles(); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("files = %v, expected %v", actual, expected)
+	}
+	bob.syncAndExpectInbox("1")
+}
+
+func TestCancelledMessageThatASiblingHasSentCountsAsSubmitted(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	_, err := laptop.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	phone := laptop.restoreFrom(laptop.writeBackup(), true)
+	syncInTurn(phone)
+	requireNoError(t, errors.Join(err, laptop.Block(bob.Fingerprint()), laptop.Outgoing.Review(t.Context())))
+	laptop.expectStates(chat.MessageStateFailed)
+	syncInTurn(laptop)
+	laptop.expectStates(chat.MessageStateSubmitted)
+}

@@ -1,0 +1,27 @@
+package outgoing
+
+import (
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/store"
+)
+
+// publishCancellation is for a message that was never submitted, and now goes to nobody. The account
+// record stops the other copies of the queue from sending it, and the siblings get it as history.
+func (r *reviewer) publishCancellation(message store.Message) error {
+	if message.Kind != store.KindTombstone && message.IsDeleted(r.now) {
+		return nil // A correction of the clock may still undo the expiry.
+	}
+	if r.account.State.IsCancelled(message.MessageID) {
+		return nil
+	}
+	hasSiblings, err := r.service.HasSiblings(r.tx)
+	if err == nil && hasSiblings && r.isShown(message) {
+		err = r.tx.QueueCancelledMessage(message.ID)
+	}
+	if err != nil {
+		return err
+	}
+	r.account.State.PutCancellations(account.Cancellation{MessageID: message.MessageID, WrittenAt: account.NewTimestamp(message.SentAt)})
+	r.tx.NotifyWatcher()
+	return r.service.Chat.Records.SaveAccount(r.tx, r.account)
+}
