@@ -125,7 +125,7 @@ func (c *Service) applyAmendments(tx *store.Tx, newRow *store.Message, reference
 		return err
 	}
 	if newRow.Target != "" && slices.ContainsFunc(targets, func(target store.Message) bool {
-		return target.Kind == store.KindTombstone && hasSameAuthor(target, *newRow)
+		return target.Kind == store.KindTombstone && !target.Details.IsPlaceholder && hasSameAuthor(target, *newRow)
 	}) && newRow.Kind != store.KindReaction {
 		newRow.Kind = store.KindTombstone
 		return tx.TombstoneMessage(*newRow)
@@ -224,7 +224,7 @@ func (c *Service) deleteRow(tx *store.Tx, row store.Message) error {
 		return err
 	}
 	for _, next := range append(referring, row) {
-		if next.Kind == store.KindTombstone || (next.ID != row.ID && (next.Kind == store.KindDeletion || !hasSameAuthor(next, row))) {
+		if (next.Kind == store.KindTombstone && !next.IsLocalTombstone()) || (next.ID != row.ID && (next.Kind == store.KindDeletion || !hasSameAuthor(next, row))) {
 			continue
 		}
 		if err := tx.TombstoneMessage(next); err != nil {
@@ -323,6 +323,23 @@ func (c *Service) DeleteMessage(ctx context.Context, id int64) (isForEveryone bo
 		if err != nil {
 			return err
 		}
-		return c.deleteByReference(tx, row, getReferenceID(row))
+		return c.deleteLocally(tx, row)
 	})
+}
+
+// deleteLocally deletes a shown row with its separate text or file, and marks their tombstones.
+func (c *Service) deleteLocally(tx *store.Tx, row store.Message) error {
+	referenceID := getReferenceID(row)
+	targets, targetsErr := tx.ListMessagesByID(row.GetChat(), referenceID)
+	referring, err := tx.ListReferringMessages(row.GetChat(), referenceID)
+	if err := errors.Join(targetsErr, err); err != nil {
+		return err
+	}
+	err = c.deleteByReference(tx, row, referenceID)
+	for _, part := range slices.Concat(targets, referring) {
+		if err == nil && part.Kind == store.KindShown && hasSameAuthor(part, row) {
+			err = tx.SetMessageContent(store.Message{ID: part.ID, Details: store.MessageDetails{IsDeletedLocally: true}})
+		}
+	}
+	return err
 }

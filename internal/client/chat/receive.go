@@ -236,6 +236,11 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 			}
 		}
 	}
+	if row.ExpiresAt.IsZero() { // A late copy must not restart a timer. History has the true expiry.
+		if err := tx.DeletePlaceholder(row); err != nil {
+			return row, err
+		}
+	}
 	isDuplicate, err := tx.HasMessage(row)
 	if err != nil {
 		return row, err

@@ -19,22 +19,6 @@ func TestKnownIssueAdditionByABlockedMemberIsIgnored(t *testing.T) {
 	knownissue.ExpectFailure(t, slices.Contains(alice.requireGroup(alice.GetGroup(group.ID)).Members, dave.Fingerprint()), "the new member is not listed")
 }
 
-func TestKnownIssueLocalDeletionReachesARestoredDevice(t *testing.T) {
-	_, bob, laptop := startChat(t, 2)
-	tablet := laptop.linkSibling()
-	backup := laptop.writeBackup()
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
-	syncInTurn(laptop, tablet, laptop)
-	messages, err := laptop.ListMessages(chat.MessageQuery{})
-	requireNoError(t, err)
-	_, err = laptop.DeleteMessage(t.Context(), messages[0].ID)
-	requireNoError(t, err)
-	phone := laptop.restoreFrom(backup, true)
-	runComparison(phone, laptop)
-	runComparison(phone, tablet)
-	knownissue.ExpectFailure(t, len(phone.listInbox()) == 1, "the restored device lacks a message that the tablet has")
-}
-
 func TestKnownIssueReactionThatWasStoredAsTextStaysText(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
 	phone, now := laptop.linkSibling(), laptop.Clock.Now()

@@ -46,8 +46,7 @@ func listEntries(tx *store.Tx) (entries []entry, err error) {
 		entries = append(entries, entry{item: ledger.NewItem("group", state.ID, state.ListMembers(), state.Name), group: state.ID})
 	}
 	err = tx.ScanMessageKeys(func(m store.Message) error {
-		item := ledger.NewItem("message", m.Contact, m.Outgoing, m.MessageID)
-		entries = append(entries, entry{item: item, message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt})
+		entries = append(entries, entry{item: newMessageItem(m), message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt})
 		return nil
 	})
 	return entries, err
@@ -101,7 +100,8 @@ func computeDigest(tx *store.Tx, cutoff time.Time) (*summary, error) {
 	hashEntries := func(entries []entry) []byte {
 		return newInventory(slices.DeleteFunc(entries, func(e entry) bool { return e.mayDiffer || e.sentAt.After(cutoff) })).ComputeDigest()
 	}
-	return &summary{At: cutoff, Value: hashEntries(own.entries), Revisions: new(hashEntries(own.revisions))}, err
+	placeholders, placeholdersErr := encodePlaceholders(tx)
+	return &summary{At: cutoff, Value: hashEntries(own.entries), Revisions: new(hashEntries(own.revisions)), Placeholders: placeholders}, errors.Join(err, placeholdersErr)
 }
 
 // listMissing returns the entries of own that the inventory encoded, which was taken at the time

@@ -137,6 +137,7 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		return true, err
 	}
 	message := historyMessage{Contact: row.Contact, Group: row.Group, Outgoing: row.Outgoing, MessageID: row.MessageID, From: row.From, SentAt: row.SentAt, Kind: store.KindTombstone}
+	message.Details.IsPlaceholder = row.IsLocalTombstone()
 	size := rowSize
 	if !row.IsDeleted(now) {
 		message.Kind, message.Text, message.Details, message.Target, message.ExpiresAt = row.Kind, row.Text, row.Details, row.Target, row.ExpiresAt
@@ -236,6 +237,9 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 			return err
 		}
 	}
+	if err := deleteReplacedPlaceholders(tx, received.Messages); err != nil {
+		return err
+	}
 	if err := s.eraseDeletedChats(tx, incoming, received.Messages); err != nil {
 		return err
 	}
@@ -319,6 +323,9 @@ func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pg
 	}
 	if err := adoptAttempts(tx, row.ID, message.Attempts); err != nil {
 		return err
+	}
+	if row.Details.IsPlaceholder {
+		return s.RequestComparison(tx)
 	}
 	if row.Kind != store.KindShown || row.IsDeleted(s.Clock.Now()) {
 		return nil

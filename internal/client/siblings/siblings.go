@@ -67,6 +67,8 @@ type summary struct {
 	Value []byte `json:"value"`
 	// Revisions is like Value, for the entries of listRevisions. It is nil from an earlier release.
 	Revisions *[]byte `json:"revisions,omitempty"`
+	// Placeholders is, in a digest, the inventory of the rows with store.MessageDetails.IsPlaceholder.
+	Placeholders []byte `json:"placeholders,omitempty"`
 	// IsAnswer is set in an inventory that answers another, and ends the exchange.
 	IsAnswer bool `json:"is_answer,omitempty"`
 }
@@ -226,12 +228,18 @@ func (s *Service) answerRequests(ctx context.Context) error {
 }
 
 func (s *Service) answerDigest(ctx context.Context, received summary) error {
+	if err := s.answerPlaceholders(ctx, received); err != nil {
+		return err
+	}
 	own, err := profile.Read(s.Profile, func(tx *store.Tx) (*summary, error) { return computeDigest(tx, received.At) })
 	if err != nil {
 		return err
 	}
 	if !bytes.Equal(own.Value, received.Value) || received.Revisions != nil && !bytes.Equal(*own.Revisions, *received.Revisions) {
 		return s.sendInventory(ctx, false)
+	}
+	if len(own.Placeholders) > 0 {
+		return nil // Only the digest of this device lists them.
 	}
 	return s.Store.Update(ctx, func(tx *store.Tx) error {
 		return editSchedule(tx, func(stored *schedule) {

@@ -112,6 +112,10 @@ type MessageDetails struct {
 	TimerChangedAt int64 `json:"timer_changed_at,omitempty"`
 	// IsDiscarded marks the tombstone of a message that arrived while its sender was blocked.
 	IsDiscarded bool `json:"discarded,omitempty"`
+	// IsDeletedLocally marks the tombstone of a message that the user has deleted on this device only.
+	IsDeletedLocally bool `json:"deleted_locally,omitempty"`
+	// IsPlaceholder marks a sibling's copy of such a tombstone, which the message itself replaces.
+	IsPlaceholder bool `json:"placeholder,omitempty"`
 	// IsErasedWithContact marks a tombstone that the deletion of its contact has left.
 	IsErasedWithContact bool `json:"erased_with_contact,omitempty"`
 	// IsExpiryPostponed means that ExpiresAt has followed a correction of the device's clock.
