@@ -10,5 +10,4 @@ of a known contact still count. 5,000 messages that the user does see still disp
 
 **Test.** `TestHiddenMessageMakesNoStrangerEligible`. **Cost.** None.
 
-**A message that its sender deletes** still makes a stranger eligible; a test of a tester's lead confirmed that (`TestKnownIssueDeletedMessageMakesAStrangerEligible`). It stays so: `run` or `chat` may have shown the
-message, and a one-second timer hides it as well. Withdrawing the sighting at a deletion or expiry would leave real contacts without updates.
+A message that its sender deletes was [a bug of its own](deleted-message-makes-stranger-eligible.md).

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
@@ -101,7 +102,7 @@ func (c *Service) applyRow(tx *store.Tx, row *store.Message) error {
 	switch row.Kind {
 	case store.KindDeletion:
 		for messageID := range strings.FieldsSeq(row.Target) {
-			if err := c.deleteByReference(tx, *row, messageID); err != nil {
+			if err := c.deleteForEveryone(tx, *row, messageID); err != nil {
 				return err
 			}
 		}
@@ -327,17 +328,35 @@ func (c *Service) DeleteMessage(ctx context.Context, id int64) (isForEveryone bo
 	})
 }
 
-// deleteLocally deletes a shown row with its separate text or file, and marks their tombstones.
-func (c *Service) deleteLocally(tx *store.Tx, row store.Message) error {
-	referenceID := getReferenceID(row)
-	targets, targetsErr := tx.ListMessagesByID(row.GetChat(), referenceID)
-	referring, err := tx.ListReferringMessages(row.GetChat(), referenceID)
+// deleteShownParts is deleteByReference, and returns the shown rows that it has deleted: the message
+// and its separate text.
+func (c *Service) deleteShownParts(tx *store.Tx, template store.Message, referenceID string) ([]store.Message, error) {
+	targets, targetsErr := tx.ListMessagesByID(template.GetChat(), referenceID)
+	referring, err := tx.ListReferringMessages(template.GetChat(), referenceID)
 	if err := errors.Join(targetsErr, err); err != nil {
-		return err
+		return nil, err
 	}
-	err = c.deleteByReference(tx, row, referenceID)
-	for _, part := range slices.Concat(targets, referring) {
-		if err == nil && part.Kind == store.KindShown && hasSameAuthor(part, row) {
+	return slices.DeleteFunc(slices.Concat(targets, referring), func(part store.Message) bool {
+		return part.Kind != store.KindShown || !hasSameAuthor(part, template)
+	}), c.deleteByReference(tx, template, referenceID)
+}
+
+// deleteForEveryone applies deletion to one of its targets.
+func (c *Service) deleteForEveryone(tx *store.Tx, deletion store.Message, referenceID string) error {
+	parts, err := c.deleteShownParts(tx, deletion, referenceID)
+	for _, part := range parts {
+		if err == nil {
+			err = contacts.WithdrawStrangerMessage(tx, part)
+		}
+	}
+	return err
+}
+
+// deleteLocally deletes a shown row on this device only.
+func (c *Service) deleteLocally(tx *store.Tx, row store.Message) error {
+	parts, err := c.deleteShownParts(tx, row, getReferenceID(row))
+	for _, part := range parts {
+		if err == nil {
 			err = tx.SetMessageContent(store.Message{ID: part.ID, Details: store.MessageDetails{IsDeletedLocally: true}})
 		}
 	}

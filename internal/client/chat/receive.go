@@ -116,10 +116,10 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 	if err != nil {
 		return err
 	}
+	// Messages that the user never sees must not let strangers displace contacts from an update.
+	isUnseen, isStranger := row.Kind != store.KindShown && !isJoinRequest(received.Headers), false
 	_, err = c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, func(contact *store.Contact) {
-		// Messages that the user never sees must not let strangers displace contacts from an update.
-		isUnseen := row.Kind != store.KindShown && !isJoinRequest(received.Headers)
-		if (isHidden || isUnseen) && contact.LastSeen.IsZero() && contact.DeletedAt.IsZero() {
+		if isStranger = contact.LastSeen.IsZero() && contact.DeletedAt.IsZero(); isStranger && (isHidden || isUnseen) {
 			seenAt = time.Time{} // The stranger gets updates once the user writes to them.
 		}
 		c.Contacts.ApplyDescription(contact, contacts.Description{Address: received.From, Name: profile.NormalizeName(received.FromName), Date: received.GetSigningTime()})
@@ -128,7 +128,10 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 		}
 		contacts.RecordSighting(contact, received.From, contact.OrderAfterDeletion(seenAt))
 	})
-	return err
+	if err != nil || isUnseen || seenAt.IsZero() {
+		return err
+	}
+	return contacts.CountStrangerMessage(tx, row, isStranger)
 }
 
 // truncateText returns at most maxSize bytes of text, in whole characters.

@@ -241,7 +241,7 @@ func (c *Service) editContact(fingerprint profile.Fingerprint, edit func(*store.
 			return err
 		}
 		edit(&contact)
-		if err := tx.PutContact(contact); err != nil {
+		if err := errors.Join(tx.PutContact(contact), confirmSighting(tx, fingerprint)); err != nil {
 			return err
 		}
 		return c.Hooks.QueueContactChanges(tx, fingerprint)

@@ -98,6 +98,9 @@ func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, 
 		return err
 	}
 	for _, recipient := range recipients {
+		if err := confirmSighting(tx, recipient); err != nil {
+			return err
+		}
 		contact, found, err := tx.GetContact(recipient)
 		switch {
 		case err != nil || recipient == c.Fingerprint():

@@ -85,6 +85,11 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	if edit != nil {
 		edit(&contact)
 	}
+	if isContact && edit != nil && source != SourceChat {
+		if err := confirmSighting(tx, fingerprint); err != nil {
+			return contact, err
+		}
+	}
 	if err := tx.PutContact(contact); err != nil {
 		return contact, err
 	}

@@ -6,10 +6,9 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/knownissue"
 )
 
-func TestKnownIssueDeletedMessageMakesAStrangerEligible(t *testing.T) {
+func TestDeletedMessageMakesNoStrangerEligible(t *testing.T) {
 	f := startMoveFixture(t, 3)
 	user, stranger := f.createUser(0), f.createStaleContact("stranger@relay3.test")
 	recipient := f.parseCertificate(user.ExportContact())
@@ -28,6 +27,7 @@ func TestKnownIssueDeletedMessageMakesAStrangerEligible(t *testing.T) {
 	_, err := user.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true})
 	f.requireSuccess(err)
 	f.WaitUntilSettled()
-	count := len(f.FetchMail(stranger.login))
-	knownissue.ExpectFailure(t, count == 0, "the stranger has %d updates, expected 0", count)
+	if count := len(f.FetchMail(stranger.login)); count != 0 {
+		t.Errorf("the stranger has %d updates, expected 0", count)
+	}
 }
