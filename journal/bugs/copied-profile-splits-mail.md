@@ -20,9 +20,7 @@ this from `device remove`. Invite links stay valid on both.
 - A new field in the account state for the reason of the unlink. An earlier release drops it when it merges, and the other copy would then stop as removed.
 
 **Remaining:** Mail that one copy has fetched before both are linked exists only there, until both have synced. A copy that
-is discarded after it became a device stays linked, and the warning names `device remove`; so does the first successor
-if a directory is rolled back twice to one state. A copy that runs an earlier release stops as removed until it is
-upgraded. Stock and older relays report no cursors. An account with 16 devices splits no copy.
+is discarded after it became a device stays linked, and the warning names `device remove`. Stock and older relays report no cursors. An account with 16 devices splits no copy.
 
 **Tests:** `TestCopiesOfAProfileBecomeSiblings`, `TestCopyGetsMailThatTheOriginalHasAcknowledged`,
 `TestCopyGetsMailFromARunningOriginal` and `TestRolledBackProfileStaysOneDevice` fail without the relay's cursors.
@@ -35,10 +33,6 @@ which had a successor ID or a greater relink count. Its removal now raises that 
 `TestCopyGetsMailFromARunningOriginal` failed once under load. A reconciliation that had loaded the state before the split mailed it, and took the request for
 served. The request now stays until the mailed state has the current devices. With random delays injected, 15 of 24 runs failed before, and 0 of 150 after.
 
-That tester also showed two of the remaining cases (`test/known/copy_removes_released_original.py`, `TestKnownIssueRepeatedRollbackAddsADevice`). The fix stays,
-because both print a message and have a remedy, and the bug lost mail silently.
+That tester also showed [three regressions](copied-profile-regressions.md), whose fixes replace the above where they differ.
 
 **Cost:** One more row read and one more response line per `SELECT`. One state mail and one comparison per copy.
-
-A cursor that an earlier release has reset after a relay's rollback causes one false warning and a new ID (`TestKnownIssueCursorThatAnEarlierReleaseResetLooksLikeACopy`).
-Ignoring the empty cursors of upgraded profiles would hide real copies, and was not built.

@@ -233,11 +233,13 @@ type Device struct {
 	// device imports the file and unlinks it.
 	Reserved bool `json:"reserved,omitempty"`
 	// Unlinked is final for one value of RelinkCount, which a device raises only if no
-	// device is left or a copy of its profile has unlinked it. A restore raises that of its original.
+	// device is left or a copy of its profile has succeeded it. A restore raises that of its original.
 	Unlinked    bool `json:"unlinked,omitempty"`
 	RelinkCount int  `json:"relink_count,omitempty"`
 	// Protocol is below CurrentProtocol for a device that does not know uploads.
 	Protocol int `json:"protocol,omitempty"`
+	// SharedCursor is zero unless the device is a successor. A copy that lacks that mail is outdated too.
+	SharedCursor SharedCursor `json:"shared_cursor,omitzero"`
 }
 
 // CurrentProtocol is the Device.Protocol of this release.
@@ -254,6 +256,7 @@ func (d *Device) merge(other Device) bool {
 		d.Unlinked, d.RelinkCount = other.Unlinked || d.Unlinked && other.RelinkCount == d.RelinkCount, other.RelinkCount
 	}
 	d.Protocol = max(d.Protocol, other.Protocol)
+	d.SharedCursor = cmp.Or(d.SharedCursor, other.SharedCursor)
 	return *d != before
 }
 
@@ -265,11 +268,11 @@ func (s *State) PutDevice(device Device) {
 	s.Merge(&State{Devices: []Device{device}})
 }
 
-// ListLinkedDevices returns the IDs of the devices that are not unlinked.
+// ListLinkedDevices returns the IDs of the devices for which IsLinked is true.
 func (s *State) ListLinkedDevices() []api.ID {
 	var linked []api.ID
 	for _, device := range s.Devices {
-		if !device.Unlinked {
+		if s.IsLinked(device) {
 			linked = append(linked, device.ID)
 		}
 	}

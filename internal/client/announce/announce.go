@@ -202,7 +202,7 @@ func (a *Account) ComputeKeyEpoch() string {
 // from before uploads and would announce each change again. It is empty if there is none.
 func (a *Account) DescribeOutdatedDevice(self api.ID) string {
 	for _, device := range a.State.Devices {
-		if device.ID != self && !device.Unlinked && !device.Reserved && device.Protocol < account.CurrentProtocol {
+		if device.ID != self && a.State.IsLinked(device) && !device.Reserved && device.Protocol < account.CurrentProtocol {
 			return fmt.Sprintf("your device %q runs an older Vostok, so contacts may get each update twice; upgrade it", cmp.Or(device.Name, string(device.ID)))
 		}
 	}

@@ -1,37 +1,25 @@
 package devices
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/siblings"
 	"example.org/vostok/internal/client/store"
 )
 
 // Copies of a profile directory share a device ID, so each acknowledges mail for all. The copy that
 // notices cannot tell whether another one still exists, or whether its directory was rolled back.
-// It takes a successor ID and unlinks the shared one, which a copy that still exists links again.
+// It takes a successor ID, which ends the link of the shared one until that shows a sign of life.
 
 // maxDeviceEntryCount bounds the entries, unlinked ones included, that false cursors of a relay can
 // add to the account state.
 const maxDeviceEntryCount = 16 * MaxDevices
-
-// computeSuccessorPrefix returns the start of every ID that succeeds device. Unlike a new field of
-// the account state, an ID survives a merge by an earlier release.
-func computeSuccessorPrefix(device account.Device) string {
-	return fmt.Sprintf("%.6x", sha256.Sum256(fmt.Appendf(nil, "%s %d", device.ID, device.RelinkCount)))
-}
-
-// hasSuccessor reports whether a copy of the profile has unlinked device, as opposed to the user.
-func hasSuccessor(state *account.State, device account.Device) bool {
-	prefix := computeSuccessorPrefix(device)
-	return slices.ContainsFunc(state.Devices, func(other account.Device) bool { return strings.HasPrefix(string(other.ID), prefix) })
-}
 
 // restoreRelinkIncrement is added to the RelinkCount of the device that a restore removes. The removal
 // then outranks the relinks since the backup, and the remainder is the count at the backup.
@@ -47,7 +35,7 @@ func listReplacedSuccessors(state *account.State) (removals []account.Device) {
 		}
 		// Each relink has followed the addition of an entry.
 		for offset := range state.Devices {
-			prefix := computeSuccessorPrefix(account.Device{ID: original.ID, RelinkCount: original.RelinkCount%restoreRelinkIncrement + offset})
+			prefix := account.Device{ID: original.ID, RelinkCount: original.RelinkCount%restoreRelinkIncrement + offset}.ComputeSuccessorPrefix()
 			for _, device := range state.Devices {
 				if strings.HasPrefix(string(device.ID), prefix) && !isReplaced(device) {
 					device.Unlinked, device.RelinkCount = true, restoreRelinkIncrement
@@ -59,21 +47,78 @@ func listReplacedSuccessors(state *account.State) (removals []account.Device) {
 	return removals
 }
 
-// ReplaceSharedID replaces sharedID with a successor in the profile and in state, and returns that.
-// It returns "" if sharedID is replaced or unlinked already, or if the account has no room.
-func (c *Service) ReplaceSharedID(tx *store.Tx, state *account.State, sharedID profile.DeviceID) (profile.DeviceID, error) {
-	currentID, err := c.ReloadDeviceID(tx)
-	linked := state.ListLinkedDevices()
-	if err != nil || currentID != sharedID || !slices.Contains(linked, sharedID) || len(linked) >= MaxDevices || len(state.Devices) >= maxDeviceEntryCount {
-		return "", err
+// ReplaceSharedID replaces sharedID with a successor in the profile and in state. It does nothing if
+// sharedID is replaced or unlinked already, or if the account has no room.
+func (c *Service) ReplaceSharedID(tx *store.Tx, state *account.State, sharedID profile.DeviceID, cursor account.SharedCursor) (isReplaced bool, err error) {
+	if currentID, err := c.ReloadDeviceID(tx); err != nil || currentID != sharedID || !slices.Contains(state.ListLinkedDevices(), sharedID) {
+		return false, err
 	}
-	shared := findDevice(state, sharedID)
-	prefix := computeSuccessorPrefix(shared)
+	return c.succeedDevice(tx, state, findDevice(state, sharedID), cursor)
+}
+
+// ReplaceOutdatedID is for a profile that lacks the mail which made an earlier copy of it take a successor
+// ID. Its directory was probably rolled back again, so it succeeds the last of those copies.
+func (c *Service) ReplaceOutdatedID(tx *store.Tx, state *account.State) (isReplaced bool, err error) {
+	id, err := c.ReloadDeviceID(tx)
+	last, found := state.FindSuccessor(findDevice(state, id))
+	if err != nil || !found {
+		return false, err
+	}
+	progress, _, err := tx.GetMailboxProgress(last.SharedCursor.Mailbox)
+	if err != nil || progress.Stored.UID >= last.SharedCursor.UID {
+		return false, err
+	}
+	for range state.Devices {
+		if next, found := state.FindSuccessor(last); found {
+			last = next
+		}
+	}
+	if last.Unlinked {
+		return false, nil
+	}
+	return c.succeedDevice(tx, state, last, account.SharedCursor{})
+}
+
+// succeedDevice gives the profile an ID that succeeds predecessor, unless the account has no room.
+func (c *Service) succeedDevice(tx *store.Tx, state *account.State, predecessor account.Device, cursor account.SharedCursor) (bool, error) {
+	if len(state.ListLinkedDevices()) >= MaxDevices || len(state.Devices) >= maxDeviceEntryCount {
+		return false, nil
+	}
+	prefix := predecessor.ComputeSuccessorPrefix()
 	id := profile.DeviceID(prefix) + profile.GenerateDeviceID()[len(prefix):]
-	shared.Unlinked = true
-	state.PutDevice(shared)
-	state.PutDevice(account.Device{ID: id, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: shared.Name})
-	return id, errors.Join(c.ReplaceDeviceID(tx, id), requestLinkPublication(tx))
+	state.PutDevice(account.Device{ID: id, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: predecessor.Name, SharedCursor: cursor})
+	return true, errors.Join(chat.TransferInvitations(tx, c.GetDeviceID(), id), c.ReplaceDeviceID(tx, id), requestLinkPublication(tx))
+}
+
+// ListReturnedDevices returns the devices that have acknowledged mail to a relay since it confirmed their
+// unlink. progress must have been read before getCursor's values.
+func ListReturnedDevices(progress store.MailboxProgress, getCursor func(deviceID string) uint32) (returned []profile.DeviceID) {
+	for _, entry := range progress.DeviceLinks {
+		if id, isUnlink := strings.CutPrefix(entry, unlinkPrefix); isUnlink && getCursor(id) > 0 {
+			returned = append(returned, profile.DeviceID(id))
+		}
+	}
+	return returned
+}
+
+// RelinkSucceededDevice links the device id again if it has a successor. An earlier release cannot do that itself.
+func (c *Service) RelinkSucceededDevice(tx *store.Tx, state *account.State, id profile.DeviceID) error {
+	if device := findDevice(state, id); !device.Unlinked && !state.IsLinked(device) {
+		return c.relinkCopy(tx, state, device)
+	}
+	return nil
+}
+
+// relinkCopy makes device a sibling of its successor.
+func (c *Service) relinkCopy(tx *store.Tx, state *account.State, device account.Device) error {
+	c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")
+	raiseRelinkCount(state, device)
+	return errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))
+}
+
+func raiseRelinkCount(state *account.State, device account.Device) {
+	device.Unlinked, device.RelinkCount = false, device.RelinkCount+1
+	state.PutDevice(device)
 }
 
 // requestLinkPublication makes Sync or Run report the link of this device to the relays, and to a

@@ -16,7 +16,6 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
-	"example.org/vostok/internal/client/siblings"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
 )
@@ -60,7 +59,7 @@ func (c *Service) ListDevices() ([]Device, error) {
 	}
 	devices := []Device{}
 	for _, device := range a.State.Devices {
-		if !device.Unlinked {
+		if a.State.IsLinked(device) {
 			devices = append(devices, Device{
 				ID: device.ID, Name: device.Name, LinkedAt: device.LinkedAt.Time(),
 				Current: device.ID == c.GetDeviceID(), Reserved: device.Reserved,
@@ -275,18 +274,18 @@ func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked boo
 		return err == nil, err
 	}
 	self := findDevice(state, id)
-	switch {
-	case hasSuccessor(state, self):
-		c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")
-		err = errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))
-	case slices.ContainsFunc(state.Devices, func(device account.Device) bool { return !device.Unlinked && !device.Reserved }):
-		return false, nil
-	default:
-		c.Logger.Warn("your devices have removed each other, so this one stays linked")
+	if _, hasSuccessor := state.FindSuccessor(self); hasSuccessor {
+		if isReplaced, err := c.ReplaceOutdatedID(tx, state); err != nil || isReplaced {
+			return isReplaced, err
+		}
+		return true, c.relinkCopy(tx, state, self)
 	}
-	self.Unlinked, self.RelinkCount = false, self.RelinkCount+1
-	state.PutDevice(self)
-	return true, err
+	if slices.ContainsFunc(state.Devices, func(device account.Device) bool { return state.IsLinked(device) && !device.Reserved }) {
+		return false, nil
+	}
+	c.Logger.Warn("your devices have removed each other, so this one stays linked")
+	raiseRelinkCount(state, self)
+	return true, nil
 }
 
 // ApplyDeviceLinks makes the relay of mailbox keep mail for exactly the linked
@@ -320,7 +319,7 @@ func (c *Service) ApplyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (
 		}
 	}
 	for _, device := range stored.State.Devices {
-		if device.Unlinked {
+		if !stored.State.IsLinked(device) {
 			entries = append(entries, unlinkPrefix+string(device.ID))
 		}
 	}

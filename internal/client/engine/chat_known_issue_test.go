@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
 )
@@ -30,28 +29,4 @@ func TestKnownIssueReactionThatWasStoredAsTextStaysText(t *testing.T) {
 	}
 	runComparison(phone, laptop)
 	knownissue.ExpectFailure(t, len(phone.listInbox()) == 0, "inbox = %q, expected no reaction", phone.listInbox())
-}
-
-func TestKnownIssueRepeatedRollbackAddsADevice(t *testing.T) {
-	_, alice, image := startChat(t, 2)
-	var started *testDevice
-	for range 4 {
-		image, started = image.copyProfile()
-		alice.sendText(started, "1", chat.MessageStateSubmitted)
-		syncInTurn(started)
-	}
-	linked, err := started.ListDevices()
-	requireNoError(t, err)
-	knownissue.ExpectFailure(t, len(linked) == 1, "the account has %d devices, expected 1", len(linked))
-}
-
-func TestKnownIssueCursorThatAnEarlierReleaseResetLooksLikeACopy(t *testing.T) {
-	_, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	syncInTurn(bob)
-	owner := bob.getFirstLogin().Address
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.ResetMailboxProgress(owner) }))
-	syncInTurn(bob)
-	bob.expectDeviceCount(1)
-	knownissue.ExpectFailure(t, bob.GetDeviceID() == bob.DeviceID, "the device has a new ID, expected the earlier one")
 }

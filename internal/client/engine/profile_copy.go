@@ -5,8 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -33,27 +34,58 @@ func resetMailboxProgress(tx *store.Tx, owner profile.Address) error {
 }
 
 // detectProfileCopy makes this profile a separate device if its ID has acknowledged mail that it
-// has never stored.
+// has never stored. It precedes the fetch, which would hide that.
 func (c *Client) detectProfileCopy(ctx context.Context, reader *mailboxReader) error {
 	sharedID := c.GetDeviceID()
-	relayUID := reader.GetDeviceCursor(string(sharedID))
-	if relayUID <= reader.lastUID {
+	relayUID, isUnlinked := reader.GetDeviceCursor(string(sharedID)), reader.LacksDevice(string(sharedID))
+	if relayUID <= reader.lastUID && !isUnlinked {
 		return nil
 	}
 	// Another process may have stored and acknowledged mail during the login.
 	storedUID, err := profile.Read(c.Profile, func(tx *store.Tx) (uint32, error) { return getHighestStoredUID(tx, reader.owner) })
-	if err != nil || relayUID <= storedUID {
+	if err != nil || relayUID <= storedUID && !isUnlinked {
 		return err
 	}
 	c.readAccountRecord(ctx) // A removed device must stay removed.
 	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
-		id, err := c.Devices.ReplaceSharedID(tx, a.State, sharedID)
-		if err != nil || id == "" {
+		isReplaced, err := c.Devices.ReplaceOutdatedID(tx, a.State)
+		if err == nil && !isReplaced && !isUnlinked {
+			isReplaced, err = c.Devices.ReplaceSharedID(tx, a.State, sharedID, account.SharedCursor{Mailbox: reader.owner, UID: relayUID})
+		}
+		if err != nil || !isReplaced {
 			return err
 		}
+		return c.warnOfCopy(tx, storedUID)
+	})
+}
+
+// warnOfCopy is silent if a profile that has received mail has an empty cursor, which an earlier release
+// may have reset. A copy that does exist causes a warning when it is linked again.
+func (c *Client) warnOfCopy(tx *store.Tx, storedUID uint32) error {
+	mayBeReset := false
+	err := tx.ScanMessages(store.MessageFilter{IncomingOnly: true, Limit: 1}, func(store.Message) error {
+		mayBeReset = storedUID == 0
+		return nil
+	})
+	if !mayBeReset {
 		tx.OnCommit(func() {
 			c.Logger.Warn("another copy of this profile has fetched mail, so this one is now a separate device; it gets that mail once both have synced")
 		})
-		return chat.TransferInvitations(tx, sharedID, id)
+	}
+	return err
+}
+
+// detectReturnedCopies links the succeeded devices that still acknowledge mail. progress precedes the login.
+func (c *Client) detectReturnedCopies(ctx context.Context, reader *mailboxReader, progress store.MailboxProgress) error {
+	returned := devices.ListReturnedDevices(progress, reader.GetDeviceCursor)
+	if len(returned) == 0 {
+		return nil
+	}
+	c.readAccountRecord(ctx) // A removed device must stay removed.
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) (err error) {
+		for _, id := range returned {
+			err = errors.Join(err, c.Devices.RelinkSucceededDevice(tx, a.State, id))
+		}
+		return err
 	})
 }

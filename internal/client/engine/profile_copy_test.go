@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
+	"log/slog"
 	"os"
 	"testing"
 
@@ -110,5 +112,48 @@ func TestRestoreRemovesTheCopiesThatSharedTheBackupsID(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRepeatedRollbackAddsNoDevice(t *testing.T) {
+	_, alice, image := startChat(t, 2)
+	for range 5 {
+		var started *testDevice
+		image, started = image.copyProfile()
+		alice.sendText(started, "1", chat.MessageStateSubmitted)
+		syncInTurn(started, started)
+		started.expectDeviceCount(1)
+	}
+}
+
+func TestThreeCopiesOfAProfileBecomeSiblings(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	first, second := bob.copyProfile()
+	first, third := first.copyProfile()
+	copies, texts := []*testDevice{first, second, third}, []string{"1", "2", "3"}
+	for index, device := range copies {
+		alice.sendText(device, texts[index], chat.MessageStateSubmitted)
+		syncInTurn(device)
+	}
+	for range 5 {
+		syncInTurn(copies...)
+	}
+	for _, device := range copies {
+		device.expectTexts(texts...)
+		device.expectDeviceCount(3)
+	}
+}
+
+func TestCursorThatAnEarlierReleaseResetCausesNoWarning(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	syncInTurn(bob)
+	owner, options := bob.getFirstLogin().Address, bob.buildOptions()
+	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.ResetMailboxProgress(owner) }))
+	var warnings bytes.Buffer
+	options.Logger = slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	syncInTurn(bob.adoptClient(Open(bob.directory, options)), bob)
+	if bob.expectDeviceCount(1); bytes.Contains(warnings.Bytes(), []byte("copy of this profile")) {
+		t.Errorf("warnings = %q, expected none about a copy", warnings.String())
 	}
 }

@@ -186,6 +186,12 @@ func (s *Session) UIDValidity() uint32 { return readLocked(s, &s.uidValidity) }
 // Epoch changes when a Vostok relay may have lost state. Other relays have none.
 func (s *Session) Epoch() string { return readLocked(s, &s.epoch) }
 
+// LacksDevice reports whether the server has listed linked devices, and deviceID is not among them.
+func (s *Session) LacksDevice(deviceID string) bool {
+	entries := strings.Fields(readLocked(s, &s.deviceCursors))
+	return len(entries) > 0 && !slices.ContainsFunc(entries, func(entry string) bool { return strings.HasPrefix(entry, deviceID+"=") })
+}
+
 // GetDeviceCursor returns the UID that deviceID had acknowledged when the mailbox was selected, or 0
 // if the server did not say.
 func (s *Session) GetDeviceCursor(deviceID string) uint32 {
