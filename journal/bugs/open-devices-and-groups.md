@@ -6,7 +6,6 @@ Independent testers (models) found these on real processes. Each has an expected
 
 | Bug | Cause | Why no small rule fixes it |
 |---|---|---|
-| A change that overtakes its author's addition is dropped | A non-member's view is not stored | It needs a store of views that strangers can fill, and their replay. The next message of an informed member brings the change. |
 | An addition by a blocked member is ignored | Only their removals and timer changes apply | Applying it lets a blocked contact add a second key, without any notice, and read on |
 | [A restore ends invite links](k52-invite-link-lifetime.md) | A link is valid for one device ID | A lost device may have withdrawn the link offline. The restored one sees the same backup and record either way. |
 | [Mutual removals, and a change that was passed on](k53-removed-member-changes-group.md) | A removed member's mail is ignored from the removal's arrival | A concurrent change equals, byte for byte, one that the removed member backdates. Accepting it breaks C20, and reverting it expelled valid members. |

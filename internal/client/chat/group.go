@@ -291,6 +291,9 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 			return err
 		}
 	}
+	if slices.ContainsFunc(state.Members, func(member group.Member) bool { return !member.Removed && !previous.HasMember(member.Fingerprint) }) {
+		return c.applyEarlyChanges(tx, id)
+	}
 	return nil
 }
 

@@ -250,7 +250,10 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	}
 	isMember := true
 	if view != nil {
-		if isMember, err = c.mergeView(tx, row, view, !isDuplicate); err != nil {
+		if isMember, err = c.mergeView(tx, row, view, !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
+			err = keepEarlyChange(tx, view)
+		}
+		if err != nil {
 			return row, err
 		}
 		recordGroupState(&row, &view.Group)

@@ -29,16 +29,6 @@ func TestKnownIssueRemovedMembersChangeStaysOnceItIsPassedOn(t *testing.T) {
 	knownissue.ExpectFailure(t, !receiver.HasMember(formatFingerprint(4)), "members are %v, expected none whom the removed member added", receiver.ListMembers())
 }
 
-func TestKnownIssueChangeThatOvertakesItsAuthorsAdditionIsDropped(t *testing.T) {
-	now, receiver := start.Add(time.Hour), newTestGroup(0, 1, 2)
-	addition := announceMember(newTestGroup(0, 1, 2), 0, 3, false, start.Add(time.Minute))
-	removal := announceMember(newTestGroup(0, 1, 2, 3), 3, 1, true, start.Add(2*time.Minute))
-	for _, view := range []*View{removal, addition} {
-		receiver.Merge(view, formatFingerprint(2), now, true)
-	}
-	knownissue.ExpectFailure(t, !receiver.HasMember(formatFingerprint(1)), "members are %v, expected none whom the new member removed", receiver.ListMembers())
-}
-
 func TestKnownIssueRemovedMembersAdditionStays(t *testing.T) {
 	now, receiver := start.Add(time.Hour), newTestGroup(0, 1, 2)
 	removal := announceMember(newTestGroup(0, 1, 2), 0, 1, true, start.Add(time.Minute))
