@@ -9,4 +9,6 @@ relay died. The first relay accepted chat and forwarded it there.
 order's confirmation, since the user has said that the relay may be gone.
 
 **Test.** `TestFurtherMoveRetargetsTheDrainOfAForgottenAddress`. **Cost.** One request per forgotten address and change, for 30 days.
-If that relay hangs, `move` takes 15 s instead of 0.1 s, as a tester measured (`TestKnownIssueMoveWaitsForTheHungRelayOfAForgottenAddress`).
+
+**Found in the review of this fix,** by another tester (a model): If that relay hung, `move` took 15 s instead of 0.1 s. Other hung relays are skipped after 3 s of the fetch, which leaves out
+forgotten addresses. Their request now has the same 3 s, and then goes by mail (`TestMoveSkipsTheHungRelayOfAForgottenAddress`, in virtual time).

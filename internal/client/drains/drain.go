@@ -34,6 +34,8 @@ type Obligation struct {
 	Login api.Credentials
 	Goal  ledger.DrainGoal
 	Drain ledger.Drain
+	// RequestTimeout is in real time. After it, the request goes by mail.
+	RequestTimeout time.Duration
 }
 
 // ListObligations returns an entry for each draining address. Each forwards straight to the
@@ -50,13 +52,14 @@ func ListObligations(a *announce.Account) (obligations []Obligation) {
 		if mailbox.Draining && !a.State.IsUnforwarded(mailbox.Address) {
 			goal.Request.ForwardTo = a.State.ListAddresses()
 		}
-		obligations = append(obligations, Obligation{mailbox.Credentials, goal, a.Progress.Drains[mailbox.Address]})
+		obligations = append(obligations, Obligation{mailbox.Credentials, goal, a.Progress.Drains[mailbox.Address], profile.AccountRequestTimeout})
 	}
 	return append(obligations, listForgottenObligations(a)...)
 }
 
 // listForgottenObligations returns the drains that the device no longer fetches, and that would
 // go on forwarding to a former list. Each lasts until its relay answers, or an order is mailed.
+// No fetch adds such a relay to the skip list, so the request itself has the timeout of a straggler.
 func listForgottenObligations(a *announce.Account) (obligations []Obligation) {
 	for _, owner := range a.State.ListRemovedAddresses() {
 		drain, version := a.Progress.Drains[owner], a.State.RequiredVersion()
@@ -66,7 +69,7 @@ func listForgottenObligations(a *announce.Account) (obligations []Obligation) {
 		}
 		login, _ := a.State.FindCredentials(owner)
 		drain.Ended = false
-		obligations = append(obligations, Obligation{login, ledger.DrainGoal{Request: api.DrainRequest{Version: version, ForwardTo: a.State.ListAddresses()}}, drain})
+		obligations = append(obligations, Obligation{login, ledger.DrainGoal{Request: api.DrainRequest{Version: version, ForwardTo: a.State.ListAddresses()}}, drain, profile.StragglerTimeout})
 	}
 	return obligations
 }
@@ -157,7 +160,7 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 }
 
 func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, obligation.RequestTimeout)
 	defer cancel()
 	if obligation.Goal.Stop {
 		return api.DrainStatus{}, c.API.DeleteDrain(ctx, obligation.Login, obligation.Goal.Request.Version)

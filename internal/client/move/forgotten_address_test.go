@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"example.org/vostok/client"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
 // Carol knows only the first address, whose drain must not keep its dead target.
 func TestFurtherMoveRetargetsTheDrainOfAForgottenAddress(t *testing.T) {
-	for name, faults := range map[string][]string{"request": {"destroy new"}, "order by mail": {"destroy new", "kill old for=2m"}} {
+	for name, faults := range map[string][]string{"request": {"destroy new"}, "order by mail": {"destroy new", "kill old for=2m"}, "hung relay": {"destroy new", "pause old for=2m"}} {
 		t.Run(name, func(t *testing.T) {
 			simtest.RunText(t, offlineMover, simtest.Options{Script: func(w *simtest.World) {
 				runSteps(t, w, "move alice new")
@@ -41,7 +40,7 @@ func TestFurtherMoveRetargetsTheDrainOfAForgottenAddress(t *testing.T) {
 }
 
 // The duration is in virtual time, so it does not depend on the machine.
-func TestKnownIssueMoveWaitsForTheHungRelayOfAForgottenAddress(t *testing.T) {
+func TestMoveSkipsTheHungRelayOfAForgottenAddress(t *testing.T) {
 	const maxDuration = 5 * time.Second
 	runScriptWithoutVerdict(t, offlineMover, func(w *simtest.World) {
 		runSteps(t, w, "move alice new")
@@ -57,6 +56,8 @@ func TestKnownIssueMoveWaitsForTheHungRelayOfAForgottenAddress(t *testing.T) {
 		start := time.Now()
 		runSteps(t, w, "move alice second stay=0s")
 		elapsed := time.Since(start)
-		knownissue.ExpectFailure(t, elapsed <= maxDuration, "the move took %v, expected at most %v", elapsed, maxDuration)
+		if elapsed > maxDuration {
+			t.Errorf("the move took %v, expected at most %v", elapsed, maxDuration)
+		}
 	})
 }
