@@ -15,7 +15,10 @@ func TestKnownIssueFirstReplyAfterAnUpgradeTurnsOffDeltaChatsTimer(t *testing.T)
 	p := startChatPair(t)
 	p.bob.callMethod(nil, "set_chat_ephemeral_timer", p.chatID, 3600)
 	p.alice.waitForMessages("the notice arrives", func(messages []client.Message) bool { return len(messages) == 1 })
-	// A profile of 7266670 has the notice, but no timer.
+	// Delta Chat ignores the missing timer of a reply to a message that does not disappear, such as the notice.
+	p.bob.sendText(p.chatID, "disappearing")
+	p.alice.waitForMessages("the message arrives", func(messages []client.Message) bool { return len(messages) == 2 })
+	// A profile of 7266670 has the messages, but no timer.
 	profile, err := store.Open(p.alice.directory)
 	requireNoError(t, err)
 	err = profile.Update(t.Context(), func(tx *store.Tx) error { return tx.PutTimer(p.bobKey.String(), store.Timer{}) })

@@ -22,7 +22,11 @@ type Tx struct {
 	notified        Topics
 	hasWritten      bool
 	failure         error
+	readRowCount    int
 }
+
+// GetReadRowCount returns the number of rows that the queries of tx have returned.
+func (tx *Tx) GetReadRowCount() int { return tx.readRowCount }
 
 // OnCommit registers a callback that Update calls once the transaction is
 // durable. The callbacks of one Store run one at a time, in commit order. They
@@ -103,6 +107,7 @@ func scanRows[Row any](tx *Tx, decode func(rowScanner) (Row, error), visit func(
 	}
 	defer rows.Close()
 	for rows.Next() {
+		tx.readRowCount++
 		row, err := decode(rows)
 		if err != nil {
 			return tx.recordFailure(err)
