@@ -32,6 +32,7 @@ which had a successor ID or a greater relink count. Its removal now raises that 
 
 `TestCopyGetsMailFromARunningOriginal` failed once under load. A reconciliation that had loaded the state before the split mailed it, and took the request for
 served. The request now stays until the mailed state has the current devices. With random delays injected, 15 of 24 runs failed before, and 0 of 150 after.
+`TestStateMailWithOutdatedDevicesKeepsTheRequest` shows it without a race.
 
 That tester also showed [three regressions](copied-profile-regressions.md), whose fixes replace the above where they differ.
 

@@ -2,15 +2,26 @@
 
 Independent testers (models) found these on real processes. Each has an expected-failure test.
 
+## Tried and undone
+
+Each change made its expected-failure test pass.
+
+| Bug | Attempt | Why it was undone |
+|---|---|---|
+| An addition by a blocked member is ignored | Applying the announced addition | A blocked contact can then add a second key of their own, with no message shown, and read on. The member appears with anyone else's next message. |
+| [A restore ends invite links](k52-invite-link-lifetime.md) | Transferring the links to the restored device | `TestRestoreKeepsNoLinkThatMayBeWithdrawn` failed: a removed member's link worked again. A lost device may also have withdrawn a link offline. |
+| [Mutual removals, and a change that was passed on](k53-removed-member-changes-group.md) | Accepting a removed member's removal of their remover | A removed member expelled the remover two days later, against C20. A backdated change equals a concurrent one byte for byte. Reverting changes had expelled valid members. |
+
+**[The first reply after an upgrade from 7266670 turns off a timer](k50-timer-missed.md).** That release stored no timer, and Delta Chat reads a missing header as off,
+unless the message in `References` had no timer either. A reply to the notice kept the timer in 40 of 40 runs, which is why the test used to pass; a reply to a
+later message turned it off in 40 of 40. Referring to an older message would therefore work, but the profile cannot tell which had no timer, and `References` also
+orders the chat (D15). That was not built.
+
 ## Argued, not tried
 
 | Bug | Cause | Why no small rule fixes it |
 |---|---|---|
-| An addition by a blocked member is ignored | Only their removals and timer changes apply | Applying it lets a blocked contact add a second key, without any notice, and read on |
-| [A restore ends invite links](k52-invite-link-lifetime.md) | A link is valid for one device ID | A lost device may have withdrawn the link offline. The restored one sees the same backup and record either way. |
-| [Mutual removals, and a change that was passed on](k53-removed-member-changes-group.md) | A removed member's mail is ignored from the removal's arrival | A concurrent change equals, byte for byte, one that the removed member backdates. Accepting it breaks C20, and reverting it expelled valid members. |
 | [A restore restarts timers on stock relays](k51-expired-text-returns.md) | They report no acknowledgements | Fetched and unfetched mail look alike, and expiring the latter loses it. Devices would have to flag all mail that they fetch. |
-| [The first reply after an upgrade from 7266670 turns off a timer](k50-timer-missed.md) | That release stored no timer | The value survives only in a notice's text, in the contact's language, and Delta Chat reads a missing header as off |
 
 ## A lead that stays
 

@@ -10,6 +10,6 @@
 The first version took any discarded message, so a contact who had missed the timer turned it off (another tester, a model; `TestMessageAfterAnUnblockRevertsNoTimer`). Applying the discarded notice, as in
 groups, was rejected: a blocked contact would turn the timer off without any message being shown.
 
-**Test:** `TestMessageAfterAnUnblockRevealsTheTimer`.
+**Test:** `TestMessageAfterAnUnblockRevealsTheTimer`. `TestMessageWithAnotherTimerDoesNotReadTheWholeChat` counts rows: with a scan of the chat, message 100 reads 102.
 
 **Cost:** One row per such contact. Searching the chat for the tombstone instead took that tester 71 s for 4,000 messages, against 3.8 s before.
