@@ -233,13 +233,15 @@ type Device struct {
 	// device imports the file and unlinks it.
 	Reserved bool `json:"reserved,omitempty"`
 	// Unlinked is final for one value of RelinkCount, which a device raises only if no
-	// device is left or a copy of its profile has succeeded it. A restore raises that of its original.
+	// device is left or a copy of its profile has succeeded it. A restore or a removal raises that of its target.
 	Unlinked    bool `json:"unlinked,omitempty"`
 	RelinkCount int  `json:"relink_count,omitempty"`
 	// Protocol is below CurrentProtocol for a device that does not know uploads.
 	Protocol int `json:"protocol,omitempty"`
 	// SharedCursor is zero unless the device is a successor. A copy that lacks that mail is outdated too.
 	SharedCursor SharedCursor `json:"shared_cursor,omitzero"`
+	// IsSeparate marks a successor whose predecessor has been linked again, so that both exist.
+	IsSeparate bool `json:"is_separate,omitempty"`
 }
 
 // CurrentProtocol is the Device.Protocol of this release.
@@ -257,6 +259,7 @@ func (d *Device) merge(other Device) bool {
 	}
 	d.Protocol = max(d.Protocol, other.Protocol)
 	d.SharedCursor = cmp.Or(d.SharedCursor, other.SharedCursor)
+	d.IsSeparate = d.IsSeparate || other.IsSeparate
 	return *d != before
 }
 

@@ -132,6 +132,10 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 	for _, member := range message.Details.Gossip {
 		isGossiped[member] = true
 	}
+	isBlocked, err := loadBlockPredicate(tx)
+	if err != nil {
+		return err
+	}
 	hasBlockedMember := false
 	for index := range state.Members {
 		member := &state.Members[index]
@@ -150,7 +154,7 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 		if err != nil {
 			return err
 		}
-		if hasBlockedMember = hasBlockedMember || contact.Blocked; !found {
+		if hasBlockedMember = hasBlockedMember || isBlocked(contact); !found {
 			content.Headers[group.HeaderLacksKeys] = "1"
 		}
 		if !found || len(contact.Addresses) == 0 || isRemoval {

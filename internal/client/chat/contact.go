@@ -145,7 +145,7 @@ func (c *Service) eraseChat(tx *store.Tx, fingerprint profile.Fingerprint, delet
 	for _, row := range rows {
 		switch {
 		case row.Details.IsErasedWithContact:
-		case row.Kind == store.KindDeletion: // It must still reach the contact.
+		case row.Kind == store.KindDeletion && row.Outgoing: // It must still reach the contact.
 		case !isErased(row):
 			hasMessages = hasMessages || row.Kind == store.KindShown
 		default:

@@ -270,6 +270,14 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 	}
 	state := previous.Clone()
 	merge(state)
+	// Only the user's own addition of a member passes on the addresses that the member is hiding.
+	for index := range state.Members {
+		if member := &state.Members[index]; sender != "" && sender != c.Fingerprint() && previous.FindMember(member.Fingerprint) == nil {
+			if member.PinnedCertificate, err = contacts.GetPinnedCertificate(tx, member.Fingerprint); err != nil {
+				return err
+			}
+		}
+	}
 	if err := tx.PutGroup(state); err != nil {
 		return err
 	}
@@ -301,6 +309,10 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 // A member who uses Delta Chat passes the user's new addresses on to that contact.
 func (c *Service) ListGroupsWithBlockedMembers() ([]Group, error) {
 	return profile.Read(c.Profile, func(tx *store.Tx) (groups []Group, err error) {
+		isBlocked, err := loadBlockPredicate(tx)
+		if err != nil {
+			return nil, err
+		}
 		states, err := tx.ListGroups()
 		for _, state := range states {
 			for _, member := range state.ListMembers() {
@@ -308,7 +320,7 @@ func (c *Service) ListGroupsWithBlockedMembers() ([]Group, error) {
 				if err != nil {
 					return nil, err
 				}
-				if contact.Blocked && state.HasMember(c.Fingerprint()) {
+				if isBlocked(contact) && state.HasMember(c.Fingerprint()) {
 					groups = append(groups, newGroup(state))
 					break
 				}

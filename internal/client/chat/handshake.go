@@ -156,7 +156,11 @@ func (c *Service) submitHandshake(ctx context.Context, handshake store.Handshake
 		if own, err = profile.GetOwnCertificate(tx); err != nil {
 			return nil, err
 		}
-		if contact, _, err := tx.GetContact(inviter); err != nil || contact.Blocked {
+		isBlocked, err := loadBlockPredicate(tx)
+		if err != nil {
+			return nil, err
+		}
+		if contact, _, err := tx.GetContact(inviter); err != nil || isBlocked(contact) {
 			return nil, err
 		}
 		if step == stepKey {

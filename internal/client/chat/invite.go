@@ -91,6 +91,10 @@ func (c *Service) Join(ctx context.Context, text string) (Invitation, error) {
 		return Invitation{}, err
 	}
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
+		isBlocked, err := loadBlockPredicate(tx)
+		if err != nil {
+			return err
+		}
 		contact, isContact, err := tx.GetContact(link.Fingerprint)
 		// The link may be newer than the stored relay list.
 		isCurrent := !slices.ContainsFunc(link.Addresses, func(entry profile.Address) bool {
@@ -99,7 +103,7 @@ func (c *Service) Join(ctx context.Context, text string) (Invitation, error) {
 		switch {
 		case err != nil:
 			return err
-		case contact.Blocked:
+		case isBlocked(contact):
 			return fmt.Errorf("%w: %s", ErrContactBlocked, link.Fingerprint)
 		case isContact && (isCurrent || link.IsLegacy):
 			return c.queueJoinRequest(tx, link)

@@ -73,8 +73,12 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 		}
 		isIgnored = used == nil
 	}
+	isBlocked, err := c.isSenderBlocked(tx, contact, incoming)
+	if err != nil {
+		return err
+	}
 	var row store.Message
-	if contact.Blocked {
+	if isBlocked {
 		err = c.discardBlockedMessage(tx, received)
 	} else if !isIgnored {
 		row, err = c.storeReceivedMessage(tx, incoming)
@@ -250,6 +254,12 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	}
 	isMember := true
 	if view != nil {
+		sender, _, senderErr := tx.GetContact(view.Sender)
+		if senderErr != nil {
+			return row, senderErr
+		}
+		// A message says nothing about the certificates that follow its own.
+		view.AllowsGossip = view.AllowsGossip && received.Certificate != nil && received.Certificate.RelayList().Version >= sender.Version
 		if isMember, err = c.mergeView(tx, row, view, !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
 			err = keepEarlyChange(tx, view)
 		}
@@ -282,7 +292,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err != nil {
 		return row, err
 	}
-	if err := c.recordWriting(tx, row, recipients); err != nil || c.Hooks.AdoptMessage == nil {
+	if err := c.recordWriting(tx, row, recipients, incoming.ArrivedAt); err != nil || c.Hooks.AdoptMessage == nil {
 		return row, err
 	}
 	firstAddresses, err := readFirstAddresses(tx, row, received.To, view)

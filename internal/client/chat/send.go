@@ -191,17 +191,25 @@ func (c *Service) listRecipients(row store.Message, state *group.Group) []profil
 	return slices.DeleteFunc(recipients, func(member profile.Fingerprint) bool { return member == c.Fingerprint() })
 }
 
+// maxWritingAge keeps a sibling's slow clock from making a contact look stale.
+const maxWritingAge = 30 * 24 * time.Hour
+
 // recordWriting renews the sighting of a contact daily, and that of group members only
 // before it lapses, so that large groups do not displace the contacts whom the user
-// knows.
-func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []profile.Fingerprint) error {
+// knows. arrivedAt is when a sibling's copy reached the mailbox, or zero.
+func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []profile.Fingerprint, arrivedAt time.Time) error {
 	if row.Kind == store.KindDeletion {
 		return nil // It outlasts the deletion of the contact, and must not undo that on a sibling.
 	}
 	if row.Group != "" {
-		return c.Contacts.RecordWriting(tx, recipients, keyupdate.MaxContactAge/2)
+		// A contact's deletion names no group message of the user, so the sibling's date orders the two.
+		var writtenAt time.Time
+		if !arrivedAt.IsZero() {
+			writtenAt = slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
+		}
+		return c.Contacts.RecordWriting(tx, recipients, keyupdate.MaxContactAge/2, writtenAt)
 	}
-	return c.Contacts.RecordWriting(tx, recipients, 24*time.Hour)
+	return c.Contacts.RecordWriting(tx, recipients, 24*time.Hour, time.Time{})
 }
 
 // queueMessage completes row, which has its chat and its content, and stores it with one
@@ -241,7 +249,7 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 	if row.Kind == store.KindShown {
 		c.EmitOnCommit(tx, MessageQueued{Message: NewMessage(*row)})
 	}
-	return c.recordWriting(tx, *row, recipients)
+	return c.recordWriting(tx, *row, recipients, time.Time{})
 }
 
 func (c *Service) queueDelivery(tx *store.Tx, row store.Message, recipient profile.Fingerprint) error {

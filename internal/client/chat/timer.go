@@ -160,6 +160,23 @@ func revealsTimerChange(tx *store.Tx, row store.Message, stored store.Timer) (bo
 	return row.Details.Previous != "" && len(parents) == 0, err
 }
 
+// MergeContactTimers adopts a sibling's newer timers of one-to-one chats, whose notices the deletion of
+// the contact has erased. timers is by chat.
+func (c *Service) MergeContactTimers(tx *store.Tx, timers map[string]store.Timer) error {
+	for chat, timer := range timers {
+		isContact, contactErr := tx.HasContact(profile.Fingerprint(chat))
+		stored, err := tx.GetTimer(chat)
+		if err = errors.Join(contactErr, err); err == nil && isContact && timer.ChangedAt.After(stored.ChangedAt) {
+			timer.ChangedAt = clock.Earliest(timer.ChangedAt, c.Clock.Now())
+			err = tx.PutTimer(chat, timer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // GetTimer returns the time after which new messages of a chat disappear, or 0.
 func (c *Service) GetTimer(chat Chat) (time.Duration, error) {
 	timer, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Timer, error) { return tx.GetTimer(cmp.Or(chat.Group, chat.Contact.String())) })

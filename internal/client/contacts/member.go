@@ -6,6 +6,7 @@ import (
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/locator"
 )
@@ -56,8 +57,22 @@ func hasRetiredLocator(previous, current *cert.Certificate) bool {
 	return err != nil || currentLocator.Key != previousLocator.Key
 }
 
+const pinStatePrefix = "pinned_certificate "
+
+// GetPinnedCertificate returns the certificate that contact had before they first retired their locator, or nil.
+func GetPinnedCertificate(tx *store.Tx, contact profile.Fingerprint) ([]byte, error) {
+	return profile.LoadJSONState[[]byte](tx, pinStatePrefix+contact.String())
+}
+
 // pinInGroups keeps later certificates of the holder out of the gossip in their groups.
 func pinInGroups(tx *store.Tx, previous *cert.Certificate) error {
+	pinned, err := GetPinnedCertificate(tx, previous.Fingerprint())
+	if err == nil && pinned == nil {
+		err = profile.SaveJSONState(tx, pinStatePrefix+previous.Fingerprint().String(), previous.Bytes())
+	}
+	if err != nil {
+		return err
+	}
 	groups, err := tx.ListGroups()
 	for _, state := range groups {
 		if member := state.FindMember(previous.Fingerprint()); err == nil && member != nil && member.PinnedCertificate == nil {
@@ -92,11 +107,13 @@ func (c *Service) GetSightingTime(tx *store.Tx, arrivedAt time.Time) (time.Time,
 
 // RecordWriting is called when the user writes to recipients, who then hold the user's
 // addresses and so need the user's updates. It renews each sighting older than maxAge.
-func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration) error {
+// writtenAt is zero for now. An earlier writing undoes no deletion since.
+func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration, writtenAt time.Time) error {
 	now, err := c.GetSightingTime(tx, time.Time{})
 	if err != nil {
 		return err
 	}
+	now = clock.Earliest(now, writtenAt)
 	for _, recipient := range recipients {
 		if err := confirmSighting(tx, recipient); err != nil {
 			return err
@@ -104,6 +121,7 @@ func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, 
 		contact, found, err := tx.GetContact(recipient)
 		switch {
 		case err != nil || recipient == c.Fingerprint():
+		case !writtenAt.IsZero() && !writtenAt.After(contact.DeletedAt):
 		case !found:
 			err = tx.PutAwaitedKey(store.AwaitedKey{Fingerprint: recipient, LastSeen: now})
 		case contact.LastSeen.Before(now.Add(-maxAge)):

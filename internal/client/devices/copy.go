@@ -25,22 +25,43 @@ const maxDeviceEntryCount = 16 * MaxDevices
 // then outranks the relinks since the backup, and the remainder is the count at the backup.
 const restoreRelinkIncrement = 1 << 16
 
-// listReplacedSuccessors returns the removals that follow from a restore and that state lacks: those of
-// the IDs that have succeeded the original since its backup.
-func listReplacedSuccessors(state *account.State) (removals []account.Device) {
-	isReplaced := func(device account.Device) bool { return device.RelinkCount >= restoreRelinkIncrement }
-	for _, original := range state.Devices {
-		if !original.Unlinked || !isReplaced(original) {
-			continue
+// removalRelinkIncrement is the same for RemoveDevice.
+const removalRelinkIncrement = 2 * restoreRelinkIncrement
+
+func wasRemoved(device account.Device) bool { return device.RelinkCount >= restoreRelinkIncrement }
+
+// listUnseenSuccessors returns the successors of a removed device that its remover did not know.
+func listUnseenSuccessors(state *account.State, removed account.Device) (successors []account.Device) {
+	if !removed.Unlinked || !wasRemoved(removed) {
+		return nil
+	}
+	// Each relink has followed the addition of an entry.
+	for offset := range state.Devices {
+		prefix := account.Device{ID: removed.ID, RelinkCount: removed.RelinkCount%restoreRelinkIncrement + offset}.ComputeSuccessorPrefix()
+		for _, device := range state.Devices {
+			if strings.HasPrefix(string(device.ID), prefix) {
+				successors = append(successors, device)
+			}
 		}
-		// Each relink has followed the addition of an entry.
-		for offset := range state.Devices {
-			prefix := account.Device{ID: original.ID, RelinkCount: original.RelinkCount%restoreRelinkIncrement + offset}.ComputeSuccessorPrefix()
-			for _, device := range state.Devices {
-				if strings.HasPrefix(string(device.ID), prefix) && !isReplaced(device) {
-					device.Unlinked, device.RelinkCount = true, restoreRelinkIncrement
-					removals = append(removals, device)
-				}
+	}
+	return successors
+}
+
+// hasSplitSinceBackup reports whether a restore has removed device after it became two. Either may
+// have written the backup, and the other has the later messages.
+func hasSplitSinceBackup(state *account.State, device account.Device) bool {
+	return device.RelinkCount < removalRelinkIncrement && slices.ContainsFunc(listUnseenSuccessors(state, device), func(successor account.Device) bool {
+		return successor.IsSeparate
+	})
+}
+
+// listReplacedSuccessors returns the removals that follow from a restore or another removal, and that state lacks.
+func listReplacedSuccessors(state *account.State) (removals []account.Device) {
+	for _, original := range state.Devices {
+		for _, device := range listUnseenSuccessors(state, original) {
+			if !wasRemoved(device) && !hasSplitSinceBackup(state, original) {
+				device.Unlinked, device.RelinkCount = true, original.RelinkCount-original.RelinkCount%restoreRelinkIncrement
+				removals = append(removals, device)
 			}
 		}
 	}
@@ -112,6 +133,10 @@ func (c *Service) RelinkSucceededDevice(tx *store.Tx, state *account.State, id p
 // relinkCopy makes device a sibling of its successor.
 func (c *Service) relinkCopy(tx *store.Tx, state *account.State, device account.Device) error {
 	c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")
+	if successor, found := state.FindSuccessor(device); found {
+		successor.IsSeparate = true
+		state.PutDevice(successor)
+	}
 	raiseRelinkCount(state, device)
 	return errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))
 }

@@ -169,7 +169,7 @@ func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error
 	removed := matches[0]
 	err = c.updateDevices(ctx, func(state *account.State) error {
 		device := findDevice(state, removed.ID)
-		device.Unlinked = true
+		device.Unlinked, device.RelinkCount = true, device.RelinkCount+removalRelinkIncrement
 		state.PutDevice(device)
 		return nil
 	})
@@ -278,6 +278,10 @@ func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked boo
 		if isReplaced, err := c.ReplaceOutdatedID(tx, state); err != nil || isReplaced {
 			return isReplaced, err
 		}
+		return true, c.relinkCopy(tx, state, self)
+	}
+	if hasSplitSinceBackup(state, self) {
+		self.RelinkCount += len(state.Devices) // A later removal must not extend to the earlier successors.
 		return true, c.relinkCopy(tx, state, self)
 	}
 	if slices.ContainsFunc(state.Devices, func(device account.Device) bool { return state.IsLinked(device) && !device.Reserved }) {

@@ -95,26 +95,6 @@ func TestResetCursorIsNoSignOfACopy(t *testing.T) {
 	}
 }
 
-func TestRestoreRemovesTheCopiesThatSharedTheBackupsID(t *testing.T) {
-	for name, isBackupEarlier := range map[string]bool{"earlier backup": true, "later backup": false} {
-		t.Run(name, func(t *testing.T) {
-			_, alice, bob := startChat(t, 2)
-			backup := bob.writeBackup()
-			original, copied := bob.copyProfile()
-			alice.sendText(original, "1", chat.MessageStateSubmitted)
-			if syncInTurn(original, copied, original); !isBackupEarlier {
-				backup = original.writeBackup()
-			}
-			syncInTurn(original.restoreFrom(backup, false))
-			for device, isRemoved := range map[*testDevice]bool{original: true, copied: isBackupEarlier} {
-				if err := device.Sync(t.Context()); errors.Is(err, devices.ErrDeviceRemoved) != isRemoved {
-					t.Errorf("Sync = %v, expected the removal to be %t", err, isRemoved)
-				}
-			}
-		})
-	}
-}
-
 func TestRepeatedRollbackAddsNoDevice(t *testing.T) {
 	_, alice, image := startChat(t, 2)
 	for range 5 {
@@ -156,4 +136,66 @@ func TestCursorThatAnEarlierReleaseResetCausesNoWarning(t *testing.T) {
 	if bob.expectDeviceCount(1); bytes.Contains(warnings.Bytes(), []byte("copy of this profile")) {
 		t.Errorf("warnings = %q, expected none about a copy", warnings.String())
 	}
+}
+
+func (d *testDevice) expectRemoval(expected bool) {
+	d.t.Helper()
+	if err := d.Sync(d.t.Context()); errors.Is(err, devices.ErrDeviceRemoved) != expected {
+		d.t.Errorf("Sync = %v, expected the removal to be %t", err, expected)
+	}
+}
+
+func TestRestoreRemovesAnOriginalThatWasRolledBackSinceTheBackup(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	backup := bob.writeBackup()
+	lost, rolledBack := bob.copyProfile()
+	alice.sendText(lost, "1", chat.MessageStateSubmitted)
+	syncInTurn(lost, rolledBack)
+	syncInTurn(lost.restoreFrom(backup, false))
+	lost.expectRemoval(true)
+	rolledBack.expectRemoval(true)
+}
+
+func TestRestoreOfABackupFromAfterASplitRemovesOnlyItsWriter(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	original, copied := bob.copyProfile()
+	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	syncInTurn(original, copied, original)
+	syncInTurn(original.restoreBackup(false))
+	original.expectRemoval(true)
+	copied.expectRemoval(false)
+}
+
+func TestRestoreOfABackupFromBeforeASplitKeepsTheSurvivor(t *testing.T) {
+	for survivorIndex, name := range []string{"shared ID", "successor"} {
+		t.Run(name, func(t *testing.T) {
+			_, alice, bob := startChat(t, 2)
+			backup := bob.writeBackup()
+			original, copied := bob.copyProfile()
+			alice.sendText(original, "1", chat.MessageStateSubmitted)
+			exchangeMail(original, copied, original, copied)
+			copies, restored := []*testDevice{original, copied}, original.restoreFrom(backup, false)
+			survivor := copies[survivorIndex]
+			exchangeMail(restored, survivor, restored)
+			restored.expectTexts("1")
+			_, err := restored.RemoveDevice(t.Context(), string(survivor.GetDeviceID()))
+			requireNoError(t, err)
+			survivor.expectRemoval(true)
+			copies[1-survivorIndex].expectRemoval(false)
+		})
+	}
+}
+
+func TestRemovalOutranksAConcurrentSplit(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	phone := bob.linkSibling()
+	original, copied := bob.copyProfile()
+	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	syncInTurn(original, copied, original)
+	// The method of the service reads no account record first.
+	_, err := phone.Devices.RemoveDevice(t.Context(), string(original.GetDeviceID()))
+	requireNoError(t, err)
+	syncInTurn(phone)
+	original.expectRemoval(true)
+	copied.expectRemoval(true)
 }

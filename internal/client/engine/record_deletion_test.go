@@ -29,7 +29,9 @@ func TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice(t *testing.T) {
 		}))
 	}
 	requireDeletion("at first", alice, true)
-	requireDeletion("on a new device", alice.linkSibling(), false)
+	backup := alice.writeBackup()
+	requireDeletion("on a new device beside an older one", alice.restoreFrom(backup, true), true)
 	alice.sendText(bob, "1", chat.MessageStateSubmitted)
 	requireDeletion("after a message", alice, false)
+	requireDeletion("on a new device without an older one", alice.restoreFrom(backup, false), false)
 }

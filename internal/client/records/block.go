@@ -52,16 +52,18 @@ func (c *Service) ScanContactsWithExclusions(tx *store.Tx, visit func(store.Cont
 	})
 }
 
-// dropUndoneDeletions removes those that precede a message in the contact's chat, or this device. A
-// restored profile lists the contacts of its backup, so it must update them.
+// dropUndoneDeletions removes those that precede a message in the contact's chat, or every linked device. A
+// restored profile lists the contacts of its backup until a sibling deletes them, so without one it must update them.
 func (c *Service) dropUndoneDeletions(tx *store.Tx, state *account.State, deletions map[cert.Fingerprint]account.Block) error {
-	index := slices.IndexFunc(state.Devices, func(device account.Device) bool { return device.ID == c.GetDeviceID() })
 	for contact, deletion := range deletions {
 		last, found, err := tx.GetLastShownMessage(contact.String())
 		if err != nil {
 			return err
 		}
-		if found && last.StoredAt.UnixMilli() > deletion.Revision || index >= 0 && int64(state.Devices[index].LinkedAt) > deletion.Revision {
+		hasOlderDevice := slices.ContainsFunc(state.Devices, func(device account.Device) bool {
+			return state.IsLinked(device) && !device.Reserved && int64(device.LinkedAt) <= deletion.Revision
+		})
+		if found && last.StoredAt.UnixMilli() > deletion.Revision || !hasOlderDevice {
 			delete(deletions, contact)
 		}
 	}

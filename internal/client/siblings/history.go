@@ -39,7 +39,7 @@ type history struct {
 	// Cancelled has the messages that were never submitted, which an earlier release would show as
 	// submitted. Their files follow those of Messages.
 	Cancelled []historyMessage `json:"cancelled,omitempty"`
-	// Timers has the timers of Groups that are on, by ID.
+	// Timers has the timers of Groups that are on, by ID, and those of Contacts that were ever deleted, by fingerprint.
 	Timers map[string]store.Timer `json:"timers,omitempty"`
 	// Revisions are messages, without their files, that the sibling has in another state.
 	Revisions []historyMessage `json:"revisions,omitempty"`
@@ -209,6 +209,9 @@ func (h *history) addContact(tx *store.Tx, fingerprint profile.Fingerprint, incl
 	if includesDeletion {
 		synced, size, err = outgoing.LoadSyncedContact(tx, contact)
 	}
+	if err == nil && !synced.DeletedAt.IsZero() {
+		h.Timers[fingerprint.String()], err = tx.GetTimer(fingerprint.String())
+	}
 	h.Contacts, h.size = append(h.Contacts, synced), h.size+rowSize+2*size
 	return err
 }
@@ -261,6 +264,9 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 		if err := s.Chat.MergeSiblingRevision(tx, message.buildRow(s.Clock.Now())); err != nil {
 			return err
 		}
+	}
+	if err := s.Chat.MergeContactTimers(tx, received.Timers); err != nil {
+		return err
 	}
 	if received.HasMore {
 		return s.RequestComparison(tx)

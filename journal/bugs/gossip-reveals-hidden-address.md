@@ -1,0 +1,17 @@
+# Gossip gave a blocked contact the address after `--retire-locator`
+
+**Found by:** An independent tester (a model), on real processes.
+
+**Symptom:** Another Vostok member's next group message carried the new certificate, in three ways.
+
+**Cause:** A restored device allowed gossip, because only the account record had the block. A delayed message from before the block allowed it too. And
+the earlier certificate was pinned only in the groups that a member had at the retirement.
+
+**Fix:** Whatever a device reveals follows the blocks of both the address book and the record. A message allows gossip only if it carries the newest certificate.
+The pin is kept per contact, and also applies wherever somebody else brings the user and that contact into one group.
+
+**Limit:** A contact who adds the mover to a group themselves, or who never had the earlier certificate, passes the address on (M20).
+
+**Tests:** `TestGossipRevealsNoHiddenAddress`.
+
+**Cost:** One read of the account state per group message. In a later group, a member with an outdated address learns the new one only when its owner writes there.
