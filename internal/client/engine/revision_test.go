@@ -96,3 +96,17 @@ func TestAmendmentThatAnEarlierReleaseShowsAsTextIsApplied(t *testing.T) {
 	expectConvergence(phone, laptop)
 	phone.expectTexts("9")
 }
+
+func TestUpgradeConvertsAReactionThatWasStoredAsText(t *testing.T) {
+	_, laptop, bob := startChat(t, 2)
+	phone, now := laptop.linkSibling(), laptop.Clock.Now()
+	for device, kind := range map[*testDevice]store.MessageKind{laptop: store.KindReaction, phone: store.KindShown} {
+		requireNoError(t, device.Store.Update(t.Context(), func(tx *store.Tx) error {
+			_, _, err := tx.InsertMessage(store.Message{Kind: kind, Contact: bob.Fingerprint(), MessageID: "1@localhost", State: store.MessageReceived, SentAt: now, StoredAt: now, Text: "a"})
+			return errors.Join(err, profile.SaveJSONState(tx, store.InventoryRequestStateName, device == phone))
+		}))
+	}
+	runComparison(phone, laptop)
+	phone.expectTexts()
+	expectConvergence(phone, laptop)
+}

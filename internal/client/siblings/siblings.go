@@ -187,7 +187,7 @@ func (s *Service) sendDigestIfDue(ctx context.Context) error {
 		return err
 	})
 	if err == nil && digest != nil {
-		err = s.sendSummary(ctx, formatDigest, *digest)
+		err = s.sendDigest(ctx, *digest)
 	}
 	if err != nil || digest == nil && !current.ComparedAt.IsZero() {
 		return err
@@ -197,6 +197,24 @@ func (s *Service) sendDigestIfDue(ctx context.Context) error {
 			stored.ComparedAt, stored.ServedCount = now, current.RequestCount
 		})
 	})
+}
+
+// sendDigest also sends the inventory that an upgrade has requested.
+func (s *Service) sendDigest(ctx context.Context, digest summary) error {
+	if err := s.sendSummary(ctx, formatDigest, digest); err != nil {
+		return err
+	}
+	if isRequested, err := profile.Read(s.Profile, isInventoryRequested); err != nil || !isRequested {
+		return err
+	}
+	if err := s.sendInventory(ctx, false); err != nil {
+		return err
+	}
+	return s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteState(store.InventoryRequestStateName) })
+}
+
+func isInventoryRequested(tx *store.Tx) (bool, error) {
+	return profile.LoadJSONState[bool](tx, store.InventoryRequestStateName)
 }
 
 func (s *Service) answerRequests(ctx context.Context) error {

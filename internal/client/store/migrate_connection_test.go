@@ -13,6 +13,9 @@ func TestOpenUpgradesSchemaVersion3(t *testing.T) {
 		t.Errorf("the upgraded schema is %q, expected %q", upgraded, created)
 	}
 	mustUpdate(t, s, func(tx *Tx) error {
+		if _, found, err := tx.GetState(InventoryRequestStateName); !found {
+			t.Errorf("the profile has no request for an inventory; error %v", err)
+		}
 		domains, err := listRows(tx, decodeColumn[string], "SELECT domain FROM destinations JOIN attempts USING (domain) WHERE connected_at > submitted_at")
 		if !slices.Equal(domains, []string{"relay2.test"}) {
 			t.Errorf("the domains that were connected after their attempts are %q, expected relay2.test", domains)

@@ -23,6 +23,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 		migrateErasedMessages,
 		migrateForwardClaims,
 		migrateEarlierLists,
+		migrateInventoryRequest,
 	},
 }
 
