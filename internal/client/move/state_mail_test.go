@@ -20,7 +20,7 @@ func TestStateMailWithOutdatedDevicesKeepsTheRequest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer device.Close()
+	t.Cleanup(func() { _ = device.Close() })
 	outdated, outdatedErr := device.Records.ReadAccount()
 	updateErr := device.Records.UpdateAccount(t.Context(), func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
 		stored.State.PutDevice(account.Device{ID: profile.GenerateDeviceID()})
