@@ -324,7 +324,7 @@ func (d *Disk) copyBlobs(blobs []locatedBlob) (pinned map[segment.FileID]bool, e
 	for _, blob := range blobs {
 		size := int(segment.GetStoredSize(blob.Size))
 		blocks = slices.Grow(blocks[:0], size)[:size]
-		if err = cmp.Or(d.ctx.Err(), d.files.ReadAt(blob.File, blocks, blob.Offset)); errors.Is(err, ErrCorrupt) {
+		if err = cmp.Or(d.ctx.Err(), d.readStoredBlocks(blob, blocks)); errors.Is(err, ErrCorrupt) {
 			pinned[blob.File], err = true, nil
 			continue
 		}
@@ -344,6 +344,19 @@ func (d *Disk) copyBlobs(blobs []locatedBlob) (pinned map[segment.FileID]bool, e
 		return nil, err
 	}
 	return pinned, d.moveBlobs(moved, destinations, false)
+}
+
+// readStoredBlocks fills blocks with the stored form of blob. If the operator has given it
+// up, the unreadable blocks become zeros, which fail their checksums.
+func (d *Disk) readStoredBlocks(blob locatedBlob, blocks []byte) error {
+	readErr := d.files.ReadAt(blob.File, blocks, blob.Offset)
+	if !errors.Is(readErr, ErrUnreadable) {
+		return readErr
+	}
+	if _, isAbandoned, err := d.getRows().Get(buildAbandonedKey(blob.id)); !isAbandoned {
+		return errors.Join(readErr, err)
+	}
+	return d.files.SalvageBlocks(blob.Location, blocks)
 }
 
 // removeFiles first flushes, so that a start needs none of them.

@@ -226,7 +226,11 @@ func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 		location, found, err := readLocation(d.getRows(), id)
 		if err != nil {
 			return 0, err
-		} else if found && errors.Is(d.files.ReadAt(location.File, make([]byte, 1), location.Offset), ErrCorrupt) {
+		} else if !found {
+			continue
+		}
+		// A file that lacks the first byte lacks all. A read error says nothing about the others.
+		if err := d.files.ReadAt(location.File, make([]byte, 1), location.Offset); errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnreadable) {
 			blobs, destinations = append(blobs, locatedBlob{id, location}), append(destinations, segment.Location{Size: location.Size})
 		}
 	}

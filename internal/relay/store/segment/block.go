@@ -87,6 +87,21 @@ func (f *Files) ReadBlob(id uint64, location Location, offset, length int64) ([]
 	return data, nil
 }
 
+// SalvageBlocks fills blocks with the stored form of the blob at location, and with zeros
+// for each block that is unreadable or missing.
+func (f *Files) SalvageBlocks(location Location, blocks []byte) error {
+	offset := location.Offset
+	for block := range slices.Chunk(blocks, blockBytes) {
+		if err := f.ReadAt(location.File, block, offset); errors.Is(err, ErrCorrupt) {
+			clear(block)
+		} else if err != nil {
+			return err
+		}
+		offset += blockBytes
+	}
+	return nil
+}
+
 // Verifier checks blobs through one buffer, which stays in the processor's cache.
 type Verifier struct {
 	files *Files

@@ -150,6 +150,17 @@ func (f *Files) ReadAt(id FileID, buffer []byte, offset int64) error {
 	return nil
 }
 
+// HasUnreadableSector reports whether the device fails to read any of a file's first size bytes.
+func (f *Files) HasUnreadableSector(id FileID, size int64) bool {
+	buffer := make([]byte, min(size, scanWindowBytes))
+	for offset := int64(0); offset < size; offset += scanWindowBytes {
+		if errors.Is(f.ReadAt(id, buffer[:min(size-offset, scanWindowBytes)], offset), ErrUnreadable) {
+			return true
+		}
+	}
+	return false
+}
+
 // GetReadFailure returns the last ErrUnreadable of any method, or nil.
 func (f *Files) GetReadFailure() error {
 	if failure := f.readFailure.Load(); failure != nil {

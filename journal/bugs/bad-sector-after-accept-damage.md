@@ -1,0 +1,11 @@
+# A bad sector cost intact updates, and failed every backup and snapshot
+
+**Found by** an independent tester (a model). With `EIO` in a pack's first sector, `accept-damage` destroyed its 80 readable updates. After it, or after a repair on three nodes, every backup and snapshot failed while `status` showed no problem.
+
+**Cause.** A read error in a blob's first byte was taken for a missing file. Backups and snapshots read each file whole, also the bytes that no blob needs.
+
+**Fix.** Only a missing or truncated file drops a blob's location. A checkpoint rewrites each of its files that has an unreadable sector, and any copy replaces the unreadable blocks of an abandoned blob with zeros.
+
+**Test.** `TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile`.
+
+**Cost.** A checkpoint reads its segments once more.
