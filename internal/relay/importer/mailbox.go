@@ -209,6 +209,10 @@ func (r *sourceReader) Read(buffer []byte) (int, error) {
 	return length, err
 }
 
+// unknownAuthor replaces a From field that cannot be parsed. The null sender would mark the
+// message as the relay's own notification, which never counts as unfetched.
+const unknownAuthor = "unknown@author.invalid"
+
 func (m *mailboxImport) addMessage(file maildir.Message, content io.Reader, receivedAt time.Time) error {
 	digest := sha256.New()
 	source := &sourceReader{Reader: io.TeeReader(content, digest), remaining: 2 * m.MaxMessageBytes}
@@ -226,6 +230,7 @@ func (m *mailboxImport) addMessage(file maildir.Message, content io.Reader, rece
 			return storeError{err}
 		}
 	}
+	message.From = unknownAuthor
 	if header, err := mailauth.ParseHeader(prefix.Bytes()); err == nil {
 		message.From, message.Class = header.From, envelope.ClassifySender(header.From)
 	}
