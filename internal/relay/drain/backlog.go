@@ -183,7 +183,7 @@ func (s *Service) forwardBatch(tx *store.Tx, current *state, targets []*target, 
 func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target, message mailbox.Message, trackedBytes int64, prefetched prefetchedMail) (err error) {
 	targets = slices.DeleteFunc(slices.Clone(targets), func(entry *target) bool {
 		// A local delivery would keep the unverified author of imported mail.
-		return !entry.needsFromBacklog(message.UID, message.IsSlice()) || message.IsImported() && entry.address.Domain() == current.owner.Domain()
+		return !entry.needsFromBacklog(message) || message.IsImported() && entry.address.Domain() == current.owner.Domain()
 	})
 	if len(targets) == 0 || !message.IsImported() && !message.IsForwardable() {
 		return nil

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -249,6 +250,9 @@ func (s *Service) describeState(reader store.Reader, current *state) (api.DrainS
 		if entry.problem != "" && status.Problem == "" {
 			status.Problem = fmt.Sprintf("%s answers %s", entry.address, entry.problem)
 		}
+	}
+	if index := slices.IndexFunc(current.targets, func(entry target) bool { return entry.hasRefusedImport() }); index >= 0 && status.Problem == "" {
+		status.Problem = fmt.Sprintf("%s has refused imported mail", current.targets[index].address)
 	}
 	return status, nil
 }

@@ -225,7 +225,7 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 		entry.pendingCount, entry.pendingBytes = entry.pendingCount+1, entry.pendingBytes+byteCount
 	}
 	if message.SourceDomain == envelope.UnverifiedSource {
-		uid = 0
+		uid = importedUID
 	}
 	reference := forwardReference{current.owner, current.generation, byteCount, message.IsSliced(), uidRange{uid, uid}}.encode()
 	terms := queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}
@@ -299,9 +299,8 @@ func formatProblem(result envelope.Result) string {
 }
 
 func (t *target) applyResult(outcome queue.Outcome, forward forwardReference) {
-	// Earlier releases refuse all imported mail. It counts as unfetched here whatever its result.
-	if forward.uids.first == 0 && outcome.Result.Status == envelope.Refused {
-		outcome.Result.Status = envelope.Delivered
+	if forward.uids.first == importedUID && outcome.Result.Status == envelope.Refused {
+		t.missingChat, outcome.Result.Status = t.missingChat.addRange(forward.uids), envelope.Delivered
 	}
 	if outcome.Result.Status != envelope.Deferred && t.pendingCount > 0 {
 		t.pendingCount, t.pendingBytes = t.pendingCount-1, max(t.pendingBytes-forward.byteCount, 0)

@@ -11,6 +11,8 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
+var encryptedImport = pgpmime.Envelope{From: "author@other.test", MessageID: "id@localhost", KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: []byte{0xd2, 1, 1}}.Encode()
+
 func (d *scriptedDrain) importMessage(data []byte) {
 	d.Update(func(tx *store.Tx) error {
 		_, err := d.Mailboxes.Import(tx, drainedAddress, []mailbox.Imported{{Envelope: envelope.Envelope{From: "author@other.test", Data: data}, Received: time.Now()}})
@@ -20,10 +22,24 @@ func (d *scriptedDrain) importMessage(data []byte) {
 
 func TestRefusedImportedMailFailsNoDrain(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
-		d.importMessage(pgpmime.Envelope{From: "author@other.test", MessageID: "id@localhost", KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: []byte{0xd2, 1, 1}}.Encode())
+		d.importMessage(encryptedImport)
 		d.requestDrain(firstTarget)
 		d.requireForwards(map[string]int{"": 554}, "") // It has no deduplication key.
 		d.requireForwardedAll(true)
+	})
+}
+
+func TestRepeatedRequestResendsOnlyRefusedImportedMail(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.importMessage(encryptedImport)
+		d.deliverChat("delivered")
+		d.requestDrain(firstTarget)
+		d.requireForwards(map[string]int{"": 550}, "", "delivered")
+		d.requestDrain(firstTarget)
+		d.requireForwards(nil, "")
+		d.requestDrain(firstTarget)
+		time.Sleep(day)
+		d.requireForwards(nil)
 	})
 }
 

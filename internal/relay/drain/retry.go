@@ -22,6 +22,10 @@ type uidRange struct{ first, last uint32 }
 
 var allUIDs = uidRange{1, math.MaxUint32}
 
+// importedUID stands for all imported mail. That counts as unfetched here whatever its result,
+// and earlier releases refuse all of it, so its refusal must not hold back other mail.
+const importedUID = 0
+
 // uidRanges is sorted and disjoint, and is never modified in place.
 type uidRanges []uidRange
 
@@ -70,12 +74,20 @@ type retryState struct {
 	firstSequence, lastSequence uint64
 }
 
-// hasRefused reports whether the target lacks a message that is neither queued nor in its backlog.
-func (r *retryState) hasRefused() bool { return len(r.missingChat) > 0 || r.hasRefusedSlice }
+// hasRefused reports whether the target lacks a delivered message that is neither queued nor in its backlog.
+func (r *retryState) hasRefused() bool {
+	return r.hasRefusedSlice || slices.ContainsFunc(r.missingChat, func(each uidRange) bool { return each.last != importedUID })
+}
 
-// needsFromBacklog reports whether the message uid is still to be enqueued for the target.
-func (t *target) needsFromBacklog(uid uint32, isSlice bool) bool {
-	return t.isInBacklog(uid) && (uid >= t.retryEndUID || isSlice && t.retriesSlices || !isSlice && t.retriedChat.containsUID(uid))
+func (r *retryState) hasRefusedImport() bool { return r.missingChat.containsUID(importedUID) }
+
+// needsFromBacklog reports whether message is still to be enqueued for the target.
+func (t *target) needsFromBacklog(message mailbox.Message) bool {
+	isRetried := t.retriesSlices
+	if !message.IsSlice() {
+		isRetried = t.retriedChat.containsUID(message.UID) || message.IsImported() && t.retriedChat.containsUID(importedUID)
+	}
+	return t.isInBacklog(message.UID) && (message.UID >= t.retryEndUID || isRetried)
 }
 
 // startRetries turns what a target lacks into its backlog, if that is requested and due. It

@@ -134,7 +134,7 @@ func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) (isRepla
 		added := target{address: recipient, backlogEnd: nextUID, isReplay: hasForwarded}
 		if index := slices.IndexFunc(previous, hasAddress); index >= 0 {
 			added = previous[index]
-			added.isRetryRequested = added.hasRefused()
+			added.isRetryRequested = added.hasRefused() || added.hasRefusedImport()
 		} else {
 			s.generation++
 			added.generation, isReplay = s.generation, hasForwarded
