@@ -51,6 +51,7 @@ func (u *upload) hasLegacyGroups() bool { return len(u.groups) > 0 && u.groups[0
 
 // convertGroups moves the held recipients of the legacy groups of u to new blobs.
 func (s *Service) convertGroups(tx *store.Tx, u *upload) error {
+	defer tx.UseReserve(store.HalfReserve)()
 	for u.hasLegacyGroups() {
 		legacy := u.groups[0]
 		held, err := loadHeldGroup(tx, legacy)

@@ -24,3 +24,16 @@ func TestUploadIsReleasedOnALowDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestUploadOfThePreviousReleaseIsReleasedOnALowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		f := newFixture(t, "store", store.Options{FS: disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+		held := f.loadLegacyUpload()
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 200 << 20, TotalBytes: 1 << 40})
+		time.Sleep(30 * time.Minute)
+		if count := f.countDeliveries(); count != len(held.Recipients) {
+			t.Errorf("%d recipients have the update, expected %d", count, len(held.Recipients))
+		}
+	})
+}

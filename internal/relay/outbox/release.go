@@ -83,6 +83,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 // enqueueChunks replaces the held chunks with one sliced update per payload, so
 // that each destination gets a payload once, however the chunks are drawn.
 func (s *Service) enqueueChunks(tx *store.Tx, announcement identifier, chunkCount int) error {
+	defer tx.UseReserve(store.HalfReserve)()
 	content, err := loadContent(tx.BypassCache(), announcement)
 	if err != nil {
 		return err
@@ -118,6 +119,7 @@ func (s *Service) buildEnvelope(data []byte) envelope.Envelope {
 // sendReceipt enqueues the receipt, if one was requested, and deletes the
 // payloads, which nothing needs afterwards.
 func (s *Service) sendReceipt(tx *store.Tx, announcement identifier, state State) error {
+	defer tx.UseReserve(store.WholeReserve)()
 	content, err := loadContent(tx.BypassCache(), announcement)
 	if err != nil {
 		return err
