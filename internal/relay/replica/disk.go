@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -46,6 +47,7 @@ func IsReplicated(database *store.Store) (bool, error) {
 // node and one other. Only StoreDirectory, Directory and Store are read.
 func Detach(options Options) (err error) {
 	options.applyDefaults()
+	options.Store.IsLogResent = func([]byte) bool { return false }
 	n := &Node{options: options, logger: options.Store.Logger}
 	lock, err := n.lockDirectory()
 	if err != nil {
@@ -85,10 +87,23 @@ func encodePosition(applied *raftpb.SnapshotMetadata) []byte {
 
 // readPosition returns the last entry that disk has applied, with index 0 for none.
 func readPosition(disk *store.Disk) (*raftpb.SnapshotMetadata, error) {
-	applied := &raftpb.SnapshotMetadata{}
 	position, err := disk.GetPosition()
-	if err != nil || len(position) == 0 {
-		return applied, err
+	if err != nil {
+		return &raftpb.SnapshotMetadata{}, err
+	}
+	return decodePosition(position)
+}
+
+// hasOtherVoters is false for the position of node 1 of a growing relay.
+func (n *Node) hasOtherVoters(position []byte) bool {
+	applied, _ := decodePosition(position) // openLog reports a failure.
+	return !slices.Equal(applied.GetConfState().GetVoters(), []uint64{n.id})
+}
+
+func decodePosition(position []byte) (*raftpb.SnapshotMetadata, error) {
+	applied := &raftpb.SnapshotMetadata{}
+	if len(position) == 0 {
+		return applied, nil
 	}
 	if position[0] != positionVersion {
 		return nil, fmt.Errorf("the store's log position has version %d, and this program supports version %d", position[0], positionVersion)
@@ -128,7 +143,11 @@ func (n *Node) openFiles() (log *diskLog, err error) {
 	if err := n.finishReplacement(); err != nil {
 		return nil, err
 	}
-	disk, err := store.OpenDisk(n.options.StoreDirectory, n.options.Store)
+	storeOptions := n.options.Store
+	if storeOptions.IsLogResent == nil {
+		storeOptions.IsLogResent = n.hasOtherVoters
+	}
+	disk, err := store.OpenDisk(n.options.StoreDirectory, storeOptions)
 	if err != nil {
 		return nil, err
 	}
