@@ -141,6 +141,10 @@ It accepts no mail and no sign-up. The original must be stopped, and keeps its d
 					fmt.Fprintf(w, "Deliveries that wait for other relays: %d. The minimal relay does not send them. "+
 						"To deliver them, run the original until its queue is empty, and minimize it again.\n", summary.QueuedDeliveries)
 				}
+				if summary.UnfinishedChanges > 0 {
+					fmt.Fprintf(w, "Relay changes with held or queued updates: %d. The minimal relay does not send them. "+
+						"To deliver them, run the original until its status shows none, and minimize it again.\n", summary.UnfinishedChanges)
+				}
 				fmt.Fprintf(w, "Copy the directory to the machine that keeps the domain, and run: vostok relay run --dir %s\n", arguments[0])
 			})
 		},

@@ -16,3 +16,6 @@
 
 **Why the rest stays open.** Without the file, a restore has only the backup and the time, whatever the number of restores before it, and those can have used any number of UIDs.
 A new `UIDVALIDITY` is the standard answer, and makes Delta Chat skip all waiting mail after every restore.
+
+Two restores from one backup at one time, on machines that share no file, have the same inputs, and so give the same UIDs. A fix therefore needs state outside both the machine and the backup, such as a record of the skip on another relay,
+which the restore would have to reach first. That is a new protocol, and was not built.

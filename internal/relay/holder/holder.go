@@ -128,6 +128,16 @@ type Stats struct {
 // GetStats returns the current counts.
 func (s *Service) GetStats() Stats { return s.scheduler.countEntries(s.options.Clock.Now()) }
 
+// CountActive returns the sum of [Stats] for a stopped relay.
+func CountActive(reader store.Reader) (count uint64, err error) {
+	table := store.NewKey(tableActive)
+	err = reader.Scan(table, table.End(), func(_, _ []byte) (bool, error) {
+		count++
+		return true, nil
+	})
+	return count, err
+}
+
 // Put stores request durably, and returns the uploads of owner afterwards.
 func (s *Service) Put(ctx context.Context, owner address.Address, request api.Upload) (list api.UploadList, err error) {
 	content, err := checkUpload(request)

@@ -129,13 +129,18 @@ type Stats struct {
 
 // GetStats returns the current counts.
 func (s *Service) GetStats(ctx context.Context) (stats Stats, err error) {
-	err = s.options.Store.View(ctx, func(reader store.Reader) error {
-		var heldErr, releasedErr error
-		stats.Held, heldErr = store.GetUint(reader, buildStageCountKey(api.StateHeld))
-		stats.Released, releasedErr = store.GetUint(reader, buildStageCountKey(api.StateReleased))
-		return errors.Join(heldErr, releasedErr)
+	err = s.options.Store.View(ctx, func(reader store.Reader) (err error) {
+		stats, err = LoadStats(reader)
+		return err
 	})
 	return stats, err
+}
+
+// LoadStats is GetStats without a Service.
+func LoadStats(reader store.Reader) (Stats, error) {
+	heldCount, heldErr := store.GetUint(reader, buildStageCountKey(api.StateHeld))
+	releasedCount, releasedErr := store.GetUint(reader, buildStageCountKey(api.StateReleased))
+	return Stats{heldCount, releasedCount}, errors.Join(heldErr, releasedErr)
 }
 
 // update runs the transition of one request. If it succeeds, content and

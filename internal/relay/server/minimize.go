@@ -16,8 +16,10 @@ import (
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/outbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -41,6 +43,8 @@ type MinimizeSummary struct {
 	DamagedMessages int `json:"damaged_messages"`
 	// QueuedDeliveries counts the recipients in the outgoing queue, which only the original sends.
 	QueuedDeliveries int `json:"queued_deliveries"`
+	// UnfinishedChanges counts the relay changes with updates that only the original sends.
+	UnfinishedChanges uint64 `json:"unfinished_changes"`
 }
 
 // Minimize writes to target, which must be empty or absent, the smallest relay that
@@ -134,7 +138,17 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	if m.summary.QueuedDeliveries = queued.PendingDeliveries; err != nil {
 		return fmt.Errorf("read the outgoing queue: %w", err)
 	}
+	if err := m.source.store.View(m.ctx, m.countUnfinishedChanges); err != nil {
+		return err
+	}
 	return m.source.mailboxes.VisitAccounts(m.ctx, m.copyAccount, m.commit)
+}
+
+func (m *minimization) countUnfinishedChanges(reader store.Reader) error {
+	uploadCount, holderErr := holder.CountActive(reader)
+	announcements, outboxErr := outbox.LoadStats(reader)
+	m.summary.UnfinishedChanges = uploadCount + announcements.Held + announcements.Released
+	return errors.Join(holderErr, outboxErr)
 }
 
 func (m *minimization) commit() error {

@@ -1,0 +1,19 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/relay/relaytest"
+)
+
+func TestMinimizeReportsUnfinishedRelayChanges(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	upload := relaytest.NewAnnouncer(t, n.owner.Address).BuildUpload(certtest.InitialVersion+1, 10*time.Minute, n.sender.Address)
+	_, err := n.API().PutAnnouncement(t.Context(), n.owner, "announcement", upload)
+	requireNoError(t, err)
+	if summary := n.switchToMinimalRelay(); summary.UnfinishedChanges != 1 {
+		t.Errorf("the summary is %+v, expected 1 unfinished change", summary)
+	}
+}
