@@ -21,6 +21,7 @@ orders the chat (D15). That was not built.
 
 | Bug | Cause | Why no small rule fixes it |
 |---|---|---|
+| A sibling of 7266670 updates a deleted contact | That release has no deletions | Only a block stops it, and that would discard the contact's next message, which must undo a deletion |
 | [A restore restarts timers on stock relays](k51-expired-text-returns.md) | They report no acknowledgements | Fetched and unfetched mail look alike, and expiring the latter loses it. Devices would have to flag all mail that they fetch. |
 
 ## A lead that stays

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -11,20 +10,8 @@ import (
 
 func TestOriginalOnAnEarlierReleaseBecomesASiblingOfItsCopy(t *testing.T) {
 	t.Parallel()
-	earlierExecutable := os.Getenv("VOSTOK_DCDF494_BINARY")
-	if earlierExecutable == "" {
-		t.Skip("VOSTOK_DCDF494_BINARY is not set")
-	}
 	relays, directory := relaytest.Start(t, 1, relaytest.Options{}), t.TempDir()
-	runOriginal := func(arguments ...string) string {
-		t.Helper()
-		arguments = append(arguments, "--profile", directory, "--network", relays.NetworkFile())
-		output, err := exec.CommandContext(t.Context(), earlierExecutable, arguments...).CombinedOutput()
-		if err != nil {
-			t.Fatalf("%v: %v: %s", arguments, err, output)
-		}
-		return string(output)
-	}
+	runOriginal := newReleaseRunner(t, "VOSTOK_DCDF494_BINARY", directory, relays)
 	runOriginal("init", "relay1.test", "--name", "Alice")
 	bob, copied := createProfile(t, relays.NetworkFile(), "relay1.test"), &profile{t: t, directory: t.TempDir(), networkFile: relays.NetworkFile()}
 	bob.importCards([]byte(runOriginal("contact", "export")))
