@@ -248,6 +248,11 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 			hash.Write(release.AppendTag(nil, target.getDeliveryTag()))
 		}
 	}
+	for _, contact := range book.eligible {
+		if slices.ContainsFunc(contact.former, func(target Target) bool { return e.Claimed.Contains(target.getDeliveryTag()) }) {
+			fmt.Fprint(hash, contact.MovedAt.Unix()) // A further change calls for ListLostForwards.
+		}
+	}
 	result.digest = hex.EncodeToString(hash.Sum(nil)[:12]) + digestTags(book.blocked)
 	return result
 }
@@ -285,11 +290,8 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 		return reason == "" && all.held.Contains(target.getDeliveryTag()) && !isDelivered(target)
 	}
 	isReadable := func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }
-	// A closing relay forwards only for the users who have left by then.
 	isForwarded := func(target Target) bool {
-		// A change after the upload's expiry is no sign that the forward was lost.
-		isSettled := e.Claimed.Contains(target.getDeliveryTag()) && contact.MovedAt.Sub(time.Unix(int64(e.Version), 0)) > giveUpAfter
-		return isDelivered(target) && (isSettled || all.forwardedAt[target.Address.Domain()].After(contact.MovedAt))
+		return e.isForwarded(contact, target, all.forwardedAt[target.Address.Domain()])
 	}
 	if contact.hasTarget(isReadable) || slices.ContainsFunc(contact.former, isForwarded) {
 		view.State = ContactReached

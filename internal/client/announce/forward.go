@@ -17,17 +17,35 @@ type Forward struct {
 	forwardedAt time.Time
 }
 
+// listFormerTargetDomains returns the relays that may have got the forward, and that the contact has left since.
+func (f Forward) listFormerTargetDomains() (domains []string) {
+	for _, former := range f.contact.former {
+		if domain := former.Address.Domain(); domain != f.target.Address.Domain() && f.contact.MovedAt.After(f.forwardedAt) {
+			domains = append(domains, domain)
+		}
+	}
+	return domains
+}
+
+// isForwarded reports whether a closing relay has passed on the delivery to the former address target. It forwards only
+// for the users who have left by forwardedAt, but a change after the upload's expiry is no sign that the forward was lost.
+func (e *Evidence) isForwarded(contact taggedContact, target Target, forwardedAt time.Time) bool {
+	isSettled := e.Claimed.Contains(target.getDeliveryTag()) && contact.MovedAt.Sub(time.Unix(int64(e.Version), 0)) > giveUpAfter
+	return e.Delivered.Contains(target.getDeliveryTag()) && (isSettled || forwardedAt.After(contact.MovedAt))
+}
+
 // ListForwards returns the Forwards, and the domains about which ListLostForwards needs a report.
 func (e *Evidence) ListForwards(book *Book, timers Timers, now time.Time) (forwards []Forward, domains []string) {
 	all := e.collectHoldings(&View{}, timers.withDefaults(), now)
 	isDelivered := func(target Target) bool { return e.Delivered.Contains(target.getDeliveryTag()) }
 	for _, contact := range book.eligible {
-		if len(all.forwardedAt) == 0 || contact.hasTarget(func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }) {
+		if len(all.forwardedAt)+len(e.Claimed) == 0 || contact.hasTarget(func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }) {
 			continue
 		}
 		for _, target := range contact.former {
-			if forwardedAt := all.forwardedAt[target.Address.Domain()]; isDelivered(target) && forwardedAt.After(contact.MovedAt) {
+			if forwardedAt := all.forwardedAt[target.Address.Domain()]; e.isForwarded(contact, target, forwardedAt) {
 				forwards, domains = append(forwards, Forward{target, contact, forwardedAt}), append(domains, listDomains(contact.Addresses)...)
+				domains = append(domains, forwards[len(forwards)-1].listFormerTargetDomains()...)
 				if !e.Claimed.Contains(target.getDeliveryTag()) {
 					domains = append(domains, target.Address.Domain())
 				}
@@ -39,10 +57,13 @@ func (e *Evidence) ListForwards(book *Book, timers Timers, now time.Time) (forwa
 }
 
 // ListLostForwards returns the targets of those forwards that the closed relay's claim excepts, or
-// that every current relay of the contact may have lost. It adds the others to Claimed.
+// that every current relay of the contact may have lost, or whose target may have died. It adds the others to Claimed.
 func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.ProgressReport, timers Timers, now time.Time) (lost []Target) {
 	dueAt := clock.Earliest(e.HoldEnd, computeDueTime(a.State, timers.withDefaults()))
 	var claimed []release.Tag
+	hasDied := func(domain string) bool {
+		return report.Destinations[domain].DownFor != nil && report.Destinations[domain].ForwardedAllAgo == nil
+	}
 	for _, forward := range forwards {
 		hasCopy := func(current Target) bool {
 			return !slices.ContainsFunc(report.Gaps[current.Address.Domain()], func(gap api.Gap) bool {
@@ -51,7 +72,8 @@ func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.P
 			})
 		}
 		switch claim := report.Destinations[forward.target.Address.Domain()].Claim; {
-		case claim != nil && api.HasException(claim.Exceptions, api.FormatUpdateException(forward.target.Address)), !slices.ContainsFunc(forward.contact.current, hasCopy):
+		case claim != nil && api.HasException(claim.Exceptions, api.FormatUpdateException(forward.target.Address)), !slices.ContainsFunc(forward.contact.current, hasCopy),
+			slices.ContainsFunc(forward.listFormerTargetDomains(), hasDied):
 			lost = append(lost, forward.target)
 		case claim != nil:
 			claimed = append(claimed, forward.target.getDeliveryTag())

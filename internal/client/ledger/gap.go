@@ -30,3 +30,10 @@ func (f Facts) IsLostInGap(attempt Attempt, gap api.Gap, now time.Time) bool {
 	}
 	return overlapsGap
 }
+
+// IsLostFromQueue reports whether the relay of Via may have lost the message in gap, before
+// delivering it. An attempt with a ticket has better evidence.
+func (a Attempt) IsLostFromQueue(gap api.Gap, now time.Time) bool {
+	return gap.IsLoss && a.Ticket == "" && a.Outcome == OutcomeSubmitted &&
+		now.Sub(a.SubmittedAt) > time.Duration(gap.EndAgo) && now.Sub(a.OutcomeAt)-2*latencyMargin < time.Duration(gap.StartAgo)
+}

@@ -140,7 +140,7 @@ func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) 
 func (f Facts) hasArrived(attempt Attempt, now time.Time) bool {
 	if attempt.Ticket == "" && attempt.Outcome == OutcomeSubmitted {
 		// No report has come, and the user's own relay has closed cleanly or would have given up.
-		return now.Sub(attempt.SubmittedAt) >= ReopenWindow || f.getLastClaimTime(attempt.Via).Sub(attempt.SubmittedAt) >= ReportDelay
+		return now.Sub(attempt.SubmittedAt) >= ReopenWindow || f.getLastClaimTime(attempt.Via).Sub(attempt.OutcomeAt) >= ReportDelay
 	}
 	return attempt.isConfirmed()
 }
@@ -149,6 +149,9 @@ func (f Facts) hasArrived(attempt Attempt, now time.Time) bool {
 // voids the evidence; a move does not. A relay may have died long before anybody tried to reach it.
 func (f Facts) isDelivered(attempt Attempt, now time.Time) bool {
 	destination, finalAt := f.SummarizeDestination(attempt.To.Domain()), attempt.SubmittedAt.Add(ReopenWindow)
+	if attempt.Outcome == OutcomeDelivered && attempt.OutcomeAt.After(attempt.SubmittedAt) {
+		finalAt = clock.Earliest(attempt.OutcomeAt, finalAt).Add(ReopenWindow) // It may have been queued for that long.
+	}
 	return f.hasArrived(attempt, now) && (!destination.IsDead || destination.ConnectedAt.After(finalAt) && destination.DownSince.After(finalAt))
 }
 

@@ -35,6 +35,25 @@ func TestContactsChangeAfterTheExpiryRepeatsNoForwardedUpdate(t *testing.T) {
 	}})
 }
 
+func TestUpdateThatWasForwardedToADeadRelayIsSentAgainAfterTheExpiry(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n110m destroy spare\n2h jump 35d\n+30m move carol second stay=1h"
+	simtest.RunText(t, onlineMover+steps, simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(4 * time.Hour)
+		if counts := getStatus(t, w, "alice").Contacts; counts.Redirected != 1 || counts.Pending != 0 {
+			t.Errorf("the contacts are %+v, expected a redirected one and no pending one", counts)
+		}
+	}})
+}
+
+func TestKnownIssueForwardToADeadRelayCountsAsReached(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n110m destroy spare"
+	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
+		time.Sleep(3 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Pending == 1, "the contacts are %+v, expected a pending one", counts)
+	})
+}
+
 func TestKnownIssueContactsChangeRepeatsAForwardedUpdate(t *testing.T) {
 	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n2h add carol second"
 	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {

@@ -147,6 +147,8 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 	for _, attempt := range attempts {
 		if attempt.Ticket != "" {
 			q.tickets = append(q.tickets, attempt.Ticket)
+		} else {
+			q.domains = append(q.domains, m.owner.Domain()) // For applyOwnGaps.
 		}
 		q.domains = append(q.domains, attempt.To.Domain())
 	}
@@ -230,6 +232,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	if err := c.RecordRelayResult(ctx, m.owner, failure); err != nil || failure != nil {
 		return report, cmp.Or(err, ctx.Err())
 	}
+	ownGaps := report.Gaps[m.owner.Domain()]
 	if !isSurvey {
 		// Reading the attempts of whole domains would slow down a busy sender. But a claim covers no lost mail.
 		maps.DeleteFunc(report.Gaps, func(domain string, _ []api.Gap) bool { return report.Destinations[domain].Claim == nil })
@@ -243,7 +246,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 			}
 		}
 		if isAnswered {
-			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report), m.applyGaps(tx, report)); err != nil {
+			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report), m.applyGaps(tx, report), m.applyOwnGaps(tx, ownGaps, report)); err != nil {
 				return err
 			}
 		}
@@ -329,7 +332,7 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 		destination := previous
 		if reported.Claim != nil { // The transfer of a large claim must not make it cover later mail.
 			reported.Claim.Age += api.Duration(max(now.Sub(m.askedAt), 0))
-			if err := profile.SaveJSONState(tx, clockLeadStateName, m.computeClockLead(report)); err != nil {
+			if err := profile.SaveJSONState(tx, clockLeadStateName, max(m.computeClockLead(report), 0)); err != nil {
 				return err
 			}
 		}
@@ -354,16 +357,33 @@ func (m *Monitor) applyDestinations(tx *store.Tx, report api.ProgressReport) err
 	return nil
 }
 
-// clockLeadStateName holds the result of computeClockLead at the last claim.
+// clockLeadStateName holds the result of computeClockLead at the last claim, or 0 if that was negative.
 const clockLeadStateName = "claim_clock_lead"
 
-// computeClockLead returns how far the device's clock is at least ahead of the relay's, or 0 if that
-// is under a minute.
+// computeClockLead returns how far the device's clock is at least ahead of the relay's, or 0 if they
+// differ by under a minute. It is negative for a slow clock.
 func (m *Monitor) computeClockLead(report api.ProgressReport) time.Duration {
-	if lead := m.askedAt.Sub(report.Time); !report.Time.IsZero() && lead >= time.Minute {
+	if lead := m.askedAt.Sub(report.Time); !report.Time.IsZero() && lead.Abs() >= time.Minute {
 		return lead
 	}
 	return 0
+}
+
+// applyOwnGaps reopens a sibling's submissions that the relay of the mailbox may have lost from its
+// queue. HandleRestore misses those whose copy comes later, through another mailbox.
+func (m *Monitor) applyOwnGaps(tx *store.Tx, gaps []api.Gap, report api.ProgressReport) error {
+	if !slices.ContainsFunc(gaps, func(gap api.Gap) bool { return gap.IsLoss }) {
+		return nil
+	}
+	now, lead := m.service.Clock.Now(), m.computeClockLead(report)
+	attempts, err := tx.ListOpenAttempts(m.owner, ledger.OutcomeSubmitted)
+	return errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
+		if slices.ContainsFunc(gaps, func(gap api.Gap) bool {
+			return attempt.IsLostFromQueue(gap, now) || attempt.Count == 1 && attempt.IsLostFromQueue(gap, now.Add(-lead))
+		}) {
+			attempt.SetOutcome(ledger.OutcomeLost, "", now)
+		}
+	}))
 }
 
 // applyGaps finds the losses that no ticket reveals, whichever relay the mail went through.
@@ -375,7 +395,7 @@ func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
 	}
 	for domain, gaps := range report.Gaps {
 		for _, gap := range gaps {
-			attempts, err := tx.ListAttemptsInPeriod(domain, now.Add(-time.Duration(gap.StartAgo)-ledger.ReportDelay-lead), now.Add(-time.Duration(gap.EndAgo)))
+			attempts, err := tx.ListAttemptsInPeriod(domain, now.Add(-time.Duration(gap.StartAgo)-ledger.ReportDelay-max(lead, 0)), now.Add(-time.Duration(gap.EndAgo)-min(lead, 0)))
 			err = errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
 				// Other clocks than the device's date the first attempt of a sibling.
 				mayBeAdopted := gap.IsLoss && attempt.Ticket == "" && attempt.Count == 1
@@ -402,13 +422,15 @@ func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressRepo
 		return err
 	}
 	attempts, err := m.listAttempts(tx, q.outcomes)
+	// An attempt that was adopted during the request must not escape applyOwnGaps.
+	hasOwnGaps := slices.Contains(q.domains, m.owner.Domain())
 	now, maxLatency := c.Clock.Now(), c.scaleAtLeast(cmp.Or(c.Options.Announcement.LookupDelay, defaultMaxLatency), minRealMaxLatency)
 	return errors.Join(err, editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
 		previous, destination := attempt.Outcome, report.Destinations[attempt.To.Domain()]
 		if progress, found := report.Messages[attempt.Ticket]; found && attempt.Ticket != "" {
 			attempt.ApplyProgress(progress, destination, maxLatency, now)
 			attempt.ApplyClaim(progress, facts.SummarizeDestination(attempt.To.Domain()).Claim)
-		} else if isRead {
+		} else if isRead && hasOwnGaps {
 			attempt.ApplySilence(destination, now)
 		}
 		if attempt.Outcome == ledger.OutcomeDelayed && previous != ledger.OutcomeDelayed {

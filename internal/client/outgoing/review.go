@@ -267,6 +267,9 @@ func editAttempts(tx *store.Tx, attempts []store.Attempt, edit func(*ledger.Atte
 	return nil
 }
 
+// maxSiblingClockLead keeps a relay whose clock is far behind from making a message too old to repeat.
+const maxSiblingClockLead = 24 * time.Hour
+
 // AdoptMessage takes on the deliveries of a message that a sibling has sent, so that
 // this device can finish them. firstAddresses has the address by which the message names a
 // recipient, if that is the first one that it went to. arrivedAt is when the mailbox got the sibling's copy.
@@ -284,6 +287,10 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 	isDraining := slices.ContainsFunc(facts.Relays, func(relay ledger.Relay) bool { return relay.Address == message.From && !relay.IsCurrent })
 	if arrivedAt.Before(submittedAt) || isDraining {
 		latestSubmission = submittedAt
+	}
+	// If the copy has arrived before its date, either clock may be the wrong one.
+	if lead := submittedAt.Sub(arrivedAt); lead > 0 && lead < maxSiblingClockLead {
+		submittedAt = arrivedAt
 	}
 	for _, fingerprint := range recipients {
 		if fingerprint == c.Fingerprint() {

@@ -106,14 +106,15 @@ func (tx *Tx) HasDeliveredAttempts(via address.Address) (bool, error) {
 	return found, err
 }
 
-// ListAttemptedDomains returns the domains with a submission within ledger.ReopenWindow before
-// they were last connected, or after that. It reads about one index entry per domain.
+// ListAttemptedDomains returns the domains with a submission or a delivery within ledger.ReopenWindow before
+// they were last connected, or after that. It reads about one index entry per domain that is in use.
 func (tx *Tx) ListAttemptedDomains(now time.Time) ([]string, error) {
 	return listRows(tx, decodeColumn[string], `
 		WITH RECURSIVE domains (name) AS (
 			SELECT min(domain) FROM attempts
 			UNION ALL SELECT (SELECT min(domain) FROM attempts WHERE domain > name) FROM domains WHERE name IS NOT NULL)
-		SELECT name FROM domains WHERE EXISTS (SELECT 1 FROM attempts WHERE domain = name AND outcome != 'forwarded'
-			AND submitted_at >= min(?, (SELECT coalesce(max(connected_at), 0) FROM destinations WHERE domain = name)) - ?)`,
-		encodeTime(now), ledger.ReopenWindow.Milliseconds())
+		SELECT name FROM (SELECT name, min(?, (SELECT coalesce(max(connected_at), 0) FROM destinations WHERE domain = name)) - ? AS cutoff FROM domains)
+		WHERE EXISTS (SELECT 1 FROM attempts WHERE domain = name AND outcome != 'forwarded' AND submitted_at >= cutoff)
+			OR EXISTS (SELECT 1 FROM attempts WHERE domain = name AND outcome = 'delivered' AND submitted_at >= cutoff - ? AND outcome_at >= cutoff)`,
+		encodeTime(now), ledger.ReopenWindow.Milliseconds(), ledger.ReopenWindow.Milliseconds())
 }

@@ -1,0 +1,24 @@
+# Losses outside the period that a device assumed
+
+**Found by** an independent tester (a model), on real processes. Each time a message or update never arrived, and nothing was pending.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A restore, and a sibling's clock is slow | Only a fast clock was corrected | The correction has a sign | `TestSiblingNoticesARestoreDespiteAClockError` |
+| A restore, and the sending device's clock is fast | The message's date was after the gap | The period starts no later than the arrival of the copy | The same |
+| The user's relay is restored with a message in its queue, and a sibling gets the copy from the other relay | A restore reopened only the attempts that existed at the login | Open attempts without a ticket are compared with the losses of their own relay | `TestSiblingRepeatsWhatItsRestoredRelayHadQueued` |
+| A message waits 20 days, and its relay dies 12 days later | The 30 days counted from the submission | They count from the confirmation, for at most 60 days in all | `TestResendWindowCountsFromTheArrival` |
+| An update is forwarded to a relay that dies, and the contact moves after day 30 | [Our fix](closed-relay-hides-lost-update.md) made that forward final | It is reopened if another former relay of the contact is down without having forwarded | `TestUpdateThatWasForwardedToADeadRelayIsSentAgainAfterTheExpiry` |
+
+**Cost.** Each resend still takes a confirmed loss or a relay that is down. A survey reads up to 30 days of attempts for each domain that is no longer in use. If the user's relay
+has the slow clock, a sibling dates a message too early, which can hide a rollback that no mark confirms. A contact who once left a dead relay can get one needless update.
+
+## Open
+
+No fix was built for these.
+
+- **Chat that went over SMTP has no mark,** but its ticket counts as exact (`TestKnownIssueRestoreLosesChatThatWentOverSMTP`). The queue keeps only the last sequence under a mark,
+  so it would have to store the unmarked ranges and report them per ticket. Trusting no ticket that overlaps a loss would repeat all mail that waited during the outage.
+- **A relay that returns after 30 days gets no drain** (`TestKnownIssueRelayThatReturnsAfter30DaysGetsNoDrain`). Requests without an end would make each `sync` wait for a dead relay,
+  and send the password and the new addresses to whoever takes over its domain.
+- **Such a forward's contact counts as reached until they move** (`TestKnownIssueForwardToADeadRelayCountsAsReached`). A reopening is permanent, so one for each outage of the target would repeat updates.
