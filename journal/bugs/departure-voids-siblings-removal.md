@@ -6,11 +6,8 @@
 
 **Cause:** The removal arrived from a non-member.
 
-**Fix:** A member who has left by themselves can still announce a removal that is dated before the departure, until another member's message arrives.
+**Tried and undone (0428dbe):** A member who had left could announce a removal that was dated before the departure, until another member's message arrived.
+A backdated removal looks the same, so in a quiet group a former member with a modified client could expel everybody, at any later time. A removed user
+takes the next message for an invitation, so that former member could then also join again. That breaks C20, and is worse than a removal that any member can repeat.
 
-**Remaining:** After that it is ignored (`TestKnownIssueRemovalThatADepartureAndAMessageOvertakeIsIgnored`). A backdated removal looks the same, so without
-that bound a former member could expel the others years later.
-
-**Test:** `TestRemovalAppliesAfterItsAuthorsLaterDeparture`.
-
-**Cost:** Until that message, a former member with a modified client can make a removal that they could have made before leaving.
+**Open:** `TestKnownIssueRemovalThatItsAuthorsDepartureOvertakesIsIgnored`. `TestFormerMemberCannotRemoveTheUserByBackdating` fails with the attempt.

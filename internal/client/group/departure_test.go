@@ -7,30 +7,22 @@ import (
 	"example.org/vostok/internal/knownissue"
 )
 
-// appliesLateRemoval reports whether member 0's removal of member 1, made at delay, applies after remover has
-// removed member 0 at 2 minutes. hasLaterMessage puts another member's message between the two.
-func appliesLateRemoval(remover int, delay time.Duration, hasLaterMessage bool) bool {
+// appliesLateRemoval reports whether member 2 applies member 0's removal of subject, which is dated before
+// member 0's departure and arrives after it.
+func appliesLateRemoval(subject int) bool {
 	receiver, now := newTestGroup(0, 1, 2, 3), start.Add(time.Hour)
-	receiver.Merge(announceMember(newTestGroup(0, 1, 2, 3), remover, 0, true, start.Add(2*time.Minute)), formatFingerprint(2), now, true)
-	if hasLaterMessage {
-		receiver.Merge(transmit(receiver, 3), formatFingerprint(2), now, true)
-	}
-	receiver.Merge(announceMember(newTestGroup(0, 1, 2, 3), 0, 1, true, start.Add(delay)), formatFingerprint(2), now, true)
-	return !receiver.HasMember(formatFingerprint(1))
+	receiver.Merge(announceMember(newTestGroup(0, 1, 2, 3), 0, 0, true, start.Add(2*time.Minute)), formatFingerprint(2), now, true)
+	receiver.Merge(announceMember(newTestGroup(0, 1, 2, 3), 0, subject, true, start.Add(time.Minute)), formatFingerprint(2), now, true)
+	return !receiver.HasMember(formatFingerprint(subject))
 }
 
-func TestRemovalAppliesAfterItsAuthorsLaterDeparture(t *testing.T) {
-	if !appliesLateRemoval(0, time.Minute, false) {
-		t.Error("a removal from before the departure is ignored")
-	}
-	if appliesLateRemoval(0, 3*time.Minute, false) {
-		t.Error("a removal from after the departure applies")
-	}
-	if appliesLateRemoval(3, time.Minute, false) {
-		t.Error("a removal by a removed member applies")
+// A removed user would accept the former member's next message as an invitation, with all its changes.
+func TestFormerMemberCannotRemoveTheUserByBackdating(t *testing.T) {
+	if appliesLateRemoval(2) {
+		t.Error("a former member has removed the user")
 	}
 }
 
-func TestKnownIssueRemovalThatADepartureAndAMessageOvertakeIsIgnored(t *testing.T) {
-	knownissue.ExpectFailure(t, appliesLateRemoval(0, time.Minute, true), "the removed member is still listed")
+func TestKnownIssueRemovalThatItsAuthorsDepartureOvertakesIsIgnored(t *testing.T) {
+	knownissue.ExpectFailure(t, appliesLateRemoval(1), "the removed member is still listed")
 }

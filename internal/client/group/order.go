@@ -128,18 +128,6 @@ func (g *Group) revertLaterChanges(view *View, removal Member, self cert.Fingerp
 	}
 }
 
-// mergeOvertakenRemoval applies a removal that the sender made on one device before leaving on another.
-// A former member could backdate one, so this ends with the group's next message.
-func (g *Group) mergeOvertakenRemoval(view *View, now int64) {
-	departure, removal := g.FindMember(view.Sender), view.FindMember(view.Subject)
-	if departure == nil || departure.Origin.Sender != view.Sender || departure.Origin.IsConfirmed || g.UpdatedAt > min(departure.ChangedAt, departure.Origin.StoredAt) {
-		return
-	}
-	if removal != nil && removal.Removed && removal.ChangedAt <= min(departure.ChangedAt, now) {
-		g.mergeMember(Member{Fingerprint: removal.Fingerprint, ChangedAt: removal.ChangedAt, Removed: true, Origin: Origin{Sender: view.Sender, StoredAt: now}})
-	}
-}
-
 // IsRemovedByOther reports whether the user self was removed, as opposed to having left.
 func (g *Group) IsRemovedByOther(self cert.Fingerprint) bool {
 	member := g.FindMember(self)
