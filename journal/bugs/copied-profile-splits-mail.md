@@ -28,7 +28,7 @@ is discarded after it became a device stays linked, and the warning names `devic
 
 **Found in the review of this fix,** by an independent tester (a model): `restore` of a backup from before the split no longer removed the original,
 which had a successor ID or a greater relink count. Its removal now raises that count by 65,536, and every device extends it to the successors since the backup
-(`TestRestoreRemovesAnOriginalThatWasRolledBackSinceTheBackup`), [unless they became two devices](restore-removes-separate-copy.md).
+(`TestRestoreRemovesAnOriginalThatWasRolledBackSinceTheBackup`), [even if they became two devices](restore-removes-separate-copy.md).
 
 `TestCopyGetsMailFromARunningOriginal` failed once under load. A reconciliation that had loaded the state before the split mailed it, and took the request for
 served. The request now stays until the mailed state has the current devices. With random delays injected, 15 of 24 runs failed before, and 0 of 150 after.

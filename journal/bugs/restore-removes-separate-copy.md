@@ -7,9 +7,13 @@ removed while a copy of it split off linked itself again.
 
 **Cause:** A restore extended its removal to every successor. `device remove` had the same relink count as a split, so the two looked alike.
 
-**Fix:** A device that is linked again marks its successor as separate. Nothing shows which of the two wrote an earlier backup, so its restore spares the successor, and the
-shared ID links itself again if it is still in use. `device remove` raises the relink count as a restore does, but twice as far, and always extends to successors that it did not know.
+**Fix of the removal:** `device remove` raises the relink count by 2^16, and extends to the successors that it did not know (`TestRemovalOutranksAConcurrentSplit`).
+A restore raises it by 2^24. At first the removal's increment was the greater one, and another tester (a model) showed that a restore then spared
+the survivor of a mutual removal (`TestRestoreRemovesTheSurvivorOfAMutualRemoval`).
 
-**Tests:** `TestRestoreOfABackupFromBeforeASplitKeepsTheSurvivor`, `TestRemovalOutranksAConcurrentSplit`. An earlier test required the removal of both devices; it now requires that of a rolled-back one.
+**Tried and undone for the restore (278566e):** A device that was linked again marked its successor as separate, and a restore of an earlier backup spared both.
+So the lost device that wrote the backup went on working, even if the copy had long been removed. That breaks C9 silently. The removal of both is reported,
+erases no profile, and `--keep-original` avoids it.
 
-**Cost:** The optional field `is_separate`. If the lost device was the successor, it stays linked until `device remove`.
+**Open:** A restore, or a removal that does not know of the split, removes both devices (`TestKnownIssueRestoreRemovesASeparateCopy`). The copies are equal byte for byte,
+and whichever syncs second takes the new ID, so nothing in the profile shows which one wrote the backup.

@@ -240,8 +240,6 @@ type Device struct {
 	Protocol int `json:"protocol,omitempty"`
 	// SharedCursor is zero unless the device is a successor. A copy that lacks that mail is outdated too.
 	SharedCursor SharedCursor `json:"shared_cursor,omitzero"`
-	// IsSeparate marks a successor whose predecessor has been linked again, so that both exist.
-	IsSeparate bool `json:"is_separate,omitempty"`
 }
 
 // CurrentProtocol is the Device.Protocol of this release.
@@ -259,7 +257,6 @@ func (d *Device) merge(other Device) bool {
 	}
 	d.Protocol = max(d.Protocol, other.Protocol)
 	d.SharedCursor = cmp.Or(d.SharedCursor, other.SharedCursor)
-	d.IsSeparate = d.IsSeparate || other.IsSeparate
 	return *d != before
 }
 

@@ -21,46 +21,42 @@ import (
 // add to the account state.
 const maxDeviceEntryCount = 16 * MaxDevices
 
-// restoreRelinkIncrement is added to the RelinkCount of the device that a restore removes. The removal
-// then outranks the relinks since the backup, and the remainder is the count at the backup.
-const restoreRelinkIncrement = 1 << 16
+// removalRelinkIncrement is added to the RelinkCount of the device that RemoveDevice removes. The removal
+// then outranks the splits that its author did not know, and the remainder counts the known relinks.
+const removalRelinkIncrement = 1 << 16
 
-// removalRelinkIncrement is the same for RemoveDevice.
-const removalRelinkIncrement = 2 * restoreRelinkIncrement
-
-func wasRemoved(device account.Device) bool { return device.RelinkCount >= restoreRelinkIncrement }
+// restoreRelinkIncrement is the same for a restore, which also outranks the relink after a mutual removal.
+const restoreRelinkIncrement = removalRelinkIncrement << 8
 
 // listUnseenSuccessors returns the successors of a removed device that its remover did not know.
 func listUnseenSuccessors(state *account.State, removed account.Device) (successors []account.Device) {
-	if !removed.Unlinked || !wasRemoved(removed) {
+	if !removed.Unlinked || removed.RelinkCount < removalRelinkIncrement {
 		return nil
 	}
-	// Each relink has followed the addition of an entry.
-	for offset := range state.Devices {
-		prefix := account.Device{ID: removed.ID, RelinkCount: removed.RelinkCount%restoreRelinkIncrement + offset}.ComputeSuccessorPrefix()
-		for _, device := range state.Devices {
-			if strings.HasPrefix(string(device.ID), prefix) {
-				successors = append(successors, device)
+	// The device may have survived the known mutual removals, and one since a backup.
+	maxCount := removed.RelinkCount%restoreRelinkIncrement + removalRelinkIncrement
+	for count := removed.RelinkCount % removalRelinkIncrement; count <= maxCount; count += removalRelinkIncrement {
+		// Each relink has followed the addition of an entry.
+		for offset := range state.Devices {
+			prefix := account.Device{ID: removed.ID, RelinkCount: count + offset}.ComputeSuccessorPrefix()
+			for _, device := range state.Devices {
+				if strings.HasPrefix(string(device.ID), prefix) {
+					successors = append(successors, device)
+				}
 			}
 		}
 	}
 	return successors
 }
 
-// hasSplitSinceBackup reports whether a restore has removed device after it became two. Either may
-// have written the backup, and the other has the later messages.
-func hasSplitSinceBackup(state *account.State, device account.Device) bool {
-	return device.RelinkCount < removalRelinkIncrement && slices.ContainsFunc(listUnseenSuccessors(state, device), func(successor account.Device) bool {
-		return successor.IsSeparate
-	})
-}
-
-// listReplacedSuccessors returns the removals that follow from a restore or another removal, and that state lacks.
+// listReplacedSuccessors returns the removals that follow from a restore or another removal, and that state
+// lacks. Nothing shows which copy of a profile the user meant, so a removal extends to all.
 func listReplacedSuccessors(state *account.State) (removals []account.Device) {
 	for _, original := range state.Devices {
+		relinkCount := original.RelinkCount - original.RelinkCount%removalRelinkIncrement
 		for _, device := range listUnseenSuccessors(state, original) {
-			if !wasRemoved(device) && !hasSplitSinceBackup(state, original) {
-				device.Unlinked, device.RelinkCount = true, original.RelinkCount-original.RelinkCount%restoreRelinkIncrement
+			if device.RelinkCount < relinkCount {
+				device.Unlinked, device.RelinkCount = true, relinkCount
 				removals = append(removals, device)
 			}
 		}
@@ -133,10 +129,6 @@ func (c *Service) RelinkSucceededDevice(tx *store.Tx, state *account.State, id p
 // relinkCopy makes device a sibling of its successor.
 func (c *Service) relinkCopy(tx *store.Tx, state *account.State, device account.Device) error {
 	c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")
-	if successor, found := state.FindSuccessor(device); found {
-		successor.IsSeparate = true
-		state.PutDevice(successor)
-	}
 	raiseRelinkCount(state, device)
 	return errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))
 }

@@ -280,10 +280,6 @@ func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked boo
 		}
 		return true, c.relinkCopy(tx, state, self)
 	}
-	if hasSplitSinceBackup(state, self) {
-		self.RelinkCount += len(state.Devices) // A later removal must not extend to the earlier successors.
-		return true, c.relinkCopy(tx, state, self)
-	}
 	if slices.ContainsFunc(state.Devices, func(device account.Device) bool { return state.IsLinked(device) && !device.Reserved }) {
 		return false, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/knownissue"
 )
 
 // copyProfile closes d, and opens its directory and a copy of that.
@@ -166,22 +167,48 @@ func TestRestoreOfABackupFromAfterASplitRemovesOnlyItsWriter(t *testing.T) {
 	copied.expectRemoval(false)
 }
 
-func TestRestoreOfABackupFromBeforeASplitKeepsTheSurvivor(t *testing.T) {
-	for survivorIndex, name := range []string{"shared ID", "successor"} {
+// restoreBackupFromBeforeASplit returns the two devices that the backup's profile has become.
+func restoreBackupFromBeforeASplit(t *testing.T) (original, copied *testDevice) {
+	_, alice, bob := startChat(t, 2)
+	backup := bob.writeBackup()
+	original, copied = bob.copyProfile()
+	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	syncInTurn(original, copied, original)
+	syncInTurn(original.restoreFrom(backup, false))
+	return original, copied
+}
+
+// Whichever directory syncs second takes the successor ID, so either ID may belong to the backup's writer.
+func TestRestoreRemovesTheCopiesThatSharedTheBackupsID(t *testing.T) {
+	original, copied := restoreBackupFromBeforeASplit(t)
+	original.expectRemoval(true)
+	copied.expectRemoval(true)
+}
+
+func TestKnownIssueRestoreRemovesASeparateCopy(t *testing.T) {
+	_, copied := restoreBackupFromBeforeASplit(t)
+	err := copied.Sync(t.Context())
+	knownissue.ExpectFailure(t, err == nil, "Sync of the copy = %v", err)
+}
+
+func TestRestoreRemovesTheSurvivorOfAMutualRemoval(t *testing.T) {
+	for name, isRolledBack := range map[string]bool{"same ID": false, "successor ID": true} {
 		t.Run(name, func(t *testing.T) {
-			_, alice, bob := startChat(t, 2)
-			backup := bob.writeBackup()
-			original, copied := bob.copyProfile()
-			alice.sendText(original, "1", chat.MessageStateSubmitted)
-			exchangeMail(original, copied, original, copied)
-			copies, restored := []*testDevice{original, copied}, original.restoreFrom(backup, false)
-			survivor := copies[survivorIndex]
-			exchangeMail(restored, survivor, restored)
-			restored.expectTexts("1")
-			_, err := restored.RemoveDevice(t.Context(), string(survivor.GetDeviceID()))
-			requireNoError(t, err)
-			survivor.expectRemoval(true)
-			copies[1-survivorIndex].expectRemoval(false)
+			_, alice, laptop := startChat(t, 2)
+			phone := laptop.linkSibling()
+			syncInTurn(laptop, phone)
+			backup := phone.writeBackup()
+			_, laptopErr := laptop.Devices.RemoveDevice(t.Context(), string(phone.GetDeviceID()))
+			_, phoneErr := phone.Devices.RemoveDevice(t.Context(), string(laptop.GetDeviceID()))
+			requireNoError(t, errors.Join(laptopErr, phoneErr))
+			if syncInTurn(phone); isRolledBack {
+				lost, rolledBack := phone.copyProfile()
+				alice.sendText(lost, "1", chat.MessageStateSubmitted)
+				syncInTurn(lost, rolledBack)
+				phone = rolledBack
+			}
+			syncInTurn(phone.restoreFrom(backup, false))
+			phone.expectRemoval(true)
 		})
 	}
 }
