@@ -1,7 +1,7 @@
 # Three of 45 fresh seeds of the fault scenario failed
 
 **Found by** `scenarios/faults`, with five overlapping runs on ten cores, after the fix of the [repeats](repeat-to-a-contact-who-moves.md).
-Each seed ran once, on the main branch of that time, built with added logging. The longest series without a violation was 32. **Not fixed.**
+Each seed ran once, on the main branch of that time, built with added logging. The longest series without a violation was 32.
 
 | Seed | Violation | Trace |
 |---|---|---|
@@ -12,4 +12,9 @@ Each seed ran once, on the main branch of that time, built with added logging. T
 Seed 1 failed 6 of 28 such runs before the fixes, and none of 53 while every failover shared the session key. After that was narrowed, 3 of 34 failed:
 one for a set in two messages, and two for `no_repeats`, one of them traced to the cause of seed 1421420. With eight runs at once the clock falls behind, and most fail.
 
-**Leads.** A device could ask a record relay before it chooses it. Forced releases could claim on the one record relay that answers, as holders without a lease do.
+After the fixes of the [forced releases](two-forced-releases.md) and the [divided set](failover-divides-a-set.md), seed 1 passed its first 21 runs, two at a time on eight cores, 50 seconds apart.
+Before them, three runs that started together on those cores failed 19 of 22 times, mostly for `reach`; we infer that the clock fell behind. The two figures are not comparable.
+
+**Not fixed: seed 1350051.** By reading, a version that is uploaded at or after the end of the deferral always makes a second set. A longer deferral would miss the 30 minutes.
+
+**Lead.** A device could ask a record relay before it chooses it.

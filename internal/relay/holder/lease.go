@@ -424,15 +424,18 @@ func (r *round) listUnclaimed(now time.Time) []string {
 
 func (r *round) isContested(now time.Time) bool { return len(r.listUnclaimed(now)) < len(r.answered) }
 
+func (r *round) lacksMajority() bool { return r.upload.isLeased() && len(r.answered) < majority }
+
 // shouldWithdraw reports whether the holder gives up an unused claim that lacks a majority. Two
 // such claims would block each other until they expire, so the one with the lower nonce goes.
+// A holder that reaches no majority would block one that does.
 func (r *round) shouldWithdraw(now time.Time) bool {
 	var hasClaim, isOutranked bool
 	for _, domain := range r.answered {
 		claimant := r.memory.seen[domain].claimant
 		hasClaim, isOutranked = hasClaim || claimant == r.getNonce(), isOutranked || claimant > r.getNonce() && r.isClaimedByOther(domain, now)
 	}
-	return hasClaim && isOutranked && !r.upload.isSending(now)
+	return hasClaim && (isOutranked || r.lacksMajority()) && !r.upload.isSending(now)
 }
 
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
@@ -445,7 +448,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 		// Another holder gets its turn.
 	case !r.shouldYield(now):
 		r.isClaiming, r.isForcing, r.leaseEnd = true, r.mayForceRelease(now), now.Add(r.timers.lease)
-	case r.upload.isLeased() && len(r.answered) < majority:
+	case r.lacksMajority():
 		r.noteFailure(now)
 	default:
 		r.noteMajority()
@@ -465,7 +468,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	unclaimed, requiredCount := r.listUnclaimed(now), majority
 	if !r.upload.isLeased() {
 		requiredCount = len(r.answered)
-	} else if r.isClaiming && r.isForcing && len(r.answered) < majority {
+	} else if r.isForcing && r.lacksMajority() {
 		// Two forced releases exclude each other if they reach the same record relay.
 		unclaimed, requiredCount = r.answered, 0
 	}
@@ -474,7 +477,9 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 		if !r.shouldWithdraw(now) {
 			return nil, nil
 		}
-		r.written.Claimant, r.isClaiming = 0, false
+		if r.written.Claimant, r.isClaiming = 0, false; r.lacksMajority() {
+			r.noteFailure(now)
+		}
 	}
 	if len(unclaimed) == 0 {
 		return nil, nil

@@ -106,3 +106,16 @@ func TestAbandonedClaimDelaysAForcedReleaseByOneTimeout(t *testing.T) {
 	}
 	m.requireOneDelivery(1)
 }
+
+// With the third record relay down, that claim would block a holder that reaches the other two.
+func TestClaimWithoutAMajorityIsWithdrawn(t *testing.T) {
+	m := newModel(t, 0)
+	m.addVersion(1, m.now, true)
+	m.deadRelays = modelRelays[1:]
+	m.runInterval()
+	m.holders = []*modelHolder{{upload: newModelUpload(t, 1, 9, m.now)}}
+	for m.deadRelays = modelRelays[2:]; m.now.Sub(modelStart) < 2*RoundInterval; {
+		m.runInterval()
+	}
+	m.requireOneDelivery(1)
+}
