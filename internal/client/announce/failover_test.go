@@ -124,17 +124,6 @@ func TestNewAddressBesideAKeptOneWaitsForTheFormerOne(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestartOfAHolderHidesADeadRelay(t *testing.T) {
-	contact, redirect := newMovedContact("first")
-	listed := api.UploadStatus{Delivered: redirect.Successors, Down: map[string]api.Duration{"current.test": api.Duration(deathThreshold)}}
-	f := newFailover(t, &listed, SkipList{})
-	listed.Down = map[string]api.Duration{"current.test": api.Duration(time.Minute)}
-	f.evidence.ApplyAnswer(Answer{Mailbox: f.answers[0].Mailbox, Uploads: []api.UploadStatus{listed}}, f.now)
-	assessment := f.evidence.Assess(f.account, NewBook([]Contact{contact}, failoverTagger, account.Release{}, firstMoveAt), nil, Timers{}, f.now)
-	state := assessment.Contacts[0].State
-	knownissue.ExpectFailure(t, state == ContactFailing, "the contact is %s, expected failing", state)
-}
-
 // An empty api.Destination is the answer of an observer whose first probe has not ended.
 func TestKnownIssueUnprobedDomainCountsAsDead(t *testing.T) {
 	contact, redirect := newMovedContact("first")

@@ -27,6 +27,8 @@ var backlogRowCount = counter.New("queue_rows", "Rows that the queue has written
 type checkpoint struct {
 	streams map[*stream]*savedStream
 	entries []truncatedEntry
+	// outages has the changes of tableOutages. A zero time deletes the row.
+	outages map[*destination]time.Time
 	hasMore bool
 }
 
@@ -116,7 +118,7 @@ func (q *Queue) planCheckpoint() *checkpoint {
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	plan := &checkpoint{streams: make(map[*stream]*savedStream, len(q.dirtyStreams))}
+	plan := &checkpoint{streams: make(map[*stream]*savedStream, len(q.dirtyStreams)), outages: map[*destination]time.Time{}}
 	addStream := func(s *stream) {
 		if plan.streams[s] == nil {
 			plan.streams[s] = &savedStream{position: s.position, changeCount: s.changeCount, unreported: s.unreported}
@@ -124,6 +126,9 @@ func (q *Queue) planCheckpoint() *checkpoint {
 	}
 	for s := range q.dirtyStreams {
 		addStream(s)
+		if d := s.destination; !d.getLongOutageStart().Equal(d.savedDownSince) {
+			plan.outages[d] = d.getLongOutageStart()
+		}
 	}
 	for kind := range q.windows {
 		w := &q.windows[kind]
@@ -178,6 +183,9 @@ func (q *Queue) writeCheckpoint(tx *store.Tx) error {
 			return err
 		}
 	}
+	for d, downSince := range plan.outages {
+		saveOutage(tx, d.domain, downSince)
+	}
 	tx.OnCommit(func() { q.applyCheckpoint(plan) })
 	return nil
 }
@@ -223,6 +231,9 @@ func (q *Queue) applyCheckpoint(plan *checkpoint) {
 			settled = q.dropSections(s, saved.rows.lastSequence, settled)
 			q.schedule(s.destination, now)
 		}
+	}
+	for d, downSince := range plan.outages {
+		d.savedDownSince = downSince
 	}
 	q.removeItems(plan.entries)
 	q.mutex.Unlock()

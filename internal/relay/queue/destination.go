@@ -40,6 +40,8 @@ type destination struct {
 	connectedAt time.Time
 	// downAt and downSince are the start of the current outage, on both clocks.
 	downAt, downSince time.Time
+	// savedDownSince is the value in tableOutages, or zero.
+	savedDownSince time.Time
 	// isOutageLong is true once that has lasted for OutageThreshold.
 	isOutageLong            bool
 	lastError, lastDeferral string

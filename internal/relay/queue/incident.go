@@ -190,9 +190,11 @@ func (q *Queue) evictDestination(tx *store.Tx, d *destination) error {
 	for kind := range StreamCount {
 		tx.Delete(buildStreamKey(tableStreams, d.domain, kind))
 	}
+	saveOutage(tx, d.domain, time.Time{})
 	tx.OnCommit(func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
+		d.savedDownSince = time.Time{}
 		isIdle := q.isIdle(d)
 		for kind := range d.streams {
 			if delete(q.dirtyStreams, &d.streams[kind]); !isIdle {

@@ -6,9 +6,40 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
 )
 
 const reasonBlocked = "the operator of the sending relay has blocked this domain"
+
+// getLongOutageStart returns zero unless a long outage affects mail that d has confirmed.
+func (d *destination) getLongOutageStart() time.Time {
+	if !d.isOutageLong || d.getDeliveredAt().IsZero() {
+		return time.Time{}
+	}
+	return d.downSince
+}
+
+// saveOutage deletes the row of domain if downSince is zero.
+func saveOutage(tx *store.Tx, domain string, downSince time.Time) {
+	if key := store.NewKey(tableOutages).AppendString(domain); downSince.IsZero() {
+		tx.Delete(key)
+	} else {
+		tx.Set(key, store.NewEncoder(rowVersion).PutTime(downSince).Bytes())
+	}
+}
+
+// loadOutages resumes the long outages, which only an answer ends, and probes their domains at
+// once. The backoff and dnsOutageLimit start again, since the row may be from an old backup.
+func (q *Queue) loadOutages(reader store.Reader, now time.Time) error {
+	return scanTable(reader, tableOutages, func(key *store.KeyDecoder, value []byte) error {
+		row, d := store.NewDecoder(value, rowVersion), q.ensureDestination(key.ReadString())
+		if d.savedDownSince = row.ReadTime(); d.isMonitored(now) {
+			d.downAt, d.downSince, d.isOutageLong, d.pingAt = now.Add(-OutageThreshold), d.savedDownSince, true, now
+			q.updateTrouble(d, now)
+		}
+		return row.Finish()
+	})
+}
 
 // markDownWithResults starts or continues an outage in which mail still gets a result, although not
 // from the relay that confirmed earlier mail. The caller holds q.mutex.

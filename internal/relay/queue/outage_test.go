@@ -91,3 +91,28 @@ func TestRelayThatAnswersWithoutMarksHasLostNothing(t *testing.T) {
 		f.requireProgress(ticket, "")
 	})
 }
+
+func TestLongOutageOutlastsRestartsUntilAnAnswer(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.enqueue(envelope.Update, "update", outageRecipient)
+		time.Sleep(time.Minute)
+		f.useRemote(one, func(r *remote) { r.isDead = true })
+		time.Sleep(pingInterval + 2*OutageThreshold)
+		expected := f.queue.GetDestination(one).DownSince
+		for range 2 {
+			if f.restart(); !f.queue.GetDestination(one).DownSince.Equal(expected) {
+				t.Fatalf("the state is %+v, expected an outage since %v", f.queue.GetDestination(one), expected)
+			}
+			f.requireOutage(one, true)
+			time.Sleep(time.Minute)
+		}
+		f.useRemote(one, func(r *remote) { r.isDead = false })
+		f.restart()
+		time.Sleep(time.Second)
+		f.requireOutage(one, false)
+		f.useRemote(one, func(r *remote) { r.isDead = true })
+		if f.restart(); f.queue.GetDestination(one).DownSince.Equal(expected) {
+			t.Error("a restart has revived an outage that had ended")
+		}
+	})
+}

@@ -258,7 +258,8 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 			d.pingAt = now.Add(rand.N(time.Minute))
 			q.updateTrouble(d, now)
 			return nil
-		}))
+		}),
+		q.loadOutages(reader, now))
 	if err == nil {
 		damaged, err = q.loadLog(reader, now)
 	}

@@ -79,6 +79,7 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 	}
 	if !d.downAt.IsZero() && !d.isOutageLong && isMonitored && isDue(d.downAt.Add(OutageThreshold)) {
 		d.isOutageLong = true
+		q.markDirty(&d.streams[StreamChat])
 		q.reportIncident(d, now)
 	}
 	q.setTimer(d, wakeAt)
@@ -175,6 +176,9 @@ func (q *Queue) markDown(d *destination, reason string, now time.Time) {
 func (q *Queue) markUp(d *destination, now time.Time) {
 	if d.downAt.IsZero() {
 		return
+	}
+	if d.isOutageLong {
+		q.markDirty(&d.streams[StreamChat])
 	}
 	d.downAt, d.downSince, d.isOutageLong, d.lastError = time.Time{}, time.Time{}, false, ""
 	q.updateTrouble(d, now)

@@ -44,6 +44,9 @@ const (
 	tableQuarantine
 )
 
+// tableOutages has the start of each long outage, by domain.
+const tableOutages = store.TableQueueExtension
+
 // entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.
 const rowVersion, entryVersion = 1, 2
 

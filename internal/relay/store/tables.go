@@ -54,6 +54,8 @@ const (
 	TableCertificate  Table = 0xb0
 	TableAdmission    Table = 0xd0
 	TablePush         Table = 0xe0
+	// TableQueueExtension is the second range of the queue.
+	TableQueueExtension Table = 0xf0
 )
 
 // TableMessages is the mailbox table that holds most rows of a relay.
