@@ -4,4 +4,3 @@
 
 | Symptom | Cause | A possible fix | Test |
 |---|---|---|---|
-| Behind a proxy that passes only `/mxdeliv`, users of a Vostok relay get all 200 key packets | Nothing on that port tells it from a stock relay | Read the SMTP greeting too | `TestKnownIssueProxyForOnlyMXDelivShowsTheRecipientCount` |

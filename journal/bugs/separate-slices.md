@@ -8,7 +8,8 @@ At a round trip of 200 ms, all movers together delivered 4.5 updates a second.
 **Fix.** They share the eight connections. After an error the message has no results, and stays queued. The destination drops the repeats, whose bytes are the same.
 
 **The first fix starved recipients.** Another tester (a model) put a proxy with a limit of four requests in front: each retry began at the first recipient, and 7 of 60 got the update.
-After an error the slices now go one at a time, and a second interruption keeps its results and defers the rest, so `status` can still be early then (`TestKnownIssueSecondInterruptionDefersUntriedRecipients`).
+After an error the slices now go one at a time, and a second interruption keeps its results and defers the rest with `ReasonNotTried`.
+The holder lists no exception for that reason, and keeps those recipients ready (`TestUntriedRecipientStaysReadyWithoutAnException`).
 
 **Tests.** `TestSeparateSlicesPassAConnectionLimit`, `TestSecondFailureOfSeparateSlicesKeepsTheirResults`, `TestSeparateSlicesShareTheParallelConnections`, `TestFailedSliceGivesUntriedRecipientsNoResult`.
 

@@ -20,7 +20,7 @@ func TestVostokRelayWithoutALinkGetsOneKeyPacketPerMessage(t *testing.T) {
 	}{
 		"relay that does not trust the sender": {nil, 200, "update update mxdeliv mxdeliv mxdeliv mxdeliv"},
 		"proxy that terminates TLS":            {&peer.NoLinkError{ProbeStatus: 400, IsVostok: true}, 200, "update mxdeliv mxdeliv mxdeliv mxdeliv"},
-		"web site":                             {&peer.NoLinkError{ProbeStatus: 404}, 404, "update mxdeliv"},
+		"web site":                             {&peer.NoLinkError{ProbeStatus: 404}, 404, "update mxdeliv mxdeliv"},
 		"failing proxy":                        {&peer.NoLinkError{ProbeStatus: 502}, 502, "update"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -34,7 +34,8 @@ func TestVostokRelayWithoutALinkGetsOneKeyPacketPerMessage(t *testing.T) {
 			})
 			transport.options.HTTP = roundTripFunc(func(request *http.Request) (*http.Response, error) {
 				paths = append(paths, strings.TrimPrefix(request.URL.Path, "/"))
-				if body, _ := io.ReadAll(request.Body); test.mxdelivStatus == http.StatusOK {
+				if test.mxdelivStatus == http.StatusOK {
+					body, _ := io.ReadAll(request.Body)
 					sent = append(sent, string(body))
 				}
 				return &http.Response{StatusCode: test.mxdelivStatus, Body: http.NoBody}, nil

@@ -28,7 +28,6 @@ const (
 	maxUnmarkedDuration = 2 * time.Second
 
 	reasonTooLarge = "5.3.4 message exceeds the size limit"
-	reasonNotTried = "4.4.2 a request failed before this recipient"
 )
 
 // outgoing is a batch that is being sent.
@@ -40,6 +39,8 @@ type outgoing struct {
 	results [][]envelope.Result
 	// isForeign is as in queue.Reply.
 	isForeign bool
+	// isUnidentified means that the server may be a Vostok relay behind a proxy.
+	isUnidentified bool
 }
 
 // bodyReader keeps its first error, which the protocols would report as their own.
@@ -72,7 +73,7 @@ func sendInParts(message envelope.Envelope, partSize int, send func(envelope.Env
 	if len(results) == 0 {
 		return nil, err
 	}
-	return append(results, repeatResult(len(message.Recipients)-len(results), 451, reasonNotTried)...), err
+	return append(results, repeatResult(len(message.Recipients)-len(results), 451, queue.ReasonNotTried)...), err
 }
 
 // signedMessage is an RFC 5322 message, in two parts.
@@ -171,7 +172,7 @@ func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVo
 			return withholdConfirmation(results, message.renewalFlags), err
 		}
 		switch message := queued.Unpack(request.Domain); {
-		case queued.IsSliced && isVostok:
+		case queued.IsSliced && (isVostok || request.isUnidentified):
 			results, err := sendSeparateSlices(message, connections, sendPart)
 			// A deferral would pass as the destination's answer, so the message is first sent once more. The destination drops the repeats.
 			if err != nil && results != nil && !b.signatures.getEntry(queued.Ticket).wasInterrupted.Swap(true) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/queue"
 )
 
 // The /mxdeliv protocol of chatmail relays: one message per POST.
@@ -29,7 +31,7 @@ const (
 func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, isVostok bool, request *outgoing) error {
 	ctx = peer.WithMemory(ctx, request.Memory)
 	if len(request.Messages) == 0 {
-		status, _, err := t.sendHTTPRequest(ctx, host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
+		status, err := t.probeMXDeliv(ctx, host)
 		switch {
 		case err != nil:
 			return err
@@ -41,11 +43,25 @@ func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, isVostok 
 		// Any web site answers with the other statuses, so they do not show that the domain takes mail.
 		return t.smtp.deliver(ctx, request)
 	}
+	if !isVostok && slices.ContainsFunc(request.Messages, func(message queue.Message) bool { return message.IsSliced && message.RecipientCount > 1 }) {
+		status, err := t.probeMXDeliv(ctx, host)
+		if err != nil {
+			return err
+		}
+		request.isUnidentified = status != http.StatusMethodNotAllowed
+		defer func() { request.isUnidentified = false }() // After a fallback to SMTP, the greeting decides.
+	}
 	return t.messages.sendSigned(ctx, request, isVostok, func(message signedMessage) ([]envelope.Result, error) {
 		return sendInParts(envelope.Envelope{Recipients: message.recipients}, maxMXDelivRecipients, func(part envelope.Envelope) ([]envelope.Result, error) {
 			return t.postMessage(ctx, host, message, part.Recipients)
 		})
 	})
+}
+
+// probeMXDeliv returns the status of a GET. A stock relay answers 405, and a Vostok relay 404.
+func (t *Transport) probeMXDeliv(ctx context.Context, host string) (status int, err error) {
+	status, _, err = t.sendHTTPRequest(ctx, host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
+	return status, err
 }
 
 func (t *Transport) postMessage(ctx context.Context, host string, message signedMessage, recipients []address.Address) ([]envelope.Result, error) {

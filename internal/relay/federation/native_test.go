@@ -345,6 +345,11 @@ func TestProtocolIsChosenByTheAnswerOfTheHTTPSPort(t *testing.T) {
 				return peer.Response{}, &peer.NoLinkError{ProbeStatus: test.nativeStatus}
 			})
 			transport.options.HTTP = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+				if request.Method == http.MethodGet && test.mxdelivStatus == http.StatusOK {
+					return &http.Response{StatusCode: http.StatusMethodNotAllowed, Body: http.NoBody}, nil
+				} else if request.Method == http.MethodGet {
+					return &http.Response{StatusCode: test.mxdelivStatus, Body: http.NoBody}, nil
+				}
 				paths = append(paths, strings.TrimPrefix(request.URL.Path, "/"))
 				if body, _ := io.ReadAll(request.Body); test.mxdelivStatus == http.StatusOK {
 					sent = append(sent, string(body))

@@ -106,7 +106,7 @@ func (p *parallelSend) collectResults() ([][]envelope.Result, error) {
 // connections. After an error it continues one at a time, since the server may limit connections.
 // A further error defers the remaining recipients, or returns no results if none has one.
 func sendSeparateSlices(message envelope.Envelope, connections chan struct{}, send func(envelope.Envelope) ([]envelope.Result, error)) ([]envelope.Result, error) {
-	results, isAnswered := repeatResult(len(message.Recipients), 451, reasonNotTried), make([]bool, len(message.Recipients))
+	results, isAnswered := repeatResult(len(message.Recipients), 451, queue.ReasonNotTried), make([]bool, len(message.Recipients))
 	sendSlice := func(index int) error {
 		part := message
 		part.Recipients, part.KeyPackets = message.Recipients[index:index+1], message.KeyPackets[index:index+1]

@@ -77,7 +77,7 @@ func TestSecondFailureOfSeparateSlicesKeepsTheirResults(t *testing.T) {
 			return repeatResult(1, 250, ""), nil
 		})
 	}
-	if len(request.results) != 1 || request.results[0][0].Code != 250 || request.results[0][1].Code != 451 {
+	if len(request.results) != 1 || request.results[0][0].Code != 250 || request.results[0][1] != envelope.NewResult(451, queue.ReasonNotTried) {
 		t.Errorf("the results are %v, expected one delivery and deferrals", request.results)
 	}
 }

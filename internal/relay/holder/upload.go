@@ -314,7 +314,7 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 				}
 				delivered = append(delivered, held.getDeliveryTag())
 				continue
-			} else if failure.Reason == queue.ReasonLeaseEnded { // No destination has answered that.
+			} else if failure.Reason == queue.ReasonLeaseEnded || failure.Reason == queue.ReasonNotTried { // No destination has answered that.
 				continue
 			}
 			if u.exceptions == nil {

@@ -11,8 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -61,4 +63,17 @@ func TestDamagedGroupIsGivenUpAndCanBeUploadedAgain(t *testing.T) {
 			t.Errorf("%d recipients are delivered, expected %d", f.countDeliveries(), recipientCount)
 		}
 	})
+}
+
+// A device takes an exception for the destination's answer.
+func TestUntriedRecipientStaysReadyWithoutAnException(t *testing.T) {
+	u, ticket := newModelUpload(t, 1, 2, modelStart), queue.Ticket{Epoch: 1, Sequence: 1}
+	for target := range u.iterateDestinations {
+		target.ticket = ticket
+	}
+	results := map[address.Address]envelope.Result{"user@d0.test": envelope.NewResult(451, queue.ReasonNotTried)}
+	u.applyProgress(ticket, &queue.Progress{Exceptions: results}, modelTimers, modelStart)
+	if isReady := u.hasReady(func(string) bool { return true }, modelStart); len(u.exceptions) > 0 || !isReady {
+		t.Errorf("the exceptions are %v and hasReady is %t, expected none and true", u.exceptions, isReady)
+	}
 }

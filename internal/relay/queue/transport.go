@@ -48,6 +48,7 @@ const (
 const (
 	ReasonDamaged    = "4.3.0 the message is damaged on the sending relay"
 	ReasonLeaseEnded = "4.4.7 the lease ended before the message was sent"
+	ReasonNotTried   = "4.4.2 a request failed before this recipient"
 )
 
 // NewDamageResult returns the result for a message whose body has failed with err. It waits only
