@@ -74,14 +74,17 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 	c.summary.Promises.NoRepeats.Checked++
 	var payloads []uint64
-	copyCount := 1
+	copyCount, lastArrival := 1, -forever
+	for _, current := range copies {
+		lastArrival = max(lastArrival, current.getLatestArrival())
+	}
 	for index := 1; index < len(copies); index++ {
 		previous, current := copies[index-1], copies[index]
 		if payloads = append(payloads, previous.payload, current.payload); current.mailbox != previous.mailbox {
 			copyCount = 1
 			continue
 		}
-		if copyCount++; copyCount <= recipient.countMergedAddresses(current.mailbox) {
+		if copyCount++; copyCount <= recipient.countMergedAddresses(current.mailbox, lastArrival) {
 			c.summary.Counters[CounterMergedCopies]++
 			continue
 		}
@@ -96,13 +99,17 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 	c.summary.Counters[CounterSecondPayloads] += int64(max(len(removeDuplicates(payloads))-1, 0))
 }
 
-// countMergedAddresses returns how many addresses of one list can deliver to mailbox:
+// countMergedAddresses returns how many addresses of one list can deliver to mailbox by the given time:
 // itself, and those that were removed while or before it was current. Each gets a slice.
-func (u *user) countMergedAddresses(mailbox uint64) (maxCount int) {
+func (u *user) countMergedAddresses(mailbox uint64, at time.Duration) (maxCount int) {
 	for index, list := range u.lists {
 		count := 0
 		for _, source := range list.mailboxes {
-			if source == mailbox || slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
+			isRemoved := slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
+				// The history has no time for the save of a list that no request precedes.
+				return !slices.Contains(later.mailboxes, source) && (later.earliest <= at || !later.isRequested)
+			})
+			if source == mailbox || isRemoved && slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
 				return slices.Contains(later.mailboxes, mailbox) && !slices.Contains(later.mailboxes, source)
 			}) {
 				count++
@@ -224,12 +231,19 @@ func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) s
 	if cause := s.findLeaseCause(); cause != "" {
 		return cause
 	}
+	// olderHolds lasts until the last arrival of a version that the newest one supersedes.
+	olderHolds := interval{s.period.start, s.period.start}
+	for _, current := range updates {
+		if current.version < updates[len(updates)-1].version {
+			olderHolds.end = max(olderHolds.end, current.getLatestArrival())
+		}
+	}
 	for _, holder := range s.holders {
 		faults := c.faults.get(holder)
 		if slices.ContainsFunc(recipient.relays, func(target relay) bool { return s.hasLongOutage(faults.partitions[target]) }) {
 			return causeLongOutage
 		}
-		if slices.ContainsFunc(faults.clockSteps, intervals{s.period}.contain) {
+		if slices.ContainsFunc(faults.clockSteps, intervals{olderHolds}.contain) {
 			return causeClockStep
 		}
 	}

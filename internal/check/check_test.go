@@ -83,6 +83,7 @@ func TestBudgetAndRepeats(t *testing.T) {
 		{"two sets after a short outage", append(second(9*time.Minute), failRelay("n.test", 10*time.Minute, 13*time.Minute, history.Outage)), "budget"},
 		{"two sets after a long outage", append(second(9*time.Minute), failRelay("n.test", 8*time.Minute, 15*time.Minute, history.Outage)), causeLongOutage},
 		{"two sets after a clock step", append(second(9*time.Minute), failRelay("n.test", 2*time.Minute, 3*time.Minute, history.StepsClock)), causeClockStep},
+		{"two sets with a clock step after the first", append(second(9*time.Minute), failRelay("n.test", 14*time.Minute, 15*time.Minute, history.StepsClock)), "budget"},
 		{"two sets with a constant clock error", append(second(9*time.Minute), failRelay("n.test", 0, time.Second, history.StepsClock)), "budget"},
 		{"two sets after an outage of the old relay", append(second(9*time.Minute), failRelay("a.test", 2*time.Minute, 6*time.Minute, history.Outage)), "budget"},
 		{"two sets after an early outage of the contact's relay", append(second(9*time.Minute), failRelay("b.test", 2*time.Minute, 6*time.Minute, history.Outage)), "budget"},

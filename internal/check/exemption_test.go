@@ -198,3 +198,14 @@ func TestInterruptedChangeThatASiblingSeesFirst(t *testing.T) {
 		{"its device runs", nil, "budget"},
 	})
 }
+
+func TestCopiesAreMergedOnlyAfterARemoval(t *testing.T) {
+	const bothAddresses = "bob@d.test,bob@b.test"
+	removeAddress := func(at time.Duration) events { return changeList(at, bob, bothAddresses, 3, initialAddresses[bob]) }
+	runCases(t, slices.Concat(moveAlice(), changeList(time.Second, bob, initialAddresses[bob], 2, bothAddresses), events{
+		deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(20*time.Minute, movedVersion, 2),
+	}), []testCase{
+		{"before the second copy", removeAddress(19 * time.Minute), ""},
+		{"after both copies", removeAddress(time.Hour), "no_repeats"},
+	})
+}

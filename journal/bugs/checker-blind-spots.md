@@ -13,6 +13,8 @@
 | Deliveries could end as missing under causes that the final phase ends | The soak reports them as `final_phase`. All 5 in the first 500 seeds were users without a surviving record relay, which is now a cause of its own. | Those seeds |
 | `change_published_late` also covers a device that returns in time | A test forbids that second set | `TestInterruptedChangeThatResumesInTimeCostsNoSecondSet` |
 | A crash between two uploads passed as `update_late_sender_offline`, even if `status` said `queued` | After the step `status` has read such a state, both uploads are owed. The generator does not use that step. | `queued-without-a-standby` |
+| Two copies in one mailbox were allowed if the contact removed a second address at any later time | Only if that was before the last copy arrived | `TestCopiesAreMergedOnlyAfterARemoval` |
+| A step of a holder's clock exempted a second set even after the first had arrived | Only a step before that | `TestBudgetAndRepeats` |
 
 The generator now also makes domains leave DNS, second losses on one relay, blocks during a hold, changes at its end, senders who stay away past day 30,
 and networks without record relays. With the earlier generator and checker, 0 of 600 fresh seeds failed; the first run with the new ones failed 15 of 500, of which
