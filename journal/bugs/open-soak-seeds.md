@@ -10,12 +10,8 @@
 | 1799510980426 | The contact's former relay had closed by the first sync after day 30 | A known issue |
 | 1799513779003 | Two devices left a dead relay, with no other in common | `siblings-split-without-any-shared-relay` |
 | 1799513778566 | A false alarm like [seed 770123](checker-false-alarms.md): a relay closed with the update unread. With a `sync` before that, it passes. | Not corrected |
-| 1799510980010 | A change that is concurrent with `move --now` is released at once too | `immediate-move-beside-sibling-change` |
+| 1799510980010 | A change that is concurrent with `move --now` is released at once too | Passes after [that fix](immediate-move-releases-merged-list.md) |
 | 1799513778557 | An erased relay refuses mail until a device creates the account again. The sender shows the failure, and retries for 30 days. | `recipient-returns-late-to-an-erased-relay`; no fix was tried |
 | 1799513778133 | Four devices learned a contact's new addresses 15 seconds after the delivery to the former one, and the update was sent again. We did not trace why. | `siblings-learn-a-move-after-the-release`; no fix was tried |
-
-Changes of timing made seed 197, which CI runs, show the bug of `move --now`. Its schedule is now an expected failure too.
-By reading, `computeDueTime` and `isImmediate` let an immediate change release changes that it did not know. No fix was tried: holding the
-merged list would also hold `move --now` itself whenever its device merges before its first upload.
 
 `test/faults` failed in 1 of 14 runs on an overloaded machine: three contacts got two versions of one burst. That history was not kept, and the cause is unknown.

@@ -291,6 +291,14 @@ func (s *State) GetLastListChange() Change {
 	return Change{}
 }
 
+// EndsHold reports whether change, one of s.Changes, releases its burst at once. Its request
+// does not cover a held change that its device did not know: the merged list is a further set.
+func (s *State) EndsHold(change Change) bool {
+	return change.Immediate && !slices.ContainsFunc(s.Changes[min(max(change.Sequence, 1), len(s.Changes)):], func(other Change) bool {
+		return other.editsList() && !other.Immediate && (other.Time <= change.Time || compareChanges(other, change) < 0)
+	})
+}
+
 // GetLatestListTime returns the latest time of a change that edits the list.
 func (s *State) GetLatestListTime() time.Time {
 	var latest Timestamp

@@ -26,7 +26,7 @@ func computeDueTime(state *account.State, timers Timers) (dueAt time.Time) {
 		if dueAt.Before(changedAt.Add(timers.uploadTime())) {
 			dueAt = changedAt.Add(timers.Hold)
 		}
-		if change.Immediate {
+		if state.EndsHold(change) {
 			dueAt = changedAt
 		}
 	}

@@ -103,6 +103,7 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 			return time.Time{}, err
 		}
 		if force = false; p.evidence != nil && p.evidence.Version != p.account.State.RequiredVersion() {
+			p.releasesNow = p.releasesNow && !p.evidence.IsConfirmed // The request releases one set.
 			continue
 		}
 		next = clock.Earliest(records.ConvertToDeviceTime(p.account, next), recordNext)
@@ -207,7 +208,7 @@ func (p *pass) assess() {
 }
 
 func (p *pass) isImmediate() bool {
-	return p.releasesNow || p.account.State.GetLastListChange().Immediate
+	return p.releasesNow || p.account.State.EndsHold(p.account.State.GetLastListChange())
 }
 
 // announceVersion returns the corrected time of the next requests.
