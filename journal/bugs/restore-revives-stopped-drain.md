@@ -8,16 +8,16 @@ from a backup that has the drain. A month later chat was refused permanently, in
 **Fix.** It sends it again when it notices a restore or a rollback. Checking at each login was rejected: it would also undo an operator's `relay forward`,
 and fight a sibling that has another list with the same version.
 
+**What remains.** The relay cannot know of the stop if no device connects before the drain ends (`TestKnownIssueRestoreRevivesAStoppedDrain`), or if the operator had stopped it. This is the converse of
+a [lost drain](k65-drain-and-the-only-copy.md).
+
 **Test.** The schedule `restore-revives-stopped-drain`. **Cost.** One request per restore and address that may have drained.
 
-## Without a device
+## A fix without a device, undone
 
-The relay cannot know of the stop if no device connects before the drain ends, or if the operator or Delta Chat had stopped it. But it knows that it was restored.
+In `c9c1ded`, a drain retired its address only in an epoch in which it had been requested. An independent tester (a model) showed two worse bugs, which need no stopped drain:
 
-**Fix.** A drain retires its address only in an epoch in which it was requested. Devices of every release repeat the request at the end of a drain, so the
-address of a real mover is still retired, at their next `sync`.
+- A restore on day 33 from a backup of day 28 reopened a retired address. Its owner's device had stopped fetching it and never repeated the request, so after `move --no-forward` the relay accepted mail that nobody got, without end.
+- The relay reported an end one day ahead, so a device that synced more often never reached the end, at which it repeats the request. The drain still ran on day 42.
 
-**Test.** `TestRestoredDrainRetiresNoAddressUntilItIsRequestedAgain`.
-
-**Cost.** After a restore, a drain that nobody requests again, such as that of a forgotten address, runs until the account is deleted, with one timer a day.
-A restored relay has one more row per drain, in a new table. A disk that is rolled back without `relay restore` begins no epoch, and still depends on a device.
+The second is repairable by reporting the true end. The first is not: in the backup, a drain that was later stopped equals one that later ended. A refusal at least tells the sender.

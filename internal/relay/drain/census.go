@@ -79,11 +79,7 @@ func (s *Service) GetUsage(reader store.Reader, holder account.Account) (Usage, 
 	if usage.Mailbox, err = s.options.Mailboxes.Summarize(reader, holder, max(current.forwardedUID, s.getForwardedUID(current, 0))); err != nil || !current.isActive() {
 		return usage, err
 	}
-	status, err := s.describeState(reader, current)
-	if err != nil {
-		return usage, err
-	}
-	usage.Drain = &status
+	usage.Drain = new(s.describeState(current))
 	for _, entry := range current.targets {
 		count, err := s.countBacklog(reader, holder.Address, entry)
 		if err != nil {

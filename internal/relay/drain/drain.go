@@ -37,9 +37,6 @@ import (
 // address after it starts, so that senders can retry what waited during an outage.
 const startGraceDivisor = 120
 
-// extensionDivisor sets the part of Options.Duration by which loadEnd extends a restored drain.
-const extensionDivisor = 30
-
 // timerBatchSize drains advance per commit, so that a thousand new ones a second keep
 // up with commits that take 200 ms. Each may have prefetched maxBatchBytes.
 const timerBatchSize = 256
@@ -139,7 +136,7 @@ func (s *Service) Start(ctx context.Context, owner address.Address, request api.
 		return status, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
 	prefetched := s.prefetchBacklog(ctx, owner, request.ForwardTo)
-	err = s.update(ctx, owner, func(tx *store.Tx, current *state) (err error) {
+	err = s.update(ctx, owner, func(tx *store.Tx, current *state) error {
 		if request.Version >= current.version {
 			current.version, current.isOverride = request.Version, false
 			if err := s.setForwarding(tx, current, request.ForwardTo); err != nil {
@@ -149,8 +146,8 @@ func (s *Service) Start(ctx context.Context, owner address.Address, request api.
 				return err
 			}
 		}
-		status, err = s.describeState(tx, current)
-		return err
+		status = s.describeState(current)
+		return nil
 	})
 	crashpoint.Reach("relay.drain.after-start")
 	return status, err
@@ -167,7 +164,7 @@ func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []addres
 		}
 	}
 	status, err := s.options.Mailboxes.GetStatus(tx, current.owner)
-	if err := errors.Join(err, applySliceRefusals(tx, current), s.recordRequestEpoch(tx, current)); err != nil {
+	if err := errors.Join(err, applySliceRefusals(tx, current)); err != nil {
 		return err
 	}
 	if status.MessageCount == 0 {
@@ -230,20 +227,16 @@ func (s *Service) GetStatus(ctx context.Context, owner address.Address) (status 
 		if !current.isActive() {
 			return api.Errorf(api.CodeNotFound, "the address is not draining")
 		}
-		status, err = s.describeState(reader, current)
-		return err
+		status = s.describeState(current)
+		return nil
 	})
 	return status, err
 }
 
-func (s *Service) describeState(reader store.Reader, current *state) (api.DrainStatus, error) {
+func (s *Service) describeState(current *state) api.DrainStatus {
 	status := api.DrainStatus{ForwardTo: []address.Address{}, HasBacklog: current.hasBacklog()}
 	if current.isActive() {
-		end, err := s.loadEnd(reader, current)
-		if err != nil {
-			return status, err
-		}
-		status.EndsIn = api.Duration(max(end.Sub(s.options.Clock.Now()), 0))
+		status.EndsIn = api.Duration(max(s.getEnd(current).Sub(s.options.Clock.Now()), 0))
 	}
 	for _, entry := range current.targets {
 		status.ForwardTo, status.PendingCount = append(status.ForwardTo, entry.address), status.PendingCount+int(entry.pendingCount)
@@ -254,7 +247,7 @@ func (s *Service) describeState(reader store.Reader, current *state) (api.DrainS
 	if index := slices.IndexFunc(current.targets, func(entry target) bool { return entry.hasRefusedImport() }); index >= 0 && status.Problem == "" {
 		status.Problem = fmt.Sprintf("%s has refused imported mail", current.targets[index].address)
 	}
-	return status, nil
+	return status
 }
 
 // getEnd returns the time from which an active drain may retire its address.
@@ -288,9 +281,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			return err
 		}
 		now := s.options.Clock.Now()
-		if end, err := s.loadEnd(tx, current); err != nil {
-			return err
-		} else if now.Before(end) {
+		if end := s.getEnd(current); now.Before(end) {
 			if !now.Before(current.endsAt) {
 				s.timers.Add(tx, end, reference)
 			}

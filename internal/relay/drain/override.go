@@ -27,10 +27,9 @@ func (s *Service) Override(ctx context.Context, owner address.Address, forwardTo
 		if err := s.checkNotRetired(tx, owner); err != nil {
 			return err
 		}
-		return s.modifyState(tx, owner, func(current *state) (err error) {
-			if err = s.applyOverride(tx, current, forwardTo); err == nil {
-				status, err = s.describeState(tx, current)
-			}
+		return s.modifyState(tx, owner, func(current *state) error {
+			err := s.applyOverride(tx, current, forwardTo)
+			status = s.describeState(current)
 			return err
 		})
 	})

@@ -21,7 +21,6 @@ const (
 	tableBacklogCount
 	tableOverrideCount
 	tableUnconfirmedCount
-	tableRequestEpochs // local part -> epoch of the last request, unless that is the first
 )
 
 // A row of version 2 ends after the cursors of the targets, and one of version 3 before their retry states.

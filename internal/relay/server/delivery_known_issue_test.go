@@ -69,6 +69,23 @@ func TestKnownIssueBouncedUpdateCountsAsDelivered(t *testing.T) {
 	knownissue.ExpectFailure(t, status.Delivered == 0, "%d updates count as delivered after a bounce that got status %d, expected 0", status.Delivered, response.StatusCode)
 }
 
+// No device connects after the restore, so none repeats the request that stops the drain.
+func TestKnownIssueRestoreRevivesAStoppedDrain(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	owner, target := relays.CreateAccount(0), relays.CreateAccount(1)
+	_, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	requireNoError(t, err)
+	restore := backUpRelay(t, relays)
+	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
+	restore()
+	drainCount := relays.GetStatus(0).Drains
+	relays.Clock().Jump(31 * 24 * time.Hour)
+	relays.WaitUntil("every drain has ended", func() bool { return relays.GetStatus(0).RetiredAddresses == drainCount })
+	retiredCount := relays.GetStatus(0).RetiredAddresses
+	knownissue.ExpectFailure(t, retiredCount == 0, "%d addresses are retired, expected 0", retiredCount)
+}
+
 // Like a client of dcdf494, BuildUpload puts all recipients into one group.
 func TestKnownIssueUnpartitionedUploadFailsAtASharedAddress(t *testing.T) {
 	t.Parallel()
