@@ -248,7 +248,9 @@ func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) s
 		}
 	}
 	for _, list := range mover.lists[1:] {
-		list = cmp.Or(list.interrupted, list)
+		if list.interrupted != nil && list.at > list.interrupted.earliest+toleratedOutage {
+			list = list.interrupted
+		}
 		handover := interval{list.earliest, list.earliest + toleratedOutage}
 		isInBurst := s.period.start-c.options.BurstWindow <= list.earliest && list.earliest <= s.period.end
 		if list.call.end > handover.end && isInBurst && !c.isConnectedThroughout(list.origin, list.relays, handover) {

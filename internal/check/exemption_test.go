@@ -209,3 +209,15 @@ func TestCopiesAreMergedOnlyAfterARemoval(t *testing.T) {
 		{"after both copies", removeAddress(time.Hour), "no_repeats"},
 	})
 }
+
+func TestInterruptedChangeThatASiblingSeesImmediatelyIsNoCause(t *testing.T) {
+	const secondList = "alice@m.test"
+	seenBySibling := describeList(history.OwnListSeen, 7*time.Minute+time.Second, alice, movedVersion+1, secondList)
+	seenBySibling.Device = 1
+	requireVerdict(t, judgeEvents(append(moveAlice(),
+		goOnline(0, alice, 0), goOnline(0, alice, 1), describeList(history.ChangeRequested, 7*time.Minute, alice, movedVersion, movedList),
+		seenBySibling, history.Event{Kind: history.DeviceOffline, At: 7*time.Minute + 2*time.Second}, goOnline(time.Hour, alice, 0),
+		describeList(history.OwnListSeen, time.Hour+time.Second, alice, movedVersion+1, secondList),
+		deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(20*time.Minute, movedVersion+1, 2),
+	)), "budget")
+}

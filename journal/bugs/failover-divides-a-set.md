@@ -10,7 +10,7 @@
 identified a set by the session key, so with a shared key it took a documented second set, after a holder's long outage, for a repeat by the queue.
 We infer that this was the failure. A device cannot know at the failover whether the holders will divide the set or repeat it, so no choice of key passes both checks.
 
-**Changed check.** `test/blackbox` now identifies a set by the recipient's key packet. That changes exactly when a random session key did: a repeat by the queue, the holder
-or the standby has the same packet, and any other second update still needs a documented cause.
+**Changed check.** `test/blackbox` accepts a session key twice only after a documented outage, and with another key packet. A repeat by the queue, the holder
+or the standby has the same packet. At first it compared only the packets; a second reader (a model) showed that this accepted a repeat without any outage.
 
 **Tests.** `TestFailoverRepeatsNoUpdate`, `failover-divides-a-set.txt`.

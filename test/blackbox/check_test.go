@@ -327,9 +327,15 @@ func (h *history) findSecondSetCause(user *userHistory) string {
 	if len(user.Changes) > 1 && last.Sub(first) > burstWindow {
 		return "the changes were not queued within 10 minutes"
 	}
+	return h.findOutageCause(user)
+}
+
+// findOutageCause returns a documented outage after which a failover can repeat a set of user, or "".
+func (h *history) findOutageCause(user *userHistory) string {
 	failedRecordRelays := map[string]bool{}
 	for _, outage := range h.Faults {
-		isLong := outage.End.After(first) && outage.End.Sub(outage.Start) > toleratedOutage
+		endsAfterAChange := slices.ContainsFunc(user.Changes, func(c change) bool { return outage.End.After(c.Start) })
+		isLong := endsAfterAChange && outage.End.Sub(outage.Start) > toleratedOutage
 		isLoss := outage.Domain == deadDomain || outage.Domain == diskLossDomain
 		if (isLong || isLoss) && slices.Contains(user.Domains, outage.Domain) {
 			return "a relay of the user lost its data, or was cut off for over 3 minutes"
@@ -344,19 +350,24 @@ func (h *history) findSecondSetCause(user *userHistory) string {
 	return ""
 }
 
-// checkBudget tells sets apart by their key packets. A holder and its standby have the same
-// ones, and a device that fails over encrypts the session key again.
+// checkBudget tells sets apart by their session keys. After a documented outage, a set may arrive again
+// with another key packet, which only a device that fails over makes. A holder and its standby have the same.
 func checkBudget(h *history, v *verdict) {
 	updateCounts, copyCounts := map[string]int{}, map[[3]string]int{}
 	for key, received := range h.groupUpdates() {
 		updateCounts[key[0]] = max(updateCounts[key[0]], len(received))
+		user := h.Users[key[0]]
+		mayRepeatSet := user != nil && h.findOutageCause(user) != ""
 		for _, update := range received {
-			copyCounts[[3]string{key[0], key[1], update.KeyPacket}]++
+			copyCounts[[3]string{key[0], key[1], "key packet " + update.KeyPacket}]++
+			if !mayRepeatSet {
+				copyCounts[[3]string{key[0], key[1], "session key " + update.SessionKey}]++
+			}
 		}
 	}
 	for key, count := range copyCounts {
 		if user := h.Users[key[0]]; user != nil && !slices.Contains(user.Domains, diskLossDomain) {
-			v.expect("budget: a set arrives once", count == 1, "%s got one set of %s %d times", key[1], user.Name, count)
+			v.expect("budget: a set arrives once", count == 1, "%s got one set of %s %d times, with the %s", key[1], user.Name, count, key[2])
 		}
 	}
 	for fingerprint, user := range h.Users {

@@ -60,7 +60,7 @@ func buildValidHistory() *history {
 	h.Observers = map[string]bool{"one": true, "two": true, "blocked": false}
 	for _, address := range []string{"one", "two"} {
 		h.Updates = append(h.Updates, observedUpdate{
-			Observer: address, User: "A", List: newList, FetchedAt: atSecond(15), KeyPacket: "key", MessageID: address, KeyPacketCount: 1,
+			Observer: address, User: "A", List: newList, FetchedAt: atSecond(15), SessionKey: "key", KeyPacket: "key", MessageID: address, KeyPacketCount: 1,
 		})
 	}
 	return h
@@ -72,9 +72,9 @@ func editMailbox(address string, edit func([]storedMail) []storedMail) func(*his
 	}
 }
 
-func addUpdate(h *history, observer, keyPacket string) {
+func addUpdate(h *history, observer, sessionKey string) {
 	update := h.Updates[0]
-	update.Observer, update.KeyPacket, update.MessageID = observer, keyPacket, "another"
+	update.Observer, update.SessionKey, update.KeyPacket, update.MessageID = observer, sessionKey, sessionKey, "another"
 	h.Updates = append(h.Updates, update)
 }
 
@@ -135,7 +135,17 @@ var defects = map[string][]func(*history){
 			h.Devices["a"].Inbox, h.Users["A"].Domains[0], h.Faults = nil, deadDomain, []fault{{"dead", deadDomain, spanSeconds(6, 7)}}
 		},
 	},
-	"budget: a set arrives once": {func(h *history) { addUpdate(h, "one", "key") }},
+	"budget: a set arrives once": {
+		func(h *history) { addUpdate(h, "one", "key") },
+		func(h *history) { // Another key packet needs an outage.
+			addUpdate(h, "one", "key")
+			h.Updates[0].KeyPacket = "another"
+		},
+		func(h *history) { // No outage exempts the same key packet.
+			addUpdate(h, "one", "key")
+			h.Users["A"].Domains[0], h.Faults = deadDomain, []fault{{"dead", deadDomain, spanSeconds(6, 7)}}
+		},
+	},
 	"budget: one set": {
 		func(h *history) { addUpdate(h, "one", "another") },
 		func(h *history) { // One fault is on another relay, and the other is too short.

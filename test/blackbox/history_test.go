@@ -196,6 +196,7 @@ type observedUpdate struct {
 	Observer, User       string
 	List                 relayList
 	FetchedAt            time.Time
+	SessionKey           string
 	KeyPacket, MessageID string
 	KeyPacketCount       int
 	HasKeyID, HasGossip  bool

@@ -84,6 +84,7 @@ func (o *observer) decodeUpdate(raw []byte, update *observedUpdate) error {
 	if err := keyPacket.Decrypt(o.key.Subkeys[0].PrivateKey, nil); err != nil {
 		return err
 	}
+	update.SessionKey = fmt.Sprintf("%.8x", sha256.Sum256(keyPacket.Key))
 	update.KeyPacket = fmt.Sprintf("%.8x", sha256.Sum256(packets[0].Contents))
 	var encrypted bytes.Buffer
 	for _, next := range packets {

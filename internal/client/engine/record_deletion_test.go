@@ -31,6 +31,7 @@ func TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice(t *testing.T) {
 	requireDeletion("at first", alice, true)
 	backup := alice.writeBackup()
 	requireDeletion("on a new device beside an older one", alice.restoreFrom(backup, true), true)
+	requireDeletion("on a linked device", alice.linkSibling(), true)
 	alice.sendText(bob, "1", chat.MessageStateSubmitted)
 	requireDeletion("after a message", alice, false)
 	requireDeletion("on a new device without an older one", alice.restoreFrom(backup, false), false)

@@ -74,6 +74,9 @@ func TestUnreadableMessageBlocksNoMailAndReturns(t *testing.T) {
 					return slices.ContainsFunc(n.FetchMail(login), isExpected)
 				})
 			}
+			if outcome == "abandoned" && !n.containsMail(later) {
+				t.Error("the intact message was not fetched after AcceptDamage")
+			}
 		})
 	}
 }
