@@ -10,6 +10,14 @@
 | A delivery that was still owed after the final phase, except in the soak | Only the soak read the exemptions | The checker reports it, in every run with a final phase | The same |
 | Any violation in four tests of `internal/client/move` | They leave a contact out in a way that the checker cannot see | Only `reach` for that contact is exempt | Those tests |
 
-Seeds 1 to 1,000 pass under the new rules.
+Seeds 1 to 1,000 passed under the new rules. Seed 197 later showed [a bug](immediate-move-releases-merged-list.md).
+
+A further reading (by a model) compared the checks with those of 0201f1a:
+
+| It accepted | Rule now | Test |
+|---|---|---|
+| A second set as `change_published_late`, although an online sibling saw the interrupted change after a second | The requesting device counts only if no sibling saw the list within 3 minutes | `TestInterruptedChangeThatASiblingSeesImmediatelyIsNoCause` |
+| In `test/blackbox`, one set twice with different key packets, for any cause of a second set | [Only after an outage](failover-divides-a-set.md) | `TestEveryCheckCanFail` |
+| A linked device that ignores a recorded deletion; intact mail that is missing after `accept-damage` | Both are asserted again | `TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice`, `TestUnreadableMessageBlocksNoMailAndReturns` |
 
 **Cost.** A run with a final phase syncs each device once more, and its checker keeps the history twice.

@@ -15,6 +15,7 @@ one for a set in two messages, and two for `no_repeats`, one of them traced to t
 After the fixes of the [forced releases](two-forced-releases.md) and the [divided set](failover-divides-a-set.md), seed 1 passed its first 21 runs, two at a time on eight cores, 50 seconds apart.
 Before them, three runs that started together on those cores failed 19 of 22 times, mostly for `reach`; we infer that the clock fell behind. The two figures are not comparable.
 
-**Not fixed: seed 1350051.** By reading, a version that is uploaded at or after the end of the deferral always makes a second set. A longer deferral would miss the 30 minutes.
+**Not fixed: seed 1350051.** A version that is uploaded after the end of the deferral makes a second set: `TestKnownIssueUploadAfterTheDeferralCostsASecondSet`.
+With the upload 10 minutes earlier, that schedule has one set. A longer deferral would miss the 30 minutes.
 
 **Lead.** A device could ask a record relay before it chooses it.

@@ -18,5 +18,5 @@ A withdrawn delivery is now also void if any gap of its relay contains it: from 
 (`TestUpdateIsSentAgainAfterARollbackOfBothHolders`). A lossless restart repeats nothing (`TestRestartAfterARollbackOfTheHolderRepeatsNoUpdate`).
 The rule does not cover every unmonitored delivery, because one without a mark can follow the start of a harmless gap by 5 minutes.
 
-**Open** if no device has seen the holder list the delivery (`TestKnownIssueRollbackOfBothHoldersLosesAnUpdate`). A device that returns after both rollbacks
+**Open** if no device has seen the holder list the delivery (`TestKnownIssueTwoUnobservedRollbacksLoseAnUpdate`). A device that returns after both rollbacks
 finds the same state as if the contact's relay had been down at the release, and had got the update afterwards.

@@ -8,7 +8,7 @@
 
 **Fix:** A profile that is upgraded with messages sends an inventory with its first digest.
 
-**Limit:** The text does not name its target, so only an upgraded sibling that has the reaction can repair it.
+**Limit:** The text does not name its target, so only an upgraded sibling that has the reaction can repair it (`TestKnownIssueReactionStaysTextWithoutAnUpgradedSibling`).
 
 **Tests:** `TestUpgradeConvertsAReactionThatWasStoredAsText`, `TestOpenUpgradesSchemaVersion3`.
 

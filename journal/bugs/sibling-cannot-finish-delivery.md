@@ -13,8 +13,7 @@
 
 **Remaining:** History has no attempts for a message with over 100, or for a delivered one that is over 30 days old: a new device does not know how long
 a dead relay outlived it, and would repeat years of chat. A notice of a removal, and mail to a member who hides their address, still assume the current list.
-A rollback within 10 minutes of local mail goes unnoticed by a sibling (`TestKnownIssueEarlyRollbackLosesLocalChatOfASibling`). A gap can start up to 5 minutes
-before a crash, so a looser rule would repeat those minutes after each one.
+A rollback within 10 minutes of local mail went unnoticed by a sibling until [a later fix](gap-ignores-local-chat.md).
 
 **Cost:** The optional field `attempts`. A late sibling repeats 0 messages after a clean shutdown, as before (`TestLateSiblingRepeatsNothingAfterACleanShutdown`).
 After a loss, a device that has a message from history now repeats it too, as one with the ordinary copy does.

@@ -25,7 +25,7 @@ who once deferred the user's mail would recognize the same bits later.
 
 **Rejected:** Device IDs as the secret: a sibling that was linked after the move has none at the old relay.
 
-**Test:** `TestClaimShowsUndeliveredChatOnlyToItsSender`.
+**Test:** `TestClaimShowsUndeliveredChatOnlyToItsSender`. **Open** for an account with linked devices and no key: `TestKnownIssueClaimShowsUndeliveredChatOfAnAccountWithoutAKey`.
 
 **Cost:** The filter's size still shows the number of entries. A client that knows only the unkeyed entry misses the exception, and so needs an upgrade.
 The relay has no key for a password that does not look generated, so such an account keeps the public entry if it has a linked device.

@@ -52,3 +52,21 @@ func TestKnownIssueSiblingOfTheFirstReleaseUpdatesADeletedContact(t *testing.T) 
 	bob.query(new(any), "sync")
 	knownissue.ExpectFailure(t, slices.Equal(bob.findAddresses(laptop), expected), "the deleted contact has the new address")
 }
+
+func TestKnownIssueReactionStaysTextWithoutAnUpgradedSibling(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice := &profile{t: t, directory: t.TempDir(), networkFile: relays.NetworkFile()}
+	runFirstRelease := newReleaseRunner(t, "VOSTOK_PREVIOUS_BINARY", alice.directory, relays)
+	runFirstRelease("init", "relay1.test", "--name", "Alice")
+	bob := createProfile(t, relays.NetworkFile(), "relay1.test")
+	bob.importCards([]byte(runFirstRelease("contact", "export")))
+	bob.query(new(any), "send", "Alice", "text")
+	bob.query(new(any), "message", "react", "1", "+")
+	relays.WaitUntilSettled()
+	runFirstRelease("sync")
+	alice.query(new(any), "sync")
+	var inbox []struct{ Text string }
+	alice.query(&inbox, "inbox")
+	knownissue.ExpectFailure(t, len(inbox) < 2, "inbox = %q, expected no reaction as a message", inbox)
+}

@@ -48,3 +48,9 @@ func TestKnownIssueOnlyHolderStopsWhileAllDevicesAreOff(t *testing.T) {
 	exemptions := runWithoutVerdict(t, offlineMover+"0s move alice new\n5m kill new for=2h").Summary.Exemptions
 	knownissue.ExpectFailure(t, len(exemptions) == 0, "the updates are late: %v", exemptions)
 }
+
+// The device crashes in its second change, and uploads it when the standby's deferral has ended.
+func TestKnownIssueUploadAfterTheDeferralCostsASecondSet(t *testing.T) {
+	summary := runWithoutVerdict(t, withStandby+"4m crash alice client.announce.before-upload for=25m\n5m add alice spare\n31m sync alice\n1h sync bob").Summary
+	knownissue.ExpectFailure(t, len(summary.SecondSets) == 0, "the second sets are %v, expected none", summary.SecondSets)
+}
