@@ -71,6 +71,12 @@ func (c *Client) Block(fingerprint Fingerprint) error {
 	return c.device.Block(fingerprint)
 }
 
+// BlockAfterRefresh is Block, but a device with siblings first fetches for up to 10 seconds, because
+// they apply the contact's mail that precedes the block. A relay's failure is no error.
+func (c *Client) BlockAfterRefresh(ctx context.Context, fingerprint Fingerprint) error {
+	return c.device.BlockAfterRefresh(ctx, fingerprint)
+}
+
 // Unblock reverses Block. Messages that were discarded meanwhile stay lost.
 func (c *Client) Unblock(fingerprint Fingerprint) error {
 	return c.device.Unblock(fingerprint)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,8 +21,10 @@ func newContactCommand(app *application) *cobra.Command {
 		newContactExportCommand(app),
 		newContactImportCommand(app),
 		newContactListCommand(app),
-		newContactEditCommand(app, "block", "Discard a contact's messages and send them no updates", (*client.Client).Block),
-		newContactEditCommand(app, "unblock", "Reverse block", (*client.Client).Unblock),
+		newContactEditCommand(app, "block", "Discard a contact's messages and send them no updates", (*client.Client).BlockAfterRefresh),
+		newContactEditCommand(app, "unblock", "Reverse block", func(device *client.Client, _ context.Context, contact client.Fingerprint) error {
+			return device.Unblock(contact)
+		}),
 		newContactRenameCommand(app),
 		newContactDeleteCommand(app),
 	)
@@ -100,7 +103,7 @@ func newContactListCommand(app *application) *cobra.Command {
 	}
 }
 
-func newContactEditCommand(app *application, verb, summary string, edit func(*client.Client, client.Fingerprint) error) *cobra.Command {
+func newContactEditCommand(app *application, verb, summary string, edit func(*client.Client, context.Context, client.Fingerprint) error) *cobra.Command {
 	return &cobra.Command{
 		Use:               verb + " CONTACT",
 		Short:             summary,
@@ -109,7 +112,7 @@ func newContactEditCommand(app *application, verb, summary string, edit func(*cl
 		ValidArgsFunction: app.completeArguments(listContactNames),
 		RunE: app.runWithProfile(func(command *cobra.Command, device *client.Client, arguments []string) error {
 			return app.editContact(device, arguments[0], func(contact client.Fingerprint) error {
-				err := edit(device, contact)
+				err := edit(device, command.Context(), contact)
 				if err == nil {
 					app.publishContactChanges(command, device)
 				}

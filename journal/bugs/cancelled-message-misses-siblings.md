@@ -14,3 +14,6 @@ it too, so a restored device gets it. If another copy of the queue has sent it a
 **Tests:** `TestCancelledMessageReachesSiblingsAsFailed`, `TestCancelledMessageThatASiblingHasSentCountsAsSubmitted`, `cancelled-message-reaches-siblings.txt`.
 
 **Cost:** One mail to the user's own addresses per cancelled message, and one more scan of the messages per comparison.
+
+**Found in the review of this fix,** by another tester (a model): a sibling got such a message without its group. Once it expired, every `sync` failed, and erased no
+expired text. The group now travels with it, and a deletion needs no group (`TestCancelledMessageBringsItsGroup`).

@@ -12,3 +12,7 @@ Whoever knows the group's ID can displace them; the change then comes with a lat
 **Test:** `TestChangeThatOvertakesItsAuthorsAdditionAppliesWithIt`.
 
 **Cost:** One more read per addition, and up to 8 member lists per group.
+
+**Found in the review of this fix,** by another tester (a model): a removed member with a fast clock left, and was added again. The departure's own timestamp counted as
+proof that he had seen the addition, and undid it. The departure of a former member is no longer kept (`TestIgnoredDepartureUndoesNoLaterAddition`).
+His own device had ignored that addition before this fix too. It is now dated above the ignored departure, by up to 10 minutes (`TestAdditionOutranksAnIgnoredDeparture`).

@@ -16,3 +16,9 @@ The tester's script and its control pass.
 
 **Cost:** The optional field `shared_cursor`. One read of the account record at a login whose relay does not list the device.
 After a rollback, a sibling on an earlier release lists the shared ID until it is upgraded, and may make a relay keep mail for it.
+
+**Found in the review of this fix,** by another tester (a model): a relay that returned to a disk from before the split showed the shared ID's old cursor, which linked an unused device.
+If the relay lacks the device's own link, the device now repeats its links instead (`TestRelayRollbackLinksNoSucceededID`).
+
+**Open:** An original on 7266670 is linked again only once it fetches a mail before its copy does, and until then gets none
+(`TestKnownIssueOriginalOnTheFirstReleaseGetsNoMailBesideItsCopy`). That was so before copies were split. Without an acknowledgement it looks like a rollback; see the rejected option.

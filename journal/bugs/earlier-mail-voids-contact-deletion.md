@@ -10,4 +10,7 @@
 
 **Tests:** `TestContactsDeletionOfAMessageUndoesNoLaterContactDeletion`, `TestOwnGroupMessageUndoesOnlyAnEarlierContactDeletion`.
 
-**Cost:** If a slow device writes to a group within its clock's error after another's deletion, only that device lists and updates the contact again.
+**Cost:** One mail to the siblings when a group message undoes a deletion. If a slow device writes to a group within its clock's error after a deletion that it has not seen, the deletion wins.
+
+**Found in the review of this fix,** by another tester (a model): a deleting device with a fast clock ignored a group message that a sibling had written after seeing the deletion.
+That sibling now also sends the contact (`TestGroupMessageUndoesADeletionWithAFastClock`).

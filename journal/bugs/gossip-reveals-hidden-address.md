@@ -15,3 +15,7 @@ The pin is kept per contact, and also applies wherever somebody else brings the 
 **Tests:** `TestGossipRevealsNoHiddenAddress`.
 
 **Cost:** One read of the account state per group message. In a later group, a member with an outdated address learns the new one only when its owner writes there.
+
+**Found in the review of this fix,** by another tester (a model): every later group pinned the retired certificate, even if the mover had created it, so a new member
+wrote to a dead address. No pin now applies if the message that introduces the mover allows gossip, or comes from another member with the mover's new address
+(`TestLaterGroupGossipsAnAddressThatItsCreatorHasShared`). From reading, and without a test: a blocked sender's outdated message, and a change that waited for its author's addition, allow no gossip either.

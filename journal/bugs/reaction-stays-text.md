@@ -13,3 +13,5 @@
 **Tests:** `TestUpgradeConvertsAReactionThatWasStoredAsText`, `TestOpenUpgradesSchemaVersion3`.
 
 **Cost:** One inventory, of 8 bytes per message, per upgraded device with siblings.
+
+**Found in the review of this fix,** by another tester (a model): a sibling that always compared first postponed that digest forever. The inventory now also answers a sibling's digest.

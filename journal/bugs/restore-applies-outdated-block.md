@@ -12,3 +12,7 @@ A block still applies only after the fetch, since no comparison of clocks may di
 **Tests:** `TestRestoredDeviceKeepsTheMailOfAContactWhoWasUnblockedSince`.
 
 **Cost:** One read of the account state per blocked message on a restored device.
+
+**Found in the review of this fix,** by another tester (a model): a relay of dcdf494 reports no acknowledgements, so mail from the time of the block was shown. Mail that arrived before
+the unblocking now appears only if the relay shows that no device has fetched it (`TestRestoredDeviceShowsNoBlockedMailFromARelayWithoutCursors`). On other relays, the backup's block thus
+lasts longer by the error of a fast clock.

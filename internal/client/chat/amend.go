@@ -249,8 +249,8 @@ func forgetGossip(tx *store.Tx, deleted store.Message) error {
 	if !deleted.Details.GossipsAll && len(deleted.Details.Gossip) == 0 {
 		return nil
 	}
-	state, err := RequireGroup(tx, deleted.Group)
-	if err != nil {
+	state, found, err := tx.GetGroup(deleted.Group)
+	if err != nil || !found {
 		return err
 	}
 	state.GossipedAt = 0

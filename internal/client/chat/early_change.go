@@ -18,6 +18,11 @@ const (
 
 // keepEarlyChange keeps the view of a non-member for applyEarlyChanges.
 func keepEarlyChange(tx *store.Tx, view *group.View) error {
+	// A departure has its own timestamp, which does not show that a former member had seen another addition.
+	state, err := RequireGroup(tx, view.ID)
+	if err != nil || !view.HasMember(view.Sender) && state.FindMember(view.Sender) != nil {
+		return err
+	}
 	kept, err := profile.LoadJSONState[[]group.EarlyView](tx, earlyChangesStatePrefix+view.ID)
 	kept = append(kept[max(len(kept)+1-maxEarlyChangeCount, 0):], group.NewEarlyView(view))
 	return errors.Join(err, profile.SaveJSONState(tx, earlyChangesStatePrefix+view.ID, kept))
@@ -42,7 +47,7 @@ func (c *Service) applyEarlyChanges(tx *store.Tx, id string) error {
 		sender, _, err := tx.GetContact(kept[index].View.Sender)
 		err = errors.Join(err, profile.SaveJSONState(tx, earlyChangesStatePrefix+id, slices.Delete(kept, index, index+1)))
 		if err == nil && view != nil && !sender.Blocked {
-			err = c.updateGroup(tx, id, view.Sender, func(state *group.Group) { state.Merge(view, c.Fingerprint(), c.Clock.Now(), true) })
+			err = c.updateGroup(tx, id, view, func(state *group.Group) { state.Merge(view, c.Fingerprint(), c.Clock.Now(), true) })
 		}
 		if err != nil {
 			return err

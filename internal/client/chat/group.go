@@ -228,7 +228,7 @@ func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, i
 		view.LatestSeenAt = max(seenAt.Unix(), 0)
 	}
 	isRemovedAfterLeaving := false
-	err = c.updateGroup(tx, view.ID, view.Sender, func(state *group.Group) {
+	err = c.updateGroup(tx, view.ID, view, func(state *group.Group) {
 		subject := state.FindMember(view.Subject)
 		hasLeft := subject != nil && subject.Removed && subject.Origin.Sender == view.Subject
 		isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
@@ -255,12 +255,12 @@ func (c *Service) MergeSiblingGroup(tx *store.Tx, received *group.Group, timers 
 	if err != nil {
 		return err
 	}
-	return c.updateGroup(tx, received.ID, "", func(state *group.Group) { state.MergeSibling(received) })
+	return c.updateGroup(tx, received.ID, &group.View{}, func(state *group.Group) { state.MergeSibling(received) })
 }
 
-// updateGroup stores the result of merge, which adds a view from sender. It awaits the keys of new
-// members, and withdraws the invite link if a member other than sender is removed.
-func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprint, merge func(*group.Group)) error {
+// updateGroup stores the result of merge, which adds view, or a sibling's state if view is empty. It awaits
+// the keys of new members, and withdraws the invite link if a member other than the sender is removed.
+func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge func(*group.Group)) error {
 	previous, found, err := tx.GetGroup(id)
 	if err != nil {
 		return err
@@ -270,10 +270,10 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 	}
 	state := previous.Clone()
 	merge(state)
-	// Only the user's own addition of a member passes on the addresses that the member is hiding.
+	// The user's own addition of a member passes on the addresses that the member is hiding.
 	for index := range state.Members {
-		if member := &state.Members[index]; sender != "" && sender != c.Fingerprint() && previous.FindMember(member.Fingerprint) == nil {
-			if member.PinnedCertificate, err = contacts.GetPinnedCertificate(tx, member.Fingerprint); err != nil {
+		if member := &state.Members[index]; view.Sender != "" && view.Sender != c.Fingerprint() && previous.FindMember(member.Fingerprint) == nil {
+			if member.PinnedCertificate, err = contacts.FindPinForNewMember(tx, view, *member); err != nil {
 				return err
 			}
 		}
@@ -290,7 +290,7 @@ func (c *Service) updateGroup(tx *store.Tx, id string, sender profile.Fingerprin
 	for _, member := range state.Members {
 		stored := previous.FindMember(member.Fingerprint)
 		switch isChanged := stored == nil || stored.Removed != member.Removed; {
-		case member.Removed && isChanged && member.Fingerprint != sender:
+		case member.Removed && isChanged && member.Fingerprint != view.Sender:
 			err = tx.DeleteInvitation(id)
 		case !member.Removed && (isChanged || stored.Address != member.Address):
 			err = c.Contacts.AddGroupMember(tx, member)

@@ -196,6 +196,13 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 	return row, view
 }
 
+// dropOutdatedGossipPermission edits view, because a message says nothing about the certificates that follow its own.
+func dropOutdatedGossipPermission(tx *store.Tx, view *group.View, received *pgpmime.Received) error {
+	sender, _, err := tx.GetContact(view.Sender)
+	view.AllowsGossip = view.AllowsGossip && received.Certificate != nil && received.Certificate.RelayList().Version >= sender.Version
+	return err
+}
+
 // discardBlockedMessage leaves a tombstone, so that no copy of the message is shown later. In a
 // group, its removals and its change of the timer apply, since the user's messages depend on them.
 func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received) error {
@@ -213,6 +220,9 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received
 	}
 	state, found, err := tx.GetGroup(view.ID)
 	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
+		return err
+	}
+	if err := dropOutdatedGossipPermission(tx, view, received); err != nil {
 		return err
 	}
 	view.Name, view.IsComplete, view.LacksKeys = "", false, false
@@ -254,12 +264,9 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	}
 	isMember := true
 	if view != nil {
-		sender, _, senderErr := tx.GetContact(view.Sender)
-		if senderErr != nil {
-			return row, senderErr
+		if err := dropOutdatedGossipPermission(tx, view, received); err != nil {
+			return row, err
 		}
-		// A message says nothing about the certificates that follow its own.
-		view.AllowsGossip = view.AllowsGossip && received.Certificate != nil && received.Certificate.RelayList().Version >= sender.Version
 		if isMember, err = c.mergeView(tx, row, view, !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
 			err = keepEarlyChange(tx, view)
 		}

@@ -52,6 +52,6 @@ func (c *Service) isSenderBlocked(tx *store.Tx, sender store.Contact, incoming *
 	precedesRestore := slices.ContainsFunc(stored.State.Devices, func(device account.Device) bool {
 		return device.ID == c.GetDeviceID() && edit.Revision <= int64(device.LinkedAt)
 	})
-	wasDiscarded := incoming.IsAcknowledged && incoming.ArrivedAt.Before(time.UnixMilli(edit.Revision).Truncate(time.Second))
+	wasDiscarded := !incoming.IsUnacknowledged && incoming.ArrivedAt.Before(time.UnixMilli(edit.Revision).Truncate(time.Second))
 	return !found || edit.IsBlocked || !precedesRestore || wasDiscarded, nil
 }

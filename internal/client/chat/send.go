@@ -201,15 +201,21 @@ func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []pr
 	if row.Kind == store.KindDeletion {
 		return nil // It outlasts the deletion of the contact, and must not undo that on a sibling.
 	}
-	if row.Group != "" {
-		// A contact's deletion names no group message of the user, so the sibling's date orders the two.
-		var writtenAt time.Time
-		if !arrivedAt.IsZero() {
-			writtenAt = slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
-		}
-		return c.Contacts.RecordWriting(tx, recipients, keyupdate.MaxContactAge/2, writtenAt)
+	if row.Group == "" {
+		_, err := c.Contacts.RecordWriting(tx, recipients, 24*time.Hour, time.Time{})
+		return err
 	}
-	return c.Contacts.RecordWriting(tx, recipients, 24*time.Hour, time.Time{})
+	// A contact's deletion names no group message of the user, so the sibling's date orders the two.
+	var writtenAt time.Time
+	if !arrivedAt.IsZero() {
+		writtenAt = slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
+	}
+	undeleted, err := c.Contacts.RecordWriting(tx, recipients, keyupdate.MaxContactAge/2, writtenAt)
+	if err != nil || len(undeleted) == 0 || !arrivedAt.IsZero() {
+		return err
+	}
+	// Only this device knows that the message follows those deletions, whatever the clocks say.
+	return c.Contacts.Hooks.QueueContactChanges(tx, undeleted...)
 }
 
 // queueMessage completes row, which has its chat and its content, and stores it with one

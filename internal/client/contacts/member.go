@@ -1,6 +1,7 @@
 package contacts
 
 import (
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/group"
@@ -59,14 +60,34 @@ func hasRetiredLocator(previous, current *cert.Certificate) bool {
 
 const pinStatePrefix = "pinned_certificate "
 
-// GetPinnedCertificate returns the certificate that contact had before they first retired their locator, or nil.
-func GetPinnedCertificate(tx *store.Tx, contact profile.Fingerprint) ([]byte, error) {
+// getPinnedCertificate returns the certificate that contact had before they first retired their locator, or nil.
+func getPinnedCertificate(tx *store.Tx, contact profile.Fingerprint) ([]byte, error) {
 	return profile.LoadJSONState[[]byte](tx, pinStatePrefix+contact.String())
+}
+
+// FindPinForNewMember returns the certificate to gossip for a member whom view has brought into a group,
+// or nil for the current one: a member hides nothing from a group that was given their new address.
+func FindPinForNewMember(tx *store.Tx, view *group.View, member group.Member) ([]byte, error) {
+	pinned, err := getPinnedCertificate(tx, member.Fingerprint)
+	isSender := member.Fingerprint == view.Sender
+	if err != nil || pinned == nil || isSender && view.AllowsGossip {
+		return nil, err
+	}
+	contact, _, err := tx.GetContact(member.Fingerprint)
+	// The sender's own address has not gone to the members whom they block.
+	if err != nil || isSender || slices.Index(contact.Addresses, member.Address) != 0 {
+		return pinned, err
+	}
+	certificate, err := cert.Parse(pinned)
+	if err != nil || slices.Contains(certificate.RelayList().Addresses, member.Address) {
+		return pinned, err
+	}
+	return nil, nil
 }
 
 // pinInGroups keeps later certificates of the holder out of the gossip in their groups.
 func pinInGroups(tx *store.Tx, previous *cert.Certificate) error {
-	pinned, err := GetPinnedCertificate(tx, previous.Fingerprint())
+	pinned, err := getPinnedCertificate(tx, previous.Fingerprint())
 	if err == nil && pinned == nil {
 		err = profile.SaveJSONState(tx, pinStatePrefix+previous.Fingerprint().String(), previous.Bytes())
 	}
@@ -107,16 +128,17 @@ func (c *Service) GetSightingTime(tx *store.Tx, arrivedAt time.Time) (time.Time,
 
 // RecordWriting is called when the user writes to recipients, who then hold the user's
 // addresses and so need the user's updates. It renews each sighting older than maxAge.
-// writtenAt is zero for now. An earlier writing undoes no deletion since.
-func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration, writtenAt time.Time) error {
+// writtenAt is zero for now. An earlier writing undoes no deletion since. It returns the contacts
+// whose deletion it has undone.
+func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration, writtenAt time.Time) (undeleted []profile.Fingerprint, err error) {
 	now, err := c.GetSightingTime(tx, time.Time{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	now = clock.Earliest(now, writtenAt)
 	for _, recipient := range recipients {
 		if err := confirmSighting(tx, recipient); err != nil {
-			return err
+			return nil, err
 		}
 		contact, found, err := tx.GetContact(recipient)
 		switch {
@@ -125,13 +147,16 @@ func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, 
 		case !found:
 			err = tx.PutAwaitedKey(store.AwaitedKey{Fingerprint: recipient, LastSeen: now})
 		case contact.LastSeen.Before(now.Add(-maxAge)):
+			if contact.IsDeleted() {
+				undeleted = append(undeleted, recipient)
+			}
 			contact.LastSeen = contact.OrderAfterDeletion(now)
 			err = tx.PutContact(contact)
 			tx.NotifyWatcher()
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return undeleted, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
@@ -82,4 +83,19 @@ func TestCancelledMessageThatASiblingHasSentCountsAsSubmitted(t *testing.T) {
 	laptop.expectStates(chat.MessageStateFailed)
 	syncInTurn(laptop)
 	laptop.expectStates(chat.MessageStateSubmitted)
+}
+
+func TestCancelledMessageBringsItsGroup(t *testing.T) {
+	relays, laptop, bob := startChat(t, 2)
+	phone, offline := laptop.linkSibling(), laptop.openOfflineChat()
+	group := laptop.requireGroup(laptop.CreateGroup("a", bob.Fingerprint()))
+	timerErr := offline.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour)
+	_, err := laptop.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "1"})
+	requireNoError(t, errors.Join(timerErr, err, laptop.Block(bob.Fingerprint())))
+	syncInTurn(laptop, phone)
+	phone.expectTexts("1", hourTimerText)
+	relays.Clock().Jump(2 * time.Hour)
+	syncInTurn(phone)
+	phone.expectTexts(hourTimerText)
+	phone.expectMembership(group.ID, bob, true)
 }

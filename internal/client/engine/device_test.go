@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/relay/relaytest"
 )
 
 func (d *testDevice) exportLinkFile() []byte {
@@ -137,19 +138,26 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 	}
 }
 
+// snapshotRelayDisk returns a function that restarts the relay with its present store.
+func snapshotRelayDisk(t *testing.T, relays *relaytest.Network, relayIndex int) (rollBack func()) {
+	oldDisk, storeDirectory := t.TempDir(), filepath.Join(relays.Config(relayIndex).Directory, "store")
+	relays.Stop(relayIndex)
+	requireNoError(t, os.CopyFS(oldDisk, os.DirFS(storeDirectory)))
+	relays.Restart(relayIndex)
+	return func() {
+		relays.Stop(relayIndex)
+		requireNoError(t, os.RemoveAll(storeDirectory))
+		requireNoError(t, os.CopyFS(storeDirectory, os.DirFS(oldDisk)))
+		relays.Restart(relayIndex)
+	}
+}
+
 func TestSiblingGetsMailAfterTheRelayForgetsItsLink(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	const bobRelayIndex = 1
-	oldDisk, storeDirectory := t.TempDir(), filepath.Join(relays.Config(bobRelayIndex).Directory, "store")
-	relays.Stop(bobRelayIndex)
-	requireNoError(t, os.CopyFS(oldDisk, os.DirFS(storeDirectory)))
-	relays.Restart(bobRelayIndex)
+	rollBackRelay := snapshotRelayDisk(t, relays, 1)
 	phone := bob.linkSibling()
 	syncDevices(phone, bob)
-	relays.Stop(bobRelayIndex)
-	requireNoError(t, os.RemoveAll(storeDirectory))
-	requireNoError(t, os.CopyFS(storeDirectory, os.DirFS(oldDisk)))
-	relays.Restart(bobRelayIndex)
+	rollBackRelay()
 	alice.sendText(bob, "1", chat.MessageStateSubmitted)
 	bob.syncAndExpectInbox("1")
 	phone.syncAndExpectInbox("1")

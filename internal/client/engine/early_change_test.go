@@ -20,23 +20,41 @@ func TestChangeThatOvertakesItsAuthorsAdditionAppliesWithIt(t *testing.T) {
 			for _, member := range []profile.Fingerprint{d.Fingerprint(), bob.Identity.Fingerprint()} {
 				state.SetMember(member, false, start)
 			}
-			buildChange := func(state *group.Group, subject certtest.User, isRemoval bool, delay time.Duration) pgpmime.Message {
-				message := pgpmime.Message{Date: start.Add(delay), Headers: group.BuildMemberHeaders(subject.Identity.Fingerprint(), isRemoval)}
-				state.SetMember(subject.Identity.Fingerprint(), isRemoval, message.Date)
-				state.EncodeHeaders(&message)
-				return message
-			}
-			d.receiveDated(bob, start, buildChange(state, carol, false, 0))
+			d.receiveDated(bob, start, buildMemberChange(state, carol, false, start))
 			davesState := state.Clone()
-			addition := buildChange(state, dave, false, time.Minute)
+			addition := buildMemberChange(state, dave, false, start.Add(time.Minute))
 			if followsAddition {
 				davesState = state
 			}
-			d.receiveDated(dave, start, buildChange(davesState, carol, true, 2*time.Minute))
+			d.receiveDated(dave, start, buildMemberChange(davesState, carol, true, start.Add(2*time.Minute)))
 			d.receiveDated(bob, start, addition)
 			if stored, err := d.GetGroup(state.ID); err != nil || slices.Contains(stored.Members, carol.Identity.Fingerprint()) == followsAddition {
 				t.Errorf("members = %v, expected the removal to apply: %t; error %v", stored.Members, followsAddition, err)
 			}
 		})
 	}
+}
+
+func TestIgnoredDepartureUndoesNoLaterAddition(t *testing.T) {
+	bob, dave := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "dave@relay2.test")
+	d, start := newOfflineDevice(t, bob, dave), time.Now().Add(-time.Hour)
+	state := &group.Group{ID: group.NewID(), Name: "a"}
+	for _, member := range []profile.Fingerprint{d.Fingerprint(), bob.Identity.Fingerprint(), dave.Identity.Fingerprint()} {
+		state.SetMember(member, false, start)
+	}
+	departure := buildMemberChange(state.Clone(), dave, true, start.Add(3*time.Minute)) // Dave's clock is fast.
+	d.receiveDated(bob, start, buildMemberChange(state, dave, true, start.Add(time.Minute)))
+	d.receiveDated(dave, start, departure)
+	d.receiveDated(bob, start, buildMemberChange(state, dave, false, start.Add(2*time.Minute)))
+	if stored, err := d.GetGroup(state.ID); err != nil || !slices.Contains(stored.Members, dave.Identity.Fingerprint()) {
+		t.Errorf("members = %v, expected the added one; error %v", stored.Members, err)
+	}
+}
+
+// buildMemberChange applies a change to state, and returns its notice.
+func buildMemberChange(state *group.Group, subject certtest.User, isRemoval bool, date time.Time) pgpmime.Message {
+	message := pgpmime.Message{Date: date, Headers: group.BuildMemberHeaders(subject.Identity.Fingerprint(), isRemoval)}
+	state.SetMember(subject.Identity.Fingerprint(), isRemoval, date)
+	state.EncodeHeaders(&message)
+	return message
 }

@@ -66,3 +66,15 @@ func (c *Client) fetchAndAdoptBlocks(ctx context.Context) (time.Time, error) {
 	}
 	return time.Time{}, c.Records.AdoptBlocks(ctx)
 }
+
+// BlockAfterRefresh is the method of package client.
+func (c *Client) BlockAfterRefresh(ctx context.Context, fingerprint profile.Fingerprint) error {
+	ctx, cancel := context.WithTimeout(ctx, changeRefreshTimeout)
+	defer cancel()
+	hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings)
+	if hasSiblings {
+		_, err = c.refresh(ctx, changeRefreshTimeout)
+	}
+	c.LogFailure(ctx, "fetch before a block", err)
+	return c.Block(fingerprint)
+}

@@ -32,3 +32,14 @@ func TestOwnGroupMessageUndoesOnlyAnEarlierContactDeletion(t *testing.T) {
 	syncInTurn(phone)
 	phone.expectContactCount(2)
 }
+
+func TestGroupMessageUndoesADeletionWithAFastClock(t *testing.T) {
+	group, _, laptop, carol := startGroup(t)
+	phone := laptop.linkSibling().openWithClockOffset(5 * time.Minute)
+	requireNoError(t, phone.DeleteContact(carol.Fingerprint()))
+	syncInTurn(phone, laptop)
+	laptop.expectContactCount(1)
+	laptop.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	syncInTurn(phone)
+	phone.expectContactCount(2)
+}

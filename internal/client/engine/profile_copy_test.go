@@ -226,3 +226,15 @@ func TestRemovalOutranksAConcurrentSplit(t *testing.T) {
 	original.expectRemoval(true)
 	copied.expectRemoval(true)
 }
+
+func TestRelayRollbackLinksNoSucceededID(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	lost, rolledBack := bob.copyProfile()
+	alice.sendText(lost, "1", chat.MessageStateSubmitted)
+	syncInTurn(lost)
+	rollBackRelay := snapshotRelayDisk(t, relays, 1)
+	syncInTurn(rolledBack, rolledBack)
+	rollBackRelay()
+	syncInTurn(rolledBack, rolledBack, rolledBack)
+	rolledBack.expectDeviceCount(1)
+}

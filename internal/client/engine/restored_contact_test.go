@@ -5,7 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 func TestRestoredDeviceKeepsTheMailOfAContactWhoWasUnblockedSince(t *testing.T) {
@@ -26,4 +32,38 @@ func TestHistoryBringsTheTimerOfADeletedContact(t *testing.T) {
 	phone := laptop.restoreFrom(backup, true)
 	runComparison(phone, laptop)
 	expectChatTimer(t, phone.Client, target, time.Hour)
+}
+
+func TestRestoredDeviceShowsNoBlockedMailFromARelayWithoutCursors(t *testing.T) {
+	bob := certtest.NewUser(t, "bob@relay2.test")
+	d, unblockedAt := newOfflineDevice(t, bob), time.Now().Add(time.Hour)
+	requireNoError(t, d.Block(bob.Identity.Fingerprint()))
+	requireNoError(t, d.Records.UpdateAccount(t.Context(), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+		a.State.Devices[0].LinkedAt = account.NewTimestamp(unblockedAt.Add(time.Hour))
+		a.State.PutBlocks([]account.Block{{Contact: bob.Identity.Fingerprint(), Revision: unblockedAt.UnixMilli()}})
+		return chat.MarkRestored(tx, d.GetDeviceID())
+	}))
+	requireNoError(t, d.receiveBatch(t.Context(), d.user.Address, 1, []fetch.Message{
+		{UID: 1, ArrivedAt: unblockedAt.Add(-time.Minute), Raw: d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "1"})},
+		{UID: 2, ArrivedAt: unblockedAt, Raw: d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "2"})},
+	}))
+	if texts := d.joinTexts(); texts != "2" {
+		t.Errorf("texts = %q, expected only the one that followed the unblocking", texts)
+	}
+}
+
+func TestMessageReplacesADiscardFromHistoryAfterAnUnblock(t *testing.T) {
+	_, bob, laptop := startChat(t, 2)
+	laptop.importDevice(bob)
+	tablet, backup := laptop.linkSibling(), laptop.writeBackup()
+	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	syncInTurn(tablet)
+	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	syncInTurn(laptop, tablet)
+	phone := laptop.restoreFrom(backup, true)
+	runComparison(phone, laptop)
+	phone.expectTexts()
+	requireNoError(t, phone.Unblock(bob.Fingerprint()))
+	runComparison(phone, tablet)
+	phone.expectTexts("1")
 }

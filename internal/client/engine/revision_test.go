@@ -98,15 +98,20 @@ func TestAmendmentThatAnEarlierReleaseShowsAsTextIsApplied(t *testing.T) {
 }
 
 func TestUpgradeConvertsAReactionThatWasStoredAsText(t *testing.T) {
-	_, laptop, bob := startChat(t, 2)
-	phone, now := laptop.linkSibling(), laptop.Clock.Now()
-	for device, kind := range map[*testDevice]store.MessageKind{laptop: store.KindReaction, phone: store.KindShown} {
-		requireNoError(t, device.Store.Update(t.Context(), func(tx *store.Tx) error {
-			_, _, err := tx.InsertMessage(store.Message{Kind: kind, Contact: bob.Fingerprint(), MessageID: "1@localhost", State: store.MessageReceived, SentAt: now, StoredAt: now, Text: "a"})
-			return errors.Join(err, profile.SaveJSONState(tx, store.InventoryRequestStateName, device == phone))
-		}))
+	for firstIndex, name := range []string{"own digest", "sibling's digest"} {
+		t.Run(name, func(t *testing.T) {
+			_, laptop, bob := startChat(t, 2)
+			phone, now := laptop.linkSibling(), laptop.Clock.Now()
+			for device, kind := range map[*testDevice]store.MessageKind{laptop: store.KindReaction, phone: store.KindShown} {
+				requireNoError(t, device.Store.Update(t.Context(), func(tx *store.Tx) error {
+					_, _, err := tx.InsertMessage(store.Message{Kind: kind, Contact: bob.Fingerprint(), MessageID: "1@localhost", State: store.MessageReceived, SentAt: now, StoredAt: now, Text: "a"})
+					return errors.Join(err, profile.SaveJSONState(tx, store.InventoryRequestStateName, device == phone))
+				}))
+			}
+			pair := []*testDevice{phone, laptop}
+			runComparison(pair[firstIndex], pair[1-firstIndex])
+			phone.expectTexts()
+			expectConvergence(phone, laptop)
+		})
 	}
-	runComparison(phone, laptop)
-	phone.expectTexts()
-	expectConvergence(phone, laptop)
 }

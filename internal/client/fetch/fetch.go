@@ -45,6 +45,8 @@ type Message struct {
 	ArrivedAt time.Time
 	// IsAcknowledged means that one of the user's devices had stored the message before this session.
 	IsAcknowledged bool
+	// IsUnacknowledged means that none had. Both are false if the relay reports no cursors.
+	IsUnacknowledged bool
 	// Err says why the message can never be downloaded.
 	Err error
 	// prefix is the start of a message whose Err is set, if the relay can read that.
@@ -215,9 +217,10 @@ func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume
 	} else if batch, err = s.completeBatch(ctx, entries); err != nil || len(batch) == 0 {
 		return err
 	}
-	acknowledgedUID := readLocked(s, &s.acknowledgedUID)
+	acknowledgedUID, hasCursors := readLocked(s, &s.acknowledgedUID), readLocked(s, &s.deviceCursors) != ""
 	for index, message := range batch {
 		batch[index].IsAcknowledged = message.UID <= acknowledgedUID
+		batch[index].IsUnacknowledged = hasCursors && message.UID > acknowledgedUID
 		// The cursor needs a digest at every message.
 		if message.Err != nil {
 			start, _, err := s.downloadPrefix(ctx, message.UID)

@@ -137,7 +137,7 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		return true, err
 	}
 	message := historyMessage{Contact: row.Contact, Group: row.Group, Outgoing: row.Outgoing, MessageID: row.MessageID, From: row.From, SentAt: row.SentAt, Kind: store.KindTombstone}
-	message.Details.IsPlaceholder = row.IsLocalTombstone()
+	message.Details.IsPlaceholder, message.Details.IsDiscarded = row.IsLocalTombstone(), row.Details.IsDiscarded
 	size := rowSize
 	if !row.IsDeleted(now) {
 		message.Kind, message.Text, message.Details, message.Target, message.ExpiresAt = row.Kind, row.Text, row.Details, row.Target, row.ExpiresAt
@@ -179,6 +179,12 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		h.Cancelled, h.files, h.cancelledFileCount = append(h.Cancelled, message), append(h.files, files...), h.cancelledFileCount+fileCount
 	} else {
 		h.Messages, h.files = append(h.Messages, message), slices.Insert(h.files, len(h.files)-h.cancelledFileCount, files...)
+	}
+	// No other mail may have told the sibling of the group.
+	if isCancelled && !slices.ContainsFunc(h.Groups, func(state *group.Group) bool { return state.ID == row.Group }) {
+		if err := h.addGroup(tx, row.Group); err != nil {
+			return false, err
+		}
 	}
 	// The contact brings the time of the sighting.
 	return true, h.addContact(tx, row.Contact, false)

@@ -207,6 +207,10 @@ func (s *Service) sendDigest(ctx context.Context, digest summary) error {
 	if isRequested, err := profile.Read(s.Profile, isInventoryRequested); err != nil || !isRequested {
 		return err
 	}
+	return s.sendRequestedInventory(ctx)
+}
+
+func (s *Service) sendRequestedInventory(ctx context.Context) error {
 	if err := s.sendInventory(ctx, false); err != nil {
 		return err
 	}
@@ -252,6 +256,13 @@ func (s *Service) answerDigest(ctx context.Context, received summary) error {
 	own, err := profile.Read(s.Profile, func(tx *store.Tx) (*summary, error) { return computeDigest(tx, received.At) })
 	if err != nil {
 		return err
+	}
+	isRequested, err := profile.Read(s.Profile, isInventoryRequested)
+	if err != nil {
+		return err
+	}
+	if isRequested {
+		return s.sendRequestedInventory(ctx) // An equal digest postpones that of this device.
 	}
 	if !bytes.Equal(own.Value, received.Value) || received.Revisions != nil && !bytes.Equal(*own.Revisions, *received.Revisions) {
 		return s.sendInventory(ctx, false)

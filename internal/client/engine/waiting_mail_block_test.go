@@ -1,0 +1,34 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/knownissue"
+)
+
+// listInboxesAfterBlock calls block on one of two siblings while a message of the contact waits in their mailbox.
+func listInboxesAfterBlock(t *testing.T, block func(*Client, profile.Fingerprint) error) (blocking, sibling []string) {
+	relays, bob, laptop := startChat(t, 2)
+	laptop.importDevice(bob)
+	phone := laptop.linkSibling()
+	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	requireNoError(t, block(laptop.Client, bob.Fingerprint()))
+	runComparison(laptop, phone)
+	return laptop.listInbox(), phone.listInbox()
+}
+
+func TestSiblingsAgreeOnMailThatPrecedesABlock(t *testing.T) {
+	block := func(c *Client, contact profile.Fingerprint) error { return c.BlockAfterRefresh(t.Context(), contact) }
+	if blocking, sibling := listInboxesAfterBlock(t, block); !slices.Equal(blocking, sibling) {
+		t.Errorf("the inbox is %q, expected the sibling's %q", blocking, sibling)
+	}
+}
+
+func TestKnownIssueOfflineBlockDiscardsMailThatSiblingsShow(t *testing.T) {
+	blocking, sibling := listInboxesAfterBlock(t, (*Client).Block)
+	knownissue.ExpectFailure(t, slices.Equal(blocking, sibling), "the inbox is %q, expected the sibling's %q", blocking, sibling)
+}
