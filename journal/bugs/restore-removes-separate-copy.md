@@ -15,5 +15,5 @@ the survivor of a mutual removal (`TestRestoreRemovesTheSurvivorOfAMutualRemoval
 So the lost device that wrote the backup went on working, even if the copy had long been removed. That breaks C9 silently. The removal of both is reported,
 erases no profile, and `--keep-original` avoids it.
 
-**Open:** A restore, or a removal that does not know of the split, removes both devices (`TestKnownIssueRestoreRemovesASeparateCopy`). The copies are equal byte for byte,
+**Open:** A restore, or a removal that does not know of the split, removes both devices (`TestKnownIssueRestoreRemovesASeparateCopy`, `TestKnownIssueOfflineRemovalRemovesASeparateCopy`). The copies are equal byte for byte,
 and whichever syncs second takes the new ID, so nothing in the profile shows which one wrote the backup.

@@ -167,26 +167,39 @@ func TestRestoreOfABackupFromAfterASplitRemovesOnlyItsWriter(t *testing.T) {
 	copied.expectRemoval(false)
 }
 
+// splitProfile copies the profile of d, and lets both directories become devices. The one
+// that syncs second takes the successor ID.
+func (d *testDevice) splitProfile(contact *testDevice, isCopyFirst bool) (original, copied *testDevice) {
+	original, copied = d.copyProfile()
+	contact.sendText(original, "1", chat.MessageStateSubmitted)
+	if isCopyFirst {
+		syncInTurn(copied, original, copied)
+	} else {
+		syncInTurn(original, copied, original)
+	}
+	return original, copied
+}
+
 // restoreBackupFromBeforeASplit returns the two devices that the backup's profile has become.
-func restoreBackupFromBeforeASplit(t *testing.T) (original, copied *testDevice) {
+func restoreBackupFromBeforeASplit(t *testing.T, isCopyFirst bool) (original, copied *testDevice) {
 	_, alice, bob := startChat(t, 2)
 	backup := bob.writeBackup()
-	original, copied = bob.copyProfile()
-	alice.sendText(original, "1", chat.MessageStateSubmitted)
-	syncInTurn(original, copied, original)
+	original, copied = bob.splitProfile(alice, isCopyFirst)
 	syncInTurn(original.restoreFrom(backup, false))
 	return original, copied
 }
 
-// Whichever directory syncs second takes the successor ID, so either ID may belong to the backup's writer.
-func TestRestoreRemovesTheCopiesThatSharedTheBackupsID(t *testing.T) {
-	original, copied := restoreBackupFromBeforeASplit(t)
-	original.expectRemoval(true)
-	copied.expectRemoval(true)
+func TestRestoreRemovesTheBackupsWriterUnderEitherID(t *testing.T) {
+	for name, isCopyFirst := range map[string]bool{"same ID": false, "successor ID": true} {
+		t.Run(name, func(t *testing.T) {
+			original, _ := restoreBackupFromBeforeASplit(t, isCopyFirst)
+			original.expectRemoval(true)
+		})
+	}
 }
 
 func TestKnownIssueRestoreRemovesASeparateCopy(t *testing.T) {
-	_, copied := restoreBackupFromBeforeASplit(t)
+	_, copied := restoreBackupFromBeforeASplit(t, false)
 	err := copied.Sync(t.Context())
 	knownissue.ExpectFailure(t, err == nil, "Sync of the copy = %v", err)
 }
@@ -213,18 +226,31 @@ func TestRestoreRemovesTheSurvivorOfAMutualRemoval(t *testing.T) {
 	}
 }
 
-func TestRemovalOutranksAConcurrentSplit(t *testing.T) {
+// removeDeviceDuringASplit removes the original on a sibling that does not know of the copy.
+func removeDeviceDuringASplit(t *testing.T, isCopyFirst bool) (original, copied *testDevice) {
 	_, alice, bob := startChat(t, 2)
-	phone := bob.linkSibling()
-	original, copied := bob.copyProfile()
-	alice.sendText(original, "1", chat.MessageStateSubmitted)
-	syncInTurn(original, copied, original)
+	phone, id := bob.linkSibling(), bob.GetDeviceID()
+	original, copied = bob.splitProfile(alice, isCopyFirst)
 	// The method of the service reads no account record first.
-	_, err := phone.Devices.RemoveDevice(t.Context(), string(original.GetDeviceID()))
+	_, err := phone.Devices.RemoveDevice(t.Context(), string(id))
 	requireNoError(t, err)
 	syncInTurn(phone)
-	original.expectRemoval(true)
-	copied.expectRemoval(true)
+	return original, copied
+}
+
+func TestRemovalOutranksAConcurrentSplit(t *testing.T) {
+	for name, isCopyFirst := range map[string]bool{"same ID": false, "successor ID": true} {
+		t.Run(name, func(t *testing.T) {
+			original, _ := removeDeviceDuringASplit(t, isCopyFirst)
+			original.expectRemoval(true)
+		})
+	}
+}
+
+func TestKnownIssueOfflineRemovalRemovesASeparateCopy(t *testing.T) {
+	_, copied := removeDeviceDuringASplit(t, false)
+	err := copied.Sync(t.Context())
+	knownissue.ExpectFailure(t, err == nil, "Sync of the copy = %v", err)
 }
 
 func TestRelayRollbackLinksNoSucceededID(t *testing.T) {
