@@ -13,3 +13,9 @@ now has a latency of 1.5 seconds, and the other saves within it. 100 of 100 runs
 
 **Open.** One expected failure does not show its bug in every run, which fails only the strict mode:
 `TestKnownIssueFirstReplyAfterAnUpgradeTurnsOffDeltaChatsTimer`.
+
+`TestLargeEntryOnSlowLinksCausesNoElection` failed once with the race detector on an overloaded machine. The test's slow link returned 0 bytes when a
+deadline interrupted a partial write, so the node took a link that made progress for a silent one. It now returns the count, as TCP does.
+
+`TestRunningSiblingLearnsOfAMoveOffADeadRelay` failed once on that machine, after 34 seconds: the sibling uploaded too. It does so by design if the
+upload is missing after 30 seconds, or in its first pass. We infer one of these. 990 further runs passed, 310 of them with delayed requests, and we changed nothing.

@@ -183,15 +183,17 @@ func (l *link) Write(data []byte) (int, error) {
 	}
 	if limiter := l.cluster.limiters[l.nodes[0]].Load(); limiter != nil {
 		// Like TCP, connections share the link packet by packet.
+		writtenCount := 0
 		for packet := range slices.Chunk(data, limiter.Burst()) {
 			if err := limiter.WaitN(context.Background(), len(packet)); err != nil {
-				return 0, err
+				return writtenCount, err
 			}
-			if _, err := l.Conn.Write(packet); err != nil {
-				return 0, err
+			count, err := l.Conn.Write(packet)
+			if writtenCount += count; err != nil {
+				return writtenCount, err
 			}
 		}
-		return len(data), nil
+		return writtenCount, nil
 	}
 	return l.Conn.Write(data)
 }
