@@ -11,3 +11,12 @@ Only moving it to the end of the mailbox was rejected: Delta Chat first fetches 
 **Tests.** `TestUnreadableMessageBlocksNoMailAndReturns`, `TestQuarantinedSliceReturnsOnceUnlessItsAccountIsDeleted`, and `TestAppsGetLaterMailAndThenTheUnreadableMessage` with real Delta Chat.
 
 **Cost.** One transient error delays a message by a second, behind later ones, and without a push notification. A device that already had it downloads it again.
+
+## Regression: the last fetch of a former address
+
+**Found by** an independent tester (a model). A transient error during a device's last fetch after a drain lost the message: the `FETCH` succeeded without it, and the device forgot the mailbox.
+
+**Fix.** `SELECT` reports quarantined mail. After its last fetch, a device selects again, and keeps the mailbox if there is any, or a new UID.
+For earlier clients, the `FETCH` that quarantines mail of a retired address fails. Failing every later one was rejected: after 50 failures, a device would give up the readable mail too.
+
+**Test.** `TestLastFetchWaitsForAQuarantinedMessage`. **Cost.** One round trip per device and drain. A client of `dcdf494` or earlier still misses the message if the error outlasts its next fetch.

@@ -114,11 +114,14 @@ func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 // went through it, and acknowledges.
 func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) error {
 	reader, err := c.fetchMailbox(ctx, mailbox, open)
+	hasUnfetchedMail := false
+	if err == nil && mailbox.Closing {
+		defer reader.Close()
+		hasUnfetchedMail, err = reader.HasUnfetchedMail(ctx)
+	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
-	} else if mailbox.Closing {
-		defer reader.Close()
-	} else {
+	} else if !mailbox.Closing {
 		context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
 	}
 	c.LogFailure(ctx, "ask for the shutdown notice", c.recoverNotice(ctx, mailbox.Address))
@@ -126,7 +129,9 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 	if err == nil {
 		_, err = c.acknowledgeMail(reader.PinRequests(ctx), mailbox, 0)
 	}
-	if mailbox.Closing {
+	if hasUnfetchedMail {
+		err = errors.Join(err, fmt.Errorf("fetch mail of %s: the relay has a message that it has not served yet", mailbox.Address))
+	} else if mailbox.Closing {
 		// Without the acknowledgement, the relay only keeps the mail longer.
 		err = errors.Join(err, c.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteClosingMailbox(mailbox.Address) }))
 	}

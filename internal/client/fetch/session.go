@@ -65,6 +65,8 @@ type Session struct {
 	deviceCursors string
 	epoch         string
 	listing       listing
+	// hasQuarantinedMail is set by XQUARANTINED.
+	hasQuarantinedMail bool
 }
 
 // Dial logs in as owner and selects the INBOX.
@@ -150,6 +152,8 @@ func (s *Session) applyCode(name, arguments string) {
 		s.acknowledgedUID = uint32(number)
 	case "XCURSORS":
 		s.deviceCursors = arguments
+	case "XQUARANTINED":
+		s.hasQuarantinedMail = true
 	case "XEPOCH":
 		s.epoch = arguments
 	}

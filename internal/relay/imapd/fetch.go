@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
@@ -191,9 +192,26 @@ func (s *session) openMessage(message entry) (content *io.SectionReader, found b
 	if content, err = s.Mailboxes.OpenMessage(s.ctx, message.Message); errors.Is(err, store.ErrBlobNotFound) {
 		return nil, false, nil
 	} else if errors.Is(err, store.ErrUnreadable) {
-		return nil, false, s.Mailboxes.QuarantineMessage(s.ctx, message.Message)
+		return nil, false, s.quarantineMessage(message, err)
 	}
 	return content, err == nil, err
+}
+
+// quarantineMessage returns readErr for a retired address: clients that do not know XQUARANTINED
+// never fetch it again after a success.
+func (s *session) quarantineMessage(message entry, readErr error) error {
+	if err := s.Mailboxes.QuarantineMessage(s.ctx, message.Message); err != nil {
+		return err
+	}
+	var holder account.Account
+	err := s.Store.ViewLocal(s.ctx, func(reader store.Reader) (err error) {
+		holder, _, err = s.Accounts.Get(reader, s.owner)
+		return err
+	})
+	if holder.State == account.Retired {
+		return readErr
+	}
+	return err
 }
 
 func (s *session) writeMessage(message entry, items []fetchItem) error {

@@ -63,8 +63,13 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	}
 	var highestCursor uint32
 	var devices []mailbox.Device
+	var hasQuarantinedMail bool
 	err = s.Store.ViewLocal(s.ctx, func(reader store.Reader) (err error) {
 		if devices, err = s.Mailboxes.ListDevices(reader, s.owner); err != nil {
+			return err
+		}
+		// This precedes the listing, so that a message that returns in between shows in UIDNEXT.
+		if hasQuarantinedMail, err = s.Mailboxes.HasQuarantinedMail(reader, s.owner); err != nil {
 			return err
 		}
 		highestCursor, err = s.Mailboxes.GetHighestCursor(reader, s.owner)
@@ -91,6 +96,9 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	s.conn.Print("* FLAGS ", flags, "\r\n* OK [PERMANENTFLAGS ", permanentFlags, "] flags\r\n* ", formatNumber(selected.uids.length),
 		" EXISTS\r\n* 0 RECENT\r\n* OK [UIDVALIDITY ", formatNumber(status.UIDValidity), "] UID validity\r\n* OK [UIDNEXT ",
 		formatNumber(selected.nextUID), "] next UID\r\n* OK [XEPOCH ", status.Epoch, "] epoch\r\n")
+	if hasQuarantinedMail {
+		s.conn.Print("* OK [XQUARANTINED] a message is unreadable\r\n")
+	}
 	if highestCursor != 0 {
 		s.conn.Print("* OK [XACKNOWLEDGED ", formatNumber(highestCursor), "] by a device\r\n")
 	}

@@ -54,6 +54,12 @@ func (s *Service) listQuarantined(reader store.Reader, prefix store.Key) (messag
 	return messages, err
 }
 
+// HasQuarantinedMail reports whether a message has yet to return to the mailbox of owner.
+func (s *Service) HasQuarantinedMail(reader store.Reader, owner address.Address) (bool, error) {
+	messages, err := s.listQuarantined(reader, buildOwnerKey(tableQuarantine, owner))
+	return len(messages) > 0, err
+}
+
 // runQuarantine reads the quarantined messages with a backoff, until ctx ends.
 func (s *Service) runQuarantine(ctx context.Context) {
 	for delay := initialQuarantineDelay; ctx.Err() == nil; delay = min(2*delay, retryInterval) {
