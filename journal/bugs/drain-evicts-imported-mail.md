@@ -6,6 +6,8 @@
 
 **Fix.** Such mail is evicted only once every linked device has it or, without one, an app has flagged it. The eviction continues behind it, so the drain keeps accepting mail.
 
-**Test.** `TestFullDrainKeepsImportedMailUntilAnAppHasIt`.
+At first the kept mail still counted against the quota, and a second tester (a model) showed that a mailbox full of it deferred all new chat. It now counts only against uploads.
 
-**Cost.** That mail keeps its share of the quota even if a target has it, and each eviction scans its entries.
+**Tests.** `TestFullDrainKeepsImportedMailUntilAnAppHasIt`, `TestDrainFullOfImportedMailAcceptsNewChat`.
+
+**Cost.** A draining mailbox can exceed its quota by the size of that mail, even if a target has it, and each eviction scans its entries.

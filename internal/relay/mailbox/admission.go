@@ -61,9 +61,9 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 //
 // The first half of the update quota is unmetered. Beyond it, a sending relay
 // may hold a fixed share of what is still free, so junk from one relay always
-// leaves room for the others.
-func (s *Service) checkQuota(reader store.Reader, current handle, entry *Message, sourceDomain string) (envelope.Result, error) {
-	used, quota := current.chatBytes, s.limits.ChatQuotaBytes
+// leaves room for the others. exemptBytes of the stored chat do not count.
+func (s *Service) checkQuota(reader store.Reader, current handle, entry *Message, sourceDomain string, exemptBytes int64) (envelope.Result, error) {
+	used, quota := current.chatBytes-exemptBytes, s.limits.ChatQuotaBytes
 	if entry.chargedSource = ""; entry.Class == envelope.Update {
 		used, quota = current.updateBytes, s.limits.UpdateQuotaBytes
 	}
@@ -90,12 +90,16 @@ func (s *Service) checkQuota(reader store.Reader, current handle, entry *Message
 // oldest messages of earlier batches that a new address or every device has. Otherwise
 // it records that the mailbox is full, for its owner and the operator.
 func (s *Service) handleFullMailbox(tx *store.Tx, current handle, entry *Message, sourceDomain string) (result envelope.Result, err error) {
+	var exemptBytes int64
 	if current.isDraining {
-		if err := s.evictCopies(tx, current.owner, entry, current.firstNewUID); err != nil {
+		if exemptBytes, err = s.evictCopies(tx, current.owner, entry, current.firstNewUID); err != nil {
 			return result, err
 		}
 	}
-	if result, err = s.checkQuota(tx, current, entry, sourceDomain); err != nil {
+	if entry.isLocalOnly {
+		exemptBytes = 0 // Uploads would otherwise have no limit.
+	}
+	if result, err = s.checkQuota(tx, current, entry, sourceDomain, exemptBytes); err != nil {
 		return result, err
 	}
 	if current.isFull || result.Code != codeMailboxFull || entry.chargedSource != "" {
@@ -105,15 +109,16 @@ func (s *Service) handleFullMailbox(tx *store.Tx, current handle, entry *Message
 	return result, s.saveAndNotify(tx, current)
 }
 
-func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Message, firstKeptUID uint32) error {
+// evictCopies returns the size of the chat that it has kept only because of mayBeSoleCopy.
+func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Message, firstKeptUID uint32) (keptBytes int64, _ error) {
 	current, err := s.loadState(tx, owner)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var lastUID uint32
 	if s.forwarder != nil {
 		if lastUID, err = s.forwarder.GetForwardedUID(tx, current.owner); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	lastUID = min(max(lastUID, current.getFetchedUID()), firstKeptUID-1)
@@ -131,7 +136,7 @@ func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Messag
 		})
 	}
 	if err != nil || !isBlocked {
-		return err
+		return 0, err
 	}
 	return s.evictPastSoleCopies(tx, current, isCandidate)
 }
@@ -143,12 +148,15 @@ func (current *state) mayBeSoleCopy(message *Message) bool {
 }
 
 // evictPastSoleCopies deletes messages from the runs while isCandidate selects them, except possible sole copies.
-func (s *Service) evictPastSoleCopies(tx *store.Tx, current *state, isCandidate func(*Message) bool) error {
+func (s *Service) evictPastSoleCopies(tx *store.Tx, current *state, isCandidate func(*Message) bool) (keptBytes int64, _ error) {
 	var deleted deletion
 	isDone := false
 	err := scanRuns(tx, current.owner, current.firstUID, func(lastUID uint32, run []Message) (bool, error) {
 		err := editRun(tx, current.owner, lastUID, run, func(message *Message) (isKept bool, err error) {
 			if isDone = isDone || !isCandidate(message); isDone || current.mayBeSoleCopy(message) {
+				if !isDone && message.Class == envelope.Chat {
+					keptBytes += message.Size
+				}
 				return true, nil
 			}
 			return false, deleted.add(tx, current.handle, message)
@@ -156,9 +164,9 @@ func (s *Service) evictPastSoleCopies(tx *store.Tx, current *state, isCandidate 
 		return !isDone, err
 	})
 	if err != nil || deleted.messageCount == 0 {
-		return err
+		return keptBytes, err
 	}
-	return s.saveDeletion(tx, current.handle, &deleted)
+	return keptBytes, s.saveDeletion(tx, current.handle, &deleted)
 }
 
 // isDormant reports whether the owner of a mailbox has stopped using it.

@@ -284,7 +284,7 @@ func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Res
 			return nil, result, err
 		}
 	}
-	result, err = d.checkQuota(d.tx, current, &d.entry, message.SourceDomain)
+	result, err = d.checkQuota(d.tx, current, &d.entry, message.SourceDomain, 0)
 	if err == nil && result.Code == codeMailboxFull {
 		if err = d.unstageMailbox(current); err == nil {
 			result, err = d.handleFullMailbox(d.tx, current, &d.entry, message.SourceDomain)

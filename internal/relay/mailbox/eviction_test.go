@@ -19,14 +19,19 @@ func (finishedForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, er
 	return math.MaxUint32, nil
 }
 
-func TestFullDrainKeepsImportedMailUntilAnAppHasIt(t *testing.T) {
+func startDrainWithImport(t *testing.T, text string) *mailboxtest.Fixture {
 	f := mailboxtest.New(t, mailbox.Limits{ChatQuotaBytes: 16}, alice)
 	f.Mailboxes.SetForwarder(finishedForwarder{testForwarder{forward: func(*store.Tx, mailbox.Drained) error { return nil }}})
 	f.Update(func(tx *store.Tx) error {
-		_, err := f.Mailboxes.Import(tx, alice, []mailbox.Imported{{Envelope: newChat("imported"), Received: time.Now()}})
+		_, err := f.Mailboxes.Import(tx, alice, []mailbox.Imported{{Envelope: newChat(text), Received: time.Now()}})
 		return err
 	})
 	f.Update(func(tx *store.Tx) error { return f.Mailboxes.SetDraining(tx, alice, true) })
+	return f
+}
+
+func TestFullDrainKeepsImportedMailUntilAnAppHasIt(t *testing.T) {
+	f := startDrainWithImport(t, "imported")
 	for _, text := range []string{"chat one", "chat two"} {
 		requireElements(t, f.Deliver(newChat(text, alice)), envelope.Delivered)
 		requireElements(t, f.ReadMessages(alice), "imported", text)
@@ -34,4 +39,12 @@ func TestFullDrainKeepsImportedMailUntilAnAppHasIt(t *testing.T) {
 	f.Acknowledge(alice, "phone", 1)
 	requireElements(t, f.Deliver(newChat("the last", alice)), envelope.Delivered)
 	requireElements(t, f.ReadMessages(alice), "chat two", "the last")
+}
+
+func TestDrainFullOfImportedMailAcceptsNewChat(t *testing.T) {
+	f := startDrainWithImport(t, "imported beyond the quota")
+	for _, text := range []string{"chat one", "chat two", "the last"} {
+		requireElements(t, f.Deliver(newChat(text, alice)), envelope.Delivered)
+		requireElements(t, f.ReadMessages(alice), "imported beyond the quota", text)
+	}
 }
