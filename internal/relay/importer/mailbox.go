@@ -16,6 +16,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailauth"
@@ -255,7 +256,9 @@ func (m *mailboxImport) commit() error {
 		uids, err := m.Mailboxes.Import(tx, m.owner, m.batch)
 		for index, uid := range uids {
 			if uid != 0 {
-				m.recordFile(tx, m.batchFiles[index], uid)
+				if m.recordFile(tx, m.batchFiles[index], uid); storedCount == 0 {
+					err = drain.ExtendBacklog(tx, m.owner, uid, m.ExpiryClock)
+				}
 				storedCount, storedBytes = storedCount+1, storedBytes+m.batch[index].GetSize()
 			}
 		}

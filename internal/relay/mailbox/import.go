@@ -23,8 +23,8 @@ type Imported struct {
 }
 
 // Import appends messages, whose UIDs ascend, whatever the quota and the state of the
-// account, and returns the UID of each, or 0 if it has not stored it. No drain forwards
-// them: other mail servers remove the signature that would prove their author.
+// account, and returns the UID of each, or 0 if it has not stored it. It does not call
+// the Forwarder.
 func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Imported) (uids []uint32, err error) {
 	current, err := s.openMailbox(tx, owner)
 	if err != nil {

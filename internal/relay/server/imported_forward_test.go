@@ -57,3 +57,18 @@ func TestDrainForwardsImportedMailWithoutVouchingForItsAuthor(t *testing.T) {
 		t.Errorf("the census is %+v with the error %v, expected no failing forward", status.Census, err)
 	}
 }
+
+func TestRunningDrainForwardsTheMailOfALaterImport(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	firstMail := relaytest.NewMail(t, "author@other.test")
+	mover, target := importMailbox(t, relays, firstMail), relays.CreateAccount(1)
+	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	requireNoError(t, err)
+	relays.WaitUntilSettled()
+	importMailbox(t, relays, firstMail, relaytest.NewMail(t, "author@other.test"), relaytest.NewMail(t, "author@other.test"))
+	relays.WaitUntil("the target has the later mail", func() bool { return len(relays.FetchMail(target)) >= 3 })
+	if relays.WaitUntilSettled(); len(relays.FetchMail(target)) != 3 {
+		t.Errorf("the target has %d messages, expected 3", len(relays.FetchMail(target)))
+	}
+}
