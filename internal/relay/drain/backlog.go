@@ -141,7 +141,7 @@ func (s *Service) forwardBatch(tx *store.Tx, current *state, targets []*target, 
 	if slices.ContainsFunc(targets, func(entry *target) bool { return entry.isReplay }) {
 		freeCount = 0
 	}
-	if !s.admitCopies(current.owner, len(batch)*(len(targets)-freeCount)) {
+	if len(batch) > 0 && tx.CheckSpace() != nil || !s.admitCopies(current.owner, len(batch)*(len(targets)-freeCount)) {
 		s.scheduleRetry(tx, current)
 		return false, nil
 	}
