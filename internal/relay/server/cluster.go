@@ -23,6 +23,8 @@ const (
 	joinFileVersion = 1
 	// acmeRootsFileName is tls.acme_ca_file on a node that has joined.
 	acmeRootsFileName = "acme-roots.pem"
+	// turnSecretFileName is apps.turn_secret_file on such a node.
+	turnSecretFileName = "turn-secret"
 )
 
 var errOneNode = errors.New("the relay has one node; see `vostok relay node grow`")
@@ -42,6 +44,8 @@ type JoinFile struct {
 	KeyPEM         []byte `json:"tls_key"`
 	// ACMERootsPEM is the content of tls.acme_ca_file, if that is set.
 	ACMERootsPEM []byte `json:"acme_roots,omitempty"`
+	// TURNSecret is the content of apps.turn_secret_file, if that is set.
+	TURNSecret []byte `json:"turn_secret,omitempty"`
 }
 
 // ReadJoinFile reads the file that JoinFile.Write wrote.
@@ -82,6 +86,10 @@ func buildJoinFile(config Config, membership replica.Membership, id uint64) (Joi
 		file.ACMERootsPEM = readFile(config.TLS.ACMECAFile)
 	} else {
 		file.CertificatePEM, file.KeyPEM = readFile(config.TLS.CertificateFile), readFile(config.TLS.KeyFile)
+	}
+	if name := config.Apps.TURNSecretFile; name != "" {
+		// A relay runs without this file, so its absence must not keep a node from being replaced.
+		file.TURNSecret, _ = textfile.Read(config.resolvePath(name))
 	}
 	return file, err
 }
@@ -200,6 +208,12 @@ func Join(directory string, file JoinFile, configure func(*Config)) (Config, err
 	if file.ACMERootsPEM != nil {
 		config.TLS.ACMECAFile = acmeRootsFileName
 		if err := atomicfile.Write(config.resolvePath(acmeRootsFileName), file.ACMERootsPEM, 0o600); err != nil {
+			return Config{}, err
+		}
+	}
+	if len(file.TURNSecret) > 0 {
+		config.Apps.TURNSecretFile = turnSecretFileName
+		if err := atomicfile.Write(config.resolvePath(turnSecretFileName), file.TURNSecret, 0o600); err != nil {
 			return Config{}, err
 		}
 	}
