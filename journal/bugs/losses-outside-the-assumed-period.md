@@ -10,8 +10,8 @@
 | A message waits 20 days, and its relay dies 12 days later | The 30 days counted from the submission | They count from the confirmation, for at most 60 days in all | `TestResendWindowCountsFromTheArrival` |
 | An update is forwarded to a relay that dies, and the contact moves after day 30 | [Our fix](closed-relay-hides-lost-update.md) made that forward final | It is reopened if another former relay of the contact is down without having forwarded | `TestUpdateThatWasForwardedToADeadRelayIsSentAgainAfterTheExpiry` |
 
-**Cost.** Each resend still takes a confirmed loss or a relay that is down. A survey reads up to 30 days of attempts for each domain that is no longer in use. If the user's relay
-has the slow clock, a sibling dates a message too early, which can hide a rollback that no mark confirms. A contact who once left a dead relay can get one needless update.
+**Cost.** Each resend still takes a confirmed loss or a relay that is down. A survey reads up to 30 days of attempts for each domain that is no longer in use.
+A contact who once left a dead relay can get one needless update.
 
 ## Open
 

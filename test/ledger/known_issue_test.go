@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/vostok/client"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 	"example.org/vostok/internal/simtest/schedule"
@@ -20,4 +21,17 @@ func TestKnownIssueRollbackLosesChatInTransitWithoutATicketOrMark(t *testing.T) 
 		r.runSteps("destroy alice.0", "partition one from=two for=1h", "rollback two", "20m", "destroy one", "move alice.1 three now", "40m", "sync bob")
 	})).Violations
 	knownissue.ExpectFailure(t, !strings.Contains(fmt.Sprint(violations), "is on bob.0: never"), "the violations are %v, expected none", violations)
+}
+
+func TestKnownIssueSiblingMissesARollbackOfItsRelaysQueue(t *testing.T) {
+	parsed, err := schedule.Parse(relays + offlineSenderWithASibling)
+	if err != nil {
+		t.Fatal(err)
+	}
+	simtest.Run(t, parsed, buildOptions(t, func(r *run) {
+		r.runSteps("add alice.0 three", "16m", "sync alice.1", "sync alice.1", "1m", "backup three", "kill two for=10m", "1m", "send alice.0 bob stay=0s", "1m")
+		r.runSteps("destroy alice.0", "rollback three", "20m", "online alice.1 for=1h", "50m", "sync bob")
+		messages := r.listMessages("bob", client.MessageQuery{IncomingOnly: true})
+		knownissue.ExpectFailure(t, len(messages) == 1, "bob has %d messages, expected 1", len(messages))
+	}))
 }

@@ -21,3 +21,20 @@ func TestLosslessCrashRepeatsNoLocalChat(t *testing.T) {
 		})
 	}
 }
+
+func TestSiblingNoticesARollbackIfAllDevicesAreAheadOfTheRelay(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps("wrong_clock alice.0 10m for=3h", "wrong_clock alice.1 10m for=3h")
+		r.rollBackLocalChat("30m")
+		r.checkReceivedCount("bob", 1)
+		r.checkSubmissionCount("alice.1", 1)
+	})
+}
+
+func TestFastSiblingRepeatsNoLocalChatAfterALosslessCrash(t *testing.T) {
+	simulate(t, "user alice one devices=2\nuser bob one\ncontacts alice bob", func(r *run) {
+		r.runSteps("wrong_clock alice.1 3m for=2h", "21m", "kill one for=5m", "5m", "5s", "send alice.0 bob", "40m")
+		r.checkReceivedCount("bob", 1)
+		r.checkSubmissionCount("alice.1", 0)
+	})
+}

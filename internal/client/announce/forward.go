@@ -62,7 +62,7 @@ func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.P
 	dueAt := clock.Earliest(e.HoldEnd, computeDueTime(a.State, timers.withDefaults()))
 	var claimed []release.Tag
 	hasDied := func(domain string) bool {
-		return report.Destinations[domain].DownFor != nil && report.Destinations[domain].ForwardedAllAgo == nil
+		return isDead(report.Destinations[domain]) && report.Destinations[domain].ForwardedAllAgo == nil
 	}
 	for _, forward := range forwards {
 		hasCopy := func(current Target) bool {
@@ -81,4 +81,8 @@ func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.P
 	}
 	e.Claimed = e.Claimed.Union(release.NewTagSet(claimed))
 	return lost
+}
+
+func isDead(destination api.Destination) bool {
+	return destination.DownFor != nil && time.Duration(*destination.DownFor) >= deathThreshold
 }

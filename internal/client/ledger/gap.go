@@ -37,3 +37,12 @@ func (a Attempt) IsLostFromQueue(gap api.Gap, now time.Time) bool {
 	return gap.IsLoss && a.Ticket == "" && a.Outcome == OutcomeSubmitted &&
 		now.Sub(a.SubmittedAt) > time.Duration(gap.EndAgo) && now.Sub(a.OutcomeAt)-2*latencyMargin < time.Duration(gap.StartAgo)
 }
+
+// ShiftSubmission converts the start of a sibling's first attempt, which the arrival of its copy may
+// have dated, to a clock that is lead ahead of the relay's. It never passes the latest submission.
+func (a Attempt) ShiftSubmission(lead time.Duration) Attempt {
+	if a.Ticket == "" && a.Count == 1 {
+		a.SubmittedAt = a.SubmittedAt.Add(max(min(lead, a.getLatestArrival().Sub(a.SubmittedAt)-ReportDelay), 0))
+	}
+	return a
+}

@@ -403,7 +403,12 @@ func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
 				if !gap.IsLoss && facts.IsWorking(attempt.Via) && report.Time.After(now) && !facts.IsLostInGap(*attempt, gap, report.Time) {
 					return
 				}
-				if facts.IsLostInGap(*attempt, gap, now) || mayBeAdopted && facts.IsLostInGap(*attempt, gap, now.Add(-lead)) {
+				// On a fast clock, so does one from after it. Its date has whole seconds.
+				if !gap.IsLoss && facts.IsWorking(attempt.Via) && lead > 0 && attempt.SubmittedAt.Add(time.Second).After(report.Time.Add(-time.Duration(gap.EndAgo))) && attempt.Ticket == "" {
+					return
+				}
+				if facts.IsLostInGap(*attempt, gap, now) || facts.IsLostInGap(attempt.ShiftSubmission(lead), gap, now) ||
+					mayBeAdopted && facts.IsLostInGap(*attempt, gap, now.Add(-lead)) {
 					attempt.SetOutcome(ledger.OutcomeLost, "", now)
 				}
 			}))

@@ -174,8 +174,8 @@ func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVo
 		switch message := queued.Unpack(request.Domain); {
 		case queued.IsSliced && (isVostok || request.isUnidentified):
 			results, err := sendSeparateSlices(message, connections, sendPart)
-			// A deferral would pass as the destination's answer, so the message is first sent once more. The destination drops the repeats.
-			if err != nil && results != nil && !b.signatures.getEntry(queued.Ticket).wasInterrupted.Swap(true) {
+			// A deferral would pass as the destination's answer, so the message is first sent once more. Only a Vostok relay drops the repeats.
+			if isVostok && err != nil && results != nil && !b.signatures.getEntry(queued.Ticket).wasInterrupted.Swap(true) {
 				results = nil
 			}
 			return results, err

@@ -115,6 +115,7 @@ func (h ProgressAPI) addLosses(reader store.Reader, owner address.Address, repor
 		for index, domain := range progress.Lost {
 			// The tickets are oldest first, so the first period of a loss covers its others.
 			period, known := progress.LostPeriods[index], periods[domain]
+			period.StartAgo, period.EndAgo = h.History.ConvertAge(period.StartAgo), h.History.ConvertAge(period.EndAgo)
 			if len(known) == 0 || known[len(known)-1].EndAgo > period.EndAgo {
 				periods[domain] = append(known, period)
 			}

@@ -42,6 +42,8 @@ type destination struct {
 	downAt, downSince time.Time
 	// savedDownSince is the value in tableOutages, or zero.
 	savedDownSince time.Time
+	// loadedDownSince is the start of an outage of the previous run, until the destination answers.
+	loadedDownSince time.Time
 	// isOutageLong is true once that has lasted for OutageThreshold.
 	isOutageLong            bool
 	lastError, lastDeferral string
@@ -240,6 +242,9 @@ func (q *Queue) NoteRequest(domain string, incarnation uint64) {
 	d := q.destinations[domain]
 	if d == nil && len(q.destinations) < maxDestinations/2 {
 		d = q.ensureDestination(domain)
+	}
+	if d != nil {
+		q.dropLoadedOutage(d)
 	}
 	if d == nil || !d.downAt.IsZero() {
 		return // Only an answer ends an outage, which may be one-way.

@@ -14,7 +14,7 @@ const reasonBlocked = "the operator of the sending relay has blocked this domain
 // getLongOutageStart returns zero unless a long outage affects mail that d has confirmed.
 func (d *destination) getLongOutageStart() time.Time {
 	if !d.isOutageLong || d.getDeliveredAt().IsZero() {
-		return time.Time{}
+		return d.loadedDownSince
 	}
 	return d.downSince
 }
@@ -28,14 +28,21 @@ func saveOutage(tx *store.Tx, domain string, downSince time.Time) {
 	}
 }
 
-// loadOutages resumes the long outages, which only an answer ends, and probes their domains at
-// once. The backoff and dnsOutageLimit start again, since the row may be from an old backup.
+// dropLoadedOutage follows an answer or a request of d. The caller holds q.mutex.
+func (q *Queue) dropLoadedOutage(d *destination) {
+	if !d.loadedDownSince.IsZero() {
+		d.loadedDownSince = time.Time{}
+		q.markDirty(&d.streams[StreamChat])
+	}
+}
+
+// loadOutages probes the domains with a long outage at once, and the first failure resumes
+// it. The backoff and dnsOutageLimit start again, since the row may be from an old backup.
 func (q *Queue) loadOutages(reader store.Reader, now time.Time) error {
 	return scanTable(reader, tableOutages, func(key *store.KeyDecoder, value []byte) error {
 		row, d := store.NewDecoder(value, rowVersion), q.ensureDestination(key.ReadString())
 		if d.savedDownSince = row.ReadTime(); d.isMonitored(now) {
-			d.downAt, d.downSince, d.isOutageLong, d.pingAt = now.Add(-OutageThreshold), d.savedDownSince, true, now
-			q.updateTrouble(d, now)
+			d.loadedDownSince, d.pingAt = d.savedDownSince, now
 		}
 		return row.Finish()
 	})

@@ -100,18 +100,23 @@ func TestLongOutageOutlastsRestartsUntilAnAnswer(t *testing.T) {
 		time.Sleep(pingInterval + 2*OutageThreshold)
 		expected := f.queue.GetDestination(one).DownSince
 		for range 2 {
-			if f.restart(); !f.queue.GetDestination(one).DownSince.Equal(expected) {
+			f.restart()
+			if time.Sleep(time.Second); !f.queue.GetDestination(one).DownSince.Equal(expected) {
 				t.Fatalf("the state is %+v, expected an outage since %v", f.queue.GetDestination(one), expected)
 			}
 			f.requireOutage(one, true)
 			time.Sleep(time.Minute)
 		}
 		f.useRemote(one, func(r *remote) { r.isDead = false })
-		f.restart()
+		if f.restart(); !f.queue.GetDestination(one).DownSince.IsZero() {
+			t.Error("the destination counts as down before a probe has failed")
+		}
 		time.Sleep(time.Second)
 		f.requireOutage(one, false)
 		f.useRemote(one, func(r *remote) { r.isDead = true })
-		if f.restart(); f.queue.GetDestination(one).DownSince.Equal(expected) {
+		f.restart()
+		f.queue.Probe(one)
+		if time.Sleep(time.Second); f.queue.GetDestination(one).DownSince.Equal(expected) {
 			t.Error("a restart has revived an outage that had ended")
 		}
 	})

@@ -160,6 +160,9 @@ func (q *Queue) markDown(d *destination, reason string, now time.Time) {
 		return
 	}
 	d.downAt, d.downSince = now, q.options.Clock.Now()
+	if !d.loadedDownSince.IsZero() {
+		d.downAt, d.downSince = now.Add(-OutageThreshold), d.loadedDownSince
+	}
 	q.options.Logger.Debug("destination is unreachable", "domain", d.domain)
 	var waiting []*entry
 	for kind := range d.streams {
@@ -174,7 +177,7 @@ func (q *Queue) markDown(d *destination, reason string, now time.Time) {
 
 // markUp ends an outage. The caller holds q.mutex.
 func (q *Queue) markUp(d *destination, now time.Time) {
-	if d.downAt.IsZero() {
+	if q.dropLoadedOutage(d); d.downAt.IsZero() {
 		return
 	}
 	if d.isOutageLong {

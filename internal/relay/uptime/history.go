@@ -38,6 +38,8 @@ type History struct {
 	wall      *clock.Clock
 	epoch     string
 	wakeSaver chan struct{}
+	// outages is oldest first, and constant during a run.
+	outages []outage
 
 	mutex sync.Mutex
 	// gaps is oldest first.
@@ -58,6 +60,9 @@ func NewHistory(wall *clock.Clock, last Reading, startup Startup) *History {
 		return h
 	}
 	shift := min(now.Sub(last.Time)-last.measureOutage(wall), 0)
+	if h.outages = last.outages; shift < -time.Second {
+		h.outages = slices.Concat(last.outages[max(len(last.outages)-maxOutages+1, 0):], []outage{{now, -shift}})
+	}
 	for _, each := range last.gaps {
 		h.gaps = append(h.gaps, gap{each.start.Add(shift), each.end.Add(shift), each.isLoss})
 	}
@@ -119,5 +124,5 @@ func (h *History) GetRevision() uint64 {
 func (h *History) takeReading() Reading {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return Reading{Time: h.ExpiryClock.Now(), SavedAt: time.Now(), wallTime: h.wall.Now(), epoch: h.epoch, gaps: slices.Clone(h.gaps)}
+	return Reading{Time: h.ExpiryClock.Now(), SavedAt: time.Now(), wallTime: h.wall.Now(), epoch: h.epoch, gaps: slices.Clone(h.gaps), outages: h.outages}
 }

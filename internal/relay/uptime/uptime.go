@@ -40,6 +40,7 @@ type Reading struct {
 	wallTime time.Time
 	epoch    string
 	gaps     []gap
+	outages  []outage // In a third row.
 }
 
 func buildHistoryKey() store.Key { return store.NewKey(tableReading).AppendByte(1) }
@@ -53,6 +54,9 @@ func Load(reader store.Reader) (Reading, error) {
 	row := store.NewDecoder(value, 1)
 	last := Reading{Time: row.ReadTime(), SavedAt: row.ReadTime()}
 	if err := row.Finish(); err != nil {
+		return last, err
+	}
+	if last.outages, err = loadOutages(reader); err != nil {
 		return last, err
 	}
 	if value, found, err = reader.Get(buildHistoryKey()); err != nil || !found {
@@ -76,6 +80,7 @@ func saveReading(tx *store.Tx, reading Reading) {
 		row.PutTime(each.start).PutTime(each.end).PutBool(each.isLoss)
 	}
 	tx.Set(buildHistoryKey(), row.Bytes())
+	saveOutages(tx, reading.outages)
 }
 
 // CopyHistory gives the store of tx the clock and the gaps of the store that it replaces, whose epoch is sourceEpoch.

@@ -1,0 +1,20 @@
+# Regressions of the fixes to loss detection
+
+**Found by** an independent tester (a model), on real processes.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| Devices ahead of their relay lost local chat in its rollback | The period started on the relay's clock, before the gap | It is also judged with that start on the device's clock | `TestSiblingNoticesARollbackIfAllDevicesAreAheadOfTheRelay` |
+| A fast sibling repeated local chat after a restart | Only a slow clock had a guard | Chat from after the gap on the relay's clock is kept | `TestFastSiblingRepeatsNoLocalChatAfterALosslessCrash` |
+| A restart declared a working relay dead | The stored outage counted before any probe | The first failure resumes it | `TestLongOutageOutlastsRestartsUntilAnAnswer` |
+| A short outage of a forward's target repeated an update | Any outage counted as a death | It takes the usual 10 minutes | `TestShortOutageOfAFormerTargetLosesNoForward` |
+| An unidentified stock relay stored updates twice | An error discarded the confirmed slices | That happens only for a Vostok relay | `TestFirstFailureAtAnUnidentifiedServerKeepsTheResults` |
+
+## Open
+
+No fix was tried for these.
+
+- With two addresses, a sibling that gets the copy from the second relay misses a rollback of the first that no mark confirms: for queued chat
+  (`TestKnownIssueSiblingMissesARollbackOfItsRelaysQueue`), and for local chat that was written offline or with a wrong clock. A restore of a `dcdf494` relay has the same effect.
+- A sibling misses the restore of a recipient's `dcdf494` relay if that is then upgraded, since any gap replaces `lost_periods`, or if the user has moved, since it does not ask the draining relay. There is no test.
+- A forward's target that closes cleanly after the contact's next move can count as dead, which repeats the update. Undoing that rule would lose updates. There is no test.
