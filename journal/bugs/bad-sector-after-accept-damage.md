@@ -4,8 +4,11 @@
 
 **Cause.** A read error in a blob's first byte was taken for a missing file. Backups and snapshots read each file whole, also the bytes that no blob needs.
 
-**Fix.** Only a missing or truncated file drops a blob's location. A checkpoint rewrites each of its files that has an unreadable sector, and any copy replaces the unreadable blocks of an abandoned blob with zeros.
+**Fix.** Only a missing or truncated file drops a blob's location. A checkpoint rewrites each of its files that has an unreadable sector, and replaces the unreadable blocks of an abandoned blob with zeros.
+At first the daily purge did so too, and a second tester (a model) showed that a transient error then destroyed intact updates. The running store now keeps such a file.
 
 **Test.** `TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile`.
 
-**Cost.** A checkpoint reads its segments once more.
+**Cost.** A checkpoint reads its segments once more. A backup lacks the blocks of an abandoned blob that are unreadable while it is taken.
+
+**Open.** A bad sector in the header of the newest segment fails backups and `accept-damage` until a restart (`TestKnownIssueBadSegmentHeaderFailsACheckpoint`). No fix was tried.

@@ -7,3 +7,5 @@
 **Fix.** The import extends each target's backlog in the transaction that stores the mail.
 
 **Test.** `TestRunningDrainForwardsTheMailOfALaterImport`. **Cost.** One row read per batch of an import.
+
+Imported mail that returned from [quarantine](unreadable-message-blocks-mailbox.md) had the same fault and fix (`TestImportedMailIsForwardedAfterItsQuarantine`).

@@ -9,3 +9,6 @@
 **Tests.** `TestReadErrorTruncatesNoLogThatNoLeaderWouldResend`, `TestReadErrorDoesNotSetTheFoundersStoreAside`.
 
 **Cost.** If a permanent read error keeps the store of node 1 from opening, the operator must empty it. The other two nodes serve meanwhile.
+
+**Open.** A second tester (a model) started the last surviving node with a read error, and detached it afterwards: the start had cut the log (`TestKnownIssueStartTruncatesAnUnreadableLogBeforeALeaderAnswers`).
+A node would have to keep the cut entries until a leader answers. That was not tried.

@@ -2,6 +2,8 @@ package drain_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -48,5 +50,25 @@ func TestLargeImportedCleartextIsNotForwarded(t *testing.T) {
 		d.importMessage(append([]byte("From: <author@other.test>\r\n\r\n"), bytes.Repeat([]byte("text\r\n"), store.ChunkBytes)...))
 		d.requestDrain(firstTarget)
 		d.requireForwards(nil)
+	})
+}
+
+func TestImportedMailIsForwardedAfterItsQuarantine(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.importMessage(encryptedImport)
+		var message mailbox.Message
+		d.View(func(reader store.Reader) (err error) {
+			message, _, err = d.Mailboxes.GetMessage(reader, drainedAddress, 1)
+			return err
+		})
+		quarantineErr := d.Mailboxes.QuarantineMessage(d.t.Context(), message)
+		d.requestDrain(firstTarget)
+		d.requireForwards(nil)
+		ctx, cancel := context.WithTimeout(d.t.Context(), time.Minute)
+		defer cancel()
+		if err := errors.Join(quarantineErr, d.Mailboxes.Run(ctx)); err != nil {
+			d.t.Fatal(err)
+		}
+		d.requireForwards(nil, "")
 	})
 }

@@ -120,6 +120,8 @@ type Forwarder interface {
 	// ForwardNewMail runs in the transaction that stored messages, and must keep no
 	// reference to them. It may call Deliver. An error aborts the transaction.
 	ForwardNewMail(tx *store.Tx, messages []Drained) error
+	// ForwardStoredMail adds the messages of owner from firstUID on to the backlog of its drain.
+	ForwardStoredMail(tx *store.Tx, owner address.Address, firstUID uint32) error
 	// GetForwardedUID returns the UID up to which a new address has owner's mail.
 	GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, error)
 	// NeedsSignedUpdates reports whether owner defers a slice from its origin with

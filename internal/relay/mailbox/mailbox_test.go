@@ -140,6 +140,8 @@ func (f testForwarder) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) 
 	return err
 }
 
+func (testForwarder) ForwardStoredMail(*store.Tx, address.Address, uint32) error { return nil }
+
 func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, error) {
 	return f.forwardedUID, nil
 }

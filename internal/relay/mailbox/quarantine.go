@@ -114,7 +114,12 @@ func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
 	if found && holder.State == account.Deleted {
 		return s.DeleteThrough(tx, owner, math.MaxUint32)
 	}
-	if !current.isDraining || s.forwarder == nil || !message.IsForwardable() {
+	switch {
+	case !current.isDraining || s.forwarder == nil:
+		return nil
+	case message.IsImported():
+		return s.forwarder.ForwardStoredMail(tx, owner, message.UID)
+	case !message.IsForwardable():
 		return nil
 	}
 	stored, err := s.ReadEnvelope(tx, message)

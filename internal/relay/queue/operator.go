@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -85,7 +86,17 @@ func (q *Queue) resumeStreams(d *destination, now time.Time) {
 
 // Purge refuses all mail that is queued for domain, and tells its senders. It returns the
 // number of deliveries once they have left the queue. A batch in flight may still arrive.
+// It ends with an error if any entry is quarantined, since its recipients are unknown.
 func (q *Queue) Purge(ctx context.Context, domain string) (deliveryCount int, err error) {
+	quarantinedCount, quarantineErr := q.countQuarantined(ctx)
+	if quarantinedCount > 0 {
+		quarantineErr = fmt.Errorf("%d unreadable queued messages were not purged, and may be for %s; see `vostok relay accept-damage`", quarantinedCount, domain)
+	}
+	deliveryCount, err = q.purgeReadable(ctx, domain)
+	return deliveryCount, errors.Join(err, quarantineErr)
+}
+
+func (q *Queue) purgeReadable(ctx context.Context, domain string) (deliveryCount int, err error) {
 	// Retries come first, since they move to the streams.
 	if deliveryCount, err = q.purgeRetries(ctx, func(other string) bool { return other == domain }, envelope.NewResult(554, reasonPurged)); err != nil {
 		return deliveryCount, err

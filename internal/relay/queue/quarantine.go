@@ -79,3 +79,13 @@ func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
 		return errors.Join(q.appendToLog(tx, e), releaseBlob(tx, blob))
 	})
 }
+
+func (q *Queue) countQuarantined(ctx context.Context) (entryCount int, err error) {
+	err = q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		return scanTable(reader, tableQuarantine, func(*store.KeyDecoder, []byte) error {
+			entryCount++
+			return nil
+		})
+	})
+	return entryCount, err
+}

@@ -199,7 +199,10 @@ func LoadStats(ctx context.Context, options Options) (Stats, error) {
 	if isDamage(err) {
 		err = nil
 	}
-	return q.Stats(), err
+	stats := q.Stats()
+	quarantinedCount, quarantineErr := q.countQuarantined(ctx)
+	stats.PendingDeliveries += quarantinedCount // Each has at least one recipient.
+	return stats, errors.Join(err, quarantineErr)
 }
 
 // New rebuilds the state of each destination from the store. No other Queue

@@ -65,6 +65,12 @@ func TestChatThatIsUnreadableAtAStartIsReportedAndSentLater(t *testing.T) {
 		if time.Sleep(time.Hour); f.store.GetDisk().GetDamage().BlobCount != 1 {
 			t.Errorf("the damage is %q, expected 1 blob", f.store.GetDisk().GetDamage())
 		}
+		if stats, err := LoadStats(t.Context(), options); stats.PendingDeliveries != 1 {
+			t.Errorf("LoadStats returned %d deliveries and %v, expected 1", stats.PendingDeliveries, err)
+		}
+		if _, err := f.queue.Purge(t.Context(), one); err == nil {
+			t.Error("Purge succeeded despite the quarantined entry")
+		}
 		repair()
 		time.Sleep(time.Hour)
 		f.requireCopies("unreadable", 1, recipients...)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -23,13 +24,7 @@ func TestReadErrorTruncatesNoLogThatNoLeaderWouldResend(t *testing.T) {
 				c.waitUntilRedundant()
 			}
 			c.cutPower(1)
-			options := buildDetachOptions(c.machines[1].files)
-			options.Store.FS = errorfs.Wrap(options.Store.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".seg") && operation.Offset > 0 {
-					return syscall.EIO
-				}
-				return nil
-			}))
+			options := c.buildUnreadableLogOptions()
 			var err error
 			if isGrowing {
 				options.applyDefaults()
@@ -67,4 +62,30 @@ func TestReadErrorDoesNotSetTheFoundersStoreAside(t *testing.T) {
 		t.Errorf("node 1 has started, and closed with the error %v", node.Close())
 	}
 	c.startFounderAlone()
+}
+
+func (c *cluster) buildUnreadableLogOptions() Options {
+	options := buildDetachOptions(c.machines[1].files)
+	options.Store.FS = errorfs.Wrap(options.Store.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".seg") && operation.Offset > 0 {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	return options
+}
+
+// The other nodes may be gone, and a later Detach then lacks the entries.
+func TestKnownIssueStartTruncatesAnUnreadableLogBeforeALeaderAnswers(t *testing.T) {
+	c := startCluster(t, nil)
+	c.put("key", "value")
+	c.waitUntilRedundant()
+	c.cutPower(1)
+	options := c.buildUnreadableLogOptions()
+	options.applyDefaults()
+	log, err := (&Node{options: options, id: 1, logger: options.Store.Logger}).openFiles()
+	if err == nil {
+		_ = log.disk.Close() // Its reads still fail.
+	}
+	knownissue.ExpectFailure(t, err != nil, "the node has opened its store without the unreadable entries")
 }

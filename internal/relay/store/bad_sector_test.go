@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/vostok/internal/knownissue"
 )
 
 // badSectorFS fails each read that includes one byte of the files called name.
@@ -50,6 +52,10 @@ func TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile(t *testing.T) {
 	if count := must(s.disk.AbandonDamagedBlobs()); count != 1 {
 		t.Fatalf("%d blobs were abandoned, expected 1", count)
 	}
+	must(s.disk.collectFiles(func(file fileUsage) bool { return file.id == 1 }))
+	if _, err := fileSystem.Stat("store/segments/" + name); err != nil {
+		t.Errorf("a collection has removed the unreadable bytes: %v", err)
+	}
 	must(s.disk.Checkpoint(t.Context(), "copy"))
 	if _, err := fileSystem.Stat("copy/segments/" + name); err == nil {
 		t.Error("the checkpoint has the file with the bad sector")
@@ -68,4 +74,11 @@ func TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile(t *testing.T) {
 			return err
 		}))
 	}
+}
+
+func TestKnownIssueBadSegmentHeaderFailsACheckpoint(t *testing.T) {
+	s := openTestStore(t, badSectorFS{vfs.NewMem(), "00000001.seg", 0})
+	putBlob(t, s, buildRandomBytes(1, 20<<10))
+	_, err := s.disk.Checkpoint(t.Context(), "copy")
+	knownissue.ExpectFailure(t, err == nil, "Checkpoint returned %v, expected no error", err)
 }

@@ -82,6 +82,7 @@ func (d *Disk) verifyCopy(ctx context.Context, directory string) (damaged []Blob
 		err = copied.ResetLog(position, 0, 0)
 	}
 	if err == nil {
+		copied.salvagesAbandonedBlobs = true
 		// The caller reads each file whole, also the bytes that no blob needs.
 		_, err = copied.collectFiles(func(file fileUsage) bool {
 			return file.liveBytes == 0 || ctx.Err() == nil && copied.files.HasUnreadableSector(file.id, file.size)

@@ -347,10 +347,10 @@ func (d *Disk) copyBlobs(blobs []locatedBlob) (pinned map[segment.FileID]bool, e
 }
 
 // readStoredBlocks fills blocks with the stored form of blob. If the operator has given it
-// up, the unreadable blocks become zeros, which fail their checksums.
+// up, the unreadable blocks become zeros in a checkpoint, which fail their checksums.
 func (d *Disk) readStoredBlocks(blob locatedBlob, blocks []byte) error {
 	readErr := d.files.ReadAt(blob.File, blocks, blob.Offset)
-	if !errors.Is(readErr, ErrUnreadable) {
+	if !errors.Is(readErr, ErrUnreadable) || !d.salvagesAbandonedBlobs {
 		return readErr
 	}
 	if _, isAbandoned, err := d.getRows().Get(buildAbandonedKey(blob.id)); !isAbandoned {

@@ -34,6 +34,9 @@ const (
 
 // Disk is one node's copy of a store. Its methods are safe for concurrent use.
 type Disk struct {
+	// salvagesAbandonedBlobs is set for a checkpoint. The original keeps bytes that may become readable again.
+	salvagesAbandonedBlobs bool
+
 	directory     string
 	mode          diskMode
 	options       Options
