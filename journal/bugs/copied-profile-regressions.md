@@ -22,3 +22,6 @@ If the relay lacks the device's own link, the device now repeats its links inste
 
 **Open:** An original on 7266670 is linked again only once it fetches a mail before its copy does, and until then gets none
 (`TestKnownIssueOriginalOnTheFirstReleaseGetsNoMailBesideItsCopy`). That was so before copies were split. Without an acknowledgement it looks like a rollback; see the rejected option.
+
+**Undone.** Taking a missing own link for a relay's rollback let a removed copy unlink the original and delete its mail, as an independent tester (a model) showed.
+The unused device is the smaller fault: `TestKnownIssueRelayRollbackLinksASucceededID`.

@@ -19,3 +19,6 @@ The pin is kept per contact, and also applies wherever somebody else brings the 
 **Found in the review of this fix,** by another tester (a model): every later group pinned the retired certificate, even if the mover had created it, so a new member
 wrote to a dead address. No pin now applies if the message that introduces the mover allows gossip, or comes from another member with the mover's new address
 (`TestLaterGroupGossipsAnAddressThatItsCreatorHasShared`). From reading, and without a test: a blocked sender's outdated message, and a change that waited for its author's addition, allow no gossip either.
+
+**Open,** found by an independent tester (a model). `FindPinForNewMember` judges by the listed address, not by the gossiped certificate, so a group that Delta Chat creates, or one
+after `address add`, gossips the retired address. This fix caused that. Older: `pinInGroups` pins after a message during the hold has allowed gossip, and a new contact has no pin.

@@ -81,10 +81,6 @@ func (c *Client) detectReturnedCopies(ctx context.Context, reader *mailboxReader
 	if len(returned) == 0 {
 		return nil
 	}
-	if reader.LacksDevice(string(c.GetDeviceID())) {
-		// A relay that has lost this device's link has also lost the unlinks that followed it.
-		return c.Store.Update(ctx, func(tx *store.Tx) error { return tx.SetDeviceLinks(reader.owner, nil) })
-	}
 	c.readAccountRecord(ctx) // A removed device must stay removed.
 	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) (err error) {
 		for _, id := range returned {

@@ -124,7 +124,6 @@ func (g *Group) Rename(name string, now time.Time) {
 func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bool) {
 	wasMember := g.HasMember(self)
 	if wasMember && !g.HasMember(view.Sender) {
-		g.recordIgnoredDeparture(view, now.Unix())
 		return
 	}
 	origin, sentAt := Origin{StoredAt: now.Unix()}, min(view.SentAt, now.Unix())

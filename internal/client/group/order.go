@@ -128,13 +128,6 @@ func (g *Group) revertLaterChanges(view *View, removal Member, self cert.Fingerp
 	}
 }
 
-// recordIgnoredDeparture makes the next addition of a removed sender outrank the departure that their device has stored.
-func (g *Group) recordIgnoredDeparture(view *View, now int64) {
-	if stored, claimed := g.FindMember(view.Sender), view.FindMember(view.Sender); stored != nil && claimed != nil && claimed.Removed {
-		stored.Origin.IgnoredTimestamp = max(stored.Origin.IgnoredTimestamp, min(claimed.ChangedAt, now+maxClockSkew))
-	}
-}
-
 // IsRemovedByOther reports whether the user self was removed, as opposed to having left.
 func (g *Group) IsRemovedByOther(self cert.Fingerprint) bool {
 	member := g.FindMember(self)
