@@ -24,3 +24,24 @@ Three alternating runs against `dcdf494`, on 32 cores of a shared host, which wa
 | Violations | 233 repeats, 0, 0 | 0, 0, 0 |
 
 The quiet runs suggest a loss of 7 to 8% per CPU-second. We took no profile.
+
+## `scenarios/flood` at edc2e03
+
+Three alternating runs against `dcdf494`, on 32 cores of a shared host, with no tuning. This candidate adds a second fsync per commit on
+one node (20454de).
+
+| | `dcdf494` | edc2e03 |
+|---|---|---|
+| Deliveries per relay CPU-second | 7,136, 8,191, 8,610 | 6,437, 6,997, 7,619 |
+| Stored bytes per delivery | 721, 728, 742 | 668, 665, 649 |
+| Largest relay's peak memory, MiB | 475, 473, 474 | 392, 486, 352 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| Fsyncs | 50,694, 50,437, 50,509 | 105,514, 102,902, 110,395 |
+| CPU-seconds of the whole run, with the simulator | 2,092, 1,972, 1,899 | 2,334, 2,150, 2,107 |
+| Seconds waited for the host's processors | 63, 34, 11 | 189, 284, 207 |
+
+The median loss is 15% per CPU-second, and 10 to 15% within each pair of runs. The ranges overlap, and every run of edc2e03 waited longer
+for the host's processors, so the host may explain part of it. One run of edc2e03 took more memory than any of `dcdf494`.
+
+Fsyncs doubled, but link frames and transactions also rose by about 70%, and signature checks of records by about half. We took no
+profile, and did not measure 20454de apart.
