@@ -119,6 +119,8 @@ type MessageProgress struct {
 	Pending    []string                      `json:"pending,omitempty"`
 	Lost       []string                      `json:"lost,omitempty"`
 	Exceptions map[address.Address]Exception `json:"exceptions,omitempty"`
+	// Unmarked domains took the message over SMTP or /mxdeliv, so Lost cannot name them.
+	Unmarked []string `json:"unmarked,omitempty"`
 	// Forwarded domains had the message when they last said that they had forwarded everything.
 	Forwarded []string `json:"forwarded,omitempty"`
 	// ClaimIDs has, by domain, the ID of the latest ForwardClaim, if the message was stored before that.

@@ -13,12 +13,7 @@
 **Cost.** Each resend still takes a confirmed loss or a relay that is down. A survey reads up to 30 days of attempts for each domain that is no longer in use.
 A contact who once left a dead relay can get one needless update.
 
-## Open
+## A regression
 
-No fix was built for these.
-
-- **Chat that went over SMTP has no mark,** but its ticket counts as exact (`TestKnownIssueRestoreLosesChatThatWentOverSMTP`). The queue keeps only the last sequence under a mark,
-  so it would have to store the unmarked ranges and report them per ticket. Trusting no ticket that overlaps a loss would repeat all mail that waited during the outage.
-- **A relay that returns after 30 days gets no drain** (`TestKnownIssueRelayThatReturnsAfter30DaysGetsNoDrain`). Requests without an end would make each `sync` wait for a dead relay,
-  and send the password and the new addresses to whoever takes over its domain.
-- **Such a forward's contact counts as reached until they move** (`TestKnownIssueForwardToADeadRelayCountsAsReached`). A reopening is permanent, so one for each outage of the target would repeat updates.
+A second tester (a model) showed that the second fix lost local chat in a rollback if all devices were ahead of their relay: the period then started on the relay's clock, before the gap.
+A sibling now also judges it with that start converted to its own clock, but never past the latest submission (`TestSiblingNoticesARollbackIfAllDevicesAreAheadOfTheRelay`).

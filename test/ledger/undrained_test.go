@@ -24,3 +24,14 @@ func TestSenderWhoReadsTheUpdateAfterACleanShutdownSendsNothingAgain(t *testing.
 		r.checkSubmissionCount("alice.0", 1)
 	})
 }
+
+func TestRelayThatReturnsAfter30DaysDrains(t *testing.T) {
+	simulate(t, "user alice one offline\nuser bob two offline", func(r *run) {
+		r.runSteps("import alice bob", "kill two for=3h", "move bob three", "15m")
+		for range 6 {
+			r.runSteps("jump 7d", "5m", "sync bob stay=0s", "10m")
+		}
+		r.runSteps("2h", "sync bob", "1m", "sync bob", "15m", "send alice bob", "15m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}

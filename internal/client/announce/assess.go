@@ -295,6 +295,10 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	}
 	if contact.hasTarget(isReadable) || slices.ContainsFunc(contact.former, isForwarded) {
 		view.State = ContactReached
+		if !contact.hasTarget(isReadable) && contact.hasTarget(func(target Target) bool { return e.Unreadable.Contains(target.getDeliveryTag()) }) {
+			view.State, view.Reason = ContactFailing, "the update was forwarded to a relay that is unreachable"
+			view.FailingSince = clock.Earliest(e.Unreached[contact.Fingerprint], now)
+		}
 		return nil
 	}
 	// The new addresses replace a held one unless it is in flight. A relay that does not

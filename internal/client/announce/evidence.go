@@ -42,6 +42,8 @@ type Evidence struct {
 	Excluded release.TagSet `json:"excluded,omitempty"`
 	// Claimed has the delivery tags that a closed relay's claim has shown to be forwarded.
 	Claimed release.TagSet `json:"claimed,omitempty"`
+	// Unreadable has the delivery tags of the forwards whose contact's current relays are all dead.
+	Unreadable release.TagSet `json:"unreadable,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
 	Refused release.TagSet `json:"refused,omitempty"`
 	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no

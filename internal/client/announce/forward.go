@@ -65,15 +65,17 @@ func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.P
 		return isDead(report.Destinations[domain]) && report.Destinations[domain].ForwardedAllAgo == nil
 	}
 	for _, forward := range forwards {
-		hasCopy := func(current Target) bool {
-			return !slices.ContainsFunc(report.Gaps[current.Address.Domain()], func(gap api.Gap) bool {
+		hasLossAfter := func(domain string, earliestArrival time.Time) bool {
+			return slices.ContainsFunc(report.Gaps[domain], func(gap api.Gap) bool {
 				start, end := now.Add(-time.Duration(gap.StartAgo)), now.Add(-time.Duration(gap.EndAgo))
-				return gap.IsLoss && end.After(dueAt) && end.After(forward.contact.MovedAt) && start.Before(forward.forwardedAt)
+				return gap.IsLoss && end.After(dueAt) && end.After(earliestArrival) && start.Before(forward.forwardedAt)
 			})
 		}
+		hasCopy := func(current Target) bool { return !hasLossAfter(current.Address.Domain(), forward.contact.MovedAt) }
+		hasLostCopy := func(former string) bool { return hasDied(former) || hasLossAfter(former, dueAt) }
 		switch claim := report.Destinations[forward.target.Address.Domain()].Claim; {
 		case claim != nil && api.HasException(claim.Exceptions, api.FormatUpdateException(forward.target.Address)), !slices.ContainsFunc(forward.contact.current, hasCopy),
-			slices.ContainsFunc(forward.listFormerTargetDomains(), hasDied):
+			slices.ContainsFunc(forward.listFormerTargetDomains(), hasLostCopy):
 			lost = append(lost, forward.target)
 		case claim != nil:
 			claimed = append(claimed, forward.target.getDeliveryTag())
@@ -81,6 +83,25 @@ func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.P
 	}
 	e.Claimed = e.Claimed.Union(release.NewTagSet(claimed))
 	return lost
+}
+
+// UpdateUnreadable replaces Unreadable. That reopens nothing, because a relay may return with its mail.
+// A relay about which report knows nothing keeps its state.
+func (e *Evidence) UpdateUnreadable(forwards []Forward, report api.ProgressReport) {
+	var tags []release.Tag
+	for _, forward := range forwards {
+		tag := forward.target.getDeliveryTag()
+		if !slices.ContainsFunc(forward.contact.current, func(current Target) bool {
+			destination := report.Destinations[current.Address.Domain()]
+			if e.Unreadable.Contains(tag) {
+				return destination.IsConnected && destination.DownFor == nil
+			}
+			return !isDead(destination)
+		}) {
+			tags = append(tags, tag)
+		}
+	}
+	e.Unreadable = release.NewTagSet(tags)
 }
 
 func isDead(destination api.Destination) bool {

@@ -193,6 +193,9 @@ func (c *Service) CheckDrain(ctx context.Context, owner profile.Address) error {
 	if err != nil {
 		return err
 	}
+	if a.Progress.Drains[owner].HasTimedOut() {
+		return c.restartDrain(ctx, a, owner)
+	}
 	asked, found := findDraining(a, owner)
 	if !found || asked.Drain.IsUnsupported() {
 		return nil
@@ -213,6 +216,22 @@ func (c *Service) CheckDrain(ctx context.Context, owner profile.Address) error {
 			}
 		})
 		return err
+	})
+}
+
+// restartDrain makes the request of a drain that has timed out due again, if the relay of owner
+// is back and can forward.
+func (c *Service) restartDrain(ctx context.Context, a *announce.Account, owner profile.Address) error {
+	login, _ := a.State.FindCredentials(owner)
+	requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+	defer cancel()
+	if _, err := c.API.GetDrain(requestCtx, login); err != nil && !api.HasCode(err, api.CodeNotFound) {
+		return profile.RelayFailure{Err: err}
+	}
+	return c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+		delete(a.Progress.Drains, owner)
+		tx.NotifyWatcher()
+		return nil
 	})
 }
 

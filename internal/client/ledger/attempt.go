@@ -56,7 +56,7 @@ type Attempt struct {
 	// OutcomeAt is when the device learned Outcome, or an earlier time by which that held.
 	OutcomeAt time.Time
 	// Reason explains a delay or a refusal. With OutcomeSubmitted it is the
-	// refusal that the attempt repeats, if any.
+	// refusal that the attempt repeats, if any. With OutcomeDelivered it can be reasonUnmarked.
 	Reason string
 	// Count is the number of submissions to To, this one included.
 	Count int
@@ -122,7 +122,9 @@ func (a *Attempt) ApplyProgress(progress api.MessageProgress, destination api.De
 		if destination.ForwardedAllAgo != nil && slices.Contains(progress.Forwarded, domain) {
 			now = now.Add(-time.Duration(*destination.ForwardedAllAgo) - 2*latencyMargin)
 		}
-		a.SetOutcome(OutcomeDelivered, "", now)
+		if a.SetOutcome(OutcomeDelivered, "", now); slices.Contains(progress.Unmarked, domain) {
+			a.Reason = reasonUnmarked
+		}
 	case destination.DownFor != nil:
 		a.SetOutcome(OutcomeDelayed, reasonUnreachable, now)
 	case isOlder(a.SubmittedAt, maxLatency, now):

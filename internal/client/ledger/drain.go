@@ -92,6 +92,9 @@ func (d Drain) ComputeDueTime(goal DrainGoal, force bool, now time.Time) time.Ti
 // MayEndByFailure reports whether the next failure can be the one that ends the drain.
 func (d Drain) MayEndByFailure() bool { return d.Unanswered >= drainDuration-maxCountedGap }
 
+// HasTimedOut reports whether the drain has ended because its relay did not answer.
+func (d Drain) HasTimedOut() bool { return d.Ended && d.isFailing() && d.Unanswered >= drainDuration }
+
 // NeedsOrder reports whether the request of goal, which returned err, has to go by mail. A
 // request without targets never does: the mail would show the new address.
 func (d Drain) NeedsOrder(goal DrainGoal, err error) bool {

@@ -18,6 +18,8 @@ func (f Facts) IsLostInGap(attempt Attempt, gap api.Gap, now time.Time) bool {
 	// The mark of a working relay confirms every gap in which its mail was lost.
 	hasMark := f.IsWorking(attempt.Via) && now.Sub(attempt.SubmittedAt) < ReopenWindow
 	switch {
+	case attempt.Reason == reasonUnmarked:
+		// Nothing else can reveal its loss.
 	case !gap.IsLoss && attempt.Ticket == "" && (!f.IsWorking(attempt.Via) || attempt.To.Domain() == attempt.Via.Domain()):
 		// No mark covers the mail between two users of one relay.
 		// The arrival is known only to within ReportDelay, so the submission decides. Its date has whole seconds.
@@ -25,7 +27,7 @@ func (f Facts) IsLostInGap(attempt Attempt, gap api.Gap, now time.Time) bool {
 	case !gap.IsLoss:
 		return isInsideGap && !hasMark
 	case hasMark && attempt.Ticket != "":
-		// The ticket is exact, unless the message went over SMTP or its receipt was lost too.
+		// The ticket is exact, unless an earlier release sent the message over SMTP, or its receipt was lost too.
 		return isInsideGap && attempt.To.Domain() != attempt.Via.Domain()
 	}
 	return overlapsGap

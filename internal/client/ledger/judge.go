@@ -16,6 +16,7 @@ const maxAttemptCount = 38
 const (
 	reasonUnreachable    = "the relay is unreachable"
 	reasonLostByOwnRelay = "your relay has lost the message"
+	reasonUnmarked       = "delivered without a mark"
 )
 
 // RepeatBackoff spaces the submissions of one message to one address.

@@ -10,16 +10,16 @@ import (
 	"example.org/vostok/internal/knownissue"
 )
 
-// The progress of a ticket does not show that the message went over SMTP, and so has no mark.
-func TestKnownIssueRestoreLosesChatThatWentOverSMTP(t *testing.T) {
-	attempt := NewAttempt(Attempt{}, old, first, "ticket", now.Add(-time.Hour))
-	attempt.ApplyProgress(api.MessageProgress{}, api.Destination{IsConnected: true}, time.Minute, now)
-	gap := api.Gap{StartAgo: api.Duration(2 * time.Hour), EndAgo: api.Duration(time.Minute), IsLoss: true}
+// Only the device with the ticket learns that the message has no mark.
+func TestKnownIssueSiblingMissesARollbackOfChatThatWentOverSMTP(t *testing.T) {
+	attempt := NewAttempt(Attempt{}, old, first, "", now.Add(-time.Hour))
+	gap := api.Gap{StartAgo: api.Duration(2 * time.Hour), EndAgo: api.Duration(time.Minute)}
 	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}}
 	knownissue.ExpectFailure(t, facts.IsLostInGap(attempt, gap, now), "the message counts as delivered")
 }
 
-func TestKnownIssueRelayThatReturnsAfter30DaysGetsNoDrain(t *testing.T) {
+// Only a successful last fetch restarts the drain, and the device gives that up.
+func TestKnownIssueRelayThatReturnsAfterTheLastFetchGetsNoDrain(t *testing.T) {
 	var drain Drain
 	goal := DrainGoal{Request: api.DrainRequest{Version: 1, ForwardTo: []address.Address{first}}}
 	for index := range 32 {

@@ -23,6 +23,7 @@ func (p *pass) reopenLostForwards(ctx context.Context) {
 	}
 	report, err := p.requestClaimsAndGaps(ctx, p.answers[index].Mailbox, domains)
 	if p.LogFailure(ctx, "ask a relay about forwarded updates", err); err == nil {
+		p.evidence.UpdateUnreadable(forwards, report)
 		p.reopenTargets(p.evidence.ListLostForwards(p.account, forwards, report, p.GetTimers(), p.getTime()))
 	}
 }

@@ -45,13 +45,39 @@ func TestUpdateThatWasForwardedToADeadRelayIsSentAgainAfterTheExpiry(t *testing.
 	}})
 }
 
-func TestKnownIssueForwardToADeadRelayCountsAsReached(t *testing.T) {
+func TestForwardIsRepeatedOnlyIfItsFormerTargetHasLostIt(t *testing.T) {
+	const closing = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n6m backup spare\n1h close far\n"
+	for steps, expected := range map[string]int{
+		"2h jump 35d\n+1m partition alice for=1h\n+1m restore spare\n+28m move carol second stay=1h":      1,
+		"2h jump 35d\n+1m partition alice for=1h\n+29m move carol second stay=1h\n+30m kill spare for=8m": 0,
+	} {
+		runScriptWithoutVerdict(t, onlineMover+closing+steps, func(w *simtest.World) {
+			time.Sleep(5 * time.Hour)
+			if counts := getStatus(t, w, "alice").Contacts; counts.Redirected != expected || counts.Pending != 0 {
+				t.Errorf("the contacts are %+v, expected %d redirected ones and no pending one", counts, expected)
+			}
+		})
+	}
+}
+
+func TestForwardToADeadRelayIsPending(t *testing.T) {
 	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n110m destroy spare"
 	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
 		time.Sleep(3 * time.Hour)
-		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Pending == 1, "the contacts are %+v, expected a pending one", counts)
+		if counts := getStatus(t, w, "alice").Contacts; counts.Pending != 1 {
+			t.Errorf("the contacts are %+v, expected a pending one", counts)
+		}
 	})
+}
+
+func TestForwardCountsAsReachedOnceItsTargetReturns(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n110m kill spare for=80m"
+	simtest.RunText(t, onlineMover+steps, simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(5 * time.Hour)
+		if counts := getStatus(t, w, "alice").Contacts; counts.Pending+counts.Redirected+counts.Repaired != 0 {
+			t.Errorf("the contacts are %+v, expected only reached ones", counts)
+		}
+	}})
 }
 
 func TestKnownIssueContactsChangeRepeatsAForwardedUpdate(t *testing.T) {

@@ -88,7 +88,7 @@ func (h ProgressAPI) describeMessage(reader store.Reader, owner address.Address,
 	}
 	described := api.MessageProgress{
 		Pending: progress.Pending, Lost: slices.Concat(progress.Lost, progress.Skipped), Forwarded: slices.Sorted(maps.Keys(progress.Forwarded)),
-		ClaimIDs: progress.ClaimIDs, Exceptions: make(map[address.Address]api.Exception, len(progress.Exceptions)),
+		Unmarked: progress.Unmarked, ClaimIDs: progress.ClaimIDs, Exceptions: make(map[address.Address]api.Exception, len(progress.Exceptions)),
 	}
 	for recipient, result := range progress.Exceptions {
 		described.Exceptions[recipient] = api.Exception{IsRefused: result.Status == envelope.Refused, Reason: result.String()}

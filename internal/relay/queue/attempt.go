@@ -284,6 +284,7 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 		// No mark can tell later what was delivered, so the cursor is saved at once.
 		return errors.Join(err, a.settle(ctx, settlement{
 			sections: sent, exceptions: reply.Exceptions, through: getLastSequence(sent), isAccepted: !reply.IsUnknownDomain,
+			isUnmarked: !reply.IsUnknownDomain && s.kind != StreamUpdate,
 		}))
 	case err != nil || !reply.HasMark || reply.Mark == a.start.mark && len(messages) == 0:
 		return err

@@ -183,6 +183,17 @@ func (q *Queue) recordSkip(tx *store.Tx, skipped *section) error {
 	return nil
 }
 
+// recordUnmarked records that domain has taken e without a mark, as an empty row of no section.
+func recordUnmarked(tx *store.Tx, e *entry, domain string) error {
+	defer tx.UseReserve(store.WholeReserve)()
+	return saveExceptionRow(tx, e, buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence).AppendString(domain).AppendUint64(0), exceptionRow{})
+}
+
+// isUnmarked reports whether r is from recordUnmarked.
+func (r exceptionRow) isUnmarked() bool {
+	return !r.isSkipped && r.retrySequence == 0 && len(r.results) == 0
+}
+
 // trackedMessage is a receipt with its exceptions.
 type trackedMessage struct {
 	key      store.Key
@@ -291,6 +302,9 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 				progress.ClaimIDs[domain] = claim.ID
 			}
 			setTime(&progress.Down, domain, d.downSince)
+		}
+		if slices.ContainsFunc(message.exceptions[domain], exceptionRow.isUnmarked) {
+			progress.Unmarked = append(progress.Unmarked, domain)
 		}
 		if isSkipped {
 			progress.Skipped = append(progress.Skipped, domain)

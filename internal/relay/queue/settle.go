@@ -21,6 +21,8 @@ type settlement struct {
 	isLocal    bool
 	// isAccepted is true if the destination has taken the sections.
 	isAccepted bool
+	// isUnmarked is true if they are chat, and no mark covers them.
+	isUnmarked bool
 	// skipped are sections whose lease has ended. Recording that twice is harmless.
 	skipped []*section
 	// through, unless zero, is the new cursor. change, unless nil, edits the position.
@@ -123,6 +125,11 @@ func (a *attempt) recordSections(tx *store.Tx, t *settlement) (changed []*entry,
 	q, exceptions := a.queue, t.exceptions
 	for _, each := range t.sections {
 		e := each.entry
+		if t.isUnmarked && e.terms.IsTracked {
+			if err := recordUnmarked(tx, e, a.domain); err != nil {
+				return nil, err
+			}
+		}
 		for len(exceptions) > 0 && exceptions[0].Sequence < each.getSequence() {
 			exceptions = exceptions[1:]
 		}

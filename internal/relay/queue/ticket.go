@@ -84,6 +84,8 @@ type Progress struct {
 	Lost []string
 	// LostPeriods has, for each of Lost, the period from the acceptance of the message to the detection of its loss.
 	LostPeriods []api.Gap
+	// Unmarked domains took the chat without a mark, so no mark shows its loss.
+	Unmarked []string
 	// Down has the unreachable domains, pending or not, with the start of the outage.
 	Down map[string]time.Time
 	// Forwarded has the closing relays whose drains have passed the message on, with
