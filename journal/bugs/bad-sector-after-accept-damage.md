@@ -9,6 +9,6 @@ At first the daily purge did so too, and a second tester (a model) showed that a
 
 **Test.** `TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile`.
 
-**Cost.** A checkpoint reads its segments once more. A backup lacks the blocks of an abandoned blob that are unreadable while it is taken.
+**Cost.** A checkpoint reads its segments once more. See also [a later regression](read-error-in-abandoned-blob.md).
 
 **Open.** A bad sector in the header of the newest segment fails backups and `accept-damage` until a restart (`TestKnownIssueBadSegmentHeaderFailsACheckpoint`). No fix was tried.

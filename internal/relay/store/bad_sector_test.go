@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/vostok/internal/knownissue"
@@ -73,6 +74,51 @@ func TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile(t *testing.T) {
 			}
 			return err
 		}))
+	}
+}
+
+func TestReadErrorInAnAbandonedBlobIsNewDamage(t *testing.T) {
+	const name, rangeOffset, rangeBytes = "00000001.seg", 9 << 10, 100
+	for _, earlierDamage := range []string{"flipped bit", "bad sector", "row of an earlier release"} {
+		t.Run(earlierDamage, func(t *testing.T) {
+			memory, data := vfs.NewMem(), buildRandomBytes(1, 20<<10)
+			s := openTestStore(t, memory)
+			id, expected := putBlob(t, s, data), data[rangeOffset:][:rangeBytes]
+			requireNoError(t, s.Close())
+			requireNoError(t, openTestStore(t, memory).Close()) // The next start reads only later segments.
+			stored := readAllFiles(t, memory, "store/segments")["store/segments/"+name]
+			var fileSystem vfs.FS = memory
+			if earlierDamage == "bad sector" {
+				fileSystem = badSectorFS{memory, name, int64(bytes.Index(stored, data[:rangeBytes]))}
+			} else {
+				flipFirstBit(t, memory, data[:rangeBytes])
+			}
+			s = openTestStore(t, fileSystem)
+			requireNoError(t, s.disk.Scrub(t.Context()))
+			must(s.disk.AbandonDamagedBlobs())
+			if earlierDamage == "row of an earlier release" {
+				requireNoError(t, s.disk.db.Set(buildAbandonedKey(id), nil, pebble.NoSync))
+				requireNoError(t, s.disk.db.Flush())
+			}
+			requireNoError(t, s.Close())
+
+			s = openTestStore(t, badSectorFS{fileSystem, name, int64(bytes.Index(stored, expected))})
+			if _, err := s.disk.readBlob(s.disk.getRows(), id, rangeOffset, rangeBytes); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrBlobLost) {
+				t.Errorf("the read returned %v, expected ErrUnreadable", err)
+			}
+			if damaged := must(s.disk.Checkpoint(t.Context(), "copy")); len(damaged) != 1 {
+				t.Errorf("the checkpoint has %d damaged blobs, expected 1", len(damaged))
+			}
+			copied := must(Open("copy", Options{FS: memory}))
+			if actual, err := copied.disk.readBlob(copied.disk.getRows(), id, rangeOffset, rangeBytes); !bytes.Equal(actual, expected) {
+				t.Errorf("the checkpoint lacks the range once it is readable: %v", err)
+			}
+			requireNoError(t, copied.Close())
+			must(s.disk.AbandonDamagedBlobs())
+			if damaged := must(s.disk.Checkpoint(t.Context(), "second copy")); len(damaged) != 0 {
+				t.Errorf("after the second acceptance the checkpoint has %d damaged blobs, expected 0", len(damaged))
+			}
+		})
 	}
 }
 

@@ -138,8 +138,8 @@ func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64) ([]byte, 
 		case !found:
 			return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobNotFound)
 		case current == blob.Location:
-			_, isAbandoned, err := d.getRows().Get(buildAbandonedKey(blob.id))
-			if isAbandoned {
+			isAccepted, err := d.isDamageAccepted(blob, offset, length, readErr)
+			if isAccepted {
 				return nil, fmt.Errorf("blob %d: %w", blob.id, ErrBlobAbandoned)
 			} else if err == nil && d.reportDamagedBlob(blob.id, readErr) && !errors.Is(readErr, ErrUnreadable) {
 				return nil, fmt.Errorf("%w: %w", ErrBlobLost, readErr)

@@ -346,17 +346,18 @@ func (d *Disk) copyBlobs(blobs []locatedBlob) (pinned map[segment.FileID]bool, e
 	return pinned, d.moveBlobs(moved, destinations, false)
 }
 
-// readStoredBlocks fills blocks with the stored form of blob. If the operator has given it
-// up, the unreadable blocks become zeros in a checkpoint, which fail their checksums.
+// readStoredBlocks fills blocks with the stored form of blob. In a checkpoint, the unreadable
+// blocks that the operator has given up become zeros, which fail their checksums.
 func (d *Disk) readStoredBlocks(blob locatedBlob, blocks []byte) error {
 	readErr := d.files.ReadAt(blob.File, blocks, blob.Offset)
 	if !errors.Is(readErr, ErrUnreadable) || !d.salvagesAbandonedBlobs {
 		return readErr
 	}
-	if _, isAbandoned, err := d.getRows().Get(buildAbandonedKey(blob.id)); !isAbandoned {
+	abandonedIndexes, isAbandoned, err := d.readAbandonedBlocks(blob.id)
+	if err != nil || !isAbandoned {
 		return errors.Join(readErr, err)
 	}
-	return d.files.SalvageBlocks(blob.Location, blocks)
+	return d.files.SalvageBlocks(blob.Location, blocks, abandonedIndexes)
 }
 
 // removeFiles first flushes, so that a start needs none of them.

@@ -222,12 +222,16 @@ func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 	ids := d.ListDamagedBlobs()
 	var blobs []locatedBlob
 	var destinations []segment.Location
-	for _, id := range ids {
+	abandonedRows := make([][]byte, len(ids))
+	for index, id := range ids {
 		location, found, err := readLocation(d.getRows(), id)
 		if err != nil {
 			return 0, err
 		} else if !found {
 			continue
+		}
+		if abandonedRows[index], err = d.buildAbandonedRow(locatedBlob{id, location}); err != nil {
+			return 0, err
 		}
 		// A file that lacks the first byte lacks all. A read error says nothing about the others.
 		if err := d.files.ReadAt(location.File, make([]byte, 1), location.Offset); errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnreadable) {
@@ -238,7 +242,7 @@ func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 		return buildLocationKey(ids[index]), nil
 	}, func(batch *pebble.Batch, index int) error {
 		count++
-		return batch.Set(buildAbandonedKey(ids[index]), nil, nil)
+		return batch.Set(buildAbandonedKey(ids[index]), abandonedRows[index], nil)
 	})
 	if err := errors.Join(err, d.moveBlobs(blobs, destinations, false), d.flush()); err != nil {
 		return 0, err

@@ -87,17 +87,31 @@ func (f *Files) ReadBlob(id uint64, location Location, offset, length int64) ([]
 	return data, nil
 }
 
+// ListUnreadableBlocks returns the indexes of the blocks that the device fails to read, among
+// those that hold length bytes at offset of the blob at location.
+func (f *Files) ListUnreadableBlocks(location Location, offset, length int64) (indexes []int64) {
+	buffer := make([]byte, blockBytes)
+	for index := offset / blockDataBytes; index*blockDataBytes < offset+length; index++ {
+		block := buffer[:min(blockBytes, GetStoredSize(location.Size)-index*blockBytes)]
+		if errors.Is(f.ReadAt(location.File, block, location.Offset+index*blockBytes), ErrUnreadable) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // SalvageBlocks fills blocks with the stored form of the blob at location, and with zeros
-// for each block that is unreadable or missing.
-func (f *Files) SalvageBlocks(location Location, blocks []byte) error {
-	offset := location.Offset
+// for each block that is missing, or unreadable and in abandonedIndexes.
+func (f *Files) SalvageBlocks(location Location, blocks []byte, abandonedIndexes []int64) error {
+	var index int64
 	for block := range slices.Chunk(blocks, blockBytes) {
-		if err := f.ReadAt(location.File, block, offset); errors.Is(err, ErrCorrupt) {
+		err := f.ReadAt(location.File, block, location.Offset+index*blockBytes)
+		if errors.Is(err, ErrCorrupt) && (!errors.Is(err, ErrUnreadable) || slices.Contains(abandonedIndexes, index)) {
 			clear(block)
 		} else if err != nil {
 			return err
 		}
-		offset += blockBytes
+		index++
 	}
 	return nil
 }
