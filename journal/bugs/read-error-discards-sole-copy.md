@@ -10,5 +10,14 @@
 
 **Cost.** If a permanent read error keeps the store of node 1 from opening, the operator must empty it. The other two nodes serve meanwhile.
 
-**Open.** A second tester (a model) started the last surviving node with a read error, and detached it afterwards: the start had cut the log (`TestKnownIssueStartTruncatesAnUnreadableLogBeforeALeaderAnswers`).
-A node would have to keep the cut entries until a leader answers. That was not tried.
+## The fix was too narrow
+
+**Found by** a second tester (a model), who started the last surviving node with a read error, and detached it afterwards: the start had cut the log, and 21 of 21 messages were lost.
+An error that began with the second read of the log also cut that of a sole voter, and nodes 2 and 3 set their store aside for one.
+
+**Fix.** No node knows at its start whether another copy exists. So a read error fails the start of every node, as it does on one node, and the exceptions for node 1 and `detach` are gone.
+Keeping the cut entries until a leader answers would preserve the automatic repair, but needs a second log that `detach` must merge.
+
+**Test.** `TestReadErrorDuringAStartLosesNoEntry` lets the errors begin at each read of a start.
+
+**Cost.** With a permanently bad sector in its unflushed log, or in a file that opening needs, a node exits until the operator empties its store. The other two serve meanwhile, but if one of them restarts, it needs `node continue`.

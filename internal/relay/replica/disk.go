@@ -7,7 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"slices"
+	"syscall"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -47,7 +47,6 @@ func IsReplicated(database *store.Store) (bool, error) {
 // node and one other. Only StoreDirectory, Directory and Store are read.
 func Detach(options Options) (err error) {
 	options.applyDefaults()
-	options.Store.IsLogResent = func([]byte) bool { return false }
 	n := &Node{options: options, logger: options.Store.Logger}
 	lock, err := n.lockDirectory()
 	if err != nil {
@@ -94,12 +93,6 @@ func readPosition(disk *store.Disk) (*raftpb.SnapshotMetadata, error) {
 	return decodePosition(position)
 }
 
-// hasOtherVoters is false for the position of node 1 of a growing relay.
-func (n *Node) hasOtherVoters(position []byte) bool {
-	applied, _ := decodePosition(position) // openLog reports a failure.
-	return !slices.Equal(applied.GetConfState().GetVoters(), []uint64{n.id})
-}
-
 func decodePosition(position []byte) (*raftpb.SnapshotMetadata, error) {
 	applied := &raftpb.SnapshotMetadata{}
 	if len(position) == 0 {
@@ -143,13 +136,9 @@ func (n *Node) openFiles() (log *diskLog, err error) {
 	if err := n.finishReplacement(); err != nil {
 		return nil, err
 	}
-	storeOptions := n.options.Store
-	if storeOptions.IsLogResent == nil {
-		storeOptions.IsLogResent = n.hasOtherVoters
-	}
-	disk, err := store.OpenDisk(n.options.StoreDirectory, storeOptions)
+	disk, err := store.OpenDisk(n.options.StoreDirectory, n.options.Store)
 	if err != nil {
-		return nil, err
+		return nil, n.describeOpenError(err)
 	}
 	// With the store's lock, the first call discards the snapshots of an earlier process.
 	if n.GetDisk() == nil {
@@ -166,12 +155,22 @@ func (n *Node) openFiles() (log *diskLog, err error) {
 		err = errors.Join(files.RemoveAll(n.buildWorkPath(damagedDirectoryName)), files.RemoveAll(n.buildPath(damagedDirectoryName)))
 	}
 	if err != nil {
-		return nil, errors.Join(err, disk.Close())
+		return nil, n.describeOpenError(errors.Join(err, disk.Close()))
 	}
 	if log.damage != nil {
 		n.logger.Error("the log is damaged, and ends before the damage", "error", log.damage)
 	}
 	return log, nil
+}
+
+// describeOpenError removes store.ErrCorrupt from an error of the device, so that the store is not
+// set aside: the error may be transient, and no peer has shown yet that another copy exists.
+func (n *Node) describeOpenError(err error) error {
+	if !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	return fmt.Errorf("%s; try again, and if the %w persists, copy %s with a tool that skips unreadable sectors or, if both other nodes have the relay's data, empty it",
+		err.Error(), syscall.EIO, n.options.StoreDirectory)
 }
 
 // openDisk is openFiles for a running node.

@@ -68,6 +68,7 @@ type diskLog struct {
 
 // openLog reads the log of disk, and applies its committed entries. A damaged log
 // ends before the damage, which makes the disk an outdated one; see recovery.go.
+// A read error in the entries that are not applied fails the call.
 func openLog(disk *store.Disk) (_ *diskLog, err error) {
 	l := &diskLog{disk: disk, hardState: &raftpb.HardState{}}
 	if l.applied, err = readPosition(disk); err != nil {
@@ -80,7 +81,7 @@ func openLog(disk *store.Disk) (_ *diskLog, err error) {
 		// Only the entries that are not applied matter.
 		err = l.load(store.LogStart{Position: appliedEnd, Term: l.applied.GetTerm(), Index: l.applied.GetIndex()})
 	}
-	if l.damage = disk.GetLogDamage(); errors.Is(err, store.ErrCorrupt) {
+	if l.damage = disk.GetLogDamage(); errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrUnreadable) {
 		l.damage, err = err, nil
 	}
 	if err == nil {

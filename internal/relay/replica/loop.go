@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -63,10 +62,7 @@ type loop struct {
 
 func openLoop(n *Node) (l *loop, err error) {
 	l = &loop{node: n, peerLogs: map[uint64]peerLog{}}
-	// Only its store would tell node 1 whether the relay has finished growing.
-	if l.log, err = n.openDisk(); n.id == 1 && errors.Is(err, syscall.EIO) {
-		return nil, fmt.Errorf("%w; start again or, if the other nodes serve, empty %s to copy their store", err, n.options.StoreDirectory)
-	} else if errors.Is(err, store.ErrCorrupt) {
+	if l.log, err = n.openDisk(); errors.Is(err, store.ErrCorrupt) {
 		n.logger.Error("the store is damaged; copying it from the other nodes", "error", err)
 		if err = n.setStoreAside(); err == nil {
 			l.log, err = n.openDisk()

@@ -3,12 +3,13 @@ package replica
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -75,17 +76,64 @@ func (c *cluster) buildUnreadableLogOptions() Options {
 	return options
 }
 
-// The other nodes may be gone, and a later Detach then lacks the entries.
-func TestKnownIssueStartTruncatesAnUnreadableLogBeforeALeaderAnswers(t *testing.T) {
-	c := startCluster(t, nil)
-	c.put("key", "value")
-	c.waitUntilRedundant()
-	c.cutPower(1)
-	options := c.buildUnreadableLogOptions()
-	options.applyDefaults()
-	log, err := (&Node{options: options, id: 1, logger: options.Store.Logger}).openFiles()
-	if err == nil {
-		_ = log.disk.Close() // Its reads still fail.
+// The other nodes may be gone, so that a later Detach needs all that this one has.
+func TestReadErrorDuringAStartLosesNoEntry(t *testing.T) {
+	for name, id := range map[string]uint64{"sole voter": 1, "node 1": 1, "node 2": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, nil)
+			if name == "sole voter" {
+				c.restoreFounder()
+				c.startFounderAlone()
+			}
+			if c.put("key", "value"); name != "sole voter" {
+				c.waitUntil("the node has the value", func() bool {
+					_, found, _ := c.getNode(id).GetDisk().GetRow(buildKey("key")) // A failure is retried.
+					return found
+				})
+			}
+			for other := range c.machines {
+				c.cutPower(other)
+			}
+			image := c.machines[id].files
+			for _, extension := range []string{".seg", ".sst"} {
+				for intactReadCount, hasStarted := int64(0), false; !hasStarted; intactReadCount++ {
+					c.machines[id].files = image.CrashClone(vfs.CrashCloneCfg{})
+					hasStarted = c.startAndStopWithReadErrors(id, extension, intactReadCount)
+					c.viewDetached(id, func(reader store.Reader) error {
+						value, _, err := reader.Get(buildKey("key"))
+						loss, lossErr := store.GetLoss(reader)
+						if string(value) != "value" || loss != "" {
+							t.Errorf("after %d intact reads of %s files the value is %q and the loss %q, expected no loss", intactReadCount, extension, value, loss)
+						}
+						return errors.Join(err, lossErr)
+					})
+				}
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, err != nil, "the node has opened its store without the unreadable entries")
+}
+
+// startAndStopWithReadErrors fails the reads of the files with extension after the first
+// intactReadCount. It reports whether node id has started without any failed read.
+func (c *cluster) startAndStopWithReadErrors(id uint64, extension string, intactReadCount int64) bool {
+	var readCount atomic.Int64
+	var hasStarted atomic.Bool
+	options := buildDetachOptions(c.machines[id].files)
+	options.Store.FS = errorfs.Wrap(options.Store.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, extension) && !hasStarted.Load() && readCount.Add(1) > intactReadCount {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	var err error
+	options.Membership, err = ReadMembership(c.machines[id].membershipPath)
+	requireNoError(c.t, err)
+	options.MembershipPath, options.Listener = c.machines[id].membershipPath, bindSocket(c.t).Attach()
+	node, err := Start(options)
+	if hasStarted.Store(true); err == nil {
+		requireNoError(c.t, node.Close())
+	} else if !errors.Is(err, syscall.EIO) {
+		c.t.Fatalf("after %d intact reads Start returned %v, expected EIO", intactReadCount, err)
+	}
+	return err == nil && readCount.Load() <= intactReadCount
 }

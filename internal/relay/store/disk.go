@@ -92,7 +92,7 @@ type Disk struct {
 
 // OpenDisk opens the copy of a three-node relay's store in directory, and creates
 // it if it does not exist. Its error is ErrCorrupt if the rows cannot be opened. A
-// damaged log ends before the damage.
+// damaged log ends before the damage, and an unreadable one gives ErrUnreadable.
 func OpenDisk(directory string, options Options) (*Disk, error) {
 	return openDisk(directory, options, modeNode)
 }

@@ -69,12 +69,8 @@ func (d *Disk) recoverLog(mode diskMode) (err error) {
 		return applyErr
 	})
 	// After a failed read, the end of the log may only have looked like a torn write.
-	if err = cmp.Or(applyErr, d.files.GetReadFailure(), err); errors.Is(err, ErrUnreadable) && mode != modeNode {
-		return err // No leader would resend the rest of the log.
-	}
-	if errors.Is(err, ErrUnreadable) && d.options.IsLogResent != nil && !d.options.IsLogResent(position) {
-		// It must not be ErrCorrupt, for which a node sets its store aside.
-		return errors.New("the only copy of the log is unreadable; try again, or copy the store with a tool that skips unreadable sectors: " + err.Error())
+	if err = cmp.Or(applyErr, d.files.GetReadFailure(), err); errors.Is(err, ErrUnreadable) {
+		return err // This may be the only copy of the rest of the log.
 	}
 	if errors.Is(err, ErrCorrupt) && applyErr == nil && mode != modeCopy {
 		if d.logDamage, err = err, nil; !d.isReplicated {

@@ -43,9 +43,6 @@ type Options struct {
 	SegmentBytes int64
 	// MustExist makes a missing or empty directory ErrCorrupt.
 	MustExist bool
-	// IsLogResent, if set, tells OpenDisk whether a leader would resend the log that follows
-	// position. If not, a read error fails the call instead of ending the log.
-	IsLogResent func(position []byte) bool
 }
 
 // ApplyDefaults returns o with no zero field but the optional ones.
