@@ -247,13 +247,15 @@ func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) s
 			return causeClockStep
 		}
 	}
-	for _, list := range mover.lists[1:] {
-		if list.interrupted != nil && list.at > list.interrupted.earliest+toleratedOutage {
-			list = list.interrupted
-		}
+	isPublishedLate := func(list *ownList) bool {
 		handover := interval{list.earliest, list.earliest + toleratedOutage}
 		isInBurst := s.period.start-c.options.BurstWindow <= list.earliest && list.earliest <= s.period.end
-		if list.call.end > handover.end && isInBurst && !c.isConnectedThroughout(list.origin, list.relays, handover) {
+		return list.call.end > handover.end && isInBurst && !c.isConnectedThroughout(list.origin, list.relays, handover)
+	}
+	for _, list := range mover.lists[1:] {
+		// A sibling that saw an interrupted change within toleratedOutage could have published it too.
+		requested := cmp.Or(list.interrupted, list)
+		if isPublishedLate(requested) && (list.at > requested.earliest+toleratedOutage || isPublishedLate(list)) {
 			return causePublishedLate
 		}
 	}

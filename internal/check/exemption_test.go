@@ -221,3 +221,36 @@ func TestInterruptedChangeThatASiblingSeesImmediatelyIsNoCause(t *testing.T) {
 		deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(20*time.Minute, movedVersion+1, 2),
 	)), "budget")
 }
+
+func TestSiblingThatGoesOfflineIsNoCauseWhileTheRequestingDeviceRuns(t *testing.T) {
+	const secondList = "alice@m.test"
+	seenBySibling := describeList(history.OwnListSeen, 7*time.Minute+time.Second, alice, movedVersion+1, secondList)
+	seenBySibling.Device = 1
+	runCases(t, append(moveAlice(),
+		goOnline(0, alice, 0), goOnline(0, alice, 1), describeList(history.ChangeRequested, 7*time.Minute, alice, movedVersion, movedList),
+		seenBySibling, history.Event{Kind: history.DeviceOffline, At: 7*time.Minute + 2*time.Second, Device: 1},
+		describeList(history.OwnListSeen, time.Hour+time.Second, alice, movedVersion+1, secondList),
+		deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(20*time.Minute, movedVersion+1, 2),
+	), []testCase{
+		{"both go offline", events{{Kind: history.DeviceOffline, At: 7*time.Minute + 2*time.Second}, goOnline(time.Hour, alice, 0)}, causePublishedLate},
+		{"the requesting device runs", nil, "budget"},
+	})
+}
+
+// A change reaches the account record before its device reports the save, so a sibling can start the drains earlier.
+func TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported(t *testing.T) {
+	const bothAddresses, newAddress = "bob@d.test,bob@b.test", "bob@e.test"
+	forwardCopies := func(count uint32) (copies events) {
+		for index := range count {
+			copies = append(copies, deliverUpdate(20*time.Minute, movedVersion, index+1))
+			copies[index].Mailbox = history.Digest(newAddress)
+		}
+		return copies
+	}
+	move := changeList(21*time.Minute, bob, bothAddresses, 3, newAddress)
+	move[0].At = 19 * time.Minute
+	runCases(t, slices.Concat(moveAlice(), changeList(time.Second, bob, initialAddresses[bob], 2, bothAddresses), move), []testCase{
+		{"one per removed address", forwardCopies(2), ""},
+		{"a further copy", forwardCopies(3), "no_repeats"},
+	})
+}
