@@ -15,7 +15,7 @@ Whoever knows the group's ID can displace them; the change then comes with a lat
 
 **Found in the review of this fix,** by another tester (a model): a removed member with a fast clock left, and was added again. The departure's own timestamp counted as
 proof that he had seen the addition, and undid it. The departure of a former member is no longer kept (`TestIgnoredDepartureUndoesNoLaterAddition`).
-His own device had ignored that addition before this fix too. It is now dated above the ignored departure, by up to 10 minutes (`TestAdditionOutranksAnIgnoredDeparture`).
+His own device had ignored that addition before this fix too. We dated it above the ignored departure, by up to 10 minutes.
 
-**Undone.** Storing the time of an ignored departure let a delayed addition undo a later departure for the whole group, as an independent tester (a model) showed.
-What remains affects one device: `TestKnownIssueMemberWithAFastClockIgnoresAnAddition`.
+**Undone.** Storing the time of an ignored departure let a delayed addition undo a later departure for the whole group, as an independent tester (a model) showed
+(`TestDelayedAdditionUndoesNoDepartureForTheGroup`). What remains affects one device: `TestKnownIssueMemberWithAFastClockIgnoresAnAddition`.

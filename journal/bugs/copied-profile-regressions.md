@@ -18,10 +18,10 @@ The tester's script and its control pass.
 After a rollback, a sibling on an earlier release lists the shared ID until it is upgraded, and may make a relay keep mail for it.
 
 **Found in the review of this fix,** by another tester (a model): a relay that returned to a disk from before the split showed the shared ID's old cursor, which linked an unused device.
-If the relay lacks the device's own link, the device now repeats its links instead (`TestRelayRollbackLinksNoSucceededID`).
+We let the device repeat its links instead if the relay lacked its own link.
 
 **Open:** An original on 7266670 is linked again only once it fetches a mail before its copy does, and until then gets none
 (`TestKnownIssueOriginalOnTheFirstReleaseGetsNoMailBesideItsCopy`). That was so before copies were split. Without an acknowledgement it looks like a rollback; see the rejected option.
 
-**Undone.** Taking a missing own link for a relay's rollback let a removed copy unlink the original and delete its mail, as an independent tester (a model) showed.
-The unused device is the smaller fault: `TestKnownIssueRelayRollbackLinksASucceededID`.
+**Undone.** Taking a missing own link for a relay's rollback let a removed copy unlink the original and delete its mail, as an independent tester (a model) showed
+(`TestRemovedCopyDeletesNoMailOfTheOriginal`). The unused device is the smaller fault: `TestKnownIssueRelayRollbackLinksASucceededID`.

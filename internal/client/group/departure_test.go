@@ -35,3 +35,18 @@ func TestKnownIssueMemberWithAFastClockIgnoresAnAddition(t *testing.T) {
 	leaver.Merge(announceMember(adder, 0, 1, false, now), formatFingerprint(1), fastNow, true)
 	knownissue.ExpectFailure(t, leaver.HasMember(formatFingerprint(1)), "the added member ignores the addition")
 }
+
+// Member 1 is added again and leaves with a fast clock. Member 2 gets the departure first.
+func TestDelayedAdditionUndoesNoDepartureForTheGroup(t *testing.T) {
+	adder, leaver, receiver, now := newTestGroup(0, 1, 2), newTestGroup(0, 1, 2), newTestGroup(0, 1, 2), start.Add(time.Hour)
+	receiver.Merge(announceMember(adder, 0, 1, true, start.Add(time.Minute)), formatFingerprint(2), start.Add(time.Minute), true)
+	addition := announceMember(adder, 0, 1, false, now)
+	leaver.Merge(addition, formatFingerprint(1), now.Add(2*time.Minute), true)
+	departure := announceMember(leaver, 1, 1, true, now.Add(2*time.Minute))
+	adder.Merge(departure, formatFingerprint(0), now, true)
+	receiver.Merge(departure, formatFingerprint(2), now, true)
+	receiver.Merge(addition, formatFingerprint(2), now, true)
+	if adder.Merge(transmit(receiver, 2), formatFingerprint(0), now, true); adder.HasMember(formatFingerprint(1)) {
+		t.Errorf("members are %v, expected none who has left", adder.ListMembers())
+	}
+}
