@@ -8,6 +8,6 @@
 
 **Tried.** The device kept a relay dead while consecutive listings had it as down. The first listing after a restart had no outage, which looks like a recovery.
 
-**Test.** `TestLongOutageOutlastsRestartsUntilAnAnswer`.
+**Tests.** `TestLongOutageOutlastsRestartsUntilAnAnswer`, `TestContactOnADeadRelayStaysPendingAfterARestartOfTheHolder`.
 
 **Cost.** One row per dead relay, in a new table. The contact counts as reached until that probe has failed.
