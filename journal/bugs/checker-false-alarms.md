@@ -13,6 +13,7 @@
 | An account without three record relays has no standby | Any one of its relays may be the only holder | None | `TestStandbyNeedsThreeRecordRelays` |
 | A relay is removed during a change, and the soak reports a missing update as `holder_down` | A removed relay is not down, so the update gets its real cause | None; no deadline moves | `TestRemovedHolderIsNotReportedAsDown` |
 | A device is killed in a second change and stays off, and a sibling sees that list first (seed 1799510979437) | `change_published_late` is about the device that requested it | None; the test has a device that keeps running | `TestInterruptedChangeThatASiblingSeesFirst` |
+| A sibling starts the drains of a move before its device reports the save (`scenarios/faults`, seeds 2027010901 and 2027010903) | Mail in a new mailbox shows that the list which added it was published | None; the test has a further copy | `TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported` |
 
 Two errors were the simulators'. In virtual time, a killed process recorded a list that its profile never got (seed 853).
 On real processes, `settle_timeout` counted from the last scheduled action, so the audit could begin in the hold of a late move; it now counts

@@ -25,13 +25,21 @@ func TestSenderWhoReadsTheUpdateAfterACleanShutdownSendsNothingAgain(t *testing.
 	})
 }
 
+// runLateReturn lets Bob's former relay return after 42 days and failedSyncCount further syncs. Alice then writes to it.
+func (r *run) runLateReturn(failedSyncCount int) {
+	r.runSteps("import alice bob", "kill two for=3h", "move bob three", "15m")
+	for range 6 {
+		r.runSteps("jump 7d", "5m", "sync bob stay=0s", "10m")
+	}
+	for range failedSyncCount {
+		r.runSteps("sync bob stay=0s")
+	}
+	r.runSteps("2h", "sync bob", "1m", "sync bob", "15m", "send alice bob", "15m", "sync bob")
+}
+
 func TestRelayThatReturnsAfter30DaysDrains(t *testing.T) {
 	simulate(t, "user alice one offline\nuser bob two offline", func(r *run) {
-		r.runSteps("import alice bob", "kill two for=3h", "move bob three", "15m")
-		for range 6 {
-			r.runSteps("jump 7d", "5m", "sync bob stay=0s", "10m")
-		}
-		r.runSteps("2h", "sync bob", "1m", "sync bob", "15m", "send alice bob", "15m", "sync bob")
+		r.runLateReturn(0)
 		r.checkReceivedCount("bob", 1)
 	})
 }

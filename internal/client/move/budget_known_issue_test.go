@@ -2,6 +2,7 @@ package move_test
 
 import (
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/knownissue"
@@ -53,4 +54,16 @@ func TestKnownIssueOnlyHolderStopsWhileAllDevicesAreOff(t *testing.T) {
 func TestKnownIssueUploadAfterTheDeferralCostsASecondSet(t *testing.T) {
 	summary := runWithoutVerdict(t, withStandby+"4m crash alice client.announce.before-upload for=25m\n5m add alice spare\n31m sync alice\n1h sync bob").Summary
 	knownissue.ExpectFailure(t, len(summary.SecondSets) == 0, "the second sets are %v, expected none", summary.SecondSets)
+}
+
+// Carol has fetched the update from her former relay, whose claim shows only that it forwarded none.
+func TestKnownIssueClosedRelayWithoutForwardingRepeatsAFetchedUpdate(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare no_forward\n30m sync carol\n1h close far"
+	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
+		time.Sleep(45 * time.Minute)
+		requireContactDomain(t, w, "carol", "new")
+		time.Sleep(2 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+	})
 }
