@@ -20,5 +20,12 @@ The pin is kept per contact, and also applies wherever somebody else brings the 
 wrote to a dead address. No pin now applies if the message that introduces the mover allows gossip, or comes from another member with the mover's new address
 (`TestLaterGroupGossipsAnAddressThatItsCreatorHasShared`). From reading, and without a test: a blocked sender's outdated message, and a change that waited for its author's addition, allow no gossip either.
 
-**Open,** found by an independent tester (a model). `FindPinForNewMember` judges by the listed address, not by the gossiped certificate, so a group that Delta Chat creates, or one
-after `address add`, gossips the retired address. This fix caused that. Older: `pinInGroups` pins after a message during the hold has allowed gossip, and a new contact has no pin.
+**Found in the next review,** by an independent tester (a model): `FindPinForNewMember` judged by the listed address. Delta Chat lists a retired address beside the new
+certificate, and a later `address add` changes the first address, so such groups gossiped the dead one. A group that was given the current locator can look up every later
+address, so a pin hides nothing from it. No pin now applies if the introducing message gossips a certificate with that locator, which nobody can forge
+(`TestLaterGroupGossipsALocatorThatItsCreatorHasShared`, `TestGossipOfAnEarlierLocatorKeepsThePin`). Rejected: ending a pin at any member's gossip, because that member may have blocked the same contact.
+A creator who has only the retired certificate looks like the blocked contact. The pin then stays until the mover writes: a leak cannot be undone, and that message ends the pin.
+
+**Open:** a new contact whom the mover adds never had the earlier certificate, and gossips the new one (`TestKnownIssueNewContactGossipsAHiddenAddress`). Not attempted in code.
+A missing `Vostok-Allows-Gossip` only says that some member is blocked. Withholding the key for that would delay new members' mail to everybody who has blocked a member.
+A fix needs a new header, and a member entry that has neither key nor address, which Delta Chat must accept too.

@@ -58,6 +58,20 @@ func hasRetiredLocator(previous, current *cert.Certificate) bool {
 	return err != nil || currentLocator.Key != previousLocator.Key
 }
 
+// HasCurrentLocator reports whether certificate leads to the current addresses of contact: it is
+// the newest, or contact has not retired its locator.
+func HasCurrentLocator(certificate *cert.Certificate, contact store.Contact) (bool, error) {
+	if certificate.RelayList().Version >= contact.Version {
+		return true, nil
+	}
+	current, err := cert.ParseTrusted(contact.Certificate)
+	if err != nil {
+		return false, err
+	}
+	_, locatorErr := locator.Parse(certificate.Locator())
+	return locatorErr == nil && !hasRetiredLocator(certificate, current), nil
+}
+
 const pinStatePrefix = "pinned_certificate "
 
 // getPinnedCertificate returns the certificate that contact had before they first retired their locator, or nil.
@@ -66,7 +80,7 @@ func getPinnedCertificate(tx *store.Tx, contact profile.Fingerprint) ([]byte, er
 }
 
 // FindPinForNewMember returns the certificate to gossip for a member whom view has brought into a group,
-// or nil for the current one: a member hides nothing from a group that was given their new address.
+// or nil for the current one: a member hides nothing from a group that was given their current locator or address.
 func FindPinForNewMember(tx *store.Tx, view *group.View, member group.Member) ([]byte, error) {
 	pinned, err := getPinnedCertificate(tx, member.Fingerprint)
 	isSender := member.Fingerprint == view.Sender
@@ -75,8 +89,17 @@ func FindPinForNewMember(tx *store.Tx, view *group.View, member group.Member) ([
 	}
 	contact, _, err := tx.GetContact(member.Fingerprint)
 	// The sender's own address has not gone to the members whom they block.
-	if err != nil || isSender || slices.Index(contact.Addresses, member.Address) != 0 {
+	if err != nil || isSender {
 		return pinned, err
+	}
+	if gossiped := view.FindGossip(member.Fingerprint); gossiped != nil {
+		if isShared, err := HasCurrentLocator(gossiped, contact); err != nil || isShared {
+			return nil, err
+		}
+	}
+	// Not every message of a large group carries gossip.
+	if slices.Index(contact.Addresses, member.Address) != 0 {
+		return pinned, nil
 	}
 	certificate, err := cert.Parse(pinned)
 	if err != nil || slices.Contains(certificate.RelayList().Addresses, member.Address) {

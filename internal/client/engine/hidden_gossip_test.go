@@ -9,13 +9,18 @@ import (
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/knownissue"
 )
 
 // composeDelayedMail returns the mail that a group message would be now, for one recipient.
-func (d *testDevice) composeDelayedMail(groupID string, recipient *testDevice) outgoing.Mail {
+func (d *testDevice) composeDelayedMail(groupID string, recipient *testDevice, edits ...func(*pgpmime.Message)) outgoing.Mail {
 	mail, err := profile.Read(d.Profile, func(tx *store.Tx) (outgoing.Mail, error) {
 		content, err := d.Compose(tx, store.Message{Group: groupID, MessageID: "delayed@localhost", SentAt: d.Clock.Now(), Text: "delayed"}, false)
 		requireNoError(d.t, err)
+		for _, edit := range edits {
+			edit(&content)
+		}
 		return d.Outgoing.NewMail(tx, content)
 	})
 	requireNoError(d.t, err)
@@ -94,4 +99,104 @@ func TestLaterGroupGossipsAnAddressThatItsCreatorHasShared(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (d *testDevice) listContactAddresses(other *testDevice) []profile.Address {
+	contact, err := d.GetContact(other.Fingerprint())
+	requireNoError(d.t, err)
+	return contact.Addresses
+}
+
+func (d *testDevice) retireLocator(relayIndex int) {
+	_, err := d.Move(d.t.Context(), d.relays.Domain(relayIndex), move.Options{Now: true, RetireLocator: true})
+	requireNoError(d.t, err)
+}
+
+// expectCurrentGossip adds a new user to the group, who must learn the current addresses of mover.
+func (d *testDevice) expectCurrentGossip(groupID string, mover *testDevice) {
+	d.t.Helper()
+	added := createTestDevice(d.t, d.relays, 1)
+	d.importDevice(added)
+	d.requireGroup(d.AddGroupMember(d.t.Context(), groupID, added.Fingerprint()))
+	added.syncUntilStored("Added " + added.getFirstLogin().Address.String() + ".")
+	if actual, expected := added.listContactAddresses(mover), mover.getCertificate().RelayList().Addresses; !slices.Equal(actual, expected) {
+		d.t.Errorf("the new member has the addresses %q, expected %q", actual, expected)
+	}
+}
+
+func TestLaterGroupGossipsALocatorThatItsCreatorHasShared(t *testing.T) {
+	for _, trigger := range []string{"creator lists the retired address", "mover adds an address", "mover moves again"} {
+		t.Run(trigger, func(t *testing.T) {
+			relays, alice, bob := startChat(t, 4)
+			carol, retired := createTestDevice(t, relays, 1), alice.getFirstLogin().Address
+			carol.importDevice(bob)
+			bob.importDevice(alice)
+			alice.retireLocator(2)
+			carol.importDevice(alice)
+			listed := carol.listContactAddresses(alice)[0]
+			group := carol.requireGroup(carol.CreateGroup("a", alice.Fingerprint(), bob.Fingerprint()))
+			mail := carol.composeDelayedMail(group.ID, bob, func(content *pgpmime.Message) {
+				content.Gossip = []pgpmime.Gossip{{Address: listed, Certificate: alice.getCertificate()}}
+				if trigger == "creator lists the retired address" { // As Delta Chat does.
+					content.To[slices.Index(content.To, listed)], content.Gossip[0].Address = retired, retired
+				}
+			})
+			var err error
+			switch trigger {
+			case "mover adds an address":
+				_, err = alice.AddAddress(t.Context(), relays.Domain(3))
+			case "mover moves again":
+				_, err = alice.Move(t.Context(), relays.Domain(3), move.Options{})
+			}
+			requireNoError(t, err)
+			bob.importDevice(alice)
+			_, _, err = carol.Outgoing.SubmitMail(t.Context(), mail)
+			requireNoError(t, err)
+			bob.syncUntilStored("delayed")
+			bob.expectCurrentGossip(group.ID, alice)
+		})
+	}
+}
+
+func TestGossipOfAnEarlierLocatorKeepsThePin(t *testing.T) {
+	relays, alice, bob := startChat(t, 4)
+	mallory := createTestDevice(t, relays, 1)
+	bob.importDevice(alice)
+	mallory.importDevice(bob)
+	alice.retireLocator(2)
+	bob.importDevice(alice)
+	mallory.importDevice(alice)
+	expected := mallory.listContactAddresses(alice)
+	alice.retireLocator(3)
+	bob.importDevice(alice)
+	group := mallory.requireGroup(mallory.CreateGroup("a", alice.Fingerprint(), bob.Fingerprint()))
+	mallory.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+	syncInTurn(bob)
+	bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	syncInTurn(mallory)
+	if actual := mallory.listContactAddresses(alice); !slices.Equal(actual, expected) {
+		t.Errorf("the creator has the addresses %q, expected %q", actual, expected)
+	}
+}
+
+func TestKnownIssueNewContactGossipsAHiddenAddress(t *testing.T) {
+	group, alice, _, mallory := startGroup(t)
+	dave, expected := createTestDevice(t, alice.relays, 1), mallory.listContactAddresses(alice)
+	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	alice.retireLocator(3)
+	alice.importDevice(dave)
+	alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
+	syncInTurn(dave)
+	dave.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	mallory.syncAndExpectInbox("1", "2")
+	actual := mallory.listContactAddresses(alice)
+	knownissue.ExpectFailure(t, slices.Equal(actual, expected), "the blocked contact has the addresses %q, expected %q", actual, expected)
+}
+
+// syncUntilStored also works during a hold, when the relays are not settled.
+func (d *testDevice) syncUntilStored(text string) {
+	d.relays.WaitUntil("the device has stored "+text, func() bool {
+		syncDevices(d)
+		return slices.Contains(d.listInbox(), text)
+	})
 }

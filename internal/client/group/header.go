@@ -126,6 +126,17 @@ type View struct {
 	IsComplete              bool
 	LacksKeys, AllowsGossip bool
 	hasTimestamps           bool
+	gossip                  []pgpmime.Gossip
+}
+
+// FindGossip returns the certificate that the message carries for a member, or nil.
+func (v *View) FindGossip(member cert.Fingerprint) *cert.Certificate {
+	for _, entry := range v.gossip {
+		if entry.Certificate.Fingerprint() == member {
+			return entry.Certificate
+		}
+	}
+	return nil
 }
 
 // Decode returns the view of the group that a message from sender carries, or nil
@@ -137,7 +148,7 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 	}
 	view := &View{
 		Group:  Group{ID: headers[headerID], Name: sanitizeName(headers[headerName]), NamedAt: parseTimestamp(headers[headerNameTimestamp])},
-		Sender: sender, SentAt: max(message.Date.Unix(), 0),
+		Sender: sender, SentAt: max(message.Date.Unix(), 0), gossip: message.Gossip,
 		LacksKeys: headers[HeaderLacksKeys] != "", AllowsGossip: headers[HeaderAllowsGossip] != "",
 	}
 	_, view.IsRename = headers[headerNameChanged]
