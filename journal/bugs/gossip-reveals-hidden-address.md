@@ -26,6 +26,9 @@ address, so a pin hides nothing from it. No pin now applies if the introducing m
 (`TestLaterGroupGossipsALocatorThatItsCreatorHasShared`, `TestGossipOfAnEarlierLocatorKeepsThePin`). Rejected: ending a pin at any member's gossip, because that member may have blocked the same contact.
 A creator who has only the retired certificate looks like the blocked contact. The pin then stays until the mover writes: a leak cannot be undone, and that message ends the pin.
 
+The same tester found that a message which both announced the retirement and allowed gossip left a pin, because the sender's certificate was merged last. It is now merged first, and the
+permission holds while its locator is current (`TestMessageThatAnnouncesARetirementAllowsGossip`). dcdf494 has that bug.
+
 **Open:** a new contact whom the mover adds never had the earlier certificate, and gossips the new one (`TestKnownIssueNewContactGossipsAHiddenAddress`). Not attempted in code.
 A missing `Vostok-Allows-Gossip` only says that some member is blocked. Withholding the key for that would delay new members' mail to everybody who has blocked a member.
 A fix needs a new header, and a member entry that has neither key nor address, which Delta Chat must accept too.

@@ -196,10 +196,19 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 	return row, view
 }
 
-// dropOutdatedGossipPermission edits view, because a message says nothing about the certificates that follow its own.
-func dropOutdatedGossipPermission(tx *store.Tx, view *group.View, received *pgpmime.Received) error {
-	sender, _, err := tx.GetContact(view.Sender)
-	view.AllowsGossip = view.AllowsGossip && received.Certificate != nil && received.Certificate.RelayList().Version >= sender.Version
+// dropOutdatedGossipPermission edits view, because a message says nothing about the locators that follow its own.
+// It first merges the certificate of a known sender, so that the permission ends a pin that the same message causes.
+func (c *Service) dropOutdatedGossipPermission(tx *store.Tx, view *group.View, received *pgpmime.Received) error {
+	if view.AllowsGossip = view.AllowsGossip && received.Certificate != nil; !view.AllowsGossip {
+		return nil
+	}
+	sender, isContact, err := tx.GetContact(view.Sender)
+	if err == nil && isContact && received.Sender.RelayList().Version > sender.Version {
+		sender, err = c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, nil)
+	}
+	if err == nil {
+		view.AllowsGossip, err = contacts.HasCurrentLocator(received.Certificate, sender)
+	}
 	return err
 }
 
@@ -222,7 +231,7 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received
 	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
 		return err
 	}
-	if err := dropOutdatedGossipPermission(tx, view, received); err != nil {
+	if err := c.dropOutdatedGossipPermission(tx, view, received); err != nil {
 		return err
 	}
 	view.Name, view.IsComplete, view.LacksKeys = "", false, false
@@ -264,7 +273,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	}
 	isMember := true
 	if view != nil {
-		if err := dropOutdatedGossipPermission(tx, view, received); err != nil {
+		if err := c.dropOutdatedGossipPermission(tx, view, received); err != nil {
 			return row, err
 		}
 		if isMember, err = c.mergeView(tx, row, view, !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {

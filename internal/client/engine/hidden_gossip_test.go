@@ -158,6 +158,30 @@ func TestLaterGroupGossipsALocatorThatItsCreatorHasShared(t *testing.T) {
 	}
 }
 
+func TestMessageThatAnnouncesARetirementAllowsGossip(t *testing.T) {
+	for _, trigger := range []string{"existing group", "new group", "newer list precedes the message"} {
+		t.Run(trigger, func(t *testing.T) {
+			relays, alice, bob := startChat(t, 4)
+			bob.importDevice(alice)
+			group := alice.requireGroup(alice.CreateGroup("a", bob.Fingerprint()))
+			if trigger != "new group" {
+				alice.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+				syncInTurn(bob)
+			}
+			_, err := alice.Move(t.Context(), relays.Domain(2), move.Options{RetireLocator: true})
+			requireNoError(t, err)
+			alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			if trigger == "newer list precedes the message" {
+				_, err = alice.AddAddress(t.Context(), relays.Domain(3))
+				requireNoError(t, err)
+				bob.importDevice(alice)
+			}
+			bob.syncUntilStored("2")
+			bob.expectCurrentGossip(group.ID, alice)
+		})
+	}
+}
+
 func TestGossipOfAnEarlierLocatorKeepsThePin(t *testing.T) {
 	relays, alice, bob := startChat(t, 4)
 	mallory := createTestDevice(t, relays, 1)
