@@ -15,7 +15,10 @@
 | A device is killed in a second change and stays off, and a sibling sees that list first (seed 1799510979437) | `change_published_late` is about the device that requested it | None; the test has a device that keeps running | `TestInterruptedChangeThatASiblingSeesFirst` |
 | A sibling starts the drains of a move before its device reports the save (`scenarios/faults`, seeds 2027010901 and 2027010903) | Mail in a new mailbox shows that the list which added it was published | None; the test has a further copy | `TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported` |
 
-Two errors were the simulators'. In virtual time, a killed process recorded a list that its profile never got (seed 853).
+On real processes, a disk that filled between the publication of a move and its save failed the call, and the retry found nothing to do. The simulator recorded
+no change, so the set exceeded a budget of 0 (`scenarios/faults`, seed 2027010901). A call with a failed save now counts as interrupted. That has no test.
+
+Two further errors were the simulators'. In virtual time, a killed process recorded a list that its profile never got (seed 853).
 On real processes, `settle_timeout` counted from the last scheduled action, so the audit could begin in the hold of a late move; it now counts
 from the last one that ran. That has no test. We rejected "not judged" for a deadline after the end of the run: a run ends as soon as its relays
 are idle, usually before the deadlines, so that would hide every lost update.
@@ -40,3 +43,6 @@ With a `sync` before the move, that schedule passes, and shows the update in the
 Seed 1421420 of `scenarios/faults` failed `no_repeats` for forced releases with two of the three actual record relays dead.
 It now also records those of the new certificate. No rule changed, and this has no test of its own. It helps only if the audit
 misses the replacement, which we have not confirmed for that seed.
+
+**Open.** On real processes, a device was killed between the publication of an `address add` and its save, and a sibling's move removed that address before any
+event had the list. The checker then takes the copies from that address's drain for repeats (`scenarios/faults`, seed 2027010900).

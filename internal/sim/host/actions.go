@@ -64,9 +64,10 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 	requestedAt, plannedRelay := d.host.GetElapsed(), change.Relay
 	d.recordChangeRequest(change)
 	var state client.ChangeState
-	chosenAt := requestedAt
+	chosenAt, hasFailedToSave := requestedAt, false
 	err := d.retry(ctx, fmt.Sprintf("%s on relay %d", change.Action, change.Relay), func() (err error) {
 		state, err = d.requestChange(ctx, change)
+		hasFailedToSave = hasFailedToSave || isSaveFailure(err)
 		if now := d.host.GetElapsed(); err != nil && change.Action != scenario.ActionRemove {
 			d.host.addCounts(Counts{FailedChanges: 1})
 			if now-chosenAt > destinationTimeout || d.host.isRelayLost(population.FormatRelayDomain(change.Relay)) {
@@ -75,7 +76,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 		}
 		return err
 	})
-	if err == nil && state == "" {
+	if err == nil && state == "" && !hasFailedToSave {
 		d.recorder.Record(history.Event{Kind: history.ChangeOmitted})
 	}
 	if err == nil && state != client.ChangeStateQueued {
@@ -107,6 +108,12 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 	}
 	d.host.addCounts(Counts{Changes: 1})
 	return nil
+}
+
+// isSaveFailure reports whether err is a failure of the profile to store a change. The account record
+// may have that change, so the next attempt can find nothing to do although the call has changed the list.
+func isSaveFailure(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), "save change: ")
 }
 
 // chooseOtherRelay returns the next relay after failed that the user does not use
