@@ -192,7 +192,7 @@ func (e *Evidence) ApplyObservations(destinations map[string]api.Destination, no
 	e.Outages, e.ObservedAt = outages, now
 }
 
-// ListDeliveriesInGaps returns the unmonitored first deliveries that may have ended in a period
+// ListDeliveriesInGaps returns the unmonitored deliveries that may have ended in a period
 // whose mail their relay has lost.
 func (e *Evidence) ListDeliveriesInGaps(a *Account, book *Book, gaps map[string][]api.Gap, timers Timers, now time.Time) []Target {
 	dueAt := clock.Earliest(e.HoldEnd, computeDueTime(a.State, timers.withDefaults()))
@@ -201,13 +201,19 @@ func (e *Evidence) ListDeliveriesInGaps(a *Account, book *Book, gaps map[string]
 		targets = book.selectTargets(e.Delivered.Subtract(e.Assumed))
 	}
 	return slices.DeleteFunc(targets, func(target Target) bool {
-		return target.Counter > 0 || !slices.ContainsFunc(gaps[target.Address.Domain()], func(gap api.Gap) bool {
+		return !slices.ContainsFunc(gaps[target.Address.Domain()], func(gap api.Gap) bool {
 			if !gap.IsLoss {
 				// The holder has lost the mark that would show a loss, but a relay that is only down confirms nothing.
 				return e.isWithdrawn(target.getDeliveryTag()) && !e.DeliveredAt.Before(dueAt) &&
 					now.Sub(dueAt)+dueTimeMargin < time.Duration(gap.StartAgo) && now.Sub(e.DeliveredAt) > time.Duration(gap.EndAgo)
 			}
-			return now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(e.getLatestDeliveryTime(a, target, dueAt)) < time.Duration(gap.StartAgo)
+			latest := e.getLatestDeliveryTime(a, target, dueAt)
+			// A repeat follows the loss that has caused it, so only a loss that ends after the repeat counts.
+			// The expiry is no upper bound for the time of a repeat.
+			if target.Counter > 0 && (now.Sub(latest) <= time.Duration(gap.EndAgo) || !latest.Before(a.State.GetLatestListTime().Add(giveUpAfter))) {
+				return false
+			}
+			return now.Sub(dueAt) > time.Duration(gap.EndAgo) && now.Sub(latest) < time.Duration(gap.StartAgo)
 		})
 	})
 }

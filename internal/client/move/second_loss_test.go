@@ -1,0 +1,45 @@
+package move_test
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/simtest"
+)
+
+// Alice repairs the first restore of carol's relay. No holder reports the second one.
+func TestSecondLossOfAnUnmonitoredUpdateIsRepaired(t *testing.T) {
+	const afterExpiry = "90m restore far\n3h jump 33d\n+1m online alice for=30m"
+	for name, steps := range map[string]string{
+		"expired upload":    "1m move alice new\n30m restore far\n40m online alice for=30m\n" + afterExpiry,
+		"unobserved repeat": "1m move alice new\n30m restore far\n50m sync alice stay=0s\n" + afterExpiry,
+		"dead holder":       "1m add alice new\n30m restore far\n40m online alice for=30m\n85m destroy new\n90m restore far\n2h online alice for=1h",
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunText(t, offlineMover+"0s backup far\n"+steps, simtest.Options{Script: func(w *simtest.World) {
+				time.Sleep(4 * time.Hour)
+				runSteps(t, w, "sync carol")
+				requireContactDomain(t, w, "carol", "new")
+			}})
+		})
+	}
+}
+
+func TestOneLossRepeatsAnUnmonitoredUpdateOnce(t *testing.T) {
+	for name, steps := range map[string]string{
+		"expired upload":          "1m move alice new\n30m restore far\n40m online alice for=30m\n3h jump 33d\n+1m online alice for=1h",
+		"loss spans the expiry":   "1m move alice new\n3h jump 33d\n+1m restore far\n+5m send dave carol\n+10m online alice for=1h",
+		"backup after the repeat": "1m move alice new\n30m restore far\n40m online alice for=30m\n80m backup far\n90m restore far\n3h jump 33d\n+1m online alice for=1h",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStrictly(t, offlineMover+"user dave new\nknows dave carol\n0s backup far\n"+steps, simtest.Options{}, "update_late_recipient_relay_down", "update_late_calendar_jump")
+		})
+	}
+}
+
+// Alice's relay has stopped watching carol's, and her device asks about it only once.
+func TestKnownIssueRestoreAfterTheExpiryLosesAnUpdate(t *testing.T) {
+	result := runWithoutVerdict(t, offlineMover+"0s backup far\n1m move alice new\n3h jump 33d\n+1m restore far\n+10m online alice for=1h")
+	knownissue.ExpectFailure(t, result.Summary.Promises.Reach.Violations == 0, "the violations are %q, expected none", result.Violations)
+}
