@@ -17,7 +17,8 @@ import (
 )
 
 // omitGaps makes the relay of domain look like one of an earlier release, which records no gaps.
-func (d *recordingDevice) omitGaps(domain string) {
+// With isUpgraded, it has only the gap of an upgrade that has just ended.
+func (d *recordingDevice) omitGaps(domain string, isUpgraded bool) {
 	d.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
 		response, err := next.RoundTrip(request)
 		if err != nil || request.URL.Path != api.PathProgress || response.StatusCode != http.StatusOK {
@@ -27,7 +28,10 @@ func (d *recordingDevice) omitGaps(domain string) {
 		if err := errors.Join(json.NewDecoder(response.Body).Decode(&report), response.Body.Close()); err != nil {
 			return nil, err
 		}
-		delete(report.Gaps, domain)
+		hasGaps := len(report.Gaps[domain]) > 0
+		if delete(report.Gaps, domain); hasGaps && isUpgraded {
+			report.Gaps[domain] = []api.Gap{{StartAgo: api.Duration(time.Second)}}
+		}
 		body, err := json.Marshal(report)
 		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		return response, err
@@ -35,11 +39,17 @@ func (d *recordingDevice) omitGaps(domain string) {
 }
 
 func TestSiblingNoticesTheRestoreOfAnEarlierRelease(t *testing.T) {
-	f := startMoveFixture(t, 2)
+	t.Run("plain", func(t *testing.T) { checkRestoreOfAnEarlierRelease(t, false, false) })
+	t.Run("upgraded afterwards", func(t *testing.T) { checkRestoreOfAnEarlierRelease(t, true, false) })
+	t.Run("sender has moved", func(t *testing.T) { checkRestoreOfAnEarlierRelease(t, false, true) })
+}
+
+func checkRestoreOfAnEarlierRelease(t *testing.T, isUpgraded, hasSenderMoved bool) {
+	f := startMoveFixture(t, 3)
 	sender, observer := f.createUser(0), f.CreateAccount(0)
 	recipient := f.createContactOf(sender, 1)
 	sibling := f.linkSibling(sender)
-	sibling.omitGaps(f.Domain(1))
+	sibling.omitGaps(f.Domain(1), isUpgraded)
 	var archive bytes.Buffer
 	directory := f.Config(1).Directory
 	_, err := server.Backup(t.Context(), directory, &archive)
@@ -48,6 +58,13 @@ func TestSiblingNoticesTheRestoreOfAnEarlierRelease(t *testing.T) {
 	f.requireSuccess(err)
 	f.WaitUntilSettled()
 	sibling.requireSync()
+	if hasSenderMoved {
+		f.Clock().Jump(11 * time.Minute) // The sibling's attempt counts as delivered after ledger.ReportDelay.
+		sibling.requireSync()
+		f.requireQueued(sender.Move(t.Context(), f.Domain(2), client.MoveOptions{}))
+		f.releaseAll()
+		sibling.requireSync()
+	}
 
 	f.Stop(1)
 	f.requireSuccess(os.RemoveAll(directory))

@@ -100,7 +100,7 @@ type ProgressReport struct {
 	// Gaps has the gaps of those domains, as far as they are known.
 	Gaps map[string][]Gap `json:"gaps,omitempty"`
 	// LostPeriods has, by domain, the periods from the submission of the account's lost mail to the
-	// detection of its loss. They replace the Gaps of an earlier release, which records none.
+	// detection of its loss. They stand in for Gaps while a relay ran an earlier release, which records none.
 	LostPeriods map[string][]Gap `json:"lost_periods,omitempty"`
 	// Incidents changes when a loss or a long outage affects other mail of the
 	// account than before. It is empty while none is affected.

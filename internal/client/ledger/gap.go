@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -47,4 +48,12 @@ func (a Attempt) ShiftSubmission(lead time.Duration) Attempt {
 		a.SubmittedAt = a.SubmittedAt.Add(max(min(lead, a.getLatestArrival().Sub(a.SubmittedAt)-ReportDelay), 0))
 	}
 	return a
+}
+
+// PrependLostPeriods returns the gaps of a relay after those of its lost periods that start before
+// all of them. The relay recorded no gaps then, because it ran an earlier release.
+func PrependLostPeriods(gaps, periods []api.Gap) []api.Gap {
+	return append(slices.DeleteFunc(slices.Clone(periods), func(period api.Gap) bool {
+		return slices.ContainsFunc(gaps, func(gap api.Gap) bool { return gap.StartAgo >= period.StartAgo })
+	}), gaps...)
 }

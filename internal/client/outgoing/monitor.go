@@ -160,7 +160,8 @@ func (m *Monitor) prepareInquiry(tx *store.Tx, isSurvey bool) (q inquiry, err er
 		}
 		q.hasRecentChange = slices.Contains(stored.State.ListAddresses(), m.owner) &&
 			len(stored.State.ListChangesSince(m.service.Clock.Now().Add(-ledger.ReopenWindow))) > 0
-		if !slices.Contains(stored.State.ListAddresses(), m.owner) {
+		// A stock relay has no epoch, and reports no losses.
+		if !slices.Contains(stored.State.ListAddresses(), m.owner) && q.state.Epoch != "" {
 			if q.hasDrainingTickets, accountErr = tx.HasDeliveredAttempts(m.owner); accountErr != nil {
 				return q, accountErr
 			}
@@ -275,17 +276,15 @@ func (m *Monitor) requestReport(ctx context.Context, q inquiry) (api.ProgressRep
 			return api.ProgressReport{}, fmt.Errorf("ask for progress: %w", err)
 		}
 		merged.Time = report.Time
-		merged.Incidents, merged.Losses, merged.IsMailboxFull = report.Incidents, report.Losses, report.IsMailboxFull
+		merged.Incidents, merged.Losses, merged.LostPeriods, merged.IsMailboxFull = report.Incidents, report.Losses, report.LostPeriods, report.IsMailboxFull
 		for _, domain := range request.Domains {
 			merged.Destinations[domain] = report.Destinations[domain]
 		}
-		for domain, periods := range report.LostPeriods {
-			if merged.Gaps[domain] == nil {
-				merged.Gaps[domain] = periods
-			}
-		}
 		maps.Copy(merged.Messages, report.Messages)
 		maps.Copy(merged.Gaps, report.Gaps)
+	}
+	for domain, periods := range merged.LostPeriods {
+		merged.Gaps[domain] = ledger.PrependLostPeriods(merged.Gaps[domain], periods)
 	}
 	return merged, nil
 }

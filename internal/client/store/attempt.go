@@ -100,9 +100,9 @@ func (tx *Tx) ListAttemptsInPeriod(domain string, start, end time.Time) ([]Attem
 		domain, encodeTime(start.Add(-ledger.ReopenWindow)), encodeTime(end), encodeTime(start))
 }
 
-// HasDeliveredAttempts reports whether the relay of via has confirmed any ticket that is still stored.
+// HasDeliveredAttempts reports whether any stored attempt through via counts as delivered, with or without a ticket.
 func (tx *Tx) HasDeliveredAttempts(via address.Address) (bool, error) {
-	_, found, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM attempts WHERE via = ? AND outcome = 'delivered' LIMIT 1", via.String())
+	_, found, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM attempts WHERE via = ? AND outcome IN ('delivered', 'assumed') LIMIT 1", via.String())
 	return found, err
 }
 
