@@ -12,9 +12,6 @@
 
 ## Open
 
-No fix was tried for these.
+Two further finds are fixed: a [rollback of the user's own relay](own-relay-rollback-with-two-addresses.md), and the [restore of an earlier release](lost-periods-miss-a-restore.md).
 
-- With two addresses, a sibling that gets the copy from the second relay misses a rollback of the first that no mark confirms: for queued chat
-  (`TestKnownIssueSiblingMissesARollbackOfItsRelaysQueue`), and for local chat that was written offline or with a wrong clock. A restore of a `dcdf494` relay has the same effect.
-- A sibling misses the restore of a recipient's `dcdf494` relay if that is then upgraded, since any gap replaces `lost_periods`, or if the user has moved, since it does not ask the draining relay. There is no test.
 - A forward's target that closes cleanly after the contact's next move can count as dead, which repeats the update. Undoing that rule would lose updates. There is no test.

@@ -23,13 +23,14 @@ func TestKnownIssueRollbackLosesChatInTransitWithoutATicketOrMark(t *testing.T) 
 	knownissue.ExpectFailure(t, !strings.Contains(fmt.Sprint(violations), "is on bob.0: never"), "the violations are %v, expected none", violations)
 }
 
-func TestKnownIssueSiblingMissesARollbackOfItsRelaysQueue(t *testing.T) {
+func TestKnownIssueWrongClockOfTheSecondRelayHidesARollback(t *testing.T) {
 	parsed, err := schedule.Parse(relays + offlineSenderWithASibling)
 	if err != nil {
 		t.Fatal(err)
 	}
 	simtest.Run(t, parsed, buildOptions(t, func(r *run) {
-		r.runSteps("add alice.0 three", "16m", "sync alice.1", "sync alice.1", "1m", "backup three", "kill two for=10m", "1m", "send alice.0 bob stay=0s", "1m")
+		r.runSteps(addSecondAddress...)
+		r.runSteps("wrong_clock one -10m for=3h", "backup three", "kill two for=10m", "1m", "send alice.0 bob stay=0s", "1m")
 		r.runSteps("destroy alice.0", "rollback three", "20m", "online alice.1 for=1h", "50m", "sync bob")
 		messages := r.listMessages("bob", client.MessageQuery{IncomingOnly: true})
 		knownissue.ExpectFailure(t, len(messages) == 1, "bob has %d messages, expected 1", len(messages))

@@ -57,3 +57,12 @@ func PrependLostPeriods(gaps, periods []api.Gap) []api.Gap {
 		return slices.ContainsFunc(gaps, func(gap api.Gap) bool { return gap.StartAgo >= period.StartAgo })
 	}), gaps...)
 }
+
+// IsArrivalInGap reports whether arrivedAt, which has whole seconds, is certainly inside one of gaps,
+// whose ages count from reportedAt.
+func IsArrivalInGap(arrivedAt time.Time, gaps []api.Gap, reportedAt time.Time) bool {
+	age := reportedAt.Sub(arrivedAt)
+	return slices.ContainsFunc(gaps, func(gap api.Gap) bool {
+		return age < time.Duration(gap.StartAgo) && age-time.Second > time.Duration(gap.EndAgo)
+	})
+}

@@ -282,6 +282,11 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(facts.Relays, func(relay ledger.Relay) bool { return relay.Address != message.From }) {
+		if err := recordCopyArrival(tx, message.ID, arrivedAt); err != nil {
+			return err
+		}
+	}
 	// A message that was written offline was submitted when its copy arrived, unless a drain has forwarded that.
 	latestSubmission := clock.Earliest(arrivedAt, message.StoredAt)
 	isDraining := slices.ContainsFunc(facts.Relays, func(relay ledger.Relay) bool { return relay.Address == message.From && !relay.IsCurrent })
@@ -308,6 +313,17 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 		}
 	}
 	return nil
+}
+
+// recordCopyArrival sets the CopyArrivedAt of a message, unless it is deleted. It reads the row again,
+// which amendments that arrived earlier may have changed.
+func recordCopyArrival(tx *store.Tx, id int64, arrivedAt time.Time) error {
+	message, found, err := tx.GetMessage(id)
+	if err != nil || !found || message.IsDeleted(message.StoredAt) {
+		return err
+	}
+	message.Details.CopyArrivedAt = arrivedAt
+	return tx.SetMessageContent(message)
 }
 
 // findUsedAddresses returns the newest relay list of a recipient that starts with first, which may be

@@ -1,0 +1,19 @@
+# With two addresses, a sibling missed a rollback of the user's own relay
+
+**Found by** an independent tester (a model), on real processes. A device sent chat and stayed offline, its relay returned to a disk snapshot, and a sibling got the copy from the second relay.
+The message never arrived if it was still queued, if it had been written offline before the snapshot, or if a device's clock was 10 minutes wrong. Nothing was pending.
+
+**Cause.** No mark confirms such a gap as a loss. For any other gap the sibling compared only local chat, and by the date that its author's device had given it.
+
+**Fix.** The sibling stores when its copy reached a mailbox. Only the relay that took the submission sends that copy, and a relay that is down sends nothing.
+So an arrival inside any of its gaps shows that it has lost that period. Conversely, the copy of a lost submission either never arrives, or arrives inside the gap. No device's clock takes part.
+
+**Rejected.** Comparing the date of the message would repeat all that was written during a harmless outage. Taking the absence of the copy from the first mailbox as evidence
+needs no clock, but a new device would repeat all chat that only the second mailbox still has.
+
+**Tests.** `TestSiblingNoticesARollbackOfItsOwnRelay`, `TestLosslessCrashRepeatsNoChatOfAnAccountWithTwoAddresses` (0 resends).
+
+**Cost.** With two addresses, each copy costs one more row write and about 45 bytes. A harmless restart can repeat a message whose copy reached the second relay after the first one's last write,
+or within the difference of their clocks around the outage.
+
+**Open.** A loss is missed within that difference, or one second, of the ends of the gap (`TestKnownIssueWrongClockOfTheSecondRelayHidesARollback`). A margin would repeat chat at every restart.
