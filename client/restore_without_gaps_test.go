@@ -50,11 +50,8 @@ func checkRestoreOfAnEarlierRelease(t *testing.T, isUpgraded, hasSenderMoved boo
 	recipient := f.createContactOf(sender, 1)
 	sibling := f.linkSibling(sender)
 	sibling.omitGaps(f.Domain(1), isUpgraded)
-	var archive bytes.Buffer
-	directory := f.Config(1).Directory
-	_, err := server.Backup(t.Context(), directory, &archive)
-	f.requireSuccess(err)
-	_, err = sender.Send(t.Context(), recipient.requireStatus().Fingerprint, "text")
+	restore := f.backUpRelay(1)
+	_, err := sender.Send(t.Context(), recipient.requireStatus().Fingerprint, "text")
 	f.requireSuccess(err)
 	f.WaitUntilSettled()
 	sibling.requireSync()
@@ -66,11 +63,7 @@ func checkRestoreOfAnEarlierRelease(t *testing.T, isUpgraded, hasSenderMoved boo
 		sibling.requireSync()
 	}
 
-	f.Stop(1)
-	f.requireSuccess(os.RemoveAll(directory))
-	_, err = server.Restore(t.Context(), directory, &archive)
-	f.requireSuccess(err)
-	f.Restart(1)
+	restore()
 	for range 3 {
 		f.Clock().Jump(10 * time.Minute)
 		f.WaitUntil("the sender's relay has reached the restored one", func() bool {
@@ -80,10 +73,59 @@ func checkRestoreOfAnEarlierRelease(t *testing.T, isUpgraded, hasSenderMoved boo
 		sibling.requireSync()
 		f.WaitUntilSettled()
 	}
-	recipient.requireSync()
-	messages, err := recipient.ListMessages(client.MessageQuery{IncomingOnly: true})
+	recipient.requireMessageCount(1)
+}
+
+// The sibling logs in at the restored relay before it gets its copy from the other one.
+func TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	sender := f.createUser(1)
+	recipient := f.createContactOf(sender, 0)
+	sibling := f.linkSibling(sender)
+	f.requireQueued(sender.AddAddress(t.Context(), f.Domain(0)))
+	f.releaseAll()
+	sibling.requireSync()
+	sibling.requireSync()
+	sibling.omitGaps(f.Domain(0), false)
+	restore := f.backUpRelay(0)
+	_, err := sender.Send(t.Context(), recipient.requireStatus().Fingerprint, "text")
 	f.requireSuccess(err)
-	if len(messages) != 1 {
-		t.Errorf("the recipient has %d messages, expected 1", len(messages))
+	f.WaitUntilSettled()
+	f.Stop(1)
+	restore()
+	f.Clock().Jump(time.Minute)
+	_ = sibling.Sync(t.Context()) // The stopped relay fails it.
+	f.Restart(1)
+	for range 3 {
+		f.Clock().Jump(10 * time.Minute)
+		sibling.requireSync()
+		f.WaitUntilSettled()
+	}
+	recipient.requireMessageCount(1)
+}
+
+// backUpRelay returns a function that restores the backup and restarts the relay.
+func (f *moveFixture) backUpRelay(relayIndex int) (restore func()) {
+	var archive bytes.Buffer
+	directory := f.Config(relayIndex).Directory
+	_, err := server.Backup(f.t.Context(), directory, &archive)
+	f.requireSuccess(err)
+	return func() {
+		f.Stop(relayIndex)
+		f.requireSuccess(os.RemoveAll(directory))
+		_, err = server.Restore(f.t.Context(), directory, &archive)
+		f.requireSuccess(err)
+		f.Restart(relayIndex)
+	}
+}
+
+// requireMessageCount syncs, and counts the incoming messages.
+func (d *recordingDevice) requireMessageCount(expected int) {
+	d.fixture.t.Helper()
+	d.requireSync()
+	messages, err := d.ListMessages(client.MessageQuery{IncomingOnly: true})
+	d.fixture.requireSuccess(err)
+	if len(messages) != expected {
+		d.fixture.t.Errorf("the recipient has %d messages, expected %d", len(messages), expected)
 	}
 }

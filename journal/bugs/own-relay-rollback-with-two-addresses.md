@@ -16,4 +16,7 @@ needs no clock, but a new device would repeat all chat that only the second mail
 **Cost.** With two addresses, each copy costs one more row write and about 45 bytes. A harmless restart can repeat a message whose copy reached the second relay after the first one's last write,
 or within the difference of their clocks around the outage.
 
+**An earlier release** records no gaps. Its restore reopened only the attempts that existed at the login, and missed the copies that were read later: 13 of 14 in the tester's runs.
+The 30 days before that login now count as its gap (`TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost`). A sibling then repeats all chat that it had not yet read, once, as it did when the second mailbox was read first.
+
 **Open.** A loss is missed within that difference, or one second, of the ends of the gap (`TestKnownIssueWrongClockOfTheSecondRelayHidesARollback`). A margin would repeat chat at every restart.

@@ -448,6 +448,7 @@ func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressRepo
 // have lost with its state. The relay itself says so about the others.
 func (c *Service) HandleRestore(tx *store.Tx, owner profile.Address) error {
 	attempts, err := c.NewMonitor(store.Mailbox{Address: owner}).listAttempts(tx, []ledger.Outcome{ledger.OutcomeSubmitted, ledger.OutcomeDelayed})
+	err = errors.Join(err, profile.SaveJSONState(tx, buildRestoreStateName(owner), c.Clock.Now()))
 	return errors.Join(err, c.reopenLocalAttempts(tx, owner), editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
 		if attempt.Ticket == "" {
 			attempt.SetOutcome(ledger.OutcomeLost, "", c.Clock.Now())
