@@ -27,6 +27,10 @@ func (c *Service) GetProgress(ctx context.Context, refresh bool) (announce.View,
 	if refresh && p.evidence != nil {
 		p.gatherAnswers(ctx)
 		p.applyHold()
+		// Run may have learned an address during the requests, which may also have used up ctx.
+		if _, err := p.reloadContacts(context.WithoutCancel(ctx)); err != nil {
+			return announce.View{}, err
+		}
 	}
 	return p.getView(), nil
 }
