@@ -14,4 +14,4 @@
 
 Two further finds are fixed: a [rollback of the user's own relay](own-relay-rollback-with-two-addresses.md), and the [restore of an earlier release](lost-periods-miss-a-restore.md).
 
-- A forward's target that closes cleanly after the contact's next move can count as dead, which repeats the update. Undoing that rule would lose updates. There is no test.
+- A forward's target that closes cleanly after the contact's next move can count as dead, which repeats the update. Undoing that rule would lose updates (`TestKnownIssueShutdownOfAForwardsTargetRepeatsAnUpdate`).

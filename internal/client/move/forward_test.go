@@ -88,3 +88,14 @@ func TestKnownIssueContactsChangeRepeatsAForwardedUpdate(t *testing.T) {
 		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
 	})
 }
+
+// Carol has applied the forward. After the expiry she leaves its target, which closes without having had contact with alice's relay.
+func TestKnownIssueShutdownOfAForwardsTargetRepeatsAnUpdate(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n90m sync carol\n2h jump 35d\n" +
+		"+1m partition alice for=1h\n+1m notice spare in=1h suggest=second\n+1m move carol second stay=30m\n+40m close spare"
+	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
+		time.Sleep(5 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+	})
+}
