@@ -2,8 +2,6 @@ package drain_test
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -56,19 +54,10 @@ func TestLargeImportedCleartextIsNotForwarded(t *testing.T) {
 func TestImportedMailIsForwardedAfterItsQuarantine(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.importMessage(encryptedImport)
-		var message mailbox.Message
-		d.View(func(reader store.Reader) (err error) {
-			message, _, err = d.Mailboxes.GetMessage(reader, drainedAddress, 1)
-			return err
-		})
-		quarantineErr := d.Mailboxes.QuarantineMessage(d.t.Context(), message)
+		d.quarantineFirstMessage()
 		d.requestDrain(firstTarget)
 		d.requireForwards(nil)
-		ctx, cancel := context.WithTimeout(d.t.Context(), time.Minute)
-		defer cancel()
-		if err := errors.Join(quarantineErr, d.Mailboxes.Run(ctx)); err != nil {
-			d.t.Fatal(err)
-		}
+		d.releaseQuarantine()
 		d.requireForwards(nil, "")
 	})
 }

@@ -114,19 +114,8 @@ func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
 	if found && holder.State == account.Deleted {
 		return s.DeleteThrough(tx, owner, math.MaxUint32)
 	}
-	switch {
-	case !current.isDraining || s.forwarder == nil:
-		return nil
-	case message.IsImported():
-		return s.forwarder.ForwardStoredMail(tx, owner, message.UID)
-	case !message.IsForwardable():
+	if !current.isDraining || s.forwarder == nil {
 		return nil
 	}
-	stored, err := s.ReadEnvelope(tx, message)
-	if errors.Is(err, ErrDamaged) {
-		return nil
-	} else if err != nil || !stored.IsSliced() && !stored.HasBody() {
-		return err
-	}
-	return s.forwarder.ForwardNewMail(tx, []Drained{{stored, []uint32{message.UID}}})
+	return s.forwarder.ForwardStoredMail(tx, owner, message.UID)
 }
