@@ -104,6 +104,7 @@ func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
 	}
 	tx.Delete(buildQuarantineKey(&message))
 	message.UID, message.storedAt = current.nextUID, s.expiryClock.Now()
+	message.Flags &^= FlagSeen // The FETCH that failed to read it may have set the flag.
 	current.nextUID++
 	current.addTotals(&message, 1)
 	tx.OnCommit(func() { s.watchers.notify(ChangeChat, owner) })

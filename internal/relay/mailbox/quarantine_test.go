@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/store"
@@ -41,5 +42,27 @@ func TestQuarantinedSliceReturnsOnceUnlessItsAccountIsDeleted(t *testing.T) {
 			_, err := f.Mailboxes.Verify(reader)
 			return err
 		})
+	})
+}
+
+// A FETCH of BODY[] sets \Seen before it reads the message.
+func TestMessageReturnsFromQuarantineAsUnfetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := mailboxtest.New(t, mailbox.Limits{}, alice)
+		f.Deliver(newChat("text", alice))
+		f.Update(func(tx *store.Tx) error {
+			return f.Mailboxes.UpdateFlagsOfAll(tx, alice, []uint32{1}, 0, mailbox.FlagSeen|mailbox.FlagFlagged, func(uint32, mailbox.Flags) {})
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		requireElements(t, []error{f.Mailboxes.QuarantineMessage(ctx, getMessage(f, 1)), f.Mailboxes.Run(ctx)}, nil, nil)
+		var unfetchedFlags []mailbox.Flags
+		f.View(func(reader store.Reader) error {
+			return f.Mailboxes.VisitUnfetched(reader, account.Account{Address: alice}, func(message mailbox.Message) error {
+				unfetchedFlags = append(unfetchedFlags, message.Flags)
+				return nil
+			})
+		})
+		requireElements(t, unfetchedFlags, mailbox.FlagFlagged)
 	})
 }
