@@ -89,7 +89,12 @@ func (s *Service) renewClaim(ctx context.Context) error {
 		if err != nil || holder.State == account.Deleted {
 			return err
 		}
-		if current.isActive() && len(current.targets) == 0 {
+		// Quarantined mail is in no backlog until it returns.
+		hasQuarantinedMail, err := s.options.Mailboxes.HasQuarantinedMail(reader, holder.Address)
+		if err != nil {
+			return err
+		}
+		if current.isActive() && (len(current.targets) == 0 || hasQuarantinedMail) {
 			next.isException[api.FormatUpdateException(holder.Address)] = true
 		}
 		if isException, err := s.needsSenderException(reader, holder); err != nil {
@@ -98,7 +103,7 @@ func (s *Service) renewClaim(ctx context.Context) error {
 			next.isException[api.FormatSenderException(holder.Address, holder.GetDrainOrderKey(), next.ID)] = true
 		}
 		isException, err := s.hasUnforwardedChat(reader, holder, current, wasException[holder.Address])
-		if isException {
+		if isException || hasQuarantinedMail {
 			next.isException[holder.Address] = true
 		}
 		return err

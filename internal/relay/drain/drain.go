@@ -295,6 +295,11 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 		}
 		// The result is permanent, so a target that is only restarting must count.
 		current.forwardedUID, current.isRetiredUnconfirmed = s.getForwardedUID(current, queue.OutageThreshold), current.hasUnconfirmedMail()
+		if hasQuarantinedMail, err := s.options.Mailboxes.HasQuarantinedMail(tx, current.owner); err != nil {
+			return err
+		} else if hasQuarantinedMail && len(current.targets) > 0 { // It will return too late to be forwarded.
+			current.forwardedUID, current.isRetiredUnconfirmed = 0, true
+		}
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.after-retirement") })
 		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -39,7 +40,53 @@ func TestChatWithoutADeduplicationKeyIsForwardedAfterItsQuarantine(t *testing.T)
 		d.requireForwards(nil)
 		d.releaseQuarantine()
 		if texts := d.settleForwards(nil); len(texts) != 1 || texts[0] == "" {
-			t.Errorf("the drain has forwarded the deduplication keys %q, expected one", texts)
+			d.t.Errorf("the drain has forwarded the deduplication keys %q, expected one", texts)
 		}
+	})
+}
+
+func (d *scriptedDrain) requireException(entry address.Address, expected bool) {
+	d.t.Helper()
+	time.Sleep(time.Hour) // An exception lasts until the next full hour.
+	if api.HasException(d.drains.GetClaim(d.t.Context()).Exceptions, entry) != expected {
+		d.t.Errorf("the claim's exception for %q is %t, expected %t", entry, !expected, expected)
+	}
+}
+
+func TestQuarantinedMailDoesNotCountAsForwarded(t *testing.T) {
+	for _, entry := range []address.Address{drainedAddress, api.FormatUpdateException(drainedAddress)} {
+		runScriptedDrain(t, func(d *scriptedDrain) {
+			if entry == drainedAddress {
+				d.deliverChat("text")
+			} else {
+				d.Deliver(newSlices("text", drainedAddress, 1))
+			}
+			d.quarantineFirstMessage()
+			d.requireForwardedAll(true) // No drain needs the message yet.
+			d.requestDrain(firstTarget)
+			d.requireForwards(nil)
+			d.requireException(entry, true)
+			d.requireForwardedAll(false)
+			d.releaseQuarantine()
+			d.requireForwards(nil, "text")
+			d.requireException(entry, false)
+			d.requireForwardedAll(true)
+		})
+	}
+}
+
+func TestChatThatIsQuarantinedAtTheRetirementStaysUnforwarded(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.deliverChat("text")
+		d.quarantineFirstMessage()
+		d.requestDrain(firstTarget)
+		time.Sleep(31 * day)
+		d.releaseQuarantine()
+		d.requireForwards(nil)
+		d.requireException(drainedAddress, true)
+		if census, err := d.drains.GetCensus(d.t.Context()); census.UnfetchedMessages != 1 {
+			d.t.Errorf("GetCensus returned %+v and %v, expected 1 unfetched message", census, err)
+		}
+		d.requireForwardedAll(false)
 	})
 }
