@@ -3,7 +3,6 @@ package queue
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -86,18 +85,13 @@ func (q *Queue) resumeStreams(d *destination, now time.Time) {
 
 // Purge refuses all mail that is queued for domain, and tells its senders. It returns the
 // number of deliveries once they have left the queue. A batch in flight may still arrive.
-// It ends with an error if any entry is quarantined, since its recipients are unknown.
+// Quarantined mail is refused once it is readable, and is not counted.
 func (q *Queue) Purge(ctx context.Context, domain string) (deliveryCount int, err error) {
-	quarantinedCount, quarantineErr := q.countQuarantined(ctx)
-	if quarantinedCount > 0 {
-		quarantineErr = fmt.Errorf("%d unreadable queued messages were not purged, and may be for %s; see `vostok relay accept-damage`", quarantinedCount, domain)
+	// The quarantine comes first, since its entries move to the streams.
+	if err := q.purgeQuarantined(ctx, domain); err != nil {
+		return 0, err
 	}
-	deliveryCount, err = q.purgeReadable(ctx, domain)
-	return deliveryCount, errors.Join(err, quarantineErr)
-}
-
-func (q *Queue) purgeReadable(ctx context.Context, domain string) (deliveryCount int, err error) {
-	// Retries come first, since they move to the streams.
+	// Retries come next, since they move to the streams.
 	if deliveryCount, err = q.purgeRetries(ctx, func(other string) bool { return other == domain }, envelope.NewResult(554, reasonPurged)); err != nil {
 		return deliveryCount, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -28,11 +29,9 @@ func quarantineLogRow(tx *store.Tx, sequence uint64) error {
 func (q *Queue) runQuarantine(ctx context.Context) {
 	for attemptCount := 0; ; attemptCount++ {
 		var sequences []uint64
-		err := q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-			return scanTable(reader, tableQuarantine, func(key *store.KeyDecoder, _ []byte) error {
-				sequences = append(sequences, key.ReadUint64())
-				return nil
-			})
+		err := q.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+			sequences, err = listQuarantined(reader)
+			return err
 		})
 		if err == nil && len(sequences) == 0 {
 			return
@@ -68,16 +67,76 @@ func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
 		return readErr
 	}
 	return q.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
-		if tx.Delete(buildQuarantineKey(sequence)); readErr != nil {
+		tx.Delete(buildQuarantineKey(sequence))
+		purgedDomains, err := takePurgedDomains(tx, sequence)
+		if err == nil && readErr == nil {
+			e.terms.IsTracked = false // Its receipt is gone.
+			err = q.refuseSections(tx, e, purgedDomains)
+		}
+		if err != nil {
+			return err
+		} else if readErr != nil || len(e.sections) == 0 {
 			return errors.Join(releaseBlob(tx, blob), e.releaseBody(tx))
 		}
 		if e.Ticket, err = q.allocateTickets(tx, 1); err != nil {
 			return err
 		}
-		// Its receipt is gone, so it continues as a new, untracked message.
-		e.FirstTicket, e.sectionSequence, e.isSplit, e.terms.IsTracked, e.queuedAt = e.Ticket, 0, false, false, q.options.ExpiryClock.Now()
+		// It continues as a new message.
+		e.FirstTicket, e.sectionSequence, e.isSplit, e.queuedAt = e.Ticket, 0, false, q.options.ExpiryClock.Now()
 		return errors.Join(q.appendToLog(tx, e), releaseBlob(tx, blob))
 	})
+}
+
+func buildPurgePrefix(sequence uint64) store.Key {
+	return store.NewKey(tableQuarantinePurges).AppendUint64(sequence)
+}
+
+// purgeQuarantined notes domain for each quarantined entry, whose recipients are unknown.
+func (q *Queue) purgeQuarantined(ctx context.Context, domain string) error {
+	return q.options.Store.Update(ctx, func(tx *store.Tx) error {
+		sequences, err := listQuarantined(tx)
+		for _, sequence := range sequences {
+			tx.Set(buildPurgePrefix(sequence).AppendString(domain), []byte{rowVersion})
+		}
+		return err
+	})
+}
+
+// takePurgedDomains deletes and returns what purgeQuarantined has noted for sequence.
+func takePurgedDomains(tx *store.Tx, sequence uint64) (domains []string, err error) {
+	prefix := buildPurgePrefix(sequence)
+	err = tx.Scan(prefix, prefix.End(), func(key, _ []byte) (bool, error) {
+		fields := store.NewKeyDecoder(key)
+		fields.ReadUint64()
+		domains = append(domains, fields.ReadString())
+		return true, nil
+	})
+	for _, domain := range domains {
+		tx.Delete(buildPurgePrefix(sequence).AppendString(domain))
+	}
+	return domains, err
+}
+
+// refuseSections removes the sections for purgedDomains from e, and reports their refusal.
+func (q *Queue) refuseSections(tx *store.Tx, e *entry, purgedDomains []string) (err error) {
+	e.sections = slices.DeleteFunc(e.sections, func(each section) bool {
+		if !slices.Contains(purgedDomains, string(each.domain)) {
+			return false
+		}
+		message := each.toMessage().Unpack(string(each.domain))
+		results := slices.Repeat([]envelope.Result{envelope.NewResult(554, reasonPurged)}, len(message.Recipients))
+		err = errors.Join(err, q.recordResults(tx, e, message, results, e.createdAt))
+		return true
+	})
+	return err
+}
+
+func listQuarantined(reader store.Reader) (sequences []uint64, err error) {
+	err = scanTable(reader, tableQuarantine, func(key *store.KeyDecoder, _ []byte) error {
+		sequences = append(sequences, key.ReadUint64())
+		return nil
+	})
+	return sequences, err
 }
 
 func (q *Queue) countQuarantined(ctx context.Context) (entryCount int, err error) {

@@ -44,8 +44,12 @@ const (
 	tableQuarantine
 )
 
-// tableOutages has the start of each long outage, by domain.
-const tableOutages = store.TableQueueExtension
+const (
+	// tableOutages has the start of each long outage, by domain.
+	tableOutages = store.TableQueueExtension + iota
+	// tableQuarantinePurges has as keys the sequence of a row of tableQuarantine and each domain purged since.
+	tableQuarantinePurges
+)
 
 // entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.
 const rowVersion, entryVersion = 1, 2

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -68,9 +69,6 @@ func TestChatThatIsUnreadableAtAStartIsReportedAndSentLater(t *testing.T) {
 		if stats, err := LoadStats(t.Context(), options); stats.PendingDeliveries != 1 {
 			t.Errorf("LoadStats returned %d deliveries and %v, expected 1", stats.PendingDeliveries, err)
 		}
-		if _, err := f.queue.Purge(t.Context(), one); err == nil {
-			t.Error("Purge succeeded despite the quarantined entry")
-		}
 		repair()
 		time.Sleep(time.Hour)
 		f.requireCopies("unreadable", 1, recipients...)
@@ -78,4 +76,43 @@ func TestChatThatIsUnreadableAtAStartIsReportedAndSentLater(t *testing.T) {
 			t.Error("the entry is still quarantined")
 		}
 	})
+}
+
+// quarantineEntry appends message, and restarts with a quarantined entry for it.
+func (f *fixture) quarantineEntry(message envelope.Envelope, terms Terms) (repair func()) {
+	f.stop()
+	_, err := f.tryAppend(message, terms)
+	f.requireNoError(err)
+	options, repair := f.reopenWithUnreadableSegments()
+	options.DropsUnreadable = true
+	_, err = New(context.Background(), options)
+	f.requireNoError(err)
+	f.startQueue()
+	return repair
+}
+
+func TestPurgeRefusesQuarantinedMailOnceItIsReadable(t *testing.T) {
+	for _, domains := range [][]string{{one}, {one, two}} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			repair := f.quarantineEntry(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol),
+				Terms{Owner: sender, Origin: Origin{KindDrain, []byte("unreadable")}})
+			for _, domain := range domains {
+				if _, err := f.queue.Purge(t.Context(), domain); err != nil {
+					t.Errorf("Purge returned %v, expected no error", err)
+				}
+			}
+			repair()
+			f.restart()
+			time.Sleep(time.Hour)
+			f.requireCopies("unreadable", 0, alice)
+			f.requireCopies("unreadable", 2-len(domains), carol)
+			if outcomes := f.formatOutcomes("unreadable", alice); outcomes != "[refused]" {
+				t.Errorf("the outcomes are %s, expected one refusal", outcomes)
+			}
+			if f.requireEmpty(); f.countRows(tableQuarantine, tableQuarantinePurges) > 0 {
+				t.Error("the quarantine still has rows")
+			}
+			f.requireNoError(f.store.Verify(t.Context()))
+		})
+	}
 }
