@@ -10,3 +10,5 @@ One that returned after the retirement of its address did not count as unfetched
 **Tests.** `TestQuarantinedMailDoesNotCountAsForwarded`, `TestChatThatIsQuarantinedAtTheRetirementStaysUnforwarded`.
 
 **Cost.** One more seek per account in a claim's scan. If a relay closes with such a message, senders repeat their mail for that address, even if it had been forwarded.
+
+The queue's [quarantine](start-drops-queued-chat.md) had the same fault: a forwarded slice in it did not count as pending, and no entry kept "safe to stop" from showing. The queue now counts these entries (`TestStatsCountAQuarantinedForward`).

@@ -9,5 +9,5 @@ The sender gets no failure notification, because the recipients are in the damag
 
 **Test.** `TestChatThatIsUnreadableAtAStartIsReportedAndSentLater`.
 
-**Cost.** Recipients that already had the message are sent it again. A quarantined entry is missing from the running queue's counts, and stops backups like other damage.
+**Cost.** Recipients that already had the message are sent it again. A quarantined entry stops backups like other damage.
 A second tester (a model) showed that `relay minimize` and `domain purge` ignored it. The first now counts it as one delivery. For the second, see [its own entry](quarantined-mail-escapes-purge.md).

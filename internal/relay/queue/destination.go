@@ -283,8 +283,11 @@ func (q *Queue) NoteContact(domain string) bool {
 type Stats struct {
 	// PendingDeliveries counts the recipients without a final result.
 	PendingDeliveries int `json:"pending_deliveries"`
-	// PendingForwards counts those of them whose message is a slice that a drain has forwarded.
+	// PendingForwards counts those of them whose message is a slice that a drain has forwarded,
+	// and the quarantined slices.
 	PendingForwards int `json:"pending_forwards"`
+	// QuarantinedMessages counts the unreadable entries, whose recipients are unknown.
+	QuarantinedMessages int `json:"quarantined_messages"`
 	// OldestAge is the greatest OldestAge of Destinations.
 	OldestAge time.Duration `json:"oldest_age_nanoseconds"`
 	// Destinations have pending deliveries, and are sorted by most first.
@@ -311,6 +314,11 @@ func (q *Queue) Stats() Stats {
 	var stats Stats
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
+	for _, isForwarded := range q.quarantined {
+		if stats.QuarantinedMessages++; isForwarded {
+			stats.PendingForwards++
+		}
+	}
 	for _, d := range q.destinations {
 		current := DestinationStats{Domain: d.domain, LastError: cmp.Or(d.lastError, d.lastDeferral), FailingSince: d.downSince}
 		for kind := range d.streams {

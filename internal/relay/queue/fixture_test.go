@@ -382,7 +382,7 @@ func (f *fixture) requireEmpty() {
 	stats, rowCount := f.queue.Stats(), f.countRows(tableLog, tableBacklog, tableRetry, tableUsage)
 	f.queue.mutex.Lock()
 	defer f.queue.mutex.Unlock()
-	if stats.PendingDeliveries+stats.PendingForwards+rowCount+len(f.queue.windowUsage) != 0 || f.memory.GetStats().Held != 0 {
+	if stats.PendingDeliveries+stats.PendingForwards+stats.QuarantinedMessages+rowCount+len(f.queue.windowUsage) != 0 || f.memory.GetStats().Held != 0 {
 		f.t.Fatalf("the queue has %+v, %d rows, the charges %v and %d reserved bytes", stats, rowCount, f.queue.windowUsage, f.memory.GetStats().Held)
 	}
 }

@@ -107,7 +107,7 @@ func (q *Queue) dropDamaged(ctx context.Context, entries []*entry) error {
 			if isHeld := e.terms.IsTracked && e.terms.Origin.Kind != KindSubmission; isHeld {
 				err = errors.Join(err, deleteLogRow(tx, e.item))
 			} else {
-				err = errors.Join(err, quarantineLogRow(tx, e.item.sequence))
+				err = errors.Join(err, q.quarantineLogRow(tx, e))
 			}
 		}
 		return err

@@ -18,7 +18,10 @@ func buildQuarantineKey(sequence uint64) store.Key {
 	return store.NewKey(tableQuarantine).AppendUint64(sequence)
 }
 
-func quarantineLogRow(tx *store.Tx, sequence uint64) error {
+// quarantineLogRow must precede any concurrent use of q.
+func (q *Queue) quarantineLogRow(tx *store.Tx, e *entry) error {
+	sequence := e.item.sequence
+	tx.OnCommit(func() { q.quarantined[sequence] = e.Envelope.IsForwarded })
 	value, _, err := tx.Get(buildLogKey(sequence))
 	tx.Set(buildQuarantineKey(sequence), slices.Clone(value))
 	tx.Delete(buildLogKey(sequence))
@@ -67,6 +70,12 @@ func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
 		return readErr
 	}
 	return q.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+		// This follows the hook of appendToLog, so that Stats always counts the entry.
+		defer tx.OnCommit(func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			delete(q.quarantined, sequence)
+		})
 		tx.Delete(buildQuarantineKey(sequence))
 		purgedDomains, err := takePurgedDomains(tx, sequence)
 		if err == nil && readErr == nil {
@@ -139,12 +148,11 @@ func listQuarantined(reader store.Reader) (sequences []uint64, err error) {
 	return sequences, err
 }
 
-func (q *Queue) countQuarantined(ctx context.Context) (entryCount int, err error) {
-	err = q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-		return scanTable(reader, tableQuarantine, func(*store.KeyDecoder, []byte) error {
-			entryCount++
-			return nil
-		})
+// loadQuarantine reads no blob. A row without a readable header may be a forward.
+func (q *Queue) loadQuarantine(reader store.Reader) error {
+	return scanTable(reader, tableQuarantine, func(key *store.KeyDecoder, value []byte) error {
+		e, _, _, err := decodeRow(value)
+		q.quarantined[key.ReadUint64()] = err != nil || e.Envelope.IsForwarded
+		return nil
 	})
-	return entryCount, err
 }

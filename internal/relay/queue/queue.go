@@ -148,6 +148,8 @@ type Queue struct {
 	incidents map[string]bool
 	blocked   map[string]bool
 	banned    map[address.Address]bool
+	// quarantined has Envelope.IsForwarded for each sequence in tableQuarantine.
+	quarantined map[uint64]bool
 
 	timers destinationHeap
 	// sleepUntil is when the scheduler wakes at the latest, or zero for never.
@@ -175,7 +177,7 @@ func newEmptyQueue(options Options) *Queue {
 		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
 		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},
 		dirtyStreams: map[*stream]bool{}, troubled: map[string]*destination{}, incidents: map[string]bool{}, blocked: map[string]bool{},
-		banned: map[address.Address]bool{},
+		banned: map[address.Address]bool{}, quarantined: map[uint64]bool{},
 	}
 	budgetBytes := int64(fullWindowBudget)
 	if options.Memory != nil {
@@ -200,9 +202,8 @@ func LoadStats(ctx context.Context, options Options) (Stats, error) {
 		err = nil
 	}
 	stats := q.Stats()
-	quarantinedCount, quarantineErr := q.countQuarantined(ctx)
-	stats.PendingDeliveries += quarantinedCount // Each has at least one recipient.
-	return stats, errors.Join(err, quarantineErr)
+	stats.PendingDeliveries += stats.QuarantinedMessages // Each has at least one recipient.
+	return stats, err
 }
 
 // New rebuilds the state of each destination from the store. No other Queue
@@ -234,6 +235,7 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 	q.epochEnds[head.Epoch], q.lastSequence, q.loadedSequence = head.Sequence, head.Sequence, head.Sequence
 	err = errors.Join(
 		q.loadClaims(reader),
+		q.loadQuarantine(reader),
 		scanTable(reader, tableEpochs, func(key *store.KeyDecoder, _ []byte) error {
 			epoch := key.ReadUint64()
 			q.epochEnds[epoch] = key.ReadUint64()

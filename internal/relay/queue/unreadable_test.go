@@ -85,9 +85,11 @@ func (f *fixture) quarantineEntry(message envelope.Envelope, terms Terms) (repai
 	f.requireNoError(err)
 	options, repair := f.reopenWithUnreadableSegments()
 	options.DropsUnreadable = true
-	_, err = New(context.Background(), options)
+	first, err := New(context.Background(), options)
 	f.requireNoError(err)
-	f.startQueue()
+	if f.startQueue(); first.Stats().QuarantinedMessages != f.queue.Stats().QuarantinedMessages {
+		f.t.Fatalf("the first start counts %+v, and the second %+v", first.Stats(), f.queue.Stats())
+	}
 	return repair
 }
 
@@ -115,4 +117,19 @@ func TestPurgeRefusesQuarantinedMailOnceItIsReadable(t *testing.T) {
 			f.requireNoError(f.store.Verify(t.Context()))
 		})
 	}
+}
+
+func TestStatsCountAQuarantinedForward(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		message := buildMessage(envelope.Update, "unreadable", 2*maxInlineEntryBytes, alice)
+		message.IsForwarded = true
+		repair := f.quarantineEntry(message, Terms{})
+		if stats := f.queue.Stats(); stats.QuarantinedMessages != 1 || stats.PendingForwards != 1 {
+			t.Errorf("the queue has %+v, expected 1 pending forward", stats)
+		}
+		repair()
+		time.Sleep(time.Hour)
+		f.requireCopies("unreadable", 1, alice)
+		f.requireEmpty()
+	})
 }

@@ -56,7 +56,9 @@ type Status struct {
 	ReleasedAnnouncements uint64 `json:"released_announcements"`
 	// QueuedDeliveries counts the recipients that are waiting in the queue.
 	QueuedDeliveries uint64 `json:"queued_deliveries"`
-	// QueueAge is how long the oldest of them that is not deferred has waited.
+	// UnreadableQueuedMessages counts the quarantined messages, whose recipients QueuedDeliveries omits.
+	UnreadableQueuedMessages uint64 `json:"unreadable_queued_messages,omitempty"`
+	// QueueAge is how long the oldest queued delivery that is not deferred has waited.
 	QueueAge Duration `json:"queue_age"`
 	// Destinations has the 1,000 longest queues, longest first.
 	Destinations []DestinationStatus `json:"destinations"`
@@ -191,7 +193,7 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 
 	deliveries := set.queue.Stats()
 	status.QueuedDeliveries, status.QueueAge = uint64(deliveries.PendingDeliveries), Duration(deliveries.OldestAge)
-	status.Destinations = []DestinationStatus{}
+	status.UnreadableQueuedMessages, status.Destinations = uint64(deliveries.QuarantinedMessages), []DestinationStatus{}
 	for _, destination := range deliveries.Destinations[:min(len(deliveries.Destinations), maxReportedDestinations)] {
 		status.Destinations = append(status.Destinations, describeDestination(destination))
 	}

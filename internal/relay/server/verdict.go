@@ -124,6 +124,7 @@ func (s Status) computeVerdict() (verdict Verdict) {
 	addReason(s.RecentDrainedMessages, "Messages to old addresses in the last 24 hours")
 	addReason(s.HeldAnnouncements+s.ReleasedAnnouncements, "Relay changes that have not reached all contacts")
 	addReason(s.QueuedDeliveries, "Deliveries that wait for other relays")
+	addReason(s.UnreadableQueuedMessages, "Queued messages that cannot be read")
 	if verdict.IsSafeToStop = len(verdict.Reasons) == 0; census.DormantUsers > 0 {
 		verdict.Note = fmt.Sprintf("Users who have not connected for %s, and lose their address when the relay stops: %d.",
 			website.FormatDuration(mailbox.DormancyThreshold), census.DormantUsers)
