@@ -125,7 +125,7 @@ func printClusterStatus(w io.Writer, status server.ClusterStatus) {
 		if state == "" {
 			state = fmt.Sprintf("term %d, applied entry %d, log %s", node.Term, node.AppliedIndex, bytesize.Format(node.LogBytes))
 		}
-		for _, condition := range []string{node.Damage, string(node.Unfit)} {
+		for _, condition := range []string{node.Damage, node.LogGap, string(node.Unfit)} {
 			if condition != "" {
 				state += "; " + condition
 			}

@@ -61,6 +61,12 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membersh
 	if err := n.checkRemainingVoters(id, remaining); err != nil {
 		return Membership{}, err
 	}
+	// A leader has every confirmed write, whatever the other node lacks.
+	if status.Nodes[n.id-1].Role != RoleLeader && status.Nodes[remaining-1].Role != RoleLeader {
+		if err := status.checkRemainingLogs(id); err != nil {
+			return Membership{}, err
+		}
+	}
 	if err := n.Call(ctx, remaining, callPrepareSecret, next.Secret, nil); err != nil {
 		return Membership{}, err
 	}
@@ -108,6 +114,23 @@ func (n *Node) checkRemainingVoters(id, remaining uint64) error {
 		return fmt.Errorf("node %d is needed, because neither node %d nor node %d has finished copying its store; start it, or restore a backup", id, n.id, remaining)
 	}
 	return err
+}
+
+// checkRemainingLogs returns an error if a node other than excluded may have lost entries
+// that it had acknowledged. Node excluded may then have their only copy.
+func (s Status) checkRemainingLogs(excluded uint64) error {
+	for _, node := range s.Nodes {
+		if node.Node == excluded || node.AppliedIndex > 0 && node.LogGap == "" {
+			continue
+		}
+		cause := "a damaged log"
+		if node.AppliedIndex == 0 {
+			cause = "an empty disk"
+		}
+		return fmt.Errorf("node %d has %s, so only node %d may have some confirmed writes; start node %[3]d or, if it is lost, stop the other two "+
+			"and run `vostok relay node detach` on the one with the higher applied entry in `vostok relay node list`", node.Node, cause, excluded)
+	}
+	return nil
 }
 
 func (r Report) hasVote() bool { return r.Role == RoleLeader || r.Role == RoleFollower }
@@ -206,10 +229,8 @@ func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) 
 	}
 	missing = absent[0]
 	remaining := getThirdNode(n.id, missing)
-	for _, id := range []uint64{n.id, remaining} {
-		if status.Nodes[id-1].AppliedIndex == 0 {
-			return 0, fmt.Errorf("node %d has an empty disk, so the two nodes may lack confirmed writes; start node %d, or see `vostok relay node detach`", id, missing)
-		}
+	if err := status.checkRemainingLogs(missing); err != nil {
+		return 0, err
 	}
 	if err := n.Call(ctx, remaining, callSkipPeer, missing, nil); err != nil {
 		return 0, err

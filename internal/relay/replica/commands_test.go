@@ -134,3 +134,52 @@ func TestNodesAcceptAnotherEncodingOfTheCertificate(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, node.verifyPeerKey(tls.ConnectionState{PeerCertificates: []*x509.Certificate{parsed}}))
 }
+
+// stopWithLaggingFollower confirms a write without one follower, and then stops all nodes.
+func (c *cluster) stopWithLaggingFollower() (leader, current, lagging uint64) {
+	leader, current, lagging = c.waitUntilRedundant()
+	c.cutPower(lagging)
+	c.put("key", "value")
+	c.cutPower(leader)
+	c.syncLogHead(current)
+	c.cutPower(current)
+	return leader, current, lagging
+}
+
+func TestCommandsKeepTheThirdNodeWhileAnotherLacksEntries(t *testing.T) {
+	for expected, removedPath := range map[string]string{"an empty disk": "/store", "a damaged log": "/store/segments"} {
+		t.Run(expected, func(t *testing.T) {
+			c := startCluster(t, nil)
+			missing, damaged, lagging := c.stopWithLaggingFollower()
+			requireNoError(t, c.machines[damaged].files.RemoveAll(removedPath))
+			c.start(lagging)
+			for range 2 { // The second start finds only the record of the damage.
+				c.cutPower(damaged)
+				c.waitForRole(lagging, damaged, RoleUnreachable)
+				c.start(damaged)
+				c.waitForRole(lagging, damaged, RoleRecovering)
+				c.waitForRole(damaged, lagging, RoleRecovering)
+				for _, id := range []uint64{damaged, lagging} {
+					_, err := c.getNode(id).ContinueWithout(t.Context())
+					requireErrorText(t, err, expected)
+					_, err = c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1")
+					requireErrorText(t, err, expected)
+				}
+			}
+			c.start(missing)
+			c.waitUntilRedundant()
+			c.requireValue("key", "value")
+		})
+	}
+}
+
+func TestLeaderOfAGrowthReplacesANodeBesideAnEmptyOne(t *testing.T) {
+	c := startCluster(t, nil)
+	c.restoreFounder()
+	c.startFounderAlone()
+	c.machines[2].files = vfs.NewCrashableMem()
+	c.start(2)
+	c.waitForRole(1, 2, RoleRecovering)
+	_, err := c.getNode(1).Replace(t.Context(), 3, "127.0.0.1:1")
+	requireNoError(t, err)
+}

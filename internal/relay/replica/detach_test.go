@@ -64,9 +64,7 @@ func TestDetachReportsLostEntriesUnlessTheNodeHasCaughtUp(t *testing.T) {
 			c := startCluster(t, nil)
 			c.put("key", "value")
 			_, survivor, _ := c.waitUntilRedundant()
-			head, err := c.machines[survivor].files.Open("/store/HEAD")
-			requireNoError(t, err)
-			requireNoError(t, errors.Join(head.Sync(), head.Close())) // The system writes it back within 30 s.
+			c.syncLogHead(survivor)
 			c.cutPower(survivor)
 			requireNoError(t, c.machines[survivor].files.RemoveAll("/store/segments"))
 			switch name {
@@ -94,4 +92,11 @@ func TestDetachReportsLostEntriesUnlessTheNodeHasCaughtUp(t *testing.T) {
 func (c *cluster) removeFirstSegment(id uint64) {
 	files := c.machines[id].files
 	requireNoError(c.t, files.Remove(fmt.Sprint("/store/segments/", findFullSegments(c.t, files)[0])))
+}
+
+// syncLogHead makes the recorded end of a node's log durable, which the system does within 30 s.
+func (c *cluster) syncLogHead(id uint64) {
+	head, err := c.machines[id].files.Open("/store/HEAD")
+	requireNoError(c.t, err)
+	requireNoError(c.t, errors.Join(head.Sync(), head.Close()))
 }

@@ -437,6 +437,9 @@ func (l *loop) publishState() {
 	l.node.isSoleVoter.Store(l.leadership != nil && l.isGrowing())
 	report := Report{Role: RoleFollower, Term: l.log.hardState.GetTerm(), AppliedIndex: l.log.applied.GetIndex(), LogBytes: l.log.sizeBytes}
 	report.Unfit, report.Damage = l.unfit, l.damage.String()
+	if l.log.damage != nil {
+		report.LogGap = l.log.damage.Error()
+	}
 	if l.raft != nil {
 		report.Leader = l.raft.BasicStatus().Lead
 	}

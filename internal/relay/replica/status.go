@@ -40,6 +40,8 @@ type Report struct {
 	Unfit Unfitness `json:"unfit,omitempty"`
 	// Damage describes stored data that the node has not repaired yet.
 	Damage string `json:"damage,omitempty"`
+	// LogGap says why the log lacks entries that the node may have acknowledged, until it has caught up.
+	LogGap string `json:"log_gap,omitempty"`
 }
 
 // roundProgress returns r without the detail that is not worth waking a peer for.

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/relay/store"
+)
+
+// A recorded loss would begin an epoch, which skips the UIDs of the lost writes.
+func TestKnownIssueLossOfTwoDisksIsNotReported(t *testing.T) {
+	c := startCluster(t, nil)
+	leader, current, _ := c.stopWithLaggingFollower()
+	c.machines[leader].files, c.machines[current].files = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	for id := range c.machines {
+		c.start(id)
+	}
+	c.requireValue("key", "")
+	var loss string
+	c.waitUntil("a leader reads the recorded loss", func() bool {
+		return c.tryLeaders(func(database *store.Store) error {
+			return database.View(t.Context(), func(reader store.Reader) (err error) {
+				loss, err = store.GetLoss(reader)
+				return err
+			})
+		}) == nil
+	})
+	knownissue.ExpectFailure(t, loss != "", "the relay serves without a confirmed write, and has recorded no loss")
+}

@@ -1,0 +1,13 @@
+# `node continue` and `node replace` gave up the only copy of confirmed mail
+
+**Found by** an independent tester (a model), on real processes. One follower was stopped while 20 messages were confirmed, and then all nodes lost power. The two followers started; the one that had the messages had a flipped bit in its log, or an empty disk. `continue` accepted the first state, and `replace` of the former leader the second. The relay lost all 20, reused their UIDs, and reported nothing. `dcdf494` does the same.
+
+**Cause.** Both commands assume that the two remaining nodes have every confirmed write. `continue` checked only for an empty disk, since no report carried the record of a truncated log. `replace` required only that one of the two was a voter.
+
+**Fix.** A node's report has the optional field `log_gap`, which `node list` prints. Both commands refuse if either remaining node has that or an empty disk, except that `replace` proceeds if one of them leads. The error names the two ways out: start the third node, or detach the more advanced one. On real processes the first kept all 20 messages; the second kept the 10 before the damage, reported the loss, and skipped the UIDs.
+
+**Test.** `TestCommandsKeepTheThirdNodeWhileAnotherLacksEntries` failed for both commands without the fix. `TestLeaderOfAGrowthReplacesANodeBesideAnEmptyOne` covers the exception.
+
+**Cost.** With one node lost and another damaged, the operator must detach and grow again, even if the intact node happens to have every write.
+
+**Open.** If two nodes start with empty disks, no command is involved: they copy the third, which may lack the last writes, and no epoch begins. Refusing to start would end the automatic recovery from two lost disks, and an epoch would have to be proposed by the next leader, durably across restarts. Neither was attempted. `TestKnownIssueLossOfTwoDisksIsNotReported` shows it.
