@@ -132,13 +132,12 @@ func (a *Attempt) ApplyProgress(progress api.MessageProgress, destination api.De
 	}
 }
 
-// ApplyReport records a delivery status notification. The progress of a ticket is
-// better evidence, except for a bounce that follows a stock relay's acceptance. A
-// report does not say which submission it is about.
+// ApplyReport records a delivery status notification. It does not say which submission it is about,
+// so a mark for a repeat is better evidence. A stock relay gives none, and bounces after its acceptance.
 func (a *Attempt) ApplyReport(recipient dsn.Recipient, now time.Time) {
 	reason := cmp.Or(recipient.Diagnostic, recipient.Status, "no reason given")
 	switch {
-	case recipient.Action == dsn.Failed && (a.Ticket == "" || a.Count == 1):
+	case recipient.Action == dsn.Failed && (a.Ticket == "" || a.Count == 1 || a.IsOpen() || a.Reason == reasonUnmarked):
 		a.SetOutcome(OutcomeRefused, reason, now)
 	case recipient.Action == dsn.Delayed && a.Ticket == "" && a.Outcome != OutcomeRefused:
 		a.SetOutcome(OutcomeDelayed, reason, now)
