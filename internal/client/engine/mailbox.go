@@ -30,7 +30,7 @@ const (
 	presenceInterval = 24 * time.Hour
 )
 
-// maxClosingFailures is how often the last fetch of a mailbox is tried after the
+// maxClosingFailures is how often the login to a mailbox may fail after the
 // end of its drain. It is a count, so that a wrong clock cannot cut it short.
 const maxClosingFailures = 50
 
@@ -120,7 +120,7 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 		hasUnfetchedMail, err = reader.HasUnfetchedMail(ctx)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox, err))
+		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
 	} else if !mailbox.Closing {
 		context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
 	}
@@ -144,7 +144,7 @@ func (c *Client) fetchMailbox(ctx context.Context, mailbox store.Mailbox, open f
 	for failedAfterUID := int64(-1); ; {
 		reader, err := open(ctx, mailbox)
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(err, c.recordLoginFailure(ctx, mailbox, err))
 		}
 		if _, err = c.fetchNewMail(ctx, reader); err == nil {
 			return reader, nil
@@ -161,15 +161,21 @@ func (c *Client) checkDrain(ctx context.Context, owner profile.Address) error {
 	return c.DropRelayFailure(ctx, "check drain", c.Drains.CheckDrain(ctx, owner))
 }
 
-// recordFetchFailure also gives up a closing mailbox that cannot be read.
-func (c *Client) recordFetchFailure(ctx context.Context, mailbox store.Mailbox, cause error) error {
-	if err := c.Outgoing.RecordRelayResult(ctx, mailbox.Address, cause); err != nil || !mailbox.Closing || ctx.Err() != nil {
-		return err
+// recordLoginFailure gives up a closing mailbox that cannot be opened. A refusal is final unless the
+// drain has timed out, which it also does during a suspension of the account.
+func (c *Client) recordLoginFailure(ctx context.Context, mailbox store.Mailbox, cause error) error {
+	if !mailbox.Closing || ctx.Err() != nil {
+		return nil
 	}
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
 		failureCount, err := tx.RecordClosingFailure(mailbox.Address)
 		if err != nil || (failureCount < maxClosingFailures && !errors.Is(cause, fetch.ErrLoginRefused)) {
 			return err
+		}
+		if failureCount < maxClosingFailures {
+			if stored, err := records.LoadAccount(tx); err != nil || stored.Progress.Drains[mailbox.Address].HasTimedOut() {
+				return err
+			}
 		}
 		return tx.DeleteClosingMailbox(mailbox.Address)
 	})

@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/relay/server"
+)
+
+func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "last", chat.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	login := bob.getFirstLogin()
+	closing := store.Mailbox{Address: login.Address, Password: login.Password, Draining: true, Closing: true}
+	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
+	openAndDisconnect := func(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
+		reader, err := bob.openMailbox(ctx, mailbox)
+		requireNoError(t, err)
+		reader.Close()
+		return reader, nil
+	}
+	for range maxClosingFailures {
+		if err := bob.syncMailbox(t.Context(), closing, openAndDisconnect); err == nil {
+			t.Fatal("a closed connection was fetched")
+		}
+	}
+	if mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes); err != nil || len(mailboxes) != 1 {
+		t.Errorf("ListMailboxes = %v, %v, expected the closing mailbox", mailboxes, err)
+	}
+}
+
+func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	former := bob.getFirstLogin().Address
+	applyAction := func(action server.AccountAction) {
+		_, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: action})
+		requireNoError(t, err)
+	}
+	applyAction(server.AccountSuspend)
+	alice.sendText(bob, "during the suspension", chat.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	bob.moveTo(2)
+	for range 8 {
+		relays.Clock().Jump(6 * 24 * time.Hour)
+		syncDevices(bob)
+	}
+	applyAction(server.AccountResume)
+	bob.syncAndExpectInbox("during the suspension")
+}
