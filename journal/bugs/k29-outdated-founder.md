@@ -26,6 +26,6 @@ so it was undone: it turns an ordinary restart into an outage. A copy from befor
 
 **Second fix: a restarted sole voter waits for one peer.** Both learners get their votes in one entry, and only once both have caught up, so either knows of the promotion or has a longer log than an earlier copy.
 With no peer, `node continue --disks-are-current` starts it, as it does two nodes without the third. `TestGrowingRelayRestartsAloneAndCanCancel` passes unchanged, and three tests of `replica` now use that command.
-`TestOutdatedFounderDoesNotServeAlone` shows the fix. It does not cover a copy whose only reachable peer has lost its disk too (`TestKnownIssueOutdatedFounderServesWithAnEmptyPeer`), or has stopped before the promotion with nothing newer than the copy.
+`TestOutdatedFounderDoesNotServeAlone` shows the fix. It does not cover a copy whose only reachable peer has lost its disk too (`TestKnownIssueOutdatedFounderServesWithAnEmptyPeer`), or has stopped before the promotion with nothing newer than the copy (`TestKnownIssueOutdatedFounderServesWithAPeerThatMissedItsPromotion`). Those two disks are identical to the disks of a growth that is still running, which `TestGrowingRelayRestartsAloneAndCanCancel` requires to serve.
 
 **Its cost.** A restart of node 1 before any peer has joined, or its start after an offline `grow`, is an outage until one joins or the operator continues.

@@ -11,3 +11,6 @@ The sender gets no failure notification, because the recipients are in the damag
 
 **Cost.** Recipients that already had the message are sent it again. A quarantined entry stops backups like other damage.
 A second tester (a model) showed that `relay minimize` and `domain purge` ignored it. The first now counts it as one delivery. For the second, see [its own entry](quarantined-mail-escapes-purge.md).
+
+**Open.** A forward that `accept-damage` removes from the quarantine gets no outcome (`TestKnownIssueAbandonedForwardGetsNoOutcome`). Its drain counts it as unconfirmed from then on, so the old mailbox keeps it, and senders repeat it after a shutdown.
+Reporting a refusal to every target was rejected: the recipients are in the lost bytes, and one that had already confirmed would count another pending message as done.

@@ -19,4 +19,4 @@ Only moving it to the end of the mailbox was rejected: Delta Chat first fetches 
 **Fix.** `SELECT` reports quarantined mail. After its last fetch, a device selects again, and keeps the mailbox if there is any, or a new UID.
 For earlier clients, the `FETCH` that quarantines mail of a retired address fails. Failing every later one was rejected: after 50 failures, a device would give up the readable mail too.
 
-**Test.** `TestLastFetchWaitsForAQuarantinedMessage`. **Cost.** One round trip per device and drain. A client of `dcdf494` or earlier still misses the message if the error outlasts its next fetch.
+**Test.** `TestLastFetchWaitsForAQuarantinedMessage`. **Cost.** One round trip per device and drain. A client of `dcdf494` or earlier still misses the message if the error outlasts its next fetch (`TestKnownIssueSecondFetchOfARetiredAddressOmitsQuarantinedMail`). Only a failure keeps such a client from forgetting the address, and a failed `SELECT` would withhold the readable mail too.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -131,5 +132,19 @@ func TestStatsCountAQuarantinedForward(t *testing.T) {
 		time.Sleep(time.Hour)
 		f.requireCopies("unreadable", 1, alice)
 		f.requireEmpty()
+	})
+}
+
+// Its drain keeps the message, and counts it as unconfirmed until the target changes.
+func TestKnownIssueAbandonedForwardGetsNoOutcome(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.quarantineEntry(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice), Terms{Owner: sender, Origin: Origin{KindDrain, []byte("unreadable")}})
+		f.requireNoError(f.store.GetDisk().Scrub(t.Context()))
+		_, err := f.store.GetDisk().AbandonDamagedBlobs()
+		f.requireNoError(err)
+		time.Sleep(time.Hour)
+		f.requireEmpty()
+		outcomes := f.formatOutcomes("unreadable", alice)
+		knownissue.ExpectFailure(t, outcomes == "[refused]", "the outcomes are %s, expected one refusal", outcomes)
 	})
 }

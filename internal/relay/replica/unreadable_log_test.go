@@ -86,10 +86,7 @@ func TestReadErrorDuringAStartLosesNoEntry(t *testing.T) {
 				c.startFounderAlone()
 			}
 			if c.put("key", "value"); name != "sole voter" {
-				c.waitUntil("the node has the value", func() bool {
-					_, found, _ := c.getNode(id).GetDisk().GetRow(buildKey("key")) // A failure is retried.
-					return found
-				})
+				c.waitUntilApplied(id, "key")
 			}
 			for other := range c.machines {
 				c.cutPower(other)
@@ -136,4 +133,15 @@ func (c *cluster) startAndStopWithReadErrors(id uint64, extension string, intact
 		c.t.Fatalf("after %d intact reads Start returned %v, expected EIO", intactReadCount, err)
 	}
 	return err == nil && readCount.Load() <= intactReadCount
+}
+
+// waitUntilApplied reads the row in the Raft loop, since a snapshot closes the disk.
+func (c *cluster) waitUntilApplied(id uint64, name string) {
+	c.waitUntil("the node has the row", func() (found bool) {
+		requireNoError(c.t, c.getNode(id).call(func(l *loop) (err error) {
+			_, found, err = l.log.disk.GetRow(buildKey(name))
+			return err
+		}))
+		return found
+	})
 }
