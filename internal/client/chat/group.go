@@ -220,22 +220,21 @@ func recordGroupState(row *store.Message, state *group.Group) {
 // mergeView stores the view of a group that the received row carries. It returns
 // whether the sender may change the group.
 func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, isNew bool) (isMember bool, err error) {
-	if view.Subject != "" || view.IsRename {
-		seenAt, err := findLatestSeenDate(tx, row)
-		if err != nil {
-			return false, err
-		}
-		view.LatestSeenAt = max(seenAt.Unix(), 0)
-	}
 	isRemovedAfterLeaving := false
+	var seenErr error
 	err = c.updateGroup(tx, view.ID, view, func(state *group.Group) {
+		if view.Subject != "" || view.IsRename || state.IsStale(c.Clock.Now().Unix()) {
+			var seenAt time.Time
+			seenAt, seenErr = findLatestSeenDate(tx, row)
+			view.LatestSeenAt = max(seenAt.Unix(), 0)
+		}
 		subject := state.FindMember(view.Subject)
 		hasLeft := subject != nil && subject.Removed && subject.Origin.Sender == view.Subject
 		isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
 		state.Merge(view, c.Fingerprint(), c.Clock.Now(), isNew)
 		isRemovedAfterLeaving = hasLeft && isNew && isMember && view.Subject != view.Sender && !view.HasMember(view.Subject)
 	})
-	if err == nil && isRemovedAfterLeaving {
+	if err = errors.Join(err, seenErr); err == nil && isRemovedAfterLeaving {
 		err = tx.DeleteInvitation(view.ID)
 	}
 	return isMember, err

@@ -153,7 +153,9 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bo
 	// Messages name a removed member only for pastMemberLifetime. A device that was
 	// absent from the group for longer learns of a removal from the omission.
 	cutoff := sentAt - int64(pastMemberLifetime/time.Second)
-	if view.IsComplete && isNew && g.HasMember(self) && (!wasMember || (g.UpdatedAt != 0 && g.UpdatedAt < cutoff)) {
+	// A device that has the sender's last message was not absent: the group was quiet.
+	wasQuiet := view.LatestSeenAt != 0 && view.LatestSeenAt < cutoff
+	if view.IsComplete && isNew && g.HasMember(self) && (!wasMember || g.IsStale(sentAt) && !wasQuiet) {
 		for index := range g.Members {
 			// The timestamp stays, so any member who knows better restores the entry.
 			if member := &g.Members[index]; member.Fingerprint != self && member.ChangedAt < cutoff && view.FindMember(member.Fingerprint) == nil {
@@ -170,6 +172,12 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bo
 	if sender := g.FindMember(view.Sender); sender != nil && view.AllowsGossip && isNew && sender.PinnedCertificate != nil {
 		sender.PinnedCertificate, sender.GossipedVersion = nil, nil
 	}
+}
+
+// IsStale reports whether the device has had no message of the group for so long, before the Unix
+// time now, that it may have missed a removal that messages no longer name.
+func (g *Group) IsStale(now int64) bool {
+	return g.UpdatedAt != 0 && g.UpdatedAt < now-int64(pastMemberLifetime/time.Second)
 }
 
 // mergeMember keeps the later entry. In a tie, the addition wins.

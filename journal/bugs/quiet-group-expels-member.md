@@ -1,0 +1,17 @@
+# After 60 quiet days, one message expelled a member whom its sender had not heard of
+
+**Found by:** An independent tester (a model), on real processes. dcdf494 has it.
+
+**Symptom:** Two members each added somebody at once, so one new member did not know the other. His first message after 61 days made everybody drop her, without a notice.
+
+**Cause:** A device without a message for 60 days took an omission for a removal that it had missed. In a quiet group that holds for all members, so nobody restored the entry.
+
+**Fix:** If the device has the last message that the sender had seen, and that is over 60 days old too, it has missed nothing, and an omission removes nobody.
+Dropping the rule would let a device that was really absent write to removed members.
+
+**Limits:** If a sender has deleted the notice of a removal and all later messages, an absent device keeps that member until a reply names them as removed.
+A message without `References` is judged as before.
+
+**Test:** `TestOmissionRemovesAMemberOnlyAfterMissedMessages`.
+
+**Cost:** One search for the ancestors of the first message after 60 days.
