@@ -304,7 +304,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err := c.InsertMessage(tx, &row, files); err != nil || !row.Outgoing {
 		return row, err
 	}
-	recipients, err := c.readRecipients(tx, row, received.Message)
+	recipients, unsent, err := c.readRecipients(tx, row, received.Message)
 	if err != nil {
 		return row, err
 	}
@@ -315,6 +315,12 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err != nil {
 		return row, err
 	}
+	for _, recipient := range unsent {
+		if err := tx.AdoptDelivery(store.DeliveryKey{Message: row.ID, Contact: recipient}); err != nil {
+			return row, err
+		}
+	}
+	recipients = slices.DeleteFunc(recipients, func(recipient profile.Fingerprint) bool { return slices.Contains(unsent, recipient) })
 	return row, c.Hooks.AdoptMessage(tx, row, recipients, firstAddresses, incoming.ArrivedAt)
 }
 

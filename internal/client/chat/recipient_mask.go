@@ -13,7 +13,8 @@ import (
 )
 
 // headerRecipientMask tells the user's other devices whom a message is for: one bit for each user
-// that it lists. The mask is encrypted, because the recipients must not learn who is blocked.
+// that it lists. A second mask may follow, for the recipients whose key the sender lacks.
+// The mask is encrypted, because the recipients must not learn who is blocked.
 const headerRecipientMask = "vostok-recipient-mask"
 
 func (c *Service) newMaskCipher() (cipher.AEAD, error) {
@@ -43,11 +44,23 @@ func (c *Service) addRecipientMask(tx *store.Tx, content *pgpmime.Message, row s
 		return err
 	}
 	named := c.listNamedRecipients(row, *content)
-	mask := make([]byte, (len(named)+7)/8)
+	mask, unsentMask, hasUnsent := make([]byte, getMaskSize(named)), make([]byte, getMaskSize(named)), false
 	for index, user := range named {
-		if _, found := slices.BinarySearch(recipients, user); found {
-			mask[index/8] |= 1 << (index % 8)
+		if _, found := slices.BinarySearch(recipients, user); !found {
+			continue
 		}
+		mask[index/8] |= 1 << (index % 8)
+		if content.Headers[group.HeaderLacksKeys] == "" {
+			continue
+		}
+		if hasKey, err := tx.HasContact(user); err != nil {
+			return err
+		} else if !hasKey {
+			unsentMask[index/8], hasUnsent = unsentMask[index/8]|1<<(index%8), true
+		}
+	}
+	if hasUnsent {
+		mask = append(mask, unsentMask...)
 	}
 	aead, err := c.newMaskCipher()
 	if err == nil {
@@ -56,24 +69,31 @@ func (c *Service) addRecipientMask(tx *store.Tx, content *pgpmime.Message, row s
 	return err
 }
 
-// readRecipients returns whom a sibling has sent content, the mail of row. An earlier release
-// sends no mask, so the blocks that this device knows stand in for it.
-func (c *Service) readRecipients(tx *store.Tx, row store.Message, content pgpmime.Message) (recipients []profile.Fingerprint, err error) {
+func getMaskSize(named []profile.Fingerprint) int { return (len(named) + 7) / 8 }
+
+func selectByMask(named []profile.Fingerprint, mask []byte) (selected []profile.Fingerprint) {
+	for index, user := range named {
+		if index/8 < len(mask) && mask[index/8]&(1<<(index%8)) != 0 {
+			selected = append(selected, user)
+		}
+	}
+	return selected
+}
+
+// readRecipients returns the recipients of content, a sibling's mail for row, and those of them whose
+// key the sibling lacked. An earlier release sends no mask, so the blocks that this device knows stand in for it.
+func (c *Service) readRecipients(tx *store.Tx, row store.Message, content pgpmime.Message) (recipients, unsent []profile.Fingerprint, err error) {
 	named := c.listNamedRecipients(row, content)
 	if content.Headers[headerRecipientMask] == "" {
-		return c.FilterRecipients(tx, row, named, row.StoredAt)
+		recipients, err = c.FilterRecipients(tx, row, named, row.StoredAt)
+		return recipients, nil, err
 	}
 	aead, err := c.newMaskCipher()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// An invalid mask selects nobody.
 	sealed, _ := base64.StdEncoding.DecodeString(content.Headers[headerRecipientMask])
 	mask, _ := aead.Open(nil, nil, sealed, nil)
-	for index, user := range named {
-		if index/8 < len(mask) && mask[index/8]&(1<<(index%8)) != 0 {
-			recipients = append(recipients, user)
-		}
-	}
-	return recipients, nil
+	return selectByMask(named, mask), selectByMask(named, mask[min(len(mask), getMaskSize(named)):]), nil
 }

@@ -1,0 +1,15 @@
+# A sibling counted a group message as sent to a member whose key the sending device lacked
+
+**Found by:** An independent tester (a model), on real processes. dcdf494 does not have it, unless the sibling already has the key.
+
+**Symptom:** The sending device stayed off. Its sibling got the member's key, never sent the message, and listed nobody as pending.
+
+**Cause:** The recipient mask marks everybody whom a message is for. The sibling recorded an attempt for each, at the address in `To`.
+
+**Fix:** A second mask marks the recipients without a key. The sibling adopts their deliveries without an attempt. Readers of the first mask ignore the second.
+
+**Limit:** By reading, a recipient whose stored key has expired, or whom the relay defers, still counts as attempted on the sibling.
+
+**Test:** `TestSiblingSendsToAMemberWhoseKeyTheSenderLacked`.
+
+**Cost:** Each device that gets the key sends the message once. The member stores one copy.
