@@ -51,6 +51,8 @@ type history struct {
 	cancelledFileCount int
 	size               int
 	hasContact         map[profile.Fingerprint]bool
+	// groupsWithMembers has the IDs that addMembers has handled.
+	groupsWithMembers []string
 	// postponed has the entries that addEntry has left for the end.
 	postponed []entry
 }
@@ -187,7 +189,32 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		}
 	}
 	// The contact brings the time of the sighting.
+	if row.Outgoing && row.Group != "" {
+		return true, h.addMembers(tx, row.Group)
+	}
 	return true, h.addContact(tx, row.Contact, false)
+}
+
+// addMembers adds the members of a group who have been seen, as they are once the user has written there.
+func (h *history) addMembers(tx *store.Tx, id string) error {
+	if slices.Contains(h.groupsWithMembers, id) {
+		return nil
+	}
+	h.groupsWithMembers = append(h.groupsWithMembers, id)
+	state, found, err := tx.GetGroup(id)
+	if !found {
+		return err
+	}
+	for _, member := range state.Members {
+		contact, _, err := tx.GetContact(member.Fingerprint)
+		if err == nil && !contact.LastSeen.IsZero() && contact.DeletedAt.IsZero() {
+			err = h.addContact(tx, member.Fingerprint, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *history) addGroup(tx *store.Tx, id string) error {

@@ -1,0 +1,13 @@
+# A group message did not keep its silent recipients eligible for updates
+
+**Found by:** An independent tester (a model), on real processes. dcdf494 has it.
+
+**Symptom:** A restored device that got the user's group message as history left the members out of its update.
+
+**Cause:** History carries a message's contact for the time of the sighting. An outgoing group message has none.
+
+**Fix:** It carries the group's members who have been seen, once per mail. Members who were ever deleted are left to their own entries.
+
+**Test:** `TestGroupMessageFromHistoryMakesItsRecipientsSeen`.
+
+**Cost:** One certificate per member in each history mail with the user's messages to that group.
