@@ -11,3 +11,7 @@
 **Test:** `TestGroupMessageFromHistoryMakesItsRecipientsSeen`.
 
 **Cost:** One certificate per member in each history mail with the user's messages to that group.
+
+**A second cause,** from the same tester: a group message renewed only sightings older than 18 months, so that large groups would not displace other contacts. A silent member could then
+be left out 18 months after the user's last message, instead of 3 years. It now renews them daily, like any message (`TestGroupMessageRenewsTheSightingOfItsRecipients`).
+That costs one write per member and day, and the members of an active group count among the freshest 5,000.

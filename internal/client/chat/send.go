@@ -16,7 +16,6 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
@@ -194,15 +193,16 @@ func (c *Service) listRecipients(row store.Message, state *group.Group) []profil
 // maxWritingAge keeps a sibling's slow clock from making a contact look stale.
 const maxWritingAge = 30 * 24 * time.Hour
 
-// recordWriting renews the sighting of a contact daily, and that of group members only
-// before it lapses, so that large groups do not displace the contacts whom the user
-// knows. arrivedAt is when a sibling's copy reached the mailbox, or zero.
+// sightingInterval is how often writing renews the sighting of a recipient.
+const sightingInterval = 24 * time.Hour
+
+// recordWriting renews the sightings of recipients. arrivedAt is when a sibling's copy reached the mailbox, or zero.
 func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []profile.Fingerprint, arrivedAt time.Time) error {
 	if row.Kind == store.KindDeletion {
 		return nil // It outlasts the deletion of the contact, and must not undo that on a sibling.
 	}
 	if row.Group == "" {
-		_, err := c.Contacts.RecordWriting(tx, recipients, 24*time.Hour, time.Time{})
+		_, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, time.Time{})
 		return err
 	}
 	// A contact's deletion names no group message of the user, so the sibling's date orders the two.
@@ -210,7 +210,7 @@ func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []pr
 	if !arrivedAt.IsZero() {
 		writtenAt = slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
 	}
-	undeleted, err := c.Contacts.RecordWriting(tx, recipients, keyupdate.MaxContactAge/2, writtenAt)
+	undeleted, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, writtenAt)
 	if err != nil || len(undeleted) == 0 || !arrivedAt.IsZero() {
 		return err
 	}
