@@ -29,6 +29,9 @@ A creator who has only the retired certificate looks like the blocked contact. T
 The same tester found that a message which both announced the retirement and allowed gossip left a pin, because the sender's certificate was merged last. It is now merged first, and the
 permission holds while its locator is current (`TestMessageThatAnnouncesARetirementAllowsGossip`). dcdf494 has that bug.
 
+Found by reading: a member whom the mover had added stored her new address with the pin, and listed it in notices of removals, which use the stored addresses.
+A pin now also sets that address (`TestRemovalNoticeNamesNoHiddenAddress`).
+
 **Open:** a new contact whom the mover adds never had the earlier certificate, and gossips the new one (`TestKnownIssueNewContactGossipsAHiddenAddress`). Not attempted in code.
 A missing `Vostok-Allows-Gossip` only says that some member is blocked. Withholding the key for that would delay new members' mail to everybody who has blocked a member.
 A fix needs a new header, and a member entry that has neither key nor address, which Delta Chat must accept too.

@@ -272,8 +272,10 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 	// The user's own addition of a member passes on the addresses that the member is hiding.
 	for index := range state.Members {
 		if member := &state.Members[index]; view.Sender != "" && view.Sender != c.Fingerprint() && previous.FindMember(member.Fingerprint) == nil {
-			if member.PinnedCertificate, err = contacts.FindPinForNewMember(tx, view, *member); err != nil {
+			if pinned, err := contacts.FindPinForNewMember(tx, view, *member); err != nil {
 				return err
+			} else if pinned != nil {
+				member.Pin(pinned)
 			}
 		}
 	}

@@ -81,10 +81,14 @@ func getPinnedCertificate(tx *store.Tx, contact profile.Fingerprint) ([]byte, er
 
 // FindPinForNewMember returns the certificate to gossip for a member whom view has brought into a group,
 // or nil for the current one: a member hides nothing from a group that was given their current locator or address.
-func FindPinForNewMember(tx *store.Tx, view *group.View, member group.Member) ([]byte, error) {
-	pinned, err := getPinnedCertificate(tx, member.Fingerprint)
+func FindPinForNewMember(tx *store.Tx, view *group.View, member group.Member) (*cert.Certificate, error) {
+	encoded, err := getPinnedCertificate(tx, member.Fingerprint)
 	isSender := member.Fingerprint == view.Sender
-	if err != nil || pinned == nil || isSender && view.AllowsGossip {
+	if err != nil || encoded == nil || isSender && view.AllowsGossip {
+		return nil, err
+	}
+	pinned, err := cert.ParseTrusted(encoded)
+	if err != nil {
 		return nil, err
 	}
 	contact, _, err := tx.GetContact(member.Fingerprint)
@@ -98,12 +102,8 @@ func FindPinForNewMember(tx *store.Tx, view *group.View, member group.Member) ([
 		}
 	}
 	// Not every message of a large group carries gossip.
-	if slices.Index(contact.Addresses, member.Address) != 0 {
+	if slices.Index(contact.Addresses, member.Address) != 0 || slices.Contains(pinned.RelayList().Addresses, member.Address) {
 		return pinned, nil
-	}
-	certificate, err := cert.Parse(pinned)
-	if err != nil || slices.Contains(certificate.RelayList().Addresses, member.Address) {
-		return pinned, err
 	}
 	return nil, nil
 }
@@ -120,7 +120,7 @@ func pinInGroups(tx *store.Tx, previous *cert.Certificate) error {
 	groups, err := tx.ListGroups()
 	for _, state := range groups {
 		if member := state.FindMember(previous.Fingerprint()); err == nil && member != nil && member.PinnedCertificate == nil {
-			member.PinnedCertificate = previous.Bytes()
+			member.Pin(previous)
 			err = tx.PutGroup(state)
 		}
 	}

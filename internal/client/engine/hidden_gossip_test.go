@@ -224,3 +224,30 @@ func (d *testDevice) syncUntilStored(text string) {
 		return slices.Contains(d.listInbox(), text)
 	})
 }
+
+func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
+	for name, hasUpdate := range map[string]bool{"update precedes the addition": true, "addition announces the retirement": false} {
+		t.Run(name, func(t *testing.T) {
+			group, alice, bob, mallory := startGroup(t)
+			dave := createTestDevice(t, alice.relays, 1)
+			dave.importDevice(alice)
+			requireNoError(t, alice.Block(mallory.Fingerprint()))
+			alice.retireLocator(3)
+			if alice.relays.WaitUntilSettled(); hasUpdate {
+				dave.importDevice(alice)
+			}
+			alice.importDevice(dave)
+			alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
+			syncInTurn(dave)
+			dave.requireGroup(dave.RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
+			mallory.syncAndExpectInbox("1", "Removed "+bob.getFirstLogin().Address.String()+".")
+			hidden := alice.getCertificate().RelayList().Addresses[0]
+			for _, downloaded := range listEvents[profile.MessageDownloaded](mallory) {
+				received, err := pgpmime.Decrypt(mallory.Identity, downloaded.Raw, nil)
+				if requireNoError(t, err); slices.Contains(received.To, hidden) {
+					t.Errorf("%q lists the hidden address: %q", received.Text, received.To)
+				}
+			}
+		})
+	}
+}

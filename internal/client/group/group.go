@@ -49,6 +49,14 @@ type Member struct {
 	PinnedCertificate []byte `json:"pinned_certificate,omitempty"`
 }
 
+// Pin makes messages show the member as certificate does, also those that carry no gossip.
+func (m *Member) Pin(certificate *cert.Certificate) {
+	m.PinnedCertificate = certificate.Bytes()
+	if addresses := certificate.RelayList().Addresses; len(addresses) > 0 {
+		m.Address = addresses[0]
+	}
+}
+
 // Group is one device's view of a group.
 type Group struct {
 	ID   string `json:"id"`
