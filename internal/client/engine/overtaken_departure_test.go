@@ -1,0 +1,26 @@
+package engine
+
+import (
+	"testing"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/knownissue"
+)
+
+func TestKnownIssueOvertakenDepartureWithdrawsTheInviteLink(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	expected, err := alice.GetInviteLink(group.ID)
+	requireNoError(t, err)
+	alice.relays.Stop(0)
+	bob.requireGroup(bob.RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
+	carol.syncUntilStored("I left the group.")
+	alice.relays.Stop(1)
+	alice.relays.Restart(0)
+	carol.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.syncUntilStored("2")
+	alice.relays.Restart(1)
+	alice.syncUntilStored("I left the group.")
+	actual, err := alice.GetInviteLink(group.ID)
+	requireNoError(t, err)
+	knownissue.ExpectFailure(t, actual == expected, "the invite link has changed")
+}
