@@ -11,4 +11,7 @@ At first the daily purge did so too, and a second tester (a model) showed that a
 
 **Cost.** A checkpoint reads its segments once more. See also [a later regression](read-error-in-abandoned-blob.md).
 
-**Open.** A bad sector in the header of the newest segment fails backups and `accept-damage` until a restart (`TestKnownIssueBadSegmentHeaderFailsACheckpoint`). No fix was tried.
+**A bad header.** The second tester also showed that a bad sector in the header of the newest segment failed backups and `accept-damage` until a restart: the checkpoint's recovery reads it, and its error was reported as damaged rows.
+A segment's read error no longer is (`TestBadSegmentHeaderIsNoDamageOfRows`).
+
+**Open.** That one backup still fails (`TestKnownIssueBadSegmentHeaderFailsACheckpoint`). It ends the segment, so the next succeeds.

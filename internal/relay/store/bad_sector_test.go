@@ -122,6 +122,17 @@ func TestReadErrorInAnAbandonedBlobIsNewDamage(t *testing.T) {
 	}
 }
 
+func TestBadSegmentHeaderIsNoDamageOfRows(t *testing.T) {
+	s := openTestStore(t, badSectorFS{vfs.NewMem(), "00000001.seg", 0})
+	putBlob(t, s, buildRandomBytes(1, 20<<10))
+	if _, err := s.disk.Checkpoint(t.Context(), "copy"); err != nil && !errors.Is(err, ErrUnreadable) {
+		t.Errorf("Checkpoint returned %v, expected ErrUnreadable or no error", err)
+	}
+	if damaged, err := s.disk.Checkpoint(t.Context(), "second copy"); err != nil || len(damaged) > 0 || s.disk.GetDamage() != (Damage{}) {
+		t.Errorf("the second Checkpoint returned %v and %v with the damage %q, expected none", damaged, err, s.disk.GetDamage())
+	}
+}
+
 func TestKnownIssueBadSegmentHeaderFailsACheckpoint(t *testing.T) {
 	s := openTestStore(t, badSectorFS{vfs.NewMem(), "00000001.seg", 0})
 	putBlob(t, s, buildRandomBytes(1, 20<<10))

@@ -29,7 +29,7 @@ func (d *Disk) Checkpoint(ctx context.Context, directory string) (damaged []Blob
 	if err = d.linkFiles(directory); err == nil {
 		damaged, err = d.verifyCopy(ctx, directory)
 	}
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnreadable) { // That comes from a segment, which holds no rows.
 		d.reportDamagedRows(err)
 	}
 	if err != nil {
