@@ -48,7 +48,7 @@ func TestOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
 	before := n.GetLastCursor(n.owner)
 	n.Reconfigure(0, func(config *server.Config) { *config = original })
 	n.submitChat(n.sender)
-	n.WaitUntilSettled()
+	n.waitForDeferral() // The chat is stored by then.
 	after := n.GetLastCursor(n.owner)
 	if after.UIDValidity != before.UIDValidity || after.UID <= before.UID {
 		t.Errorf("the cursor went from %+v to %+v, expected only a greater UID", before, after)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -31,6 +32,9 @@ const minimalRetention = Duration(3650 * day)
 
 // minimalUIDCount UIDs of each mailbox are reserved for the notices of a minimal relay.
 const minimalUIDCount = 256
+
+// minimizedFileName marks the directory of a relay from which Minimize has written a minimal one.
+const minimizedFileName = "minimized"
 
 // MinimizeSummary is the result of Minimize.
 type MinimizeSummary struct {
@@ -81,12 +85,31 @@ func Minimize(ctx context.Context, directory, target string) (summary MinimizeSu
 		if summary = job.summary; err == nil && !(restoreHistory{directory}).saveUIDSkip(config.Domain, source.mailboxes.GetUIDSkip()+minimalUIDCount) {
 			err = fmt.Errorf("cannot write %s", formatRestoreRecordPath(directory, config.Domain))
 		}
+		if err == nil {
+			err = atomicfile.Write(config.resolvePath(minimizedFileName), []byte("Users may have moved on a minimal relay. Delete this file only if none has run.\n"), 0o644)
+		}
 		return err
 	})
 	if err != nil {
 		return summary, errors.Join(err, os.RemoveAll(minimal.resolvePath(storeDirectoryName)))
 	}
 	return summary, copySettings(config, minimal)
+}
+
+// selectClosingDateLoader returns the source of the date after which the mailboxes confirm no
+// chat for a disconnected user. For a minimized relay that date has passed: a device that
+// has moved on the minimal relay neither starts a drain here nor fetches again.
+func (c Config) selectClosingDateLoader() func(store.Reader) (time.Time, error) {
+	if _, err := os.Stat(c.resolvePath(minimizedFileName)); errors.Is(err, fs.ErrNotExist) {
+		return shutdown.GetClosingDate
+	}
+	return func(reader store.Reader) (time.Time, error) {
+		date, err := shutdown.GetClosingDate(reader)
+		if !date.IsZero() {
+			date = time.Unix(0, 0)
+		}
+		return date, err
+	}
 }
 
 // copySettings writes the configuration file last, since it makes the directory a relay.

@@ -2,9 +2,12 @@ package server_test
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -27,4 +30,43 @@ func TestRemovedDeviceStaysUnlinkedOnTheMinimalRelay(t *testing.T) {
 	if count := len(n.FetchMail(n.owner)); count != 0 {
 		t.Errorf("%d messages wait for a removed device", count)
 	}
+}
+
+// returnFromMinimalRelay runs the minimal relay, on which the owner may move, and then the original again.
+func (n closingNetwork) returnFromMinimalRelay() {
+	original := n.Config(0)
+	n.switchToMinimalRelay()
+	n.Reconfigure(0, func(config *server.Config) { *config = original })
+}
+
+// waitForFirstReply reports whether the closing relay has deferred the sender's queued chat.
+func (n closingNetwork) waitForFirstReply() (isDeferred bool) {
+	n.WaitUntil("the chat is deferred or confirmed", func() bool {
+		status := n.GetStatus(1)
+		isDeferred = slices.ContainsFunc(status.Destinations, func(destination server.DestinationStatus) bool { return destination.DeferredDeliveries == 1 })
+		return isDeferred || status.QueuedDeliveries == 0
+	})
+	return isDeferred
+}
+
+func TestMinimizedOriginalConfirmsChatOnlyAfterAFetch(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	n.returnFromMinimalRelay()
+	n.Restart(0)
+	message := n.submitChat(n.sender)
+	if !n.waitForFirstReply() {
+		t.Fatal("the original has confirmed chat for an owner who may have moved")
+	}
+	if !n.containsMail(message) {
+		t.Error("the deferred chat is not in the mailbox")
+	}
+}
+
+func TestKnownIssueMinimizedOriginalConfirmsChatAfterAWithdrawal(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	n.returnFromMinimalRelay()
+	_, err := n.Server(0).SetShutdown(t.Context(), nil)
+	requireNoError(t, err)
+	n.submitChat(n.sender)
+	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner who may have moved")
 }
