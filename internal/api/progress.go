@@ -138,6 +138,8 @@ type Exception struct {
 // DownFor, it has not found out yet.
 type Destination struct {
 	IsConnected bool `json:"is_connected,omitempty"`
+	// IsForeign is true if it is connected, and its mail server is not a Vostok relay.
+	IsForeign bool `json:"is_foreign,omitempty"`
 	// DownFor is how long every attempt to reach it has failed.
 	DownFor *Duration `json:"down_for,omitempty"`
 	// ForwardedAllAgo is the time since a closing relay last said that its drains

@@ -247,7 +247,8 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 			}
 		}
 		if isAnswered {
-			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report), m.applyGaps(tx, report), m.applyOwnGaps(tx, ownGaps, report),
+			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report), m.applyReplacements(tx, report),
+				m.applyGaps(tx, report), m.applyOwnGaps(tx, ownGaps, report),
 				m.applyCopyArrivals(tx, ownGaps, report.Time)); err != nil {
 				return err
 			}

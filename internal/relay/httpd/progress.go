@@ -145,7 +145,7 @@ func (h ProgressAPI) describeDestinations(domains []string, ownDomain string) (m
 			gapsByDomain[domain] = gaps
 		}
 		destinations[domain] = api.Destination{
-			IsConnected: state.IsConnected && connectedAgo != nil, ConnectedAgo: connectedAgo,
+			IsConnected: state.IsConnected && connectedAgo != nil, ConnectedAgo: connectedAgo, IsForeign: state.IsForeign,
 			DownFor: computeAge(state.DownSince), ForwardedAllAgo: computeAge(state.ForwardedAllAt),
 		}
 	}

@@ -27,6 +27,8 @@ type destination struct {
 	// isConnected is true if the latest attempt got a result, which it can during an outage; see
 	// markDownWithResults. hasAnswered is true if a server has answered any.
 	isConnected, hasAnswered bool
+	// isForeign is Reply.IsForeign of the latest answer.
+	isForeign bool
 	// wasReportedClosed is true from when GetDestination has shown an outage or a backlog until its end.
 	wasReportedClosed bool
 	// forwardedAt is the latest one of streams.
@@ -203,7 +205,7 @@ func (q *Queue) GetDestination(domain string) Destination {
 		return state
 	}
 	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince, d.forwardedAt
-	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
+	state.HasBacklog, state.IsForeign = d.hasBacklog(q.options.ExpiryClock.Now()), state.IsConnected && d.isForeign
 	if !d.downAt.IsZero() {
 		state.DownFor = q.options.ExpiryClock.Now().Sub(d.downAt)
 	}

@@ -66,7 +66,7 @@ func (d *destination) computeBackoffLimit(now time.Time) time.Duration {
 // updateOutage applies an answer. It ends an outage only if it comes from the server that has
 // the confirmed mail. The caller holds q.mutex.
 func (q *Queue) updateOutage(d *destination, reply Reply, now time.Time) {
-	switch d.hasAnswered = !reply.IsUnknownDomain; {
+	switch d.hasAnswered, d.isForeign = !reply.IsUnknownDomain, reply.IsForeign; {
 	case q.isBlockedLocked(d.domain):
 		q.markDownWithResults(d, reasonBlocked, now)
 	case reply.IsUnknownDomain:

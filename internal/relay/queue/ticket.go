@@ -111,6 +111,8 @@ type Destination struct {
 	// IsConnected is true if its mail server has answered the latest attempt. A domain that
 	// does not exist, is blocked or serves no mail is down.
 	IsConnected bool
+	// IsForeign is true if it is connected, and that server is not a Vostok relay.
+	IsForeign bool
 	// HasBacklog is true if the oldest unsent update is older than BacklogAge.
 	HasBacklog bool
 	// DownSince is the first of the attempts that have failed since the last answer.
