@@ -29,3 +29,34 @@ func TestResendWindowCountsFromTheArrival(t *testing.T) {
 		r.checkReceivedCount("bob", 1)
 	})
 }
+
+func TestSiblingThatReturnsAfter30DaysRepeatsWhatItsDeadRelayHadQueued(t *testing.T) {
+	for _, firstStep := range []string{"sync alice.1 stay=0s", "remove alice.1 three stay=0s"} {
+		t.Run(firstStep, func(t *testing.T) {
+			simulate(t, offlineSenderWithASibling, func(r *run) {
+				r.runSteps(addSecondAddress...)
+				r.runSteps("partition two for=10m", "1m", "send alice.0 bob stay=0s", "1m", "destroy alice.0", "destroy three")
+				r.runSteps("20m", "jump 31d", "1m", firstStep, "online alice.1 for=30m", "35m", "sync bob")
+				r.checkReceivedCount("bob", 1)
+				r.checkSubmissionCount("alice.1", 1)
+			})
+		})
+	}
+}
+
+func TestSiblingThatReturnsAfter30DaysRepeatsNothingWithoutADeath(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"running relay":  {},
+		"clean shutdown": {"notice one in=2h suggest=three", "move alice.0 three", "40m", "close one"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, offlineSenderWithASibling, func(r *run) {
+				r.runSteps("send alice.0 bob stay=0s", "1m", "online alice.1 for=25m", "30m", "send alice.0 bob stay=0s", "1m")
+				r.runSteps(steps...)
+				r.runSteps("20m", "jump 45d", "1h", "online alice.1 for=30m", "35m", "sync bob")
+				r.checkReceivedCount("bob", 2)
+				r.checkSubmissionCount("alice.1", 0)
+			})
+		})
+	}
+}

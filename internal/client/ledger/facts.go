@@ -6,6 +6,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 )
 
 const (
@@ -89,6 +90,17 @@ type Facts struct {
 	Destinations map[string][]Destination
 	// DrainOrderKeys has the key of each present or former address whose relay has a claim with exceptions.
 	DrainOrderKeys map[address.Address][]byte
+	// LastAdopted has, to within a day, the newest submission of a sibling through each address that was current when its copy was read.
+	LastAdopted map[string]time.Time
+}
+
+// getLastRunTime returns until when the relay of via is taken to have run without reporting a failure. While
+// the device has that mailbox, and so may find it dead, LastAdopted shows that.
+func (f Facts) getLastRunTime(via address.Address, now time.Time) time.Time {
+	if slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == via }) {
+		return clock.Earliest(now, f.LastAdopted[via.String()])
+	}
+	return now
 }
 
 // IsWorking reports whether the relay of via answers. It is false for an address that the device no longer has.

@@ -47,8 +47,10 @@ func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	facts, err := tx.LoadFacts()
+	facts, factsErr := tx.LoadFacts()
 	facts.DrainOrderKeys = deriveDrainOrderKeys(stored.State, facts)
+	facts.LastAdopted, err = profile.LoadJSONState[map[string]time.Time](tx, lastAdoptedStateName)
+	err = errors.Join(factsErr, err)
 	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, blocks: stored.State.Blocks, account: stored, contacts: make(map[profile.Fingerprint]recipient)}, err
 }
 
@@ -297,6 +299,9 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 	if lead := submittedAt.Sub(arrivedAt); lead > 0 && lead < maxSiblingClockLead {
 		submittedAt = arrivedAt
 	}
+	if err := recordLastAdopted(tx, message.From, submittedAt, isDraining); err != nil {
+		return err
+	}
 	for _, fingerprint := range recipients {
 		if fingerprint == c.Fingerprint() {
 			continue
@@ -313,6 +318,27 @@ func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients [
 		}
 	}
 	return nil
+}
+
+// lastAdoptedStateName holds ledger.Facts.LastAdopted.
+const lastAdoptedStateName = "last_adopted"
+
+// recordLastAdopted raises the entry of via in ledger.Facts.LastAdopted to submittedAt, if that is a day later.
+// It deletes that of a draining address, whose mail the device that removed it has judged.
+func recordLastAdopted(tx *store.Tx, via profile.Address, submittedAt time.Time, isDraining bool) error {
+	times, err := profile.LoadJSONState[map[string]time.Time](tx, lastAdoptedStateName)
+	last, found := times[via.String()]
+	switch {
+	case err == nil && isDraining && found:
+		delete(times, via.String())
+	case err != nil || isDraining || submittedAt.Sub(last) < 24*time.Hour:
+		return err
+	case times == nil:
+		times = map[string]time.Time{via.String(): submittedAt}
+	default:
+		times[via.String()] = submittedAt
+	}
+	return profile.SaveJSONState(tx, lastAdoptedStateName, times)
 }
 
 // recordCopyArrival sets the CopyArrivedAt of a message, unless it is deleted. It reads the row again,

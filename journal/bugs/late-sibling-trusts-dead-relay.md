@@ -1,0 +1,15 @@
+# A sibling that returned after 30 days trusted its dead relay
+
+**Found by** an independent tester (a model), on real processes. The user's relay died with a message in its queue, and the sending device stayed offline.
+A sibling got the copy from the second relay on day 31, and counted it as delivered. On day 20 it repeated it.
+
+**Cause.** An attempt without a ticket counted as arrived at an age of 30 days, when its relay would have reported a failure. That relay had run for only minutes of them.
+
+**Fix.** For an address that is current when the copy is read, the 30 days count back from the newest sibling's submission through it, which the profile stores to within a day.
+So a failing relay still causes at most 30 days of repeats.
+
+**Rejected.** The same rule for a removed address made a late sibling repeat chat after a clean shutdown, before it had the relay's claim. The device that removed the address has judged that mail.
+
+**Tests.** `TestSiblingThatReturnsAfter30DaysRepeatsWhatItsDeadRelayHadQueued`, `TestSiblingThatReturnsAfter30DaysRepeatsNothingWithoutADeath`, `TestDeathOfTheOwnRelayReopensOnlyItsLast30Days`.
+
+**Cost.** A sibling that returns after over 30 days during an outage of one of two relays repeats the last 30 days of chat that it had not read, as one that returns sooner does.
