@@ -15,3 +15,9 @@
 Two further finds are fixed: a [rollback of the user's own relay](own-relay-rollback-with-two-addresses.md), and the [restore of an earlier release](lost-periods-miss-a-restore.md).
 
 - A forward's target that closes cleanly after the contact's next move can count as dead, which repeats the update. Undoing that rule would lose updates (`TestKnownIssueShutdownOfAForwardsTargetRepeatsAnUpdate`).
+
+## A regression of the guard for fast clocks
+
+A third tester (a model) lost local chat in the rollback of a slow relay. The guard takes the date of an attempt to be on that relay's clock, which is false if the second relay delivered the copy.
+It now applies only to an account with one mailbox (`TestSiblingNoticesARollbackOfItsSlowRelay`). With two, a fast sibling again repeats the local chat that follows a restart
+within its clock error (`TestKnownIssueFastSiblingWithTwoAddressesRepeatsLocalChat`): from its view the two cases are equal.

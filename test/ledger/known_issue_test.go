@@ -49,3 +49,12 @@ func TestKnownIssueRelayThatReturnsAfterTheLastFetchGetsNoDrain(t *testing.T) {
 		knownissue.ExpectFailure(t, len(messages) == 1, "bob has %d messages, expected 1", len(messages))
 	}))
 }
+
+func TestKnownIssueFastSiblingWithTwoAddressesRepeatsLocalChat(t *testing.T) {
+	simulate(t, "user alice one devices=2\nuser bob three\ncontacts alice bob", func(r *run) {
+		r.runSteps(addSecondAddress...)
+		r.runSteps("wrong_clock alice.1 3m for=2h", "21m", "kill three for=5m", "5m", "30s", "sync alice.0", "send alice.0 bob", "40m")
+		count := countEvents[client.MessageSubmitted](r, "alice.1")
+		knownissue.ExpectFailure(t, count == 0, "alice.1 has made %d submissions, expected 0", count)
+	})
+}

@@ -46,3 +46,14 @@ func TestLosslessCrashRepeatsNoChatOfAnAccountWithTwoAddresses(t *testing.T) {
 		})
 	}
 }
+
+// The devices and the second relay are ahead of the relay that loses the message.
+func TestSiblingNoticesARollbackOfItsSlowRelay(t *testing.T) {
+	simulate(t, "user alice one devices=2 offline\nuser bob three offline\ncontacts alice bob", func(r *run) {
+		r.runSteps(addSecondAddress...)
+		r.runSteps("wrong_clock three -10m for=3h", "6m", "backup three", "1m", "send alice.0 bob stay=0s", "5m", "destroy alice.0", "partition three from=one for=2h")
+		r.runSteps("rollback three", "20m", "online alice.1 for=1h", "50m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+		r.checkSubmissionCount("alice.1", 1)
+	})
+}

@@ -404,8 +404,9 @@ func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
 				if !gap.IsLoss && facts.IsWorking(attempt.Via) && report.Time.After(now) && !facts.IsLostInGap(*attempt, gap, report.Time) {
 					return
 				}
-				// On a fast clock, so does one from after it. Its date has whole seconds.
-				if !gap.IsLoss && facts.IsWorking(attempt.Via) && lead > 0 && attempt.SubmittedAt.Add(time.Second).After(report.Time.Add(-time.Duration(gap.EndAgo))) && attempt.Ticket == "" {
+				// On a fast clock, so does one from after it. Its date has whole seconds, and is on the clock of
+				// this relay only if no other can have delivered the copy.
+				if !gap.IsLoss && facts.IsWorking(attempt.Via) && len(facts.Relays) == 1 && lead > 0 && attempt.SubmittedAt.Add(time.Second).After(report.Time.Add(-time.Duration(gap.EndAgo))) && attempt.Ticket == "" {
 					return
 				}
 				if facts.IsLostInGap(*attempt, gap, now) || facts.IsLostInGap(attempt.ShiftSubmission(lead), gap, now) ||
