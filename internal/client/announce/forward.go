@@ -27,6 +27,15 @@ func (f Forward) listFormerTargetDomains() (domains []string) {
 	return domains
 }
 
+// isInsideGap reports whether one of gaps has the whole period in which the forward, due at dueAt, arrived.
+// A relay that is down confirms nothing, so that gap is a loss, although the closed relay's mark cannot show it.
+func (f Forward) isInsideGap(gaps []api.Gap, dueAt, now time.Time) bool {
+	earliest := slices.MaxFunc([]time.Time{dueAt.Add(-dueTimeMargin), f.contact.MovedAt}, time.Time.Compare)
+	return earliest.Before(f.forwardedAt) && slices.ContainsFunc(gaps, func(gap api.Gap) bool {
+		return now.Sub(earliest) < time.Duration(gap.StartAgo) && now.Sub(f.forwardedAt) > time.Duration(gap.EndAgo)
+	})
+}
+
 // isForwarded reports whether a closing relay has passed on the delivery to the former address target. It forwards only
 // for the users who have left by forwardedAt, but a change after the upload's expiry is no sign that the forward was lost.
 func (e *Evidence) isForwarded(contact taggedContact, target Target, forwardedAt time.Time) bool {
@@ -71,7 +80,10 @@ func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.P
 				return gap.IsLoss && end.After(dueAt) && end.After(earliestArrival) && start.Before(forward.forwardedAt)
 			})
 		}
-		hasCopy := func(current Target) bool { return !hasLossAfter(current.Address.Domain(), forward.contact.MovedAt) }
+		hasCopy := func(current Target) bool {
+			domain := current.Address.Domain()
+			return !hasLossAfter(domain, forward.contact.MovedAt) && !forward.isInsideGap(report.Gaps[domain], dueAt, now)
+		}
 		hasLostCopy := func(former string) bool { return hasDied(former) || hasLossAfter(former, dueAt) }
 		switch claim := report.Destinations[forward.target.Address.Domain()].Claim; {
 		case claim != nil && api.HasException(claim.Exceptions, api.FormatUpdateException(forward.target.Address)), !slices.ContainsFunc(forward.contact.current, hasCopy),

@@ -99,3 +99,27 @@ func TestKnownIssueShutdownOfAForwardsTargetRepeatsAnUpdate(t *testing.T) {
 		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
 	})
 }
+
+func TestForwardIsRepeatedAfterARollbackOfItsTargetButNotAfterARestart(t *testing.T) {
+	const closing = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n6m backup spare\n1h close far\n"
+	for fault, expected := range map[string]int{"90m rollback spare": 1, "90m kill spare for=5m": 0, "7m kill spare for=8m": 0} {
+		t.Run(fault, func(t *testing.T) {
+			runScriptWithoutVerdict(t, onlineMover+closing+fault, func(w *simtest.World) {
+				time.Sleep(3 * time.Hour)
+				if counts := getStatus(t, w, "alice").Contacts; counts.Redirected != expected || counts.Pending != 0 {
+					t.Errorf("the contacts are %+v, expected %d redirected ones and no pending one", counts, expected)
+				}
+			})
+		})
+	}
+}
+
+// The forward waits for its target until after the snapshot.
+func TestKnownIssueRollbackToJustBeforeAForwardLosesIt(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n6m partition spare from=far for=30m\n30m backup spare\n1h close far\n90m rollback spare"
+	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
+		time.Sleep(3 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Redirected == 1, "the contacts are %+v, expected a redirected one", counts)
+	})
+}
