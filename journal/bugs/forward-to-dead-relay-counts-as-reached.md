@@ -7,3 +7,8 @@
 **Fix.** While all current relays of that contact are dead, the contact is pending and is looked up. Nothing is reopened, because the relay may return with its mail.
 
 **Tests.** `TestForwardToADeadRelayIsPending`, `TestForwardCountsAsReachedOnceItsTargetReturns`.
+
+## With `run`
+
+A second tester (a model) showed that `run` never repeated such an update if the contact moved after day 30. The move caused one request, which only started the probe of the former target, and nothing polls after day 30.
+A device now asks again every 10 minutes until each former target is known to run or to be dead (`TestRunningDeviceAsksAgainAboutTheFormerTargetOfAForward`). That usually costs one or two requests.

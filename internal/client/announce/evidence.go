@@ -44,6 +44,8 @@ type Evidence struct {
 	Claimed release.TagSet `json:"claimed,omitempty"`
 	// Unreadable has the delivery tags of the forwards whose contact's current relays are all dead.
 	Unreadable release.TagSet `json:"unreadable,omitempty"`
+	// AwaitsProbe means that no relay has yet said whether the former target of a forward runs or is dead.
+	AwaitsProbe bool `json:"awaits_probe,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
 	Refused release.TagSet `json:"refused,omitempty"`
 	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no
@@ -285,7 +287,7 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 	if !assessment.standbyFailure.Since.IsZero() && assessment.Stage != StageServed {
 		e.NextCheck = clock.Earliest(e.NextCheck, assessment.standbyFailure.computeRetry(timers, now))
 	}
-	if assessment.needsPolling && age < giveUpAfter {
+	if assessment.needsPolling && age < giveUpAfter || e.AwaitsProbe {
 		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(deathThreshold))
 	}
 	switch {

@@ -116,6 +116,20 @@ func (e *Evidence) UpdateUnreadable(forwards []Forward, report api.ProgressRepor
 	e.Unreadable = release.NewTagSet(tags)
 }
 
+// UpdateAwaitsProbe replaces AwaitsProbe. The first request about a domain only starts its probe, and
+// an outage takes deathThreshold to count.
+func (e *Evidence) UpdateAwaitsProbe(forwards []Forward, report api.ProgressReport) {
+	isUndecided := func(domain string) bool {
+		destination := report.Destinations[domain]
+		if destination.DownFor != nil {
+			return !isDead(destination)
+		}
+		// A relay rounds the time since its last contact up to hours.
+		return !destination.IsConnected || destination.ConnectedAgo != nil && time.Duration(*destination.ConnectedAgo) > time.Hour
+	}
+	e.AwaitsProbe = slices.ContainsFunc(forwards, func(forward Forward) bool { return slices.ContainsFunc(forward.listFormerTargetDomains(), isUndecided) })
+}
+
 func isDead(destination api.Destination) bool {
 	return destination.DownFor != nil && time.Duration(*destination.DownFor) >= deathThreshold
 }

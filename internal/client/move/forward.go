@@ -19,9 +19,11 @@ func (p *pass) reopenLostForwards(ctx context.Context) {
 		return answer.Err == nil && slices.Contains(candidates, answer.Mailbox)
 	})
 	if len(forwards) == 0 || index < 0 {
+		p.evidence.UpdateAwaitsProbe(forwards, api.ProgressReport{})
 		return
 	}
 	report, err := p.requestClaimsAndGaps(ctx, p.answers[index].Mailbox, domains)
+	p.evidence.UpdateAwaitsProbe(forwards, report)
 	if p.LogFailure(ctx, "ask a relay about forwarded updates", err); err == nil {
 		p.evidence.UpdateUnreadable(forwards, report)
 		p.reopenTargets(p.evidence.ListLostForwards(p.account, forwards, report, p.GetTimers(), p.getTime()))

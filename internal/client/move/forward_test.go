@@ -123,3 +123,14 @@ func TestKnownIssueRollbackToJustBeforeAForwardLosesIt(t *testing.T) {
 		knownissue.ExpectFailure(t, counts.Redirected == 1, "the contacts are %+v, expected a redirected one", counts)
 	})
 }
+
+// Alice's first request only makes her relay probe the former target, and nothing else causes a second one.
+func TestRunningDeviceAsksAgainAboutTheFormerTargetOfAForward(t *testing.T) {
+	const steps = "0s notice far in=1h suggest=spare\n1m add alice new\n5m move carol spare\n1h close far\n70m online alice for=30m\n110m destroy spare\n" +
+		"111m kill new for=1m\n111m kill old for=1m\n2h jump 31d\n+5m move carol second stay=30m\n+40m online alice for=90m"
+	runScriptWithoutVerdict(t, offlineMover+steps, func(w *simtest.World) {
+		time.Sleep(5 * time.Hour)
+		_ = w.Do("sync carol") // The dead relays can fail it.
+		requireContactDomain(t, w, "carol", "new")
+	})
+}
