@@ -125,7 +125,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	var inspectErr error
 	var inspector sync.WaitGroup
 	inspector.Go(func() { inspected, inspectErr = c.inspectRelays(ctx, requestCtx) })
-	view, err := c.Moves.GetProgress(requestCtx, true)
+	view, err := c.Moves.GetProgressAfter(requestCtx, true, inspector.Wait)
 	inspector.Wait()
 	if err := cmp.Or(err, inspectErr); err != nil {
 		return Status{}, err

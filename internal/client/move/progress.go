@@ -20,6 +20,12 @@ const stockRetention = 20 * 24 * time.Hour
 // GetProgress returns the progress of the newest change, with times on the device's
 // clock. With refresh it asks the relays first. It stores and uploads nothing.
 func (c *Service) GetProgress(ctx context.Context, refresh bool) (announce.View, error) {
+	return c.GetProgressAfter(ctx, refresh, func() {})
+}
+
+// GetProgressAfter is GetProgress for a caller with concurrent requests of its own. With refresh,
+// the result covers the contacts as they are once waitForRequests has returned.
+func (c *Service) GetProgressAfter(ctx context.Context, refresh bool, waitForRequests func()) (announce.View, error) {
 	p := &pass{Service: c, proxy: c.Records.NewRecordProxy()}
 	if err := p.load(ctx); err != nil {
 		return announce.View{}, err
@@ -27,6 +33,7 @@ func (c *Service) GetProgress(ctx context.Context, refresh bool) (announce.View,
 	if refresh && p.evidence != nil {
 		p.gatherAnswers(ctx)
 		p.applyHold()
+		waitForRequests()
 		// Run may have learned an address during the requests, which may also have used up ctx.
 		if _, err := p.reloadContacts(context.WithoutCancel(ctx)); err != nil {
 			return announce.View{}, err
