@@ -21,3 +21,15 @@ In `c9c1ded`, a drain retired its address only in an epoch in which it had been 
 - The relay reported an end one day ahead, so a device that synced more often never reached the end, at which it repeats the request. The drain still ran on day 42.
 
 The second is repairable by reporting the true end. The first is not: in the backup, a drain that was later stopped equals one that later ended. A refusal at least tells the sender.
+
+## An undone retirement
+
+So the retirement cannot be prevented, but it was also permanent: the returning device repeated the stop, got `retired`, and kept a current address that refused all mail.
+
+**Fix.** On a store that has been restored, a stop with a greater version than the drain's reactivates the address. A device sends a stop only for an address of its list, and fetches those,
+so no mailbox opens without a reader. Every drain still ends on time. Vostok senders repeat refused chat for about 30 days.
+
+**Tests.** `TestRepeatedStopReactivatesAnAddressThatARevivedDrainHasRetired`, `TestReturningDeviceReactivatesAnAddressThatARevivedDrainHasRetired`.
+
+**Open.** Mail is refused until a device connects. After a disk rollback, which begins no epoch, the operator has to run `relay forward` and then `relay forward --stop`.
+Reactivating on every store would let a device that has missed a move, and makes a change of its own, reopen any retired address.

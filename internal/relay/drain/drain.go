@@ -179,12 +179,17 @@ func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []addres
 // Stop ends the drain of owner, if there is one, and keeps the account. A
 // request with an outdated version changes nothing.
 func (s *Service) Stop(ctx context.Context, owner address.Address, version uint32) error {
-	return s.update(ctx, owner, func(tx *store.Tx, current *state) error {
-		if version < current.version {
-			return nil
+	return s.options.Accounts.UpdateForMove(ctx, func(tx *store.Tx) error {
+		if err := errors.Join(s.undoRetirement(tx, owner, version), s.checkNotRetired(tx, owner)); err != nil {
+			return err
 		}
-		current.version = version
-		return s.stopForwarding(tx, current)
+		return s.modifyState(tx, owner, func(current *state) error {
+			if version < current.version {
+				return nil
+			}
+			current.version = version
+			return s.stopForwarding(tx, current)
+		})
 	})
 }
 

@@ -18,7 +18,7 @@ func (h DrainAPI) ListRoutes() []Route {
 	return []Route{
 		{"PUT " + api.PathDrain, AccessActive, h.putDrain},
 		{"GET " + api.PathDrain, AccessAny, h.getDrain},
-		{"DELETE " + api.PathDrain, AccessActive, h.deleteDrain},
+		{"DELETE " + api.PathDrain, AccessAny, h.deleteDrain},
 	}
 }
 
