@@ -12,3 +12,5 @@
 
 A second tester (a model) showed that `run` never repeated such an update if the contact moved after day 30. The move caused one request, which only started the probe of the former target, and nothing polls after day 30.
 A device now asks again every 10 minutes until each former target is known to run or to be dead (`TestRunningDeviceAsksAgainAboutTheFormerTargetOfAForward`). That usually costs one or two requests.
+
+**Open.** A device does not keep which former relay was the target, so a loss at any of them repeats the update (`TestKnownIssueRestoreOfAnEarlierRelayRepeatsAForwardedUpdate`).

@@ -9,6 +9,9 @@
 **Tests.** `TestProgressShowsADeliveryWithoutAMark`, `TestGapReopensOnlyUnmarkedChat`.
 
 **Cost.** Two more row writes, in an existing transaction, per chat message and domain without marks, stock relays included; not measured.
-Chat that took the fallback is repeated if the recipient's relay merely restarts between its submission and the device's next report.
+Chat that took the fallback is repeated if the recipient's relay merely restarts between its submission and the device's next report (`TestKnownIssueRestartRepeatsChatThatWentOverSMTP`).
+A second tester (a model) counted 30 repeats in about 315 messages with 12 restarts and a blocked port, and 0 lost instead of 9 with rollbacks.
+The gap of an empty store also repeats the chat that a stock relay took, if its successor was started before the import (`TestKnownIssueStartBeforeAnImportRepeatsChat`).
+Exempting stock relays was rejected: if nothing is imported, that chat is lost.
 
 **Open.** A sibling has no ticket, and so misses a rollback that no other mark confirms (`TestKnownIssueSiblingMissesARollbackOfChatThatWentOverSMTP`).

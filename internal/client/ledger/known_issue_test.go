@@ -15,3 +15,22 @@ func TestKnownIssueSiblingMissesARollbackOfChatThatWentOverSMTP(t *testing.T) {
 	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}}
 	knownissue.ExpectFailure(t, facts.IsLostInGap(attempt, gap, now), "the message counts as delivered")
 }
+
+// The device learns of the delivery only after a restart of the recipient's relay.
+func TestKnownIssueRestartRepeatsChatThatWentOverSMTP(t *testing.T) {
+	attempt := NewAttempt(Attempt{}, old, first, "ticket", now.Add(-time.Hour))
+	attempt.ApplyProgress(api.MessageProgress{Unmarked: []string{old.Domain()}}, api.Destination{IsConnected: true}, time.Minute, now)
+	gap := api.Gap{StartAgo: api.Duration(35 * time.Minute), EndAgo: api.Duration(34 * time.Minute)}
+	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}}
+	knownissue.ExpectFailure(t, !facts.IsLostInGap(attempt, gap, now), "the message counts as lost")
+}
+
+// A relay that was started before its import keeps the gap of an empty store.
+func TestKnownIssueStartBeforeAnImportRepeatsChat(t *testing.T) {
+	const day = 24 * time.Hour
+	attempt := NewAttempt(Attempt{}, old, first, "ticket", now.Add(-5*day))
+	attempt.ApplyProgress(api.MessageProgress{Unmarked: []string{old.Domain()}}, api.Destination{IsConnected: true}, time.Minute, attempt.SubmittedAt.Add(time.Second))
+	gap := api.Gap{StartAgo: api.Duration(365 * day), EndAgo: api.Duration(time.Hour)}
+	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}}
+	knownissue.ExpectFailure(t, !facts.IsLostInGap(attempt, gap, now), "the message counts as lost")
+}

@@ -134,3 +134,14 @@ func TestRunningDeviceAsksAgainAboutTheFormerTargetOfAForward(t *testing.T) {
 		requireContactDomain(t, w, "carol", "new")
 	})
 }
+
+// Dave had left spare before the forward, which he has applied.
+func TestKnownIssueRestoreOfAnEarlierRelayRepeatsAForwardedUpdate(t *testing.T) {
+	const steps = "user dave spare offline\ncontacts alice dave\n0s move dave far now\n0s backup spare\n20m notice far in=1h suggest=second\n21m move alice new\n25m move dave second\n25m move carol second\n" +
+		"80m close far\n100m sync dave\n110m restore spare\n2h jump 35d\n+30m move dave other stay=1h"
+	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
+		time.Sleep(5 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+	})
+}
