@@ -102,17 +102,13 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 // countMergedAddresses returns how many addresses of one list can deliver to mailbox by the given time:
 // itself, and those that were removed while or before it was current. Each gets a slice.
 func (u *user) countMergedAddresses(mailbox uint64, at time.Duration) (maxCount int) {
-	// Mail in mailbox shows that the list which added it was published, even before its ChangeSaved event.
-	var publishedVersion uint32
-	if index := slices.IndexFunc(u.lists, func(list *ownList) bool { return slices.Contains(list.mailboxes, mailbox) }); index >= 0 {
-		publishedVersion = u.lists[index].version
-	}
 	for index, list := range u.lists {
 		count := 0
 		for _, source := range list.mailboxes {
 			isRemoved := slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
-				// The history has no time for the save of a list that no request precedes.
-				return !slices.Contains(later.mailboxes, source) && (later.earliest <= at || !later.isRequested || later.version == publishedVersion)
+				// A sibling can read a list from the account record, and start its drains, before its ChangeSaved event.
+				// The history has no time for the publication of a list that no request precedes.
+				return !slices.Contains(later.mailboxes, source) && (later.requestedAt <= at || !later.isRequested)
 			})
 			if source == mailbox || isRemoved && slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
 				return slices.Contains(later.mailboxes, mailbox) && !slices.Contains(later.mailboxes, source)

@@ -202,11 +202,18 @@ func TestInterruptedChangeThatASiblingSeesFirst(t *testing.T) {
 func TestCopiesAreMergedOnlyAfterARemoval(t *testing.T) {
 	const bothAddresses = "bob@d.test,bob@b.test"
 	removeAddress := func(at time.Duration) events { return changeList(at, bob, bothAddresses, 3, initialAddresses[bob]) }
+	requestRemoval := func(at time.Duration) events {
+		removal := removeAddress(21 * time.Minute)
+		removal[0].At = at
+		return removal
+	}
 	runCases(t, slices.Concat(moveAlice(), changeList(time.Second, bob, initialAddresses[bob], 2, bothAddresses), events{
 		deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(20*time.Minute, movedVersion, 2),
 	}), []testCase{
 		{"before the second copy", removeAddress(19 * time.Minute), ""},
 		{"after both copies", removeAddress(time.Hour), "no_repeats"},
+		{"requested before the second copy, and saved after it", requestRemoval(19 * time.Minute), ""},
+		{"requested just after both copies", requestRemoval(20*time.Minute + 30*time.Second), "no_repeats"},
 	})
 }
 

@@ -66,8 +66,9 @@ type ownList struct {
 	// origin had the list first. flags are those of its request.
 	origin *device
 	flags  history.Flags
-	// isRequested is true if the list is the first after a request of origin.
+	// isRequested is true if the list is the first after a request of origin, which was at requestedAt.
 	isRequested bool
+	requestedAt time.Duration
 	// interrupted is the list as the device that requested it saw it, if that was after origin.
 	interrupted *ownList
 	// call is the command that said that origin may go offline. Its end is forever without one.
@@ -317,7 +318,7 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 		list := newOwnList(strings.Split(event.Text, ","))
 		list.signedList, list.origin, list.call = makeSignedList(event), source, interval{forever, forever}
 		if list.earliest = event.At; request.Kind != 0 && event.Version > request.Version {
-			if list.flags, list.isRequested = request.Flags, true; event.Kind != history.ChangeSaved {
+			if list.flags, list.isRequested, list.requestedAt = request.Flags, true, request.At; event.Kind != history.ChangeSaved {
 				list.earliest = request.At
 			}
 			if event.Kind == history.AccountAudited {

@@ -13,7 +13,7 @@
 | An account without three record relays has no standby | Any one of its relays may be the only holder | None | `TestStandbyNeedsThreeRecordRelays` |
 | A relay is removed during a change, and the soak reports a missing update as `holder_down` | A removed relay is not down, so the update gets its real cause | None; no deadline moves | `TestRemovedHolderIsNotReportedAsDown` |
 | A device is killed in a second change and stays off, and a sibling sees that list first (seed 1799510979437) | `change_published_late` is about the device that requested it | None; the test has a device that keeps running | `TestInterruptedChangeThatASiblingSeesFirst` |
-| A sibling starts the drains of a move before its device reports the save (`scenarios/faults`, seeds 2027010901 and 2027010903) | Mail in a new mailbox shows that the list which added it was published | None; the test has a further copy | `TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported` |
+| A sibling starts the drains of a change before its device reports the save (`scenarios/faults`, seeds 1, 2027010901 and 2027010903) | Copies count as merged from the request of the removal on. A rule only for new mailboxes missed `address remove`. | None; the tests have a further copy and a later request | `TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported`, `TestCopiesAreMergedOnlyAfterARemoval` |
 
 On real processes, a disk that filled between the publication of a move and its save failed the call, and the retry found nothing to do. The simulator recorded
 no change, so the set exceeded a budget of 0 (`scenarios/faults`, seed 2027010901). A call with a failed save now counts as interrupted. That has no test.
