@@ -8,8 +8,14 @@
 
 **Fix:** A second mask marks the recipients without a key. The sibling adopts their deliveries without an attempt. Readers of the first mask ignore the second.
 
-**Limit:** By reading, a recipient whose stored key has expired, or whom the relay defers, still counts as attempted on the sibling.
+**Limit:** By reading, a recipient whose stored key has expired still counts as attempted on the sibling.
 
 **Test:** `TestSiblingSendsToAMemberWhoseKeyTheSenderLacked`.
 
 **Cost:** Each device that gets the key sends the message once. The member stores one copy.
+
+**The same for a deferred recipient,** found by another tester (a model). After a `vostok-lagging` reply, the first submission went out again with only the siblings' copy, and they
+showed it as sent. No division now leaves only that copy, so the message stays queued, as in dcdf494 (`TestCopyIsNotSentWithoutAnotherRecipient`). Siblings see it once the deferral ends.
+
+**Open:** a group message that is deferred for only some members (`TestKnownIssueSiblingAssumesDeliveryToADeferredMember`). The division reuses the ciphertext, and so its mask.
+Not dividing lets one dead relay block the group, and dropping the copy hides the message from siblings. A fix has to compose and encrypt the message again after the reply.

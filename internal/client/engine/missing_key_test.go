@@ -1,10 +1,14 @@
 package engine
 
 import (
+	"slices"
 	"testing"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/outgoing"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/knownissue"
 )
 
 func TestSiblingSendsToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
@@ -29,4 +33,31 @@ func TestSiblingSendsToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
 			erin.syncAndExpectInbox("2")
 		})
 	}
+}
+
+// The test submits what remains of a first submission after a `vostok-lagging` reply for Carol's relay.
+func TestKnownIssueSiblingAssumesDeliveryToADeferredMember(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	phone := alice.linkSibling()
+	syncInTurn(phone, alice)
+	alice.relays.Stop(0)
+	queued, err := alice.SendDraft(t.Context(), chat.Draft{Group: group.ID, Text: "2"})
+	requireNoError(t, err)
+	alice.relays.Restart(0)
+	mail, err := profile.Read(alice.Profile, func(tx *store.Tx) (outgoing.Mail, error) {
+		row, _, err := tx.GetMessage(queued.ID)
+		requireNoError(t, err)
+		content, err := alice.Compose(tx, row, false)
+		requireNoError(t, err)
+		return alice.Outgoing.NewMail(tx, content)
+	})
+	requireNoError(t, err)
+	for _, recipient := range []*testDevice{alice, bob} {
+		mail.AddRecipient(recipient.getCertificate(), recipient.getCertificate().RelayList().Addresses)
+	}
+	_, _, err = alice.Outgoing.SubmitMail(t.Context(), mail)
+	requireNoError(t, err)
+	syncInTurn(phone, phone, carol)
+	phone.expectTexts("1", "2")
+	knownissue.ExpectFailure(t, slices.Contains(carol.listInbox(), "2"), "the sibling has not sent the message to the deferred member")
 }

@@ -35,8 +35,9 @@ type Mail struct {
 	Certificate   *cert.Certificate
 	recipientKeys []*cert.Certificate
 	recipients    []profile.Address
-	// isDivisible is as in submit.Mail.
-	isDivisible bool
+	// isDivisible and copyRecipients are as in submit.Mail.
+	isDivisible    bool
+	copyRecipients []profile.Address
 }
 
 // NewMail returns a mail without recipients.
@@ -201,7 +202,7 @@ func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails 
 			encrypted[index] = slices.Concat(mail.CleartextFields, encrypted[index])
 		}
 		for chunk := range slices.Chunk(recipients, submit.MaxRecipients) {
-			batch, mailIndexes = append(batch, submit.Mail{Recipients: chunk, Raw: encrypted[index], IsDivisible: mail.isDivisible}), append(mailIndexes, index)
+			batch, mailIndexes = append(batch, submit.Mail{Recipients: chunk, Raw: encrypted[index], IsDivisible: mail.isDivisible, CopyRecipients: mail.copyRecipients}), append(mailIndexes, index)
 		}
 	}
 	if len(batch) == 0 {

@@ -213,7 +213,9 @@ func (r *reviewer) addSubmission(next *batch, id int64, hasSiblings bool) error 
 		mail.AddRecipient(r.contacts[fingerprint].certificate, added.targets[fingerprint])
 	}
 	if needsCopy {
-		mail.addOwnDevices()
+		if mail.addOwnDevices(); len(recipients) > 0 {
+			mail.copyRecipients = mail.Certificate.RelayList().Addresses
+		}
 	}
 	// No attempt records a repeated copy, so it would go out with each retry for the deferred recipients.
 	mail.isDivisible = !needsCopy || message.From == ""

@@ -25,3 +25,17 @@ func TestLaggingDomainsDeferOnlyTheirOwnRecipients(t *testing.T) {
 		t.Errorf("the results are %+v with the error %v, expected an acceptance that defers %q", results, err, lagging)
 	}
 }
+
+func TestCopyIsNotSentWithoutAnotherRecipient(t *testing.T) {
+	for _, hasHealthyRecipient := range []bool{false, true} {
+		mail := newMail("250", 250, 100)
+		mail.CopyRecipients, mail.IsDivisible = slices.Clone(mail.Recipients), true
+		if mail.Recipients = append(mail.Recipients, "250@lagging1.test", "250@lagging2.test"); hasHealthyRecipient {
+			mail.Recipients = append(mail.Recipients, "250@healthy.test")
+		}
+		results, err := scriptedServer{extensions: extensionSets[2]}.openSession(t).sendBatch(t.Context(), []Mail{mail})
+		if err != nil || errors.Is(results[0].Err, ErrDeferred) == hasHealthyRecipient {
+			t.Errorf("hasHealthyRecipient = %t: the results are %+v with the error %v", hasHealthyRecipient, results, err)
+		}
+	}
+}

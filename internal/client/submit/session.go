@@ -176,7 +176,7 @@ func splitRecipients(mail Mail, err error) (lagging, others []address.Address) {
 			others = append(others, recipient)
 		}
 	}
-	if len(lagging) == 0 || len(others) == 0 {
+	if len(lagging) == 0 || !slices.ContainsFunc(others, func(to address.Address) bool { return !slices.Contains(mail.CopyRecipients, to) }) {
 		return nil, nil
 	}
 	return lagging, others
