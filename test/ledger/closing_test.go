@@ -81,3 +81,11 @@ func TestLossOfAClosedRelayOutlivesARestartOfTheSendersRelay(t *testing.T) {
 		r.checkReceivedCount("bob", 1)
 	})
 }
+
+func TestLossOfAClosedRelayKeepsItsTimeAfterAnOutageOfTheSendersRelay(t *testing.T) {
+	simulate(t, "user alice one devices=2 offline\nuser bob two offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("backup two", "5m", "send alice.0 bob stay=30s", "1m", "destroy alice.0", "restore two", "15m", "notice two in=2h suggest=three", "move bob three", "30m")
+		r.runSteps("close two", "kill one for=2h", "121m", "sync alice.1 stay=30m", "40m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}

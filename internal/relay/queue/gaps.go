@@ -38,7 +38,8 @@ func (q *Queue) GetHistory(domain string) (gaps []api.Gap, connectedAgo *api.Dur
 		return nil, nil
 	}
 	for _, gap := range d.gaps {
-		age := api.Duration(now.Sub(d.gapsReadAt))
+		// A closed relay's gaps may be from an earlier run. connectedAt is always from this one.
+		age := q.options.ConvertAge(api.Duration(now.Sub(d.gapsReadAt)))
 		gaps = append(gaps, api.Gap{StartAgo: gap.StartAgo + age, EndAgo: gap.EndAgo + age, IsLoss: gap.IsLoss})
 	}
 	if !d.connectedAt.IsZero() {

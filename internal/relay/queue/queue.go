@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
@@ -105,6 +106,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ExpiryClock never goes back, and measures every age and wait. It defaults to Clock.
 	ExpiryClock *clock.Clock
+	// ConvertAge adds the outages that ExpiryClock has not counted to an age. By default it adds none.
+	ConvertAge func(api.Duration) api.Duration
 	// Slots is shared with the receiver of updates. Without it nothing waits.
 	Slots *Slots
 	// Memory is charged for each batch that is not small, and its size scales the windows.
@@ -169,6 +172,9 @@ type Queue struct {
 func newEmptyQueue(options Options) *Queue {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ExpiryClock = cmp.Or(options.ExpiryClock, options.Clock)
+	if options.ConvertAge == nil {
+		options.ConvertAge = func(age api.Duration) api.Duration { return age }
+	}
 	options.Slots = cmp.Or(options.Slots, NewSlots(options.Clock, options.Domain, 0))
 	newSignal := func() chan struct{} { return make(chan struct{}, 1) }
 	q := &Queue{

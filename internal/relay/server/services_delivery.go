@@ -27,7 +27,7 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.slots = queue.NewSlots(timeSource, domain, time.Duration(s.config.Federation.BatchDelay))
 	set.queue, err = loadQueue(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
-		ExpiryClock: set.expiryClock, Slots: set.slots, Memory: set.memory,
+		ExpiryClock: set.expiryClock, ConvertAge: set.history.ConvertAge, Slots: set.slots, Memory: set.memory,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,13 @@
+# An outage of the sender's relay shifted the gaps of a closed relay
+
+**Found by** an independent tester (a model). A closing relay lost a message in a restore, and closed. The sender's relay then stopped for 2 hours. A sibling without the ticket never sent the message again.
+
+**Cause.** The stored gaps aged on the expiry clock, which counts 15 minutes of an outage, so the gap moved past the message. A running relay states its gaps again after a restart; a closed one cannot.
+
+**Fix.** The time since the gaps were read includes the uncounted outages, as for [lost periods](outage-shifts-lost-period.md). The ages that the other relay stated need no conversion.
+
+The other ages in `/progress` were read for the same mistake. `down_for`, `forwarded_all_ago` and a claim's age are on the wall clock, `connected_ago` is never from an earlier run, and the relay's own gaps are shifted at each start.
+
+**Test.** `TestLossOfAClosedRelayKeepsItsTimeAfterAnOutageOfTheSendersRelay`.
+
+**Cost.** None.
