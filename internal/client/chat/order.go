@@ -86,7 +86,7 @@ const maxMoveCount = 10_000
 // moveSuccessors moves the rows that have overtaken the new row in transit behind it: those that
 // follow it directly or indirectly, and the next ones of their authors.
 func moveSuccessors(tx *store.Tx, row store.Message) error {
-	var ancestors map[int64]time.Time
+	var ancestors map[int64]store.Message
 	isOnPath, moveCount := make(map[int64]bool), 0
 	var moveBehind func(parent store.Message) error
 	moveBehind = func(parent store.Message) error {
@@ -98,6 +98,10 @@ func moveSuccessors(tx *store.Tx, row store.Message) error {
 		}
 		for _, next := range successors {
 			if _, isAncestor := ancestors[next.ID]; err != nil || isAncestor || isOnPath[next.ID] || moveCount >= maxMoveCount {
+				continue
+			}
+			// The ancestors stay, and so must what their authors wrote before them, unless it names parent.
+			if next.Details.Previous == "" && precedesByAuthor(next, ancestors) {
 				continue
 			}
 			var isMoved bool
@@ -112,33 +116,44 @@ func moveSuccessors(tx *store.Tx, row store.Message) error {
 	return moveBehind(row)
 }
 
+// precedesByAuthor reports whether one of others has the author of row and a date up to orderWindow later.
+func precedesByAuthor(row store.Message, others map[int64]store.Message) bool {
+	for _, other := range others {
+		lead := other.SentAt.Sub(row.SentAt)
+		if other.Contact == row.Contact && other.Outgoing == row.Outgoing && lead > 0 && lead <= orderWindow {
+			return true
+		}
+	}
+	return false
+}
+
 // maxAncestorCount bounds the search for the messages that a sender had seen.
 const maxAncestorCount = 200
 
-// listAncestors returns the dates, by ID, of the stored rows that row follows directly or indirectly.
-func listAncestors(tx *store.Tx, row store.Message) (map[int64]time.Time, error) {
-	dates := make(map[int64]time.Time)
-	for row.Details.Previous != "" && len(dates) < maxAncestorCount {
+// listAncestors returns the stored rows, by ID, that row follows directly or indirectly.
+func listAncestors(tx *store.Tx, row store.Message) (map[int64]store.Message, error) {
+	ancestors := make(map[int64]store.Message)
+	for row.Details.Previous != "" && len(ancestors) < maxAncestorCount {
 		parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
 		if err != nil || len(parents) == 0 {
-			return dates, err
+			return ancestors, err
 		}
 		row = parents[0]
-		if _, isCycle := dates[row.ID]; isCycle {
+		if _, isCycle := ancestors[row.ID]; isCycle {
 			break
 		}
-		dates[row.ID] = row.SentAt
+		ancestors[row.ID] = row
 	}
-	return dates, nil
+	return ancestors, nil
 }
 
 // findLatestSeenDate returns the latest date of an ancestor of row, or the zero time. The row was
 // written after that, whatever its own date says.
 func findLatestSeenDate(tx *store.Tx, row store.Message) (latest time.Time, err error) {
-	dates, err := listAncestors(tx, row)
-	for _, date := range dates {
-		if date.After(latest) {
-			latest = date
+	ancestors, err := listAncestors(tx, row)
+	for _, ancestor := range ancestors {
+		if ancestor.SentAt.After(latest) {
+			latest = ancestor.SentAt
 		}
 	}
 	return latest, err

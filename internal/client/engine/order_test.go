@@ -20,6 +20,12 @@ func TestAnswerFollowsItsQuestion(t *testing.T) {
 	for name, entries := range map[string][]entry{
 		"late question": {{bob, 10, "1", "", ""}, {carol, 1, "3", "2", ""}, {carol, 2, "4", "missing", ""}, {bob, 11, "2", "1", ""}},
 		"slow sibling":  {{bob, 10, "1", "", ""}, {bob, 50, "2", "1", ""}, {carol, 60, "3", "2", ""}, {bob, 20, "4", "3", ""}},
+		"slow sibling after a concurrent message": {
+			{bob, 0, "1", "", ""}, {bob, 35, "2", "1", ""}, {bob, 37, "3", "1", ""}, {bob, 20, "4", "3", ""},
+		},
+		"slow sibling's answer overtakes": {
+			{bob, 30, "1", "", ""}, {bob, 40, "2", "1", ""}, {bob, -50, "4", "3", ""}, {bob, 45, "3", "2", ""},
+		},
 		"deleted draft": {{bob, 1, "0", "", "draft"}, {bob, 2, "1", "", ""}, {carol, 4, "3", "", ""}, {carol, 5, "4", "", ""}, {carol, 3, "2", "1", ""}},
 		"cycle":         {{bob, 1, "1", "4", ""}, {carol, 2, "2", "1", ""}, {bob, 3, "3", "2", ""}, {carol, 4, "4", "3", ""}},
 	} {

@@ -1,0 +1,11 @@
+# A slow sibling's message reversed two earlier messages
+
+**Found by** an independent tester (a model), in a record of runs with clock skew. A laptop wrote "first", the contact wrote concurrently, and the laptop wrote "second". A phone that was 90 minutes slow wrote "third". `history` then showed "first" last.
+
+**Cause.** By its date, "first" was the author's next message after "third", so `moveSuccessors` moved it. "second" is an ancestor of "third", and stayed. "first" is none, because "second" names the concurrent message.
+
+**Fix.** A row that follows only by its date stays if its author wrote an ancestor of the new row within the next hour. A row that names its predecessor still moves.
+
+**Test.** `TestAnswerFollowsItsQuestion`, the cases "slow sibling after a concurrent message" and "slow sibling's answer overtakes". Only the first failed before.
+
+**Cost.** None. Rows that are already reversed stay so. The tester's 260 violations were not all traced to this cause.
