@@ -12,7 +12,7 @@ import (
 func (s *Service) sendCancelledMessages(ctx context.Context) error {
 	ids, err := profile.Read(s.Profile, (*store.Tx).ListQueuedCancelledMessages)
 	for _, id := range ids {
-		if err := s.sendHistory(ctx, []entry{{message: id}}); err != nil {
+		if err := s.sendHistory(ctx, []entry{{message: id}}, new(round)); err != nil {
 			return err
 		}
 		if err := s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DequeueCancelledMessage(id) }); err != nil {

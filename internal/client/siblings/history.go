@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -77,8 +78,29 @@ type historyMessage struct {
 	StoredAt time.Time `json:"stored_at,omitzero"`
 }
 
-func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
-	for roundSize := 0; len(entries) > 0 && roundSize < maxRoundSize; {
+// round is what a relay has accepted of the history that answers one request.
+type round struct {
+	Items []ledger.Item `json:"items,omitempty"`
+	Size  int           `json:"size,omitempty"`
+}
+
+// addMail records the entries that were added to mail, except those that it has postponed.
+func (r *round) addMail(mail history, entries []entry) {
+	postponed := newInventory(mail.postponed)
+	for _, added := range entries {
+		if !postponed.Contains(added.item) {
+			r.Items = append(r.Items, added.item)
+		}
+	}
+	r.Size += mail.size
+}
+
+// sendHistory sends the entries that sent lacks, and adds them to it, also if a later mail fails.
+func (s *Service) sendHistory(ctx context.Context, entries []entry, sent *round) error {
+	sentItems := ledger.NewInventory(slices.Clone(sent.Items))
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return sentItems.Contains(e.item) })
+	for len(entries) > 0 && sent.Size < maxRoundSize {
+		candidates := entries
 		mail := history{Device: s.GetDeviceID(), Timers: make(map[string]store.Timer), hasContact: make(map[profile.Fingerprint]bool)}
 		err := s.Store.View(ctx, func(tx *store.Tx) error {
 			for ; len(entries) > 0; entries = entries[1:] {
@@ -91,14 +113,15 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry) error {
 		if err != nil {
 			return err
 		}
+		added := candidates[:len(candidates)-len(entries)]
 		if entries = append(entries, mail.postponed...); mail.size == 0 {
 			continue
 		}
 		// A sibling ignores the revisions and cancelled messages that it has deleted, so those alone start no round.
-		mail.HasMore = roundSize+mail.size >= maxRoundSize && slices.ContainsFunc(entries, func(e entry) bool { return !e.isKnownToSibling && !e.mayDiffer })
+		mail.HasMore = sent.Size+mail.size >= maxRoundSize && slices.ContainsFunc(entries, func(e entry) bool { return !e.isKnownToSibling && !e.mayDiffer })
 		// A refused mail fills no mailbox, and must not end the round.
 		if err := s.submitHistory(ctx, mail); err == nil {
-			roundSize += mail.size
+			sent.addMail(mail, added)
 		} else if err := s.dropRefusal(err); err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ func encodePlaceholders(tx *store.Tx) ([]byte, error) {
 }
 
 // answerPlaceholders sends the messages and the final tombstones that replace the placeholders of received.
-func (s *Service) answerPlaceholders(ctx context.Context, received summary) error {
+func (s *Service) answerPlaceholders(ctx context.Context, received summary, sent *round) error {
 	placeholders, err := ledger.ParseInventory(received.Placeholders)
 	if err != nil || len(received.Placeholders) == 0 {
 		return nil //nolint:nilerr // The fault is that of the mail.
@@ -37,7 +37,7 @@ func (s *Service) answerPlaceholders(ctx context.Context, received summary) erro
 	if err != nil {
 		return err
 	}
-	return s.sendHistory(ctx, entries)
+	return s.sendHistory(ctx, entries, sent)
 }
 
 func listReplacements(tx *store.Tx, placeholders ledger.Inventory) (entries []entry, err error) {
@@ -51,7 +51,7 @@ func listReplacements(tx *store.Tx, placeholders ledger.Inventory) (entries []en
 	for _, id := range ids {
 		row, _, rowErr := tx.GetMessage(id)
 		if err = errors.Join(err, rowErr); !row.IsLocalTombstone() {
-			entries = append(entries, entry{message: id})
+			entries = append(entries, entry{item: newMessageItem(row), message: id})
 		}
 	}
 	return entries, err

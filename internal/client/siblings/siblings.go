@@ -73,6 +73,13 @@ type summary struct {
 	IsAnswer bool `json:"is_answer,omitempty"`
 }
 
+// storedRequest is the body of a store.SiblingRequest.
+type storedRequest struct {
+	summary
+	// Sent is set after an answer has failed midway, so that the next attempt continues it.
+	Sent round `json:"sent,omitzero"`
+}
+
 func editSchedule(tx *store.Tx, edit func(*schedule)) error {
 	current, err := profile.LoadJSONState[schedule](tx, stateName)
 	edit(&current)
@@ -231,17 +238,20 @@ func (s *Service) answerRequests(ctx context.Context) error {
 		if err != nil || !found {
 			return err
 		}
-		var received summary
-		if err = json.Unmarshal(request.Body, &received); err != nil {
+		var body storedRequest
+		if err = json.Unmarshal(request.Body, &body); err != nil {
 			return fmt.Errorf("profile is damaged: %w", err)
 		}
+		previousSize := body.Sent.Size
 		if request.Format == formatDigest {
-			err = s.answerDigest(ctx, received)
+			err = s.answerDigest(ctx, body.summary, &body.Sent)
 		} else {
-			err = s.answerInventory(ctx, received)
+			err = s.answerInventory(ctx, body.summary, &body.Sent)
 		}
 		if err == nil {
 			err = s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteSiblingRequest(request.ID) })
+		} else if body.Sent.Size != previousSize {
+			err = errors.Join(err, s.saveRequest(context.WithoutCancel(ctx), request.ID, body))
 		}
 		if err != nil {
 			return err
@@ -249,8 +259,16 @@ func (s *Service) answerRequests(ctx context.Context) error {
 	}
 }
 
-func (s *Service) answerDigest(ctx context.Context, received summary) error {
-	if err := s.answerPlaceholders(ctx, received); err != nil {
+func (s *Service) saveRequest(ctx context.Context, id int64, body storedRequest) error {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
+	return s.Store.Update(ctx, func(tx *store.Tx) error { return tx.SetSiblingRequestBody(id, encoded) })
+}
+
+func (s *Service) answerDigest(ctx context.Context, received summary, sent *round) error {
+	if err := s.answerPlaceholders(ctx, received, sent); err != nil {
 		return err
 	}
 	own, err := profile.Read(s.Profile, func(tx *store.Tx) (*summary, error) { return computeDigest(tx, received.At) })
@@ -279,7 +297,7 @@ func (s *Service) answerDigest(ctx context.Context, received summary) error {
 	})
 }
 
-func (s *Service) answerInventory(ctx context.Context, received summary) error {
+func (s *Service) answerInventory(ctx context.Context, received summary, sent *round) error {
 	own, err := profile.Read(s.Profile, loadCatalog)
 	if err != nil {
 		return err
@@ -289,7 +307,7 @@ func (s *Service) answerInventory(ctx context.Context, received summary) error {
 		s.Logger.Warn("inventory of another device discarded", "error", err)
 		return nil
 	}
-	if err := s.sendHistory(ctx, missing); err != nil || !lacksItems || received.IsAnswer {
+	if err := s.sendHistory(ctx, missing, sent); err != nil || !lacksItems || received.IsAnswer {
 		return err
 	}
 	return s.sendInventory(ctx, true)

@@ -56,6 +56,12 @@ func (tx *Tx) GetNextSiblingRequest() (request SiblingRequest, found bool, err e
 	}, "SELECT id, device, format, body FROM sibling_requests ORDER BY id LIMIT 1")
 }
 
+// SetSiblingRequestBody does nothing if a newer request has replaced that with id.
+func (tx *Tx) SetSiblingRequestBody(id int64, body []byte) error {
+	_, err := tx.execute("UPDATE sibling_requests SET body = ? WHERE id = ?", body, id)
+	return err
+}
+
 // DeleteSiblingRequest removes a request that was answered.
 func (tx *Tx) DeleteSiblingRequest(id int64) error {
 	_, err := tx.execute("DELETE FROM sibling_requests WHERE id = ?", id)
