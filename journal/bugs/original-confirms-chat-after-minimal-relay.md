@@ -11,3 +11,5 @@
 **Cost.** After a mere trial of `relay minimize`, senders retry chat for disconnected users until those fetch it, or until the operator deletes the file.
 
 **Open.** The rule ends with the notice, because a relay that stays open cannot defer such chat forever. A backup does not include the file. `TestKnownIssueMinimizedOriginalConfirmsChatAfterAWithdrawal` shows the first case.
+
+A drain without targets is exempt from the 450 like any other. A user who had left with `--no-forward` and then synced with the minimal relay thus still lost chat on real processes. Deferring for such drains would change every closing relay, and was not attempted. `TestKnownIssueMinimizedOriginalConfirmsChatForADrainWithoutTargets` shows it.

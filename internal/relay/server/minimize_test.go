@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
@@ -69,4 +70,13 @@ func TestKnownIssueMinimizedOriginalConfirmsChatAfterAWithdrawal(t *testing.T) {
 	requireNoError(t, err)
 	n.submitChat(n.sender)
 	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner who may have moved")
+}
+
+func TestKnownIssueMinimizedOriginalConfirmsChatForADrainWithoutTargets(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	_, err := n.API().PutDrain(t.Context(), n.owner, api.DrainRequest{Version: 1})
+	requireNoError(t, err)
+	n.returnFromMinimalRelay()
+	n.submitChat(n.sender)
+	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner whose device may have seen the address retired")
 }
