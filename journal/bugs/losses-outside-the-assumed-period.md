@@ -9,6 +9,7 @@
 | The user's relay is restored with a message in its queue, and a sibling gets the copy from the other relay | A restore reopened only the attempts that existed at the login | Open attempts without a ticket are compared with the losses of their own relay | `TestSiblingRepeatsWhatItsRestoredRelayHadQueued` |
 | A message waits 20 days, and its relay dies 12 days later | The 30 days counted from the submission | They count from the confirmation, for at most 60 days in all | `TestResendWindowCountsFromTheArrival` |
 | An update is forwarded to a relay that dies, and the contact moves after day 30 | [Our fix](closed-relay-hides-lost-update.md) made that forward final | It is reopened if another former relay of the contact is down without having forwarded | `TestUpdateThatWasForwardedToADeadRelayIsSentAgainAfterTheExpiry` |
+| A message that was written offline is submitted on day 20, its relay dies on day 32, and only a sibling is online | That extension needed a ticket | It applies to every confirmed attempt, also a forward | `TestResendWindowOfASiblingCountsFromTheSubmission` |
 
 **Cost.** Each resend still takes a confirmed loss or a relay that is down. A survey reads up to 30 days of attempts for each domain that is no longer in use.
 A contact who once left a dead relay can get one needless update.

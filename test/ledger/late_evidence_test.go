@@ -60,3 +60,12 @@ func TestSiblingThatReturnsAfter30DaysRepeatsNothingWithoutADeath(t *testing.T) 
 		})
 	}
 }
+
+func TestResendWindowOfASiblingCountsFromTheSubmission(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps("partition alice.0 for=2m", "send alice.0 bob stay=0s", "5m", "jump 20d", "5m", "sync alice.0 stay=0s", "1m", "destroy alice.0", "online alice.1 for=4h", "30m")
+		r.runSteps("jump 12d", "2h", "destroy two", "move bob three", "1h", "sync bob")
+		r.checkReceivedCount("bob", 1)
+		r.checkSubmissionCount("alice.1", 1)
+	})
+}

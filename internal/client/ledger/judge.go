@@ -150,8 +150,8 @@ func (f Facts) hasArrived(attempt Attempt, now time.Time) bool {
 // voids the evidence; a move does not. A relay may have died long before anybody tried to reach it.
 func (f Facts) isDelivered(attempt Attempt, now time.Time) bool {
 	destination, finalAt := f.SummarizeDestination(attempt.To.Domain()), attempt.SubmittedAt.Add(ReopenWindow)
-	if attempt.Outcome == OutcomeDelivered && attempt.OutcomeAt.After(attempt.SubmittedAt) {
-		finalAt = clock.Earliest(attempt.OutcomeAt, finalAt).Add(ReopenWindow) // It may have been queued for that long.
+	if attempt.isConfirmed() && attempt.OutcomeAt.After(attempt.SubmittedAt) {
+		finalAt = clock.Earliest(attempt.OutcomeAt, finalAt).Add(ReopenWindow) // It may have been queued, or have waited on a sibling, for that long.
 	}
 	return f.hasArrived(attempt, now) && (!destination.IsDead || destination.ConnectedAt.After(finalAt) && destination.DownSince.After(finalAt))
 }

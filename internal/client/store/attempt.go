@@ -115,6 +115,6 @@ func (tx *Tx) ListAttemptedDomains(now time.Time) ([]string, error) {
 			UNION ALL SELECT (SELECT min(domain) FROM attempts WHERE domain > name) FROM domains WHERE name IS NOT NULL)
 		SELECT name FROM (SELECT name, min(?, (SELECT coalesce(max(connected_at), 0) FROM destinations WHERE domain = name)) - ? AS cutoff FROM domains)
 		WHERE EXISTS (SELECT 1 FROM attempts WHERE domain = name AND outcome != 'forwarded' AND submitted_at >= cutoff)
-			OR EXISTS (SELECT 1 FROM attempts WHERE domain = name AND outcome = 'delivered' AND submitted_at >= cutoff - ? AND outcome_at >= cutoff)`,
+			OR EXISTS (SELECT 1 FROM attempts WHERE domain = name AND outcome IN ('delivered', 'assumed') AND submitted_at >= cutoff - ? AND outcome_at >= cutoff)`,
 		encodeTime(now), ledger.ReopenWindow.Milliseconds(), ledger.ReopenWindow.Milliseconds())
 }
