@@ -66,7 +66,8 @@ func (ChangeSaved) IsEvent() {}
 // gets an update. If a current address is on relay already, Move keeps it, so
 // it is safe to repeat.
 //
-// An error means that nothing changed. Once the change is saved, a failure to
+// An error means that nothing changed, unless the profile could not be written: the
+// relays may then have the change already. Once the change is saved, a failure to
 // queue it is reported in the result, and Sync or Run finishes the work.
 func (c *Service) Move(ctx context.Context, relay string, options Options) (ChangeResult, error) {
 	domain, err := address.ParseRelay(relay)
