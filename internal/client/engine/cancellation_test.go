@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/relay/server"
 )
 
 func (d *testDevice) expectStates(expected ...chat.MessageState) {
@@ -98,4 +99,20 @@ func TestCancelledMessageBringsItsGroup(t *testing.T) {
 	syncInTurn(phone)
 	phone.expectTexts(hourTimerText)
 	phone.expectMembership(group.ID, bob, true)
+}
+
+func TestRefusedMessageStaysFailedAfterABlock(t *testing.T) {
+	relays, laptop, bob := startChat(t, 2)
+	phone := laptop.linkSibling()
+	_, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountBan, Address: bob.getFirstLogin().Address.String()})
+	requireNoError(t, err)
+	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	relays.WaitUntil("the refusal", func() bool {
+		syncInTurn(laptop)
+		return len(listEvents[chat.MessageFailed](laptop)) > 0
+	})
+	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	syncInTurn(laptop, phone)
+	laptop.expectStates(chat.MessageStateFailed)
+	phone.expectStates(chat.MessageStateFailed)
 }

@@ -1,6 +1,7 @@
 package outgoing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -174,11 +175,19 @@ func (r *reviewer) updateState(message *store.Message) error {
 	if err != nil {
 		return err
 	}
-	// A message that has left the device may have arrived before it was cancelled. An amendment
-	// has been applied already, so it stays queued for the siblings.
+	// A message that has left the device may have arrived before it was cancelled, unless every attempt
+	// was refused. An amendment has been applied already, so it stays queued for the siblings.
 	previous, failedCount := *message, summary.RefusedCount
 	if message.From == "" && message.Target == "" {
 		failedCount += summary.CancelledCount
+	} else if message.From != "" && summary.CancelledCount > 0 && failedCount+summary.CancelledCount == summary.Count {
+		attempts, err := r.tx.ListMessageAttempts(message.ID)
+		if err != nil {
+			return err
+		}
+		if len(attempts) > 0 && !slices.ContainsFunc(attempts, func(attempt store.Attempt) bool { return attempt.Outcome != ledger.OutcomeRefused }) {
+			failedCount, summary.Reason = summary.Count, cmp.Or(previous.Failure, summary.Reason)
+		}
 	}
 	hasFailed := failedCount > 0 && failedCount == summary.Count
 	switch {
