@@ -8,8 +8,11 @@ A sibling got the copy from the second relay on day 31, and counted it as delive
 **Fix.** For an address that is current when the copy is read, the 30 days count back from the newest sibling's submission through it, which the profile stores to within a day.
 So a failing relay still causes at most 30 days of repeats.
 
-**Rejected.** The same rule for a removed address made a late sibling repeat chat after a clean shutdown, before it had the relay's claim. The device that removed the address has judged that mail.
+**Rejected.** The same rule for a removed address made a late sibling repeat chat after a clean shutdown. The device that removed the address has judged that mail.
 
 **Tests.** `TestSiblingThatReturnsAfter30DaysRepeatsWhatItsDeadRelayHadQueued`, `TestSiblingThatReturnsAfter30DaysRepeatsNothingWithoutADeath`, `TestDeathOfTheOwnRelayReopensOnlyItsLast30Days`.
 
 **Cost.** A sibling that returns after over 30 days during an outage of one of two relays repeats the last 30 days of chat that it had not read, as one that returns sooner does.
+
+**Open.** That attempt showed an older bug: a sibling that returns within 30 days, and learns of the move only after the clean shutdown, repeats the chat that it had not read
+(`TestKnownIssueSiblingRepeatsChatAfterAnUnobservedShutdown`). It probably submits before it has asked for the closed relay's claim; that was not traced, and no fix was tried.

@@ -58,3 +58,11 @@ func TestKnownIssueFastSiblingWithTwoAddressesRepeatsLocalChat(t *testing.T) {
 		knownissue.ExpectFailure(t, count == 0, "alice.1 has made %d submissions, expected 0", count)
 	})
 }
+
+func TestKnownIssueSiblingRepeatsChatAfterAnUnobservedShutdown(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps("send alice.0 bob stay=0s", "1m", "notice one in=2h suggest=three", "move alice.0 three", "40m", "close one", "80m", "online alice.1 for=30m", "35m", "sync bob")
+		count := countEvents[client.MessageSubmitted](r, "alice.1")
+		knownissue.ExpectFailure(t, count == 0, "alice.1 has made %d submissions, expected 0", count)
+	})
+}
