@@ -12,4 +12,7 @@ Asking the sibling for a new inventory instead was rejected by reading: it needs
 
 **Cost.** One write per failed attempt that has sent something. If the relay loses the accepted mails, the next comparison repeats them, not the retry.
 
-**Limits.** A killed process repeats its attempt once. One message of over 25 MiB, which goes in fragments of 4 MiB, starts again at its first fragment.
+A killed process repeats its attempt once.
+
+**Open.** One message of over 25 MiB or 197 files goes in fragments of 4 MiB, and starts again at its first (`TestKnownIssueFragmentsStartAgainAfterAFailedMail`). That matters if it has more fragments than the relay accepts in a row.
+No fix was attempted: the message's document can change between attempts, so continuing needs a stored copy or a digest of the content.

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/knownissue"
 )
 
 // limitedConnection fails once remainingBytes, which connections share, have been written.
@@ -26,9 +28,9 @@ func (c limitedConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestHistoryContinuesAfterAFailedMail(t *testing.T) {
-	// Each file takes one mail, and each Sync can submit only one of those.
-	const fileCount, fileSize, maxBytesPerSync = 3, 2200 << 10, 6 << 20
+// transferHistory gives a device messageCount messages, and returns how many of them its sibling has
+// after three syncs of the device, each of which can write maxBytesPerSync.
+func transferHistory(t *testing.T, messageCount, filesPerMessage, fileSize int, maxBytesPerSync int64) int {
 	_, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
 	var remainingBytes atomic.Int64
@@ -43,21 +45,32 @@ func TestHistoryContinuesAfterAFailedMail(t *testing.T) {
 	})
 	laptop.adoptClient(Open(laptop.directory, options))
 	requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
-		for index := range fileCount {
+		for index := range messageCount {
 			now, data := laptop.Clock.Now(), make([]byte, fileSize)
 			rand.Read(data)
 			row := store.Message{Contact: bob.Fingerprint(), MessageID: fmt.Sprint(index), State: store.MessageReceived, SentAt: now, StoredAt: now}
-			requireNoError(t, laptop.Chat.InsertMessage(tx, &row, []pgpmime.Attachment{{FileName: "photo", Data: data}}))
+			requireNoError(t, laptop.Chat.InsertMessage(tx, &row, slices.Repeat([]pgpmime.Attachment{{FileName: "photo", Data: data}}, filesPerMessage)))
 		}
 		return laptop.Siblings.RequestComparison(tx)
 	}))
 	syncInTurn(laptop, phone)
-	for range fileCount {
+	for range 3 {
 		remainingBytes.Store(maxBytesPerSync)
 		syncInTurn(laptop)
 	}
 	syncInTurn(phone)
-	if actualCount := len(phone.readAllFiles()); actualCount != fileCount {
-		t.Errorf("the sibling has %d files, expected %d", actualCount, fileCount)
+	return len(phone.readAllFiles())
+}
+
+func TestHistoryContinuesAfterAFailedMail(t *testing.T) {
+	// Each message takes one mail, and each Sync can submit only one of those.
+	if messageCount := transferHistory(t, 3, 1, 2200<<10, 6<<20); messageCount != 3 {
+		t.Errorf("the sibling has %d messages, expected 3", messageCount)
 	}
+}
+
+func TestKnownIssueFragmentsStartAgainAfterAFailedMail(t *testing.T) {
+	// The message takes two fragments, and each Sync can submit only one of those.
+	messageCount := transferHistory(t, 1, 199, 30<<10, 9<<20)
+	knownissue.ExpectFailure(t, messageCount == 1, "the sibling has %d messages, expected 1", messageCount)
 }
