@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/server"
 )
 
 func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
@@ -20,24 +22,41 @@ func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
 		"a file of 33 MiB":           {{{FileName: "large", Data: bytes.Repeat([]byte("eleven byte"), 3<<20)}}, smallFiles},
 	} {
 		t.Run(name, func(t *testing.T) {
-			relays, laptop, bob := startChat(t, 2)
-			phone := laptop.linkSibling()
-			requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
-				for index, files := range fileLists {
-					now := laptop.Clock.Now()
-					row := store.Message{Contact: bob.Fingerprint(), MessageID: fmt.Sprint(index), State: store.MessageReceived, SentAt: now, StoredAt: now}
-					requireNoError(t, laptop.Chat.InsertMessage(tx, &row, files))
-				}
-				return laptop.Siblings.RequestComparison(tx)
-			}))
-			for _, device := range []*testDevice{laptop, phone, laptop, phone} {
-				syncDevices(device)
-				relays.WaitUntilSettled()
-			}
-			if actual, expected := phone.readAllFiles(), laptop.readAllFiles(); !reflect.DeepEqual(actual, expected) {
-				t.Errorf("the sibling has the files of %d messages, expected the same %d", len(actual), len(expected))
-			}
+			_, laptop, bob := startChat(t, 2)
+			laptop.checkHistoryTransfer(bob, fileLists)
 		})
+	}
+}
+
+func TestSiblingGetsHistoryPastTheSizeLimitOfTheRelay(t *testing.T) {
+	relays, laptop, bob := startChat(t, 2)
+	relays.Reconfigure(0, func(config *server.Config) { config.Limits.MessageBytes = 9 << 20 })
+	laptop.checkHistoryTransfer(bob, [][]pgpmime.Attachment{{{FileName: "large", Data: generateIncompressibleData(10 << 20)}}})
+}
+
+func generateIncompressibleData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never fails.
+	return data
+}
+
+// checkHistoryTransfer stores one message of contact for each of fileLists, and checks that a sibling gets them.
+func (d *testDevice) checkHistoryTransfer(contact *testDevice, fileLists [][]pgpmime.Attachment) {
+	t, phone := d.t, d.linkSibling()
+	requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
+		for index, files := range fileLists {
+			now := d.Clock.Now()
+			row := store.Message{Contact: contact.Fingerprint(), MessageID: fmt.Sprint(index), State: store.MessageReceived, SentAt: now, StoredAt: now}
+			requireNoError(t, d.Chat.InsertMessage(tx, &row, files))
+		}
+		return d.Siblings.RequestComparison(tx)
+	}))
+	for _, device := range []*testDevice{d, phone, d, phone} {
+		syncDevices(device)
+		d.relays.WaitUntilSettled()
+	}
+	if actual, expected := phone.readAllFiles(), d.readAllFiles(); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the sibling has the files of %d messages, expected the same %d", len(actual), len(expected))
 	}
 }
 
