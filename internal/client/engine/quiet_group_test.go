@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/knownissue"
 )
 
 func TestOmissionRemovesAMemberOnlyAfterMissedMessages(t *testing.T) {
@@ -35,4 +36,34 @@ func TestOmissionRemovesAMemberOnlyAfterMissedMessages(t *testing.T) {
 			}
 		})
 	}
+}
+
+// keepsRemovedMemberAfterRestore restores the creator of a group 61 days after a removal that its backup lacks.
+func keepsRemovedMemberAfterRestore(t *testing.T, editState func(*group.Group)) bool {
+	created, alice, bob, carol := startGroup(t)
+	requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+		state, err := chat.RequireGroup(tx, created.ID)
+		requireNoError(t, err)
+		editState(state)
+		return tx.PutGroup(state)
+	}))
+	backup := alice.writeBackup()
+	bob.requireGroup(bob.RemoveGroupMember(t.Context(), created.ID, carol.Fingerprint()))
+	syncInTurn(bob, alice)
+	alice.relays.Clock().Jump(61 * 24 * time.Hour)
+	restored := alice.restoreFrom(backup, false)
+	bob.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	restored.syncAndExpectInbox("2")
+	return slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, carol.Fingerprint())
+}
+
+func TestRestoredCreatorDropsAMemberWhoseRemovalItMissed(t *testing.T) {
+	if keepsRemovedMemberAfterRestore(t, func(*group.Group) {}) {
+		t.Error("the removed member is still listed")
+	}
+}
+
+func TestKnownIssueRestoredCreatorOfAnEarlierReleaseKeepsARemovedMember(t *testing.T) {
+	isListed := keepsRemovedMemberAfterRestore(t, func(state *group.Group) { state.UpdatedAt = 0 })
+	knownissue.ExpectFailure(t, !isListed, "the removed member is still listed")
 }
