@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/sim/history"
 )
 
@@ -260,4 +261,24 @@ func TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported(t *testing.T) {
 		{"one per removed address", forwardCopies(2), ""},
 		{"a further copy", forwardCopies(3), "no_repeats"},
 	})
+}
+
+// A device is killed between the publication of version 2, which adds bob@d.test, and its save.
+// A sibling's move removes that address before any event has listed it.
+func TestKnownIssueDrainOfAnUnrecordedAddressCountsAsARepeat(t *testing.T) {
+	const newAddress = "bob@e.test"
+	move := changeList(15*time.Minute, bob, initialAddresses[bob], 3, newAddress)
+	move[0].Version = 1
+	copies := events{deliverUpdate(20*time.Minute, movedVersion, 1), deliverUpdate(20*time.Minute, movedVersion, 2)}
+	for index := range move {
+		move[index].Device = 1
+	}
+	for index := range copies {
+		copies[index].Mailbox = history.Digest(newAddress)
+	}
+	common := slices.Concat(moveAlice(), events{describeList(history.ChangeRequested, time.Second, bob, 1, initialAddresses[bob])}, move, copies)
+	save := describeList(history.ChangeSaved, time.Second, bob, 2, "bob@d.test,bob@b.test")
+	requireVerdict(t, judgeEvents(slices.Concat(common, events{save})), "")
+	count := judgeEvents(common).Promises.NoRepeats.Violations
+	knownissue.ExpectFailure(t, count == 0, "no_repeats has %d violations, expected 0", count)
 }

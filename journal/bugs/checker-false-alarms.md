@@ -16,7 +16,7 @@
 | A sibling starts the drains of a change before its device reports the save (`scenarios/faults`, seeds 1, 2027010901 and 2027010903) | Copies count as merged from the request of the removal on. A rule only for new mailboxes missed `address remove`. | None; the tests have a further copy and a later request | `TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported`, `TestCopiesAreMergedOnlyAfterARemoval` |
 
 On real processes, a disk that filled between the publication of a move and its save failed the call, and the retry found nothing to do. The simulator recorded
-no change, so the set exceeded a budget of 0 (`scenarios/faults`, seed 2027010901). A call with a failed save now counts as interrupted. That has no test.
+no change, so the set exceeded a budget of 0 (`scenarios/faults`, seed 2027010901). A call with a failed save now counts as interrupted (`TestChangeWhoseSaveFailedIsNotOmitted`).
 
 Two further errors were the simulators'. In virtual time, a killed process recorded a list that its profile never got (seed 853).
 On real processes, `settle_timeout` counted from the last scheduled action, so the audit could begin in the hold of a late move; it now counts
@@ -45,4 +45,4 @@ It now also records those of the new certificate. No rule changed, and this has 
 misses the replacement, which we have not confirmed for that seed.
 
 **Open.** On real processes, a device was killed between the publication of an `address add` and its save, and a sibling's move removed that address before any
-event had the list. The checker then takes the copies from that address's drain for repeats (`scenarios/faults`, seed 2027010900).
+event had the list. The checker then takes the copies from that address's drain for repeats (`scenarios/faults`, seed 2027010900; `TestKnownIssueDrainOfAnUnrecordedAddressCountsAsARepeat`).

@@ -9,8 +9,9 @@
 **Fix:** If the device has the last message that the sender had seen, and that is over 60 days old too, it has missed nothing, and an omission removes nobody.
 Dropping the rule would let a device that was really absent write to removed members.
 
-**Limits:** If a sender has deleted the notice of a removal and all later messages, an absent device keeps that member until a reply names them as removed.
-A message without `References` is judged as before.
+**Limits:** If a sender has deleted the notice of a removal and all later messages, an absent device keeps that member until a reply names them as removed
+(`TestKnownIssueDeletedNoticeHidesARemovalFromAnAbsentMember`).
+A message without `References` is judged as before (`TestKnownIssueMessageWithoutReferencesExpelsAMemberOfAQuietGroup`).
 
 **Test:** `TestOmissionRemovesAMemberOnlyAfterMissedMessages`.
 

@@ -10,4 +10,4 @@ changed from `failed` to `submitted`, and was never sent again.
 **Test.** `TestBounceFailsARetryUnlessAMarkHasConfirmedIt`.
 
 **Cost.** A late report about an earlier submission can cause one more repeat, which the recipient discards. The fix needs the sender's relay to be upgraded, since
-earlier releases do not say which deliveries have no mark.
+earlier releases do not say which deliveries have no mark (`TestKnownIssueEarlierReleaseHidesASecondBounce`).

@@ -8,7 +8,7 @@
 
 **Fix:** A second mask marks the recipients without a key. The sibling adopts their deliveries without an attempt. Readers of the first mask ignore the second.
 
-**Limit:** By reading, a recipient whose stored key has expired still counts as attempted on the sibling.
+**Open:** A recipient whose stored key has expired still counts as attempted on the sibling (`TestKnownIssueSiblingAssumesDeliveryToAMemberWithAnExpiredKey`). No fix was attempted.
 
 **Test:** `TestSiblingSendsToAMemberWhoseKeyTheSenderLacked`.
 

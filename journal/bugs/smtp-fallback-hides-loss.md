@@ -15,3 +15,4 @@ The gap of an empty store also repeats the chat that a stock relay took, if its 
 Exempting stock relays was rejected: if nothing is imported, that chat is lost.
 
 **Open.** A sibling has no ticket, and so misses a rollback that no other mark confirms (`TestKnownIssueSiblingMissesARollbackOfChatThatWentOverSMTP`).
+So does the sending device while its own relay runs an earlier release (`TestKnownIssueEarlierReleaseHidesARollbackOfChatThatWentOverSMTP`).

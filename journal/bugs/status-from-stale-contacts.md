@@ -4,4 +4,4 @@
 
 **Cause.** `GetProgress` read the contacts before its requests. A change already read them again afterwards.
 
-**Fix.** So does `status`, once all its requests have ended (`TestStatusCountsAContactThatIsStoredDuringItsRequests`). **Cost.** It reads and tags the contacts twice.
+**Fix.** So does `status`, once all its requests have ended (`TestStatusCountsAContactThatIsStoredDuringItsRequests`, `TestStatusCountsAContactThatIsStoredDuringItsInspection`). **Cost.** It reads and tags the contacts twice.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/knownissue"
 )
 
@@ -33,4 +34,24 @@ func TestKnownIssueStartBeforeAnImportRepeatsChat(t *testing.T) {
 	gap := api.Gap{StartAgo: api.Duration(365 * day), EndAgo: api.Duration(time.Hour)}
 	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}}
 	knownissue.ExpectFailure(t, !facts.IsLostInGap(attempt, gap, now), "the message counts as lost")
+}
+
+// applyProgressOfAnEarlierRelease confirms attempt without MessageProgress.Unmarked, which such a relay never sets.
+func applyProgressOfAnEarlierRelease(attempt *Attempt) {
+	attempt.ApplyProgress(api.MessageProgress{}, api.Destination{IsConnected: true}, time.Minute, attempt.SubmittedAt.Add(time.Second))
+}
+
+func TestKnownIssueEarlierReleaseHidesARollbackOfChatThatWentOverSMTP(t *testing.T) {
+	attempt := NewAttempt(Attempt{}, old, first, "ticket", now.Add(-time.Hour))
+	applyProgressOfAnEarlierRelease(&attempt)
+	gap := api.Gap{StartAgo: api.Duration(2 * time.Hour), EndAgo: api.Duration(time.Minute)}
+	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}}
+	knownissue.ExpectFailure(t, facts.IsLostInGap(attempt, gap, now), "the message counts as delivered")
+}
+
+func TestKnownIssueEarlierReleaseHidesASecondBounce(t *testing.T) {
+	retry := NewAttempt(Attempt{Outcome: OutcomeRefused, Reason: "over quota", Count: 1}, old, first, "ticket", now.Add(-time.Minute))
+	applyProgressOfAnEarlierRelease(&retry)
+	retry.ApplyReport(dsn.Recipient{Address: old, Action: dsn.Failed, Status: "5.2.2"}, now)
+	knownissue.ExpectFailure(t, retry.Outcome == OutcomeRefused, "the outcome is %s, expected %s", retry.Outcome, OutcomeRefused)
 }
