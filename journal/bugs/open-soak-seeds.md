@@ -15,3 +15,17 @@
 | 1799513778133 | Four devices learned a contact's new addresses 15 seconds after the delivery to the former one, and the update was sent again. We did not trace why. | `siblings-learn-a-move-after-the-release`; no fix was tried |
 
 `test/faults` failed in 1 of 14 runs on an overloaded machine: three contacts got two versions of one burst. That history was not kept, and the cause is unknown.
+
+## `scenarios/faults`
+
+These runs shared 32 cores with other work, at a lower priority and at load averages of 40 to 370. The first, at 4d4338e, failed 6 of 6 seeds from 2027010900 on, and we interrupted it.
+With `time_scale=30`, 11 of 12 failed. In those that we read, the three-node relay changed its leader without a fault, or faults ran up to 40 minutes late; we did not trace each late update or repeat.
+With `time_scale=10`, at ceca439, 2 of 16 further seeds failed.
+
+| Seed | Cause |
+|---|---|
+| 1, 2027010901, 2027010903 | Copies that a drain merged before the save was reported: a [false alarm](checker-false-alarms.md), corrected |
+| 2027010900 | A list that no event has: an open false alarm |
+| 2027010901 | [A stale `status`](status-from-stale-contacts.md), and [a failed move that took effect](failed-move-takes-effect.md) |
+| 2027010912 | [A message dated in the future](digest-omits-future-messages.md) |
+| 2027010924 | One contact got two payloads a minute apart, after faults of both relays and restarts of the device. We did not trace why. |
