@@ -46,8 +46,7 @@ func newGroup(state *group.Group) Group {
 // CreateGroup creates a group of the user and the given contacts. They and the
 // user's other devices learn of it with its first message.
 func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Group, error) {
-	now := c.Clock.Now()
-	state := &group.Group{ID: group.NewID(), UpdatedAt: now.Unix()}
+	state, now := &group.Group{ID: group.NewID()}, c.Clock.Now()
 	if state.Rename(profile.NormalizeName(name), now); state.Name == "" {
 		return Group{}, errEmptyGroupName
 	}

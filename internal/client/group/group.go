@@ -66,7 +66,7 @@ type Group struct {
 	NameOrigin Origin `json:"name_origin,omitzero"`
 	// Members is sorted by fingerprint, and includes the user.
 	Members []Member `json:"members"`
-	// UpdatedAt is the time of the last message from a member or of the creation, and GossipedAt that of
+	// UpdatedAt is the time of the last message from a member, and GossipedAt that of
 	// this device's last message with all keys. Both are Unix seconds, or 0.
 	UpdatedAt  int64 `json:"updated_at,omitempty"`
 	GossipedAt int64 `json:"gossiped_at,omitempty"`

@@ -14,7 +14,6 @@ import (
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
@@ -139,13 +138,10 @@ func (s *Service) submitHistory(ctx context.Context, mail history) error {
 	for _, file := range mail.files {
 		size += len(file.Data)
 	}
-	if !needsFragments(size, len(mail.files)) {
-		// A relay's size limit may be below maxWholeSize.
-		if err := s.send(ctx, formatHistory, document, mail.files); size <= maxMailSize || !errors.Is(err, submit.ErrRefused) {
-			return err
-		}
+	if needsFragments(size, len(mail.files)) {
+		return s.submitFragments(ctx, document, mail.files)
 	}
-	return s.submitFragments(ctx, document, mail.files)
+	return s.send(ctx, formatHistory, document, mail.files)
 }
 
 func needsFragments(size, fileCount int) bool { return size > maxWholeSize || fileCount > maxFileCount }
