@@ -43,3 +43,14 @@ func TestRelayThatReturnsAfter30DaysDrains(t *testing.T) {
 		r.checkReceivedCount("bob", 1)
 	})
 }
+
+func TestRunningDeviceWaitsDaysForARelayThatReturnsAfter30Days(t *testing.T) {
+	simulate(t, "user alice one offline\nuser bob two", func(r *run) {
+		r.runSteps("import alice bob", "kill two for=12h", "move bob three", "15m")
+		for range 6 {
+			r.runSteps("jump 7d", "10m")
+		}
+		r.runSteps("26h", "send alice bob", "15m")
+		r.checkReceivedCount("bob", 1)
+	})
+}

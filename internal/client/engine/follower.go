@@ -17,6 +17,9 @@ import (
 // may be permanently down.
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 
+// closingBackoff spreads maxClosingFailures attempts over weeks.
+var closingBackoff = clock.Backoff{Initial: drainingBackoff.Initial, Max: 24 * time.Hour}
+
 // follower does the work of Run on one mailbox: it stores mail as it arrives,
 // acknowledges it, and monitors the mail that went out through the address.
 type follower struct {
@@ -111,7 +114,10 @@ func getFollowerKey(mailbox store.Mailbox) store.Mailbox {
 }
 
 func (f *follower) getBackoff() clock.Backoff {
-	if f.isDraining.Load() {
+	switch {
+	case f.mailbox.Closing:
+		return closingBackoff
+	case f.isDraining.Load():
 		return drainingBackoff
 	}
 	return profile.RetryBackoff
