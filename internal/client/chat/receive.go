@@ -196,11 +196,16 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 	return row, view
 }
 
-// dropOutdatedGossipPermission edits view, because a message says nothing about the locators that follow its own.
+// dropOutdatedGossipPermission edits view, because a message says nothing about the locators that follow its own,
+// nor about members whom its sender had not heard of.
 // It first merges the certificate of a known sender, so that the permission ends a pin that the same message causes.
 func (c *Service) dropOutdatedGossipPermission(tx *store.Tx, view *group.View, received *pgpmime.Received) error {
 	if view.AllowsGossip = view.AllowsGossip && received.Certificate != nil; !view.AllowsGossip {
 		return nil
+	}
+	if state, found, err := tx.GetGroup(view.ID); err != nil || found && !view.IsAwareOfMembers(state) {
+		view.AllowsGossip = false
+		return err
 	}
 	sender, isContact, err := tx.GetContact(view.Sender)
 	if err == nil && isContact && received.Sender.RelayList().Version > sender.Version {

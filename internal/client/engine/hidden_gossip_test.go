@@ -251,3 +251,35 @@ func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestMessageThatOmitsAMemberAllowsNoGossip(t *testing.T) {
+	for name, isAddedAgain := range map[string]bool{"new member": false, "member added again": true} {
+		t.Run(name, func(t *testing.T) {
+			relays, alice, bob := startChat(t, 3)
+			mallory := createTestDevice(t, relays, 1)
+			alice.importDevice(mallory)
+			bob.importDevice(mallory)
+			group := alice.requireGroup(alice.CreateGroup("a", bob.Fingerprint()))
+			alice.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+			if isAddedAgain {
+				alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
+				alice.requireGroup(alice.RemoveGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
+			}
+			relays.WaitUntilSettled()
+			syncInTurn(bob)
+			expected := alice.getCertificate().RelayList().Addresses
+			requireNoError(t, alice.Block(mallory.Fingerprint()))
+			alice.retireLocator(2)
+			delayed := alice.composeDelayedMail(group.ID, bob)
+			bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
+			_, _, err := alice.Outgoing.SubmitMail(t.Context(), delayed)
+			requireNoError(t, err)
+			bob.syncUntilStored("delayed")
+			bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			mallory.syncUntilStored("2")
+			if actual := mallory.listContactAddresses(alice); !slices.Equal(actual, expected) {
+				t.Errorf("the blocked contact has the addresses %q, expected %q", actual, expected)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -137,6 +138,14 @@ func (v *View) FindGossip(member cert.Fingerprint) *cert.Certificate {
 		}
 	}
 	return nil
+}
+
+// IsAwareOfMembers reports whether the sender knew of the latest addition of each current member of state.
+func (v *View) IsAwareOfMembers(state *Group) bool {
+	return !slices.ContainsFunc(state.Members, func(member Member) bool {
+		listed := v.FindMember(member.Fingerprint)
+		return !member.Removed && (listed == nil || listed.Removed && listed.ChangedAt <= member.ChangedAt)
+	})
 }
 
 // Decode returns the view of the group that a message from sender carries, or nil
