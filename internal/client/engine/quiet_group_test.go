@@ -14,24 +14,24 @@ import (
 func TestOmissionRemovesAMemberOnlyAfterMissedMessages(t *testing.T) {
 	for name, hasMissedMessage := range map[string]bool{"quiet group": false, "missed message": true} {
 		t.Run(name, func(t *testing.T) {
-			created, alice, bob, carol := startGroup(t)
-			requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+			created, omitted, bob, sender := startGroup(t)
+			requireNoError(t, sender.Store.Update(t.Context(), func(tx *store.Tx) error {
 				state, err := chat.RequireGroup(tx, created.ID)
 				requireNoError(t, err)
-				state.Members = slices.DeleteFunc(state.Members, func(member group.Member) bool { return member.Fingerprint == carol.Fingerprint() })
+				state.Members = slices.DeleteFunc(state.Members, func(member group.Member) bool { return member.Fingerprint == omitted.Fingerprint() })
 				if hasMissedMessage {
-					now := alice.Clock.Now().Add(time.Hour)
-					err = alice.InsertMessage(tx, &store.Message{Group: created.ID, Contact: carol.Fingerprint(), MessageID: "missed@localhost", Text: "missed", SentAt: now, StoredAt: now}, nil)
+					now := sender.Clock.Now().Add(time.Hour)
+					err = sender.InsertMessage(tx, &store.Message{Group: created.ID, Contact: omitted.Fingerprint(), MessageID: "missed@localhost", Text: "missed", SentAt: now, StoredAt: now}, nil)
 					requireNoError(t, err)
 				}
 				return tx.PutGroup(state)
 			}))
 			const offset = 61 * 24 * time.Hour
-			alice, bob = alice.openWithClockOffset(offset), bob.openWithClockOffset(offset)
-			alice.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+			sender, bob = sender.openWithClockOffset(offset), bob.openWithClockOffset(offset)
+			sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
 			bob.syncAndExpectInbox("1", "2")
 			stored, err := bob.GetGroup(created.ID)
-			if isListed := slices.Contains(stored.Members, carol.Fingerprint()); err != nil || isListed == hasMissedMessage {
+			if isListed := slices.Contains(stored.Members, omitted.Fingerprint()); err != nil || isListed == hasMissedMessage {
 				t.Errorf("the omitted member is listed: %t, error %v", isListed, err)
 			}
 		})

@@ -163,10 +163,17 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bo
 	cutoff := sentAt - int64(pastMemberLifetime/time.Second)
 	// A device that has the sender's last message was not absent: the group was quiet.
 	wasQuiet := view.LatestSeenAt != 0 && view.LatestSeenAt < cutoff
-	if view.IsComplete && isNew && g.HasMember(self) && (!wasMember || g.IsStale(sentAt) && !wasQuiet) {
+	if view.IsComplete && isNew && g.HasMember(self) && (!wasMember || g.IsStale(sentAt)) {
+		joinedAt := g.FindMember(self).ChangedAt
 		for index := range g.Members {
+			member := &g.Members[index]
+			// The sender has listed this member before. A restored sender may lack one who joined after the user.
+			isKnownToSender := member.Origin.Sender == view.Sender && member.ChangedAt <= joinedAt
+			if wasMember && wasQuiet && !isKnownToSender {
+				continue
+			}
 			// The timestamp stays, so any member who knows better restores the entry.
-			if member := &g.Members[index]; member.Fingerprint != self && member.ChangedAt < cutoff && view.FindMember(member.Fingerprint) == nil {
+			if member.Fingerprint != self && member.ChangedAt < cutoff && view.FindMember(member.Fingerprint) == nil {
 				member.Removed = true
 			}
 		}

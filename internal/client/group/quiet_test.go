@@ -1,0 +1,41 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/knownissue"
+)
+
+// keepsOmittedMember reports whether Dave, whom Alice added at second 2000, still lists Mallory after
+// sender omits her 61 quiet days later. Only Alice has named Mallory to him, as added at addedAt.
+func keepsOmittedMember(sender cert.Fingerprint, addedAt int64) bool {
+	newView := func(sender cert.Fingerprint, sentAt int64, members ...Member) *View {
+		view := &View{Sender: sender, SentAt: sentAt, LatestSeenAt: 2000, IsComplete: true, hasTimestamps: true}
+		view.Members = append([]Member{{Fingerprint: "alice", ChangedAt: 1000}, {Fingerprint: "bob", ChangedAt: 1000}, {Fingerprint: "dave", ChangedAt: 2000}}, members...)
+		return view
+	}
+	state, later := &Group{}, time.Unix(3000, 0).Add(61*24*time.Hour)
+	state.Merge(newView("alice", 3000, Member{Fingerprint: "mallory", ChangedAt: addedAt}), "dave", time.Unix(3000, 0), true)
+	state.Merge(newView(sender, later.Unix()), "dave", later, true)
+	return state.HasMember("mallory")
+}
+
+func TestOmissionByTheSenderOfAnEntryRemovesItInAQuietGroup(t *testing.T) {
+	if keepsOmittedMember("alice", 1000) {
+		t.Error("the removed member is still listed")
+	}
+}
+
+// Alice may have been restored from a backup that lacks the later addition.
+func TestOmissionOfALaterMemberRemovesNobodyInAQuietGroup(t *testing.T) {
+	if !keepsOmittedMember("alice", 2500) {
+		t.Error("the omitted member is no longer listed")
+	}
+}
+
+// Bob removed Mallory before he knew of Dave, so Dave got no notice.
+func TestKnownIssueNewMemberOfAQuietGroupKeepsARemovedMember(t *testing.T) {
+	knownissue.ExpectFailure(t, !keepsOmittedMember("bob", 1000), "the removed member is still listed")
+}
