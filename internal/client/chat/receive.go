@@ -320,7 +320,12 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err != nil {
 		return row, err
 	}
+	// The timer of row has started at StoredAt, but on the sending device it started before the copy arrived.
+	hasExpiredOnSender := !row.ExpiresAt.IsZero() && !incoming.ArrivedAt.IsZero() && row.StoredAt.Sub(incoming.ArrivedAt) >= time.Duration(row.Details.Timer)*time.Second
 	for _, recipient := range unsent {
+		if hasExpiredOnSender {
+			break
+		}
 		if err := tx.AdoptDelivery(store.DeliveryKey{Message: row.ID, Contact: recipient}); err != nil {
 			return row, err
 		}

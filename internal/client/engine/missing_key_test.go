@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/outgoing"
@@ -11,19 +12,23 @@ import (
 	"example.org/vostok/internal/knownissue"
 )
 
+func (d *testDevice) addMemberWithoutKey(groupID string, member *testDevice) {
+	requireNoError(d.t, d.Store.Update(d.t.Context(), func(tx *store.Tx) error {
+		state, err := chat.RequireGroup(tx, groupID)
+		requireNoError(d.t, err)
+		state.SetMember(member.Fingerprint(), false, d.Clock.Now())
+		state.FindMember(member.Fingerprint()).Address = member.getFirstLogin().Address
+		return tx.PutGroup(state)
+	}))
+}
+
 func TestSiblingSendsToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
 	for name, hasKeyFirst := range map[string]bool{"key arrives later": false, "sibling has the key": true} {
 		t.Run(name, func(t *testing.T) {
 			group, alice, bob, _ := startGroup(t)
 			laptop, erin := bob.linkSibling(), createTestDevice(t, alice.relays, 2)
 			syncInTurn(laptop, bob)
-			requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {
-				state, err := chat.RequireGroup(tx, group.ID)
-				requireNoError(t, err)
-				state.SetMember(erin.Fingerprint(), false, bob.Clock.Now())
-				state.FindMember(erin.Fingerprint()).Address = erin.getFirstLogin().Address
-				return tx.PutGroup(state)
-			}))
+			bob.addMemberWithoutKey(group.ID, erin)
 			bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
 			if !hasKeyFirst {
 				syncInTurn(laptop)
@@ -60,4 +65,27 @@ func TestKnownIssueSiblingAssumesDeliveryToADeferredMember(t *testing.T) {
 	syncInTurn(phone, phone, carol)
 	phone.expectTexts("1", "2")
 	knownissue.ExpectFailure(t, slices.Contains(carol.listInbox(), "2"), "the sibling has not sent the message to the deferred member")
+}
+
+func TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
+	for absence, isExpected := range map[time.Duration]bool{time.Minute: true, 3 * time.Hour: false} {
+		t.Run(absence.String(), func(t *testing.T) {
+			group, alice, bob, _ := startGroup(t)
+			laptop, erin := bob.linkSibling(), createTestDevice(t, alice.relays, 2)
+			requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour))
+			syncInTurn(laptop, bob)
+			bob.addMemberWithoutKey(group.ID, erin)
+			bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			alice.relays.WaitUntilSettled()
+			alice.relays.Clock().Jump(absence)
+			syncInTurn(laptop)
+			laptop.importDevice(erin)
+			syncInTurn(laptop, laptop)
+			alice.relays.WaitUntilSettled()
+			syncInTurn(erin)
+			if messages, err := erin.ListMessages(chat.MessageQuery{Group: group.ID}); err != nil || (len(messages) > 0) != isExpected {
+				t.Errorf("the member has %d messages, error %v; expected a message: %t", len(messages), err, isExpected)
+			}
+		})
+	}
 }
