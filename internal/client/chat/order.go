@@ -116,11 +116,12 @@ func moveSuccessors(tx *store.Tx, row store.Message) error {
 	return moveBehind(row)
 }
 
-// precedesByAuthor reports whether one of others has the author of row and a date up to orderWindow later.
+// precedesByAuthor reports whether one of others has the author of row and a date up to orderWindow later,
+// and is not sorted before row.
 func precedesByAuthor(row store.Message, others map[int64]store.Message) bool {
 	for _, other := range others {
 		lead := other.SentAt.Sub(row.SentAt)
-		if other.Contact == row.Contact && other.Outgoing == row.Outgoing && lead > 0 && lead <= orderWindow {
+		if other.Contact == row.Contact && other.Outgoing == row.Outgoing && lead > 0 && lead <= orderWindow && !other.SortAt.Before(row.SortAt) {
 			return true
 		}
 	}

@@ -26,6 +26,9 @@ func TestAnswerFollowsItsQuestion(t *testing.T) {
 		"slow sibling's answer overtakes": {
 			{bob, 30, "1", "", ""}, {bob, 40, "2", "1", ""}, {bob, -50, "4", "3", ""}, {bob, 45, "3", "2", ""},
 		},
+		"late parent of a slow sibling's messages": {
+			{bob, 35, "1", "", ""}, {bob, -20, "3", "2", ""}, {carol, 36, "0", "1", "draft"}, {bob, -19, "4", "0", ""}, {carol, 37, "2", "1", ""},
+		},
 		"deleted draft": {{bob, 1, "0", "", "draft"}, {bob, 2, "1", "", ""}, {carol, 4, "3", "", ""}, {carol, 5, "4", "", ""}, {carol, 3, "2", "1", ""}},
 		"cycle":         {{bob, 1, "1", "4", ""}, {carol, 2, "2", "1", ""}, {bob, 3, "3", "2", ""}, {carol, 4, "4", "3", ""}},
 	} {

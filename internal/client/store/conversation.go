@@ -52,14 +52,14 @@ func (tx *Tx) ListNeighbours(message Message, window time.Duration) (earlier, la
 // Only the former have Details.Previous.
 func (tx *Tx) ListSuccessors(message Message, window time.Duration) ([]Message, error) {
 	return listRows(tx, func(row rowScanner) (Message, error) {
-		var sentAt int64
+		var sentAt, sortAt int64
 		next := Message{Group: message.Group}
-		err := row.Scan(&next.ID, &next.Contact, &next.Outgoing, &next.MessageID, &sentAt, &next.Details.Previous)
-		next.SentAt = decodeTime(sentAt)
+		err := row.Scan(&next.ID, &next.Contact, &next.Outgoing, &next.MessageID, &sentAt, &sortAt, &next.Details.Previous)
+		next.SentAt, next.SortAt = decodeTime(sentAt), decodeTime(sortAt)
 		return next, err
-	}, `SELECT id, contact, outgoing, message_id, sent_at, ?1 FROM messages INDEXED BY messages_by_previous
+	}, `SELECT id, contact, outgoing, message_id, sent_at, sort_at, ?1 FROM messages INDEXED BY messages_by_previous
 			WHERE details != '' AND details ->> 'previous' = ?1 AND chat = ?2 AND sort_at <= ?3
-		UNION ALL SELECT id, contact, outgoing, message_id, sent_at, '' FROM messages WHERE sort_at < ?3 AND id = (
+		UNION ALL SELECT id, contact, outgoing, message_id, sent_at, sort_at, '' FROM messages WHERE sort_at < ?3 AND id = (
 			SELECT id FROM messages INDEXED BY messages_by_author
 			WHERE chat = ?2 AND contact = ?4 AND outgoing = ?5 AND sent_at > ?6 AND sent_at <= ?6 + ?7 ORDER BY sent_at LIMIT 1)`,
 		message.MessageID, message.GetChat(), encodeTime(message.SortAt), message.Contact.String(), message.Outgoing, encodeTime(message.SentAt), window.Milliseconds())
