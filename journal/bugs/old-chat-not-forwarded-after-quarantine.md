@@ -4,6 +4,10 @@
 
 **Cause.** The release had its own rules for what to forward, which lacked the backlog's handling of such a message.
 
-**Fix.** Every message that returns joins the backlog.
+**Fix.** Such a message joins the backlog when it returns, as imported mail does.
 
 **Test.** `TestChatWithoutADeduplicationKeyIsForwardedAfterItsQuarantine`. **Cost.** One more transaction before the forward.
+
+**Failed attempt.** At first every returning message joined the backlog. All later mail then follows it, so behind a second unreadable message the drain forwarded 0 of 5 new messages, as another tester (a model) showed. Other mail is now forwarded directly again: `TestReleasedChatDelaysNoNewMailBehindAnUnreadableUpdate`.
+
+**Open.** The return of imported mail, or of chat of store format 2, still has that effect. A backlog is one range of UIDs, and a second range or a quarantine of its own was not attempted. `TestKnownIssueReleasedChatOfStoreFormat2DelaysNewMail` shows it.

@@ -2,11 +2,14 @@ package drain_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -88,5 +91,35 @@ func TestChatThatIsQuarantinedAtTheRetirementStaysUnforwarded(t *testing.T) {
 			d.t.Errorf("GetCensus returned %+v and %v, expected 1 unfetched message", census, err)
 		}
 		d.requireForwardedAll(false)
+	})
+}
+
+// releaseBehindUnreadableUpdate releases the first message while the backlog waits at an update.
+func (d *scriptedDrain) releaseBehindUnreadableUpdate() {
+	const paddingBytes = 200 << 10
+	d.Deliver(envelope.Envelope{From: "author@other.test", Recipients: []address.Address{drainedAddress}, Data: make([]byte, paddingBytes), DeduplicationKey: []byte("padding")})
+	d.Deliver(newSlices(strings.Repeat("unreadable", 1000), drainedAddress, 1))
+	d.quarantineFirstMessage()
+	d.UnreadableOffset.Store(paddingBytes / 2)
+	d.requestDrain(firstTarget)
+	d.requireForwards(nil, "padding")
+	d.releaseQuarantine()
+}
+
+func TestReleasedChatDelaysNoNewMailBehindAnUnreadableUpdate(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.deliverChat("released")
+		d.releaseBehindUnreadableUpdate()
+		d.deliverChat("new")
+		d.requireForwards(nil, "released", "new")
+	})
+}
+
+func TestKnownIssueReleasedChatOfStoreFormat2DelaysNewMail(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.Deliver(envelope.Envelope{From: "author@other.test", Recipients: []address.Address{drainedAddress}, Data: encryptedImport})
+		d.releaseBehindUnreadableUpdate()
+		d.deliverChat("new")
+		knownissue.ExpectFailure(d.t, slices.Contains(d.settleForwards(nil), "new"), "new chat waits behind an unreadable update")
 	})
 }

@@ -125,8 +125,19 @@ func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
 	if found && holder.State == account.Deleted {
 		return s.DeleteThrough(tx, owner, math.MaxUint32)
 	}
-	if !current.isDraining || s.forwarder == nil {
+	if !current.isDraining || s.forwarder == nil || !message.IsForwardable() && !message.IsImported() {
 		return nil
 	}
-	return s.forwarder.ForwardStoredMail(tx, owner, message.UID)
+	// Only the backlog can forward imported mail and chat of store format 2. Other mail avoids it,
+	// since all later mail would follow, and wait behind any unreadable message there.
+	if message.IsImported() || !message.IsSlice() && len(message.deduplicationKey) == 0 {
+		return s.forwarder.ForwardStoredMail(tx, owner, message.UID)
+	}
+	stored, err := s.ReadEnvelope(tx, message)
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.forwarder.ForwardNewMail(tx, []Drained{{stored, []uint32{message.UID}}})
 }

@@ -4,8 +4,12 @@ package mailboxtest
 
 import (
 	"context"
+	"strings"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
@@ -36,6 +40,8 @@ type Fixture struct {
 	Clock     *clock.Clock
 	// MemoryBytes is that of the Mailboxes after the next SimulatePowerLoss.
 	MemoryBytes int64
+	// UnreadableOffset, unless 0, makes reads of a segment from that offset on fail with EIO.
+	UnreadableOffset atomic.Int64
 
 	t          T
 	limits     mailbox.Limits
@@ -56,7 +62,7 @@ func New(t T, limits mailbox.Limits, owners ...address.Address) *Fixture {
 
 func (f *Fixture) openStore() {
 	var err error
-	f.Store, err = store.Open("store", store.Options{FS: f.fileSystem, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+	f.Store, err = store.Open("store", store.Options{FS: errorfs.Wrap(f.fileSystem, errorfs.InjectorFunc(f.injectReadError)), CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 	f.checkError(err)
 	expiryClock := f.Clock.NewSteady(f.Clock.Now())
 	f.Accounts = account.New(account.Dependencies{Store: f.Store, Clock: expiryClock, Domain: Domain})
@@ -64,6 +70,14 @@ func (f *Fixture) openStore() {
 		Store: f.Store, Accounts: f.Accounts, Clock: f.Clock, ExpiryClock: expiryClock, Limits: f.limits, MemoryBytes: f.MemoryBytes,
 	})
 	f.checkError(f.Mailboxes.Load(context.Background()))
+}
+
+func (f *Fixture) injectReadError(operation errorfs.Op) error {
+	offset := f.UnreadableOffset.Load()
+	if offset > 0 && operation.Offset >= offset && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".seg") {
+		return syscall.EIO
+	}
+	return nil
 }
 
 func (f *Fixture) checkError(err error) {
