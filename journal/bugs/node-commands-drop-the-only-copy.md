@@ -11,3 +11,5 @@
 **Cost.** With one node lost and another damaged, the operator must detach and grow again, even if the intact node happens to have every write.
 
 **Open.** If two nodes start with empty disks, no command is involved: they copy the third, which may lack the last writes, and no epoch begins. Refusing to start would end the automatic recovery from two lost disks, and an epoch would have to be proposed by the next leader, durably across restarts. Neither was attempted. `TestKnownIssueLossOfTwoDisksIsNotReported` shows it.
+
+**Earlier releases.** Another tester (a model) lost the same 20 messages when the damaged node ran `dcdf494`, which sends no `log_gap`. An upgraded node now refuses both commands beside such a peer: `TestCommandsKeepTheThirdNodeWhileAnotherRunsAnEarlierRelease`. The operator must then upgrade that peer first. That release truncates its log without a record, so after the upgrade nothing shows the gap, and no fix is possible. `TestKnownIssueContinueTrustsALogThatAnEarlierReleaseTruncated` shows it.

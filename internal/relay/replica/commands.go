@@ -63,7 +63,7 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membersh
 	}
 	// A leader has every confirmed write, whatever the other node lacks.
 	if status.Nodes[n.id-1].Role != RoleLeader && status.Nodes[remaining-1].Role != RoleLeader {
-		if err := status.checkRemainingLogs(id); err != nil {
+		if err := n.checkRemainingLogs(status, id); err != nil {
 			return Membership{}, err
 		}
 	}
@@ -118,8 +118,8 @@ func (n *Node) checkRemainingVoters(id, remaining uint64) error {
 
 // checkRemainingLogs returns an error if a node other than excluded may have lost entries
 // that it had acknowledged. Node excluded may then have their only copy.
-func (s Status) checkRemainingLogs(excluded uint64) error {
-	for _, node := range s.Nodes {
+func (n *Node) checkRemainingLogs(status Status, excluded uint64) error {
+	for _, node := range status.Nodes {
 		if node.Node == excluded || node.AppliedIndex > 0 && node.LogGap == "" {
 			continue
 		}
@@ -129,6 +129,10 @@ func (s Status) checkRemainingLogs(excluded uint64) error {
 		}
 		return fmt.Errorf("node %d has %s, so only node %d may have some confirmed writes; start node %[3]d or, if it is lost, stop the other two "+
 			"and run `vostok relay node detach` on the one with the higher applied entry in `vostok relay node list`", node.Node, cause, excluded)
+	}
+	if remaining := getThirdNode(n.id, excluded); n.peers[remaining].isLegacy.Load() {
+		return fmt.Errorf("node %d runs an earlier release, which does not report a damaged log, so only node %d may have some confirmed writes; "+
+			"start node %[2]d or, if it is lost, upgrade node %[1]d and repeat this command", remaining, excluded)
 	}
 	return nil
 }
@@ -229,7 +233,7 @@ func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) 
 	}
 	missing = absent[0]
 	remaining := getThirdNode(n.id, missing)
-	if err := status.checkRemainingLogs(missing); err != nil {
+	if err := n.checkRemainingLogs(status, missing); err != nil {
 		return 0, err
 	}
 	if err := n.Call(ctx, remaining, callSkipPeer, missing, nil); err != nil {

@@ -183,3 +183,22 @@ func TestLeaderOfAGrowthReplacesANodeBesideAnEmptyOne(t *testing.T) {
 	_, err := c.getNode(1).Replace(t.Context(), 3, "127.0.0.1:1")
 	requireNoError(t, err)
 }
+
+func TestCommandsKeepTheThirdNodeWhileAnotherRunsAnEarlierRelease(t *testing.T) {
+	c := startCluster(t, nil)
+	missing, earlier, upgraded := c.stopWithLaggingFollower()
+	c.start(earlier)
+	c.start(upgraded)
+	c.waitForRole(upgraded, earlier, RoleRecovering)
+	c.waitForRole(earlier, upgraded, RoleRecovering)
+	node := c.getNode(upgraded)
+	node.peers[earlier].isLegacy.Store(true)
+	_, err := node.ContinueWithout(t.Context())
+	requireErrorText(t, err, "an earlier release")
+	_, err = node.Replace(t.Context(), missing, "127.0.0.1:1")
+	requireErrorText(t, err, "an earlier release")
+	node.peers[earlier].isLegacy.Store(false)
+	_, err = node.ContinueWithout(t.Context())
+	requireNoError(t, err)
+	c.requireValue("key", "value")
+}

@@ -29,3 +29,20 @@ func TestKnownIssueLossOfTwoDisksIsNotReported(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, loss != "", "the relay serves without a confirmed write, and has recorded no loss")
 }
+
+func TestKnownIssueContinueTrustsALogThatAnEarlierReleaseTruncated(t *testing.T) {
+	c := startCluster(t, nil)
+	_, damaged, lagging := c.stopWithLaggingFollower()
+	requireNoError(t, c.machines[damaged].files.RemoveAll("/store/segments"))
+	c.start(damaged)
+	requireNoError(t, c.getNode(damaged).call(func(l *loop) error {
+		l.log.damage = nil // dcdf494 keeps no record of the truncation.
+		l.publishState()
+		return nil
+	}))
+	c.start(lagging)
+	c.waitForRole(lagging, damaged, RoleRecovering)
+	c.waitForRole(damaged, lagging, RoleRecovering)
+	_, err := c.getNode(lagging).ContinueWithout(t.Context())
+	knownissue.ExpectFailure(t, err != nil, "the nodes continue without the only copy of a confirmed write")
+}
