@@ -13,3 +13,5 @@
 **Open.** If two nodes start with empty disks, no command is involved: they copy the third, which may lack the last writes, and no epoch begins. Refusing to start would end the automatic recovery from two lost disks, and an epoch would have to be proposed by the next leader, durably across restarts. Neither was attempted. `TestKnownIssueLossOfTwoDisksIsNotReported` shows it.
 
 **Earlier releases.** Another tester (a model) lost the same 20 messages when the damaged node ran `dcdf494`, which sends no `log_gap`. An upgraded node now refuses both commands beside such a peer: `TestCommandsKeepTheThirdNodeWhileAnotherRunsAnEarlierRelease`. The operator must then upgrade that peer first. That release truncates its log without a record, so after the upgrade nothing shows the gap, and no fix is possible. `TestKnownIssueContinueTrustsALogThatAnEarlierReleaseTruncated` shows it.
+
+**Damaged messages.** The same tester flipped a bit in a message instead of a row, and `replace` locked out the only intact copy. Without a leader it now refuses while a remaining node reports damage: `TestReplaceKeepsTheThirdNodeWhileAnotherHasDamagedBlobs`. With a leader it still proceeds, without a warning. A refusal there would leave no way to replace a node that is really lost, and a new flag was not attempted. `TestKnownIssueReplaceBesideALeaderGivesUpTheOnlyIntactCopy` shows it.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -63,7 +64,7 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membersh
 	}
 	// A leader has every confirmed write, whatever the other node lacks.
 	if status.Nodes[n.id-1].Role != RoleLeader && status.Nodes[remaining-1].Role != RoleLeader {
-		if err := n.checkRemainingLogs(status, id); err != nil {
+		if err := cmp.Or(n.checkRemainingLogs(status, id), status.checkRemainingData(id)); err != nil {
 			return Membership{}, err
 		}
 	}
@@ -133,6 +134,17 @@ func (n *Node) checkRemainingLogs(status Status, excluded uint64) error {
 	if remaining := getThirdNode(n.id, excluded); n.peers[remaining].isLegacy.Load() {
 		return fmt.Errorf("node %d runs an earlier release, which does not report a damaged log, so only node %d may have some confirmed writes; "+
 			"start node %[2]d or, if it is lost, upgrade node %[1]d and repeat this command", remaining, excluded)
+	}
+	return nil
+}
+
+// checkRemainingData returns an error if a node other than excluded has damage that it has not repaired.
+func (s Status) checkRemainingData(excluded uint64) error {
+	for _, node := range s.Nodes {
+		if node.Node != excluded && node.Damage != "" {
+			return fmt.Errorf("on node %d %s, and only node %d may have intact copies; start node %[3]d or, if it is lost, "+
+				"run `vostok relay node continue` and repeat this command", node.Node, node.Damage, excluded)
+		}
 	}
 	return nil
 }

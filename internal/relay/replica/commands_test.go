@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/vostok/internal/relay/store"
 )
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -201,4 +203,35 @@ func TestCommandsKeepTheThirdNodeWhileAnotherRunsAnEarlierRelease(t *testing.T) 
 	_, err = node.ContinueWithout(t.Context())
 	requireNoError(t, err)
 	c.requireValue("key", "value")
+}
+
+// startWithOnlyIntactCopyMissing leaves two recovering nodes: one has damaged blobs, which the other lacks.
+func (c *cluster) startWithOnlyIntactCopyMissing() (missing, lagging uint64) {
+	missing, damaged, lagging := c.waitUntilRedundant()
+	c.cutPower(lagging)
+	c.putBlobs(map[store.BlobID][]byte{}, 8, testSegmentBytes/4)
+	c.cutPower(missing)
+	c.syncLogHead(damaged)
+	c.cutPower(damaged)
+	c.start(damaged)
+	c.start(lagging)
+	c.waitForRole(lagging, damaged, RoleRecovering)
+	c.waitForRole(damaged, lagging, RoleRecovering)
+	c.removeFirstSegment(damaged)
+	requireNoError(c.t, c.getNode(damaged).GetDisk().Scrub(c.t.Context()))
+	c.waitUntil("the damage is reported", func() bool { return c.getNode(lagging).GetStatus().Nodes[damaged-1].Damage != "" })
+	return missing, lagging
+}
+
+func TestReplaceKeepsTheThirdNodeWhileAnotherHasDamagedBlobs(t *testing.T) {
+	c := startCluster(t, nil)
+	missing, lagging := c.startWithOnlyIntactCopyMissing()
+	_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1")
+	requireErrorText(t, err, "may have intact copies")
+	_, err = c.getNode(lagging).ContinueWithout(t.Context())
+	requireNoError(t, err)
+	c.waitUntil("the lost node can be replaced", func() bool {
+		_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1")
+		return err == nil
+	})
 }

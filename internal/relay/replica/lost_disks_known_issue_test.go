@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,4 +46,28 @@ func TestKnownIssueContinueTrustsALogThatAnEarlierReleaseTruncated(t *testing.T)
 	c.waitForRole(damaged, lagging, RoleRecovering)
 	_, err := c.getNode(lagging).ContinueWithout(t.Context())
 	knownissue.ExpectFailure(t, err != nil, "the nodes continue without the only copy of a confirmed write")
+}
+
+func TestKnownIssueReplaceBesideALeaderGivesUpTheOnlyIntactCopy(t *testing.T) {
+	c := startCluster(t, nil)
+	fillCluster(c)
+	leader, follower, missing := c.waitUntilRedundant()
+	c.cutPower(missing)
+	c.isolate(leader) // Neither node repairs the other.
+	for _, id := range []uint64{leader, follower} {
+		c.removeFirstSegment(id)
+		requireNoError(t, c.getNode(id).GetDisk().Scrub(t.Context()))
+	}
+	c.heal()
+	var err error
+	c.waitUntil("a leader accepts the replacement or names the damage", func() bool {
+		for _, id := range []uint64{leader, follower} {
+			if c.getNode(id).state.Load().Role == RoleLeader {
+				_, err = c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1")
+				return err == nil || c.getNode(id).state.Load().Role == RoleLeader && strings.Contains(err.Error(), "intact")
+			}
+		}
+		return false
+	})
+	knownissue.ExpectFailure(t, err != nil, "Replace has locked out the node with the only intact copy of a blob")
 }
