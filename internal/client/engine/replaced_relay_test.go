@@ -19,19 +19,22 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-// refusingSession is that of a mail server without mailboxes.
-type refusingSession struct{}
+// foreignSession is that of a mail server without mailboxes, which refuses or discards all mail.
+type foreignSession struct{ acceptsAll bool }
 
-func (refusingSession) Reset()                               {}
-func (refusingSession) Logout() error                        { return nil }
-func (refusingSession) Mail(string, *smtp.MailOptions) error { return nil }
-func (refusingSession) Data(io.Reader) error                 { return nil }
-func (refusingSession) Rcpt(string, *smtp.RcptOptions) error {
+func (foreignSession) Reset()                               {}
+func (foreignSession) Logout() error                        { return nil }
+func (foreignSession) Mail(string, *smtp.MailOptions) error { return nil }
+func (foreignSession) Data(io.Reader) error                 { return nil }
+func (s foreignSession) Rcpt(string, *smtp.RcptOptions) error {
+	if s.acceptsAll {
+		return nil
+	}
 	return &smtp.SMTPError{Code: 550, EnhancedCode: smtp.EnhancedCode{5, 1, 1}, Message: "user unknown"}
 }
 
 // startRelaysWithForeignServer starts three relays. Another mail server answers on the SMTP port of the first.
-func startRelaysWithForeignServer(t *testing.T) *relaytest.Network {
+func startRelaysWithForeignServer(t *testing.T, session foreignSession) *relaytest.Network {
 	t.Parallel()
 	return relaytest.Start(t, 3, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
 		certificatePEM, keyPEM, err := authority.Issue(file.Relays[0].Domain)
@@ -40,7 +43,7 @@ func startRelaysWithForeignServer(t *testing.T) *relaytest.Network {
 		requireNoError(t, err)
 		socket, err := net.Listen("tcp", "127.0.0.1:0")
 		requireNoError(t, err)
-		foreign := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return refusingSession{}, nil }))
+		foreign := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return session, nil }))
 		foreign.TLSConfig, foreign.ErrorLog = &tls.Config{Certificates: []tls.Certificate{certificate}}, log.New(io.Discard, "", 0)
 		go func() { _ = foreign.Serve(socket) }()
 		t.Cleanup(func() { _ = foreign.Close() })
@@ -48,17 +51,32 @@ func startRelaysWithForeignServer(t *testing.T) *relaytest.Network {
 	}})
 }
 
+// syncWhileReplaced syncs for an hour, each time after the third relay has reached the other mail server.
+func (d *testDevice) syncWhileReplaced() {
+	t, relays := d.t, d.relays
+	observer, domain := relays.CreateAccount(2), relays.Domain(0)
+	for range 4 {
+		relays.Clock().Jump(15 * time.Minute)
+		relays.WaitUntil("the other mail server has answered", func() bool {
+			report, err := relays.API().GetProgress(t.Context(), observer, api.ProgressRequest{Domains: []string{domain}})
+			return err == nil && report.Destinations[domain].IsConnected
+		})
+		syncDevices(d)
+	}
+}
+
 // replacement describes the sender of chat that dies with the first relay.
 type replacement struct {
 	senderRelayIndex int
 	// returnsOnSibling is true if the sending device stays offline.
 	returnsOnSibling bool
+	forgetsAddress   bool
 	absence          time.Duration
 }
 
 // isChatRepeated lets the users of the first relay move after its death.
 func (r replacement) isChatRepeated(t *testing.T) bool {
-	relays := startRelaysWithForeignServer(t)
+	relays := startRelaysWithForeignServer(t, foreignSession{})
 	alice, bob := createTestDevice(t, relays, r.senderRelayIndex), createTestDevice(t, relays, 0)
 	alice.importDevice(bob)
 	returning := alice
@@ -73,18 +91,13 @@ func (r replacement) isChatRepeated(t *testing.T) bool {
 	relays.Clock().Jump(r.absence)
 	bob.moveTo(1)
 	if r.senderRelayIndex == 0 {
-		returning.moveTo(2)
+		former := returning.getFirstLogin().Address
+		if returning.moveTo(2); r.forgetsAddress {
+			requireNoError(t, returning.Drains.ForgetAddress(t.Context(), former.String()))
+		}
 	}
 	returning.importDevice(bob)
-	observer, domain := relays.CreateAccount(2), relays.Domain(0)
-	for range 4 {
-		relays.Clock().Jump(15 * time.Minute)
-		relays.WaitUntil("the other mail server has answered", func() bool {
-			report, err := relays.API().GetProgress(t.Context(), observer, api.ProgressRequest{Domains: []string{domain}})
-			return err == nil && report.Destinations[domain].IsConnected
-		})
-		syncDevices(returning)
-	}
+	returning.syncWhileReplaced()
 	// A repeat precedes this message in the queue.
 	returning.sendText(bob, "later", chat.MessageStateSubmitted)
 	relays.WaitUntil("the later message has arrived", func() bool {
@@ -107,4 +120,37 @@ func TestKnownIssueSiblingMissesTheReplacementOfARelay(t *testing.T) {
 func TestKnownIssueLateSenderMissesTheReplacementOfARelay(t *testing.T) {
 	isRepeated := replacement{senderRelayIndex: 2, absence: 40 * 24 * time.Hour}.isChatRepeated(t)
 	knownissue.ExpectFailure(t, isRepeated, "the chat that died with the relay has not arrived")
+}
+
+func TestKnownIssueForgottenAddressHidesTheReplacementOfARelay(t *testing.T) {
+	knownissue.ExpectFailure(t, replacement{forgetsAddress: true}.isChatRepeated(t), "the chat that died with the relay has not arrived")
+}
+
+func TestKnownIssueServerThatAcceptsAllMailHidesAMove(t *testing.T) {
+	relays := startRelaysWithForeignServer(t, foreignSession{acceptsAll: true})
+	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
+	alice.importDevice(bob)
+	alice.sendText(bob, "confirmed", chat.MessageStateSubmitted)
+	syncInTurn(alice)
+	relays.Stop(0)
+	bob.moveTo(1)
+	alice.moveTo(2)
+	alice.syncWhileReplaced()
+	addresses := alice.listContactAddresses(bob)
+	knownissue.ExpectFailure(t, slices.Contains(addresses, bob.getFirstLogin().Address), "the sender still writes to %v", addresses)
+}
+
+func TestKnownIssueAnotherServerFailsAMessageThatWasRead(t *testing.T) {
+	relays := startRelaysWithForeignServer(t, foreignSession{})
+	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
+	alice.importDevice(bob)
+	alice.sendText(bob, "read", chat.MessageStateSubmitted)
+	syncInTurn(alice)
+	bob.syncAndExpectInbox("read")
+	relays.Stop(0)
+	alice.moveTo(2)
+	alice.syncWhileReplaced()
+	messages, err := alice.ListMessages(chat.MessageQuery{})
+	requireNoError(t, err)
+	knownissue.ExpectFailure(t, messages[0].State == chat.MessageStateSubmitted, "the message is %s", messages[0].State)
 }
