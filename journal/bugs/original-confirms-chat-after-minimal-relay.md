@@ -13,3 +13,7 @@
 **Open.** The rule ends with the notice, because a relay that stays open cannot defer such chat forever. A backup does not include the file. `TestKnownIssueMinimizedOriginalConfirmsChatAfterAWithdrawal` shows the first case.
 
 A drain without targets is exempt from the 450 like any other. A user who had left with `--no-forward` and then synced with the minimal relay thus still lost chat on real processes. Deferring for such drains would change every closing relay, and was not attempted. `TestKnownIssueMinimizedOriginalConfirmsChatForADrainWithoutTargets` shows it.
+
+The rule covers only chat. Another tester (a model) showed that the original confirms an update for such a user, who never gets it; with `dcdf494` the sender redirects it after the second `relay minimize`. Deferring updates would change their delivery to every closing relay, and was not attempted. `TestKnownIssueMinimizedOriginalConfirmsUpdates` shows it.
+
+The same tester lost chat on an original that `dcdf494` had minimized before an upgrade. That release leaves no mark in the directory, so the relay cannot know, and the manual tells the operator to create the file. `TestKnownIssueOriginalThatAnEarlierReleaseMinimizedConfirmsChat` shows it.

@@ -9,3 +9,5 @@
 **Test.** `TestPurgeRefusesQuarantinedMailOnceItIsReadable`.
 
 **Cost.** One more commit per purge. Its count omits these recipients, and their sender hears of the refusal only once the entry is readable.
+
+**Open.** Another tester (a model) showed that recipients who had the message before its quarantine are refused too, so the sender gets a false failure notification. The quarantine does not keep which sections were confirmed. That needs a new row, and was not attempted; dropping the notification would hide real refusals. `TestKnownIssuePurgeRefusesQuarantinedMailThatWasDelivered` shows it.

@@ -21,3 +21,5 @@ Keeping the cut entries until a leader answers would preserve the automatic repa
 **Test.** `TestReadErrorDuringAStartLosesNoEntry` lets the errors begin at each read of a start.
 
 **Cost.** With a permanently bad sector in its unflushed log, or in a file that opening needs, a node exits until the operator empties its store. The other two serve meanwhile, but if one of them restarts, it needs `node continue`.
+
+**Open.** After a power loss on all nodes, one bad sector thus stops the relay until the operator acts; `dcdf494` serves unaided. With a random bad sector, a third tester (a model) saw a follower exit at 11 of 74 starts after SIGKILL, and lost no message. Undoing the fix would trade that outage for lost mail, and the second log was not attempted. `TestKnownIssueReadErrorOnOneNodeStopsAllAfterAPowerLoss` shows it.

@@ -123,3 +123,38 @@ func TestKnownIssueReleasedChatOfStoreFormat2DelaysNewMail(t *testing.T) {
 		knownissue.ExpectFailure(d.t, slices.Contains(d.settleForwards(nil), "new"), "new chat waits behind an unreadable update")
 	})
 }
+
+// Contacts repeat their updates unless the closed relay had reported HasForwardedAll.
+func TestKnownIssueQuarantinedChatCausesRepeatsOfUpdates(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.deliverChat("text")
+		d.Deliver(newSlices("update", drainedAddress, 1))
+		d.quarantineFirstMessage()
+		d.requestDrain(firstTarget)
+		d.requireForwards(nil, "update")
+		hasException := api.HasException(d.drains.GetClaim(d.t.Context()).Exceptions, api.FormatUpdateException(drainedAddress))
+		knownissue.ExpectFailure(d.t, d.drains.HasForwardedAll() && !hasException, "the relay does not report its forwarded update as forwarded")
+	})
+}
+
+func TestKnownIssueFetchedDamageNoticeCountsAsForwardedChat(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.Deliver(envelope.Envelope{From: "author@other.test", Recipients: []address.Address{drainedAddress}, Data: make([]byte, 200<<10), DeduplicationKey: []byte("text")})
+		d.UnreadableOffset.Store(1)
+		d.quarantineFirstMessage()
+		d.requestDrain(firstTarget)
+		d.releaseQuarantine()
+		d.requireException(drainedAddress, true)
+		if count, err := d.Store.GetDisk().AbandonDamagedBlobs(); count != 1 {
+			d.t.Fatalf("AbandonDamagedBlobs returned %d and %v, expected 1 blob", count, err)
+		}
+		d.releaseQuarantine()
+		d.settleForwards(map[string]int{"text": 554})
+		if count := d.GetStatus(drainedAddress).MessageCount; count != 1 {
+			d.t.Fatalf("the mailbox has %d messages, expected the damage notice", count)
+		}
+		d.Acknowledge(drainedAddress, "the-phone", 2)
+		time.Sleep(time.Hour) // An exception lasts until the next full hour.
+		knownissue.ExpectFailure(d.t, api.HasException(d.drains.GetClaim(d.t.Context()).Exceptions, drainedAddress), "the claim covers chat that nobody has received")
+	})
+}

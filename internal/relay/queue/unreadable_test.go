@@ -148,3 +148,29 @@ func TestKnownIssueAbandonedForwardGetsNoOutcome(t *testing.T) {
 		knownissue.ExpectFailure(t, outcomes == "[refused]", "the outcomes are %s, expected one refusal", outcomes)
 	})
 }
+
+func TestKnownIssuePurgeRefusesQuarantinedMailThatWasDelivered(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.useRemote(two, func(r *remote) { r.isSilent = true })
+		_, err := f.tryAppend(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol),
+			Terms{Owner: sender, Origin: Origin{KindDrain, []byte("unreadable")}})
+		f.requireNoError(err)
+		time.Sleep(time.Second)
+		f.requireCopies("unreadable", 1, alice)
+		f.disk = f.copyDisk() // A power loss, before the attempt for carol ends.
+		options, repair := f.reopenWithUnreadableSegments()
+		options.DropsUnreadable = true
+		_, err = New(t.Context(), options)
+		f.requireNoError(err)
+		f.startQueue()
+		if count := f.countRows(tableQuarantine); count != 1 {
+			t.Fatalf("the quarantine has %d rows, expected 1", count)
+		}
+		_, err = f.queue.Purge(t.Context(), one)
+		f.requireNoError(err)
+		repair()
+		time.Sleep(time.Hour)
+		outcomes := f.formatOutcomes("unreadable", alice)
+		knownissue.ExpectFailure(t, !strings.Contains(outcomes, "refused"), "the outcomes of a delivered message are %s, expected no refusal", outcomes)
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -144,4 +145,26 @@ func (c *cluster) waitUntilApplied(id uint64, name string) {
 		}))
 		return found
 	})
+}
+
+func TestKnownIssueReadErrorOnOneNodeStopsAllAfterAPowerLoss(t *testing.T) {
+	c := startCluster(t, nil)
+	c.put("key", "value")
+	c.waitUntilApplied(1, "key")
+	for id := range c.machines {
+		c.cutPower(id)
+	}
+	c.start(2)
+	c.start(3)
+	c.waitForRole(2, 3, RoleRecovering)
+	options := c.buildUnreadableLogOptions()
+	var err error
+	options.Membership, err = ReadMembership(c.machines[1].membershipPath)
+	requireNoError(t, err)
+	options.MembershipPath, options.Listener = c.machines[1].membershipPath, bindSocket(t).Attach()
+	node, err := Start(options)
+	if err == nil {
+		requireNoError(t, node.Close())
+	}
+	knownissue.ExpectFailure(t, err == nil || !c.getNode(2).GetStatus().IsRecovering(), "nodes 2 and 3 wait for node 1, whose start returned %v", err)
 }

@@ -2,11 +2,14 @@ package server_test
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
@@ -79,4 +82,29 @@ func TestKnownIssueMinimizedOriginalConfirmsChatForADrainWithoutTargets(t *testi
 	n.returnFromMinimalRelay()
 	n.submitChat(n.sender)
 	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner whose device may have seen the address retired")
+}
+
+func TestKnownIssueMinimizedOriginalConfirmsUpdates(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	n.returnFromMinimalRelay()
+	upload := relaytest.NewAnnouncer(t, n.sender.Address).BuildUpload(certtest.InitialVersion+1, 0, n.owner.Address)
+	_, err := n.API().PutAnnouncement(t.Context(), n.sender, "announcement-1", upload)
+	requireNoError(t, err)
+	var status api.AnnouncementStatus
+	var isDeferred bool
+	n.WaitUntil("the update is deferred or confirmed", func() bool {
+		status, err = n.API().GetAnnouncement(t.Context(), n.sender, "announcement-1", api.DetailNone)
+		isDeferred = slices.ContainsFunc(n.GetStatus(1).Destinations, func(destination server.DestinationStatus) bool { return destination.DeferredDeliveries == 1 })
+		return isDeferred || err == nil && status.Delivered > 0
+	})
+	knownissue.ExpectFailure(t, isDeferred, "the original has confirmed an update for an owner who may have moved")
+}
+
+func TestKnownIssueOriginalThatAnEarlierReleaseMinimizedConfirmsChat(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	n.returnFromMinimalRelay()
+	requireNoError(t, os.Remove(filepath.Join(n.Config(0).Directory, "minimized"))) // dcdf494 writes no such file.
+	n.Restart(0)
+	n.submitChat(n.sender)
+	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner who may have moved")
 }
