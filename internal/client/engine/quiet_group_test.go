@@ -50,3 +50,63 @@ func TestKnownIssueRestoredCreatorKeepsARemovedMember(t *testing.T) {
 	isListed := slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, carol.Fingerprint())
 	knownissue.ExpectFailure(t, !isListed, "the removed member is still listed")
 }
+
+// keepsRemovedMemberAfterAbsence restores a member 61 days after a removal that its backup lacks.
+// With deletesNotice, the next sender has deleted the notice, so that its References end before it.
+func keepsRemovedMemberAfterAbsence(t *testing.T, deletesNotice, isSenderTheCreator bool) bool {
+	created, sender, bob, removed := startGroup(t)
+	if !isSenderTheCreator {
+		sender, removed = removed, sender
+	}
+	backup := bob.writeBackup()
+	sender.relays.Clock().Jump(time.Minute)
+	sender.requireGroup(sender.RemoveGroupMember(t.Context(), created.ID, removed.Fingerprint()))
+	syncInTurn(sender, bob)
+	if deletesNotice {
+		messages, err := sender.ListMessages(chat.MessageQuery{Group: created.ID})
+		requireNoError(t, err)
+		_, err = sender.DeleteMessage(t.Context(), messages[len(messages)-1].ID)
+		requireNoError(t, err)
+		syncInTurn(sender, bob)
+	}
+	sender.relays.Clock().Jump(61 * 24 * time.Hour)
+	restored := bob.restoreFrom(backup, false)
+	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	restored.syncAndExpectInbox("1", "2")
+	return slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, removed.Fingerprint())
+}
+
+func TestAbsentMemberLearnsARemovalFromTheOmission(t *testing.T) {
+	for name, deletesNotice := range map[string]bool{"any member": false, "creator without the notice": true} {
+		t.Run(name, func(t *testing.T) {
+			if keepsRemovedMemberAfterAbsence(t, deletesNotice, deletesNotice) {
+				t.Error("the removed member is still listed")
+			}
+		})
+	}
+}
+
+func TestKnownIssueDeletedNoticeHidesARemovalFromAnAbsentMember(t *testing.T) {
+	knownissue.ExpectFailure(t, !keepsRemovedMemberAfterAbsence(t, true, false), "the removed member is still listed")
+}
+
+// The sender has not heard of the omitted member, and has deleted the only message that References could name.
+func TestKnownIssueMessageWithoutReferencesExpelsAMemberOfAQuietGroup(t *testing.T) {
+	created, omitted, bob, sender := startGroup(t)
+	messages, err := sender.ListMessages(chat.MessageQuery{Group: created.ID})
+	requireNoError(t, err)
+	_, err = sender.DeleteMessage(t.Context(), messages[0].ID)
+	requireNoError(t, err)
+	syncInTurn(sender, bob)
+	requireNoError(t, sender.Store.Update(t.Context(), func(tx *store.Tx) error {
+		state, err := chat.RequireGroup(tx, created.ID)
+		requireNoError(t, err)
+		state.Members = slices.DeleteFunc(state.Members, func(member group.Member) bool { return member.Fingerprint == omitted.Fingerprint() })
+		return tx.PutGroup(state)
+	}))
+	sender.relays.Clock().Jump(61 * 24 * time.Hour)
+	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	syncInTurn(bob)
+	members := bob.requireGroup(bob.GetGroup(created.ID)).Members
+	knownissue.ExpectFailure(t, slices.Contains(members, omitted.Fingerprint()), "the members are %v, expected the omitted one too", members)
+}
