@@ -82,6 +82,8 @@ type historyMessage struct {
 type round struct {
 	Items []ledger.Item `json:"items,omitempty"`
 	Size  int           `json:"size,omitempty"`
+	// omitsFragments is true if the request is from an earlier release, which would discard them and ask again.
+	omitsFragments bool
 }
 
 // addMail records the entries that were added to mail, except those that it has postponed.
@@ -114,7 +116,10 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry, sent *round)
 			return err
 		}
 		added := candidates[:len(candidates)-len(entries)]
-		if entries = append(entries, mail.postponed...); mail.size == 0 {
+		if !sent.omitsFragments {
+			entries = append(entries, mail.postponed...)
+		}
+		if mail.size == 0 {
 			continue
 		}
 		// A sibling ignores the revisions and cancelled messages that it has deleted, so those alone start no round.

@@ -307,6 +307,7 @@ func (s *Service) answerInventory(ctx context.Context, received summary, sent *r
 		s.Logger.Warn("inventory of another device discarded", "error", err)
 		return nil
 	}
+	sent.omitsFragments = received.Revisions == nil
 	if err := s.sendHistory(ctx, missing, sent); err != nil || !lacksItems || received.IsAnswer {
 		return err
 	}
