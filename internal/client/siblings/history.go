@@ -52,7 +52,7 @@ type history struct {
 	cancelledFileCount int
 	size               int
 	hasContact         map[profile.Fingerprint]bool
-	// groupsWithMembers has the IDs that addMembers has handled.
+	// groupsWithMembers has the IDs that addMembers has handled, also for the earlier mails of one call of sendHistory.
 	groupsWithMembers []string
 	// postponed has the entries that addEntry has left for the end.
 	postponed []entry
@@ -101,9 +101,10 @@ func (r *round) addMail(mail history, entries []entry) {
 func (s *Service) sendHistory(ctx context.Context, entries []entry, sent *round) error {
 	sentItems := ledger.NewInventory(slices.Clone(sent.Items))
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return sentItems.Contains(e.item) })
+	var groupsWithMembers []string
 	for len(entries) > 0 && sent.Size < maxRoundSize {
 		candidates := entries
-		mail := history{Device: s.GetDeviceID(), Timers: make(map[string]store.Timer), hasContact: make(map[profile.Fingerprint]bool)}
+		mail := history{Device: s.GetDeviceID(), Timers: make(map[string]store.Timer), hasContact: make(map[profile.Fingerprint]bool), groupsWithMembers: groupsWithMembers}
 		err := s.Store.View(ctx, func(tx *store.Tx) error {
 			for ; len(entries) > 0; entries = entries[1:] {
 				if isAdded, err := mail.addEntry(tx, entries[0], s.Clock.Now()); err != nil || !isAdded {
@@ -127,6 +128,7 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry, sent *round)
 		// A refused mail fills no mailbox, and must not end the round.
 		if err := s.submitHistory(ctx, mail); err == nil {
 			sent.addMail(mail, added)
+			groupsWithMembers = mail.groupsWithMembers
 		} else if err := s.dropRefusal(err); err != nil {
 			return err
 		}
