@@ -169,7 +169,8 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bo
 			member := &g.Members[index]
 			// The sender has listed this member before. A restored sender may lack one who joined after the user.
 			isKnownToSender := member.Origin.Sender == view.Sender && member.ChangedAt <= joinedAt
-			if wasMember && wasQuiet && !isKnownToSender {
+			// No reply names a removed member whose ChangedAt is 0, which Delta Chat gives a group's creator.
+			if wasMember && wasQuiet && !isKnownToSender && member.ChangedAt != 0 {
 				continue
 			}
 			// The timestamp stays, so any member who knows better restores the entry.

@@ -28,6 +28,13 @@ func TestOmissionByTheSenderOfAnEntryRemovesItInAQuietGroup(t *testing.T) {
 	}
 }
 
+// Delta Chat gives the creator of a group the timestamp 0.
+func TestOmissionRemovesAnEntryWithoutTimestampInAQuietGroup(t *testing.T) {
+	if keepsOmittedMember("bob", 0) {
+		t.Error("the removed member is still listed")
+	}
+}
+
 // Alice may have been restored from a backup that lacks the later addition.
 func TestOmissionOfALaterMemberRemovesNobodyInAQuietGroup(t *testing.T) {
 	if !keepsOmittedMember("alice", 2500) {
