@@ -216,6 +216,9 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	}
 	report, failure := m.requestReport(ctx, q)
 	isAnswered := failure == nil
+	isUnsupported := errors.Is(failure, api.ErrUnsupported) || api.HasCode(failure, api.CodeInvalidRequest)
+	// A relay with an epoch may have a gap to report, so silence counts only after its answer.
+	isSilenceEvidence := !isInspection && (isAnswered || isUnsupported || q.state.Epoch == "")
 	switch {
 	case isAnswered:
 	case isInspection:
@@ -223,7 +226,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 	case len(q.tickets) == 0:
 		// A relay without tickets may have no API at all. Its mailbox shows that it works.
 		failure = nil
-	case errors.Is(failure, api.ErrUnsupported) || api.HasCode(failure, api.CodeInvalidRequest):
+	case isUnsupported:
 		// The relay was replaced by one that does not know tickets.
 		report.Messages, failure = make(map[api.Ticket]api.MessageProgress), nil
 		for _, ticket := range q.tickets {
@@ -253,7 +256,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 				return err
 			}
 		}
-		return errors.Join(m.applyProgress(tx, q, report, !isInspection), c.reviewDue(tx))
+		return errors.Join(m.applyProgress(tx, q, report, isSilenceEvidence), c.reviewDue(tx))
 	})
 	if err == nil && hasLocalLoss {
 		_, err = m.check(ctx, false, isInspection)
@@ -422,7 +425,7 @@ func (m *Monitor) applyGaps(tx *store.Tx, report api.ProgressReport) error {
 	return nil
 }
 
-func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressReport, isRead bool) error {
+func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressReport, isSilenceEvidence bool) error {
 	c := m.service
 	facts, err := tx.LoadFacts()
 	if err != nil {
@@ -437,7 +440,7 @@ func (m *Monitor) applyProgress(tx *store.Tx, q inquiry, report api.ProgressRepo
 		if progress, found := report.Messages[attempt.Ticket]; found && attempt.Ticket != "" {
 			attempt.ApplyProgress(progress, destination, maxLatency, now)
 			attempt.ApplyClaim(progress, facts.SummarizeDestination(attempt.To.Domain()).Claim)
-		} else if isRead && hasOwnGaps {
+		} else if isSilenceEvidence && hasOwnGaps {
 			attempt.ApplySilence(destination, now)
 		}
 		if attempt.Outcome == ledger.OutcomeDelayed && previous != ledger.OutcomeDelayed {
