@@ -47,6 +47,8 @@ type recordingDevice struct {
 	mutex    sync.Mutex
 	requests []string
 	updates  int
+	// submissionCount is the number of MessageSubmitted events.
+	submissionCount int
 	// intercept, if set, replaces the round trip of each API request.
 	intercept func(request *http.Request, next http.RoundTripper) (*http.Response, error)
 	next      http.RoundTripper
@@ -90,6 +92,11 @@ func (d *recordingDevice) takeRequests() []string {
 }
 
 func (d *recordingDevice) recordEvent(event client.Event) {
+	if _, isSubmission := event.(client.MessageSubmitted); isSubmission {
+		d.mutex.Lock()
+		d.submissionCount++
+		d.mutex.Unlock()
+	}
 	if fetched, ok := event.(client.MessageFetched); ok && isUpdateMail(fetched.Raw) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()

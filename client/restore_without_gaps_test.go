@@ -13,10 +13,12 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 )
 
-// omitGaps makes the relay of domain look like one of an earlier release, which records no gaps.
+// omitGaps makes the relay of domain look like one of an earlier release, which reports no gaps and no time.
 // With isUpgraded, it has only the gap of an upgrade that has just ended.
 func (d *recordingDevice) omitGaps(domain string, isUpgraded bool) {
 	d.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
@@ -31,6 +33,9 @@ func (d *recordingDevice) omitGaps(domain string, isUpgraded bool) {
 		hasGaps := len(report.Gaps[domain]) > 0
 		if delete(report.Gaps, domain); hasGaps && isUpgraded {
 			report.Gaps[domain] = []api.Gap{{StartAgo: api.Duration(time.Second)}}
+		}
+		if !isUpgraded && request.URL.Host == domain {
+			report.Time = time.Time{}
 		}
 		body, err := json.Marshal(report)
 		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
@@ -76,32 +81,85 @@ func checkRestoreOfAnEarlierRelease(t *testing.T, isUpgraded, hasSenderMoved boo
 	recipient.requireMessageCount(1)
 }
 
-// The sibling logs in at the restored relay before it gets its copy from the other one.
 func TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost(t *testing.T) {
+	for name, scenario := range map[string]ownRestoreScenario{
+		"plain":                    {},
+		"upgraded afterwards":      {isUpgraded: true},
+		"slow sibling":             {clockError: -2 * time.Hour},
+		"failed progress requests": {isProgressRefused: true},
+	} {
+		t.Run(name, func(t *testing.T) { runOwnRestore(t, scenario).recipient.requireMessageCount(1) })
+	}
+}
+
+func TestKnownIssueFastSiblingRepeatsChatThatFollowsARestore(t *testing.T) {
+	devices := runOwnRestore(t, ownRestoreScenario{clockError: 6 * time.Hour})
+	f, recipient := devices.sender.fixture, devices.recipient.requireStatus().Fingerprint
+	devices.sibling.requireSync()
+	f.Clock().Jump(time.Minute)
+	_, err := devices.sender.Send(t.Context(), recipient, "later")
+	f.requireSuccess(err)
+	f.WaitUntilSettled()
+	previousCount := devices.sibling.getSubmissionCount()
+	f.Stop(0) // The sibling reads the copy from the second mailbox.
+	_ = devices.sibling.Sync(t.Context())
+	f.Restart(0)
+	devices.sibling.requireSync()
+	devices.sibling.requireSync()
+	count := devices.sibling.getSubmissionCount() - previousCount
+	knownissue.ExpectFailure(t, count == 0, "the sibling has made %d submissions, expected 0", count)
+}
+
+type ownRestoreScenario struct {
+	isUpgraded, isProgressRefused bool
+	// clockError is that of the sibling.
+	clockError time.Duration
+}
+
+type ownRestoreDevices struct{ sender, sibling, recipient *recordingDevice }
+
+// runOwnRestore lets the sibling log in at the restored relay before it gets its copy from the other one.
+func runOwnRestore(t *testing.T, scenario ownRestoreScenario) ownRestoreDevices {
 	f := startMoveFixture(t, 2)
 	sender := f.createUser(1)
 	recipient := f.createContactOf(sender, 0)
+	siblingClock := clock.System()
+	f.deviceClock = siblingClock
 	sibling := f.linkSibling(sender)
 	f.requireQueued(sender.AddAddress(t.Context(), f.Domain(0)))
 	f.releaseAll()
+	siblingClock.Jump(f.Clock().Now().Sub(siblingClock.Now()))
 	sibling.requireSync()
 	sibling.requireSync()
-	sibling.omitGaps(f.Domain(0), false)
+	siblingClock.Jump(scenario.clockError)
+	advanceClocks := func(duration time.Duration) {
+		f.Clock().Jump(duration)
+		siblingClock.Jump(duration)
+	}
+	sibling.omitGaps(f.Domain(0), scenario.isUpgraded)
 	restore := f.backUpRelay(0)
 	_, err := sender.Send(t.Context(), recipient.requireStatus().Fingerprint, "text")
 	f.requireSuccess(err)
 	f.WaitUntilSettled()
 	f.Stop(1)
 	restore()
-	f.Clock().Jump(time.Minute)
+	advanceClocks(time.Minute)
 	_ = sibling.Sync(t.Context()) // The stopped relay fails it.
 	f.Restart(1)
+	if scenario.isProgressRefused {
+		sibling.refusePath(api.PathProgress)
+		for range 3 {
+			advanceClocks(10 * time.Minute)
+			sibling.requireSync()
+		}
+		sibling.omitGaps(f.Domain(0), scenario.isUpgraded)
+	}
 	for range 3 {
-		f.Clock().Jump(10 * time.Minute)
+		advanceClocks(10 * time.Minute)
 		sibling.requireSync()
 		f.WaitUntilSettled()
 	}
-	recipient.requireMessageCount(1)
+	return ownRestoreDevices{sender, sibling, recipient}
 }
 
 // backUpRelay returns a function that restores the backup and restarts the relay.
@@ -128,4 +186,10 @@ func (d *recordingDevice) requireMessageCount(expected int) {
 	if len(messages) != expected {
 		d.fixture.t.Errorf("the recipient has %d messages, expected %d", len(messages), expected)
 	}
+}
+
+func (d *recordingDevice) getSubmissionCount() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.submissionCount
 }

@@ -241,6 +241,10 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 		// Reading the attempts of whole domains would slow down a busy sender. But a claim covers no lost mail.
 		maps.DeleteFunc(report.Gaps, func(domain string, _ []api.Gap) bool { return report.Destinations[domain].Claim == nil })
 	}
+	relayTime := report.Time
+	if isAnswered && relayTime.IsZero() {
+		relayTime = m.requestRelayTime(ctx, q)
+	}
 	hasLocalLoss := q.localTicket != "" && isAnswered && report.Messages[q.localTicket].IsUnknown
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		// A relay that is back on an old disk may show that in nothing else.
@@ -252,7 +256,7 @@ func (m *Monitor) check(ctx context.Context, isSurvey, isInspection bool) (api.P
 		if isAnswered {
 			if err := errors.Join(m.applyIncidents(tx, report), m.applyDestinations(tx, report), m.applyReplacements(tx, report),
 				m.applyGaps(tx, report), m.applyOwnGaps(tx, ownGaps, report),
-				m.applyCopyArrivals(tx, ownGaps, report.Time)); err != nil {
+				m.applyCopyArrivals(tx, ownGaps, relayTime)); err != nil {
 				return err
 			}
 		}
