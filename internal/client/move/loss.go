@@ -104,15 +104,18 @@ func (p *pass) observeUnmonitoredDomains(ctx context.Context) {
 }
 
 // applyGaps reopens the deliveries that overlap a loss. It verifies the clock first: on one that
-// has been set forward, every past loss seems to follow the release.
+// has been set forward, every past loss seems to follow the release, or even the delivery.
 func (p *pass) applyGaps(ctx context.Context, gaps map[string][]api.Gap) {
-	if len(p.evidence.ListDeliveriesInGaps(p.account, p.book, gaps, p.GetTimers(), p.getTime())) == 0 {
+	hasOverlap := len(p.evidence.ListDeliveriesInGaps(p.account, p.book, gaps, p.GetTimers(), p.getTime())) > 0
+	if !hasOverlap && !slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(gaps))...), func(gap api.Gap) bool { return gap.IsLoss }) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
 	defer cancel()
 	offset := p.Records.SelectClockOffset(ctx, p.account, map[string]time.Duration{})
-	p.reopenTargets(p.evidence.ListDeliveriesInGaps(p.account, p.book, gaps, p.GetTimers(), p.Clock.Now().Add(offset)))
+	if hasOverlap || offset < p.account.Progress.ClockOffset {
+		p.reopenTargets(p.evidence.ListDeliveriesInGaps(p.account, p.book, gaps, p.GetTimers(), p.Clock.Now().Add(offset)))
+	}
 }
 
 // requestDestinations copies what the relay of observer knows about domains into the maps of merged.
