@@ -66,3 +66,34 @@ func TestKnownIssueSiblingRepeatsChatAfterAnUnobservedShutdown(t *testing.T) {
 		knownissue.ExpectFailure(t, count == 0, "alice.1 has made %d submissions, expected 0", count)
 	})
 }
+
+func TestKnownIssueSiblingWithTwoAddressesRepeatsChatAfterAShutdown(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps(addSecondAddress...)
+		r.runSteps("send alice.0 bob stay=0s", "1m", "notice three in=2h suggest=four", "move alice.0 four", "online alice.0 for=30m", "40m", "close three", "80m")
+		r.runSteps("sync alice.1", "6m", "sync alice.1", "6m", "sync alice.1", "6m", "sync bob")
+		count := countEvents[client.MessageSubmitted](r, "alice.1")
+		knownissue.ExpectFailure(t, count == 0, "alice.1 has made %d submissions, expected 0", count)
+	})
+}
+
+// The partition makes alice.1 get its copy from one.
+func TestKnownIssueWrongClockOfTheSecondRelayRepeatsChat(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps(addSecondAddress...)
+		r.runSteps("wrong_clock one -30m for=3h", "kill three for=40m", "45m", "send alice.0 bob stay=0s", "1m")
+		r.runSteps("partition alice.1 from=three for=20s", "online alice.1 for=30m", "35m", "sync bob")
+		count := countEvents[client.MessageSubmitted](r, "alice.1")
+		knownissue.ExpectFailure(t, count == 0, "alice.1 has made %d submissions, expected 0", count)
+	})
+}
+
+// Of the three messages, two has lost only the first.
+func TestKnownIssueReturningDrainRepeatsChatOfItsOutage(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps("backup two", "1m", "send alice.0 bob", "1m", "sync alice.1", "15m", "sync alice.1", "kill one for=3h", "restore two", "move alice.0 three now", "online alice.0 for=30m", "1h")
+		r.runSteps("send alice.0 bob", "1m", "send alice.0 bob", "140m", "online alice.1 for=30m", "35m", "sync bob")
+		count := countEvents[client.MessageSubmitted](r, "alice.1")
+		knownissue.ExpectFailure(t, count <= 1, "alice.1 has made %d submissions, expected at most 1", count)
+	})
+}

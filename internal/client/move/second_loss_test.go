@@ -43,3 +43,20 @@ func TestKnownIssueRestoreAfterTheExpiryLosesAnUpdate(t *testing.T) {
 	result := runWithoutVerdict(t, offlineMover+"0s backup far\n1m move alice new\n3h jump 33d\n+1m restore far\n+10m online alice for=1h")
 	knownissue.ExpectFailure(t, result.Summary.Promises.Reach.Violations == 0, "the violations are %q, expected none", result.Violations)
 }
+
+// The stored clock offset is still that of the slow clock.
+func TestCorrectedClockHidesNoLossOfAnUpdate(t *testing.T) {
+	const steps = "0s backup far\n0s wrong_clock alice -2h for=50m\n1m add alice new\n20m online alice for=10m\n40m destroy new\n60m restore far\n70m online alice for=1h"
+	simtest.RunText(t, offlineMover+steps, simtest.Options{Script: func(w *simtest.World) {
+		time.Sleep(3 * time.Hour)
+		runSteps(t, w, "sync carol")
+		requireContactDomain(t, w, "carol", "new")
+	}})
+}
+
+// Dave's relay returns after the second restore of carol's.
+func TestKnownIssueLaterDeliveryHidesASecondLoss(t *testing.T) {
+	result := runWithoutVerdict(t, network+"user alice old offline\nuser dave second\ncontacts alice carol dave\n"+
+		"0s backup far\n0s kill second for=100m\n1m move alice new\n30m restore far\n40m online alice for=30m\n90m restore far\n3h jump 33d\n+1m online alice for=30m")
+	knownissue.ExpectFailure(t, result.Summary.Promises.Reach.Violations == 0, "the violations are %q, expected none", result.Violations)
+}
