@@ -89,3 +89,11 @@ func TestLossOfAClosedRelayKeepsItsTimeAfterAnOutageOfTheSendersRelay(t *testing
 		r.checkReceivedCount("bob", 1)
 	})
 }
+
+func TestLossOfAClosedRelayKeepsItsTimeAfterAClockErrorOfTheSendersRelay(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps("backup two", "20m", "send alice.0 bob stay=30s", "40m", "destroy alice.0", "restore two", "15m", "notice two in=2h suggest=three", "move bob three", "30m", "close two")
+		r.runSteps("kill one for=1m", "wrong_clock one 2h for=6m", "5m", "kill one for=2m", "5m", "sync alice.1 stay=30m", "40m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}

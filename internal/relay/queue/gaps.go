@@ -40,7 +40,11 @@ func (q *Queue) GetHistory(domain string) (gaps []api.Gap, connectedAgo *api.Dur
 	for _, gap := range d.gaps {
 		// A closed relay's gaps may be from an earlier run. connectedAt is always from this one.
 		age := q.options.ConvertAge(api.Duration(now.Sub(d.gapsReadAt)))
-		gaps = append(gaps, api.Gap{StartAgo: gap.StartAgo + age, EndAgo: gap.EndAgo + age, IsLoss: gap.IsLoss})
+		endAge := age
+		if gap.IsLoss { // A step of the wall clock between two runs looks like an outage, so a loss covers both readings.
+			endAge = api.Duration(now.Sub(d.gapsReadAt))
+		}
+		gaps = append(gaps, api.Gap{StartAgo: gap.StartAgo + age, EndAgo: gap.EndAgo + endAge, IsLoss: gap.IsLoss})
 	}
 	if !d.connectedAt.IsZero() {
 		connectedAgo = new(api.Duration(now.Sub(d.connectedAt).Truncate(time.Hour) + time.Hour))
