@@ -94,13 +94,15 @@ type Facts struct {
 	LastAdopted map[string]time.Time
 }
 
-// getLastRunTime returns until when the relay of via is taken to have run without reporting a failure. While
-// the device has that mailbox, and so may find it dead, LastAdopted shows that.
-func (f Facts) getLastRunTime(via address.Address, now time.Time) time.Time {
-	if slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == via }) {
-		return clock.Earliest(now, f.LastAdopted[via.String()])
+// hasRunForReopenWindow reports whether the relay of attempt.Via is taken to have run for ReopenWindow after the
+// submission. While the device has that mailbox, and so may find it dead, LastAdopted shows that.
+func (f Facts) hasRunForReopenWindow(attempt Attempt, now time.Time) bool {
+	if !slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == attempt.Via }) {
+		return now.Sub(attempt.SubmittedAt) >= ReopenWindow
 	}
-	return now
+	// The message may have waited on an offline sibling.
+	submittedAt := clock.Earliest(attempt.OutcomeAt, attempt.SubmittedAt.Add(ReopenWindow))
+	return clock.Earliest(now, f.LastAdopted[attempt.Via.String()]).Sub(submittedAt) >= ReopenWindow
 }
 
 // IsWorking reports whether the relay of via answers. It is false for an address that the device no longer has.

@@ -141,7 +141,7 @@ func Judge(recipient Recipient, attempts []Attempt, facts Facts, now time.Time) 
 func (f Facts) hasArrived(attempt Attempt, now time.Time) bool {
 	if attempt.Ticket == "" && attempt.Outcome == OutcomeSubmitted {
 		// No report has come, and the user's own relay has closed cleanly or would have given up.
-		return f.getLastRunTime(attempt.Via, now).Sub(attempt.SubmittedAt) >= ReopenWindow || f.getLastClaimTime(attempt.Via).Sub(attempt.OutcomeAt) >= ReportDelay
+		return f.hasRunForReopenWindow(attempt, now) || f.getLastClaimTime(attempt.Via).Sub(attempt.OutcomeAt) >= ReportDelay
 	}
 	return attempt.isConfirmed()
 }

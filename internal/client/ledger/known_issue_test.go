@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/knownissue"
@@ -54,4 +55,20 @@ func TestKnownIssueEarlierReleaseHidesASecondBounce(t *testing.T) {
 	applyProgressOfAnEarlierRelease(&retry)
 	retry.ApplyReport(dsn.Recipient{Address: old, Action: dsn.Failed, Status: "5.2.2"}, now)
 	knownissue.ExpectFailure(t, retry.Outcome == OutcomeRefused, "the outcome is %s, expected %s", retry.Outcome, OutcomeRefused)
+}
+
+// The forward was 40 days ago, the closing relay's last claim 20 days ago, and its target has just died.
+func TestKnownIssueLateClaimExtendsTheResendWindowOfAForward(t *testing.T) {
+	facts := Facts{Relays: []Relay{{Address: first, IsCurrent: true}}, Destinations: map[string][]Destination{
+		old.Domain():   {{Via: first, Claim: Claim{ID: 1, At: now.Add(-20 * day)}}},
+		moved.Domain(): {{Via: first, IsDead: true, DownSince: now.Add(-time.Hour), ConnectedAt: now.Add(-time.Hour)}},
+	}}
+	attempt := NewAttempt(Attempt{}, old, first, "ticket", now.Add(-40*day))
+	attempt.SetOutcome(OutcomeDelivered, "", attempt.SubmittedAt)
+	recipient := Recipient{
+		Addresses: []address.Address{"bob@last.test"}, ListedAt: now.Add(-2 * time.Hour), MovedAt: now.Add(-2 * time.Hour),
+		EarlierLists: []RelayList{{Addresses: []address.Address{moved}, At: attempt.SubmittedAt}},
+	}
+	verdict := Judge(recipient, []Attempt{attempt}, facts, now)
+	knownissue.ExpectFailure(t, len(verdict.SendTo) == 0, "the message is sent to %v, expected no repeat", verdict.SendTo)
 }

@@ -22,3 +22,18 @@ func TestDeathOfTheOwnRelayReopensOnlyItsLast30Days(t *testing.T) {
 		}
 	}
 }
+
+func TestDeathOfTheOwnRelayReopensOldChatThatWasSubmittedLate(t *testing.T) {
+	const via, to address.Address = "alice@one.test", "bob@two.test"
+	facts := Facts{
+		Relays:      []Relay{{Address: via, IsCurrent: true, FailingSince: now}, {Address: "alice@three.test", IsCurrent: true}},
+		LastAdopted: map[string]time.Time{via.String(): now},
+	}
+	for age, expected := range map[time.Duration]State{ReopenWindow + day: StatePending, 2 * ReopenWindow: StateDelivered} {
+		attempt := NewAttempt(Attempt{}, to, via, "", now.Add(-age))
+		attempt.OutcomeAt = now
+		if verdict := Judge(Recipient{Addresses: []address.Address{to}}, []Attempt{attempt}, facts, now); verdict.State != expected {
+			t.Errorf("a message that was written %v before its submission is %s, expected %s", age, verdict.State, expected)
+		}
+	}
+}
