@@ -27,10 +27,10 @@ func (f Forward) listFormerTargetDomains() (domains []string) {
 	return domains
 }
 
-// isInsideGap reports whether one of gaps has the whole period in which the forward, due at dueAt, arrived.
+// isInsideGap reports whether one of gaps has the whole period in which the forward, due at dueAt and after movedAt, arrived.
 // A relay that is down confirms nothing, so that gap is a loss, although the closed relay's mark cannot show it.
-func (f Forward) isInsideGap(gaps []api.Gap, dueAt, now time.Time) bool {
-	earliest := slices.MaxFunc([]time.Time{dueAt.Add(-dueTimeMargin), f.contact.MovedAt}, time.Time.Compare)
+func (f Forward) isInsideGap(gaps []api.Gap, dueAt, movedAt, now time.Time) bool {
+	earliest := slices.MaxFunc([]time.Time{dueAt.Add(-dueTimeMargin), movedAt}, time.Time.Compare)
 	return earliest.Before(f.forwardedAt) && slices.ContainsFunc(gaps, func(gap api.Gap) bool {
 		return now.Sub(earliest) < time.Duration(gap.StartAgo) && now.Sub(f.forwardedAt) > time.Duration(gap.EndAgo)
 	})
@@ -82,9 +82,11 @@ func (e *Evidence) ListLostForwards(a *Account, forwards []Forward, report api.P
 		}
 		hasCopy := func(current Target) bool {
 			domain := current.Address.Domain()
-			return !hasLossAfter(domain, forward.contact.MovedAt) && !forward.isInsideGap(report.Gaps[domain], dueAt, now)
+			return !hasLossAfter(domain, forward.contact.MovedAt) && !forward.isInsideGap(report.Gaps[domain], dueAt, forward.contact.MovedAt, now)
 		}
-		hasLostCopy := func(former string) bool { return hasDied(former) || hasLossAfter(former, dueAt) }
+		hasLostCopy := func(former string) bool {
+			return hasDied(former) || hasLossAfter(former, dueAt) || forward.isInsideGap(report.Gaps[former], dueAt, time.Time{}, now)
+		}
 		switch claim := report.Destinations[forward.target.Address.Domain()].Claim; {
 		case claim != nil && api.HasException(claim.Exceptions, api.FormatUpdateException(forward.target.Address)), !slices.ContainsFunc(forward.contact.current, hasCopy),
 			slices.ContainsFunc(forward.listFormerTargetDomains(), hasLostCopy):
