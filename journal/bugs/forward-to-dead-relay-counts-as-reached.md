@@ -14,3 +14,6 @@ A second tester (a model) showed that `run` never repeated such an update if the
 A device now asks again every 10 minutes until each former target is known to run or to be dead (`TestRunningDeviceAsksAgainAboutTheFormerTargetOfAForward`). That usually costs one or two requests.
 
 **Open.** A device does not keep which former relay was the target, so a loss at any of them repeats the update (`TestKnownIssueRestoreOfAnEarlierRelayRepeatsAForwardedUpdate`).
+
+A pass in which no relay of the account answers makes a decided target undecided, so `run` polls until one returns (`TestKnownIssueOutageOfAllOwnRelaysRestartsThePollingForAForward`).
+Keeping the previous state was rejected: if the first pass after the contact's move fails, nothing might ask again.

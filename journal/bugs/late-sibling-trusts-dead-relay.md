@@ -16,3 +16,11 @@ So a failing relay still causes at most 30 days of repeats.
 
 **Open.** That attempt showed an older bug: a sibling that returns within 30 days, and learns of the move only after the clean shutdown, repeats the chat that it had not read
 (`TestKnownIssueSiblingRepeatsChatAfterAnUnobservedShutdown`). It probably submits before it has asked for the closed relay's claim; that was not traced, and no fix was tried.
+
+With two addresses that also happens to a sibling that learns of the move at once (`TestKnownIssueSiblingWithTwoAddressesRepeatsChatAfterAShutdown`), as it does in `dcdf494`.
+`planRepeat` repeats an open attempt as soon as its relay fails and another works. Waiting for that relay's report needs a new state, with a timeout for the relays that give none, and was not built.
+
+## Chat that was written offline
+
+Another tester (a model) lost a message that was written on day 0 and submitted on day 31, because the 30 days counted from the writing.
+They now count from the arrival of the copy, for at most 60 days in all (`TestDeathOfTheOwnRelayReopensOldChatThatWasSubmittedLate`).

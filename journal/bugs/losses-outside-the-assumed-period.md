@@ -18,3 +18,6 @@ A contact who once left a dead relay can get one needless update.
 
 A second tester (a model) showed that the second fix lost local chat in a rollback if all devices were ahead of their relay: the period then started on the relay's clock, before the gap.
 A sibling now also judges it with that start converted to its own clock, but never past the latest submission (`TestSiblingNoticesARollbackIfAllDevicesAreAheadOfTheRelay`).
+
+**Open.** The 30 days of a forward count from the closing relay's last claim, so a death of its target repeats it for up to 60 days (`TestKnownIssueLateClaimExtendsTheResendWindowOfAForward`).
+The device does not know when the forward was made, and counting from the submission would lose a late one.

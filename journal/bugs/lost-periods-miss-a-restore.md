@@ -10,3 +10,7 @@
 **Test.** `TestSiblingNoticesTheRestoreOfAnEarlierRelease`.
 
 **Cost.** A sibling makes one request per survey to each draining relay that carried its user's chat, as the sending device does.
+
+**Open.** A draining relay is asked about no domain, so its lost periods apply although the recipient's relay has exact gaps. A period ends at the detection, so it has the whole outage of the draining relay,
+and a sibling repeats all chat of that time, through any relay (`TestKnownIssueReturningDrainRepeatsChatOfItsOutage`).
+Limiting it to the draining relay's own attempts was rejected: for chat through a stock or dead relay, that period is the only evidence.

@@ -10,4 +10,7 @@ The other ages in `/progress` were read for the same mistake. `down_for`, `forwa
 
 **Test.** `TestLossOfAClosedRelayKeepsItsTimeAfterAnOutageOfTheSendersRelay`.
 
-**Cost.** None.
+**Regression.** Another tester (a model) showed that a step of the wall clock between two runs counts as an outage, which moved the gap before the message.
+A loss now starts at the converted age and ends at the unconverted one (`TestLossOfAClosedRelayKeepsItsTimeAfterAClockErrorOfTheSendersRelay`).
+
+**Cost.** After an outage of the sender's relay, the loss of an unreachable relay is longer by that outage, so later mail to it can be sent again.

@@ -20,3 +20,19 @@ or within the difference of their clocks around the outage.
 The 30 days before that login now count as its gap (`TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost`). A sibling then repeats all chat that it had not yet read, once, as it did when the second mailbox was read first.
 
 **Open.** A loss is missed within that difference, or one second, of the ends of the gap (`TestKnownIssueWrongClockOfTheSecondRelayHidesARollback`). A margin would repeat chat at every restart.
+
+## Later finds
+
+Another tester (a model) found three more losses on real processes. `TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost` has a case for each.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| One progress request fails | Without tickets the failure was dropped, and the attempt counted as delivered | With a relay that has an epoch, silence counts only after its answer |
+| The restored `dcdf494` relay is upgraded | Any gap disabled the rule for an earlier release | Only a loss does; the first gap ends the 30 days |
+| The sibling is 2 hours slow | Its time of the restore was compared with a relay's time of arrival | It asks for the relay's clock, and adds its own lag |
+
+**Cost.** A sibling's chat stays pending while the relay's mailbox works and its API does not. For 30 days after the restore of an earlier release, a check about a sibling's chat makes one more request.
+If that fails, the lag is not added.
+
+**Open.** A fast sibling repeats the chat that follows such a restore, for as long as its error (`TestKnownIssueFastSiblingRepeatsChatThatFollowsARestore`). Subtracting a lead would lose mail if the relay's clock is the wrong one.
+A difference between the two relays' clocks moves later chat into a harmless gap (`TestKnownIssueWrongClockOfTheSecondRelayRepeatsChat`). A fix needs the offset between them at the arrival, which nobody records.

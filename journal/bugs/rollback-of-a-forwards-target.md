@@ -11,3 +11,6 @@
 **Cost.** A harmless outage of the target repeats the update if it starts after the forward but before the device learns of the move, and outlasts the closing relay.
 
 **Open.** A snapshot from between the start of that period and the forward's arrival still hides the loss (`TestKnownIssueRollbackToJustBeforeAForwardLosesIt`). It looks like a restart that followed the arrival.
+
+**A former target.** Another tester (a model) showed the same loss if the contact leaves the target after day 30. Its period starts at the due time (`TestRollbackOfAFormerTargetLosesAForward`).
+An earlier relay of the contact that was down for that whole period then causes one needless update.

@@ -14,3 +14,13 @@ Counting the losses was rejected: a second restore of one backup erases the gap 
 
 **Open.** After day 30 a device asks about each relay once. An update is lost if the contact's relay then returns to a backup from before it (`TestKnownIssueRestoreAfterTheExpiryLosesAnUpdate`).
 Noticing that would make each relay watch the relays of all contacts of all past moves, without end.
+
+A delivery to anybody after the second loss hides it (`TestKnownIssueLaterDeliveryHidesASecondLoss`), because the device keeps only the time of the last delivery.
+A fix needs a stored time for each repeat. Without that bound, the first loss would reopen the repeat without end.
+
+## A corrected clock
+
+Another tester (a model) found that correcting a slow clock after the delivery hid even a first restore. The stored offset then made the device's time too late, so the loss seemed to follow the delivery,
+and the clock was verified only after an overlap had been found. Any reported loss now causes that verification, and a smaller offset is used (`TestCorrectedClockHidesNoLossOfAnUpdate`).
+
+**Cost.** While a relay with an unmonitored delivery reports a loss, each check also asks the relays for their clocks.
