@@ -9,3 +9,6 @@
 **Test.** `TestRefusedMessageStaysFailedAfterABlock`.
 
 **Cost.** One query per review of a cancelled message.
+
+**Open,** found by another tester (a model) and caused by this fix. The rule sees only this device's attempts, so a message that a sibling's retry has delivered stays `failed` here after a block
+(`TestKnownIssueBlockKeepsAMessageFailedThatASiblingHasDelivered`). No fix was attempted. The rule stays, because a false `submitted` hides a loss, and needed no second device.

@@ -35,3 +35,10 @@ A pin now also sets that address (`TestRemovalNoticeNamesNoHiddenAddress`).
 **Open:** a new contact whom the mover adds never had the earlier certificate, and gossips the new one (`TestKnownIssueNewContactGossipsAHiddenAddress`). Not attempted in code.
 A missing `Vostok-Allows-Gossip` only says that some member is blocked. Withholding the key for that would delay new members' mail to everybody who has blocked a member.
 A fix needs a new header, and a member entry that has neither key nor address, which Delta Chat must accept too.
+
+**Found in the last review,** by an independent tester (a model): a mover who had not heard of a blocked contact's addition allowed gossip, and the next reply gave that contact her address.
+The permission now counts only if the message knows every current member that the receiver has (`TestMessageThatOmitsAMemberAllowsNoGossip`). That costs one more read of the group per message.
+By reading, an addition that reaches the receiver after the permission finds no pin, like any later addition.
+
+**Open:** dcdf494 stored the hidden address beside a pin, or no pin, for a new group. After the upgrade, a notice of a removal or the gossip reveals it
+(`TestKnownIssuePinOfAnEarlierReleaseKeepsTheHiddenAddress` shows the first). No fix was attempted: it needs a migration, and in the second case the earlier certificate may be gone.

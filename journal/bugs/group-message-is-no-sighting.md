@@ -10,8 +10,14 @@
 
 **Test:** `TestGroupMessageFromHistoryMakesItsRecipientsSeen`.
 
-**Cost:** One certificate per member in each history mail with the user's messages to that group.
+**Cost:** One certificate per member in each round of history with the user's messages to that group.
 
 **A second cause,** from the same tester: a group message renewed only sightings older than 18 months, so that large groups would not displace other contacts. A silent member could then
 be left out 18 months after the user's last message, instead of 3 years. It now renews them daily, like any message (`TestGroupMessageRenewsTheSightingOfItsRecipients`).
 That costs one write per member and day, and the members of an active group count among the freshest 5,000.
+
+**Found in the review of these fixes,** by an independent tester (a model): the members of two groups of 800 filled each history mail, so 60 messages cost 536 MB instead of 33 MB.
+They now go once per round, or once more if the round is interrupted (`TestHistoryCarriesTheMembersOfAGroupOnce`). The traffic was not measured again.
+
+**Open:** the daily renewal dates a sighting by a fast clock, which then outlasts a sibling's deletion of the contact within the skew (`TestKnownIssueGroupMessageFromAFastClockOutlastsAContactDeletion`).
+dcdf494 passes. Backdating the sighting was rejected by reading: the devices would disagree about a deletion that really came first. Undoing the renewal misses updates with correct clocks.

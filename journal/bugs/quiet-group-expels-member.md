@@ -16,3 +16,11 @@ A message without `References` is judged as before (`TestKnownIssueMessageWithou
 **Test:** `TestOmissionRemovesAMemberOnlyAfterMissedMessages`.
 
 **Cost:** One search for the ancestors of the first message after 60 days.
+
+**Found in the review of this fix,** by an independent tester (a model): having the sender's last message does not prove having a removal's notice. A member who joined during a removal
+kept the removed member, for good if that was a creator who uses Delta Chat, whose timestamp 0 no reply contradicts. In a quiet group an omission now removes two kinds of entry:
+those with the timestamp 0 (`TestOmissionRemovesAnEntryWithoutTimestampInAQuietGroup`), and those that the same sender brought and that are no newer than the user's own
+(`TestOmissionByTheSenderOfAnEntryRemovesItInAQuietGroup`). Newer ones stay, because a restored sender may lack them. The omitting sender in the first test is therefore no longer the creator.
+
+**Open,** until a reply names the member as removed: another member writes first (`TestKnownIssueNewMemberOfAQuietGroupKeepsARemovedMember`), or the sender has blocked the remover
+(`TestKnownIssueBlockedRemoverHidesARemovalFromAnAbsentMember`). dcdf494 passes the first. The fix was not undone, because the expulsion lost mail and did not end by itself.

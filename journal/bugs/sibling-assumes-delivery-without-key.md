@@ -19,3 +19,10 @@ showed it as sent. No division now leaves only that copy, so the message stays q
 
 **Open:** a group message that is deferred for only some members (`TestKnownIssueSiblingAssumesDeliveryToADeferredMember`). The division reuses the ciphertext, and so its mask.
 Not dividing lets one dead relay block the group, and dropping the copy hides the message from siblings. A fix has to compose and encrypt the message again after the reply.
+
+**Found in the review of these fixes,** by an independent tester (a model): a sibling that had been off started the timer of a disappearing message again, and sent it days after its expiry.
+It now adopts no unsent delivery if the timer has passed since the copy reached the mailbox (`TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked`).
+A sibling that fetches earlier can send the message for as long as it shows it.
+
+**Open:** a removal that is deferred for all members does not reach the siblings, as in dcdf494 (`TestKnownIssueDeferredRemovalMissesTheSiblings`). No fix was attempted: sending the copy alone makes them count the
+notice as sent. The test covers only the submission, because filling a real queue quota of 64 MiB took over a minute.

@@ -8,4 +8,10 @@
 
 **Test.** `TestAnswerFollowsItsQuestion`, the cases "slow sibling after a concurrent message" and "slow sibling's answer overtakes". Only the first failed before.
 
-**Cost.** None. Rows that are already reversed stay so. The tester's 260 violations were not all traced to this cause.
+**Cost.** Rows that are already reversed stay so. The tester's 260 violations were not all traced to this cause.
+
+**Found in the review of this fix,** by another tester (a model): the rule also held back a row that was already sorted after that ancestor, so a late parent reversed a slow device's two messages.
+It now applies only to a row that is sorted before the ancestor (the case "late parent of a slow sibling's messages").
+
+**Open.** Without any delay, `computeSortTime` raises a slow device's second message to its first, and then lowers it to a sibling's message with a later date
+(`TestKnownIssueConcurrentMessageReversesThoseOfASlowDevice`). dcdf494 keeps the two in order. No fix was attempted: a row does not say which of its author's devices wrote it.

@@ -283,3 +283,25 @@ func TestMessageThatOmitsAMemberAllowsNoGossip(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssuePinOfAnEarlierReleaseKeepsTheHiddenAddress(t *testing.T) {
+	group, alice, bob, mallory := startGroup(t)
+	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	alice.retireLocator(3)
+	bob.importDevice(alice)
+	hidden := alice.getCertificate().RelayList().Addresses[0]
+	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {
+		state, err := chat.RequireGroup(tx, group.ID)
+		requireNoError(t, err)
+		state.FindMember(alice.Fingerprint()).Address = hidden // dcdf494 stores this beside the pin of a new group.
+		return tx.PutGroup(state)
+	}))
+	bob.requireGroup(bob.RemoveGroupMember(t.Context(), group.ID, alice.Fingerprint()))
+	alice.relays.WaitUntilSettled()
+	syncInTurn(mallory)
+	texts := mallory.listInbox()
+	if len(texts) != 2 {
+		t.Fatalf("the blocked member has %q, expected 2 messages", texts)
+	}
+	knownissue.ExpectFailure(t, !slices.Contains(texts, "Removed "+hidden.String()+"."), "the notice names the hidden address")
+}

@@ -110,3 +110,25 @@ func TestKnownIssueMessageWithoutReferencesExpelsAMemberOfAQuietGroup(t *testing
 	members := bob.requireGroup(bob.GetGroup(created.ID)).Members
 	knownissue.ExpectFailure(t, slices.Contains(members, omitted.Fingerprint()), "the members are %v, expected the omitted one too", members)
 }
+
+// The sender has blocked the remover, so its References end before the notice.
+func TestKnownIssueBlockedRemoverHidesARemovalFromAnAbsentMember(t *testing.T) {
+	created, remover, bob, sender := startGroup(t)
+	removed := createTestDevice(t, remover.relays, 1)
+	remover.importDevice(removed)
+	remover.requireGroup(remover.AddGroupMember(t.Context(), created.ID, removed.Fingerprint()))
+	remover.relays.WaitUntilSettled()
+	syncInTurn(bob, sender)
+	backup := bob.writeBackup()
+	requireNoError(t, sender.Block(remover.Fingerprint()))
+	remover.requireGroup(remover.RemoveGroupMember(t.Context(), created.ID, removed.Fingerprint()))
+	remover.relays.WaitUntilSettled()
+	syncInTurn(remover, sender, bob)
+	sender.expectMembership(created.ID, removed, false)
+	sender.relays.Clock().Jump(61 * 24 * time.Hour)
+	restored := bob.restoreFrom(backup, false)
+	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	restored.syncUntilStored("2")
+	isListed := slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, removed.Fingerprint())
+	knownissue.ExpectFailure(t, !isListed, "the removed member is still listed")
+}

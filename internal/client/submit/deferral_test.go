@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/knownissue"
 )
 
 func TestFullQueueDefersNoLaterMail(t *testing.T) {
@@ -38,4 +39,17 @@ func TestCopyIsNotSentWithoutAnotherRecipient(t *testing.T) {
 			t.Errorf("hasHealthyRecipient = %t: the results are %+v with the error %v", hasHealthyRecipient, results, err)
 		}
 	}
+}
+
+// The mail stands for the notice of a removal, whose copy is all that tells the siblings of it. Mail has no
+// field yet that distinguishes it from the chat of TestCopyIsNotSentWithoutAnotherRecipient.
+func TestKnownIssueDeferredRemovalMissesTheSiblings(t *testing.T) {
+	notice := newMail("250", 250, 100)
+	notice.CopyRecipients, notice.IsDivisible = slices.Clone(notice.Recipients), true
+	notice.Recipients = append(notice.Recipients, "250@lagging1.test")
+	results, err := scriptedServer{extensions: extensionSets[2]}.openSession(t).sendBatch(t.Context(), []Mail{notice})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, results[0].Err == nil, "the siblings' copy is not submitted: %v", results[0].Err)
 }
