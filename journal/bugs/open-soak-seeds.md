@@ -29,3 +29,9 @@ With `time_scale=10`, at ceca439, 2 of 16 further seeds failed.
 | 2027010901 | [A stale `status`](status-from-stale-contacts.md), and [a failed move that took effect](failed-move-takes-effect.md) |
 | 2027010912 | [A message dated in the future](digest-omits-future-messages.md) |
 | 2027010924 | One contact got two payloads a minute apart, after faults of both relays and restarts of the device. We did not trace why. |
+
+## The last runs
+
+| Seed | Cause |
+|---|---|
+| 2027011008 | [A locator whose address no device knows](locator-without-its-change.md) |
