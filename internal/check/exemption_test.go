@@ -282,3 +282,22 @@ func TestKnownIssueDrainOfAnUnrecordedAddressCountsAsARepeat(t *testing.T) {
 	count := judgeEvents(common).Promises.NoRepeats.Violations
 	knownissue.ExpectFailure(t, count == 0, "no_repeats has %d violations, expected 0", count)
 }
+
+// A kill hides the save of a move, and the device replaces a record relay before any event has the
+// new list. The replacement raises the version, but needs no update.
+func TestKnownIssueRecordRelayReplacementAfterAnUnrecordedMoveCountsAsAChange(t *testing.T) {
+	move := moveAlice()
+	request, save := move[0], move[1]
+	common := events{
+		request,
+		deliverUpdate(20*time.Minute, movedVersion, 1),
+		storeContact(history.ContactUpdated, 20*time.Minute, movedVersion, movedList),
+		describeList(history.OwnListSeen, time.Hour, alice, movedVersion+1, movedList),
+		{Kind: history.ChangeQueued, At: time.Hour, Reference: request.At, User: alice, Version: movedVersion + 1},
+		auditDevice(bob, 0),
+		storeContact(history.ContactAudited, auditTime, movedVersion, movedList),
+	}
+	requireVerdict(t, judgeEvents(slices.Concat(common[:1], events{save}, common[1:])), "")
+	count := judgeEvents(common).Promises.Reach.Violations
+	knownissue.ExpectFailure(t, count == 0, "reach has %d violations, expected 0", count)
+}

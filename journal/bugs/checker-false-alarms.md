@@ -46,3 +46,6 @@ misses the replacement, which we have not confirmed for that seed.
 
 **Open.** On real processes, a device was killed between the publication of an `address add` and its save, and a sibling's move removed that address before any
 event had the list. The checker then takes the copies from that address's drain for repeats (`scenarios/faults`, seed 2027010900; `TestKnownIssueDrainOfAnUnrecordedAddressCountsAsARepeat`).
+
+**Open.** On real processes, no event had a new list before the device replaced a record relay, because a kill had hidden the save, or two changes had merged. The checker then expects an update
+with the replacement's version, although the contacts have the same list (`scenarios/faults`, seeds 2027011015 and 2027011017; `TestKnownIssueRecordRelayReplacementAfterAnUnrecordedMoveCountsAsAChange`).

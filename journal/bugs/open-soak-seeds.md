@@ -30,8 +30,13 @@ With `time_scale=10`, at ceca439, 2 of 16 further seeds failed.
 | 2027010912 | [A message dated in the future](digest-omits-future-messages.md) |
 | 2027010924 | One contact got two payloads a minute apart, after faults of both relays and restarts of the device. We did not trace why. |
 
-## The last runs
+At f6b4282, 6 of 21 seeds from 2027011000 on failed, and we interrupted the run. Of the first 15, one failed. Five of the last six failed, at load averages above 100:
+their median latency of chat without a fault was 12 to 27 minutes, against 2 seconds before. We read only samples of their 403 violations, and did not repeat those seeds on an idle machine.
 
 | Seed | Cause |
 |---|---|
-| 2027011008 | [A locator whose address no device knows](locator-without-its-change.md) |
+| 2027011008 | [A locator whose address no device knows](locator-without-its-change.md), which can lose mail. Any seed can meet it. |
+| 2027011015, 2027011017 | The updates that never arrived, and the wrong `status`, in the examples of the report: an open [false alarm](checker-false-alarms.md) |
+| 2027011018 | Two versions of one burst. The second was queued an hour after its save, which fits a known issue. |
+| 2027011020 | Repeats in a mailbox that no event had listed yet, which fits the false alarm of seed 2027010900 |
+| 2027011015 to 2027011018, 2027011020 | Late updates and chat, and the repeats of 2027011016 and 2027011017. We suspect the load, and did not trace them. |
