@@ -19,7 +19,7 @@ A property test removes 0 to 1,000 deliveries, spreads the users over 1 to 7 hos
 
 It lacks the time of the save and of the release. It uses the scheduled time, which is never later, so latencies across hosts are upper bounds and include any lag of the schedule. Deriving the time from the list's version was the first idea; the version has a resolution of one second and includes the number of changes, which is too coarse for a 5 s target.
 
-Latencies are merged as histograms with buckets 4% wide. With every bucket from 1 ms to 3 years filled, a summary stays below 45 kB (`TestSummarySizeIsBounded`).
+Latencies are merged as histograms with buckets 4% wide. With every bucket from 1 ms to 3 years filled, a summary stayed below 45 kB. The test of that bound was deleted in d01b305.
 
 ## Crashes between a commit and its event
 

@@ -17,6 +17,7 @@ A further reading (by a model) compared the checks with those of 0201f1a:
 | It accepted | Rule now | Test |
 |---|---|---|
 | A second set as `change_published_late`, although an online sibling saw the interrupted change after a second | The requesting device counts only if no sibling saw the list within 3 minutes | `TestInterruptedChangeThatASiblingSeesImmediatelyIsNoCause` |
+| The same, if that sibling went offline, although the requesting device ran throughout | Only if neither device could publish the change | `TestSiblingThatGoesOfflineIsNoCauseWhileTheRequestingDeviceRuns` |
 | In `test/blackbox`, one set twice with different key packets, for any cause of a second set | [Only after an outage](failover-divides-a-set.md) | `TestEveryCheckCanFail` |
 | A linked device that ignores a recorded deletion; intact mail that is missing after `accept-damage` | Both are asserted again | `TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice`, `TestUnreadableMessageBlocksNoMailAndReturns` |
 
