@@ -12,7 +12,7 @@ have repeated 30 days of that user's chat.
 **Test.** `TestUpdateThatAClosedRelayDidNotPassOnIsSentAgain`. `TestCleanShutdownCausesNoUpdateAfterTheUploadHasExpired` still counts no repeat.
 
 **Cost.** One more request per check while such a contact exists, and a running device checks every 10 minutes for up to 30 days. A claim shows
-that a known address was left with `--no-forward`. Its owner gets the update again even if they had fetched it.
+that a known address was left with `--no-forward`. Its owner gets the update again even if they had fetched it (`TestKnownIssueClosedRelayWithoutForwardingRepeatsAFetchedUpdate`).
 
 ## A later change of the contact repeats the update
 

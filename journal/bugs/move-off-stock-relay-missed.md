@@ -10,6 +10,6 @@ on the old address, and no mail to the new one arrived. A sibling that was off u
 
 **Test.** `TestRestoredProfileFindsItsMoveOffAStockRelay`. **Cost.** One mail per change of the account state, while a stock address is fetched.
 
-**Open** without such a `move`, once the stock relay has deleted that mail or has closed (`TestKnownIssueDeviceMissesAMoveOffAClosedRelay`, with a Vostok relay that has no record relays).
+**Open** without such a `move`, once the stock relay has deleted that mail or has closed (`TestKnownIssueDeviceMissesAMoveOffAClosedRelay`, with a Vostok relay that has no record relays, and `TestKnownIssueRestoredProfileMissesAnExpiredMoveOffAStockRelay`).
 The device then has no relay that passes a request on. It could only connect to its contacts' relays itself, at every outage of its own, and
 anybody who runs a relay and writes to the user would learn their IP address.
