@@ -1,10 +1,14 @@
-# A crash leaves a locator whose address no device knows
+# A crash left a locator whose address no device knew
 
-**Found by** `scenarios/faults`, seed 2027011008: a contact's update stayed in a mailbox for ten days. **Not fixed,** and no fix was tried. 901af14 has it too.
+**Found by** `scenarios/faults`, seed 2027011008: a contact's update stayed in a mailbox for ten days. 901af14 has it too.
 
 **Cause.** `commitChange` sends the new locator in the same request as the account record, and stores the change in the profile afterwards. The locator's write has no condition,
 but the account record's is a compare-and-swap, which fails if a sibling has just written it. If the device dies before the second attempt, the locator names the new address,
 and no copy that the devices read has the change or the password. The locator's version is higher than the sibling's, so a contact who looks it up ignores the sibling's update,
 and writes to a mailbox that nobody fetches. In the seed, the devices found the change after ten days, when they replaced a dead record relay with one that the change had named.
 
-**Test.** `crash-leaves-a-locator-without-its-change.txt`, in which a chat message is lost.
+**Fix.** The locator no longer travels with the account record. The pass that follows the save writes it, as it already did after a failed write.
+
+**Test.** `crash-leaves-a-locator-without-its-change.txt`, which lost a chat message.
+
+**Cost.** One more request and one more commit per change on each record relay; not measured.

@@ -18,7 +18,6 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/format/record"
 )
 
 // Options modify Move.
@@ -336,8 +335,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	}
 	changed.State.Merge(exclusions)
 	saved = ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
-	locatorKey, err := p.attachRecords(ctx, changed)
-	if err != nil {
+	if err := p.attachRecords(ctx, changed); err != nil {
 		return saved, err
 	}
 	publishCtx, cancel := context.WithTimeout(ctx, p.proxy.GetMergeTimeout())
@@ -352,36 +350,27 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		// The clock can also be set while the transaction waits for its lock.
 		a.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
 		a.State.Merge(changed.State)
-		now := c.Records.GetCorrectedTime(a)
-		announce.ApplyCopies(a, copies, now)
-		for _, host := range p.proxy.ListConfirmed(locatorKey) {
-			announce.ApplyLocatorWrite(a, host, saved.Version, nil, now)
-		}
+		announce.ApplyCopies(a, copies, c.Records.GetCorrectedTime(a))
 		c.EmitOnCommit(tx, ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version})
 		return nil
 	})
 }
 
-// attachRecords makes the locator and the release record of changed travel with its
-// account record, so that a change costs each record relay one request and one commit.
-func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) (locatorKey record.Key, err error) {
-	relays := changed.State.ListRecordRelays()
-	locatorKey, sealed, err := p.Records.SealLocator(changed)
-	if err != nil {
-		return locatorKey, err
-	}
-	if p.proxy.AttachWrite(changed.State.ListLocatorHosts(), locatorKey, sealed); !changed.State.HasLease() {
-		return locatorKey, nil
+// attachRecords makes the release record of changed travel with its account record. The locator
+// must not: it would name an address that no device knows if that write lost to a sibling's.
+func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) error {
+	if !changed.State.HasLease() {
+		return nil
 	}
 	contacts, err := p.readContacts(ctx)
 	if err != nil {
-		return locatorKey, err
+		return err
 	}
 	first := announce.PlanFirstRelease(contacts, p.deriveKeys(changed).newTagger())
 	upload, err := p.newUpload(changed, first)
 	if err == nil {
-		p.proxy.AttachWrite(relays, upload.ReleaseKey, upload.Release)
+		p.proxy.AttachWrite(changed.State.ListRecordRelays(), upload.ReleaseKey, upload.Release)
 		p.attachedSequence, p.attachedSkip = upload.Release.Sequence, first.Skip
 	}
-	return locatorKey, err
+	return err
 }
