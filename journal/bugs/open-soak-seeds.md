@@ -40,3 +40,13 @@ their median latency of chat without a fault was 12 to 27 minutes, against 2 sec
 | 2027011018 | Two versions of one burst. The second was queued an hour after its save, which fits a known issue. |
 | 2027011020 | Repeats in a mailbox that no event had listed yet, which fits the false alarm of seed 2027010900 |
 | 2027011015 to 2027011018, 2027011020 | Late updates and chat, and the repeats of 2027011016 and 2027011017. We suspect the load, and did not trace them. |
+
+## The last soak
+
+At 2582bf0, 3 of 1,000 seeds from 202701090000 on failed. 901af14 fails each shrunk schedule too.
+
+| Seed | Cause | State |
+|---|---|---|
+| 202701090003 | Without record relays, only a device that stays on the dead relay knows the contact | Two known issues: that device misses the move, and the contact has no lookup |
+| 202701090520 | A device returns as a relay closes, and finds a further contact there. It repeats the update of a contact who has left that relay. If it returns a minute later, it does not. We did not trace why it ignores the forward. | `late-contact-on-a-closed-relay-repeats-an-update`; no fix was tried |
+| 202701090752 | A clock that is set back restarts the hold (`rebaseHold`). The only holder then stops, and the device's failover delivers after 31 minutes. | `hold-restarts-before-its-holder-stops`; no fix was tried |
