@@ -45,3 +45,24 @@ for the host's processors, so the host may explain part of it. One run of edc2e0
 
 Fsyncs doubled, but link frames and transactions also rose by about 70%, and signature checks of records by about half. We took no
 profile, and did not measure 20454de apart.
+
+## `scenarios/flood` at 2582bf0
+
+Three alternating runs against `dcdf494`, on 32 cores of a shared host, which was busy, with no tuning.
+
+| | `dcdf494` | 2582bf0 |
+|---|---|---|
+| Deliveries per relay CPU-second | 4,903, 7,252, 8,356 | 6,651, 6,277, 6,719 |
+| Stored bytes per delivery | 736, 729, 733 | 651, 648, 668 |
+| Largest relay's peak memory, MiB | 1,251, 471, 469 | 372, 765, 553 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| Fsyncs | 56,488, 50,678, 50,355 | 107,214, 96,771, 102,000 |
+| CPU-seconds of the whole run, with the simulator | 2,319, 2,109, 1,921 | 2,334, 2,408, 2,338 |
+| Seconds waited for the host's processors | 442, 266, 60 | 216, 228, 135 |
+
+The median loss is 8% per CPU-second, inside the range of `dcdf494`. The pairs show a gain of 36% and losses of 13% and 20%; the gain is
+against the run that waited longest for the host's processors. This is no improvement on the 15% of edc2e03: the median of `dcdf494` fell
+from 8,191 to 7,252, and the candidate's from 6,997 to 6,651, which is inside the range of edc2e03.
+
+Two runs of 2582bf0 took more memory than any of edc2e03, and than the two quieter runs of `dcdf494`. By the medians, fsyncs doubled, link
+frames rose by 70%, and signature checks of records by 57%. We took no profile, and did not find the cause of the memory peaks.
