@@ -50,7 +50,7 @@ func TestRunningDeviceWaitsDaysForARelayThatReturnsAfter30Days(t *testing.T) {
 		for range 6 {
 			r.runSteps("jump 7d", "10m")
 		}
-		r.runSteps("26h", "send alice bob", "15m")
+		r.runSteps("12h", "jump 1d", "30m", "send alice bob", "15m") // A day is the longest pause between two fetches.
 		r.checkReceivedCount("bob", 1)
 	})
 }
