@@ -24,3 +24,7 @@ those with the timestamp 0 (`TestOmissionRemovesAnEntryWithoutTimestampInAQuietG
 
 **Open,** until a reply names the member as removed: another member writes first (`TestKnownIssueNewMemberOfAQuietGroupKeepsARemovedMember`), or the sender has blocked the remover
 (`TestKnownIssueBlockedRemoverHidesARemovalFromAnAbsentMember`). dcdf494 passes the first. The fix was not undone, because the expulsion lost mail and did not end by itself.
+
+**Found in the last review,** by an independent tester (a model): the user's own entry has the date of their *latest* addition. If they had left and were added again, a restored or absent
+sender expelled a member who had joined in between, for good in a group of three. dcdf494 has that too. The entry must now also be no newer than the last message that the sender had seen
+(`TestOmissionOfAMemberAddedAfterTheSendersLastMessageRemovesNobody`).

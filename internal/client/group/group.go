@@ -167,8 +167,9 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bo
 		joinedAt := g.FindMember(self).ChangedAt
 		for index := range g.Members {
 			member := &g.Members[index]
-			// The sender has listed this member before. A restored sender may lack one who joined after the user.
-			isKnownToSender := member.Origin.Sender == view.Sender && member.ChangedAt <= joinedAt
+			// The sender has listed this member before. A restored sender may lack one who joined after the user,
+			// or after the last message that it has.
+			isKnownToSender := member.Origin.Sender == view.Sender && member.ChangedAt <= min(joinedAt, view.LatestSeenAt)
 			// No reply names a removed member whose ChangedAt is 0, which Delta Chat gives a group's creator.
 			if wasMember && wasQuiet && !isKnownToSender && member.ChangedAt != 0 {
 				continue

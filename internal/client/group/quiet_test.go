@@ -42,6 +42,33 @@ func TestOmissionOfALaterMemberRemovesNobodyInAQuietGroup(t *testing.T) {
 	}
 }
 
+// buildJoinedGroup returns the group of Dave, who was added at second 2000, after a message of Alice that lists erin.
+func buildJoinedGroup(erin Member) *Group {
+	state := &Group{}
+	view := &View{Sender: "alice", SentAt: 2000, IsComplete: true, hasTimestamps: true}
+	view.Members = []Member{{Fingerprint: "alice", ChangedAt: 1000}, {Fingerprint: "dave", ChangedAt: 2000}, erin}
+	state.Merge(view, "dave", time.Unix(2000, 0), true)
+	return state
+}
+
+// mergeRestoredView merges a message that omits Erin, and that Alice writes 61 quiet days later from a backup
+// whose last message is Dave's addition at second backupAt.
+func mergeRestoredView(state *Group, backupAt int64) {
+	later := time.Unix(2000, 0).Add(61 * 24 * time.Hour)
+	view := &View{Sender: "alice", SentAt: later.Unix(), LatestSeenAt: backupAt, IsComplete: true, hasTimestamps: true}
+	view.Members = []Member{{Fingerprint: "alice", ChangedAt: 1000}, {Fingerprint: "dave", ChangedAt: backupAt}}
+	state.Merge(view, "dave", later, true)
+}
+
+// Dave left after Alice's backup. She added Erin, and then Dave again.
+func TestOmissionOfAMemberAddedAfterTheSendersLastMessageRemovesNobody(t *testing.T) {
+	state := buildJoinedGroup(Member{Fingerprint: "erin", ChangedAt: 1500})
+	mergeRestoredView(state, 1000)
+	if !state.HasMember("erin") {
+		t.Error("the omitted member is no longer listed")
+	}
+}
+
 // Bob removed Mallory before he knew of Dave, so Dave got no notice.
 func TestKnownIssueNewMemberOfAQuietGroupKeepsARemovedMember(t *testing.T) {
 	knownissue.ExpectFailure(t, !keepsOmittedMember("bob", 1000), "the removed member is still listed")
