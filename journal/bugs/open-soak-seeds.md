@@ -43,10 +43,14 @@ their median latency of chat without a fault was 12 to 27 minutes, against 2 sec
 
 ## The last soak
 
-At 2582bf0, 3 of 1,000 seeds from 202701090000 on failed. 901af14 fails each shrunk schedule too.
+At 2582bf0, 7 of 3,000 seeds from 202701090000 on failed. 901af14 fails each shrunk schedule too.
 
 | Seed | Cause | State |
 |---|---|---|
 | 202701090003 | Without record relays, only a device that stays on the dead relay knows the contact | Two known issues: that device misses the move, and the contact has no lookup |
 | 202701090520 | A device returns as a relay closes, and finds a further contact there. It repeats the update of a contact who has left that relay. If it returns a minute later, it does not. We did not trace why it ignores the forward. | `late-contact-on-a-closed-relay-repeats-an-update`; no fix was tried |
 | 202701090752 | A clock that is set back restarts the hold (`rebaseHold`). The only holder then stops, and the device's failover delivers after 31 minutes. | `hold-restarts-before-its-holder-stops`; no fix was tried |
+| 202701092436 | A holder's clock steps, and the contact's former relay has closed by the first sync after day 30 | Fits two known issues; we did not trace which |
+| 202701092473 | An erased relay refuses a message. The sender shows the failure, goes offline a minute before its retry, and delivers when it returns. | We take it for a false alarm: the checker counts the backoff as a path. Not corrected. |
+| 202701092636 | A device's clock is fast during its change. It repeats the update once the contact's former relay has closed. A slow clock does not cause that. We did not trace why it ignores the forward. | `fast-clock-repeats-an-update-after-a-shutdown`; no fix was tried |
+| 202701092667 | Without record relays, the holder is unreachable when a sibling learns of the change, and again at the release. Both relays deliver. | Fits the known issue of `repeat-while-failover-holder-is-silent` |
