@@ -26,21 +26,39 @@ func (d *recordingDevice) omitGaps(domain string, isUpgraded bool) {
 		if err != nil || request.URL.Path != api.PathProgress || response.StatusCode != http.StatusOK {
 			return response, err
 		}
-		var report api.ProgressReport
-		if err := errors.Join(json.NewDecoder(response.Body).Decode(&report), response.Body.Close()); err != nil {
-			return nil, err
-		}
-		hasGaps := len(report.Gaps[domain]) > 0
-		if delete(report.Gaps, domain); hasGaps && isUpgraded {
-			report.Gaps[domain] = []api.Gap{{StartAgo: api.Duration(time.Second)}}
-		}
-		if !isUpgraded && request.URL.Host == domain {
-			report.Time = time.Time{}
-		}
-		body, err := json.Marshal(report)
-		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-		return response, err
+		return editJSONResponse(response, func(report *api.ProgressReport) {
+			hasGaps := len(report.Gaps[domain]) > 0
+			if delete(report.Gaps, domain); hasGaps && isUpgraded {
+				report.Gaps[domain] = []api.Gap{{StartAgo: api.Duration(time.Second)}}
+			}
+			if !isUpgraded && request.URL.Host == domain {
+				report.Time = time.Time{}
+			}
+		})
 	})
+}
+
+// addRelayClockLead adds lead to the time in the api.Info of domain. It wraps the intercept of omitGaps.
+func (d *recordingDevice) addRelayClockLead(domain string, lead time.Duration) {
+	intercept := d.intercept
+	d.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		response, err := intercept(request, next)
+		if err != nil || request.URL.Host != domain || request.URL.Path != api.PathInfo {
+			return response, err
+		}
+		return editJSONResponse(response, func(info *api.Info) { info.Time = info.Time.Add(lead) })
+	})
+}
+
+func editJSONResponse[Body any](response *http.Response, edit func(*Body)) (*http.Response, error) {
+	var body Body
+	if err := errors.Join(json.NewDecoder(response.Body).Decode(&body), response.Body.Close()); err != nil {
+		return nil, err
+	}
+	edit(&body)
+	encoded, err := json.Marshal(body)
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(encoded)), int64(len(encoded))
+	return response, err
 }
 
 func TestSiblingNoticesTheRestoreOfAnEarlierRelease(t *testing.T) {
@@ -86,6 +104,7 @@ func TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost(t *testing.T) {
 		"plain":                    {},
 		"upgraded afterwards":      {isUpgraded: true},
 		"slow sibling":             {clockError: -2 * time.Hour},
+		"fast relay":               {relayClockLead: 40 * 24 * time.Hour},
 		"failed progress requests": {isProgressRefused: true},
 	} {
 		t.Run(name, func(t *testing.T) { runOwnRestore(t, scenario).recipient.requireMessageCount(1) })
@@ -114,6 +133,8 @@ type ownRestoreScenario struct {
 	isUpgraded, isProgressRefused bool
 	// clockError is that of the sibling.
 	clockError time.Duration
+	// relayClockLead is that of the restored relay.
+	relayClockLead time.Duration
 }
 
 type ownRestoreDevices struct{ sender, sibling, recipient *recordingDevice }
@@ -137,6 +158,7 @@ func runOwnRestore(t *testing.T, scenario ownRestoreScenario) ownRestoreDevices 
 		siblingClock.Jump(duration)
 	}
 	sibling.omitGaps(f.Domain(0), scenario.isUpgraded)
+	sibling.addRelayClockLead(f.Domain(0), scenario.relayClockLead)
 	restore := f.backUpRelay(0)
 	_, err := sender.Send(t.Context(), recipient.requireStatus().Fingerprint, "text")
 	f.requireSuccess(err)

@@ -36,3 +36,8 @@ If that fails, the lag is not added.
 
 **Open.** A fast sibling repeats the chat that follows such a restore, for as long as its error (`TestKnownIssueFastSiblingRepeatsChatThatFollowsARestore`). Subtracting a lead would lose mail if the relay's clock is the wrong one.
 A difference between the two relays' clocks moves later chat into a harmless gap (`TestKnownIssueWrongClockOfTheSecondRelayRepeatsChat`). A fix needs the offset between them at the arrival, which nobody records.
+
+## A regression of the correction for a slow sibling
+
+A third tester (a model) lost chat on 8 of 12 accounts whose restored `dcdf494` relay was 40 days fast. Its lead was taken for the device's lag, which moved the start of the 30 days with their end.
+The start now stays 30 days before the device's own time of the restore (`TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost/fast_relay`).

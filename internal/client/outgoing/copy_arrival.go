@@ -68,7 +68,7 @@ func (m *Monitor) applyCopyArrivals(tx *store.Tx, gaps []api.Gap, reportedAt tim
 		}
 		arrivedAt := message.Details.CopyArrivedAt
 		isLost[attempt.Message] = !arrivedAt.IsZero() && (ledger.IsArrivalInGap(arrivedAt, gaps, reportedAt) ||
-			!unrecordedEnd.IsZero() && ledger.IsArrivalInGap(arrivedAt, []api.Gap{{StartAgo: api.Duration(ledger.ReopenWindow)}}, unrecordedEnd))
+			!unrecordedEnd.IsZero() && ledger.IsArrivalInGap(arrivedAt, []api.Gap{{StartAgo: api.Duration(ledger.ReopenWindow + max(unrecordedEnd.Sub(noticedAt), 0))}}, unrecordedEnd))
 	}
 	attempts = slices.DeleteFunc(attempts, func(attempt store.Attempt) bool { return !isLost[attempt.Message] })
 	return editAttempts(tx, attempts, func(attempt *ledger.Attempt) { attempt.SetOutcome(ledger.OutcomeLost, "", m.service.Clock.Now()) })
