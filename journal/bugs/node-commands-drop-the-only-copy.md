@@ -15,3 +15,9 @@
 **Earlier releases.** Another tester (a model) lost the same 20 messages when the damaged node ran `dcdf494`, which sends no `log_gap`. An upgraded node now refuses both commands beside such a peer: `TestCommandsKeepTheThirdNodeWhileAnotherRunsAnEarlierRelease`. The operator must then upgrade that peer first. That release truncates its log without a record, so after the upgrade nothing shows the gap, and no fix is possible. `TestKnownIssueContinueTrustsALogThatAnEarlierReleaseTruncated` shows it.
 
 **Damaged messages.** The same tester flipped a bit in a message instead of a row, and `replace` locked out the only intact copy. Without a leader it now refuses while a remaining node reports damage: `TestReplaceKeepsTheThirdNodeWhileAnotherHasDamagedBlobs`. With a leader it still proceeds, without a warning. A refusal there would leave no way to replace a node that is really lost, and a new flag was not attempted. `TestKnownIssueReplaceBesideALeaderGivesUpTheOnlyIntactCopy` shows it.
+
+**Also open.** A later tester (a model) found three more cases on real processes. No fix was tried for any.
+
+- `replace` takes "no damage found yet" for "intact", whereas `shrink` verifies the store. The scrubber starts before the log is replayed, so its first pass can miss the replayed messages, and the second follows a minute or more later. With a flipped bit in message 990 of 1,000, `replace` lost it 10 s after the start, and refused after 80 s. `TestKnownIssueReplaceMissesUndetectedDamage` shows the missing verification.
+- Only the node that runs a command checks the logs: `skipPeer` and `prepareSecret` do not. Run on an intact, lagging node of `dcdf494`, both commands lost all 20 messages without a report, although the upgraded peer had recorded its gap. `TestKnownIssueNodeWithADamagedLogAcceptsCommandsOfAnEarlierRelease` makes those calls.
+- The refusals for damage and for an earlier release caused a regression. They also apply when the replaced node is the running leader, and then advise starting it, or `continue`, which refuses too. A follower still reported damage 3 s after `accept-damage`. Nothing is lost, and stopping the leader first works. `TestKnownIssueReplaceOfTheLeaderAdvisesStartingIt` shows it beside an earlier release.

@@ -3,6 +3,7 @@ package drain_test
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -94,13 +96,18 @@ func TestChatThatIsQuarantinedAtTheRetirementStaysUnforwarded(t *testing.T) {
 	})
 }
 
-// releaseBehindUnreadableUpdate releases the first message while the backlog waits at an update.
-func (d *scriptedDrain) releaseBehindUnreadableUpdate() {
+// deliverUnreadableUpdate stores the chat "padding", and then an update whose reads fail.
+func (d *scriptedDrain) deliverUnreadableUpdate() {
 	const paddingBytes = 200 << 10
 	d.Deliver(envelope.Envelope{From: "author@other.test", Recipients: []address.Address{drainedAddress}, Data: make([]byte, paddingBytes), DeduplicationKey: []byte("padding")})
 	d.Deliver(newSlices(strings.Repeat("unreadable", 1000), drainedAddress, 1))
-	d.quarantineFirstMessage()
 	d.UnreadableOffset.Store(paddingBytes / 2)
+}
+
+// releaseBehindUnreadableUpdate releases the first message while the backlog waits at an update.
+func (d *scriptedDrain) releaseBehindUnreadableUpdate() {
+	d.deliverUnreadableUpdate()
+	d.quarantineFirstMessage()
 	d.requestDrain(firstTarget)
 	d.requireForwards(nil, "padding")
 	d.releaseQuarantine()
@@ -156,5 +163,42 @@ func TestKnownIssueFetchedDamageNoticeCountsAsForwardedChat(t *testing.T) {
 		d.Acknowledge(drainedAddress, "the-phone", 2)
 		time.Sleep(time.Hour) // An exception lasts until the next full hour.
 		knownissue.ExpectFailure(d.t, api.HasException(d.drains.GetClaim(d.t.Context()).Exceptions, drainedAddress), "the claim covers chat that nobody has received")
+	})
+}
+
+func TestKnownIssueUnreadableUpdateDelaysNewMailToALocalTarget(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.deliverUnreadableUpdate()
+		d.requestDrain("target@" + mailboxtest.Domain)
+		d.requireForwards(nil, "padding")
+		d.deliverChat("new")
+		knownissue.ExpectFailure(d.t, slices.Contains(d.settleForwards(nil), "new"), "new chat waits behind an unreadable update")
+	})
+}
+
+func TestKnownIssueUnreadableUpdateDelaysNewMailAfterAFullWindow(t *testing.T) {
+	const maxPendingCount = 1024
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.deliverUnreadableUpdate()
+		d.requestDrain(firstTarget)
+		d.requireForwards(nil, "padding")
+		for index := range maxPendingCount + 1 {
+			d.deliverChat(strconv.Itoa(index))
+		}
+		d.settleForwards(nil)
+		d.deliverChat("new")
+		knownissue.ExpectFailure(d.t, slices.Contains(d.settleForwards(nil), "new"), "new chat waits behind an unreadable update")
+	})
+}
+
+func TestKnownIssueReleasedUpdateIsForwardedAgain(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.requestDrain(firstTarget)
+		d.Deliver(newSlices("update", drainedAddress, 1))
+		d.requireForwards(nil, "update")
+		d.quarantineFirstMessage()
+		d.releaseQuarantine()
+		texts := d.settleForwards(nil)
+		knownissue.ExpectFailure(d.t, len(texts) == 0, "the drain has forwarded %q again", texts)
 	})
 }

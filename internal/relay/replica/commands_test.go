@@ -205,9 +205,9 @@ func TestCommandsKeepTheThirdNodeWhileAnotherRunsAnEarlierRelease(t *testing.T) 
 	c.requireValue("key", "value")
 }
 
-// startWithOnlyIntactCopyMissing leaves two recovering nodes: one has damaged blobs, which the other lacks.
-func (c *cluster) startWithOnlyIntactCopyMissing() (missing, lagging uint64) {
-	missing, damaged, lagging := c.waitUntilRedundant()
+// startWithOnlyIntactCopyMissing leaves two recovering nodes: one has damaged blobs that it has not read, and the other lacks them.
+func (c *cluster) startWithOnlyIntactCopyMissing() (missing, damaged, lagging uint64) {
+	missing, damaged, lagging = c.waitUntilRedundant()
 	c.cutPower(lagging)
 	c.putBlobs(map[store.BlobID][]byte{}, 8, testSegmentBytes/4)
 	c.cutPower(missing)
@@ -218,14 +218,19 @@ func (c *cluster) startWithOnlyIntactCopyMissing() (missing, lagging uint64) {
 	c.waitForRole(lagging, damaged, RoleRecovering)
 	c.waitForRole(damaged, lagging, RoleRecovering)
 	c.removeFirstSegment(damaged)
+	return missing, damaged, lagging
+}
+
+// scrubUntilReported returns once node observer has the damage report of node damaged.
+func (c *cluster) scrubUntilReported(damaged, observer uint64) {
 	requireNoError(c.t, c.getNode(damaged).GetDisk().Scrub(c.t.Context()))
-	c.waitUntil("the damage is reported", func() bool { return c.getNode(lagging).GetStatus().Nodes[damaged-1].Damage != "" })
-	return missing, lagging
+	c.waitUntil("the damage is reported", func() bool { return c.getNode(observer).GetStatus().Nodes[damaged-1].Damage != "" })
 }
 
 func TestReplaceKeepsTheThirdNodeWhileAnotherHasDamagedBlobs(t *testing.T) {
 	c := startCluster(t, nil)
-	missing, lagging := c.startWithOnlyIntactCopyMissing()
+	missing, damaged, lagging := c.startWithOnlyIntactCopyMissing()
+	c.scrubUntilReported(damaged, lagging)
 	_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1")
 	requireErrorText(t, err, "may have intact copies")
 	_, err = c.getNode(lagging).ContinueWithout(t.Context())

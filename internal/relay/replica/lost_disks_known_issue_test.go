@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -70,4 +71,41 @@ func TestKnownIssueReplaceBesideALeaderGivesUpTheOnlyIntactCopy(t *testing.T) {
 		return false
 	})
 	knownissue.ExpectFailure(t, err != nil, "Replace has locked out the node with the only intact copy of a blob")
+}
+
+// The damage follows the first scrub, as does the replay of a damaged blob after a crash.
+func TestKnownIssueReplaceMissesUndetectedDamage(t *testing.T) {
+	c := startCluster(t, nil)
+	missing, damaged, lagging := c.startWithOnlyIntactCopyMissing()
+	_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1")
+	knownissue.ExpectFailure(t, err != nil, "Replace has locked out the only intact copy of a blob without verifying node %d", damaged)
+	c.scrubUntilReported(damaged, damaged)
+}
+
+// A node of dcdf494 makes these calls without checking the log of its peer.
+func TestKnownIssueNodeWithADamagedLogAcceptsCommandsOfAnEarlierRelease(t *testing.T) {
+	c := startCluster(t, nil)
+	missing, damaged, lagging := c.stopWithLaggingFollower()
+	requireNoError(t, c.machines[damaged].files.RemoveAll("/store/segments"))
+	c.start(damaged)
+	c.start(lagging)
+	c.waitForRole(lagging, damaged, RoleRecovering)
+	c.waitForRole(damaged, lagging, RoleRecovering)
+	if c.getReport(damaged).LogGap == "" {
+		t.Fatalf("node %d reports no log gap", damaged)
+	}
+	err := c.getNode(lagging).Call(t.Context(), damaged, callPrepareSecret, generateSecret(), nil)
+	knownissue.ExpectFailure(t, err != nil, "a node with a log gap accepts the call %q", callPrepareSecret)
+	err = c.getNode(lagging).Call(t.Context(), damaged, callSkipPeer, missing, nil)
+	knownissue.ExpectFailure(t, err != nil, "a node with a log gap accepts the call %q", callSkipPeer)
+}
+
+func TestKnownIssueReplaceOfTheLeaderAdvisesStartingIt(t *testing.T) {
+	c := startCluster(t, func(c *cluster) { c.tickInterval = 10 * testTickInterval }) // CPU load must cause no election.
+	leader, upgraded, earlier := c.waitUntilRedundant()
+	node := c.getNode(upgraded)
+	node.peers[earlier].isLegacy.Store(true)
+	_, err := node.Replace(t.Context(), leader, "127.0.0.1:1")
+	advisesStart := err != nil && strings.Contains(err.Error(), fmt.Sprint("start node ", leader))
+	knownissue.ExpectFailure(t, !advisesStart, "node %d is running, and Replace returned: %v", leader, err)
 }
