@@ -42,3 +42,10 @@ By reading, an addition that reaches the receiver after the permission finds no 
 
 **Open:** dcdf494 stored the hidden address beside a pin, or no pin, for a new group. After the upgrade, a notice of a removal or the gossip reveals it
 (`TestKnownIssuePinOfAnEarlierReleaseKeepsTheHiddenAddress` shows the first). No fix was attempted: it needs a migration, and in the second case the earlier certificate may be gone.
+
+**Open,** from an independent tester (a model) who reviewed the condition that a permission knows every member. No fix was attempted for either.
+
+- The condition covers only the members that the receiver has at that moment, and the pin ends for good. If the permission overtakes the blocked contact's addition, the next reply reveals the address
+  (`TestKnownIssueGossipPermissionOvertakesTheAdditionOfABlockedContact`). dcdf494 passes the tester's script, so this is a regression, though older than the condition.
+- The pin also stays if the unknown member is not blocked. That member gets the retired address until the mover writes again (`TestKnownIssuePinHidesAMoverFromAConcurrentlyAddedMember`).
+  Vostok then repeats what it sent there, and Delta Chat does not. This is the condition's cost: the receiver cannot tell whom the mover has blocked. dcdf494 has it too.

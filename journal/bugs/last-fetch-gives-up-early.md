@@ -19,3 +19,6 @@ A second tester (a model) showed that `run` used up the 50 logins within hours. 
 **Cost.** If a former relay refuses the account for 30 days, `sync` tries it up to 50 more times. One that accepts the login and fails every fetch is tried until `address forget`.
 
 **Open.** A suspension that outlasts the 50 logins loses the mail, [as an outage does](late-relay-never-drains.md).
+
+The backoff is not stored (from a review by reading, without a test). Each restart of `run` therefore uses about 16 of the 50 logins in its first day, and a device that restarts daily gives up after 3 to 4 days.
+A relay that returns for only an hour can fall between two attempts.

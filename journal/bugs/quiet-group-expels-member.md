@@ -28,3 +28,7 @@ those with the timestamp 0 (`TestOmissionRemovesAnEntryWithoutTimestampInAQuietG
 **Found in the last review,** by an independent tester (a model): the user's own entry has the date of their *latest* addition. If they had left and were added again, a restored or absent
 sender expelled a member who had joined in between, for good in a group of three. dcdf494 has that too. The entry must now also be no newer than the last message that the sender had seen
 (`TestOmissionOfAMemberAddedAfterTheSendersLastMessageRemovesNobody`).
+
+**Open,** from the same tester, both also in dcdf494, and both after a restore and 60 quiet days. A member whom somebody else added just before the user passes the new condition too, although the sender's backup
+lacks that notice (`TestKnownIssueRestoredSenderExpelsAConcurrentlyAddedMember`). And a member whom a clock over 10 minutes fast has added is stored with the timestamp 0, like Delta Chat's creator
+(`TestKnownIssueRestoredSenderExpelsAMemberAddedByAFastClock`). Not tried for the second: also requiring that the entry has no `IgnoredTimestamp`.

@@ -26,3 +26,10 @@ A sibling that fetches earlier can send the message for as long as it shows it.
 
 **Open:** a removal that is deferred for all members does not reach the siblings, as in dcdf494 (`TestKnownIssueDeferredRemovalMissesTheSiblings`). No fix was attempted: sending the copy alone makes them count the
 notice as sent. The test covers only the submission, because filling a real queue quota of 64 MiB took over a minute.
+
+**Open,** from an independent tester (a model) who reviewed the check of the expiry. No fix was attempted.
+
+- The check subtracts the relay's time of arrival from the device's clock, without the measured offset. A sibling that is fast by more than the timer adopts nothing, and shows the message as sent
+  (`TestKnownIssueFastSiblingTakesAnUnsentMessageForExpired`). The check causes this; dcdf494 does not have it.
+- The check covers only unsent deliveries, and only at the fetch. A late sibling still repeats an expired message that the recipient's relay has lost, as in dcdf494 (`TestKnownIssueLateSiblingRepeatsAnExpiredMessage`).
+  One that fetches just before the expiry can send it for another timer period (`TestKnownIssueLateSiblingSendsAnExpiredMessage`). A fix needs the sender's expiry on the delivery, apart from that of the shown message.

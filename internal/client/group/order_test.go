@@ -3,6 +3,8 @@ package group
 import (
 	"testing"
 	"time"
+
+	"example.org/vostok/internal/knownissue"
 )
 
 // announceMember changes a member in g, and returns the view of the message that says so.
@@ -106,4 +108,23 @@ func TestOwnRemovalRevertsEarlierUnsentChanges(t *testing.T) {
 	if !removed.HasMember(formatFingerprint(2)) || removed.HasMember(formatFingerprint(3)) {
 		t.Errorf("group is %+v", removed)
 	}
+}
+
+func TestKnownIssueSlowClockLetsAnEarlierRemovalUndoAnAddition(t *testing.T) {
+	keepsMember := func(clockOffset time.Duration) bool {
+		offline, adder, receiver := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
+		now := start.Add(time.Hour)
+		for _, view := range []*View{
+			announceMember(adder, 0, 2, true, now.Add(-4*time.Second)),
+			announceMember(adder, 0, 2, false, now.Add(-2*time.Second)),
+			announceMember(offline, 3, 2, true, now.Add(-6*time.Second)),
+		} {
+			receiver.Merge(view, formatFingerprint(1), now.Add(clockOffset), true)
+		}
+		return receiver.HasMember(formatFingerprint(2))
+	}
+	if !keepsMember(0) {
+		t.Fatal("the earlier removal wins with a correct clock")
+	}
+	knownissue.ExpectFailure(t, keepsMember(-time.Minute), "the earlier removal has undone the addition")
 }

@@ -73,3 +73,20 @@ func TestOmissionOfAMemberAddedAfterTheSendersLastMessageRemovesNobody(t *testin
 func TestKnownIssueNewMemberOfAQuietGroupKeepsARemovedMember(t *testing.T) {
 	knownissue.ExpectFailure(t, !keepsOmittedMember("bob", 1000), "the removed member is still listed")
 }
+
+// Bob added Erin just before Alice added Dave. Alice's backup precedes Bob's notice.
+func TestKnownIssueRestoredSenderExpelsAConcurrentlyAddedMember(t *testing.T) {
+	state := buildJoinedGroup(Member{Fingerprint: "erin", ChangedAt: 1999})
+	mergeRestoredView(state, 2000)
+	knownissue.ExpectFailure(t, state.HasMember("erin"), "the omitted member is no longer listed")
+}
+
+// Erin's timestamp exceeds maxClockSkew, so Dave stores her with ChangedAt 0.
+func TestKnownIssueRestoredSenderExpelsAMemberAddedByAFastClock(t *testing.T) {
+	state := buildJoinedGroup(Member{Fingerprint: "erin", ChangedAt: 2000 + 15*60})
+	if !state.HasMember("erin") {
+		t.Fatal("the added member is not listed")
+	}
+	mergeRestoredView(state, 2000)
+	knownissue.ExpectFailure(t, state.HasMember("erin"), "the omitted member is no longer listed")
+}
