@@ -33,3 +33,10 @@ timestamp; both now win through `References` (`TestDeltaChatsChangesFollowAFastC
 minutes above a stored future one now counts without its notice
 (`TestRemovalAboveAFutureTimestampSpreadsWithoutItsNotice`). A blocked member can undo their own removal of
 somebody (`TestBlockedMemberUndoesTheirRemoval`).
+
+**Open,** from an independent tester (a model): a regression from dcdf494. `replacesEntry` takes any stored timestamp above the device's clock for one from the future. A member whose clock is 60 seconds slow
+therefore dates a delayed removal above a later addition, and spreads that. The removed member is not told (`TestKnownIssueSlowClockLetsAnEarlierRemovalUndoAnAddition`).
+
+**Tried, and not kept:** `latest > now+maxClockSkew`. That test and the tester's script then pass, as do all other tests of `group` and the engine's tests that match
+`Group|Member|Remov|Clock|Join|Addition`. The rest, including those against Delta Chat, were not run. It came too late for a review, and by reading it has a cost that none of those tests shows: after an addition by a clock
+up to 10 minutes fast, a removal with a lower timestamp, as from Delta Chat or an earlier release, wins only through `References`. A clock over 10 minutes slow would still have the bug.
