@@ -43,7 +43,7 @@ their median latency of chat without a fault was 12 to 27 minutes, against 2 sec
 
 ## The last soak
 
-At 2582bf0, 8 of 4,000 seeds from 202701090000 on failed. 901af14 fails each shrunk schedule too, that of 202701093262 only with other seeds.
+At 2582bf0, 9 of 5,000 seeds from 202701090000 on failed. 901af14 fails each shrunk schedule too, that of 202701093262 only with other seeds.
 
 | Seed | Cause | State |
 |---|---|---|
@@ -55,3 +55,4 @@ At 2582bf0, 8 of 4,000 seeds from 202701090000 on failed. 901af14 fails each shr
 | 202701092636 | A device's clock is fast during its change. It repeats the update once the contact's former relay has closed. A slow clock does not cause that. We did not trace why it ignores the forward. | `fast-clock-repeats-an-update-after-a-shutdown`; no fix was tried |
 | 202701092667 | Without record relays, the holder is unreachable when a sibling learns of the change, and again at the release. Both relays deliver. | Fits the known issue of `repeat-while-failover-holder-is-silent` |
 | 202701093262 | A former relay delivers the update, and two devices that return together after 90 days repeat it. The shrunk schedule fails with 2 of 12 other seeds, at both commits. | A bug that we did not trace. It has no test, because we found no schedule that always fails. |
+| 202701094276 | Without record relays, a burst stays with its first holder. That one cannot reach the contact's new relay for 23 minutes, and the device is off. | `first-holder-cannot-reach-the-contact`; no fix was tried |
