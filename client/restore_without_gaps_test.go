@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -38,15 +39,15 @@ func (d *recordingDevice) omitGaps(domain string, isUpgraded bool) {
 	})
 }
 
-// addRelayClockLead adds lead to the time in the api.Info of domain. It wraps the intercept of omitGaps.
-func (d *recordingDevice) addRelayClockLead(domain string, lead time.Duration) {
+// editResponses applies edit to the responses of domain for path. It wraps the intercept of omitGaps.
+func editResponses[Body any](d *recordingDevice, domain, path string, edit func(*Body)) {
 	intercept := d.intercept
 	d.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
 		response, err := intercept(request, next)
-		if err != nil || request.URL.Host != domain || request.URL.Path != api.PathInfo {
+		if err != nil || request.URL.Host != domain || request.URL.Path != path {
 			return response, err
 		}
-		return editJSONResponse(response, func(info *api.Info) { info.Time = info.Time.Add(lead) })
+		return editJSONResponse(response, edit)
 	})
 }
 
@@ -111,8 +112,38 @@ func TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost(t *testing.T) {
 	}
 }
 
+func TestKnownIssueLaterLossHidesTheRestoreOfAnEarlierRelease(t *testing.T) {
+	expectLostChat(t, ownRestoreScenario{isUpgraded: true, hasLaterLoss: true})
+}
+
+func TestKnownIssueCorrectedClockHidesTheRestoreOfAnEarlierRelease(t *testing.T) {
+	expectLostChat(t, ownRestoreScenario{clockError: -2 * time.Hour, isClockCorrected: true})
+}
+
+func TestKnownIssueSiblingMissesARestoreWithoutAnEpoch(t *testing.T) {
+	expectLostChat(t, ownRestoreScenario{keepsEpoch: true})
+}
+
+func expectLostChat(t *testing.T, scenario ownRestoreScenario) {
+	count := runOwnRestore(t, scenario).recipient.countIncomingMessages()
+	knownissue.ExpectFailure(t, count == 1, "the recipient has %d messages, expected 1", count)
+}
+
+func TestKnownIssueLosslessRestoreOfAnEarlierReleaseRepeatsChat(t *testing.T) {
+	count := runOwnRestore(t, ownRestoreScenario{isUpgraded: true, isLossless: true}).sibling.getSubmissionCount()
+	knownissue.ExpectFailure(t, count == 0, "the sibling has made %d submissions, expected 0", count)
+}
+
 func TestKnownIssueFastSiblingRepeatsChatThatFollowsARestore(t *testing.T) {
-	devices := runOwnRestore(t, ownRestoreScenario{clockError: 6 * time.Hour})
+	expectRepeatOfLaterChat(t, ownRestoreScenario{clockError: 6 * time.Hour})
+}
+
+func TestKnownIssueFastRelayRepeatsChatThatFollowsItsRestore(t *testing.T) {
+	expectRepeatOfLaterChat(t, ownRestoreScenario{relayClockLead: 6 * time.Hour})
+}
+
+func expectRepeatOfLaterChat(t *testing.T, scenario ownRestoreScenario) {
+	devices := runOwnRestore(t, scenario)
 	f, recipient := devices.sender.fixture, devices.recipient.requireStatus().Fingerprint
 	devices.sibling.requireSync()
 	f.Clock().Jump(time.Minute)
@@ -120,9 +151,6 @@ func TestKnownIssueFastSiblingRepeatsChatThatFollowsARestore(t *testing.T) {
 	f.requireSuccess(err)
 	f.WaitUntilSettled()
 	previousCount := devices.sibling.getSubmissionCount()
-	f.Stop(0) // The sibling reads the copy from the second mailbox.
-	_ = devices.sibling.Sync(t.Context())
-	f.Restart(0)
 	devices.sibling.requireSync()
 	devices.sibling.requireSync()
 	count := devices.sibling.getSubmissionCount() - previousCount
@@ -131,8 +159,13 @@ func TestKnownIssueFastSiblingRepeatsChatThatFollowsARestore(t *testing.T) {
 
 type ownRestoreScenario struct {
 	isUpgraded, isProgressRefused bool
-	// clockError is that of the sibling.
-	clockError time.Duration
+	// isLossless takes the backup after the delivery. hasLaterLoss replaces the gap of the upgrade with a loss that follows the restore.
+	isLossless, hasLaterLoss bool
+	// keepsEpoch makes the restore as invisible as that of 7266670, which has no epoch.
+	keepsEpoch bool
+	// clockError is that of the sibling. With isClockCorrected, it ends after the sibling has noticed the restore.
+	clockError       time.Duration
+	isClockCorrected bool
 	// relayClockLead is that of the restored relay.
 	relayClockLead time.Duration
 }
@@ -158,16 +191,33 @@ func runOwnRestore(t *testing.T, scenario ownRestoreScenario) ownRestoreDevices 
 		siblingClock.Jump(duration)
 	}
 	sibling.omitGaps(f.Domain(0), scenario.isUpgraded)
-	sibling.addRelayClockLead(f.Domain(0), scenario.relayClockLead)
+	editResponses(sibling, f.Domain(0), api.PathInfo, func(info *api.Info) { info.Time = info.Time.Add(scenario.relayClockLead) })
+	if scenario.hasLaterLoss {
+		editResponses(sibling, f.Domain(0), api.PathProgress, func(report *api.ProgressReport) {
+			report.Gaps = map[string][]api.Gap{f.Domain(0): {{StartAgo: api.Duration(5 * time.Minute), EndAgo: api.Duration(4 * time.Minute), IsLoss: true}}}
+		})
+	}
 	restore := f.backUpRelay(0)
+	if scenario.keepsEpoch {
+		restore = f.snapshotRelay(0)
+	}
 	_, err := sender.Send(t.Context(), recipient.requireStatus().Fingerprint, "text")
 	f.requireSuccess(err)
 	f.WaitUntilSettled()
+	if scenario.isLossless {
+		restore = f.backUpRelay(0)
+	}
 	f.Stop(1)
 	restore()
 	advanceClocks(time.Minute)
 	_ = sibling.Sync(t.Context()) // The stopped relay fails it.
 	f.Restart(1)
+	if scenario.hasLaterLoss {
+		advanceClocks(time.Hour) // The loss must start well after the submission.
+	}
+	if scenario.isClockCorrected {
+		siblingClock.Jump(-scenario.clockError)
+	}
 	if scenario.isProgressRefused {
 		sibling.refusePath(api.PathProgress)
 		for range 3 {
@@ -199,14 +249,33 @@ func (f *moveFixture) backUpRelay(relayIndex int) (restore func()) {
 	}
 }
 
-// requireMessageCount syncs, and counts the incoming messages.
-func (d *recordingDevice) requireMessageCount(expected int) {
+// snapshotRelay returns a function that restarts the relay with a copy of its directory, and so with the same epoch.
+func (f *moveFixture) snapshotRelay(relayIndex int) (rollBack func()) {
+	directory, snapshot := f.Config(relayIndex).Directory, filepath.Join(f.t.TempDir(), "snapshot")
+	f.Stop(relayIndex)
+	f.requireSuccess(os.RemoveAll(filepath.Join(directory, "admin"))) // os.CopyFS refuses its socket.
+	f.requireSuccess(os.CopyFS(snapshot, os.DirFS(directory)))
+	f.Restart(relayIndex)
+	return func() {
+		f.Stop(relayIndex)
+		f.requireSuccess(errors.Join(os.RemoveAll(directory), os.Rename(snapshot, directory)))
+		f.Restart(relayIndex)
+	}
+}
+
+// countIncomingMessages syncs first.
+func (d *recordingDevice) countIncomingMessages() int {
 	d.fixture.t.Helper()
 	d.requireSync()
 	messages, err := d.ListMessages(client.MessageQuery{IncomingOnly: true})
 	d.fixture.requireSuccess(err)
-	if len(messages) != expected {
-		d.fixture.t.Errorf("the recipient has %d messages, expected %d", len(messages), expected)
+	return len(messages)
+}
+
+func (d *recordingDevice) requireMessageCount(expected int) {
+	d.fixture.t.Helper()
+	if count := d.countIncomingMessages(); count != expected {
+		d.fixture.t.Errorf("the recipient has %d messages, expected %d", count, expected)
 	}
 }
 

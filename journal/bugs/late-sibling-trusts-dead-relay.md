@@ -24,3 +24,5 @@ With two addresses that also happens to a sibling that learns of the move at onc
 
 Another tester (a model) lost a message that was written on day 0 and submitted on day 31, because the 30 days counted from the writing.
 They now count from the arrival of the copy, for at most 60 days in all (`TestDeathOfTheOwnRelayReopensOldChatThatWasSubmittedLate`).
+
+**Open.** So chat that was written 60 days before its submission is still lost, as a third tester (a model) showed on day 61 (`TestKnownIssueDeathOfTheOwnRelayLosesChatThatWaitedFor60Days`). No fix was tried.

@@ -14,3 +14,6 @@ The other ages in `/progress` were read for the same mistake. `down_for`, `forwa
 A loss now starts at the converted age and ends at the unconverted one (`TestLossOfAClosedRelayKeepsItsTimeAfterAClockErrorOfTheSendersRelay`).
 
 **Cost.** After an outage of the sender's relay, the loss of an unreachable relay is longer by that outage, so later mail to it can be sent again.
+
+**Open.** A third tester (a model) measured that cost. After a lossless restore, a shutdown and a 4-hour outage of the sender's relay, a sibling that had been offline repeated 20 of 20 later messages, once.
+The same longer loss repeats an update on day 31. Neither happened before the repair of the regression (`TestKnownIssueOutageOfTheSendersRelayRepeatsChatToAClosedRelay`, for the chat). No fix was tried.

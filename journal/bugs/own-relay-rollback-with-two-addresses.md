@@ -41,3 +41,15 @@ A difference between the two relays' clocks moves later chat into a harmless gap
 
 A third tester (a model) lost chat on 8 of 12 accounts whose restored `dcdf494` relay was 40 days fast. Its lead was taken for the device's lag, which moved the start of the 30 days with their end.
 The start now stays 30 days before the device's own time of the restore (`TestSiblingRepeatsWhatItsOwnRelayOfAnEarlierReleaseHasLost/fast_relay`).
+
+**Open.** That tester also showed these cases on real processes. No fix was tried.
+
+| Effect | Cause | Test |
+|---|---|---|
+| Any loss after the upgrade of a restored `dcdf494` relay hides the restore: 4 of 8 accounts lost chat | A loss disables the rule for an earlier release, although its gap lacks the lost period | `TestKnownIssueLaterLossHidesTheRestoreOfAnEarlierRelease` |
+| The restore of a `7266670` relay is not noticed: 3 of 3, also with a `dcdf494` client | By reading: that relay has no epoch, and the sibling's cursor stays valid. The test imitates it with a disk rollback without gaps | `TestKnownIssueSiblingMissesARestoreWithoutAnEpoch` |
+| A slow sibling that is corrected after its first `sync` misses the restore: 4 of 12 | The current lag is added to a time that was stored on the earlier clock | `TestKnownIssueCorrectedClockHidesTheRestoreOfAnEarlierRelease` |
+| A restored relay that is 6 hours fast repeats later chat: 5 of 8, a regression | Its lead counts as the device's lag, which moves the end of the period | `TestKnownIssueFastRelayRepeatsChatThatFollowsItsRestore` |
+| A lossless restore repeats all unread chat, now also after an upgrade: 20 of 20 messages | An earlier release does not record what it has lost | `TestKnownIssueLosslessRestoreOfAnEarlierReleaseRepeatsChat` |
+
+The test of the fast sibling used to stop a relay, which caused a repeat with a correct clock too. Without that stop, a correct clock causes none.

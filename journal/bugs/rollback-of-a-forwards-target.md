@@ -14,3 +14,6 @@
 
 **A former target.** Another tester (a model) showed the same loss if the contact leaves the target after day 30. Its period starts at the due time (`TestRollbackOfAFormerTargetLosesAForward`).
 An earlier relay of the contact that was down for that whole period then causes one needless update.
+
+**Open.** A third tester (a model) showed that update on real processes, on day 31 (`TestKnownIssueOutageOfAnEarlierRelayRepeatsAForward`).
+Every other former relay of the contact counts as a possible target of the forward. No fix was tried.

@@ -24,3 +24,6 @@ Another tester (a model) found that correcting a slow clock after the delivery h
 and the clock was verified only after an overlap had been found. Any reported loss now causes that verification, and a smaller offset is used (`TestCorrectedClockHidesNoLossOfAnUpdate`).
 
 **Cost.** While a relay with an unmonitored delivery reports a loss, each check also asks the relays for their clocks.
+
+**Open.** A third tester (a model) showed a regression. If the clock is corrected before the device sees the delivery, and the holder dies, a lossless restore of the contact's relay repeats the update
+(`TestKnownIssueCorrectedClockRepeatsAnUpdateAfterALosslessRestore`). By reading, `DeliveredAt` was recorded with the stale offset, and is compared with the corrected time. No fix was tried.

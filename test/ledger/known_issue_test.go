@@ -97,3 +97,13 @@ func TestKnownIssueReturningDrainRepeatsChatOfItsOutage(t *testing.T) {
 		knownissue.ExpectFailure(t, count <= 1, "alice.1 has made %d submissions, expected at most 1", count)
 	})
 }
+
+// The message follows the restore of two by 30 minutes, and alice.1 reads it after the outage of one.
+func TestKnownIssueOutageOfTheSendersRelayRepeatsChatToAClosedRelay(t *testing.T) {
+	simulate(t, offlineSenderWithASibling, func(r *run) {
+		r.runSteps("backup two", "1m", "restore two", "30m", "send alice.0 bob stay=30s", "1m", "sync bob", "notice two in=2h suggest=three", "move bob three", "30m")
+		r.runSteps("close two", "kill one for=4h", "241m", "sync alice.1 stay=30m", "40m", "sync bob")
+		count := countEvents[client.MessageSubmitted](r, "alice.1")
+		knownissue.ExpectFailure(t, count == 0, "alice.1 has made %d submissions, expected 0", count)
+	})
+}

@@ -55,3 +55,19 @@ func TestKnownIssueOutageOfAllOwnRelaysRestartsThePollingForAForward(t *testing.
 	f.evidence.UpdateAwaitsProbe(forwards, api.ProgressReport{})
 	knownissue.ExpectFailure(t, !f.evidence.AwaitsProbe, "AwaitsProbe is true after an empty report, expected false")
 }
+
+// The contact has left unused.test before the update, and the forward has gone to target.test.
+func TestKnownIssueOutageOfAnEarlierRelayRepeatsAForward(t *testing.T) {
+	contact, _ := newMovedContact("first")
+	f := newFailover(t, &api.UploadStatus{}, SkipList{})
+	dueAt := clock.Earliest(f.evidence.HoldEnd, computeDueTime(f.account.State, Timers{}.withDefaults()))
+	contact.MovedAt = dueAt.Add(31 * 24 * time.Hour)
+	book := NewBook([]Contact{contact}, failoverTagger, account.Release{}, firstMoveAt)
+	forward := Forward{target: Target{Address: "first@closed.test"}, contact: book.eligible[0], forwardedAt: dueAt.Add(time.Hour)}
+	forward.contact.former = []Target{{Address: "first@unused.test"}, forward.target, {Address: "first@target.test"}}
+	age := contact.MovedAt.Sub(dueAt)
+	outage := api.Gap{StartAgo: api.Duration(age + time.Hour), EndAgo: api.Duration(age - 2*time.Hour)}
+	report := api.ProgressReport{Gaps: map[string][]api.Gap{"unused.test": {outage}}}
+	lost := f.evidence.ListLostForwards(f.account, []Forward{forward}, report, Timers{}, contact.MovedAt)
+	knownissue.ExpectFailure(t, len(lost) == 0, "%d forwards are lost, expected 0", len(lost))
+}

@@ -72,3 +72,15 @@ func TestKnownIssueLateClaimExtendsTheResendWindowOfAForward(t *testing.T) {
 	verdict := Judge(recipient, []Attempt{attempt}, facts, now)
 	knownissue.ExpectFailure(t, len(verdict.SendTo) == 0, "the message is sent to %v, expected no repeat", verdict.SendTo)
 }
+
+// The sibling has submitted the message just before the death of its relay, 61 days after writing it.
+func TestKnownIssueDeathOfTheOwnRelayLosesChatThatWaitedFor60Days(t *testing.T) {
+	facts := Facts{
+		Relays:      []Relay{{Address: first, IsCurrent: true, FailingSince: now}, {Address: "alice@other.test", IsCurrent: true}},
+		LastAdopted: map[string]time.Time{first.String(): now},
+	}
+	attempt := NewAttempt(Attempt{}, old, first, "", now.Add(-61*day))
+	attempt.OutcomeAt = now
+	verdict := Judge(Recipient{Addresses: []address.Address{old}}, []Attempt{attempt}, facts, now)
+	knownissue.ExpectFailure(t, verdict.State == StatePending, "the message is %s, expected %s", verdict.State, StatePending)
+}

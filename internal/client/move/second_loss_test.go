@@ -60,3 +60,14 @@ func TestKnownIssueLaterDeliveryHidesASecondLoss(t *testing.T) {
 		"0s backup far\n0s kill second for=100m\n1m move alice new\n30m restore far\n40m online alice for=30m\n90m restore far\n3h jump 33d\n+1m online alice for=30m")
 	knownissue.ExpectFailure(t, result.Summary.Promises.Reach.Violations == 0, "the violations are %q, expected none", result.Violations)
 }
+
+// Alice sees the delivery after the correction, with the stored offset of the slow clock. The backup has the update.
+func TestKnownIssueCorrectedClockRepeatsAnUpdateAfterALosslessRestore(t *testing.T) {
+	const steps = "0s wrong_clock alice -6h for=2m\n1m add alice new stay=0s\n6m online alice for=16m\n23m destroy new\n" +
+		"29m online alice for=19m\n50m backup far\n51m restore far\n57m online alice for=40m"
+	runScriptWithoutVerdict(t, offlineMover+steps, func(w *simtest.World) {
+		time.Sleep(3 * time.Hour)
+		counts := getStatus(t, w, "alice").Contacts
+		knownissue.ExpectFailure(t, counts.Repaired == 0, "the contacts are %+v, expected no repaired one", counts)
+	})
+}
