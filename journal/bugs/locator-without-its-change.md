@@ -12,3 +12,11 @@ and writes to a mailbox that nobody fetches. In the seed, the devices found the 
 **Test.** `crash-leaves-a-locator-without-its-change.txt`, which lost a chat message.
 
 **Cost.** One more request and one more commit per change on each record relay; not measured.
+
+After a crash between the save and that write, contacts find the user only once a device returns.
+
+**A regression,** found by an independent tester (a model), who also showed the original loss on real processes. The later write honoured a backoff from before the change, of up to a day,
+so two users who left a dead relay did not find each other. The pass after a change is now forced (`TestMoveWritesTheLocatorDespiteABackoff`).
+
+**Open,** found by the same tester, and also in `dcdf494`; no fix was tried. A relay that is isolated for a week makes all record relays count as dead. They are replaced, and get no later
+locator, although contacts know only them (`TestKnownIssueRecordRelaysOfAnIsolatedRelayGetNoLaterLocator`).

@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/knownissue"
 )
 
 func TestOutageMeasuredAcrossClockStepReplacesNoRecordRelay(t *testing.T) {
@@ -31,4 +32,23 @@ func TestOutageMeasuredAcrossClockStepReplacesNoRecordRelay(t *testing.T) {
 			t.Errorf("after a correction by %v the record relays become %q, expected %q", correction, actual, expected)
 		}
 	}
+}
+
+func TestKnownIssueRecordRelaysOfAnIsolatedRelayGetNoLaterLocator(t *testing.T) {
+	start, original := time.Unix(1_800_000_000, 0), []string{"a.test", "b.test", "c.test"}
+	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, original, start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, now := &Account{State: state}, start.Add(recordRelayCheck)
+	for _, at := range []time.Time{start, now} {
+		for _, host := range original {
+			ApplyLocatorWrite(a, host, state.Version(), errors.New("own.test reaches no other relay"), at)
+		}
+	}
+	if err := state.ReplaceRecordRelays("replacement", account.NewTimestamp(now), []string{"own.test"}); err != nil {
+		t.Fatal(err)
+	}
+	hosts, _ := PlanLocatorWrites(a, Timers{}, true, now)
+	knownissue.ExpectFailure(t, slices.Contains(hosts, original[0]), "the locator goes to %q, but contacts know only %q", hosts, original)
 }

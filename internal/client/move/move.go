@@ -136,7 +136,8 @@ func (c *Service) changeList(ctx context.Context, options Options, plan func(cur
 	if err != nil {
 		return ChangeResult{}, err
 	}
-	err = c.Hooks.ReconcileChange(ctx, false, func() error {
+	// A backoff from before the change must not keep its locator from a record relay.
+	err = c.Hooks.ReconcileChange(ctx, true, func() error {
 		defer unlock()
 		_, err := announcement.run(ctx)
 		return err
