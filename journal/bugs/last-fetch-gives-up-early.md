@@ -15,6 +15,7 @@ We did not change the relay's response code: Delta Chat and older relays would n
 
 A second tester (a model) showed that `run` used up the 50 logins within hours. Its backoff for the last fetch now grows to a day
 (`TestRunningDeviceWaitsDaysForARelayThatReturnsAfter30Days`), which can delay that fetch by a day.
+The test first waited only 15 hours after the return, and so failed in 1 of 20 runs.
 
 **Cost.** If a former relay refuses the account for 30 days, `sync` tries it up to 50 more times. One that accepts the login and fails every fetch is tried until `address forget`.
 

@@ -53,3 +53,5 @@ The start now stays 30 days before the device's own time of the restore (`TestSi
 | A lossless restore repeats all unread chat, now also after an upgrade: 20 of 20 messages | An earlier release does not record what it has lost | `TestKnownIssueLosslessRestoreOfAnEarlierReleaseRepeatsChat` |
 
 The test of the fast sibling used to stop a relay, which caused a repeat with a correct clock too. Without that stop, a correct clock causes none.
+
+The repair for a fast relay also lengthens the period for a slow device: one that lagged by 10 days repeated chat of 33 days ago, as a further tester (a model) showed.

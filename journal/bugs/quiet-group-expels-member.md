@@ -32,3 +32,6 @@ sender expelled a member who had joined in between, for good in a group of three
 **Open,** from the same tester, both also in dcdf494, and both after a restore and 60 quiet days. A member whom somebody else added just before the user passes the new condition too, although the sender's backup
 lacks that notice (`TestKnownIssueRestoredSenderExpelsAConcurrentlyAddedMember`). And a member whom a clock over 10 minutes fast has added is stored with the timestamp 0, like Delta Chat's creator
 (`TestKnownIssueRestoredSenderExpelsAMemberAddedByAFastClock`). Not tried for the second: also requiring that the entry has no `IgnoredTimestamp`.
+
+A further tester (a model) showed that the last amendment gives the listed leak two more triggers, which `dcdf494` lacks: a second addition with a restored sender, and a slow clock with a missing parent message.
+We kept it, since the leak ends once a member who knows of the removal writes, and the expulsion did not end.

@@ -15,3 +15,7 @@ It now applies only to a row that is sorted before the ancestor (the case "late 
 
 **Open.** Without any delay, `computeSortTime` raises a slow device's second message to its first, and then lowers it to a sibling's message with a later date
 (`TestKnownIssueConcurrentMessageReversesThoseOfASlowDevice`). dcdf494 keeps the two in order. No fix was attempted: a row does not say which of its author's devices wrote it.
+
+**Also open,** found by another tester (a model) in a later record with 33 violations of the order; no fix was tried. A device that is 90 minutes slow dates its message just after an older one of its account,
+so the next one counts as its successor and moves behind it (`TestKnownIssueSlowSiblingMovesAnEarlierMessage`). That explains 13 of them, and probably 6 more.
+The other 14 follow a message whose parent had been deleted, and were not traced further.

@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/knownissue"
 )
 
 func TestAnswerFollowsItsQuestion(t *testing.T) {
@@ -55,4 +56,18 @@ func TestAmendmentsApplyAfterAClockCorrection(t *testing.T) {
 	if message, err = alice.GetMessage(message.ID); err != nil || message.Reactions[alice.Fingerprint()] != "9" {
 		t.Errorf("GetMessage = %+v, %v", message, err)
 	}
+}
+
+func TestKnownIssueSlowSiblingMovesAnEarlierMessage(t *testing.T) {
+	bob, carol := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "carol@relay2.test")
+	d, start := newOfflineDevice(t, bob, carol), time.Now().Add(-3*time.Hour)
+	receiveAt := func(sender certtest.User, offset time.Duration, id, previous string) {
+		d.receiveDated(sender, start.Add(offset), pgpmime.Message{MessageID: id, Previous: previous, Headers: map[string]string{"chat-group-id": "abcdefghijk"}})
+	}
+	receiveAt(bob, 0, "1", "")
+	receiveAt(bob, 40*time.Minute, "2", "1")
+	receiveAt(carol, 41*time.Minute, "3", "1")
+	receiveAt(bob, time.Second, "4", "3") // A slow device dates it just after the last own message of its next hour.
+	history := d.describeHistory()
+	knownissue.ExpectFailure(t, history == "1 2 3 4", "history is %q, expected \"1 2 3 4\"", history)
 }
