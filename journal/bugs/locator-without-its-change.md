@@ -20,3 +20,6 @@ so two users who left a dead relay did not find each other. The pass after a cha
 
 **Open,** found by the same tester, and also in `dcdf494`; no fix was tried. A relay that is isolated for a week makes all record relays count as dead. They are replaced, and get no later
 locator, although contacts know only them (`TestKnownIssueRecordRelaysOfAnIsolatedRelayGetNoLaterLocator`).
+
+A further tester (a model) showed that `run` still applies the backoff of the former list: after a crash of `move`, and after a forced write that fails, which also restarts the delay
+(`TestKnownIssueNewListWaitsForTheBackoffOfTheFormerOne`). `dcdf494` passes both scripts. A new version should restart the backoff, as it does for drains; that was not tried.

@@ -52,3 +52,21 @@ func TestKnownIssueRecordRelaysOfAnIsolatedRelayGetNoLaterLocator(t *testing.T) 
 	hosts, _ := PlanLocatorWrites(a, Timers{}, true, now)
 	knownissue.ExpectFailure(t, slices.Contains(hosts, original[0]), "the locator goes to %q, but contacts know only %q", hosts, original)
 }
+
+func TestKnownIssueNewListWaitsForTheBackoffOfTheFormerOne(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, []string{"a.test"}, start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, now := &Account{State: state}, start.Add(24*time.Hour)
+	for _, at := range []time.Time{start, now} {
+		ApplyLocatorWrite(a, "a.test", state.Version(), errors.New("connection refused"), at)
+	}
+	added := []api.Credentials{{Address: "user@new.test", Password: "password"}}
+	if err := state.AddChange(account.Change{ID: "move", Time: account.NewTimestamp(now), Added: added}); err != nil {
+		t.Fatal(err)
+	}
+	hosts, next := PlanLocatorWrites(a, Timers{}, false, now.Add(30*time.Minute))
+	knownissue.ExpectFailure(t, slices.Contains(hosts, "a.test"), "the new list is due after %v, expected within 30m", next.Sub(now))
+}
