@@ -60,7 +60,7 @@ func TestKnownIssueNewListWaitsForTheBackoffOfTheFormerOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	a, now := &Account{State: state}, start.Add(24*time.Hour)
-	for _, at := range []time.Time{start, now} {
+	for at := start; !at.After(now); at = at.Add(time.Hour) {
 		ApplyLocatorWrite(a, "a.test", state.Version(), errors.New("connection refused"), at)
 	}
 	added := []api.Credentials{{Address: "user@new.test", Password: "password"}}
