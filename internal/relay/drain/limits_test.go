@@ -154,6 +154,8 @@ func TestCensusSurvivesRestartAndCountsEachUserOnce(t *testing.T) {
 	f.startDrain(later, 1, f.third.Address)
 	f.sendMail(later, 2)
 	f.WaitUntilSettled()
+	// An empty queue does not show that the drain has stored the confirmations, which must precede its end.
+	f.WaitUntil("the forwards are confirmed", func() bool { return f.getCensus().UnforwardedMessages == 0 })
 	f.Clock().Jump(31 * day)
 	f.WaitUntil("the addresses are retired", func() bool { return f.GetStatus(0).RetiredAddresses == 3 })
 	f.FetchMail(returned)
