@@ -15,7 +15,9 @@ const (
 // MessageRequest is the body of POST PathMessages.
 type MessageRequest struct {
 	Recipients []address.Address `json:"recipients"`
-	Message    []byte            `json:"message"`
+	// DeliveryIDs is empty, or has the ID of each element of Recipients. An ID may be zero.
+	DeliveryIDs []DeliveryID `json:"delivery_ids,omitempty"`
+	Message     []byte       `json:"message"`
 }
 
 // MessageResult is the reply that SMTP submission would give to the content of the mail.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -51,6 +52,8 @@ type Envelope struct {
 	From address.Address
 	// Recipients are the SMTP forward paths.
 	Recipients []address.Address
+	// DeliveryIDs is nil, or has the ID of each element of Recipients. An ID may be zero.
+	DeliveryIDs []api.DeliveryID
 	// Class is Chat or Update.
 	Class Class
 	// Data is the RFC 5322 message, with CRLF line ends. For a sliced update it
@@ -94,6 +97,14 @@ func (e Envelope) HasSource(matches func(domain string) bool) bool {
 // IsSliced reports whether each recipient gets Data with their own key packet.
 func (e Envelope) IsSliced() bool { return e.KeyPackets != nil }
 
+// GetDeliveryID returns the ID of the recipient at index, which is zero if it has none.
+func (e Envelope) GetDeliveryID(index int) api.DeliveryID {
+	if e.DeliveryIDs == nil {
+		return api.DeliveryID{}
+	}
+	return e.DeliveryIDs[index]
+}
+
 // HasBody reports whether the data is in Body instead of Data.
 func (e Envelope) HasBody() bool { return e.Data == nil && e.Body.ID != 0 }
 
@@ -126,9 +137,9 @@ func (e Envelope) StoreData(tx *store.Tx, referenceCount int) (store.BlobID, err
 	return tx.PutBlob(e.Data, referenceCount)
 }
 
-// CountBytes returns the size of the data, the recipients and the key packets.
+// CountBytes returns the size of the data, the recipients, their IDs and the key packets.
 func (e Envelope) CountBytes() int {
-	byteCount := int(e.GetSize())
+	byteCount := int(e.GetSize()) + len(e.DeliveryIDs)*api.DeliveryIDSize
 	for _, recipient := range e.Recipients {
 		byteCount += len(recipient)
 	}
@@ -145,8 +156,14 @@ func (e Envelope) SelectRecipients(indexes ...int) Envelope {
 	if e.IsSliced() {
 		selected.KeyPackets = make([][]byte, len(indexes))
 	}
+	if e.DeliveryIDs != nil {
+		selected.DeliveryIDs = make([]api.DeliveryID, len(indexes))
+	}
 	for position, index := range indexes {
 		selected.Recipients[position] = e.Recipients[index]
+		if e.DeliveryIDs != nil {
+			selected.DeliveryIDs[position] = e.DeliveryIDs[index]
+		}
 		if e.IsSliced() {
 			selected.KeyPackets[position] = e.KeyPackets[index]
 		}
