@@ -9,7 +9,7 @@ import (
 // schemaVersion is the version that this program writes, and baseSchemaVersion the
 // oldest that it upgrades.
 const (
-	schemaVersion     = 4
+	schemaVersion     = 5
 	baseSchemaVersion = 2
 )
 
@@ -24,6 +24,9 @@ var migrations = [schemaVersion][]func(*Tx) error{
 		migrateForwardClaims,
 		migrateEarlierLists,
 		migrateInventoryRequest,
+	},
+	4: {
+		migrateDomains,
 	},
 }
 
