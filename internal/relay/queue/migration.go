@@ -13,7 +13,7 @@ import (
 // retries that are due in the order of their creation. adopt, unless nil, returns the terms
 // of a message without an origin.
 func Migration(adopt func(*store.Tx, envelope.Envelope) (Terms, error)) store.Migration {
-	return store.Migration{Name: "queue", Step: func(tx *store.Tx, cursor []byte) (next []byte, err error) {
+	return store.Migration{Format: 3, Name: "queue", Step: func(tx *store.Tx, cursor []byte) (next []byte, err error) {
 		lower, rowCount := store.NewKey(tableFormat2Ready), 0
 		if len(cursor) > 0 {
 			lower = cursor

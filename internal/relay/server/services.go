@@ -134,6 +134,9 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 
 func (s *Server) buildServices(ctx context.Context) (*services, error) {
 	set := &services{}
+	if err := s.store.BeginEpoch(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.resumeExpiryClock(ctx, set); err != nil {
 		return nil, err
 	}

@@ -69,11 +69,15 @@ func (s *Server) AcceptDamage(ctx context.Context) (accepted AcceptedDamage, err
 		return accepted, err
 	}
 	err = s.useServices(func(*services) error {
-		return s.store.Update(ctx, func(tx *store.Tx) (err error) {
+		err := s.store.Update(ctx, func(tx *store.Tx) (err error) {
 			accepted.Loss, err = store.GetLoss(tx)
 			tx.AcceptLoss()
 			return err
 		})
+		if err != nil {
+			return err
+		}
+		return s.store.BeginEpoch(ctx)
 	})
 	if errors.Is(err, ErrNotLeader) {
 		err = nil // The leader's own call accepts a loss.

@@ -7,9 +7,11 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// listMigrations returns the migrations from store format 2 to 3 for the relay at
-// a domain, in the order in which they run.
+// listMigrations returns the steps that convert the rows of earlier store formats for the relay
+// at a domain, in the order in which they run.
 func listMigrations(_ string) []store.Migration {
 	return []store.Migration{
-		{Name: "subscribers", Step: shutdown.IndexSubscribers}, queue.Migration(drain.AdoptForward)}
+		{Format: 3, Name: "subscribers", Step: shutdown.IndexSubscribers},
+		queue.Migration(drain.AdoptForward),
+	}
 }

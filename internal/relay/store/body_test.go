@@ -92,7 +92,7 @@ func TestInterruptedMigrationContinuesAtItsCursor(t *testing.T) {
 		return nil
 	}))
 	callCount := 0
-	migrations := []Migration{{Name: "test", Step: func(tx *Tx, cursor []byte) ([]byte, error) {
+	migrations := []Migration{{Format: formatVersion, Name: "test", Step: func(tx *Tx, cursor []byte) ([]byte, error) {
 		if callCount++; callCount == 2 {
 			return nil, errAborted
 		}

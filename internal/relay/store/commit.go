@@ -121,6 +121,7 @@ func (s *Store) runCommitLoop() {
 		}
 		now := time.Now()
 		s.requests.delayUntil(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)))
+		s.advancePosition()
 		changes, err := s.overlay.sealChanges(buffer)
 		if _, isLocal := s.log.(localLog); isLocal && changes != nil && cap(changes) <= 4*maxGroupBytes {
 			buffer = changes
@@ -134,7 +135,9 @@ func (s *Store) runCommitLoop() {
 		default:
 			commitCount.Add(1)
 			err = s.log.Commit(changes)
-			s.failure = err
+			if s.failure = err; err == nil {
+				s.publishPosition()
+			}
 		}
 		s.requests.finishGroup(current.members, current.ordinary.elapsed+time.Since(now))
 		// The result of a failed or read-only transaction may depend on an earlier write of the group.

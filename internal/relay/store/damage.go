@@ -214,6 +214,7 @@ func (d *Disk) RepairBlobs(contents map[BlobID][]byte) error {
 // AbandonDamagedBlobs gives up the blobs that ListDamagedBlobs names, and returns
 // their number. They stop counting as damage, and reading a damaged range gives
 // ErrBlobLost. The other ranges, which may be other mailboxes' updates, stay readable.
+// The next [Store.BeginEpoch] on this Disk begins a new lineage.
 func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 	if err := d.gate.enter(); err != nil {
 		return 0, err
@@ -242,7 +243,7 @@ func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 		return buildLocationKey(ids[index]), nil
 	}, func(batch *pebble.Batch, index int) error {
 		count++
-		return batch.Set(buildAbandonedKey(ids[index]), abandonedRows[index], nil)
+		return errors.Join(batch.Set(buildAbandonedKey(ids[index]), abandonedRows[index], nil), batch.Set(newAbandonmentKey, nil, nil))
 	})
 	if err := errors.Join(err, d.moveBlobs(blobs, destinations, false), d.flush()); err != nil {
 		return 0, err

@@ -7,8 +7,7 @@ import (
 
 // formatVersion is the version of the table layout that this package reads and
 // writes. It also opens those from oldestFormatVersion on; see [Store.Migrate].
-// Format 4 only adds versions of rows, so the rows of format 3 need no migration.
-const formatVersion, oldestFormatVersion = 4, 2
+const formatVersion, oldestFormatVersion = 5, 2
 
 // HasPreviousFormat reports whether an earlier release can still use the rows.
 func (d *Disk) HasPreviousFormat() bool {
@@ -16,8 +15,10 @@ func (d *Disk) HasPreviousFormat() bool {
 	return err == nil && version >= oldestFormatVersion && version < formatVersion
 }
 
-// Migration rewrites one package's rows from store format 2 to format 3.
+// Migration rewrites one package's rows for a new store format.
 type Migration struct {
+	// Format is the format that Step converts to. It runs on stores of all earlier ones.
+	Format byte
 	// Name identifies the Migration's stored cursor, and never changes.
 	Name string
 	// Step converts a bounded number of rows, and returns the cursor for its
@@ -38,8 +39,8 @@ func (s *Store) Migrate(ctx context.Context, migrations []Migration) error {
 		}
 		isStarted = true
 		tx.Set(NewKey(tableFormat), []byte{formatVersion})
-		if version == oldestFormatVersion {
-			for _, migration := range migrations {
+		for _, migration := range migrations {
+			if version < migration.Format {
 				tx.Set(buildMigrationKey(migration), nil)
 			}
 		}
@@ -70,7 +71,7 @@ func runMigrationStep(tx *Tx, migration Migration) (isPending bool, err error) {
 		return false, err
 	}
 	if cursor, err = migration.Step(tx, cursor); err != nil {
-		return false, fmt.Errorf("migrate %s to store format %d: %w", migration.Name, formatVersion, err)
+		return false, fmt.Errorf("migrate %s to store format %d: %w", migration.Name, migration.Format, err)
 	}
 	if len(cursor) == 0 {
 		tx.Delete(key)

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrClosed is returned by Update and View after Close.
@@ -45,11 +46,14 @@ type Store struct {
 	gate     gate
 	requests *requestQueue
 	stopped  chan struct{} // closed when the commit loop has returned
+	history  atomic.Pointer[history]
 
 	// The remaining fields belong to the commit loop.
 
 	overlay *overlay
 	failure error // first error of log.Commit
+	// nextHistory becomes history with the next commit.
+	nextHistory history
 }
 
 // Open opens the store of a one-node relay in directory, and creates it if it does
@@ -73,6 +77,7 @@ func (d *Disk) NewStore(log Log) *Store {
 		disk: d, log: log, logger: d.logger, blobs: newBlobCache(d.memory.blobBytes),
 		requests: newRequestQueue(), stopped: make(chan struct{}), overlay: newOverlay(d),
 	}
+	s.publishPosition()
 	d.storeCount.Add(1)
 	go s.runCommitLoop()
 	return s

@@ -16,6 +16,7 @@ const (
 	tableBlobLocations
 	// tableLocal describes one Disk.
 	tableLocal
+	tableLineage
 )
 
 // The rows of tableLocal.
@@ -25,6 +26,8 @@ var (
 	lossKey    = NewKey(tableLocal).AppendByte(3)
 	newLossKey = NewKey(tableLocal).AppendByte(4)
 	logGapKey  = NewKey(tableLocal).AppendByte(5)
+	// newAbandonmentKey is set from AbandonDamagedBlobs until the next Store.BeginEpoch.
+	newAbandonmentKey = NewKey(tableLocal).AppendByte(7)
 )
 
 func buildAbandonedKey(id BlobID) Key {

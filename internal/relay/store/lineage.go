@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"example.org/vostok/internal/api"
+)
+
+// Both rows are replicated and backed up with the data that they describe, so every copy of a
+// store names exactly the commits that it has.
+var (
+	// commitPositionKey has the position of the last commit that was made in an epoch.
+	commitPositionKey = NewKey(tableLineage).AppendByte(1)
+	// formerEpochsKey has the last position of each earlier epoch, newest first.
+	formerEpochsKey = NewKey(tableLineage).AppendByte(2)
+)
+
+const lineageRowVersion = 1
+
+// history is the lineage of a Store, and the position of its last commit.
+type history struct {
+	lineage  api.Lineage
+	position api.Position
+}
+
+// BeginEpoch ends the epoch in which the store was last written, and begins a random one. A relay
+// calls it before it serves from a Store. The commits of a Store without an epoch have no position.
+//
+// If this Disk has given up damaged blobs since the last call, the earlier epochs are dropped,
+// which invalidates every position that was reported in them.
+func (s *Store) BeginEpoch(ctx context.Context) error {
+	return s.Update(ctx, func(tx *Tx) error {
+		last, positionErr := ReadPosition(tx)
+		formerEpochs, _, epochsErr := readPositions(tx, formerEpochsKey)
+		_, hasAbandoned, abandonedErr := tx.Get(newAbandonmentKey)
+		if err := errors.Join(positionErr, epochsErr, abandonedErr); err != nil {
+			return err
+		}
+		lineage := api.Lineage{{Epoch: api.Epoch(rand.Uint64() | 1)}}
+		if hasAbandoned {
+			tx.Delete(newAbandonmentKey)
+		} else if last.Epoch != 0 {
+			lineage = append(append(lineage, last), formerEpochs[:min(len(formerEpochs), api.MaxLineageLength-2)]...)
+		}
+		tx.Set(formerEpochsKey, encodePositions(lineage[1:]...))
+		s.nextHistory = history{lineage, lineage[0]}
+		return nil
+	})
+}
+
+// GetLineage returns the lineage without I/O, or nil before BeginEpoch. The Sequence of the
+// running epoch is 0. The caller must not modify it.
+func (s *Store) GetLineage() api.Lineage { return s.history.Load().lineage }
+
+// GetPosition returns, without I/O, a committed position that covers every Update that has returned
+// or whose OnCommit callbacks have started. It is zero before BeginEpoch. For what a View has
+// read, use ReadPosition.
+func (s *Store) GetPosition() api.Position { return s.history.Load().position }
+
+// ReadPosition returns the position that covers all commits that the reader of a View sees.
+func ReadPosition(reader Reader) (api.Position, error) {
+	positions, found, err := readPositions(reader, commitPositionKey)
+	if err != nil || !found {
+		return api.Position{}, err
+	}
+	if len(positions) != 1 {
+		return api.Position{}, errors.New("corrupt row: the commit position is not a single position")
+	}
+	return positions[0], nil
+}
+
+// advancePosition adds the position of the current group to its writes, if it has any.
+func (s *Store) advancePosition() {
+	if s.nextHistory.lineage != nil && s.overlay.rows.Len() > 0 {
+		s.nextHistory.position.Sequence++
+		s.overlay.putRow(commitPositionKey, row{encodePositions(s.nextHistory.position), true})
+	}
+}
+
+// publishPosition is called after each successful commit.
+func (s *Store) publishPosition() {
+	committed := s.nextHistory
+	s.history.Store(&committed)
+}
+
+func encodePositions(positions ...api.Position) []byte {
+	encoder := NewEncoder(lineageRowVersion).PutUint(uint64(len(positions)))
+	for _, position := range positions {
+		encoder.PutUint(uint64(position.Epoch)).PutUint(position.Sequence)
+	}
+	return encoder.Bytes()
+}
+
+func readPositions(reader rowReader, key Key) (positions []api.Position, found bool, _ error) {
+	value, found, err := reader.Get(key)
+	if err != nil || !found {
+		return nil, false, err
+	}
+	decoder := NewDecoder(value, lineageRowVersion)
+	for range decoder.ReadCount() {
+		positions = append(positions, api.Position{Epoch: api.Epoch(decoder.ReadUint()), Sequence: decoder.ReadUint()})
+	}
+	return positions, true, decoder.Finish()
+}
