@@ -141,7 +141,7 @@ func TestSiblingFindsTheAccountAfterItsOnlyRelayIsGone(t *testing.T) {
 	sleeping.requireSync()
 	f.Clock().Jump(time.Hour)
 	contact.requireList(first, moved, 2)
-	if status := sleeping.requireStatus(); status.State != client.ChangeStateServed || len(status.UncancelledRelays) != 0 {
+	if status := sleeping.requireStatus(); status.State != client.ChangeStateServed {
 		t.Errorf("status is %+v, expected the served change", status)
 	}
 }

@@ -10,7 +10,6 @@ package account
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -33,9 +32,7 @@ type State struct {
 	Changes []Change `json:"changes"`
 	// Devices is sorted by ID.
 	Devices []Device `json:"devices,omitempty"`
-	// Announcements is sorted by rank, the highest last.
-	Announcements []Announcement `json:"announcements,omitempty"`
-	Release       Release        `json:"release,omitzero"`
+	Release Release  `json:"release,omitzero"`
 	// Blocks is never modified in place.
 	Blocks []Block `json:"blocks,omitempty"`
 	// Deletions is like Blocks. The Revision of a deleted contact is the time of the deletion in
@@ -81,7 +78,6 @@ func (s *State) Clone() *State {
 	return &State{
 		Changes:         slices.Clone(s.Changes),
 		Devices:         slices.Clone(s.Devices),
-		Announcements:   slices.Clone(s.Announcements),
 		Release:         s.Release,
 		Blocks:          s.Blocks,
 		Deletions:       s.Deletions,
@@ -99,7 +95,7 @@ func (s *State) Merge(other *State) bool {
 	hasNewBlocks := s.PutBlocks(other.Blocks)
 	hasNewDeletions := mergeBlocks(&s.Deletions, other.Deletions)
 	hasNewCancellations := s.PutCancellations(other.Cancellations...)
-	return s.mergeAnnouncements(other.Announcements) || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
+	return changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.
@@ -109,8 +105,7 @@ func (s *State) Includes(other *State) bool {
 	return merged.Digest() == s.Digest()
 }
 
-// Digest identifies what the devices have to tell each other. It leaves out
-// Announcement.HeldVersion, which each of them can ask the relay for.
+// Digest identifies what the devices have to tell each other.
 func (s *State) Digest() string {
 	data := make([]byte, 0, 512)
 	for _, change := range s.Changes {
@@ -118,12 +113,7 @@ func (s *State) Digest() string {
 	}
 	for _, device := range s.Devices {
 		data = strconv.AppendBool(append(append(data, device.ID...), 1), device.Unlinked)
-		data = strconv.AppendInt(append(strconv.AppendInt(data, int64(device.Protocol), 10), 1), int64(device.RelinkCount), 10)
-	}
-	for _, entry := range s.Announcements {
-		data = append(append(data, entry.ID...), 2)
-		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, entry.OfferedVersion), entry.ReleasedVersion)
-		data = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(data, entry.Served), entry.Complete), entry.Closed)
+		data = strconv.AppendInt(data, int64(device.RelinkCount), 10)
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(s.InviteRevisions)) {
 		data = strconv.AppendInt(append(append(data, groupID...), 3), s.InviteRevisions[groupID], 10)
@@ -160,10 +150,12 @@ func mergeSorted[T any](sorted *[]T, incoming []T, compare func(a, b T) int, mer
 type encodedState struct {
 	Format int `json:"format"`
 	*State
+	// Announcements is only read; see migrateAnnouncements.
+	Announcements []formerAnnouncement `json:"announcements,omitempty"`
 }
 
 // Marshal encodes the state. Equal states have equal encodings. The result
-// contains passwords and session keys.
+// contains passwords.
 func (s *State) Marshal() ([]byte, error) {
 	return json.Marshal(encodedState{Format: formatVersion, State: s})
 }
@@ -180,6 +172,7 @@ func Parse(data []byte) (*State, error) {
 	if err := encoded.validate(); err != nil {
 		return nil, fmt.Errorf("invalid account state: %w", err)
 	}
+	encoded.migrateAnnouncements(encoded.Announcements)
 	return encoded.State, nil
 }
 
@@ -187,8 +180,7 @@ func (s *State) validate() error {
 	if len(s.Changes) == 0 || len(s.Changes[0].Added) == 0 {
 		return errors.New("the first change adds no address")
 	}
-	if !isStrictlySorted(s.Changes, compareChanges) || !isStrictlySorted(s.Devices, compareDevices) ||
-		!isStrictlySorted(s.Announcements, compareAnnouncements) || !isStrictlySorted(s.Release.Reopenings, compareReopenings) {
+	if !isStrictlySorted(s.Changes, compareChanges) || !isStrictlySorted(s.Devices, compareDevices) || !isStrictlySorted(s.Release.Reopenings, compareReopenings) {
 		return errors.New("entries are repeated or out of order")
 	}
 	for _, change := range s.Changes {
@@ -199,17 +191,6 @@ func (s *State) validate() error {
 	for _, device := range s.Devices {
 		if _, err := api.ParseID(string(device.ID)); err != nil {
 			return fmt.Errorf("device: %w", err)
-		}
-	}
-	for _, announcement := range s.Announcements {
-		if _, err := api.ParseID(string(announcement.ID)); err != nil {
-			return fmt.Errorf("announcement: %w", err)
-		}
-		if len(announcement.Secret) != SecretSize {
-			return fmt.Errorf("secret of announcement %s has %d bytes, expected %d", announcement.ID, len(announcement.Secret), SecretSize)
-		}
-		if _, found := s.FindCredentials(announcement.Outbox); !found {
-			return fmt.Errorf("outbox %q of announcement %s is not an address of the account", announcement.Outbox, announcement.ID)
 		}
 	}
 	return nil
@@ -236,14 +217,9 @@ type Device struct {
 	// device is left or a copy of its profile has succeeded it. A restore or a removal raises that of its target.
 	Unlinked    bool `json:"unlinked,omitempty"`
 	RelinkCount int  `json:"relink_count,omitempty"`
-	// Protocol is below CurrentProtocol for a device that does not know uploads.
-	Protocol int `json:"protocol,omitempty"`
 	// SharedCursor is zero unless the device is a successor. A copy that lacks that mail is outdated too.
 	SharedCursor SharedCursor `json:"shared_cursor,omitzero"`
 }
-
-// CurrentProtocol is the Device.Protocol of this release.
-const CurrentProtocol = 2
 
 func compareDevices(a, b Device) int { return cmp.Compare(a.ID, b.ID) }
 
@@ -255,16 +231,12 @@ func (d *Device) merge(other Device) bool {
 	if other.RelinkCount >= d.RelinkCount {
 		d.Unlinked, d.RelinkCount = other.Unlinked || d.Unlinked && other.RelinkCount == d.RelinkCount, other.RelinkCount
 	}
-	d.Protocol = max(d.Protocol, other.Protocol)
 	d.SharedCursor = cmp.Or(d.SharedCursor, other.SharedCursor)
 	return *d != before
 }
 
-// PutDevice merges device into the state. One that is new runs this release.
+// PutDevice merges device into the state.
 func (s *State) PutDevice(device Device) {
-	if _, found := slices.BinarySearchFunc(s.Devices, device, compareDevices); !found {
-		device.Protocol = CurrentProtocol
-	}
 	s.Merge(&State{Devices: []Device{device}})
 }
 

@@ -73,18 +73,12 @@ func drawEdit(t *rapid.T, state *State, id api.ID) {
 		index := rapid.IntRange(0, len(before)-1).Draw(t, "index")
 		applyChange(t, state, id, seconds, "", before[index])
 		expected = slices.Delete(before, index, index+1)
-	case kind == 3 && rapid.Bool().Draw(t, "is release"):
+	case kind == 3:
 		tag := release.Tag(rapid.IntRange(1, 3).Draw(t, "tag"))
 		summary := &Summary{DeliveredCount: rapid.IntRange(1, 2).Draw(t, "count"), Undelivered: release.TagSet{tag}}
 		state.PutRelease(Release{Version: state.RequiredVersion(), Summary: summary, Reopenings: []Reopening{{Scope: tag, Incident: 1}}})
 		expected = before
-	case kind == 3 && len(state.Announcements) > 0:
-		entry := rapid.SampledFrom(state.Announcements).Draw(t, "announcement")
-		entry.HeldVersion, entry.Closed = state.Version(), rapid.Bool().Draw(t, "closed")
-		state.PutAnnouncement(entry)
-		expected = before
 	default:
-		state.PutAnnouncement(Announcement{ID: id, Generation: len(state.Announcements), Outbox: before[0], Secret: make([]byte, SecretSize)})
 		state.PutDevice(Device{ID: "device-1", LinkedAt: Timestamp(seconds), Unlinked: rapid.Bool().Draw(t, "unlinked")})
 		expected = before
 	}

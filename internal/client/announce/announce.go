@@ -197,14 +197,3 @@ func (a *Account) ComputeKeyEpoch() string {
 	}
 	return ""
 }
-
-// DescribeOutdatedDevice names a linked device, other than self, that runs a release
-// from before uploads and would announce each change again. It is empty if there is none.
-func (a *Account) DescribeOutdatedDevice(self api.ID) string {
-	for _, device := range a.State.Devices {
-		if device.ID != self && a.State.IsLinked(device) && !device.Reserved && device.Protocol < account.CurrentProtocol {
-			return fmt.Sprintf("your device %q runs an older Vostok, so contacts may get each update twice; upgrade it", cmp.Or(device.Name, string(device.ID)))
-		}
-	}
-	return ""
-}

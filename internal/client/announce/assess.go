@@ -307,10 +307,6 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 		_, hasFailed := all.exceptions[target.Address]
 		return all.maySendTo(target) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
 	}
-	if e.Announcement != "" {
-		view.State = ContactHeld
-		return nil
-	}
 	index := slices.IndexFunc(contact.former, mayArrive)
 	isNew := func(target Target) bool { return !all.held.Contains(target.getDeliveryTag()) }
 	if index >= 0 && (!slices.ContainsFunc(contact.current, isOnItsWay) || slices.ContainsFunc(contact.current, isNew)) {
@@ -361,9 +357,9 @@ func (e *Evidence) setStage(result *Assessment, a *Account, answers []Answer, ti
 		result.ReleaseAt = e.HoldEnd
 	}
 	stock, hasStock := e.FindStockMailbox(a)
-	lacksUpload := e.Announcement == "" && hasState(ContactHeld) && len(result.pending) > 0 && e.lacksUpload(a, result, answers, timers, now)
+	lacksUpload := hasState(ContactHeld) && len(result.pending) > 0 && e.lacksUpload(a, result, answers, timers, now)
 	switch {
-	case hasState(ContactNotUploaded) || lacksUpload || result.lacksExclusion || result.awaitedDomain != "" || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && e.Announcement == "" && !hasStock:
+	case hasState(ContactNotUploaded) || lacksUpload || result.lacksExclusion || result.awaitedDomain != "" || e.HoldEnd.IsZero() || isHolding && !e.IsConfirmed && !hasStock:
 		result.Stage = StageSaved
 	case isHolding:
 		result.Stage = StageQueued
@@ -373,8 +369,6 @@ func (e *Evidence) setStage(result *Assessment, a *Account, answers []Answer, ti
 		result.Stage = StageServed
 	}
 	switch {
-	case e.Announcement != "":
-		result.Holders = []string{e.Announcement.Domain()}
 	case result.Stage == StageSaved && hasStock && !e.hasAnsweringRelay(a):
 		result.IsHeldByDevice, result.Holders, result.deviceReleaseAt = true, []string{stock.Address.Domain()}, e.HoldEnd
 		// Without records, devices avoid a second set only by taking turns.
@@ -487,27 +481,4 @@ func (e *Evidence) UseSummary(a *Account, book *Book, now time.Time) {
 	}
 	e.Assumed = release.NewTagSet(assumed).Subtract(e.Delivered)
 	e.Delivered, e.HasUsedSummary = e.Delivered.Union(e.Assumed), true
-}
-
-// SummarizeAnnouncement returns the summary of a served announcement from before
-// uploads, which has not reached the given addresses.
-func (b *Book) SummarizeAnnouncement(undelivered []api.UndeliveredRecipient) *account.Summary {
-	isUndelivered := map[address.Address]bool{}
-	for _, recipient := range undelivered {
-		isUndelivered[recipient.Address] = true
-	}
-	var tags []release.Tag
-	summary := &account.Summary{}
-	for _, contact := range b.eligible {
-		hasFailed := func(target Target) bool { return isUndelivered[target.Address] }
-		if !slices.ContainsFunc(contact.former, hasFailed) && slices.ContainsFunc(contact.current, func(target Target) bool { return !hasFailed(target) }) {
-			summary.DeliveredCount += len(contact.current)
-			continue
-		}
-		for _, target := range contact.current {
-			tags = append(tags, target.Tag)
-		}
-	}
-	summary.Undelivered = release.NewTagSet(tags)
-	return summary
 }

@@ -9,7 +9,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
@@ -61,8 +60,6 @@ type Evidence struct {
 	Outages map[string]Outage `json:"outages,omitempty"`
 	// ObservedAt is when Outages was last replaced.
 	ObservedAt time.Time `json:"observed_at,omitzero"`
-	// Announcement is set while an announcement from before uploads covers the version.
-	Announcement address.Address `json:"announcement,omitempty"`
 
 	// Redirected has the contacts whose earlier address had failed at an upload.
 	Redirected map[cert.Fingerprint]bool `json:"redirected,omitempty"`
@@ -306,13 +303,3 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 
 // maxCheckInterval bounds the time between two checks while a contact is pending.
 const maxCheckInterval = 15 * time.Minute
-
-// IsAnnouncementTrusted reports whether the unreachable relay of an announcement from
-// before uploads may still release it in time. Such a hold is at most 5/3 of Hold.
-func (e *Evidence) IsAnnouncementTrusted(entry account.Announcement, timers Timers, now time.Time) bool {
-	timers = timers.withDefaults()
-	if e.HoldEnd.IsZero() {
-		e.HoldEnd = clock.Earliest(entry.OpenedAt.Time().Add(timers.Hold*5/3), now.Add(timers.Hold))
-	}
-	return now.Before(e.HoldEnd.Add(timers.FailoverGrace))
-}

@@ -47,9 +47,6 @@ type Status struct {
 	Problem  string          `json:"problem,omitempty"`
 	Contacts ContactProgress `json:"contacts"`
 	Drains   []DrainStatus   `json:"drains"`
-	// UncancelledRelays is always empty: a relay that holds an outdated list finds
-	// that out by itself.
-	UncancelledRelays []string `json:"uncancelled_relays,omitempty"`
 	// RecordRelays are where contacts look the user up if all addresses fail.
 	RecordRelays []string `json:"record_relays"`
 	// Shutdowns are the notices from the relays of the current addresses.
@@ -175,7 +172,7 @@ func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, 
 			status.Problem, status.WaitingFor = problem, WaitSync
 		}
 	}
-	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal(), a.DescribeOutdatedDevice(c.GetDeviceID()))
+	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal())
 	status.Shutdowns, err = c.ListShutdownNotices()
 	return status, err
 }

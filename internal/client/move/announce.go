@@ -10,7 +10,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -77,9 +76,6 @@ type pass struct {
 func (p *pass) getTime() time.Time { return p.Records.GetCorrectedTime(p.account) }
 
 func (p *pass) run(ctx context.Context) (next time.Time, err error) {
-	if err := p.markUpgraded(ctx); err != nil {
-		return time.Time{}, err
-	}
 	if err := p.shareBlocks(ctx); err != nil {
 		return time.Time{}, err
 	}
@@ -113,24 +109,6 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 		return next, ctx.Err()
 	}
 	return p.Clock.Now(), nil
-}
-
-// markUpgraded tells the siblings that this device knows uploads.
-func (p *pass) markUpgraded(ctx context.Context) error {
-	a, err := p.Records.ReadAccount()
-	if err != nil {
-		return err
-	}
-	index := slices.IndexFunc(a.State.Devices, func(device account.Device) bool { return device.ID == p.DeviceID })
-	if index < 0 || a.State.Devices[index].Protocol >= account.CurrentProtocol {
-		return nil
-	}
-	device := a.State.Devices[index]
-	device.Protocol = account.CurrentProtocol
-	return p.Records.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
-		stored.State.PutDevice(device)
-		return nil
-	})
 }
 
 // shareBlocks adds the new blocks and deletions to the account state, if that has a record.
@@ -285,9 +263,6 @@ func (p *pass) reloadContacts(ctx context.Context) (hasChanged bool, err error) 
 
 // uploadPending uploads until the holders have everything. failure says why they do not.
 func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
-	if p.evidence.Announcement != "" {
-		return nil, nil
-	}
 	var served []address.Address
 	for range maxPlans {
 		hold := p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime())

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/format/record"
@@ -20,7 +19,6 @@ func (p *pass) gatherAnswers(ctx context.Context) {
 	selectMailboxes := func(isSelected func(announce.Mailbox) bool) []announce.Mailbox {
 		return slices.DeleteFunc(slices.Clone(mailboxes), func(mailbox announce.Mailbox) bool { return !isSelected(mailbox) })
 	}
-	p.checkAnnouncement(ctx)
 	if p.firstVersion == p.account.State.Version() && p.account.State.GetLastListChange().ID == p.account.Progress.OwnChange {
 		// No draining relay can hold an upload of this burst.
 		if p.askRelays(ctx, selectMailboxes(func(mailbox announce.Mailbox) bool { return !mailbox.Draining })); !p.hasUsableAnswer() {
@@ -113,9 +111,7 @@ func (p *pass) isSettled() bool {
 }
 
 func (p *pass) applyHold() {
-	if p.evidence.Announcement == "" {
-		p.evidence.SetHold(p.account, p.answers, p.isImmediate(), p.GetTimers(), p.getTime())
-	}
+	p.evidence.SetHold(p.account, p.answers, p.isImmediate(), p.GetTimers(), p.getTime())
 	p.assess()
 }
 
@@ -222,43 +218,4 @@ func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.
 	}
 	answer.IsCutOff = requiredCount > 0
 	return answer
-}
-
-// checkAnnouncement follows an announcement from before uploads that carries the
-// version. While its relay holds or delivers it, nothing is pending. Once it is served,
-// it becomes the account's summary. If it is lost, the version is uploaded afresh.
-func (p *pass) checkAnnouncement(ctx context.Context) {
-	p.evidence.Announcement = ""
-	state := p.account.State
-	for _, entry := range slices.Backward(state.Announcements) {
-		if state.GetRelease().Summary != nil || p.evidence.IsConfirmed {
-			return
-		}
-		if max(entry.OfferedVersion, entry.HeldVersion, entry.ReleasedVersion) < p.evidence.Version || entry.Closed && !entry.IsServed() {
-			continue
-		}
-		status, err := p.getAnnouncement(ctx, entry)
-		now := p.getTime()
-		switch isCovering := err == nil && status.Version >= p.evidence.Version && status.State != api.StateCancelled; {
-		case isCovering && status.Served, !isCovering && entry.IsServed():
-			state.PutRelease(account.Release{Version: p.evidence.Version, Summary: p.book.SummarizeAnnouncement(status.Undelivered)})
-			p.evidence.HoldEnd = now
-		case isCovering:
-			p.evidence.Announcement, p.evidence.HoldEnd = entry.Outbox, now.Add(time.Duration(status.ReleaseIn))
-			return
-		case err != nil && !api.HasCode(err, api.CodeNotFound) && p.evidence.IsAnnouncementTrusted(entry, p.GetTimers(), now):
-			p.evidence.Announcement = entry.Outbox
-			return
-		}
-	}
-}
-
-func (p *pass) getAnnouncement(ctx context.Context, entry account.Announcement) (api.AnnouncementStatus, error) {
-	if entry.Holder != "" || entry.Complete {
-		return api.AnnouncementStatus{}, api.Errorf(api.CodeNotFound, "no relay holds the announcement")
-	}
-	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
-	defer cancel()
-	login, _ := p.account.State.FindCredentials(entry.Outbox)
-	return p.API.GetAnnouncement(ctx, login, entry.ID, api.DetailUndelivered)
 }

@@ -9,13 +9,10 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
-	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/engine"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
-	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/relay/relaytest"
@@ -95,31 +92,4 @@ func TestDeviceSendsThroughARelayWithoutUploads(t *testing.T) {
 	f.syncAfter(8*time.Minute, records.ChangeStateServed, 1)
 	f.isPrevious.Store(false)
 	f.syncAfter(time.Hour, records.ChangeStateServed, 1)
-}
-
-func TestAnnouncementFromBeforeTheUpgradeCoversItsVersion(t *testing.T) {
-	for name, isLost := range map[string]bool{"held": false, "lost by its relay": true} {
-		t.Run(name, func(t *testing.T) {
-			f := startUpgradeFixture(t)
-			entry := account.Announcement{
-				ID: "announcement", Generation: 1, OpenedAt: account.NewTimestamp(f.Clock().Now()), Outbox: f.moved.Address,
-				Secret: make([]byte, account.SecretSize), OfferedVersion: f.moved.Version, HeldVersion: f.moved.Version,
-			}
-			var login api.Credentials
-			f.requireSuccess(f.mover.Records.UpdateAccount(t.Context(), func(_ *store.Tx, a *announce.Account, _ time.Time) error {
-				a.State.PutAnnouncement(entry)
-				login, _ = a.State.FindCredentials(entry.Outbox)
-				return nil
-			}))
-			if !isLost {
-				held := relaytest.NewAnnouncer(t, login.Address).BuildUpload(f.moved.Version, 12*time.Minute, f.contact.Address)
-				_, err := f.API().PutAnnouncement(t.Context(), login, entry.ID, held)
-				f.requireSuccess(err)
-			}
-			f.isPrevious.Store(false)
-			f.syncAfter(time.Minute, records.ChangeStateQueued, 0)
-			f.syncAfter(12*time.Minute, records.ChangeStateServed, 1)
-			f.syncAfter(40*24*time.Hour, records.ChangeStateServed, 1)
-		})
-	}
 }

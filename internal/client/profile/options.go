@@ -12,8 +12,6 @@ type AnnouncementOptions struct {
 	// Hold is the time from the first change of a burst until the relay releases
 	// the updates. The default is 12 minutes.
 	Hold time.Duration
-	// MaxHold has no effect, because later changes no longer extend a hold.
-	MaxHold time.Duration
 	// FailoverGrace is how long a relay may be overdue with the updates before the
 	// device gives them to another. The default is 5 minutes.
 	FailoverGrace time.Duration

@@ -5,7 +5,7 @@ import (
 )
 
 // migrateRelease deletes the states of schema version 2 that the evidence of a release
-// replaces. The announcements in the account state stay, and are finished from there.
+// replaces.
 func migrateRelease(tx *Tx) error {
 	return errors.Join(tx.DeleteState("lookup_tracker"), tx.DeleteState("repairs"), tx.DeleteState("device_outbox"))
 }

@@ -15,7 +15,6 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/notice"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
@@ -137,24 +136,4 @@ func TestLastFetchWaitsForAQuarantinedMessage(t *testing.T) {
 		relays.Clock().Jump(time.Minute)
 		return syncAndCountMessages() == 1
 	})
-}
-
-// A client of dcdf494 knows no XQUARANTINED, and forgets a retired address after a successful fetch.
-func TestKnownIssueSecondFetchOfARetiredAddressOmitsQuarantinedMail(t *testing.T) {
-	t.Parallel()
-	relays, unreadablePath := startRelaysWithReadFault(t)
-	login := relays.CreateAccount(0)
-	_, err := relays.API().PutDrain(t.Context(), login, api.DrainRequest{Version: 1})
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
-	relays.WaitUntilSettled()
-	relays.Clock().Jump(32 * day)
-	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
-	relays.Restart(0)
-	unreadablePath.Store(filepath.Join(relays.Config(0).Directory, "store", "segments"))
-	if _, err := relaytest.FetchMail(t.Context(), relays.Network(), login); err == nil {
-		t.Fatal("the FETCH that quarantined mail of a retired address succeeded")
-	}
-	messages, err := relaytest.FetchMail(t.Context(), relays.Network(), login)
-	knownissue.ExpectFailure(t, err != nil, "the second fetch succeeded with %d messages, expected a failure", len(messages))
 }
