@@ -165,3 +165,35 @@ tests:
           - exp_labels: {job: vostok, instance: a, severity: warning}
             exp_annotations:
               summary: A limit refuses more than one connection, login or sign-up a second.
+  - interval: 1m
+    input_series:
+      - {series: 'vostok_destination_held_updates{job="vostok",instance="a"}', values: '0+0x40'}
+    alert_rule_test:
+      - alertname: VostokUpdatesHeld
+        eval_time: 30m
+  - interval: 1m
+    input_series:
+      - {series: 'vostok_destination_held_updates{job="vostok",instance="a"}', values: '3+0x40'}
+    alert_rule_test:
+      - alertname: VostokUpdatesHeld
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: vostok, instance: a, severity: warning}
+            exp_annotations:
+              summary: Updates have waited for another relay for 25 minutes. See vostok relay domain list.
+  - interval: 1m
+    input_series:
+      - {series: 'vostok_forward_refusals_total{job="vostok",instance="a"}', values: '2+0x40'}
+    alert_rule_test:
+      - alertname: VostokForwardRefused
+        eval_time: 30m
+  - interval: 1m
+    input_series:
+      - {series: 'vostok_forward_refusals_total{job="vostok",instance="a"}', values: '0+1x40'}
+    alert_rule_test:
+      - alertname: VostokForwardRefused
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: vostok, instance: a, severity: warning}
+            exp_annotations:
+              summary: The new address of a forward refuses mail. See vostok relay account list --problems.

@@ -62,3 +62,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A limit refuses more than one connection, login or sign-up a second.
+      - alert: VostokUpdatesHeld
+        expr: vostok_destination_held_updates > 0
+        for: 25m
+        labels: {severity: warning}
+        annotations:
+          summary: Updates have waited for another relay for 25 minutes. See vostok relay domain list.
+      - alert: VostokForwardRefused
+        expr: increase(vostok_forward_refusals_total[1d]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The new address of a forward refuses mail. See vostok relay account list --problems.

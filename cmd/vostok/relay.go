@@ -178,14 +178,18 @@ func printRelayStatus(w io.Writer, status server.Status) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "Problem:", problem)
 	}
-	fmt.Fprintln(w, status.Verdict)
-	for _, reason := range status.Verdict.Reasons {
-		fmt.Fprintln(w, " ", reason)
+	if status.Shutdown != nil {
+		fmt.Fprintln(w, status.Verdict)
+		for _, reason := range status.Verdict.Reasons {
+			fmt.Fprintln(w, " ", reason)
+		}
+		if status.Verdict.Note != "" {
+			fmt.Fprintln(w, " ", status.Verdict.Note)
+		}
 	}
-	if status.Verdict.Note != "" {
-		fmt.Fprintln(w, " ", status.Verdict.Note)
+	if status.Shutdown != nil || len(status.Problems) > 0 {
+		fmt.Fprintln(w)
 	}
-	fmt.Fprintln(w)
 	if status.Cluster != nil {
 		printClusterStatus(w, *status.Cluster)
 		fmt.Fprintln(w)
@@ -195,10 +199,10 @@ func printRelayStatus(w io.Writer, status server.Status) {
 		fmt.Fprintf(table, "%s\t%s\n", row.Label, row.Value)
 	}
 	if len(status.Destinations) > 0 {
-		fmt.Fprint(table, "\nDESTINATION\tQUEUED\tREASON\n")
+		fmt.Fprint(table, "\nDESTINATION\tQUEUED\tHELD UPDATES\tREASON\n")
 	}
 	for _, destination := range status.Destinations[:min(len(status.Destinations), maxPrintedDestinations)] {
-		fmt.Fprintf(table, "%s\t%d\t%s\n", destination.Domain, destination.QueuedDeliveries, destination.Reason)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", destination.Domain, destination.QueuedDeliveries, destination.HeldUpdates, destination.Reason)
 	}
 	_ = table.Flush() // w is a buffer in memory.
 }

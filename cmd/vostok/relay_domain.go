@@ -64,12 +64,12 @@ func printDomainReport(w io.Writer, request server.DomainRequest, report server.
 			return
 		}
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "DOMAIN\tQUEUED\tDEFERRED\tSTATE")
+		fmt.Fprintln(table, "DOMAIN\tQUEUED\tDEFERRED\tHELD UPDATES\tSTATE")
 		for _, queued := range report.Queues {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", queued.Domain, queued.QueuedDeliveries, queued.DeferredDeliveries, terminal.EscapeLine(queued.Reason))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", queued.Domain, queued.QueuedDeliveries, queued.DeferredDeliveries, queued.HeldUpdates, terminal.EscapeLine(queued.Reason))
 		}
 		for _, domain := range report.Blocked {
-			fmt.Fprintf(table, "%s\t-\t-\tblocked\n", domain)
+			fmt.Fprintf(table, "%s\t-\t-\t-\tblocked\n", domain)
 		}
 		_ = table.Flush() // printResult reports the errors of w.
 	}

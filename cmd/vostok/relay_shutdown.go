@@ -107,7 +107,7 @@ is retired; this command gives a retired address a new drain.`,
 					fmt.Fprintf(w, "%s is not forwarded.\n", result.Address)
 					return
 				}
-				fmt.Fprintf(w, "%s is forwarded to %s, and is retired on %s.\n",
+				fmt.Fprintf(w, "%s is forwarded to %s until %s.\n",
 					result.Address, strings.Join(result.ForwardTo, ", "), result.EndsAt.Format(time.DateOnly))
 				fmt.Fprintf(w, "See whether the new address takes the mail with 'vostok relay account show %s'.\n", result.Address)
 			})
@@ -118,18 +118,22 @@ is retired; this command gives a retired address a new drain.`,
 }
 
 func (c *relayCommands) newMinimizeCommand() *cobra.Command {
-	return &cobra.Command{
+	var options server.MinimizeOptions
+	command := &cobra.Command{
 		Use:   "minimize NEW_DIR",
 		Short: "After a shutdown, write a tiny relay that only tells returning users what to do",
 		Long: `After a shutdown, write a tiny relay that only tells returning users what to do.
 
 Its accounts can log in, and find the notice and the chat that they never fetched.
-It accepts no mail and no sign-up. The original must be stopped, and keeps its data.`,
+It accepts no mail and no sign-up. The original must be stopped. It keeps its data,
+but is sealed, and no longer starts.`,
 		Example: "  vostok relay minimize --dir /var/lib/vostok /var/lib/vostok-closed",
 		Args:    requireArguments("NEW_DIR"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			summary, err := server.Minimize(command.Context(), c.directory, arguments[0])
-			if err != nil {
+			summary, err := server.Minimize(command.Context(), c.directory, arguments[0], options)
+			if errors.Is(err, server.ErrQueueNotEmpty) {
+				return addHint(err, "run the relay until 'vostok relay status' shows none, or give them up with --discard-queue")
+			} else if err != nil {
 				return err
 			}
 			return c.app.printResult(summary, func(w io.Writer) {
@@ -137,16 +141,13 @@ It accepts no mail and no sign-up. The original must be stopped, and keeps its d
 				if summary.DamagedMessages > 0 {
 					fmt.Fprintf(w, "Damaged messages, each replaced by a notice: %d.\n", summary.DamagedMessages)
 				}
-				if summary.QueuedDeliveries > 0 {
-					fmt.Fprintf(w, "Deliveries that wait for other relays: %d. The minimal relay does not send them. "+
-						"To deliver them, run the original until its queue is empty, and minimize it again.\n", summary.QueuedDeliveries)
+				if summary.QueuedDeliveries > 0 || summary.UnfinishedChanges > 0 {
+					fmt.Fprintf(w, "Not sent: %d queued deliveries and %d relay changes.\n", summary.QueuedDeliveries, summary.UnfinishedChanges)
 				}
-				if summary.UnfinishedChanges > 0 {
-					fmt.Fprintf(w, "Relay changes with held or queued updates: %d. The minimal relay does not send them. "+
-						"To deliver them, run the original until its status shows none, and minimize it again.\n", summary.UnfinishedChanges)
-				}
-				fmt.Fprintf(w, "Copy the directory to the machine that keeps the domain, and run: vostok relay run --dir %s\n", arguments[0])
+				fmt.Fprintf(w, "The original is sealed. Copy the new directory to the machine that keeps the domain, and run: vostok relay run --dir %s\n", arguments[0])
 			})
 		},
 	}
+	command.Flags().BoolVar(&options.DiscardsQueue, "discard-queue", false, "give up the mail and the updates that wait for other relays")
+	return command
 }

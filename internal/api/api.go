@@ -175,6 +175,8 @@ const QueryVersion = "version"
 type DrainStatus struct {
 	ForwardTo []address.Address `json:"forward_to"`
 	EndsIn    Duration          `json:"ends_in"`
+	// ClosingDate is that of an announced shutdown. The relay may stop then, whatever EndsIn says.
+	ClosingDate time.Time `json:"closing_date,omitzero"`
 	// HasBacklog is true while stored mail waits to be forwarded.
 	HasBacklog bool `json:"has_backlog,omitempty"`
 	// PendingCount counts the forwarded chat that a target has not confirmed yet.

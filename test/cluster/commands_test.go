@@ -170,10 +170,10 @@ func TestNodeWithoutLeaderReportsIt(t *testing.T) {
 			return err
 		})
 	}
-	waitForPage("/", "It is safe to switch this relay off", "0 (0 active, 0 dormant)")
+	waitForPage("/", "0 (0 active, 0 dormant)")
 	waitForPage("/metrics", "vostok_redundant 1", "vostok_replication_lag_entries", "vostok_healthy 1", "vostok_certificate_valid 1", "vostok_build_info")
 	n.stop(n.machines[index], syscall.SIGKILL)
 	n.stop(n.machines[(index+2)%server.NodeCount], syscall.SIGKILL)
-	waitForPage("/", "needs attention", "reaches no leader", "not redundant", "It is not safe to switch this relay off")
+	waitForPage("/", "needs attention", "reaches no leader", "not redundant")
 	waitForPage("/metrics", "vostok_redundant 0", "vostok_healthy 0")
 }

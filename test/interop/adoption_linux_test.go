@@ -251,7 +251,7 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	requireNoError(t, err)
 	relays.Stop(0)
 	target := filepath.Join(t.TempDir(), "minimal")
-	summary, err := server.Minimize(t.Context(), relays.Config(0).Directory, target)
+	summary, err := server.Minimize(t.Context(), relays.Config(0).Directory, target, server.MinimizeOptions{})
 	if err != nil || summary.Accounts != 1 || summary.Messages == 0 {
 		t.Fatalf("summary is %+v with error %v, expected 1 account with mail", summary, err)
 	}

@@ -103,7 +103,8 @@ type ContactProgress struct {
 // DrainStatus describes a removed address whose mail still arrives.
 type DrainStatus struct {
 	Address address.Address `json:"address"`
-	// EndsAt is on the device's clock, and zero until the relay has answered.
+	// EndsAt is on the device's clock, and zero until the relay has answered. It is never after the
+	// relay's announced shutdown.
 	EndsAt time.Time `json:"ends_at,omitzero"`
 	// Forwarding is true if the relay has just confirmed that it forwards mail. The device fetches the
 	// address in either case.
@@ -294,7 +295,7 @@ func listDrains(a *announce.Account, failures map[profile.Address]error) []Drain
 		}
 		statuses = append(statuses, DrainStatus{
 			Address:    owner,
-			EndsAt:     records.ConvertToDeviceTime(a, drain.EndsAt),
+			EndsAt:     clock.Earliest(records.ConvertToDeviceTime(a, drain.EndsAt), drain.ClosingDate),
 			Forwarding: drain.Forwarding && failure == "" && !drain.NeedsDevice(obligation.Goal),
 			Problem:    cmp.Or(failure, drain.Problem),
 		})

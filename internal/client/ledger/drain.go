@@ -31,6 +31,8 @@ type Drain struct {
 	At      time.Time `json:"at"`
 	// EndsAt is zero until the relay has confirmed the drain.
 	EndsAt time.Time `json:"ends_at,omitzero"`
+	// ClosingDate is that of the relay's shutdown, or zero.
+	ClosingDate time.Time `json:"closing_date,omitzero"`
 	// Forwarding is true if the relay has confirmed that it forwards, and Problem is
 	// what it has said goes wrong with that.
 	Forwarding bool   `json:"forwarding,omitempty"`
@@ -145,7 +147,7 @@ func (d *Drain) applyStatus(status api.DrainStatus, now time.Time) {
 	if endsAt := now.Add(time.Duration(status.EndsIn)); endsAt.Sub(d.EndsAt).Abs() > time.Minute || !d.EndsAt.After(now) {
 		d.EndsAt = endsAt
 	}
-	d.Forwarding, d.Problem = len(status.ForwardTo) > 0, status.Problem
+	d.Forwarding, d.Problem, d.ClosingDate = len(status.ForwardTo) > 0, status.Problem, status.ClosingDate.UTC()
 }
 
 // ApplyCheck compares goal with the drain that the relay has, and makes the request due if

@@ -86,11 +86,11 @@ func (s *Service) UndoImport(tx *store.Tx, owner address.Address) error {
 }
 
 // CopyRetired adds an account of another store of this relay, as retired unless it is
-// deleted. Its idle time starts again.
-func (s *Service) CopyRetired(tx *store.Tx, account Account) error {
+// deleted. Its last login was idleTime ago.
+func (s *Service) CopyRetired(tx *store.Tx, account Account, idleTime time.Duration) error {
 	if account.State != Deleted {
 		now := s.clock.Now()
-		account.State, account.RetiredAt, account.LastLogin, account.ActiveSince = Retired, now, now, now
+		account.State, account.RetiredAt, account.LastLogin, account.ActiveSince = Retired, now, now.Add(-idleTime), now
 	}
 	return s.insertAccount(tx, account)
 }
@@ -99,10 +99,16 @@ func (s *Service) CopyRetired(tx *store.Tx, account Account) error {
 // as long as the relay has advice for retired addresses.
 func RetireUnknownAddresses(tx *store.Tx) { tx.SetUint(store.NewKey(tableAllRetired), 1) }
 
+// IsMinimal reports whether RetireUnknownAddresses was called on the store.
+func IsMinimal(reader store.Reader) (bool, error) {
+	_, found, err := reader.Get(store.NewKey(tableAllRetired))
+	return found, err
+}
+
 // checkUnknownAddress returns ErrRetired with the advice if RetireUnknownAddresses applies.
 func (s *Service) checkUnknownAddress(reader store.Reader) error {
-	_, found, err := reader.Get(store.NewKey(tableAllRetired))
-	if !found || s.formatAdvice == nil {
+	isMinimal, err := IsMinimal(reader)
+	if !isMinimal || s.formatAdvice == nil {
 		return err
 	}
 	advice, err := s.formatAdvice(reader)

@@ -23,6 +23,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -126,7 +127,8 @@ func (r *largeRelay) start() {
 	r.queue, err = queue.New(ctx, queue.Options{Domain: mailboxtest.Domain, Store: r.store, Mailboxes: r.mailboxes, Transport: r, Clock: timeSource})
 	r.requireNoError(err)
 	r.drains = drain.New(drain.Options{
-		Store: r.store, Accounts: r.accounts, Mailboxes: r.mailboxes, Queue: r.queue, Clock: timeSource, Logger: logger, Duration: day,
+		GetClosingDate: shutdown.GetClosingDate,
+		Store:          r.store, Accounts: r.accounts, Mailboxes: r.mailboxes, Queue: r.queue, Clock: timeSource, Logger: logger, Duration: day,
 	})
 	var services errgroup.Group
 	for _, run := range []func(context.Context) error{r.mailboxes.Run, r.queue.Run, r.drains.Run} {

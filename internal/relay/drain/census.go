@@ -3,6 +3,7 @@ package drain
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -75,8 +76,7 @@ type Usage struct {
 	// UnforwardedCount counts the messages that some target has not confirmed.
 	UnforwardedCount int
 
-	destination uint64
-	isLocalMove bool
+	state *state
 }
 
 // GetUsage describes holder.
@@ -85,11 +85,14 @@ func (s *Service) GetUsage(reader store.Reader, holder account.Account) (Usage, 
 	if err != nil {
 		return Usage{}, err
 	}
-	usage := Usage{Account: holder, destination: current.destination, isLocalMove: current.isLocalMove}
+	usage := Usage{Account: holder, state: current}
 	if usage.Mailbox, err = s.options.Mailboxes.Summarize(reader, holder, max(current.forwardedUID, s.getForwardedUID(current, 0))); err != nil || !current.isActive() {
 		return usage, err
 	}
-	usage.Drain = new(s.describeState(current))
+	status, err := s.describeState(reader, current)
+	if usage.Drain = &status; err != nil {
+		return usage, err
+	}
 	for _, entry := range current.targets {
 		count, err := s.countBacklog(reader, holder.Address, entry)
 		if err != nil {
@@ -116,8 +119,8 @@ func (s *Service) countBacklog(reader store.Reader, owner address.Address, entry
 type Census struct {
 	// TakenAt is when the census began.
 	TakenAt time.Time
-	// ActiveAccounts and DormantAccounts count the addresses that are neither
-	// draining nor retired; see mailbox.DormancyThreshold.
+	// ActiveAccounts and DormantAccounts count the addresses whose user has not
+	// moved; see mailbox.DormancyThreshold.
 	ActiveAccounts, DormantAccounts uint64
 	// MovedUsers counts the users whose addresses here are all draining or retired.
 	MovedUsers uint64
@@ -128,7 +131,11 @@ type Census struct {
 	UnforwardedMessages uint64
 	// FailingForwards counts the drains with a target that defers or refuses mail.
 	FailingForwards uint64
-	// FullMailboxes counts those that defer mail for their quota.
+	// RefusedForwards counts those that an operator or the postmaster has started, and whose target has refused mail.
+	RefusedForwards uint64
+	// DormantMessages counts the part of UnfetchedMessages whose mailbox is dormant.
+	DormantMessages uint64
+	// FullMailboxes counts the mailboxes that defer mail for their quota.
 	FullMailboxes uint64
 	Arrivals      mailbox.Arrivals
 }
@@ -164,11 +171,14 @@ func (s *Service) takeCensus(ctx context.Context) (Census, error) {
 			return nil
 		}
 		usage, err := s.GetUsage(reader, holder)
-		switch {
-		case usage.Drain != nil || holder.State == account.Retired:
-			if !usage.isLocalMove && !destinations[usage.destination] {
+		if err != nil {
+			return err
+		}
+		switch current := usage.state; {
+		case current.hasMoved(holder):
+			if !current.isLocalMove && !destinations[current.destination] {
 				census.MovedUsers++
-				destinations[usage.destination] = usage.destination != 0
+				destinations[current.destination] = current.destination != 0
 			}
 		case usage.Mailbox.IsDormant:
 			census.DormantAccounts++
@@ -179,8 +189,10 @@ func (s *Service) takeCensus(ctx context.Context) (Census, error) {
 		census.UnfetchedAccounts += countIf(usage.Mailbox.UnfetchedCount > 0)
 		census.UnforwardedMessages += uint64(usage.UnforwardedCount)
 		census.FailingForwards += countIf(usage.Drain != nil && usage.Drain.Problem != "")
+		census.RefusedForwards += countIf(usage.state.isOverride && slices.ContainsFunc(usage.state.targets, func(entry target) bool { return entry.hasRefused() }))
+		census.DormantMessages += countIf(usage.Mailbox.IsDormant) * uint64(usage.Mailbox.UnfetchedCount)
 		census.FullMailboxes += countIf(usage.Mailbox.IsFull)
-		return err
+		return nil
 	}, nil)
 	return census, err
 }

@@ -146,8 +146,8 @@ func (s *Service) Start(ctx context.Context, owner address.Address, request api.
 				return err
 			}
 		}
-		status = s.describeState(current)
-		return nil
+		status, err = s.describeState(tx, current)
+		return err
 	})
 	crashpoint.Reach("relay.drain.after-start")
 	return status, err
@@ -232,14 +232,15 @@ func (s *Service) GetStatus(ctx context.Context, owner address.Address) (status 
 		if !current.isActive() {
 			return api.Errorf(api.CodeNotFound, "the address is not draining")
 		}
-		status = s.describeState(current)
-		return nil
+		status, err = s.describeState(reader, current)
+		return err
 	})
 	return status, err
 }
 
-func (s *Service) describeState(current *state) api.DrainStatus {
-	status := api.DrainStatus{ForwardTo: []address.Address{}, HasBacklog: current.hasBacklog()}
+func (s *Service) describeState(reader store.Reader, current *state) (api.DrainStatus, error) {
+	closingDate, err := s.options.GetClosingDate(reader)
+	status := api.DrainStatus{ForwardTo: []address.Address{}, HasBacklog: current.hasBacklog(), ClosingDate: closingDate}
 	if current.isActive() {
 		status.EndsIn = api.Duration(max(s.getEnd(current).Sub(s.options.Clock.Now()), 0))
 	}
@@ -252,7 +253,7 @@ func (s *Service) describeState(current *state) api.DrainStatus {
 	if index := slices.IndexFunc(current.targets, func(entry target) bool { return entry.hasRefusedImport() }); index >= 0 && status.Problem == "" {
 		status.Problem = fmt.Sprintf("%s has refused imported mail", current.targets[index].address)
 	}
-	return status
+	return status, err
 }
 
 // getEnd returns the time from which an active drain may retire its address.

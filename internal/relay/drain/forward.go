@@ -27,6 +27,8 @@ const maxProblemLength = 200
 
 var forwardCount = counter.New("drain_forwards", "Messages and slices that a drain has handed to the queue, per target.")
 
+var refusalCount = counter.New("forward_refusals", "Messages that the target of an operator's or a subscriber's forward has refused.")
+
 func (t *target) isWindowFull() bool {
 	return t.pendingCount >= maxPendingCount || t.pendingBytes >= maxPendingBytes
 }
@@ -284,6 +286,9 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 				continue
 			}
 			entry := &current.targets[index]
+			if outcome.Result.Status == envelope.Refused && current.isOverride {
+				tx.OnCommit(func() { refusalCount.Add(1) })
+			}
 			wasWindowFull := entry.isWindowFull()
 			if entry.applyResult(outcome, forward); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
 				s.scheduleBacklog(tx, current)

@@ -10,11 +10,7 @@ import (
 // ExtendBacklog makes the drain of owner, if there is one, forward the messages from firstUID on
 // after the next start. No Service may be using the store.
 func ExtendBacklog(tx *store.Tx, owner address.Address, firstUID uint32, expiryClock *clock.Clock) error {
-	value, _, err := tx.Get(buildKey(owner))
-	if err != nil {
-		return err
-	}
-	current, err := decodeState(owner, value)
+	current, err := readState(tx, owner)
 	if err != nil || !current.isActive() {
 		return err
 	}

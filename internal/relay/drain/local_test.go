@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -56,7 +57,8 @@ func runLocalDrains(t *testing.T, accountCount int, use func(*mailboxtest.Fixtur
 		f := mailboxtest.New(t, mailbox.Limits{}, owners...)
 		local := &localQueue{mailboxes: f.Mailboxes}
 		drains := drain.New(drain.Options{
-			Store: f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, Queue: local, Clock: f.Clock, Logger: slog.New(slog.DiscardHandler), Duration: day,
+			GetClosingDate: shutdown.GetClosingDate,
+			Store:          f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, Queue: local, Clock: f.Clock, Logger: slog.New(slog.DiscardHandler), Duration: day,
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()

@@ -14,11 +14,7 @@ func AdoptForward(tx *store.Tx, message envelope.Envelope) (terms queue.Terms, e
 	if message.IsSliced() || message.From == "" {
 		return terms, nil
 	}
-	value, _, err := tx.Get(buildKey(message.From))
-	if err != nil {
-		return terms, err
-	}
-	current, err := decodeState(message.From, value)
+	current, err := readState(tx, message.From)
 	if err != nil || !current.isActive() {
 		return terms, err
 	}

@@ -28,8 +28,10 @@ func (s *Service) Override(ctx context.Context, owner address.Address, forwardTo
 			return err
 		}
 		return s.modifyState(tx, owner, func(current *state) error {
-			err := s.applyOverride(tx, current, forwardTo)
-			status = s.describeState(current)
+			if err := s.applyOverride(tx, current, forwardTo); err != nil {
+				return err
+			}
+			status, err = s.describeState(tx, current)
 			return err
 		})
 	})

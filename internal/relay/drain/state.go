@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -56,6 +57,8 @@ type state struct {
 	// isRetiredUnconfirmed is true if a target lacked mail when the address was retired.
 	isRetiredUnconfirmed bool
 
+	// isStored is false for an address that has never had a drain.
+	isStored bool
 	// The counters include the state as it was loaded or last saved.
 	isCountedActive, isCountedBacklog, isCountedOverride, isCountedUnconfirmed bool
 }
@@ -112,6 +115,12 @@ func (t *target) getForwardedUID() uint32 {
 
 func (s *state) isActive() bool { return !s.endsAt.IsZero() }
 
+// hasMoved reports whether the user has left the address of holder. A minimal relay also retires
+// the addresses of the other users, which have no row there.
+func (s *state) hasMoved(holder account.Account) bool {
+	return s.isActive() || s.isStored && holder.State == account.Retired
+}
+
 func (s *state) hasBacklog() bool {
 	return slices.ContainsFunc(s.targets, func(entry target) bool { return entry.hasBacklog() })
 }
@@ -166,15 +175,20 @@ func (s *Service) loadState(reader store.Reader, owner address.Address) (*state,
 	} else if isTransaction && s.loadedStates[owner] != nil {
 		return s.loadedStates[owner], nil
 	}
-	value, _, err := reader.Get(buildKey(owner))
-	if err != nil {
-		return nil, err
-	}
-	current, err := decodeState(owner, value)
+	current, err := readState(reader, owner)
 	if err == nil && isTransaction {
 		s.loadedStates[owner] = current
 	}
 	return current, err
+}
+
+// readState is loadState without the cache.
+func readState(reader store.Reader, owner address.Address) (*state, error) {
+	value, _, err := reader.Get(buildKey(owner))
+	if err != nil {
+		return nil, err
+	}
+	return decodeState(owner, value)
 }
 
 // scanActiveStates reads the drains in key order, scanPageSize in each view. After each view it
@@ -215,7 +229,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	}
 	version := store.SelectVersion(value, untrackedRowVersion, rowVersion)
 	row := store.NewDecoder(value, version)
-	result := &state{owner: owner, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), isCountedBacklog: row.ReadBool(), isOverride: row.ReadBool()}
+	result := &state{owner: owner, isStored: true, version: uint32(row.ReadUint()), endsAt: row.ReadTime(), isCountedBacklog: row.ReadBool(), isOverride: row.ReadBool()}
 	result.isCountedActive, result.isCountedOverride = result.isActive(), result.isOverride
 	for range row.ReadCount() {
 		result.targets = append(result.targets, target{

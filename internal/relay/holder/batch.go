@@ -336,6 +336,9 @@ func (t *task) computeWait(now time.Time) (next wait) {
 		next.until = backoff
 	}
 	for target := range u.iterateDestinations {
+		if target.ticket.IsZero() && (!t.isOpen(target.domain) || now.Before(target.retryAt)) {
+			next.addUnqueued(target)
+		}
 		switch {
 		case isSending && !target.ticket.IsZero():
 		case !t.isOpen(target.domain):

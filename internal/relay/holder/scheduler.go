@@ -36,6 +36,8 @@ type entry struct {
 	isTaken   bool
 	// blockedBy has the domains whose recovery the entry waits for.
 	blockedBy []string
+	// unqueued is counted in scheduler.unqueuedCounts.
+	unqueued []domainCount
 }
 
 // scheduler orders the entries without a timer or a goroutine for any of them. An
@@ -50,10 +52,13 @@ type scheduler struct {
 	blocked map[string]map[*entry]struct{}
 	// sending has, for each owner, an entry that may wait for the queue.
 	sending map[address.Address]*entry
+	// unqueuedCounts has, by domain, the sum of the entries' unqueued recipients.
+	unqueuedCounts map[unique.Handle[string]]uint64
 }
 
 func newScheduler() *scheduler {
-	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}, sending: map[address.Address]*entry{}}
+	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}, sending: map[address.Address]*entry{},
+		unqueuedCounts: map[unique.Handle[string]]uint64{}}
 }
 
 // add makes the upload run at runAt or earlier.
@@ -162,6 +167,8 @@ type wait struct {
 	domains []string
 	// isSending adds the wait for the queue.
 	isSending bool
+	// unqueued has the due recipients whose domain is down, is behind or has deferred them.
+	unqueued []domainCount
 }
 
 func (w wait) isFinished() bool { return w.until.IsZero() && len(w.domains) == 0 }
@@ -170,6 +177,7 @@ func (w wait) isFinished() bool { return w.until.IsZero() && len(w.domains) == 0
 func (s *scheduler) release(taken *entry, next wait) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.replaceUnqueued(taken, next.unqueued)
 	if next.isSending {
 		s.sending[taken.owner] = taken
 	} else if s.sending[taken.owner] == taken {

@@ -59,7 +59,7 @@ func (s *Server) describeAccount(set *services, reader store.Reader, holder acco
 	}
 	if usage.Drain != nil {
 		info.ForwardTo, info.UnforwardedMessages, info.ForwardProblem = usage.Drain.ForwardTo, usage.UnforwardedCount, usage.Drain.Problem
-		info.DrainEndsAt = s.options.Clock.Now().Add(time.Duration(usage.Drain.EndsIn)).UTC().Round(time.Second)
+		info.DrainEndsAt = s.computeDrainEnd(*usage.Drain)
 	}
 	switch {
 	case holder.State == account.Deleted:

@@ -53,7 +53,7 @@ func TestCommandsThatOnlyReadConvertNoStore(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	storeDirectory := installStore(t, relays, "testdata/mailboxes-format2.zip")
 	restore := backUpRelay(t, relays)
-	_, err := server.Minimize(t.Context(), relays.Config(0).Directory, t.TempDir())
+	_, err := server.Minimize(t.Context(), relays.Config(0).Directory, t.TempDir(), server.MinimizeOptions{})
 	requireErrorText(t, err, "no shutdown notice")
 	database, err := store.Open(storeDirectory, store.Options{})
 	requireNoError(t, err)

@@ -35,7 +35,7 @@ type DomainReport struct {
 	// PurgedDeliveries is set by DomainPurge.
 	PurgedDeliveries int      `json:"purged_deliveries"`
 	Blocked          []string `json:"blocked"`
-	// Queues has every domain with queued mail, the longest first.
+	// Queues has every domain with queued mail or held updates, the most first.
 	Queues []DestinationStatus `json:"queues"`
 }
 
@@ -61,10 +61,7 @@ func (s *Server) ManageDomain(ctx context.Context, request DomainRequest) (repor
 		default:
 			err = fmt.Errorf("unknown action %q", request.Action)
 		}
-		report.Blocked, report.Queues = append([]string{}, set.queue.ListBlocked()...), []DestinationStatus{}
-		for _, destination := range set.queue.Stats().Destinations {
-			report.Queues = append(report.Queues, describeDestination(destination))
-		}
+		report.Blocked, report.Queues = append([]string{}, set.queue.ListBlocked()...), set.listDestinations()
 		return err
 	})
 	return report, err

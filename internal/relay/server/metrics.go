@@ -71,6 +71,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, destination := range status.Destinations[:min(len(status.Destinations), maxDestinationSeries)] {
 		send(gauge, "destination_queued_deliveries", "Recipients in the longest queues.", destination.QueuedDeliveries, "domain", destination.Domain)
+		send(gauge, "destination_held_updates", "Due updates that wait outside the queue for the destination.", destination.HeldUpdates, "domain", destination.Domain)
 		send(gauge, "destination_unreachable", "1 if the destination is unreachable.", convertToNumber(!destination.FailingSince.IsZero()), "domain", destination.Domain)
 	}
 	send(gauge, "queued_deliveries", "Recipients in all queues.", status.QueuedDeliveries)

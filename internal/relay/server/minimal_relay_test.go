@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -41,14 +43,15 @@ func TestMinimalRelayKeepsUnfetchedUpdates(t *testing.T) {
 	}
 }
 
-func TestOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
+func TestUnsealedOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	original := n.Config(0)
 	n.switchToMinimalRelay()
 	before := n.GetLastCursor(n.owner)
+	requireNoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
 	n.Reconfigure(0, func(config *server.Config) { *config = original })
 	n.submitChat(n.sender)
-	n.waitForDeferral() // The chat is stored by then.
+	n.WaitUntilSettled()
 	after := n.GetLastCursor(n.owner)
 	if after.UIDValidity != before.UIDValidity || after.UID <= before.UID {
 		t.Errorf("the cursor went from %+v to %+v, expected only a greater UID", before, after)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -15,6 +14,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/holder"
@@ -33,8 +33,19 @@ const minimalRetention = Duration(3650 * day)
 // minimalUIDCount UIDs of each mailbox are reserved for the notices of a minimal relay.
 const minimalUIDCount = 256
 
-// minimizedFileName marks the directory of a relay from which Minimize has written a minimal one.
-const minimizedFileName = "minimized"
+// sealFileName marks the directory of a relay from which Minimize has written a minimal one, and
+// its later backups. Such a relay does not start: a user who has moved on the minimal relay would
+// never fetch what it accepts.
+const sealFileName = "minimized"
+
+// ErrQueueNotEmpty means that Minimize would discard mail that only the original can send.
+var ErrQueueNotEmpty = errors.New("the relay has not sent all its mail")
+
+// MinimizeOptions are the settings of Minimize.
+type MinimizeOptions struct {
+	// DiscardsQueue gives up the outgoing mail and the held updates, instead of returning ErrQueueNotEmpty.
+	DiscardsQueue bool
+}
 
 // MinimizeSummary is the result of Minimize.
 type MinimizeSummary struct {
@@ -45,9 +56,9 @@ type MinimizeSummary struct {
 	Bytes    int64 `json:"bytes"`
 	// DamagedMessages counts those that were replaced by a notice.
 	DamagedMessages int `json:"damaged_messages"`
-	// QueuedDeliveries counts the recipients in the outgoing queue, which only the original sends.
+	// QueuedDeliveries counts the recipients in the outgoing queue, which the minimal relay lacks.
 	QueuedDeliveries int `json:"queued_deliveries"`
-	// UnfinishedChanges counts the relay changes with updates that only the original sends.
+	// UnfinishedChanges counts the relay changes with updates that the minimal relay does not send.
 	UnfinishedChanges uint64 `json:"unfinished_changes"`
 }
 
@@ -55,9 +66,9 @@ type MinimizeSummary struct {
 // tells returning users of the shutdown. All its accounts are retired: they can log in,
 // and find the notice and the chat and updates that they never fetched. It accepts no mail.
 //
-// directory must hold a stopped one-node relay with a shutdown notice, and keeps all its
-// data. After an error, target holds no relay.
-func Minimize(ctx context.Context, directory, target string) (summary MinimizeSummary, err error) {
+// directory must hold a stopped one-node relay with a shutdown notice. It keeps all its
+// data, but is sealed, and no longer starts. After an error, target holds no relay.
+func Minimize(ctx context.Context, directory, target string, options MinimizeOptions) (summary MinimizeSummary, err error) {
 	config, err := LoadConfig(directory)
 	if err != nil {
 		return summary, err
@@ -69,7 +80,7 @@ func Minimize(ctx context.Context, directory, target string) (summary MinimizeSu
 	minimal.Directory = target
 	minimal.Retention.IdleAccount, minimal.Retention.IdleDevice, minimal.Retention.Max = minimalRetention, minimalRetention, minimalRetention
 	err = readOfflineRelay(ctx, config, func(source offlineRelay) error {
-		job := minimization{ctx: ctx, source: source}
+		job := minimization{ctx: ctx, source: source, options: options}
 		err := source.store.View(ctx, func(reader store.Reader) (err error) {
 			if job.state, err = shutdown.Load(reader); err == nil && job.state.Notice == nil {
 				err = errors.New("the relay has no shutdown notice; announce one with `vostok relay shutdown`")
@@ -86,30 +97,26 @@ func Minimize(ctx context.Context, directory, target string) (summary MinimizeSu
 			err = fmt.Errorf("cannot write %s", formatRestoreRecordPath(directory, config.Domain))
 		}
 		if err == nil {
-			err = atomicfile.Write(config.resolvePath(minimizedFileName), []byte("Users may have moved on a minimal relay. Delete this file only if none has run.\n"), 0o644)
+			err = atomicfile.Write(config.resolvePath(sealFileName), []byte("This file keeps the relay from starting, because a minimal relay replaces it. Delete it only if none has ever run.\n"), 0o644)
 		}
 		return err
 	})
 	if err != nil {
-		return summary, errors.Join(err, os.RemoveAll(minimal.resolvePath(storeDirectoryName)))
+		return summary, errors.Join(err, os.RemoveAll(minimal.resolvePath(storeDirectoryName)), os.RemoveAll(minimal.resolvePath(StoreMarkerName)))
 	}
 	return summary, copySettings(config, minimal)
 }
 
-// selectClosingDateLoader returns the source of the date after which the mailboxes confirm no
-// chat for a disconnected user. For a minimized relay that date has passed: a device that
-// has moved on the minimal relay neither starts a drain here nor fetches again.
-func (c Config) selectClosingDateLoader() func(store.Reader) (time.Time, error) {
-	if _, err := os.Stat(c.resolvePath(minimizedFileName)); errors.Is(err, fs.ErrNotExist) {
-		return shutdown.GetClosingDate
+// checkNotSealed returns an error if Minimize has replaced the relay.
+func (c Config) checkNotSealed() error {
+	path := c.resolvePath(sealFileName)
+	_, err := os.Stat(path)
+	if err == nil {
+		return fmt.Errorf("`vostok relay minimize` has replaced the relay in %s; run its minimal relay instead, or delete %s if no minimal relay has ever run", c.Directory, path)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return func(reader store.Reader) (time.Time, error) {
-		date, err := shutdown.GetClosingDate(reader)
-		if !date.IsZero() {
-			date = time.Unix(0, 0)
-		}
-		return date, err
-	}
+	return err
 }
 
 // copySettings writes the configuration file last, since it makes the directory a relay.
@@ -128,11 +135,14 @@ func copySettings(source, target Config) error {
 type minimization struct {
 	ctx            context.Context
 	source, target offlineRelay
+	options        MinimizeOptions
 	state          shutdown.State
 	postmaster     *shutdown.Service
 	// cleartext is the notice that all mailboxes share.
 	cleartext store.Body
 	summary   MinimizeSummary
+	// forwardCount counts the queued deliveries that are copies of mail in a mailbox.
+	forwardCount int
 
 	// steps form the next transaction of target, and have stepBytes of mail.
 	steps     []func(*store.Tx) error
@@ -164,7 +174,14 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	if err := m.source.store.View(m.ctx, m.countUnfinishedChanges); err != nil {
 		return err
 	}
-	return m.source.mailboxes.VisitAccounts(m.ctx, m.copyAccount, m.commit)
+	if err := m.source.mailboxes.VisitAccounts(m.ctx, m.copyAccount, m.commit); err != nil {
+		return err
+	}
+	// The minimal relay has each forwarded message that its user has not fetched.
+	if lostCount := max(m.summary.QueuedDeliveries-m.forwardCount, 0); !m.options.DiscardsQueue && (lostCount > 0 || m.summary.UnfinishedChanges > 0) {
+		return fmt.Errorf("%w: %d deliveries and %d relay changes wait for other relays", ErrQueueNotEmpty, lostCount, m.summary.UnfinishedChanges)
+	}
+	return nil
 }
 
 func (m *minimization) countUnfinishedChanges(reader store.Reader) error {
@@ -197,7 +214,15 @@ func (m *minimization) addMessage(holder account.Account, message mailbox.Import
 }
 
 func (m *minimization) copyAccount(reader store.Reader, holder account.Account) error {
-	m.steps = append(m.steps, func(tx *store.Tx) error { return m.target.accounts.CopyRetired(tx, holder) })
+	move, err := drain.LoadMove(reader, holder)
+	if err != nil {
+		return err
+	}
+	m.forwardCount += move.PendingCount
+	idleTime := max(m.source.expiryClock.Now().Sub(holder.LastLogin), 0)
+	m.steps = append(m.steps, func(tx *store.Tx) error {
+		return errors.Join(m.target.accounts.CopyRetired(tx, holder, idleTime), move.SaveEnded(tx))
+	})
 	if holder.State == account.Deleted || holder.Restriction == account.Banned {
 		return nil
 	}
@@ -212,7 +237,7 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 		m.target.mailboxes.AdoptDevices(tx, devices)
 		return m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0)
 	})
-	err := m.source.mailboxes.VisitUnfetched(reader, holder, func(message mailbox.Message) error {
+	err = m.source.mailboxes.VisitUnfetched(reader, holder, func(message mailbox.Message) error {
 		copied, err := m.copyContent(message)
 		if errors.Is(err, mailbox.ErrDamaged) {
 			copied, err = m.copyContent(message) // A body that is known to be damaged reads as a notice.

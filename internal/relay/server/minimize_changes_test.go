@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -13,7 +14,8 @@ func TestMinimizeReportsUnfinishedRelayChanges(t *testing.T) {
 	upload := relaytest.NewAnnouncer(t, n.owner.Address).BuildUpload(certtest.InitialVersion+1, 10*time.Minute, n.sender.Address)
 	_, err := n.API().PutAnnouncement(t.Context(), n.owner, "announcement", upload)
 	requireNoError(t, err)
-	if summary := n.switchToMinimalRelay(); summary.UnfinishedChanges != 1 {
+	n.requireMinimizeRefusal("0 deliveries and 1 relay changes")
+	if summary := n.minimizeAndSwitch(server.MinimizeOptions{DiscardsQueue: true}); summary.UnfinishedChanges != 1 {
 		t.Errorf("the summary is %+v, expected 1 unfinished change", summary)
 	}
 }

@@ -1,25 +1,37 @@
 package server_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/format/cert/certtest"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
 
-func TestMinimizeReportsTheOutgoingQueue(t *testing.T) {
+// requireMinimizeRefusal expects that the original stays usable, and that target stays empty.
+func (n closingNetwork) requireMinimizeRefusal(expected string) {
+	n.t.Helper()
+	n.Stop(0)
+	target := n.t.TempDir()
+	_, err := server.Minimize(n.t.Context(), n.Config(0).Directory, target, server.MinimizeOptions{})
+	requireErrorText(n.t, err, expected)
+	if entries, err := os.ReadDir(target); err != nil || len(entries) > 0 {
+		n.t.Errorf("the target has %v, with the error %v", entries, err)
+	}
+	n.Restart(0)
+}
+
+func TestMinimizeDiscardsTheOutgoingQueueOnlyOnRequest(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	n.Stop(1)
 	requireNoError(t, n.SubmitMail(n.owner, relaytest.NewMail(t, n.owner.Address), n.sender.Address))
-	summary, err := json.Marshal(n.switchToMinimalRelay())
+	n.requireMinimizeRefusal("1 deliveries and 0 relay changes")
+	summary, err := json.Marshal(n.minimizeAndSwitch(server.MinimizeOptions{DiscardsQueue: true}))
 	if requireNoError(t, err); !strings.Contains(string(summary), `"queued_deliveries":1`) {
 		t.Errorf("the summary is %s, expected 1 queued delivery", summary)
 	}
@@ -36,75 +48,40 @@ func TestRemovedDeviceStaysUnlinkedOnTheMinimalRelay(t *testing.T) {
 	}
 }
 
-// returnFromMinimalRelay runs the minimal relay, on which the owner may move, and then the original again.
-func (n closingNetwork) returnFromMinimalRelay() {
-	original := n.Config(0)
-	n.switchToMinimalRelay()
-	n.Reconfigure(0, func(config *server.Config) { *config = original })
-}
-
-// waitForFirstReply reports whether the closing relay has deferred the sender's queued chat.
-func (n closingNetwork) waitForFirstReply() (isDeferred bool) {
-	n.WaitUntil("the chat is deferred or confirmed", func() bool {
-		status := n.GetStatus(1)
-		isDeferred = slices.ContainsFunc(status.Destinations, func(destination server.DestinationStatus) bool { return destination.DeferredDeliveries == 1 })
-		return isDeferred || status.QueuedDeliveries == 0
-	})
-	return isDeferred
-}
-
-func TestMinimizedOriginalConfirmsChatOnlyAfterAFetch(t *testing.T) {
-	n := startClosingNetwork(t, 40*day)
-	n.returnFromMinimalRelay()
-	n.Restart(0)
-	message := n.submitChat(n.sender)
-	if !n.waitForFirstReply() {
-		t.Fatal("the original has confirmed chat for an owner who may have moved")
+// requireSealed expects the relay in directory to refuse to start.
+func (n closingNetwork) requireSealed(directory string) {
+	n.t.Helper()
+	config, err := server.LoadConfig(directory)
+	requireNoError(n.t, err)
+	relay, err := server.Start(n.t.Context(), config, server.Options{Network: n.Network.Network()})
+	if err == nil {
+		requireNoError(n.t, relay.Close())
 	}
-	if !n.containsMail(message) {
-		t.Error("the deferred chat is not in the mailbox")
-	}
+	requireErrorText(n.t, err, "`vostok relay minimize` has replaced the relay")
 }
 
-func TestKnownIssueMinimizedOriginalConfirmsChatAfterAWithdrawal(t *testing.T) {
-	n := startClosingNetwork(t, 40*day)
-	n.returnFromMinimalRelay()
-	_, err := n.Server(0).SetShutdown(t.Context(), nil)
-	requireNoError(t, err)
-	n.submitChat(n.sender)
-	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner who may have moved")
-}
-
-func TestKnownIssueMinimizedOriginalConfirmsChatForADrainWithoutTargets(t *testing.T) {
+// A relay that does not start confirms no chat and no update, whatever its drains and its notice are.
+func TestMinimizeSealsTheOriginalAndItsLaterBackups(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	_, err := n.API().PutDrain(t.Context(), n.owner, api.DrainRequest{Version: 1})
 	requireNoError(t, err)
-	n.returnFromMinimalRelay()
-	n.submitChat(n.sender)
-	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner whose device may have seen the address retired")
-}
+	message, original, restored := n.submitChat(n.sender), n.Config(0).Directory, t.TempDir()
+	n.WaitUntilSettled()
+	n.switchToMinimalRelay()
+	n.Stop(0)
+	n.requireSealed(original)
 
-func TestKnownIssueMinimizedOriginalConfirmsUpdates(t *testing.T) {
-	n := startClosingNetwork(t, 40*day)
-	n.returnFromMinimalRelay()
-	upload := relaytest.NewAnnouncer(t, n.sender.Address).BuildUpload(certtest.InitialVersion+1, 0, n.owner.Address)
-	_, err := n.API().PutAnnouncement(t.Context(), n.sender, "announcement-1", upload)
+	var archive bytes.Buffer
+	_, err = server.Backup(t.Context(), original, &archive)
 	requireNoError(t, err)
-	var status api.AnnouncementStatus
-	var isDeferred bool
-	n.WaitUntil("the update is deferred or confirmed", func() bool {
-		status, err = n.API().GetAnnouncement(t.Context(), n.sender, "announcement-1", api.DetailNone)
-		isDeferred = slices.ContainsFunc(n.GetStatus(1).Destinations, func(destination server.DestinationStatus) bool { return destination.DeferredDeliveries == 1 })
-		return isDeferred || err == nil && status.Delivered > 0
-	})
-	knownissue.ExpectFailure(t, isDeferred, "the original has confirmed an update for an owner who may have moved")
-}
+	_, err = server.Restore(t.Context(), restored, &archive)
+	requireNoError(t, err)
+	n.requireSealed(restored)
 
-func TestKnownIssueOriginalThatAnEarlierReleaseMinimizedConfirmsChat(t *testing.T) {
-	n := startClosingNetwork(t, 40*day)
-	n.returnFromMinimalRelay()
-	requireNoError(t, os.Remove(filepath.Join(n.Config(0).Directory, "minimized"))) // dcdf494 writes no such file.
-	n.Restart(0)
-	n.submitChat(n.sender)
-	knownissue.ExpectFailure(t, n.waitForFirstReply(), "the original has confirmed chat for an owner who may have moved")
+	target := filepath.Join(t.TempDir(), "minimal")
+	_, err = server.Minimize(t.Context(), restored, target, server.MinimizeOptions{})
+	requireNoError(t, err)
+	if n.Reconfigure(0, func(config *server.Config) { config.Directory = target }); !n.containsMail(message) {
+		t.Error("a second minimal relay lacks the unfetched message of the sealed one")
+	}
 }

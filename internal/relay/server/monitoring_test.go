@@ -129,9 +129,9 @@ func TestAlertRulesFireOnMetricsThatTheRelayHas(t *testing.T) {
 	t.Parallel()
 	rules, err := os.ReadFile("../../../contrib/vostok-alerts.yml")
 	requireNoError(t, err)
-	// TestNodeWithoutLeaderReportsIt in test/cluster has those of three nodes.
+	// TestNodeWithoutLeaderReportsIt in test/cluster has those of three nodes, and test/browser that of a destination.
 	names := slices.DeleteFunc(regexp.MustCompile(`vostok_\w+`).FindAllString(string(rules), -1), func(name string) bool {
-		return name == "vostok_redundant" || name == "vostok_replication_lag_entries"
+		return name == "vostok_redundant" || name == "vostok_replication_lag_entries" || name == "vostok_destination_held_updates"
 	})
 	relays := relaytest.Start(t, 1, relaytest.Options{Configure: enableMonitoring})
 	requireResponse(t, relays, "localhost", "/metrics", http.StatusOK, append(names, "vostok_healthy 1", "vostok_sign_ups_total", "vostok_stored_messages_total")...)

@@ -111,6 +111,9 @@ func (s *Server) start(ctx context.Context) (err error) {
 	if err := s.config.validate(); err != nil {
 		return fmt.Errorf("invalid configuration: %w", err)
 	}
+	if err := s.config.checkNotSealed(); err != nil {
+		return err
+	}
 	if err := s.setUpTLS(); err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func copySmallFile(sourcePath, targetPath string) error {
 	return errors.Join(os.MkdirAll(filepath.Dir(targetPath), 0o700), atomicfile.Write(targetPath, content, 0o600))
 }
 
-// copyUsableSettings copies the configuration file and the keys to directory, and
+// copyUsableSettings copies the configuration file, the keys and the seal to directory, and
 // returns an error unless the relay could start with them. A running relay may have
 // started with other contents.
 func (c *Config) copyUsableSettings(directory string) error {
@@ -55,6 +55,9 @@ func (c *Config) copyUsableSettings(directory string) error {
 		return fmt.Errorf("%s: %w", c.resolvePath(ConfigFileName), err)
 	}
 	if err := errors.Join(copied.copyKeyFiles(directory), atomicfile.Write(filepath.Join(directory, ConfigFileName), content, 0o600)); err != nil {
+		return err
+	}
+	if err := copySmallFile(c.resolvePath(sealFileName), filepath.Join(directory, sealFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, name := range copied.listKeyFiles() {

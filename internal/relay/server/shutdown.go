@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
 )
 
@@ -116,9 +117,14 @@ func (s *Server) SetForward(ctx context.Context, forward Forward) (Forward, erro
 	result := Forward{Address: owner.String(), ForwardTo: []string{}}
 	for _, target := range status.ForwardTo {
 		result.ForwardTo = append(result.ForwardTo, target.String())
-		result.EndsAt = s.options.Clock.Now().Add(time.Duration(status.EndsIn)).UTC().Round(time.Second)
+		result.EndsAt = s.computeDrainEnd(status)
 	}
 	return result, err
+}
+
+// computeDrainEnd returns the end of a drain, or the relay's closing date if that is earlier.
+func (s *Server) computeDrainEnd(status api.DrainStatus) time.Time {
+	return clock.Earliest(s.options.Clock.Now().Add(time.Duration(status.EndsIn)), status.ClosingDate).UTC().Round(time.Second)
 }
 
 // SetForward calls [Server.SetForward] on the relay that runs in directory.

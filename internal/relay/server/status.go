@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
-	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
@@ -36,6 +34,8 @@ type Status struct {
 	Shutdown *ShutdownNotice `json:"shutdown,omitempty"`
 	// IsMailingNotice is true until every account has been sent the notice.
 	IsMailingNotice bool `json:"is_mailing_notice,omitempty"`
+	// IsMinimal is true for a relay that Minimize has written, while it has a notice.
+	IsMinimal bool `json:"is_minimal,omitempty"`
 
 	// RemainingUsers counts the active addresses that are not draining.
 	RemainingUsers uint64 `json:"remaining_users"`
@@ -60,7 +60,7 @@ type Status struct {
 	UnreadableQueuedMessages uint64 `json:"unreadable_queued_messages,omitempty"`
 	// QueueAge is how long the oldest queued delivery that is not deferred has waited.
 	QueueAge Duration `json:"queue_age"`
-	// Destinations has the 1,000 longest queues, longest first.
+	// Destinations has the 1,000 relays for which the most mail waits, in that order.
 	Destinations []DestinationStatus `json:"destinations"`
 
 	Connections uint64 `json:"connections"`
@@ -91,7 +91,8 @@ type Status struct {
 	// Problems says what needs the operator's attention.
 	Problems []string `json:"problems,omitempty"`
 	// Census is nil if no leader answers.
-	Census  *Census  `json:"census,omitempty"`
+	Census *Census `json:"census,omitempty"`
+	// Verdict is of interest only if Shutdown is set.
 	Verdict *Verdict `json:"verdict,omitempty"`
 
 	// Cluster is set for a three-node relay. The figures above are then those
@@ -99,19 +100,6 @@ type Status struct {
 	Cluster *ClusterStatus `json:"cluster,omitempty"`
 	// IsServing is false on a node that is not the leader.
 	IsServing bool `json:"is_serving"`
-}
-
-// DestinationStatus describes the queue for one other relay.
-type DestinationStatus struct {
-	Domain           string `json:"domain"`
-	QueuedDeliveries uint64 `json:"queued_deliveries"`
-	// DeferredDeliveries counts those of them that the destination has asked to
-	// get later, for instance because a mailbox is full.
-	DeferredDeliveries uint64 `json:"deferred_deliveries"`
-	// Reason says what the deliveries are waiting for. It can quote the peer.
-	Reason string `json:"reason"`
-	// FailingSince is zero unless the destination is unreachable.
-	FailingSince time.Time `json:"failing_since,omitzero"`
 }
 
 // IsSettled reports whether the relay has nothing to release, forward, deliver
@@ -182,7 +170,9 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 		status.RetiredAddresses, retiredErr = account.Count(reader, account.Retired)
 		state, err := shutdown.Load(reader)
 		status.Shutdown, status.IsMailingNotice = state.Notice, state.IsMailing
-		return errors.Join(activeErr, retiredErr, err)
+		isMinimal, minimalErr := account.IsMinimal(reader)
+		status.IsMinimal = isMinimal && state.Notice != nil
+		return errors.Join(activeErr, retiredErr, err, minimalErr)
 	})
 	announcements, outboxErr := set.countUnfinishedChanges(ctx)
 	status.HeldAnnouncements, status.ReleasedAnnouncements = announcements.Held, announcements.Released
@@ -193,10 +183,8 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 
 	deliveries := set.queue.Stats()
 	status.QueuedDeliveries, status.QueueAge = uint64(deliveries.PendingDeliveries), Duration(deliveries.OldestAge)
-	status.UnreadableQueuedMessages, status.Destinations = uint64(deliveries.QuarantinedMessages), []DestinationStatus{}
-	for _, destination := range deliveries.Destinations[:min(len(deliveries.Destinations), maxReportedDestinations)] {
-		status.Destinations = append(status.Destinations, describeDestination(destination))
-	}
+	destinations := set.listDestinations()
+	status.UnreadableQueuedMessages, status.Destinations = uint64(deliveries.QuarantinedMessages), destinations[:min(len(destinations), maxReportedDestinations)]
 
 	clients := set.gate.GetStats()
 	status.Connections, status.RefusedConnections = clients.Connections, clients.RefusedConnections
@@ -206,17 +194,4 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 	status.DiskBytes, status.CompactionDebtBytes = storage.DiskBytes, storage.CompactionDebtBytes
 	status.CompactionsInProgress = storage.CompactionsInProgress + storage.FlushesInProgress
 	return errors.Join(usersErr, outboxErr, drainErr)
-}
-
-func describeDestination(stats queue.DestinationStats) DestinationStatus {
-	status := DestinationStatus{
-		Domain: stats.Domain, QueuedDeliveries: uint64(stats.PendingDeliveries), DeferredDeliveries: uint64(stats.DeferredDeliveries),
-		FailingSince: stats.FailingSince, Reason: "being sent",
-	}
-	if !stats.FailingSince.IsZero() {
-		status.Reason = fmt.Sprintf("unreachable since %s UTC: %s", stats.FailingSince.UTC().Format(time.DateTime), stats.LastError)
-	} else if stats.LastError != "" {
-		status.Reason = "deferred by the destination: " + stats.LastError
-	}
-	return status
 }

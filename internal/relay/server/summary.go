@@ -49,6 +49,8 @@ func (s Status) summarizeRelay(add func(label, explanation, format string, argum
 		}
 		if s.IsMailingNotice {
 			text += " (mailing the users)"
+		} else if s.IsMinimal {
+			text += " (closed: this minimal relay accepts no mail)"
 		}
 		add("Shutdown", "", "%s", text)
 	}

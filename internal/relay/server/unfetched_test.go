@@ -87,9 +87,13 @@ func (n closingNetwork) fetchSection(section imap.FetchItemBodySection) {
 }
 
 func (n closingNetwork) switchToMinimalRelay() server.MinimizeSummary {
+	return n.minimizeAndSwitch(server.MinimizeOptions{})
+}
+
+func (n closingNetwork) minimizeAndSwitch(options server.MinimizeOptions) server.MinimizeSummary {
 	n.Stop(0)
 	target := filepath.Join(n.Config(0).Directory, "minimal")
-	summary, err := server.Minimize(n.t.Context(), n.Config(0).Directory, target)
+	summary, err := server.Minimize(n.t.Context(), n.Config(0).Directory, target, options)
 	requireNoError(n.t, err)
 	loaded, err := server.LoadConfig(target)
 	requireNoError(n.t, err)
@@ -174,7 +178,7 @@ func TestMinimizeContinuesAfterALargeDamagedMessage(t *testing.T) {
 }
 
 func TestVerdictCountsTheWeekFromTheLastLogin(t *testing.T) {
-	n := startClosingNetwork(t, 40*day)
+	n := startClosingNetwork(t, day)
 	n.Clock().Jump(20 * time.Hour)
 	_, err := n.API().CreateAccount(t.Context(), n.owner)
 	requireNoError(t, err)

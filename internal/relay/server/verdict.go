@@ -34,12 +34,17 @@ type Census struct {
 	UnforwardedMessages uint64 `json:"unforwarded_messages"`
 	// FailingForwards counts the drains with a target that defers or refuses mail.
 	FailingForwards uint64 `json:"failing_forwards"`
+	// RefusedForwards counts those of them whose target has refused mail, and whose user has no app that shows that.
+	RefusedForwards uint64 `json:"refused_forwards"`
+	// DormantMessages counts the part of UnfetchedMessages whose user has not connected for a week.
+	DormantMessages uint64 `json:"dormant_messages"`
 	FullMailboxes   uint64 `json:"full_mailboxes"`
 }
 
 // Verdict says whether the relay can be switched off permanently.
 type Verdict struct {
-	// IsSafeToStop means that no confirmed mail is lost and no promise is broken.
+	// IsSafeToStop means that no promise is broken, and that no mail is lost for a user who is
+	// still expected: any user until a week after the announced date, and an active one after that.
 	IsSafeToStop bool `json:"is_safe_to_stop"`
 	// Reasons says why it is not safe.
 	Reasons []string `json:"reasons,omitempty"`
@@ -80,7 +85,11 @@ func (s *Server) GetFullStatus(ctx context.Context) (Status, error) {
 	if status.Cluster != nil && !status.Cluster.IsRedundant() {
 		status.Problems = append(status.Problems, "the relay is not redundant: the loss of a further node would stop it")
 	}
-	status.Verdict = new(status.computeVerdict())
+	if status.Census != nil && status.Census.RefusedForwards > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"forwards whose new address refuses mail: %d; list them with `vostok relay account list --problems`, and correct them with `vostok relay forward`", status.Census.RefusedForwards))
+	}
+	status.Verdict = new(status.computeVerdict(s.options.Clock.Now()))
 	return status, ctx.Err()
 }
 
@@ -92,6 +101,7 @@ func (s *Server) getLeaderStatus(ctx context.Context, _ struct{}) (status Status
 			TakenAt: census.TakenAt, ActiveUsers: census.ActiveAccounts, DormantUsers: census.DormantAccounts, MovedUsers: census.MovedUsers,
 			UnfetchedMessages: census.UnfetchedMessages, UnfetchedMailboxes: census.UnfetchedAccounts,
 			UnforwardedMessages: census.UnforwardedMessages, FailingForwards: census.FailingForwards, FullMailboxes: census.FullMailboxes,
+			RefusedForwards: census.RefusedForwards, DormantMessages: census.DormantMessages,
 		}
 		return errors.Join(err, s.readStatus(ctx, set, &status))
 	})
@@ -104,7 +114,7 @@ func (s *Server) addOperatorRoutes(mux *http.ServeMux) {
 	handleAdminPost(mux, adminPagePath, s.SetPage)
 }
 
-func (s Status) computeVerdict() (verdict Verdict) {
+func (s Status) computeVerdict(now time.Time) (verdict Verdict) {
 	census := s.Census
 	if census == nil {
 		return Verdict{Reasons: []string{"The relay's figures are unknown while it is not serving."}}
@@ -118,17 +128,31 @@ func (s Status) computeVerdict() (verdict Verdict) {
 		addReason(census.ActiveUsers+census.DormantUsers, "Users who may not have been told of a shutdown")
 	}
 	addReason(census.ActiveUsers, "Active users who have not moved")
-	addReason(census.UnfetchedMessages, "Messages that a device has not fetched")
+	if s.Shutdown != nil && now.Before(s.Shutdown.Date) {
+		addReason(census.DormantUsers, "Dormant users who were promised this relay until "+website.FormatTime(s.Shutdown.Date))
+	}
+	// A user who is still dormant a week after the date has abandoned the account.
+	var abandonedCount uint64
+	recentCount := s.RecentDrainedMessages
+	if s.Shutdown != nil && now.Sub(s.Shutdown.Date) > mailbox.DormancyThreshold {
+		abandonedCount, recentCount = census.DormantMessages, 0
+	}
+	addReason(census.UnfetchedMessages-abandonedCount, "Messages that a device has not fetched")
 	addReason(max(census.UnforwardedMessages, s.DrainBacklogs), "Messages that have not reached a new address")
 	addReason(s.Drains, "Old addresses whose forwarding has not ended")
-	addReason(s.RecentDrainedMessages, "Messages to old addresses in the last 24 hours")
+	addReason(recentCount, "Messages to old addresses in the last 24 hours")
 	addReason(s.HeldAnnouncements+s.ReleasedAnnouncements, "Relay changes that have not reached all contacts")
 	addReason(s.QueuedDeliveries, "Deliveries that wait for other relays")
 	addReason(s.UnreadableQueuedMessages, "Queued messages that cannot be read")
-	if verdict.IsSafeToStop = len(verdict.Reasons) == 0; census.DormantUsers > 0 {
-		verdict.Note = fmt.Sprintf("Users who have not connected for %s, and lose their address when the relay stops: %d.",
-			website.FormatDuration(mailbox.DormancyThreshold), census.DormantUsers)
+	var notes []string
+	if census.DormantUsers > 0 {
+		notes = append(notes, fmt.Sprintf("Users who have not connected for %s, and lose their address when the relay stops: %d.",
+			website.FormatDuration(mailbox.DormancyThreshold), census.DormantUsers))
 	}
+	if abandonedCount > 0 {
+		notes = append(notes, fmt.Sprintf("Unfetched messages in abandoned mailboxes, which only a minimal relay keeps available: %d.", abandonedCount))
+	}
+	verdict.IsSafeToStop, verdict.Note = len(verdict.Reasons) == 0, strings.Join(notes, " ")
 	return verdict
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/store"
@@ -81,6 +82,14 @@ func New(options Options) http.Handler {
 		}
 		if data.Shutdown != nil {
 			data.TimeLeft = data.Shutdown.Date.Sub(options.Clock.Now())
+			err = options.Store.ViewLocal(request.Context(), func(reader store.Reader) (err error) {
+				data.IsClosed, err = account.IsMinimal(reader)
+				return err
+			})
+		}
+		if err != nil {
+			writeContent(writer, options.Logger, "", nil, err)
+			return
 		}
 		WritePage(writer, options.Logger, getLandingPage(), data)
 	})
@@ -121,7 +130,9 @@ type landingData struct {
 	// TimeLeft is the time until the shutdown.
 	TimeLeft                time.Duration
 	IsOpen, NeedsInvitation bool
-	Documents               []document
+	// IsClosed is true for a minimal relay.
+	IsClosed  bool
+	Documents []document
 }
 
 // ParsePage combines the common layout with a template that defines "head" and
