@@ -68,6 +68,9 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 	open func(context.Context, *attempt) (T, net.Conn, error),
 ) (selected T, answered Endpoint, err error) {
 	endpoints, err := n.resolver.resolve(ctx, domain, service)
+	if endpoints = slices.DeleteFunc(endpoints, func(endpoint Endpoint) bool { return endpoint.ServerName == n.excludedHost }); err == nil && len(endpoints) == 0 {
+		err = fmt.Errorf("%s is its only host", n.excludedHost)
+	}
 	if err != nil {
 		return selected, answered, fmt.Errorf("connect to %s (%s): %w", domain, service, err)
 	}

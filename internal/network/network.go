@@ -87,6 +87,7 @@ type Network struct {
 
 	configureTLS      func(*tls.Config)
 	acceptsSelfSigned bool
+	excludedHost      string
 }
 
 // Clock returns the clock that the processes of this network share.
@@ -142,21 +143,28 @@ func (n *Network) WithSelfSignedRelays() *Network {
 	return &derived
 }
 
+// WithoutHost returns a copy of n that connects to no endpoint whose ServerName is host.
+func (n *Network) WithoutHost(host string) *Network {
+	derived := *n
+	derived.excludedHost = host
+	return &derived
+}
+
 // LookupTXT returns the TXT records of name. Failures are *net.DNSError.
 func (n *Network) LookupTXT(ctx context.Context, name string) ([]string, error) {
 	return n.resolver.lookupTXT(ctx, name)
 }
 
-// LookupMailHost returns the preferred MX host of domain.
-func (n *Network) LookupMailHost(ctx context.Context, domain string) (string, error) {
+// LookupMailHosts returns at least one MX host of domain, in order of preference.
+func (n *Network) LookupMailHosts(ctx context.Context, domain string) ([]string, error) {
 	if strings.HasPrefix(domain, "[") {
-		return domain, nil
+		return []string{domain}, nil
 	}
 	hosts, err := n.resolver.lookupMailHosts(ctx, domain)
 	if err != nil {
-		return "", fmt.Errorf("look up the MX of %s: %w", domain, err)
+		return nil, fmt.Errorf("look up the MX of %s: %w", domain, err)
 	}
-	return hosts[0], nil
+	return hosts[:min(len(hosts), maxEndpointCount)], nil
 }
 
 // HasAddress reports whether the IP address of remote is one at which Dial would
@@ -218,7 +226,9 @@ func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (
 			config.NextProtos = append(slices.Clip(config.NextProtos), LeaderProtocol)
 		}
 		secured := tls.Client(socket, config)
-		if err := secured.Handshake(); err != nil { //nolint:noctx // The socket is closed when ctx ends.
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		if err := secured.HandshakeContext(ctx); err != nil {
 			return nil, fmt.Errorf("TLS handshake: %w", err)
 		}
 		return secured, nil
@@ -226,7 +236,8 @@ func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (
 }
 
 // DialWithHandshake returns the result of handshake for the first endpoint of a service at
-// which that succeeds. It closes each other socket, which ends its handshake.
+// which that succeeds. It closes each other socket, which ends its handshake. handshake sets
+// its own deadlines.
 func DialWithHandshake[T any](ctx context.Context, n *Network, domain string, service Service, handshake func(net.Conn, Endpoint) (T, error)) (T, error) {
 	return dialWithHandshake(ctx, n, domain, service, false, func(socket net.Conn, current *attempt) (T, error) { return handshake(socket, current.Endpoint) })
 }
@@ -236,8 +247,6 @@ func dialWithHandshake[T any](ctx context.Context, n *Network, domain string, se
 		if socket, err = n.dialTCP(ctx, current.Endpoint); err != nil {
 			return result, nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
 		stop := context.AfterFunc(ctx, func() { socket.Close() })
 		if result, err = handshake(socket, current); !stop() {
 			err = fmt.Errorf("handshake with %s: %w", current.ServerName, ctx.Err())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
@@ -39,8 +40,6 @@ type outgoing struct {
 	results [][]envelope.Result
 	// isForeign is as in queue.Reply.
 	isForeign bool
-	// isUnidentified means that the server may be a Vostok relay behind a proxy.
-	isUnidentified bool
 }
 
 // bodyReader keeps its first error, which the protocols would report as their own.
@@ -61,13 +60,8 @@ func (r *bodyReader) ReadAt(buffer []byte, offset int64) (int, error) {
 // error it returns no results if there are none, and otherwise defers those who have none.
 func sendInParts(message envelope.Envelope, partSize int, send func(envelope.Envelope) ([]envelope.Result, error)) (results []envelope.Result, err error) {
 	for len(results) < len(message.Recipients) && err == nil {
-		start, part := len(results), message
-		end := min(start+partSize, len(message.Recipients))
-		if part.Recipients = message.Recipients[start:end]; message.IsSliced() {
-			part.KeyPackets = message.KeyPackets[start:end]
-		}
 		var partResults []envelope.Result
-		partResults, err = send(part)
+		partResults, err = send(selectRange(message, len(results), min(len(results)+partSize, len(message.Recipients))))
 		results = append(results, partResults...)
 	}
 	if len(results) == 0 {
@@ -76,10 +70,25 @@ func sendInParts(message envelope.Envelope, partSize int, send func(envelope.Env
 	return append(results, repeatResult(len(message.Recipients)-len(results), 451, queue.ReasonNotTried)...), err
 }
 
+// selectRange returns message for the recipients from index start to before end.
+func selectRange(message envelope.Envelope, start, end int) envelope.Envelope {
+	if message.Recipients = message.Recipients[start:end]; message.IsSliced() {
+		message.KeyPackets = message.KeyPackets[start:end]
+	}
+	if message.DeliveryIDs != nil {
+		message.DeliveryIDs = message.DeliveryIDs[start:end]
+	}
+	return message
+}
+
 // signedMessage is an RFC 5322 message, in two parts.
 type signedMessage struct {
 	from       address.Address
 	recipients []address.Address
+	// deliveryIDs is as in envelope.Envelope.
+	deliveryIDs []api.DeliveryID
+	// isJoined is true for an update with the key packets of several recipients.
+	isJoined bool
 	// signature has the whole header if that was replaced.
 	signature string
 	// data is the rest, unless it is in body.
@@ -118,7 +127,7 @@ type messageBuilder struct {
 func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoing, queued queue.Message, part envelope.Envelope) (signedMessage, error) {
 	// Signing fails only for a malformed header. The message then goes unsigned, and the
 	// destination refuses it.
-	message := signedMessage{from: part.From, recipients: part.Recipients, data: part.Data}
+	message := signedMessage{from: part.From, recipients: part.Recipients, deliveryIDs: part.DeliveryIDs, isJoined: len(part.KeyPackets) > 1, data: part.Data}
 	if part.IsSliced() {
 		// A relay can sign only for its own domain, also when it forwards.
 		message.from = address.UpdateSender(b.domain)
@@ -172,7 +181,7 @@ func (b *messageBuilder) sendSigned(ctx context.Context, request *outgoing, isVo
 			return withholdConfirmation(results, message.renewalFlags), err
 		}
 		switch message := queued.Unpack(request.Domain); {
-		case queued.IsSliced && (isVostok || request.isUnidentified):
+		case queued.IsSliced && isVostok:
 			results, err := sendSeparateSlices(message, connections, sendPart)
 			// A deferral would pass as the destination's answer, so the message is first sent once more. Only a Vostok relay drops the repeats.
 			if isVostok && err != nil && results != nil && !b.signatures.getEntry(queued.Ticket).wasInterrupted.Swap(true) {

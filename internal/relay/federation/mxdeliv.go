@@ -2,11 +2,11 @@ package federation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +14,6 @@ import (
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
-	"example.org/vostok/internal/relay/queue"
 )
 
 // The /mxdeliv protocol of chatmail relays: one message per POST.
@@ -22,62 +21,80 @@ const (
 	PathMXDeliv   = "/mxdeliv"
 	fieldMailFrom = "X-Mail-From"
 	fieldMailTo   = "X-Mail-To"
+	// fieldJoined marks an update with several key packets. Stock relays ignore it. A Vostok
+	// relay, which the sender may not recognize behind a proxy, answers statusSendSeparately.
+	fieldJoined          = "X-Mail-Joined"
+	statusSendSeparately = http.StatusConflict
+	textSendSeparately   = "send one key packet per message"
 	// maxMXDelivRecipients keeps a request below the 100 header fields that a
 	// stock relay accepts, with room for those that its proxy adds.
 	maxMXDelivRecipients = 85
 )
 
-// deliverByMXDeliv sends one request per message and maxMXDelivRecipients.
-func (t *Transport) deliverByMXDeliv(ctx context.Context, host string, isVostok bool, request *outgoing) error {
+var (
+	errSendSeparately = errors.New("the server is a Vostok relay, which takes one key packet per message")
+	errNoMXDeliv      = errors.New("the server does not take mail there")
+)
+
+// deliverByMXDeliv sends one request per message and maxMXDelivRecipients, and records in current what
+// the answers show about the server.
+func (t *Transport) deliverByMXDeliv(ctx context.Context, current *route, request *outgoing) (err error) {
 	ctx = peer.WithMemory(ctx, request.Memory)
-	if len(request.Messages) == 0 {
-		status, err := t.probeMXDeliv(ctx, host)
-		switch {
-		case err != nil:
-			return err
-		case status >= http.StatusInternalServerError:
-			return fmt.Errorf("GET %s: HTTP status %d", PathMXDeliv, status)
-		case status == http.StatusMethodNotAllowed || !request.isForeign:
-			return nil
-		}
-		// Any web site answers with the other statuses, so they do not show that the domain takes mail.
-		return t.smtp.deliver(ctx, request)
-	}
-	if !isVostok && slices.ContainsFunc(request.Messages, func(message queue.Message) bool { return message.IsSliced && message.RecipientCount > 1 }) {
-		status, err := t.probeMXDeliv(ctx, host)
-		if err != nil {
-			return err
-		}
-		request.isUnidentified = status != http.StatusMethodNotAllowed
-		defer func() { request.isUnidentified = false }() // After a fallback to SMTP, the greeting decides.
-	}
-	return t.messages.sendSigned(ctx, request, isVostok, func(message signedMessage) ([]envelope.Result, error) {
+	send := func(message signedMessage) ([]envelope.Result, error) {
 		return sendInParts(envelope.Envelope{Recipients: message.recipients}, maxMXDelivRecipients, func(part envelope.Envelope) ([]envelope.Result, error) {
-			return t.postMessage(ctx, host, message, part.Recipients)
+			return t.postMessage(ctx, current.host, message, part.Recipients)
 		})
-	})
+	}
+	if len(request.Messages) == 0 {
+		err = t.probeMXDeliv(ctx, *current)
+	} else if err = t.messages.sendSigned(ctx, request, current.isVostok, send); errors.Is(err, errSendSeparately) {
+		current.isVostok = true
+		err = t.messages.sendSigned(ctx, request, true, send)
+	}
+	current.lacksMXDeliv = errors.Is(err, errNoMXDeliv) || err != nil && current.lacksMXDeliv
+	request.isForeign = current.isForeign && !current.isVostok
+	return err
 }
 
-// probeMXDeliv returns the status of a GET. A stock relay answers 405, and a Vostok relay 404.
-func (t *Transport) probeMXDeliv(ctx context.Context, host string) (status int, err error) {
-	status, _, err = t.sendHTTPRequest(ctx, host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
-	return status, err
+// probeMXDeliv checks that the server answers. Stock relays answer a GET like any web site, on
+// purpose, so the next message shows whether it takes mail. After one that it did not take, a POST
+// without recipients does, which a mail server refuses with an SMTP reply.
+func (t *Transport) probeMXDeliv(ctx context.Context, current route) error {
+	if current.lacksMXDeliv {
+		_, err := t.postMessage(ctx, current.host, signedMessage{}, nil)
+		return err
+	}
+	status, _, err := t.sendHTTPRequest(ctx, current.host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
+	if err == nil && status >= http.StatusInternalServerError {
+		err = fmt.Errorf("GET %s: HTTP status %d", PathMXDeliv, status)
+	}
+	return err
 }
 
 func (t *Transport) postMessage(ctx context.Context, host string, message signedMessage, recipients []address.Address) ([]envelope.Result, error) {
 	header := http.Header{fieldMailFrom: {message.from.String()}}
+	if message.isJoined {
+		header.Set(fieldJoined, "1")
+	}
 	for _, recipient := range recipients {
 		header.Add(fieldMailTo, recipient.String())
 	}
 	getBody := func() (io.ReadCloser, error) { return io.NopCloser(message.open()), nil }
-	status, reply, err := t.sendHTTPRequest(ctx, host, &http.Request{
-		Method: http.MethodPost, Header: header, Body: io.NopCloser(message.open()), GetBody: getBody, ContentLength: message.getSize(),
-	})
+	request := &http.Request{Method: http.MethodPost, Header: header, ContentLength: message.getSize()}
+	if request.ContentLength > 0 { // With a body, a length of 0 would mean an unknown one.
+		request.Body, request.GetBody = io.NopCloser(message.open()), getBody
+	}
+	status, reply, err := t.sendHTTPRequest(ctx, host, request)
 	if err != nil {
 		return nil, err
 	}
 	code, reason := parseMXDelivReply(status, string(reply))
-	if code == 0 {
+	switch {
+	case status == statusSendSeparately && strings.HasPrefix(string(reply), textSendSeparately):
+		return nil, errSendSeparately
+	case code == 0 && status < http.StatusInternalServerError:
+		return nil, fmt.Errorf("POST %s: HTTP status %d: %w", PathMXDeliv, status, errNoMXDeliv)
+	case code == 0:
 		return nil, fmt.Errorf("POST %s: HTTP status %d", PathMXDeliv, status)
 	}
 	return repeatResult(len(recipients), code, reason), nil

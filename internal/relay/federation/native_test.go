@@ -479,7 +479,7 @@ func TestMXDelivSplitsLongRecipientLists(t *testing.T) {
 		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 	})
 	request := &outgoing{Batch: buildBatch(remoteDomain, buildChat("carol@local.test", "text", recipients...))}
-	err := transport.deliverByMXDeliv(t.Context(), remoteDomain, false, request)
+	err := transport.deliverByMXDeliv(t.Context(), &route{host: remoteDomain}, request)
 	results := request.results
 	expected := "[[" + strings.Repeat("250 ", 2*maxMXDelivRecipients) + "451]]"
 	if codes := formatCodes(results); err == nil || codes != expected || fmt.Sprint(requestSizes) != "[85 85 1]" {

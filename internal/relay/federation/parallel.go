@@ -108,9 +108,7 @@ func (p *parallelSend) collectResults() ([][]envelope.Result, error) {
 func sendSeparateSlices(message envelope.Envelope, connections chan struct{}, send func(envelope.Envelope) ([]envelope.Result, error)) ([]envelope.Result, error) {
 	results, isAnswered := repeatResult(len(message.Recipients), 451, queue.ReasonNotTried), make([]bool, len(message.Recipients))
 	sendSlice := func(index int) error {
-		part := message
-		part.Recipients, part.KeyPackets = message.Recipients[index:index+1], message.KeyPackets[index:index+1]
-		partResults, err := send(part)
+		partResults, err := send(selectRange(message, index, index+1))
 		copy(results[index:index+1], partResults)
 		isAnswered[index] = err == nil
 		<-connections

@@ -19,6 +19,10 @@ func (r *Receiver) ServeMXDeliv(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, "request has no Content-Length", http.StatusLengthRequired)
 		return
 	}
+	if request.Header.Get(fieldJoined) != "" {
+		http.Error(writer, textSendSeparately, statusSendSeparately)
+		return
+	}
 	controller := http.NewResponseController(writer)
 	result, err := r.handleMXDeliv(request, func() { _ = controller.SetReadDeadline(time.Now()) })
 	if err != nil {

@@ -81,18 +81,3 @@ func TestSecondFailureOfSeparateSlicesKeepsTheirResults(t *testing.T) {
 		t.Errorf("the results are %v, expected one delivery and deferrals", request.results)
 	}
 }
-
-func TestFirstFailureAtAnUnidentifiedServerKeepsTheResults(t *testing.T) {
-	builder, request := startTransport(t, newScriptedServer()).messages, buildSlicedRequest(1)
-	request.isUnidentified = true
-	var requestCount atomic.Int32
-	_ = builder.sendSigned(t.Context(), request, false, func(signedMessage) ([]envelope.Result, error) {
-		if requestCount.Add(1) > 1 {
-			return nil, errors.New("connection reset")
-		}
-		return repeatResult(1, 250, ""), nil
-	})
-	if len(request.results) != 1 || request.results[0][0].Code != 250 {
-		t.Errorf("the results are %v, expected one delivery", request.results)
-	}
-}

@@ -22,6 +22,9 @@ import (
 )
 
 const (
+	// greetingTimeout is that of RFC 5321 section 4.5.3.2.1. A Vostok relay greets at once, so
+	// one that is silent for vostokGreetingTimeout hangs.
+	greetingTimeout, vostokGreetingTimeout = 5 * time.Minute, 30 * time.Second
 	// dataReplyTimeout is that of RFC 5321 section 4.5.3.2.6.
 	dataReplyTimeout = 10 * time.Minute
 	// maxReplyBytes bounds the memory that a server's reply can take.
@@ -41,7 +44,9 @@ type smtpConnection struct {
 	reader         *textproto.Reader
 	writer         *bufio.Writer
 	extensions     map[string]bool
-	isVostok       bool
+	// host is the mail host's name.
+	host     string
+	isVostok bool
 }
 
 type smtpReply struct {
@@ -59,10 +64,10 @@ func (r smtpReply) toResult() envelope.Result {
 }
 
 // dialSMTP returns a connection to the first mail host of domain on which TLS is
-// established and the server's certificate is verified.
-func dialSMTP(ctx context.Context, relays *network.Network, localDomain, domain string) (*smtpConnection, error) {
+// established and the server's certificate is verified. timeout applies to the greeting.
+func dialSMTP(ctx context.Context, relays *network.Network, localDomain, domain string, timeout time.Duration) (*smtpConnection, error) {
 	return network.DialWithHandshake(ctx, relays, domain, network.SMTP, func(socket net.Conn, endpoint network.Endpoint) (*smtpConnection, error) {
-		connection := &smtpConnection{socket: socket, replyTimeout: peer.ProgressTimeout}
+		connection := &smtpConnection{socket: socket, replyTimeout: timeout, host: endpoint.ServerName}
 		if err := connection.startTLS(localDomain, relays.TLSConfig(endpoint.ServerName)); err != nil {
 			return nil, fmt.Errorf("SMTP handshake with %s: %w", endpoint.ServerName, err)
 		}
@@ -76,7 +81,7 @@ func (c *smtpConnection) startTLS(localDomain string, config *tls.Config) error 
 	if err != nil {
 		return err
 	}
-	c.isVostok = strings.Contains(greeting.text, intake.GreetingMarker)
+	c.isVostok, c.replyTimeout = strings.Contains(greeting.text, intake.GreetingMarker), peer.ProgressTimeout
 	if err := c.sendHello(localDomain); err != nil {
 		return err
 	}
@@ -147,7 +152,8 @@ func (c *smtpConnection) writeText(text string) {
 	_, _ = c.writer.WriteString(text)
 }
 
-// runCommands returns one reply per command, pipelining if the server can.
+// runCommands returns one reply per command, pipelining if the server can. With an error, it
+// returns the replies before that.
 func (c *smtpConnection) runCommands(commands []string) ([]smtpReply, error) {
 	window := 1
 	if c.extensions["PIPELINING"] {
@@ -160,55 +166,12 @@ func (c *smtpConnection) runCommands(commands []string) ([]smtpReply, error) {
 		for range group {
 			reply, err := c.readReply()
 			if err != nil {
-				return nil, err
+				return replies, err
 			}
 			replies = append(replies, reply)
 		}
 	}
 	return replies, nil
-}
-
-// sendMessage runs one mail transaction (RFC 5321 section 3.3) and returns one
-// result per recipient. After an error the connection is unusable, and the
-// server may or may not have accepted the message.
-func (c *smtpConnection) sendMessage(message signedMessage) ([]envelope.Result, error) {
-	commands := append(make([]string, 0, len(message.recipients)+2), "MAIL FROM:<"+message.from.String()+">")
-	for _, recipient := range message.recipients {
-		commands = append(commands, "RCPT TO:<"+recipient.String()+">")
-	}
-	replies, err := c.runCommands(append(commands, "DATA"))
-	if err != nil {
-		return nil, err
-	}
-	mailReply, dataReply := replies[0], replies[len(replies)-1]
-	switch {
-	case dataReply.code == 354:
-		if err = c.writeData(message.open()); err == nil {
-			c.replyTimeout = dataReplyTimeout
-			dataReply, err = c.readReply()
-			c.replyTimeout = peer.ProgressTimeout
-		}
-	case dataReply.isSuccess():
-		err = fmt.Errorf("server replied %d to DATA, expected 354", dataReply.code)
-	default:
-		_, err = c.runCommand("RSET", 250)
-	}
-	if err != nil {
-		return nil, err
-	}
-	results := make([]envelope.Result, len(message.recipients))
-	for index := range results {
-		// The first command that failed for this recipient decides.
-		reply := mailReply
-		if reply.isSuccess() {
-			reply = replies[1+index]
-		}
-		if reply.isSuccess() {
-			reply = dataReply
-		}
-		results[index] = reply.toResult()
-	}
-	return results, nil
 }
 
 // writeData writes the message with dot-stuffing. It turns a bare LF into

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/network"
@@ -40,6 +41,11 @@ type scriptedServer struct {
 	greetingSuffix    string
 	// closesAfterMessage imitates a server that times out idle connections.
 	closesAfterMessage bool
+	greetingDelay      time.Duration
+	// recipientReply, unless empty, answers every RCPT.
+	recipientReply string
+	// errorLimit, unless 0, is the number of negative replies after which it closes a connection, as Postfix does.
+	errorLimit int
 
 	connectionCount atomic.Int64
 	mutex           sync.Mutex
@@ -51,11 +57,21 @@ func (s *scriptedServer) serveConnection(socket net.Conn, config *tls.Config) {
 	s.connectionCount.Add(1)
 	stream := textproto.NewConn(socket)
 	var recipients []string
+	errorCount := 0
+	time.Sleep(s.greetingDelay)
 	for reply := "220 " + remoteDomain + s.greetingSuffix; stream.PrintfLine("%s", reply) == nil; {
 		if reply == "220 start TLS" {
 			stream = textproto.NewConn(tls.Server(socket, config))
 		}
+		if reply[0] >= '4' {
+			errorCount++
+		}
 		line, err := stream.ReadLine()
+		if s.errorLimit > 0 && errorCount >= s.errorLimit {
+			_ = stream.PrintfLine("421 4.7.0 too many errors")
+			_, _ = io.Copy(io.Discard, socket) // A reset could discard the replies.
+			return
+		}
 		if err != nil || s.closesAfterMessage && reply == "250 stored" {
 			return
 		}
@@ -68,6 +84,8 @@ func (s *scriptedServer) serveConnection(socket net.Conn, config *tls.Config) {
 			reply = "220 start TLS"
 		case verb == "MAIL":
 			recipients = nil
+		case verb == "RCPT" && s.recipientReply != "":
+			reply = s.recipientReply
 		case verb == "RCPT" && local == "unknown":
 			reply = "550 5.1.1 no such\x1b mailbox"
 		case verb == "RCPT" && local == "busy":
@@ -308,8 +326,9 @@ func FuzzServerReplies(f *testing.F) {
 		defer peer.Close()
 		connection := &smtpConnection{socket: socket}
 		connection.setStream(replayedConnection{socket, strings.NewReader(replies)})
-		results, _ := connection.sendMessage(signedMessage{recipients: buildMessage("a", "b").Recipients, data: []byte(sampleData)})
-		for _, result := range results {
+		delivery := newSMTPDelivery(signedMessage{recipients: buildMessage("a", "b").Recipients, data: []byte(sampleData)})
+		_ = delivery.sendRemaining(connection)
+		for _, result := range delivery.results {
 			if result.Status == envelope.Delivered && !strings.Contains(replies, "354") {
 				t.Fatalf("result is %v although the server took no data", result)
 			}

@@ -43,14 +43,23 @@ const (
 )
 
 type route struct {
-	// host is the preferred MX host, which serves the protocols on the HTTPS port.
-	host      string
-	protocol  protocol
-	expiresAt time.Time
+	// host is the MX host that serves the protocols on the HTTPS port.
+	host string
+	// failureCount is the number of hosts that have failed in turn. It selects the next one.
+	failureCount int
+	protocol     protocol
+	expiresAt    time.Time
 	// isForeign is true if the server on the HTTPS port has no links.
 	isForeign bool
 	// isVostok is true if that server is a Vostok relay that takes no native batch.
 	isVostok bool
+	// lacksMXDeliv is true if the domain's last answer to a POST was not that of a mail server.
+	lacksMXDeliv bool
+}
+
+// markFailed makes the next attempt start again, with the next MX host.
+func (r *route) markFailed() {
+	*r = route{failureCount: r.failureCount + 1, lacksMXDeliv: r.lacksMXDeliv}
 }
 
 // Sender sends requests that are authenticated as this relay; see peer.Service.Send.
@@ -185,8 +194,7 @@ func (t *Transport) deliverByRoute(ctx context.Context, request *outgoing) (repl
 	case protocolVersion2:
 		err = t.deliverByVersion2(ctx, current.host, request)
 	case protocolMXDeliv:
-		request.isForeign = current.isForeign && !current.isVostok
-		if err = t.deliverByMXDeliv(ctx, current.host, current.isVostok, request); err != nil && ctx.Err() == nil && (request.body == nil || request.body.err == nil) {
+		if err = t.deliverByMXDeliv(ctx, &current, request); err != nil && ctx.Err() == nil && (request.body == nil || request.body.err == nil) {
 			current.protocol = protocolSMTP
 		}
 	}
@@ -195,7 +203,7 @@ func (t *Transport) deliverByRoute(ctx context.Context, request *outgoing) (repl
 		err = errors.New("the relay answers SMTP, but not HTTPS")
 	case current.protocol == protocolSMTP || current.protocol == protocolVostokSMTP:
 		if err = t.smtp.deliver(ctx, request); err != nil {
-			current = route{} // Port 25 may be the only one that is blocked.
+			current.markFailed() // Port 25 may be the only one that is blocked.
 		}
 	case errors.Is(err, network.ErrUnknownDomain):
 		// Only the cached MX host is gone, which refuses no mail.
@@ -242,7 +250,8 @@ func (t *Transport) discoverProtocol(ctx context.Context, current *route, reques
 		default:
 			// A Vostok relay that was down may have returned since the request. So
 			// SMTP is chosen only if HTTPS fails again after SMTP has answered.
-			if fallback, err = t.smtp.connect(ctx, request.Domain); err != nil {
+			if fallback, err = t.smtp.connect(ctx, request); err != nil {
+				current.markFailed()
 				return queue.Reply{}, false, err
 			}
 			continue
@@ -259,8 +268,15 @@ func (t *Transport) getRoute(ctx context.Context, domain string) (route, error) 
 	if remaining := cached.expiresAt.Sub(now); remaining > 0 && remaining <= routeLifetime { // The clock may have stepped back.
 		return cached, nil
 	}
-	host, err := t.options.Network.LookupMailHost(ctx, domain)
-	return route{host: host, expiresAt: now.Add(routeLifetime)}, err
+	hosts, err := t.options.Network.LookupMailHosts(ctx, domain)
+	if err != nil {
+		return route{}, err
+	}
+	if !cached.expiresAt.IsZero() { // It has expired without a failure.
+		cached.failureCount = 0
+	}
+	host := hosts[cached.failureCount%len(hosts)]
+	return route{host: host, failureCount: cached.failureCount, lacksMXDeliv: cached.lacksMXDeliv, expiresAt: now.Add(routeLifetime)}, nil
 }
 
 func (t *Transport) setRoute(domain string, current route) {
