@@ -16,7 +16,6 @@ import (
 const (
 	first, second address.Address = "me@first.test", "me@second.test"
 	old, moved    address.Address = "you@old.test", "you@moved.test"
-	day                           = 24 * time.Hour
 )
 
 var now = time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)

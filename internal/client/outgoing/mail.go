@@ -222,20 +222,3 @@ func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails 
 	}
 	return result, nil
 }
-
-// RecordRelayResult notes whether the relay of owner has answered a request. It
-// writes only if that is news, and does nothing once ctx has ended.
-func (c *Service) RecordRelayResult(ctx context.Context, owner profile.Address, failure error) error {
-	state, err := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(owner) })
-	if err != nil || ctx.Err() != nil || state.FailingSince.IsZero() == (failure == nil) {
-		return err
-	}
-	return c.Store.Update(ctx, func(tx *store.Tx) error {
-		state, err := tx.GetRelayState(owner)
-		if state.FailingSince, state.Problem = (time.Time{}), ""; failure != nil {
-			state.FailingSince, state.Problem = c.Clock.Now(), failure.Error()
-			tx.NotifyWatcher() // The relay may hold updates, or have the mailboxes that got them.
-		}
-		return errors.Join(err, tx.PutRelayState(owner, state))
-	})
-}

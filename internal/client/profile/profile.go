@@ -110,7 +110,7 @@ func selectRoute(request *http.Request) fetch.Route {
 	path := request.URL.Path
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(path, prefix) }
 	switch {
-	case path == api.PathRecordExchange:
+	case path == api.PathRecordExchange, path == api.PathDeliveries:
 		return fetch.RouteAsync
 	case path == api.PathUploads && request.Method == http.MethodGet,
 		slices.ContainsFunc([]string{api.PathInfo, api.PathProgress, api.PathDevices, api.PathDrain}, hasPrefix):

@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/dsn"
+)
+
+// maxRetryAfter bounds the delay that a relay can ask for.
+const maxRetryAfter = 15 * time.Minute
+
+// applyAnswers is the part of the decision table that follows a query.
+func (d *decider) applyAnswers() {
+	now, digest := d.input.Now, d.computeDigest()
+	if d.Query.Digest != digest {
+		d.Query.Count = 0
+	}
+	d.Query = Query{At: now, Count: d.Query.Count + 1, Digest: digest}
+	d.input.IsForced = false
+	switch evidence := d.findEvidence(); {
+	case d.hasStatus(api.DeliveryFetched):
+		d.closeDelivery()
+	case evidence.IsHandover():
+		d.RecordReceipt(evidence, now)
+		d.decideHandover()
+	case evidence.Address != "":
+		if d.RecordReceipt(evidence, now); d.isRecheckDue() {
+			d.CheckedAt, d.RecheckCount, d.NeedsLookup = now, d.RecheckCount+1, true
+		}
+		if d.Reason = ""; d.hasValidReceipt() {
+			d.waitForRecheck()
+		} else {
+			d.scheduleQuery() // The lineage is older or newer than the answer.
+		}
+	case d.Receipt.Address == "" || d.hasVostokAnswer():
+		d.applyNegativeAnswers()
+	case slices.ContainsFunc(d.input.Facts.Relays, func(relay Relay) bool { return relay.IsCurrent && relay.IsFailing() }):
+		d.scheduleQuery() // The failing relay may answer queries.
+	default:
+		// The user has only stock relays, so only a notification can void the receipt.
+		d.RecordReceipt(Receipt{Address: d.Receipt.Address}, now)
+		d.decideHandover()
+	}
+}
+
+func (d *decider) hasAnswer(matches func(Answer) bool) bool {
+	return slices.ContainsFunc(d.input.Addresses, func(listed ListedAddress) bool {
+		return slices.ContainsFunc(d.input.Answers[listed.Address], matches)
+	})
+}
+
+func (d *decider) hasStatus(status api.DeliveryStatus) bool {
+	return d.hasAnswer(func(answer Answer) bool { return answer.Status == status })
+}
+
+func (d *decider) hasVostokAnswer() bool {
+	return d.hasAnswer(func(answer Answer) bool { return !answer.IsStock })
+}
+
+// isAtStockRelay reports whether target went through a relay that works, and whose notifications are the only evidence.
+func (d *decider) isAtStockRelay(target Target) bool {
+	return !target.isRefused() && d.hasAnswer(func(answer Answer) bool { return answer.IsStock && answer.Via == target.Via })
+}
+
+// findEvidence returns the best receipt in the answers, or the zero value. A handover does not count
+// after its bounce. A stock relay of the user has handed over what it has not reported on.
+func (d *decider) findEvidence() (evidence Receipt) {
+	for _, listed := range d.input.Addresses {
+		for _, answer := range d.input.Answers[listed.Address] {
+			switch receipt := (Receipt{listed.Address, answer.Position}); {
+			case answer.Status == api.DeliveryFetched, answer.Status == api.DeliveryStored && d.input.Domains.IsReceiptValid(receipt):
+				return receipt
+			case answer.Status == api.DeliveryStored && !receipt.IsHandover():
+				evidence = receipt
+			case answer.Status == api.DeliveryHandedOver && evidence.Address == "" && !d.getTarget(listed.Address).isRefused():
+				evidence = Receipt{Address: listed.Address}
+			}
+		}
+	}
+	for _, target := range d.Targets {
+		timeout := ReportDelay
+		if target.Problem == ProblemDelayed {
+			timeout = HandoverTimeout
+		}
+		if evidence.Address == "" && d.Receipt.Address == "" && d.isAtStockRelay(target) && !d.computeDueTime(target.SubmittedAt, timeout).After(d.input.Now) {
+			evidence = Receipt{Address: target.Address}
+		}
+	}
+	return evidence
+}
+
+// applyNegativeAnswers resends to the addresses that lack the delivery, and schedules the next query otherwise.
+func (d *decider) applyNegativeAnswers() {
+	d.Reason = ""
+	routes := make(map[address.Address][]address.Address)
+	for _, listed := range d.input.Addresses {
+		if absentVia := d.applyAddressAnswers(listed.Address); len(absentVia) > 0 {
+			routes[listed.Address] = absentVia
+		}
+	}
+	if len(routes) == 0 {
+		d.AbsentSince = time.Time{}
+	} else if d.AbsentSince.IsZero() {
+		d.AbsentSince = d.input.Now
+	}
+	for _, listed := range d.input.Addresses {
+		if absentVia := routes[listed.Address]; len(absentVia) > 0 {
+			d.planResend(listed.Address, absentVia, routes)
+		}
+	}
+	if len(d.Resend.To) == 0 {
+		d.scheduleQuery()
+	} else if d.input.Key == KeyUsable {
+		d.decideSubmission()
+	} else {
+		d.Decision = Decide(d.Delivery, d.input)
+	}
+}
+
+// applyAddressAnswers records the problems at one address. If nothing is on its way there, it returns
+// the relays that have found the delivery absent.
+func (d *decider) applyAddressAnswers(to address.Address) (absentVia []address.Address) {
+	target, isWaiting, hasVostokAnswer := d.getTarget(to), false, d.hasVostokAnswer()
+	if d.Receipt.Address == "" && d.isAtStockRelay(target) {
+		if target.Problem == ProblemDelayed {
+			d.Reason = cmp.Or(d.Reason, fmt.Sprintf("%s: waiting in the queue of %s", to, target.Via.Domain()))
+		} else {
+			d.Query.RetryAfter = max(d.Query.RetryAfter, target.SubmittedAt.Add(ReportDelay).Sub(d.input.Now))
+		}
+		return nil
+	}
+	var waits []Answer
+	for _, answer := range d.input.Answers[to] {
+		switch {
+		case answer.IsStock && hasVostokAnswer:
+		case answer.Status == api.DeliveryRetryAfter:
+			isWaiting, d.Query.RetryAfter = true, min(max(d.Query.RetryAfter, time.Duration(answer.RetryAfter), time.Second), maxRetryAfter)
+		case answer.IsStock, answer.Status == api.DeliveryAbsent, answer.Status == api.DeliveryHandedOver:
+			absentVia = append(absentVia, answer.Via)
+		default:
+			// The queue of a relay that cannot reach the domain does not hold back one that can.
+			waits, isWaiting = append(waits, answer), isWaiting || answer.DomainState != api.DomainDown && answer.Cause != api.CauseDomainDown
+		}
+		if answer.Cause == api.CauseRefused || answer.Cause == api.CauseTooLarge {
+			d.editTarget(to, func(target *Target) {
+				if target.setRefusal(answer.Reason); answer.Cause == api.CauseTooLarge {
+					target.Problem = ProblemTooLarge
+				}
+			})
+		}
+	}
+	if !isWaiting && len(absentVia) > 0 {
+		return absentVia
+	}
+	for _, answer := range waits {
+		if reason := d.explainWait(answer, target); reason != "" {
+			d.Reason = cmp.Or(d.Reason, fmt.Sprintf("%s: %s", to, reason))
+			if target.Address != "" {
+				d.editTarget(to, func(target *Target) { target.Problem = cmp.Or(target.Problem, ProblemDelayed) })
+			}
+		}
+	}
+	return nil
+}
+
+// explainWait returns "" for a submission that is on its way and not late.
+func (d *decider) explainWait(answer Answer, target Target) string {
+	switch {
+	case answer.DomainState == api.DomainDown || answer.Cause == api.CauseDomainDown:
+		return reasonUnreachable
+	case answer.Cause == api.CauseForeignServer:
+		return "another mail server answers in place of the relay"
+	case answer.Cause == api.CauseMailboxFull:
+		return "the mailbox is full"
+	case answer.Reason != "":
+		return dsn.SanitizeText(answer.Reason)
+	case answer.Cause == api.CauseNoMailbox:
+		return "the relay has no such mailbox"
+	case d.computeDueTime(target.SubmittedAt, d.input.MaxLatency).After(d.input.Now):
+		return ""
+	}
+	return "waiting in the queue of " + answer.Via.Domain()
+}
+
+// planResend adds the address to, where the relays absentVia have found the delivery absent, to Resend if that is due.
+// routes has those relays for every such address.
+func (d *decider) planResend(to address.Address, absentVia []address.Address, routes map[address.Address][]address.Address) {
+	target, locations := d.getTarget(to), d.ListLocations()
+	mayBeForwarded := !slices.Contains(locations, to) && (len(locations) == 0 || slices.ContainsFunc(locations, func(location address.Address) bool {
+		listed, _ := d.findListed(location)
+		hasProblem := d.Receipt.Address == "" && d.getTarget(location).Problem != ProblemNone
+		return !hasProblem && len(routes[location]) == 0 && !d.input.Domains.isUnreachable(listed)
+	}))
+	if target.Problem == ProblemTooLarge || target.Count >= MaxSubmissionCount ||
+		mayBeForwarded && d.computeForwardEnd().After(d.input.Now) || d.waitUntil(d.computeResendTime(target)) {
+		return
+	}
+	// The refusal may be that of the user's own relay, so their relays take turns.
+	via := absentVia[0]
+	if target.isRefused() {
+		via = absentVia[(slices.Index(absentVia, target.Via)+1)%len(absentVia)]
+	}
+	isLoss := slices.Contains(locations, to) && !target.isRefused()
+	d.Resend = Resend{To: append(d.Resend.To, to), Via: cmp.Or(d.Resend.Via, via), IsAfterLoss: d.Resend.IsAfterLoss || isLoss}
+	d.NeedsLookup = d.NeedsLookup || isLoss
+}
+
+func (d *decider) computeForwardEnd() time.Time {
+	return d.computeDueTime(d.AbsentSince, ForwardDelay+time.Duration(d.input.Jitter*float64(ForwardDelay/4)))
+}
+
+// computeResendTime lets the first resend after a loss go at once.
+func (d *decider) computeResendTime(target Target) time.Time {
+	switch {
+	case target.Refusal != "":
+		return d.computeDueTime(target.SubmittedAt, RepeatBackoff.ComputeBound(target.Count-1))
+	case target.Count > 1:
+		return d.computeDueTime(target.SubmittedAt, lossBackoff.ComputeBound(target.Count-2))
+	}
+	return d.input.Now
+}

@@ -1,0 +1,303 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/clock"
+)
+
+const (
+	day = 24 * time.Hour
+
+	// FirstQueryDelay is the time from a submission to its query. Most mail has arrived by then, and a burst shares the request.
+	FirstQueryDelay = 2 * time.Second
+	// ForwardDelay is the least time for which a delivery must be absent if a drain may still forward it.
+	ForwardDelay = 10 * time.Minute
+	// HandoverTimeout is how long a handover stays open.
+	HandoverTimeout = 30 * day
+	// MaxSubmissionCount submissions to one address take about 30 days.
+	MaxSubmissionCount = 38
+)
+
+// The intervals between the rechecks of a valid receipt.
+var (
+	chatRecheckBackoff   = clock.Backoff{Initial: 14 * day, Max: 56 * day}
+	updateRecheckBackoff = clock.Backoff{Initial: 14 * day, Max: 112 * day}
+)
+
+// Input is everything but the stored Delivery that a decision depends on.
+type Input struct {
+	Now time.Time
+	// Jitter is in [0, 1). It should be constant for a device, and differ between devices.
+	Jitter float64
+	// MaxLatency is how long a submission may be queued before it counts as delayed.
+	MaxLatency time.Duration
+
+	IsUpdate bool
+	// IsExcluded is true if the recipient is blocked or removed, or if the content is deleted, expired or superseded.
+	IsExcluded bool
+	// IsHeld is true for an uploaded update that is neither released nor overdue.
+	IsHeld bool
+	Key    KeyState
+	// Addresses is the recipient's newest known list.
+	Addresses []ListedAddress
+
+	Facts   Facts
+	Domains Domains
+	// IsForced makes a query due before the end of its backoff.
+	IsForced bool
+	// Answers is nil until the caller has made the query of Decision.NeedsQuery, and Domains is from the same reports.
+	Answers Answers
+}
+
+// Decision is the state to store for a delivery, with the requests that it calls for.
+type Decision struct {
+	Delivery
+	// NeedsQuery asks for a query at every listed address, and then for another Decide with the answers.
+	NeedsQuery bool
+	// SendTo has the addresses to submit to now, preferably through Via. It is
+	// repeated until the caller records the result in Delivery.
+	SendTo []address.Address
+	Via    address.Address
+	// IsUnreached asks for lookups of the recipient, with the backoff of Lookups, for as long as it is true.
+	IsUnreached bool
+	// NeedsLookup asks for one lookup. It is not repeated, so the caller stores the request together with Delivery.
+	NeedsLookup bool
+	// ReviewAt is when time alone changes the decision, or zero.
+	ReviewAt time.Time
+}
+
+// Decide is the decision table of docs/ledger.md, for chat and updates. The first case that matches applies.
+func Decide(delivery Delivery, input Input) Decision {
+	d := decider{Decision{Delivery: delivery}, input}
+	d.Resend.To = slices.DeleteFunc(slices.Clone(d.Resend.To), func(to address.Address) bool { return !d.isListed(to) })
+	if len(d.Resend.To) == 0 {
+		d.Resend = Resend{}
+	}
+	switch {
+	case d.State == StateClosed:
+	case input.IsExcluded:
+		d.decideCancellation()
+	case d.hasValidReceipt() && !d.isRecheckDue() && len(d.Resend.To) == 0:
+		d.waitForRecheck()
+	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address):
+		d.decideHandover()
+	case input.Key == KeyMissing:
+		d.State, d.Reason = StatePending, "the recipient's key has not arrived"
+	case len(input.Addresses) == 0:
+		d.State, d.Reason = StateRefused, "no address of the recipient is known"
+	case input.Key == KeyUnusable && (d.IsNew || len(d.Resend.To) > 0):
+		d.State, d.Reason = StateRefused, "the recipient's key is revoked, has expired or cannot encrypt"
+	case input.IsHeld:
+		d.State, d.Reason = StatePending, ""
+	case d.IsNew || len(d.Resend.To) > 0:
+		d.decideSubmission()
+	case d.hasAnswers():
+		d.applyAnswers()
+	default:
+		d.scheduleQuery()
+	}
+	return d.Decision
+}
+
+// decider builds one Decision.
+type decider struct {
+	Decision
+	input Input
+}
+
+func (d *decider) findListed(to address.Address) (ListedAddress, bool) {
+	if index := slices.IndexFunc(d.input.Addresses, func(listed ListedAddress) bool { return listed.Address == to }); index >= 0 {
+		return d.input.Addresses[index], true
+	}
+	return ListedAddress{Address: to}, false
+}
+
+func (d *decider) isListed(to address.Address) bool {
+	_, isListed := d.findListed(to)
+	return isListed
+}
+
+func (d *decider) isReachable(to address.Address) bool {
+	listed, isListed := d.findListed(to)
+	return isListed && !d.input.Domains.isUnreachable(listed)
+}
+
+func (d *decider) hasReachableAddress() bool {
+	return slices.ContainsFunc(d.input.Addresses, func(listed ListedAddress) bool { return d.isReachable(listed.Address) })
+}
+
+func (d *decider) hasValidReceipt() bool {
+	return d.isListed(d.Receipt.Address) && d.input.Domains.IsReceiptValid(d.Receipt)
+}
+
+func (d *decider) hasAnswers() bool {
+	return !slices.ContainsFunc(d.input.Addresses, func(listed ListedAddress) bool { return len(d.input.Answers[listed.Address]) == 0 })
+}
+
+// computeDueTime returns the end of a timer. One whose start lies in the future is due, because the clock was set back.
+func (d *decider) computeDueTime(start time.Time, interval time.Duration) time.Time {
+	if start.After(d.input.Now) {
+		return d.input.Now
+	}
+	return start.Add(interval)
+}
+
+// waitUntil reports whether dueAt is still to come, and then requests a review for that time.
+func (d *decider) waitUntil(dueAt time.Time) bool {
+	if !dueAt.After(d.input.Now) {
+		return false
+	}
+	d.ReviewAt = clock.Earliest(d.ReviewAt, dueAt)
+	return true
+}
+
+// computeDailyTime is computeDueTime, postponed to the device's own time of day, so that
+// a day's deliveries share their requests and the devices spread theirs.
+func (d *decider) computeDailyTime(start time.Time, interval time.Duration) time.Time {
+	phase := time.Duration(d.input.Jitter * float64(day)).Truncate(time.Second)
+	return d.computeDueTime(start, start.Add(interval-phase).Truncate(day).Add(day+phase).Sub(start))
+}
+
+func (d *decider) computeRecheckTime() time.Time {
+	backoff := chatRecheckBackoff
+	if d.input.IsUpdate {
+		backoff = updateRecheckBackoff
+	}
+	return d.computeDailyTime(d.CheckedAt, backoff.ComputeBound(d.RecheckCount))
+}
+
+func (d *decider) isRecheckDue() bool { return !d.computeRecheckTime().After(d.input.Now) }
+
+func (d *decider) waitForRecheck() {
+	d.State, d.Reason, d.Query = StateDelivered, "", Query{}
+	d.waitUntil(d.computeRecheckTime())
+}
+
+func (d *decider) closeDelivery() { d.Delivery = Delivery{State: StateClosed} }
+
+// decideCancellation asks once about a delivery that shows as refused, which another device may have completed.
+func (d *decider) decideCancellation() {
+	mayHaveArrived := d.State == StateRefused && !d.IsNew && len(d.input.Addresses) > 0
+	switch {
+	case d.Receipt.Address != "":
+		d.closeDelivery()
+	case mayHaveArrived && !d.hasAnswers():
+		d.NeedsQuery = true
+	case mayHaveArrived && d.findEvidence() != Receipt{}:
+		d.closeDelivery()
+	case d.State == StateRefused:
+		d.State, d.Resend = StateCancelled, Resend{}
+	case d.State != StateCancelled:
+		d.State, d.Reason, d.Resend = StateCancelled, ReasonCancelled, Resend{}
+	}
+}
+
+// ReasonCancelled is the Reason of a cancelled delivery, unless that was refused before.
+const ReasonCancelled = "the recipient is blocked or has left, or the message was deleted"
+
+// decideHandover looks the recipient up after HandoverTimeout, and closes a day later. A clock that was set back restarts the timer.
+func (d *decider) decideHandover() {
+	now := d.input.Now
+	d.State, d.Reason, d.Resend, d.CheckedAt = StateDelivered, "", Resend{}, clock.Earliest(d.CheckedAt, now)
+	switch {
+	case d.RecheckCount == 0 && d.waitUntil(d.computeDailyTime(d.CheckedAt, HandoverTimeout)):
+	case d.RecheckCount == 0:
+		d.CheckedAt, d.RecheckCount, d.NeedsLookup, d.ReviewAt = now, 1, true, now.Add(day)
+	case !d.waitUntil(d.CheckedAt.Add(day)):
+		d.closeDelivery()
+	}
+}
+
+// decideSubmission avoids the routes that have refused the delivery for its size.
+func (d *decider) decideSubmission() {
+	d.Via = d.Resend.Via
+	if len(d.TooLargeFor) > 0 {
+		routes := d.input.Facts.ListRoutes(d.Via)
+		index := slices.IndexFunc(routes, func(via address.Address) bool {
+			return d.input.Facts.IsWorking(via) && !slices.Contains(d.TooLargeFor, via)
+		})
+		if index < 0 {
+			d.State, d.Reason, d.Via = StateRefused, cmp.Or(d.Reason, "too large for your relay"), ""
+			return
+		}
+		d.Via = routes[index]
+	}
+	if d.SendTo = d.Resend.To; d.IsNew {
+		for _, listed := range d.input.Addresses {
+			d.SendTo = append(d.SendTo, listed.Address)
+		}
+	}
+	d.Reason = ""
+	d.deriveState()
+}
+
+// computeDigest stands for the facts whose change may change an answer.
+func (d *decider) computeDigest() uint32 {
+	var text []byte
+	for _, listed := range d.input.Addresses {
+		domain := d.input.Domains[listed.Address.Domain()]
+		text = fmt.Append(text, listed.Address, listed.IsFlagged, domain.State, domain.Lineage.GetEpoch())
+	}
+	for _, relay := range d.input.Facts.Relays {
+		text = fmt.Append(text, relay.Address, relay.IsFailing())
+	}
+	return crc32.ChecksumIEEE(text) | 1
+}
+
+// scheduleQuery asks at once after a change of the facts, and otherwise with the backoff of lookups. While no
+// listed domain is reachable it asks at most once, because the state of the domains then gives the answer.
+func (d *decider) scheduleQuery() {
+	if digest := d.computeDigest(); d.Query.Digest == 0 {
+		d.Query.Digest = digest
+	} else if d.Query.Digest != digest {
+		d.Query = Query{Digest: digest}
+	}
+	interval := FirstQueryDelay
+	if d.Query.Count > 0 {
+		interval = cmp.Or(d.Query.RetryAfter, Lookup{Count: d.Query.Count}.computeInterval())
+	}
+	d.deriveState()
+	switch {
+	case !d.hasReachableAddress() && (d.isListed(d.Receipt.Address) || d.Query.Count > 0 && !d.Query.At.IsZero()):
+	case d.input.IsForced && d.Query.RetryAfter == 0 || !d.waitUntil(d.computeDueTime(d.Query.At, interval)):
+		d.NeedsQuery = true
+	case !d.AbsentSince.IsZero() && d.computeForwardEnd().After(d.Query.At):
+		d.NeedsQuery = !d.waitUntil(d.computeForwardEnd())
+	}
+}
+
+// deriveState sets State, Reason and IsUnreached for a delivery that is not known to have arrived.
+func (d *decider) deriveState() {
+	if d.hasValidReceipt() && d.AbsentSince.IsZero() {
+		d.State, d.Reason = StateDelivered, "" // A recheck is under way.
+		return
+	}
+	d.State, d.IsUnreached = StateRefused, len(d.SendTo) == 0
+	var refusal string
+	for _, listed := range d.input.Addresses {
+		target := d.getTarget(listed.Address)
+		if target.Refusal == "" {
+			d.State = StatePending
+		} else if refusal == "" {
+			refusal = fmt.Sprintf("%s: %s", listed.Address, target.Refusal)
+		}
+		if target.Problem == ProblemNone && target.Refusal == "" && d.isReachable(listed.Address) && (target.Count > 0 || d.Reason == "") {
+			d.IsUnreached = false
+		}
+	}
+	switch {
+	case d.State == StateRefused:
+		d.Reason = refusal
+	case len(d.SendTo) > 0 || d.hasReachableAddress():
+	case d.isListed(d.Receipt.Address):
+		d.Reason = fmt.Sprintf("%s: the relay accepted the message, and has been unreachable since", d.Receipt.Address)
+	default:
+		d.Reason = fmt.Sprintf("%s: %s", d.input.Addresses[0].Address, reasonUnreachable)
+	}
+}

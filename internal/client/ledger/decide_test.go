@@ -1,0 +1,271 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/dsn"
+)
+
+var (
+	storedPosition = api.Position{Epoch: 1, Sequence: 5}
+	upDomain       = Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}, {Epoch: 1, Sequence: 5}}}
+	// rolledBackDomain has lost storedPosition.
+	rolledBackDomain = Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}, {Epoch: 1, Sequence: 4}}}
+)
+
+// scenario is a delivery to a recipient whose only address is old.
+type scenario struct {
+	t *testing.T
+	Decision
+	input Input
+}
+
+func newScenario(t *testing.T) *scenario {
+	return &scenario{t: t, Decision: Decision{Delivery: Delivery{IsNew: true}}, input: Input{
+		Now: now, MaxLatency: 10 * time.Second, Addresses: []ListedAddress{{Address: old}},
+		Facts:   Facts{Relays: []Relay{{Address: first, IsCurrent: true}, {Address: second, IsCurrent: true}}},
+		Domains: Domains{old.Domain(): upDomain, moved.Domain(): upDomain},
+	}}
+}
+
+func (s *scenario) advanceClock(duration time.Duration) { s.input.Now = s.input.Now.Add(duration) }
+
+func (s *scenario) setState(to address.Address, state api.DomainState) {
+	s.input.Domains[to.Domain()] = Domain{State: state, Lineage: s.input.Domains[to.Domain()].Lineage}
+}
+
+func (s *scenario) moveRecipient() { s.input.Addresses = []ListedAddress{{Address: moved}} }
+
+func (s *scenario) submitDelivery() {
+	s.RecordSubmission(s.input.Addresses[0].Address, first, s.input.Now)
+	s.advanceClock(FirstQueryDelay)
+}
+
+// applyAnswers requires that a query is due, and answers it for the first listed address.
+func (s *scenario) applyAnswers(answers ...Answer) {
+	s.t.Helper()
+	if s.Decision = Decide(s.Delivery, s.input); !s.NeedsQuery {
+		s.t.Fatalf("no query is due: %+v", s.Decision)
+	}
+	input := s.input
+	input.Answers = Answers{input.Addresses[0].Address: answers}
+	if s.Decision = Decide(s.Delivery, input); s.NeedsQuery {
+		s.t.Fatalf("the answers %+v cause another query at once", answers)
+	}
+}
+
+func (s *scenario) storeDelivery() {
+	s.t.Helper()
+	s.submitDelivery()
+	s.applyAnswers(newAnswer(api.DeliveryStored, ""))
+}
+
+func (s *scenario) handOverDelivery() {
+	s.t.Helper()
+	s.input.Domains[old.Domain()] = Domain{State: api.DomainForeign}
+	s.submitDelivery()
+	s.applyAnswers(newAnswer(api.DeliveryHandedOver, ""))
+}
+
+func (s *scenario) bounceDelivery(diagnostic string) {
+	s.RecordReport(dsn.Recipient{Address: old, Action: dsn.Failed, Diagnostic: diagnostic}, s.input.Now)
+}
+
+func (s *scenario) decideAgain() { s.Decision = Decide(s.Delivery, s.input) }
+
+func newAnswer(status api.DeliveryStatus, cause api.DeliveryCause) Answer {
+	answer := Answer{Via: first, DeliveryAnswer: api.DeliveryAnswer{Status: status, Cause: cause}}
+	if status == api.DeliveryStored {
+		answer.Position = storedPosition
+	}
+	return answer
+}
+
+func TestDecide(t *testing.T) {
+	absent, queued := newAnswer(api.DeliveryAbsent, ""), newAnswer(api.DeliveryWait, api.CauseQueued)
+	stored, handedOver := newAnswer(api.DeliveryStored, ""), newAnswer(api.DeliveryHandedOver, "")
+	absentAtSecond, stock := Answer{Via: second, DeliveryAnswer: absent.DeliveryAnswer}, Answer{Via: first, IsStock: true}
+	type outcome struct {
+		state                                State
+		sendTo, via                          address.Address
+		needsQuery, isUnreached, needsLookup bool
+	}
+	pending, delivered := outcome{state: StatePending}, outcome{state: StateDelivered}
+	unreached := outcome{state: StatePending, isUnreached: true}
+	resent := outcome{state: StatePending, sendTo: old, via: first, needsLookup: true}
+	sentToNewAddress := outcome{state: StatePending, sendTo: moved, via: first}
+	for _, test := range []struct {
+		name     string
+		run      func(*scenario)
+		expected outcome
+	}{
+		{"a new delivery is submitted", (*scenario).decideAgain, outcome{state: StatePending, sendTo: old}},
+		{"an excluded delivery is cancelled", func(s *scenario) { s.input.IsExcluded = true; s.decideAgain() }, outcome{state: StateCancelled}},
+		{"a missing key prevents the submission", func(s *scenario) { s.input.Key = KeyMissing; s.decideAgain() }, pending},
+		{"an unusable key fails the submission", func(s *scenario) { s.input.Key = KeyUnusable; s.decideAgain() }, outcome{state: StateRefused}},
+		{"a held update causes no query", func(s *scenario) { s.submitDelivery(); s.input.IsHeld = true; s.decideAgain() }, pending},
+		{"the first query waits", func(s *scenario) { s.RecordSubmission(old, first, now); s.decideAgain() }, pending},
+		{"stored keeps the delivery open", (*scenario).storeDelivery, delivered},
+		{"fetched closes", func(s *scenario) { s.submitDelivery(); s.applyAnswers(newAnswer(api.DeliveryFetched, "")) }, outcome{state: StateClosed}},
+		{"a valid receipt spares a forced query", func(s *scenario) {
+			s.storeDelivery()
+			s.input.IsForced = true
+			s.advanceClock(13 * day)
+			s.decideAgain()
+		}, delivered},
+		{"a recheck looks the recipient up", func(s *scenario) { s.storeDelivery(); s.advanceClock(15 * day); s.applyAnswers(stored) },
+			outcome{state: StateDelivered, needsLookup: true}},
+		{"a query between rechecks does not restart their timer", func(s *scenario) {
+			s.storeDelivery()
+			s.advanceClock(10 * day)
+			s.moveRecipient()
+			s.applyAnswers(stored)
+			s.advanceClock(5 * day)
+			s.decideAgain()
+		}, outcome{state: StateDelivered, needsQuery: true}},
+		{"a clock that is set back makes the recheck due", func(s *scenario) { s.storeDelivery(); s.advanceClock(-day); s.decideAgain() },
+			outcome{state: StateDelivered, needsQuery: true}},
+		{"absent at a recheck causes a resend", func(s *scenario) { s.storeDelivery(); s.advanceClock(15 * day); s.applyAnswers(absent) }, resent},
+		{"a rollback causes a resend", func(s *scenario) {
+			s.storeDelivery()
+			s.input.Domains[old.Domain()] = rolledBackDomain
+			s.applyAnswers(absent)
+		}, resent},
+		{"an outage causes lookups and no query", func(s *scenario) { s.storeDelivery(); s.setState(old, api.DomainDown); s.decideAgain() }, unreached},
+		{"the receipt outlasts an outage", func(s *scenario) {
+			s.storeDelivery()
+			s.setState(old, api.DomainDown)
+			s.decideAgain()
+			s.setState(old, api.DomainUp)
+			s.decideAgain()
+		}, delivered},
+		{"a foreign server invalidates the receipt", func(s *scenario) { s.storeDelivery(); s.setState(old, api.DomainForeign); s.decideAgain() }, unreached},
+		{"a drain gets time to forward", func(s *scenario) { s.storeDelivery(); s.moveRecipient(); s.applyAnswers(absent) }, pending},
+		{"what a drain has not forwarded in time is resent", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipient()
+			s.applyAnswers(absent)
+			s.advanceClock(ForwardDelay)
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
+		{"a dead relay forwards nothing", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipient()
+			s.setState(old, api.DomainDown)
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
+		{"an address that has refused forwards nothing", func(s *scenario) {
+			s.submitDelivery()
+			s.bounceDelivery("550 retired")
+			s.moveRecipient()
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
+		{"a delivery without known targets waits", func(s *scenario) { s.Delivery = Delivery{}; s.applyAnswers(absent) }, pending},
+		{"a queued delivery is not resent", func(s *scenario) { s.submitDelivery(); s.applyAnswers(queued, absentAtSecond) }, pending},
+		{"a late delivery causes lookups", func(s *scenario) { s.submitDelivery(); s.advanceClock(time.Minute); s.applyAnswers(queued) }, unreached},
+		{"a relay that cannot connect is bypassed", func(s *scenario) {
+			s.submitDelivery()
+			s.applyAnswers(Answer{Via: first, DomainState: api.DomainDown, DeliveryAnswer: queued.DeliveryAnswer}, absentAtSecond)
+		}, outcome{state: StatePending, sendTo: old, via: second, needsLookup: true}},
+		{"a busy relay causes no lookup and no forced query", func(s *scenario) {
+			s.submitDelivery()
+			s.applyAnswers(Answer{Via: first, DeliveryAnswer: api.DeliveryAnswer{Status: api.DeliveryRetryAfter, RetryAfter: api.Duration(time.Minute)}}, absentAtSecond)
+			s.advanceClock(59 * time.Second)
+			s.input.IsForced = true
+			s.decideAgain()
+		}, pending},
+		{"submissions are limited", func(s *scenario) {
+			for range MaxSubmissionCount {
+				s.submitDelivery()
+			}
+			s.advanceClock(2 * day)
+			s.applyAnswers(absent)
+		}, pending},
+		{"a handover causes a lookup after 30 days", func(s *scenario) { s.handOverDelivery(); s.advanceClock(31 * day); s.decideAgain() },
+			outcome{state: StateDelivered, needsLookup: true}},
+		{"a handover closes a day after the lookup", func(s *scenario) {
+			s.handOverDelivery()
+			s.advanceClock(31 * day)
+			s.decideAgain()
+			s.advanceClock(day)
+			s.decideAgain()
+		}, outcome{state: StateClosed}},
+		{"a clock that is set back closes no handover", func(s *scenario) { s.handOverDelivery(); s.advanceClock(-day); s.decideAgain() }, delivered},
+		{"a handover to a flagged address is no evidence", func(s *scenario) { s.handOverDelivery(); s.input.Addresses[0].IsFlagged = true; s.decideAgain() }, unreached},
+		{"a bounce voids a handover", func(s *scenario) { s.handOverDelivery(); s.bounceDelivery("550 no"); s.applyAnswers(handedOver) },
+			outcome{state: StateRefused, isUnreached: true}},
+		{"a refusal is retried through the next relay", func(s *scenario) {
+			s.handOverDelivery()
+			s.bounceDelivery("550 no")
+			s.advanceClock(RepeatBackoff.Initial)
+			s.applyAnswers(handedOver, absentAtSecond)
+		}, outcome{state: StateRefused, sendTo: old, via: second}},
+		{"a bounce does not void a receipt", func(s *scenario) { s.storeDelivery(); s.bounceDelivery("550 no"); s.decideAgain() }, delivered},
+		{"stored clears a refusal", func(s *scenario) { s.submitDelivery(); s.bounceDelivery("550 no"); s.applyAnswers(stored) }, delivered},
+		{"a refused delivery is queried before its cancellation", func(s *scenario) {
+			s.submitDelivery()
+			s.applyAnswers(newAnswer(api.DeliveryAbsent, api.CauseRefused))
+			s.input.IsExcluded = true
+			s.applyAnswers(stored)
+		}, outcome{state: StateClosed}},
+		{"what is too large for the recipient is not resent", func(s *scenario) {
+			s.submitDelivery()
+			s.advanceClock(day)
+			s.applyAnswers(newAnswer(api.DeliveryAbsent, api.CauseTooLarge), absentAtSecond)
+		}, outcome{state: StateRefused, isUnreached: true}},
+		{"what is too large for one own relay goes through the next", func(s *scenario) { s.RecordRefusal(old, first, "552 5.3.4 too large", now); s.decideAgain() },
+			outcome{state: StatePending, sendTo: old, via: second}},
+		{"what is too large for all own relays fails", func(s *scenario) {
+			s.RecordRefusal(old, first, "552 5.3.4 too large", now)
+			s.RecordRefusal(old, second, "552 5.3.4 too large", now)
+			s.decideAgain()
+		}, outcome{state: StateRefused}},
+		{"a stock relay gets time to report", func(s *scenario) { s.submitDelivery(); s.applyAnswers(stock, absentAtSecond) }, pending},
+		{"silence of a stock relay is a handover", func(s *scenario) {
+			s.submitDelivery()
+			s.advanceClock(ReportDelay)
+			s.applyAnswers(stock, absentAtSecond)
+		}, delivered},
+		{"a move voids nothing for a user with only stock relays", func(s *scenario) { s.handOverDelivery(); s.moveRecipient(); s.applyAnswers(stock) }, delivered},
+		{"a stock relay retries a bounce", func(s *scenario) {
+			s.submitDelivery()
+			s.bounceDelivery("550 no")
+			s.advanceClock(ReportDelay)
+			s.applyAnswers(stock)
+		}, outcome{state: StateRefused, sendTo: old, via: first}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScenario(t)
+			test.run(s)
+			actual := outcome{state: s.State, via: s.Via, needsQuery: s.NeedsQuery, isUnreached: s.IsUnreached, needsLookup: s.NeedsLookup}
+			if len(s.SendTo) > 0 {
+				actual.sendTo = slices.Max(s.SendTo)
+			}
+			if actual != test.expected {
+				t.Errorf("outcome is %+v, expected %+v; decision: %+v", actual, test.expected, s.Decision)
+			}
+			if !s.ReviewAt.IsZero() && !s.ReviewAt.After(s.input.Now) {
+				t.Errorf("ReviewAt %v is not after %v", s.ReviewAt, s.input.Now)
+			}
+		})
+	}
+}
+
+func TestRecheckIntervalsDouble(t *testing.T) {
+	for isUpdate, expectedDays := range map[bool][]int{false: {14, 28, 56, 56, 56}, true: {14, 28, 56, 112, 112}} {
+		s := newScenario(t)
+		s.input.IsUpdate, s.input.Jitter = isUpdate, 0.3
+		s.storeDelivery()
+		for _, days := range expectedDays {
+			if interval, least := s.ReviewAt.Sub(s.input.Now), time.Duration(days)*day; interval < least || interval > least+day {
+				t.Fatalf("IsUpdate %v: the next recheck is in %v, expected %d days and up to one more", isUpdate, interval, days)
+			}
+			s.input.Now = s.ReviewAt
+			s.applyAnswers(newAnswer(api.DeliveryStored, ""))
+		}
+	}
+}

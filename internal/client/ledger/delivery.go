@@ -1,0 +1,189 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/dsn"
+)
+
+// StateClosed means that the recipient's devices have fetched the delivery, or that a server
+// without queries accepted it 30 days ago.
+const StateClosed State = "closed"
+
+// Delivery is what one device stores about one message or list version for one contact. Its JSON
+// form is stored, and its times are on the device's clock. The zero value is a delivery that
+// another device may have submitted.
+type Delivery struct {
+	// State and Reason are for display. Decide derives them, and Reason is empty while nothing has gone wrong.
+	State  State  `json:"state,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// IsNew is true for a delivery that this device has written, and no relay has taken.
+	IsNew bool `json:"is_new,omitempty"`
+	// Resend is the submission that an answer has called for.
+	Resend Resend `json:"resend,omitzero"`
+	// Targets has each address that the delivery was submitted to.
+	Targets []Target `json:"targets,omitempty"`
+	// TooLargeFor has the user's addresses whose relays have refused it for its size.
+	TooLargeFor []address.Address `json:"too_large_for,omitempty"`
+
+	Receipt Receipt `json:"receipt,omitzero"`
+	// CheckedAt is the time of the first receipt or of the last recheck.
+	CheckedAt    time.Time `json:"checked_at,omitzero"`
+	RecheckCount int       `json:"recheck_count,omitempty"`
+	AbsentSince  time.Time `json:"absent_since,omitzero"`
+	Query        Query     `json:"query,omitzero"`
+}
+
+// Receipt says where a delivery was stored. Without a Position it stands for a handover to a server that answers no queries.
+type Receipt struct {
+	Address  address.Address `json:"address"`
+	Position api.Position    `json:"position,omitzero"`
+}
+
+// IsHandover reports whether the receipt is that of a server which answers no queries.
+func (r Receipt) IsHandover() bool { return r.Address != "" && r.Position == api.Position{} }
+
+// Resend is a submission that is due. Via is the preferred route.
+type Resend struct {
+	To  []address.Address `json:"to"`
+	Via address.Address   `json:"via,omitempty"`
+	// IsAfterLoss is true if a relay had taken the delivery for one of To, and none has refused it.
+	IsAfterLoss bool `json:"is_after_loss,omitempty"`
+}
+
+// Query is the schedule of the queries about a delivery without a valid receipt.
+type Query struct {
+	// At is the time of the last query or submission. Count is the number of queries since Digest has changed.
+	At    time.Time `json:"at,omitzero"`
+	Count int       `json:"count,omitempty"`
+	// RetryAfter is the delay that a busy relay has asked for.
+	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// Digest stands for the addresses, domain states and routes at that time. It is 0 before the first Decide.
+	Digest uint32 `json:"digest,omitempty"`
+}
+
+// Problem is what has happened to the last submission to an address.
+type Problem string
+
+// The values of Problem.
+const (
+	ProblemNone     Problem = ""
+	ProblemDelayed  Problem = "delayed"
+	ProblemRefused  Problem = "refused"
+	ProblemTooLarge Problem = "too_large"
+)
+
+// Target is the last submission of a delivery to one address.
+type Target struct {
+	Address address.Address `json:"address"`
+	// Via is the user's address that it went through.
+	Via         address.Address `json:"via,omitempty"`
+	SubmittedAt time.Time       `json:"submitted_at,omitzero"`
+	// Count is the number of submissions to Address.
+	Count   int     `json:"count,omitempty"`
+	Problem Problem `json:"problem,omitempty"`
+	// Refusal is the text of the last refusal. It stays through further submissions, until one arrives.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+func (t Target) isRefused() bool { return t.Problem == ProblemRefused || t.Problem == ProblemTooLarge }
+
+// setRefusal records reason, which may come from another party.
+func (t *Target) setRefusal(reason string) {
+	t.Problem, t.Refusal = ProblemRefused, dsn.SanitizeText(cmp.Or(reason, "refused"))
+	if tooLargePattern.MatchString(reason) {
+		t.Problem = ProblemTooLarge
+	}
+}
+
+// IsOpen reports whether the device still has to watch the delivery.
+func (d Delivery) IsOpen() bool { return d.State != StateClosed && d.State != StateCancelled }
+
+// ListLocations returns the addresses at which a copy may be: that of the receipt, or else the targets.
+// Decide needs the states of their domains beside those of the listed addresses.
+func (d Delivery) ListLocations() (locations []address.Address) {
+	if d.Receipt.Address != "" {
+		return []address.Address{d.Receipt.Address}
+	}
+	for _, target := range d.Targets {
+		locations = append(locations, target.Address)
+	}
+	return locations
+}
+
+func (d Delivery) getTarget(to address.Address) Target {
+	if index := slices.IndexFunc(d.Targets, func(target Target) bool { return target.Address == to }); index >= 0 {
+		return d.Targets[index]
+	}
+	return Target{}
+}
+
+// editTarget adds the target if it is missing. It leaves other copies of d unchanged.
+func (d *Delivery) editTarget(to address.Address, edit func(*Target)) {
+	d.Targets = slices.Clone(d.Targets)
+	index := slices.IndexFunc(d.Targets, func(target Target) bool { return target.Address == to })
+	if index < 0 {
+		index, d.Targets = len(d.Targets), append(d.Targets, Target{Address: to})
+	}
+	edit(&d.Targets[index])
+}
+
+// RecordSubmission notes that the relay of via has taken the delivery for the address to, from any device.
+func (d *Delivery) RecordSubmission(to, via address.Address, now time.Time) {
+	d.editTarget(to, func(target *Target) {
+		target.Via, target.SubmittedAt, target.Count, target.Problem = via, now, target.Count+1, ProblemNone
+	})
+	d.IsNew, d.Resend, d.Receipt, d.AbsentSince, d.Query = false, Resend{}, Receipt{}, time.Time{}, Query{At: now}
+}
+
+// RecordRefusal notes that the relay of via has refused a submission to the address to. After a
+// refusal for its size, the submission stays due through the user's other relays.
+func (d *Delivery) RecordRefusal(to, via address.Address, reason string, now time.Time) {
+	if !tooLargePattern.MatchString(reason) {
+		d.RecordSubmission(to, via, now)
+		d.editTarget(to, func(target *Target) { target.setRefusal(reason) })
+	} else if !slices.Contains(d.TooLargeFor, via) {
+		d.TooLargeFor, d.Reason = append(slices.Clip(d.TooLargeFor), via), dsn.SanitizeText(via.Domain()+": "+reason)
+	}
+}
+
+// RecordDeferral notes that the user's relay has deferred a submission. Another device may succeed
+// first, so a resend needs a new answer.
+func (d *Delivery) RecordDeferral() { d.Resend = Resend{} }
+
+// RecordReceipt saves receipt. Only a recheck restarts the timer of the rechecks.
+func (d *Delivery) RecordReceipt(receipt Receipt, now time.Time) {
+	if d.CheckedAt.IsZero() || receipt.IsHandover() != d.Receipt.IsHandover() {
+		d.CheckedAt, d.RecheckCount = now, 0
+	}
+	d.IsNew, d.Resend, d.Receipt, d.AbsentSince, d.Targets = false, Resend{}, receipt, time.Time{}, slices.Clone(d.Targets)
+	for index := range d.Targets {
+		d.Targets[index].Problem, d.Targets[index].Refusal = ProblemNone, ""
+	}
+}
+
+// RecordReport applies a delivery status notification about reported.Address. It voids a handover to that
+// address, and makes a query due. A receipt with a position is better evidence, and stays.
+func (d *Delivery) RecordReport(reported dsn.Recipient, now time.Time) {
+	if reported.Action != dsn.Failed && reported.Action != dsn.Delayed {
+		return
+	}
+	d.editTarget(reported.Address, func(target *Target) {
+		if target.Count == 0 {
+			target.SubmittedAt, target.Count = now, 1
+		}
+		if reported.Action == dsn.Failed {
+			target.setRefusal(cmp.Or(reported.Diagnostic, reported.Status, "no reason given"))
+		} else if !target.isRefused() {
+			target.Problem = ProblemDelayed
+		}
+	})
+	if d.Receipt.IsHandover() && d.Receipt.Address == reported.Address {
+		d.Receipt = Receipt{}
+	}
+	d.Query.At = time.Time{}
+}

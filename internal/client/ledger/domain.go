@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+// Domain is the latest report of the user's relays about a domain.
+type Domain struct {
+	State api.DomainState
+	// Lineage is the last one that the domain has returned. It stays through every other State.
+	Lineage api.Lineage
+}
+
+// Domains has the reports by domain. A domain without an entry has api.DomainUnknown.
+type Domains map[string]Domain
+
+// IsReceiptValid reports whether the relay of receipt.Address runs, and still has the commit of receipt.
+func (d Domains) IsReceiptValid(receipt Receipt) bool {
+	domain := d[receipt.Address.Domain()]
+	return domain.State == api.DomainUp && domain.Lineage.Contains(receipt.Position)
+}
+
+// IsFlagged reports whether only an answer of the relay of listed is evidence.
+func (d Domains) IsFlagged(listed ListedAddress) bool {
+	return listed.IsFlagged || len(d[listed.Address.Domain()].Lineage) > 0
+}
+
+// isUnreachable reports whether the relay of listed is down, or was replaced by another mail server.
+func (d Domains) isUnreachable(listed ListedAddress) bool {
+	state := d[listed.Address.Domain()].State
+	return state == api.DomainDown || state == api.DomainForeign && d.IsFlagged(listed)
+}
+
+// ListedAddress is an address in a recipient's newest known list.
+type ListedAddress struct {
+	Address address.Address
+	// IsFlagged is true if the signed list says that the relay answers queries.
+	IsFlagged bool
+}
+
+// Answer is what one of the user's relays has said about one delivery at one address.
+type Answer struct {
+	Via address.Address
+	// IsStock is true if the relay of Via works, but answers no queries. The fields below are then zero.
+	IsStock bool
+	// DomainState is that of the queried address, as the relay of Via sees it.
+	DomainState api.DomainState
+	api.DeliveryAnswer
+}
+
+// Answers has the answers about one delivery, by queried address.
+type Answers map[address.Address][]Answer
