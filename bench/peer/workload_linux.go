@@ -76,7 +76,7 @@ func certifyUser(users *population.Population, user int) (*cert.Certificate, err
 	if err != nil {
 		return nil, err
 	}
-	return identity.Certify(users.GetInitialList(user), nil)
+	return identity.Certify(users.GetInitialList(user), cert.Notations{})
 }
 
 func buildAnnouncement(users *population.Population, mover int, eligible []keyupdate.Contact) ([]builtChunk, error) {

@@ -93,6 +93,8 @@ type Info struct {
 	IsMailboxFull bool `json:"is_mailbox_full,omitempty"`
 	// Login is the account that the relay has created for AccountRequest.RequestsLogin.
 	Login *Credentials `json:"login,omitempty"`
+	// AnswersQueries is true if the relay answers at PathDeliveries, and other relays about its mailboxes.
+	AnswersQueries bool `json:"answers_queries,omitempty"`
 	// FreeAccounts is how many more accounts the relay accepts.
 	FreeAccounts uint64 `json:"free_accounts"`
 	// RecordRelays are relays of other operators that keep records, best first.

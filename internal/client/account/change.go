@@ -2,6 +2,8 @@ package account
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -10,6 +12,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/locator"
 )
 
@@ -37,6 +40,10 @@ type Change struct {
 	Immediate bool `json:"immediate,omitempty"`
 	// Unforwarded keeps the current list from the relays of the removed addresses.
 	Unforwarded bool `json:"unforwarded,omitempty"`
+	// Flags sets or clears the flag of addresses; see [State.ListFlaggedAddresses].
+	Flags map[address.Address]bool `json:"flags,omitempty"`
+	// Salt is not 0 in a change that hides the list, unless it is older than salts; see [State.GetSalt].
+	Salt cert.Salt `json:"salt,omitempty"`
 
 	// RecordRelays, unless empty, replaces the domains of the record relays.
 	RecordRelays []string `json:"record_relays,omitempty"`
@@ -71,7 +78,7 @@ func (c Change) validate() error {
 }
 
 // AddChange appends a change that was made on this device and sets its
-// Sequence. It refuses a change that does not fit the current list.
+// Sequence and Salt. It refuses a change that does not fit the current list.
 func (s *State) AddChange(change Change) error {
 	if err := change.validate(); err != nil {
 		return err
@@ -80,6 +87,10 @@ func (s *State) AddChange(change Change) error {
 		return err
 	}
 	change.Sequence = len(s.Changes)
+	if change.Hides() {
+		digest := sha256.Sum256([]byte(change.ID))
+		change.Salt = cert.Salt(max(binary.BigEndian.Uint64(digest[:]), 1))
+	}
 	s.Merge(&State{Changes: []Change{change}})
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
 
@@ -46,9 +47,14 @@ type State struct {
 }
 
 // New returns the state of an account whose relay list is logins. Its version
-// is created in Unix seconds, and it needs no announcement.
-func New(logins []api.Credentials, recordRelays []string, created time.Time) (*State, error) {
-	state := &State{Changes: []Change{{Time: NewTimestamp(created), Added: logins, RecordRelays: recordRelays}}}
+// is created in Unix seconds, and it needs no announcement. flagged has the addresses
+// whose relays answer delivery queries.
+func New(logins []api.Credentials, recordRelays []string, created time.Time, flagged ...address.Address) (*State, error) {
+	flags := map[address.Address]bool{}
+	for _, mailbox := range flagged {
+		flags[mailbox] = true
+	}
+	state := &State{Changes: []Change{{Time: NewTimestamp(created), Added: logins, Flags: flags, RecordRelays: recordRelays}}}
 	if err := state.validate(); err != nil {
 		return nil, fmt.Errorf("create account state: %w", err)
 	}

@@ -54,7 +54,11 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 		if candidates.Suggested = info.RecordRelays; !isStock {
 			candidates.Own = []string{domain}
 		}
-		if err := c.Records.InitializeAccount(tx, mailboxes, announce.DrawRecordRelays(candidates), uint32(now.Unix())); err != nil {
+		var flagged []address.Address
+		if info.AnswersQueries {
+			flagged = append(flagged, login.Address)
+		}
+		if err := c.Records.InitializeAccount(tx, mailboxes, announce.DrawRecordRelays(candidates), uint32(now.Unix()), flagged...); err != nil {
 			return err
 		}
 		return tx.SetAcknowledgedCursor(login.Address, store.Cursor{}, c.Clock.Now())

@@ -74,7 +74,7 @@ func TestContactWhoReturnsAfterTwoYearsIsReached(t *testing.T) {
 
 func TestRefusedMessageIsReportedAsFailed(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	unknown, err := bob.Identity.Certify(cert.RelayList{Addresses: []profile.Address{profile.Address("unknown@" + relays.Domain(1))}, Version: 1 << 31}, nil)
+	unknown, err := bob.Identity.Certify(cert.RelayList{Addresses: []profile.Address{profile.Address("unknown@" + relays.Domain(1))}, Version: 1 << 31}, cert.Notations{})
 	requireNoError(t, err)
 	_, err = alice.ImportContacts(bytes.NewReader(vcard.Format(vcard.Card{Certificate: unknown})))
 	requireNoError(t, err)

@@ -21,6 +21,8 @@ type SeedProfile struct {
 	// RecordRelays keep the user's records. The certificate that contacts hold
 	// must carry locator.Derive(Identity, "", RecordRelays).
 	RecordRelays []string
+	// Flagged has the addresses that the same certificate flags.
+	Flagged []profile.Address
 	// DeviceID is random if empty.
 	DeviceID api.ID
 	// Siblings are the IDs of the user's other devices.
@@ -67,7 +69,7 @@ func Seed(directory string, content SeedProfile, options profile.Options) (*Clie
 				return err
 			}
 		}
-		if err := c.Records.InitializeAccount(tx, mailboxes, content.RecordRelays, content.Version); err != nil {
+		if err := c.Records.InitializeAccount(tx, mailboxes, content.RecordRelays, content.Version, content.Flagged...); err != nil {
 			return err
 		}
 		return c.Devices.SeedSiblings(tx, content.Siblings)

@@ -238,6 +238,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	if change.ID, err = account.NewID(rand.Reader); err != nil {
 		return ChangeResult{}, err
 	}
+	change.Flags = c.probeFlags(ctx, a.State, edit.removed)
 	result := ChangeResult{Address: edit.subject}
 	offsets, measured := make(map[string]time.Duration), c.Clock.Mark()
 	candidates := c.Records.NewCandidates()
@@ -253,6 +254,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 			signUpTime, signUpMark = info.Time, c.Clock.Mark()
 			if err == nil {
 				login = *info.Login
+				change.Flags[login.Address] = info.AnswersQueries
 			}
 			if err == nil && !isStock {
 				p.proxy.NoteSignUp(time.Since(start))

@@ -134,18 +134,19 @@ func (c *Service) publishAccount(tx *store.Tx, a *announce.Account) error {
 
 // Certify returns the certificate of state. Every device computes the same one.
 func (c *Service) Certify(state *account.State) (*cert.Certificate, error) {
-	return c.Identity.Certify(cert.RelayList{Addresses: state.ListAddresses(), Version: state.Version()}, c.deriveLocator(state).Marshal())
+	return c.Identity.Certify(cert.RelayList{Addresses: state.ListAddresses(), Version: state.Version()},
+		cert.Notations{Locator: c.deriveLocator(state).Marshal(), Flagged: state.ListFlaggedAddresses(), Salt: state.GetSalt()})
 }
 
 // InitializeAccount stores the state of a new profile whose relay list is
-// mailboxes, with the given version. It needs no announcement.
-func (c *Service) InitializeAccount(tx *store.Tx, mailboxes []store.Mailbox, recordRelays []string, version uint32) error {
+// mailboxes, with the given version. It needs no announcement. flagged is as for [account.New].
+func (c *Service) InitializeAccount(tx *store.Tx, mailboxes []store.Mailbox, recordRelays []string, version uint32, flagged ...profile.Address) error {
 	var logins []api.Credentials
 	for _, mailbox := range mailboxes {
 		logins = append(logins, profile.GetCredentials(mailbox))
 	}
 	created := time.Unix(int64(version), 0)
-	state, err := account.New(logins, recordRelays, created)
+	state, err := account.New(logins, recordRelays, created, flagged...)
 	if err != nil {
 		return err
 	}

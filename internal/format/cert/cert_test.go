@@ -82,8 +82,9 @@ func TestCertifyIsReproducibleAndParses(t *testing.T) {
 		t.Fatal(err)
 	}
 	list := cert.RelayList{Addresses: []address.Address{"b@relay2.test", "a@relay1.test"}, Version: 1<<32 - 1}
-	first, firstError := user.Identity.Certify(list, []byte{0, 1, 2})
-	second, secondError := sibling.Certify(list, []byte{0, 1, 2})
+	notations := cert.Notations{Locator: []byte{0, 1, 2}, Flagged: []address.Address{"a@relay1.test", "c@relay3.test"}, Salt: 7}
+	first, firstError := user.Identity.Certify(list, notations)
+	second, secondError := sibling.Certify(list, notations)
 	if firstError != nil || secondError != nil || !bytes.Equal(first.Bytes(), second.Bytes()) {
 		t.Fatalf("devices made different certificates; errors %v, %v", firstError, secondError)
 	}
@@ -95,6 +96,9 @@ func TestCertifyIsReproducibleAndParses(t *testing.T) {
 		if !parsed.RelayList().Equal(list) || !bytes.Equal(parsed.Locator(), []byte{0, 1, 2}) || !bytes.Equal(parsed.Bytes(), encoded) ||
 			parsed.Fingerprint() != sibling.Fingerprint() || !parsed.SupportsSEIPDv2() || !parsed.CanEncrypt() {
 			t.Errorf("parsed certificate differs: list %v, locator %v", parsed.RelayList(), parsed.Locator())
+		}
+		if !parsed.IsFlagged("a@relay1.test") || parsed.IsFlagged("b@relay2.test") || parsed.IsFlagged("c@relay3.test") || parsed.Salt() != 7 {
+			t.Errorf("parsed certificate has other flags, or salt %d", parsed.Salt())
 		}
 	}
 }
@@ -108,7 +112,7 @@ func TestCertifyRefusesInvalidLists(t *testing.T) {
 		"comma":        {Addresses: []address.Address{"a@r.test,b@r.test"}, Version: version},
 		"six":          {Addresses: []address.Address{"a@r.test", "b@r.test", "c@r.test", "d@r.test", "e@r.test", "f@r.test"}, Version: version},
 	} {
-		if _, err := identity.Certify(list, nil); err == nil {
+		if _, err := identity.Certify(list, cert.Notations{}); err == nil {
 			t.Errorf("%s: the list was signed", name)
 		}
 	}

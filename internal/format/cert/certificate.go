@@ -83,14 +83,6 @@ func (c *Certificate) Fingerprint() Fingerprint { return c.fingerprint }
 // certificate has none, as with a GnuPG key.
 func (c *Certificate) RelayList() RelayList { return c.relayList }
 
-// Locator returns the value of the locator notation, or nil.
-func (c *Certificate) Locator() []byte {
-	if c.direct == nil {
-		return nil
-	}
-	return findNotation(c.direct.Signature, locatorNotation)
-}
-
 // PrimaryKey returns the primary key.
 func (c *Certificate) PrimaryKey() *packet.PublicKey { return c.primary }
 

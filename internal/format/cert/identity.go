@@ -137,23 +137,21 @@ func (i *Identity) deriveKey(label string) [32]byte {
 	return [32]byte(mac.Sum(nil))
 }
 
-// Certify returns the certificate that carries list and, unless it is empty,
-// locator. The same arguments give the same bytes on every device.
-func (i *Identity) Certify(list RelayList, locator []byte) (*Certificate, error) {
+// Certify returns the certificate that carries list and notations. The same
+// arguments give the same bytes on every device.
+func (i *Identity) Certify(list RelayList, notations Notations) (*Certificate, error) {
 	encodedList, err := list.encode()
 	if err != nil {
 		return nil, err
 	}
-	if len(locator) > MaxLocatorSize {
-		return nil, fmt.Errorf("locator has %d bytes, the limit is %d", len(locator), MaxLocatorSize)
+	encodedNotations, err := notations.encode(list)
+	if err != nil {
+		return nil, err
 	}
 	primary, config := &i.signingKey.PublicKey, newSigningConfig()
 
 	direct := i.newSelfSignature(packet.SigTypeDirectSignature, list.Version)
-	direct.Notations = []*packet.Notation{{Name: relayListNotation, Value: encodedList, IsHumanReadable: true}}
-	if len(locator) > 0 {
-		direct.Notations = append(direct.Notations, &packet.Notation{Name: locatorNotation, Value: locator})
-	}
+	direct.Notations = append([]*packet.Notation{{Name: relayListNotation, Value: encodedList, IsHumanReadable: true}}, encodedNotations...)
 	if err := direct.SignDirectKeyBinding(primary, i.signingKey, config); err != nil {
 		return nil, fmt.Errorf("sign relay list: %w", err)
 	}

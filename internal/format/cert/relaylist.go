@@ -13,11 +13,8 @@ import (
 const (
 	// MaxAddresses is the greatest length of a relay list.
 	MaxAddresses = 5
-	// MaxLocatorSize is the greatest size of a locator, in bytes.
-	MaxLocatorSize = 1024
 
 	relayListNotation = "relays@chatmail.at"
-	locatorNotation   = "locator@vostok.example.org"
 )
 
 // RelayList is the signed list of an account's addresses.

@@ -85,7 +85,7 @@ func sendRelayList(t *testing.T, relays *relaytest.Network, login api.Credential
 	if inReplyTo == subscriptionRequest {
 		message.Headers = map[string]string{"Secure-Join": subscriptionRequest}
 	}
-	certificate, err := identity.Certify(list, nil)
+	certificate, err := identity.Certify(list, cert.Notations{})
 	requireNoError(t, err)
 	raw, err := pgpmime.Encrypt(identity, certificate, []*cert.Certificate{postmaster}, message)
 	requireNoError(t, err)

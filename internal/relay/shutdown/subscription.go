@@ -88,7 +88,7 @@ func (s *Service) createSenderKey(ctx context.Context) (*senderKey, error) {
 			return err
 		}
 		list := cert.RelayList{Addresses: []address.Address{s.getSender()}, Version: uint32(now.Unix())}
-		if key.certificate, err = key.identity.Certify(list, nil); err != nil {
+		if key.certificate, err = key.identity.Certify(list, cert.Notations{}); err != nil {
 			return err
 		}
 		tx.Set(store.NewKey(tableSenderKey), store.NewEncoder(1).PutString(string(key.identity.Marshal())).PutString(string(key.certificate.Bytes())).Bytes())

@@ -15,14 +15,14 @@ import (
 
 const (
 	// certificateFileName carries the version of the file's format.
-	certificateFileName = "certificates-v1"
+	certificateFileName = "certificates-v2"
 
 	// A slot has the CRC-32 and the 16-bit length of its body, and then the body:
 	// the fingerprint and the certificate.
 	slotHeaderSize, fingerprintSize = 6, 40
 	// The size of a slot is baseSlotSize plus slotSizePerAddress for each address
 	// that a user of the scenario can have.
-	baseSlotSize, slotSizePerAddress = 704, 32
+	baseSlotSize, slotSizePerAddress = 768, 32
 )
 
 // encodedCertificate is a user's initial certificate.

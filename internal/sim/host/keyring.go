@@ -59,7 +59,8 @@ func (k *keyring) getEncodedCertificate(user int) (encodedCertificate, error) {
 	if err != nil {
 		return encoded, err
 	}
-	certificate, err := identity.Certify(k.users.GetInitialList(user), locator.Derive(identity, "", k.users.ListRecordRelays(user)).Marshal())
+	list := k.users.GetInitialList(user)
+	certificate, err := identity.Certify(list, cert.Notations{Locator: locator.Derive(identity, "", k.users.ListRecordRelays(user)).Marshal(), Flagged: list.Addresses})
 	if err != nil {
 		return encoded, err
 	}

@@ -144,8 +144,8 @@ func (h *Host) forgeUpdates(user int, random *rand.Rand) (updates [][]byte, err 
 	}
 	// The mover signs a list of the same length, which is then altered.
 	const signed, altered = "signed@forger.test", "forged@forger.test"
-	future, futureErr := identity.Certify(cert.RelayList{Addresses: []address.Address{signed}, Version: math.MaxInt32}, nil)
-	tie, tieErr := identity.Certify(cert.RelayList{Addresses: []address.Address{altered}, Version: population.InitialVersion}, nil)
+	future, futureErr := identity.Certify(cert.RelayList{Addresses: []address.Address{signed}, Version: math.MaxInt32}, cert.Notations{})
+	tie, tieErr := identity.Certify(cert.RelayList{Addresses: []address.Address{altered}, Version: population.InitialVersion}, cert.Notations{})
 	if err := errors.Join(futureErr, tieErr); err != nil {
 		return nil, err
 	}

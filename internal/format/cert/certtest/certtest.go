@@ -50,7 +50,7 @@ func NewUser(t Failer, owner address.Address) User {
 // Certify returns another certificate of the user.
 func (u User) Certify(t Failer, version uint32, addresses ...address.Address) *cert.Certificate {
 	t.Helper()
-	certificate, err := u.Identity.Certify(cert.RelayList{Addresses: addresses, Version: version}, nil)
+	certificate, err := u.Identity.Certify(cert.RelayList{Addresses: addresses, Version: version}, cert.Notations{})
 	if err != nil {
 		t.Fatal(err)
 	}

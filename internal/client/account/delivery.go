@@ -1,0 +1,81 @@
+package account
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/cert"
+)
+
+// DeliveryKey derives the IDs of an account's deliveries. All of its devices have the same one.
+type DeliveryKey [32]byte
+
+// NewDeliveryKey returns the key of the account that identity belongs to.
+func NewDeliveryKey(identity *cert.Identity) DeliveryKey { return identity.DeriveSecret("delivery id") }
+
+// The first byte of the input of an ID.
+const (
+	chatIDKind byte = iota + 1
+	updateIDKind
+)
+
+// DeriveChatID returns the ID of the message messageID for recipient, whose certificate has salt.
+// It is the same at each of the recipient's addresses.
+func (k DeliveryKey) DeriveChatID(recipient cert.Fingerprint, salt cert.Salt, messageID string) api.DeliveryID {
+	return k.deriveID(chatIDKind, recipient, salt, []byte(messageID))
+}
+
+// DeriveUpdateID returns the ID of the list version for one address of recipient, whose certificate
+// has salt. It differs between addresses, so that a holder cannot pair them. counter is the number of
+// reopenings of mailbox.
+func (k DeliveryKey) DeriveUpdateID(recipient cert.Fingerprint, salt cert.Salt, version uint32, mailbox address.Address, counter uint32) api.DeliveryID {
+	subject := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, version), counter)
+	return k.deriveID(updateIDKind, recipient, salt, append(subject, mailbox...))
+}
+
+func (k DeliveryKey) deriveID(kind byte, recipient cert.Fingerprint, salt cert.Salt, subject []byte) api.DeliveryID {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(binary.BigEndian.AppendUint64(append([]byte{kind, byte(len(recipient))}, recipient...), uint64(salt)))
+	mac.Write(subject)
+	return api.DeliveryID(mac.Sum(nil))
+}
+
+// ListFlaggedAddresses returns the current addresses whose relays answer delivery queries.
+func (s *State) ListFlaggedAddresses() []address.Address {
+	return slices.DeleteFunc(s.ListAddresses(), func(mailbox address.Address) bool {
+		for _, change := range slices.Backward(s.Changes) {
+			if isFlagged, isSet := change.Flags[mailbox]; isSet {
+				return !isFlagged
+			}
+		}
+		return true
+	})
+}
+
+// GetSalt returns the salt of the account's certificate. Each change that hides the list replaces
+// it, even one that is concurrent with another.
+func (s *State) GetSalt() (salt cert.Salt) {
+	for _, change := range s.Changes {
+		salt ^= change.Salt
+	}
+	return salt
+}
+
+// PredatesSalt reports whether the own address mailbox may have received IDs of an earlier salt.
+// Those must reach no later address, neither by an upload nor by a drain: whoever the list is hidden
+// from could query for them.
+func (s *State) PredatesSalt(mailbox address.Address) bool {
+	addedIndex := slices.IndexFunc(s.Changes, func(change Change) bool {
+		return slices.ContainsFunc(change.Added, func(login api.Credentials) bool { return login.Address == mailbox })
+	})
+	for index, change := range slices.Backward(s.Changes) {
+		if change.Salt != 0 {
+			return addedIndex < index || addedIndex > index && s.Changes[addedIndex].Sequence <= index
+		}
+	}
+	return false
+}

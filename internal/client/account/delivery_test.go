@@ -1,0 +1,58 @@
+package account
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+func TestEveryInputChangesADeliveryID(t *testing.T) {
+	key := DeliveryKey{1}
+	ids := map[api.DeliveryID]bool{}
+	for index, id := range []api.DeliveryID{
+		key.DeriveChatID("A", 0, "m"), DeliveryKey{2}.DeriveChatID("A", 0, "m"), key.DeriveChatID("B", 0, "m"),
+		key.DeriveChatID("A", 1, "m"), key.DeriveChatID("A", 0, "n"),
+		key.DeriveUpdateID("A", 0, 1, "a@r.test", 0), key.DeriveUpdateID("B", 0, 1, "a@r.test", 0), key.DeriveUpdateID("A", 1, 1, "a@r.test", 0),
+		key.DeriveUpdateID("A", 0, 2, "a@r.test", 0), key.DeriveUpdateID("A", 0, 1, "b@r.test", 0), key.DeriveUpdateID("A", 0, 1, "a@r.test", 1),
+	} {
+		if ids[id] {
+			t.Errorf("ID %d repeats an earlier one", index)
+		}
+		ids[id] = true
+	}
+}
+
+func TestFlagsAndSaltFollowTheChanges(t *testing.T) {
+	created := time.Unix(1_800_000_000, 0)
+	state, err := New([]api.Credentials{{Address: "a@one.test"}}, nil, created, "a@one.test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addChange := func(state *State, added address.Address, change Change) {
+		t.Helper()
+		change.ID, change.Time, change.Added = api.ID(added), NewTimestamp(created), []api.Credentials{{Address: added}}
+		if err := state.AddChange(change); err != nil {
+			t.Fatal(err)
+		}
+	}
+	addChange(state, "b@two.test", Change{})
+	if flagged := state.ListFlaggedAddresses(); !slices.Equal(flagged, []address.Address{"a@one.test"}) || state.GetSalt() != 0 || state.PredatesSalt("a@one.test") {
+		t.Errorf("before a hiding change: flagged %v, salt %d", flagged, state.GetSalt())
+	}
+	sibling := state.Clone()
+	addChange(state, "c@three.test", Change{Unforwarded: true, Flags: map[address.Address]bool{"a@one.test": false, "b@two.test": true}})
+	if flagged := state.ListFlaggedAddresses(); !slices.Equal(flagged, []address.Address{"b@two.test"}) || state.GetSalt() == 0 {
+		t.Errorf("after a hiding change: flagged %v, salt %d", flagged, state.GetSalt())
+	}
+	if !state.PredatesSalt("b@two.test") || state.PredatesSalt("c@three.test") {
+		t.Error("expected exactly the addresses from before the hiding change to predate the salt")
+	}
+	addChange(sibling, "d@four.test", Change{RetiresLocator: true})
+	ownSalt := state.GetSalt()
+	if state.Merge(sibling); state.GetSalt() == ownSalt || state.GetSalt() == sibling.GetSalt() {
+		t.Error("the merge of two hiding changes keeps the salt of one")
+	}
+}
